@@ -1,6 +1,6 @@
 /** A start shows the last visit's lists before it has read a large replica, but only rows that the replica has. */
 import { DatabaseSync } from "@photostructure/sqlite";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { count } from "../src/aggregates.ts";
 import { createClient, type Query } from "../src/index.ts";
@@ -46,7 +46,9 @@ async function newDevice(project = ++projects, others: readonly Query[] = []) {
     await next.client.close();
     return { early: next.early, loaded: next.live.current };
   }
-  return { client, visit, previews, reload, first: 100 * project };
+  const isCurrent = () =>
+    expect.poll(() => db.prepare("SELECT value FROM levada WHERE key = 'state'").get().value).toContain('"preview"');
+  return { client, visit, previews, isCurrent, reload, first: 100 * project };
 }
 
 test("a list is shown early, with its related rows, also after a visit without a network", async () => {
@@ -114,6 +116,7 @@ test("a query is shown early with its stored answer, or not at all", async () =>
   const fresh = { last: issues.orderBy("id", "desc").one(), related: issues.limit(1).related("comments") };
   const device = await newDevice(QUIET, Object.values(open));
   await device.client.preload(issues).complete;
+  await device.isCurrent();
   await device.client.close();
 
   const { client, early } = device.visit(true);
@@ -163,4 +166,49 @@ test("it goes if the replica proves to be damaged", async () => {
   ).reload(`UPDATE levada SET value = replace(value, 'xxx', 'yyy') WHERE key != ${KEY}`);
   expect(early).toHaveLength(1);
   expect(loaded.data).toEqual([]);
+});
+
+test("a list is not shown early without a row that has entered it", async () => {
+  const { client, reload } = await newDevice(9);
+  await rig.sql("INSERT INTO issue (id, project_id, title) VALUES (9, 9, 'entered')");
+  await client.catchUp();
+  const { early, loaded } = await reload();
+  expect(loaded.data[0]!.title).toBe("entered");
+  for (const result of early) expect(result).toEqual(loaded);
+});
+
+test("a rejected delete is not shown again", async () => {
+  await rig.sql(`CREATE TABLE pin (id bigint REFERENCES issue); INSERT INTO pin VALUES (${100 * QUIET})`);
+  const device = await newDevice(QUIET);
+  device.client.setOffline(true);
+  await device.client.delete("issue", { id: device.first }).queued;
+  await device.client.close();
+  // The next visit's first patch has the rejection.
+  const sent = new Promise((resolve) => {
+    const { send } = WebSocket.prototype;
+    const spy = vi.spyOn(WebSocket.prototype, "send").mockImplementation(function (this: WebSocket, frame) {
+      send.call(this, frame, {});
+      if (String(frame).includes('"delete"')) resolve(this.pause());
+    });
+    onTestFinished(() => spy.mockRestore());
+  });
+  const visit = () => {
+    const next = device.visit(false);
+    next.client.preload(q.comment);
+    return next.client;
+  };
+  const deaf = visit();
+  await sent;
+  await expect
+    .poll(() => rig.saved("SELECT count(*) FROM levada.ledger WHERE rejected::text LIKE '%constraint%'"))
+    .toEqual(["1"]);
+  await deaf.close();
+  await rig.caughtUp();
+  const told = visit();
+  await new Promise((failed) => told.onFailedWrite(failed));
+  await told.close();
+
+  const { client, early } = device.visit(true);
+  await client.loaded;
+  for (const { data } of early) expect(data[0]!.id).toBe(BigInt(device.first));
 });

@@ -13,8 +13,7 @@ let rig: Rig;
 beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
 afterAll(() => rig.stop());
 
-function newDevice() {
-  const db = new DatabaseSync(":memory:");
+function newDevice(db = new DatabaseSync(":memory:")) {
   return () => sqliteStorage((sql, params) => db.prepare(sql).all(...params));
 }
 
@@ -142,8 +141,8 @@ test.each([false, true])("a failed tab writes again once the leader (failed: %s)
 });
 
 /** Tabs of one device. While `fails` gives a promise for a transaction, that fails once the promise resolves. */
-function fullDevice(change: Partial<StorageDriver> = {}) {
-  const own = newDevice()();
+function fullDevice(change: Partial<StorageDriver> = {}, db?: InstanceType<typeof DatabaseSync>) {
+  const own = newDevice(db)();
   let opened: Promise<StorageDatabase> | undefined;
   const noRoom = () => Promise.reject(new DOMException("no room", "QuotaExceededError"));
   return function newTab(fails?: (mode: string) => Promise<void> | false) {
@@ -482,4 +481,74 @@ test("a client whose file is no database rejects writes, says to delete it, and 
   await client.close();
   expect(outcome).toMatchObject({ status: "rejected", code: "storage", message: expect.stringContaining("delete") });
   expect(readFileSync(`${folder}/db`, "utf8")).toBe(encrypted);
+});
+
+test("a tab does not overtake its own queue because another has cleared the note", async () => {
+  fakeLocks();
+  let broken = false;
+  const tab = fullDevice({ queueNote: { get: () => false, set() {} } })(() => broken && Promise.resolve());
+  await tab.catchUp();
+  tab.setOffline(true);
+  await tab.update("issue", { id: 110, title: "earlier" }).queued;
+  broken = true;
+  const later = tab.update("issue", { id: 110, title: "later" });
+  await later.queued;
+  tab.setOffline(false);
+  expect(await later.outcome).toMatchObject({ status: "rejected", code: "storage" });
+});
+
+test("the leader stores the rows again that a tab in memory has deleted", async () => {
+  fakeLocks();
+  const db = new DatabaseSync(":memory:");
+  const newTab = fullDevice({}, db);
+  const leader = newTab();
+  await leader.preload(queries(schema).issue).complete;
+  let full = false;
+  const other = newTab((mode) => full && mode !== "read" && !(full = false) && Promise.resolve());
+  await other.catchUp();
+  full = true;
+  await other.update("issue", { id: 110, title: "from memory" }).outcome;
+  expect(other.status.current.storage).toBe("memory");
+  await expect.poll(() => db.prepare("SELECT 1 FROM levada WHERE value LIKE '%issue 29%'").all()).toHaveLength(1);
+});
+
+test("a browser's rows are not written a second time while it has a queue", async () => {
+  fakeLocks();
+  const db = new DatabaseSync(":memory:");
+  const newTab = fullDevice({}, db);
+  const base = () => db.prepare("SELECT min(key) AS key FROM levada WHERE store = 'log'").get().key;
+  const first = newTab();
+  await first.preload(queries(schema).issue).complete;
+  await first.delete("issue", { id: 229 }).outcome;
+  first.setOffline(true);
+  await first.update("issue", { id: 110, title: "queued" }).queued;
+  await first.close();
+  const before = base();
+
+  const next = newTab();
+  next.setOffline(true);
+  await expect.poll(() => next.status.current.connection).toBe("offline");
+  await next.update("issue", { id: 110, title: "queued too" }).queued;
+  expect(base()).toBe(before);
+  next.setOffline(false);
+  await expect.poll(base).not.toBe(before);
+});
+
+test("a tab with no listener leaves another tab's rejection to the next page", async () => {
+  fakeLocks();
+  const newTab = fullDevice();
+  const dashboard = newTab();
+  await dashboard.catchUp();
+  dashboard.setOffline(true);
+  const editor = newTab();
+  await editor.update("issue", { id: 1, title: "an hour's work" }).queued;
+  await editor.close();
+  dashboard.setOffline(false);
+  await dashboard.catchUp();
+  await dashboard.close();
+  const heard: unknown[] = [];
+  const next = newTab();
+  next.onFailedWrite(({ ops }) => heard.push(ops![0]!.row.title));
+  await next.catchUp();
+  expect(heard).toEqual(["an hour's work"]);
 });

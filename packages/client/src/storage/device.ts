@@ -70,7 +70,9 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
     const mode = precious ? "durable write" : commit || given ? "write" : "read";
     let id = known?.id;
     let news: News | undefined;
-    const mustRead = look || given || adds.length > 0 || doubted.size > 0 || isCleared || !id;
+    // Only the database can say that a queue has ended, since another tab may have added to it.
+    const endsQueue = seen.last > seen.settled && commit?.state.settled === seen.last;
+    const mustRead = look || endsQueue || given || adds.length > 0 || doubted.size > 0 || isCleared || !id;
     if (commit?.state.commits === seen.commits + 1 && !mustRead)
       news = await db?.transaction(mode, (tx) => justCommit(request, commit, tx)).catch(() => undefined);
     const reachedCommit: boolean[] = []; // by attempt

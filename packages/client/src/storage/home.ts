@@ -25,8 +25,13 @@ type Exchanged = readonly [news?: News, error?: unknown];
 
 export type Home = ReturnType<typeof newHome>;
 
-/** `announce` is given each commit of a drain, before its writes are deleted. */
-export function newHome(name: string, driver: StorageDriver | undefined, announce: (commit: Commit) => void) {
+/** `announce` is given each commit of a drain, before its writes are deleted. `dropped` follows a deletion of the rows. */
+export function newHome(
+  name: string,
+  driver: StorageDriver | undefined,
+  announce: (commit: Commit) => void,
+  dropped: () => void,
+) {
   let device: Device | undefined;
   /** What takes the device's place: a drain of it, or memory. */
   let instead: ReturnType<typeof drain> = inMemory(firstState);
@@ -41,6 +46,9 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
 
   const noted = (error?: unknown) => driver?.queueNote?.get(name, error);
   const note = (queued: boolean, tentative?: boolean) => loggedOut || driver?.queueNote?.set(name, queued, tentative);
+
+  /** Tabs race to set the note, so it does not prove that a queue which this tab has seen has left the database. */
+  const mayHaveQueue = (error: unknown) => (error === cleared ? noted() : noted() || undefined);
 
   /** The number of the last queued write, or 0. */
   const lastQueued = (upTo?: number) =>
@@ -75,7 +83,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
     try {
       return await device!.exchange(request);
     } catch (error) {
-      if (!commit || !isFull(error)) throw error;
+      if (!commit || !(isFull(error) || commit.snapshot)) throw error;
     }
     wantsReserve = false;
     await device!.delete(dropReserve);
@@ -87,7 +95,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
   async function forgetRows(): Promise<void> {
     clearTimeout(timer);
     rows = "dropped";
-    await (dropping = device?.delete(dropRows).catch((error) => {
+    await (dropping = device?.delete(dropRows).then(dropped, (error) => {
       if (error === cleared) return;
       rows = "outdated";
       timer = setTimeout(forgetRows, RETRY_MS);
@@ -111,7 +119,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
           news ??= await makingRoom(request);
           const waiting = news.last > news.state.settled;
           // A new tab may find the database empty because it was cleared, while the leader is still sending the queue.
-          if (waiting || led || news.state.settled > seen.settled) note(waiting);
+          if (waiting || (!news.unread && (led || news.state.settled > seen.settled))) note(waiting);
         } catch (refusal) {
           const deletes = refusal === cleared || (commit && isFull(refusal));
           if (!led || !deletes || device!.doubted.size > 0) throw refusal;
@@ -180,8 +188,9 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
       await device!.run("write", takeReserve).catch(() => {});
     },
 
-    /** Whether the device has a queue, by the database or else by the note. It is undefined if neither can tell. */
-    hasQueue: () => lastQueued().then(Boolean, () => noted()),
+    /** Whether the device has a queue. It is undefined if that is not certain. */
+    hasQueue: () => lastQueued().then(Boolean, mayHaveQueue),
+    noted,
 
     /** Goes on in memory, since the device could not be read at the start. Only making a new database needs room. */
     async neverRead(error: unknown): Promise<void> {
@@ -197,7 +206,7 @@ export function newHome(name: string, driver: StorageDriver | undefined, announc
       // What other tabs queue from now on does not hold this one up.
       let upTo: number | undefined;
       async function isBehind(): Promise<boolean> {
-        if (upTo !== 0) upTo = await lastQueued(upTo).catch(() => ((noted() ?? unsettled) ? upTo : 0));
+        if (upTo !== 0) upTo = await lastQueued(upTo).catch((error) => ((mayHaveQueue(error) ?? unsettled) ? upTo : 0));
         return upTo !== 0;
       }
       const sent = Math.max(last, state.settled);

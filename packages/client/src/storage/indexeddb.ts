@@ -23,15 +23,20 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
 /** The errors with which a database could not be made, as on a full disk. A page that starts with one has no queue before it. */
 const neverMade = new WeakSet<object>();
 
-/** The note is there also while nothing is queued, and keeps its length, so that it can be changed when there is no room. */
+const tentativeKey = (name: string) => `${name} adding`;
+
+/**
+ * The note is there also while nothing is queued, and keeps its length, so that it can be changed when there is no room.
+ * A tab may have an old copy of it, so a tentative note has a key of its own, and taking that back undoes nothing else.
+ */
 const queueNote: NonNullable<StorageDriver["queueNote"]> = {
-  set: (name, queued, tentative) =>
-    attempt(() => {
-      if (!tentative || localStorage.getItem(name) !== "1")
-        localStorage.setItem(name, queued ? (tentative ? "2" : "1") : "0");
-    }),
+  set(name, queued, tentative) {
+    if (tentative && queued && attempt(() => (localStorage.setItem(tentativeKey(name), "1"), true))) return;
+    if (queued || !tentative) attempt(() => localStorage.setItem(name, queued ? "1" : "0"));
+    attempt(() => localStorage.removeItem(tentativeKey(name)));
+  },
   get(name, error) {
-    const note = attempt(() => localStorage.getItem(name));
+    const note = attempt(() => localStorage.getItem(tentativeKey(name)) ?? localStorage.getItem(name));
     if (note) return note !== "0";
     if (neverMade.has(error as object)) return false;
     // The app may have cleared the note, so a queue is assumed, unless IndexedDB is missing or forbidden.
@@ -88,7 +93,8 @@ export const indexedDBStorage: StorageDriver = {
       // A browser aborts the requests that it has while it clears the site's data.
       if (globalThis.indexedDB) await remove().catch(remove);
     } finally {
-      attempt(() => localStorage.removeItem(name)); // only now has every tab stopped setting it
+      // Only now has every tab stopped setting them.
+      for (const key of [name, tentativeKey(name)]) attempt(() => localStorage.removeItem(key));
     }
   },
 };
@@ -168,8 +174,13 @@ async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) =>
     abort(tx);
     throw late ?? tx.error ?? error;
   }
-  if (!(await committed)) throw late ?? tx.error ?? new Error("the transaction was aborted");
+  if (!(await committed)) throw late ?? errorOf(tx) ?? new Error("the transaction was aborted");
   return value;
+}
+
+/** Chromium keeps a long value in a file, and aborts with a `DataError` if that does not fit. A bad key would throw at once. */
+function errorOf({ error }: IDBTransaction) {
+  return error?.name === "DataError" ? new DOMException(error.message, "QuotaExceededError") : error;
 }
 
 function operations(tx: IDBTransaction): StorageTransaction {

@@ -114,7 +114,7 @@ export async function justCommit(request: Request, commit: Commit, tx: StorageTr
   before.catch(() => {}); // nothing else waits for it if a write throws
   write(request, commit, seen.settled, tx);
   if ((await before).commits !== seen.commits) throw new Error("another tab has committed");
-  return { ...commit, writes: new Map(), last: seen.last };
+  return { ...commit, writes: new Map(), last: seen.last, unread: true };
 }
 
 /** It can be repeated after a commit in doubt: a write is known by its name, and a commit by its number. */

@@ -136,6 +136,8 @@ export interface News {
   readonly gone?: ReadonlyMap<number, Settlement | undefined>;
   /** The temporary ids that any page has given out. */
   readonly given?: readonly Span[];
+  /** The commit was made without a look at other tabs' writes. */
+  readonly unread?: boolean;
   /** The commit was not made, since another tab has made one. */
   readonly conflict?: boolean;
   /** The stored state was unreadable, and `state` starts anew. */

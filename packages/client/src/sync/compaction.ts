@@ -1,21 +1,29 @@
 /** Decides when a snapshot replaces the stored log: once the log is slow to read, or has kept departed rows for too long. It also keeps the preview of a large replica current. */
+import { forEachItem } from "../replica/bytes.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Row, Table } from "../replica/table.ts";
 import { checksum } from "../storage/records.ts";
 import type { GroupState, Preview } from "../storage/storage.ts";
-import type { Entry, Held } from "./held.ts";
+import type { Held } from "./held.ts";
 import { LEAST_LOG_COST, LOG_ENTRY_COST, PREVIEWED_BYTES, PREVIEW_GAP_MS, RESIDUE_MS } from "./limits.ts";
 
-export type ShownRows = readonly [rows: readonly (readonly [Table, Row])[], queries: readonly string[]];
+export type ShownRows = readonly [
+  rows: readonly (readonly [Table, Row])[],
+  queries: readonly string[],
+  tables: ReadonlySet<number>,
+];
 
 export type Compaction = ReturnType<typeof newCompaction>;
 
 /** It keeps `logCost`, `residue` and `preview` in the session's `state`. `commit` asks for a commit. */
 export function newCompaction(state: GroupState, commit: () => void) {
-  let demanded = (state.residue ??= state.logCost > 0);
+  let demanded = false;
+  let overdue = (state.residue ??= state.logCost > 0);
   let timer: ReturnType<typeof setTimeout> | undefined;
-  /** The rows of the preview that this session last stored. */
-  let previewed: readonly Entry[] | undefined;
+  /** The tables that the preview's queries read, if this session has stored it. */
+  let previewed: ReadonlySet<number> | undefined;
+  /** Those of the last commit. */
+  let { claims } = state;
   let previewDue = true;
   let previewTimer: typeof timer;
 
@@ -24,7 +32,13 @@ export function newCompaction(state: GroupState, commit: () => void) {
     state.preview = undefined; // it goes with the log
     previewDue = true;
     state.logCost = 0;
-    state.residue = demanded = false;
+    state.residue = demanded = overdue = false;
+  }
+
+  function outdatesPreview({ deletes, puts }: Change): boolean {
+    let touched = !previewed;
+    forEachItem(deletes + puts, (table) => (touched ||= previewed!.has(table)));
+    return touched;
   }
 
   const compaction = {
@@ -33,15 +47,19 @@ export function newCompaction(state: GroupState, commit: () => void) {
       commit();
     },
 
-    /** Counts the changes of a commit, and returns the snapshot that it is to have, if any. */
-    snapshotFor(changes: readonly Change[], held: Held | undefined): Change | undefined {
+    /**
+     * Counts the changes of a commit, and returns the snapshot that it is to have, if any. A snapshot needs room for all the
+     * rows a second time, so while filling the disk could cost a queue, there is one only if a tab cannot do without.
+     */
+    snapshotFor(changes: readonly Change[], held: Held | undefined, queueAtRisk: boolean): Change | undefined {
       // A row that is still held takes no longer to read from the log than from a snapshot.
       for (const { layout, deletes } of changes) {
         if (layout) beginLog();
         else state.logCost += deletes.length + LOG_ENTRY_COST;
       }
       if (held) [state.logCost, held.wasted] = [state.logCost + held.wasted, 0];
-      const due = held && (demanded || state.logCost > Math.max(held.bytes / 2, LEAST_LOG_COST));
+      const wanted = held && (overdue || state.logCost > Math.max(held.bytes / 2, LEAST_LOG_COST));
+      const due = held && (demanded || (wanted && !queueAtRisk));
       if (due) beginLog();
       // The changes are stored beside a snapshot too, for the tabs that are up to date.
       state.residue ||= changes.some(({ deletes }) => deletes.length > 0);
@@ -50,13 +68,20 @@ export function newCompaction(state: GroupState, commit: () => void) {
 
     /**
      * To be called for each commit, once that has its number. Returns the preview that it is to store, if any. A commit
-     * that changes a row of the stored preview leaves that invalid, until it is stored anew a little later.
+     * that changes a table of the stored preview leaves that invalid, until it is stored anew a little later.
      */
-    previewFor(changed: boolean, held: Held | undefined, shown: () => ShownRows): Preview | undefined {
-      if (state.preview && (!changed || (previewed && held?.holds(previewed)))) state.preview++;
+    previewFor(
+      changes: readonly Change[],
+      held: Held | undefined,
+      shown: () => ShownRows | undefined,
+    ): Preview | undefined {
+      if (state.claims !== claims || !state.preview || changes.some(outdatesPreview)) state.preview = undefined;
+      else state.preview++;
+      ({ claims } = state);
       if (!held || held.bytes < PREVIEWED_BYTES) return undefined;
       // The tab does not yet show this commit's changes, so it could not name the rows that they bring into its lists.
-      if (!previewDue || changed) {
+      const lists = previewDue && !changes[0] && shown();
+      if (!lists) {
         previewTimer ??= setTimeout(() => {
           previewTimer = undefined;
           previewDue = true;
@@ -65,9 +90,12 @@ export function newCompaction(state: GroupState, commit: () => void) {
         return undefined;
       }
       previewDue = false;
-      const [rows, queries] = shown();
-      previewed = rows.flatMap(([table, row]) => table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)));
-      const [preview, before] = [{ ...held.snapshot(previewed), queries }, state.preview];
+      const [rows, queries, tables] = lists;
+      previewed = tables;
+      const entries = rows.flatMap(([table, row]) =>
+        table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)),
+      );
+      const [preview, before] = [{ ...held.snapshot(entries), queries }, state.preview];
       state.preview = checksum(preview) + state.commits;
       return state.preview === before ? undefined : preview;
     },
@@ -76,7 +104,7 @@ export function newCompaction(state: GroupState, commit: () => void) {
     stored({ residue }: GroupState): void {
       if (!residue) return;
       state.residue = true;
-      timer ??= setTimeout(() => compaction.demand(), RESIDUE_MS);
+      timer ??= setTimeout(() => ((overdue = true), commit()), RESIDUE_MS);
     },
 
     stop(): void {

@@ -241,10 +241,6 @@ export class Held {
     return attempt(() => this.#rows.get(item(table, this.#keyCells(table, row)))) ?? [];
   }
 
-  holds(rows: readonly Entry[]): boolean {
-    return rows.every((entry) => this.#rows.get(entry.key) === entry);
-  }
-
   snapshot(rows: readonly Entry[] = this.#all()): Change {
     return { layout: this.layout, deletes: "", puts: rows.map(({ table, row }) => item(table.id, row)).join("") };
   }

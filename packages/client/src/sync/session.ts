@@ -43,8 +43,10 @@ export interface SessionStart {
   readonly queries: readonly string[];
   readonly writes: StoredWrites;
   readonly offline: boolean;
-  /** The first few lists that the tab shows. */
-  shown(): ShownRows;
+  /** The first few lists that the tab shows, unless those are not just stored rows. */
+  shown(): ShownRows | undefined;
+  /** The storage is a browser's, which may delete it once the disk is full. */
+  readonly evictable: boolean;
   /** There is something for `take`. */
   wake(): void;
   report(connection: Connection): void;
@@ -470,9 +472,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (!reserved && !dirty) return undefined;
       const open = queries.take();
       if (open && patched) state.verdicts = queries.verdicts();
-      const snapshot = compaction.snapshotFor(changes, held);
+      const queued = host.writes.last() + adding > state.settled;
+      const snapshot = compaction.snapshotFor(changes, held, queued && host.evictable);
       state.commits++;
-      const preview = compaction.previewFor(changes.length > 0, patched ? held : undefined, host.shown);
+      const preview = compaction.previewFor(changes, patched && !queued ? held : undefined, host.shown);
       const commit = { state: { ...state }, changes, snapshot, preview, outcomes: outbox.outcomes, queries: open };
       changes = [];
       outbox.outcomes = new Map();

@@ -11,6 +11,7 @@ import type { StorageDriver } from "../storage/driver.ts";
 import { newLead, type Lead } from "./lead.ts";
 import type { SessionConfig } from "../sync/session.ts";
 import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
+import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
 import { newHome } from "../storage/home.ts";
 import type { StoredPreview } from "../storage/records.ts";
@@ -46,7 +47,12 @@ export const groups = new WeakMap<object, Group>();
 export function joinGroup(config: GroupConfig): Group {
   const { name, driver } = config;
   const run = newRun();
-  const home = newHome(name, driver, (commit) => lead.announce(commit));
+  const home = newHome(
+    name,
+    driver,
+    (commit) => lead.announce(commit),
+    () => driver!.sharedByTabs && postOnce(name, { type: "dropped" }),
+  );
   const screen: Screen = new Screen(config, run.tab, () => lead.setInterests());
   const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);

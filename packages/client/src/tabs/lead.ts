@@ -44,6 +44,20 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
   let lastChoice: (TabMessage & { type: "offline" }) | undefined;
   /** The step at which this tab last asked the leader to rewrite the rows. If that did not help, asking again will not. */
   let askedForRowsAt: number | undefined;
+  /** Another tab has deleted the stored rows, or may have, and this one has not stored them since. */
+  let rowsMissing = false;
+
+  function missRows(): void {
+    rowsMissing = true;
+    restoreRows();
+  }
+
+  /** The other tab has shown later rows than a leader that is not online has, and a reload must not bring those back. */
+  function restoreRows(): void {
+    if (!rowsMissing || !lead.session || shown.connection !== "online") return;
+    rowsMissing = false;
+    lead.session.rewrite();
+  }
 
   function setLeading(leading: boolean): void {
     lead.leading = leading;
@@ -51,7 +65,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     if (!leading) {
       nextToken.current = undefined;
       lead.hangUp();
-      tabs?.post({ type: "ask" });
+      lead.ask();
     }
     wake();
   }
@@ -72,7 +86,10 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         return callEach(lead.seats, () => message.message);
       case "damaged":
         return lead.session?.rewrite();
+      case "dropped":
+        return missRows();
       case "drained":
+        missRows();
         return hearDrain(lead.drained, message);
       case "ask":
         if (!lead.leading) return;
@@ -143,6 +160,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     /** This tab's seats in rooms (seat.ts). Each hears all that the node says of presence. */
     seats: new Set<(message: object) => void>(),
     forSeat: (message: object) => tellAll({ type: "toNode", message }),
+    ask: () => tabs?.post({ type: "ask" }),
 
     async join(name: string): Promise<void> {
       tabs = await joinTabs(name, tab, {
@@ -150,7 +168,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         leading: setLeading,
       });
       if (offline) lead.setOffline(true);
-      tabs.post({ type: "ask" });
+      lead.ask();
       lead.setInterests();
     },
 
@@ -232,12 +250,14 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         writes,
         offline,
         wake,
-        shown: screen.watches.shown,
+        shown: () => (screen.sound && !screen.pending[0] ? screen.watches.shown() : undefined),
+        evictable: !!tabs,
         toSeats: (message) => tellAll({ type: "toSeats", message }),
         report: (connection) => {
           if (!differ(shown, connection)) return;
           tell(connection);
           show(connection);
+          restoreRows();
         },
       });
       tabs?.post({ type: "elected" });

@@ -57,11 +57,10 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
 /** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */
 function takeWrites(screen: Screen, parse: Parse, { writes, state, last }: News, durable: boolean): void {
   const own = screen.pending.filter((write) => write.number === undefined).reverse();
-  const inherited = screen.status.current.storage === "loading";
   const theirs: PendingWrite[] = [];
   for (const [number, json] of writes) {
     if (json === undefined || json !== own.at(-1)?.json) {
-      theirs.push({ ...parse(number, json), inherited });
+      theirs.push(parse(number, json));
       continue;
     }
     const write = own.pop()!;

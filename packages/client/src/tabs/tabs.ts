@@ -22,6 +22,8 @@ const isStuck = ({ connection, error }: Connection) =>
 export type TabMessage =
   /** From any tab. */
   | { readonly type: "stored" }
+  /** From a tab that has gone on in memory, and deleted the stored rows. */
+  | { readonly type: "dropped" }
   /** Tabs repeat the latest that they know of, and `at` says which that is. */
   | { readonly type: "offline"; readonly offline: boolean; readonly at: number }
   /** To the leader. */
@@ -43,6 +45,13 @@ export type TabMessage =
 export interface TabListener {
   heard(message: TabMessage): void;
   leading(leading: boolean): void;
+}
+
+/** For a tab that has left the others. */
+export function postOnce(name: string, message: TabMessage): void {
+  const channel = new BroadcastChannel(name);
+  channel.postMessage(message);
+  channel.close();
 }
 
 export type Tabs = Awaited<ReturnType<typeof joinTabs>>;
@@ -113,7 +122,8 @@ export async function joinTabs(name: string, tab: string, listener: TabListener)
     },
   };
   channel.onmessage = ({ data }: MessageEvent<TabMessage>) => {
-    if (asleep && data.type !== "drained") return; // Chromium delivers messages to a frozen page, which can do nothing else
+    // Chromium delivers messages to a frozen page, which can only take note.
+    if (asleep && data.type !== "drained" && data.type !== "dropped") return;
     if (data.type === "connection") {
       if (data.connection.connection === "online") tried = false;
       if (tried || !isStuck(data.connection)) unanswered = 0;

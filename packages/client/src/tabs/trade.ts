@@ -191,12 +191,15 @@ export function newTrader(
     const refused = offered.filter((write) => write.number === undefined);
     const draining = home.where === "draining";
     if (!stalled && !draining && refused.length === 0) return retryLater();
-    const sentByOthers = !owed && !((await home.hasQueue()) ?? !(lead.settled >= last));
+    const sentByOthers = !owed && !((await home.hasQueue()) ?? !heardOfEnd());
     const inDoubt = unstored().some(({ json }) => home.doubts(json!));
     if (error === superseded || (!inDoubt && (!hasQueue() || (stalled && sentByOthers))))
       return leave(hasQueue() && !sentByOthers);
     // A write may wait in memory for a queue that is on its way out. Behind any other, it would wait until it was lost.
-    const moving = !stalled && (lead.leading ? draining || error === cleared || isFull(error) : sentByOthers);
+    const awaitsLeader = stalled && !lead.leading && home.noted() === false;
+    const moving =
+      awaitsLeader || (!stalled && (lead.leading ? draining || error === cleared || isFull(error) : sentByOthers));
+    if (awaitsLeader) lead.ask();
     for (const write of refused) {
       write.waits ||= moving || write.body.barrier || home.doubts(write.json!);
       write.promises?.queued(false);
@@ -210,6 +213,12 @@ export function newTrader(
     );
     status.tell();
     if (stalled || !draining) retryLater();
+  }
+
+  /** Whether a leader has said that this tab's queue is settled. One that drains says so before it deletes, and then clears the note. */
+  function heardOfEnd(): boolean {
+    const drained = ({ number, body }: PendingWrite) => !number || lead.drained.has(body.name);
+    return lead.settled >= last || (home.noted() === false && screen.pending.every(drained));
   }
 
   async function leave(unsettled: boolean): Promise<void> {

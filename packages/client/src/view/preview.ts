@@ -15,10 +15,12 @@ const BYTES_PER_ROW = 64;
 export function toPreview(watches: Iterable<{ readonly key: string; readonly view?: View | undefined }>) {
   const taken: [Table, Row][] = [];
   const keys: string[] = [];
+  const tables = new Set<number>();
   let bytes = 0;
   const fits = ({ plan, lists, below }: Level): boolean =>
     !plan.aggregate &&
     !plan.subqueries[0] &&
+    tables.add(plan.table.layout.id) &&
     [...lists.values()].every(({ window }) =>
       window.rows.every(
         (row, i) =>
@@ -34,5 +36,5 @@ export function toPreview(watches: Iterable<{ readonly key: string; readonly vie
     else [taken.length, bytes] = before;
     if (bytes > ENOUGH_BYTES) break;
   }
-  return [taken, keys] as const;
+  return [taken, keys, tables] as const;
 }

@@ -19,8 +19,9 @@ import { reportStatus } from "../report.ts";
 import { inSlices } from "../slices.ts";
 import { floors, newFloor } from "./floor.ts";
 import {
-  firstState,
+  OUTCOMES_KEPT,
   basisOf,
+  firstState,
   type Failure,
   type GroupState,
   type Preview,
@@ -44,8 +45,6 @@ export interface PendingWrite extends Guessable {
   step?: number;
   /** Set if the write may yet be withdrawn. It is stored only once this has given no reason for that. */
   readonly objection?: Promise<Problem | undefined> | undefined;
-  /** Set if the page found it on the device when it loaded. */
-  readonly inherited?: boolean;
   /** Set if this tab made the write. */
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
 }
@@ -84,7 +83,8 @@ export class Screen {
   readonly #app: App;
   readonly #floor = newFloor(this);
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
-  /** Failed writes of earlier pages, by number, which wait for its first listener. */
+  #hadListener = false;
+  /** Failed writes, by number, which wait for the page's next listener. */
   readonly missed = new Map<number, FailedWrite>();
   /** Those of them that a listener has heard of, which storage has yet to mark. */
   readonly heard: number[] = [];
@@ -245,17 +245,19 @@ export class Screen {
     callEach(firstToHear, () => {});
     tell();
     this.status.tell();
-    for (const [{ promises, body, inherited, number }, outcome] of outcomes) {
+    for (const [{ promises, body, number }, outcome] of outcomes) {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
       if (outcome.status === "saved" || this.ended) continue;
-      if (inherited) this.miss(number!, body, outcome);
+      // An app that has never listened here learns of this page's own writes by their outcomes.
+      if (number && (!promises || this.#hadListener)) this.miss(number, body, outcome);
       else this.report(body, outcome);
     }
   }
 
   /** Calls `wake` if failures were waiting for a listener, since storage must then learn of `heard`. */
   onFailedWrite(listener: (write: FailedWrite) => void, wake: () => void): () => void {
+    this.#hadListener = true;
     queueMicrotask(() => {
       if (this.#failureListeners.size === 0) return;
       for (const [number, write] of this.missed) {
@@ -268,9 +270,10 @@ export class Screen {
     return listen(this.#failureListeners, listener);
   }
 
-  /** Reports the failure of an earlier page's write, which may come before this page has a listener. */
+  /** Reports a failure, and keeps it if this page has no listener just now. */
   miss(number: number, body: WriteBody, failure: Failure, logged?: boolean): void {
     if (this.#failureListeners.size === 0) this.missed.set(number, { ...failure, ...contentsOf(body) });
+    if (this.missed.size > OUTCOMES_KEPT) this.missed.delete(this.missed.keys().next().value!);
     this.report(body, failure, logged);
   }
 
