@@ -34,10 +34,10 @@ const apps = {
     import { levada, useQuery } from "@levada/vue";
     const setup = () => ((globalThis.first = useQuery(query).data.value), () => null);
     createApp({ setup }).use(levada, scope).mount(document.body);`,
-  Solid: `import { createComponent, createRoot } from "solid-js";
+  Solid: `import { createComponent, render } from "solid-js/web";
     import { LevadaProvider, useQuery } from "@levada/solid";
     const Form = () => void (globalThis.first = useQuery(() => query).data);
-    createRoot(() => createComponent(LevadaProvider, { ...scope, get children() { return createComponent(Form, {}); } }));`,
+    render(() => createComponent(LevadaProvider, { ...scope, get children() { return createComponent(Form, {}); } }), document.body);`,
   Svelte: `${compile(sveltePage, { name: "Page", generate: "client" }).js.code}
     import { flushSync, mount } from "svelte";
     const { edit } = mount(Page, { target: document.body });
