@@ -120,6 +120,55 @@ func TestARestoreWithoutTheSchemaLevadaKeepsTheBackendsGrants(t *testing.T) {
 		levada.report('1:0:0:c', '{}')`)
 }
 
+func TestANodeThatNeverHadTheSlotKeepsTheBackendsGrantsToo(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 2})
+	w.must(w.Nodes[1].Stop())
+	w.exec("CREATE ROLE backend; GRANT EXECUTE ON FUNCTION levada.claim(text) TO backend")
+	w.connect(1, client.Options{}).save(client.Insert("note", note(1001, 1, "node 0 has the slot")))
+	w.restart(w.Nodes[1])
+	w.until("it has found the slot taken, and reads along", func() bool {
+		return w.value("SELECT count(*) FROM pg_replication_slots") == "2"
+	})
+	w.Nodes[1].Pause()
+	w.Nodes[0].Kill()
+	w.restore("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'levada-%'; " + dropLevada)
+	w.resume("--wait=0")
+	w.Nodes[1].Resume()
+	w.until("the backend may claim", func() bool {
+		return w.value("SELECT has_function_privilege('backend', 'levada.claim(text)', 'execute')") == "true"
+	})
+}
+
+func TestANodeWithAnEmptyFolderSyncsNoColumnThatARestoreBringsBack(t *testing.T) {
+	t.Parallel()
+	for name, open := range map[string]func(*world){
+		"until a node has its folder": func(w *world) { w.restart(w.Nodes[1]) },
+		"until the table has a list": func(w *world) {
+			w.writeFile(bank.but(`"note": {}`, `"note": {"columns": ["id", "team", "body"]}`).but(`"member": {}`, `"member": {"columns": ["team", "person"]}`))
+			w.levada("apply", "--upstream", w.Upstream).want(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 2})
+			w.must(w.Nodes[1].Stop())
+			w.must(w.Nodes[0].Wipe())
+			w.restore(dropLevada + "ALTER TABLE note ADD salary int DEFAULT 1")
+			w.resume("--wait=0")
+			w.restart(w.Nodes[0])
+			u := w.connect(1, client.Options{Addrs: w.Addrs()[:1]})
+			notes := u.open(teamNotes, u.team())
+			u.refused(notes, protocol.Migrating, "levada apply")
+			w.until("the status says why", func() bool {
+				return strings.Contains(w.levada("status", "--admin", w.Nodes[0].Admin).text, "never synced")
+			})
+			open(w)
+			u.agree(notes, "SELECT id, team, body FROM note WHERE team = 1 ORDER BY id")
+		})
+	}
+}
+
 func TestARestoreWithoutTheSchemaLevadaSyncsNoExcludedColumnUnderItsOldName(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.but(`"columns": ["id", "team", "balance"]`, `"exclude": ["pin"]`), devcluster.Options{})

@@ -17,6 +17,7 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -188,6 +189,32 @@ func TestAWriteFromALostHistoryDoesNotReachATableThatIsMadeAgain(t *testing.T) {
 	online.Store(true)
 	if err := queued.Wait(w.ctx()); codeOf(err) != protocol.MissingID {
 		t.Errorf("its outcome is %v", err)
+	}
+}
+
+func TestAWriteFromBeforeALossyFailoverReachesOnlyTheRowsThatTheStandbyHad(t *testing.T) {
+	t.Parallel()
+	w, moveName := startAtMovableName(t, lending)
+	var online atomic.Bool
+	u := w.connectWhile(1, &online)
+	shown := u.complete(books, nil)
+	insert, _ := client.InsertNew("book", "id", nil)
+	u.save(insert)
+	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
+	w.must(next.Promote(w.ctx()))
+	const more = "INSERT INTO book (title) SELECT '' FROM generate_series(1, 50)" // a promotion skips up to 32 ids
+	w.exec(more)
+	w.must(next.Exec(w.ctx(), "app", more))
+	u.agree(shown, "SELECT * FROM book ORDER BY id")
+	online.Store(false)
+	w.Nodes[0].Kill()
+	kept, lost := u.write(client.Delete("book", client.Values{"id": 1})), u.write(client.Delete("book", client.Values{"id": 50}))
+	w.Postgres.Kill()
+	moveName(next)
+	w.restart(w.Nodes[0])
+	online.Store(true)
+	if w.must(kept.Wait(w.ctx())); codeOf(lost.Wait(w.ctx())) != protocol.MissingID {
+		t.Errorf("the delete of a lost row ended with %v", lost.Wait(w.ctx()))
 	}
 }
 

@@ -35,7 +35,7 @@ func resumeCommand() *cobra.Command {
 				return err
 			}
 			r.CheckRules, r.InstallLedger = c.CheckRules, func(ctx context.Context) error { return write.Install(ctx, url) }
-			r.Mutators = c.Mutators.URL != ""
+			r.Mutators, r.StandbyPatience, db.FailoverMayLoseWrites = c.Mutators.URL != "", standbyPatience, c.FailoverMayLoseWrites
 			expired, err := r.Resume(ctx, db)
 			if err != nil {
 				return err
@@ -48,7 +48,7 @@ func resumeCommand() *cobra.Command {
 				fmt.Println("A node has moved the sequences past every id that it has seen. Your app may insert rows again.")
 			} else if !r.Migrated {
 				fmt.Println("No node has moved the sequences on yet. Before your app inserts rows, start a node that has its " +
-					"data folder, and wait until that node is ready.")
+					"data folder, and wait until that node is ready. If one is running, its log names any sequence that it may not move.")
 			}
 			return nil
 		},

@@ -155,7 +155,8 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
 		`+TurnSQL+`;
 		`+unmarkSQL+`;
-		update levada.synced set note = note - 'held' where note->'held' = 'true';
+		update levada.synced set note = note - 'held'
+		where note->'held' = 'true' and (note->'blind' = 'true') is not true;
 		delete from levada.sealed; delete from levada.sealed_part;
 		insert into levada.sealed select s.*
 		from levada.synced, levada.seal_of(note->'wanted', (levada.table_shape(note->'wanted')->>'oid')::oid) s

@@ -145,13 +145,13 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 		return nil, nil
 	}
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, "update levada.seal set moved = true"); err != nil { // first, so that nodes take turns
+		if _, err := tx.Exec(ctx, "select from levada.seal for no key update"); err != nil { // first, so that nodes take turns
 			return err
 		}
 		if _, err := tx.Exec(ctx, noteGivenSQL, m.list(), m.line.History); err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, `with s as (`+sequencesSQL+`),
+		err := tx.QueryRow(ctx, `with s as (`+sequencesSQL+`),
 			m as (select * from jsonb_to_recordset($1) m("Table" text, "Column" text, "Sequence" text, "Falls" boolean, "Highest" bigint)),
 			marked as materialized (
 				select sequence, way * "Highest" as reached from (
@@ -160,6 +160,10 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 				where (way < 0) = ("Falls" is true))
 			select array_agg(format('SELECT setval(%L, %s)', sequence, reached)) from marked
 			where not levada.move_past(sequence, reached)`, m.list()).Scan(&denied)
+		if err == nil && denied == nil {
+			_, err = tx.Exec(ctx, "update levada.seal set moved = true")
+		}
+		return err
 	})
 	return denied, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -54,9 +55,15 @@ func (in *Installation) identify(ctx context.Context, conn *pgx.Conn) (Identity,
 	return id, err
 }
 
-// RecallColumns takes the schema of a node's copy. An installation over a backup takes every table for new, and so admits
-// all the columns of one that has no list. The backup may have a secret column that was since dropped. So the first node
-// that has a copy of the former installation makes each column wait that its copy lacks.
+// doubtColumnsSQL follows an installation over a backup, which takes every table for new, and so admits all the columns of
+// one that has no list. The backup may have a secret column that was since dropped. So levada.hold closes each such table,
+// until it gets a list or RecallColumns has spoken for it.
+const doubtColumnsSQL = `with told as (update levada.seal set blind = false where blind returning one)
+	update levada.synced set note = note || '{"blind": true}' from told where note->'wanted' <> 'null' and not levada.lists_columns(note->'wanted');
+	select levada.renote(name, '{}', false) from levada.synced where ` + blindSQL
+
+// RecallColumns takes the schema of a node's copy. If that has a closed table, it is of the former installation. Each
+// column that the copy lacks then waits, and the tables are opened.
 func RecallColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {
 	columns := map[string][]string{}
 	for _, t := range had.Tables { // a table that is being backfilled is there twice
@@ -65,22 +72,33 @@ func RecallColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {
 		}
 	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-		var narrowed []string
-		err := tx.QueryRow(ctx, `with told as (update levada.seal set blind = false where blind returning one),
-			unknown as (
-				select name, array_agg(c) names from told, jsonb_each($1) had join levada.synced on name = had.key,
-					jsonb_object_keys(note->'admitted') c
-				where not had.value ? c and not note->'wanted' ? 'columns' group by name),
-			narrowed as (
-				update levada.synced s set note = note || jsonb_build_object('guarded', true, 'admitted', (note->'admitted') - names)
-				from unknown u where u.name = s.name returning s.name)
-			select array(table narrowed)`, columns).Scan(&narrowed)
-		if err == nil && len(narrowed) > 0 {
-			_, err = tx.Exec(ctx, `with ended as (insert into levada.ended (reason) values ('a backup has brought back columns'))
-				select levada.renote(name, '{}', false) from unnest($1::text[]) name`, narrowed)
+		var opened []string
+		err := tx.QueryRow(ctx, `with closed as (
+				select name, array(select c from jsonb_object_keys(note->'admitted') c where not $1::jsonb->name ? c) unknown
+				from levada.synced where `+blindSQL+`),
+			opened as (
+				update levada.synced s set note = note - 'blind' || case when unknown = '{}' then '{}'
+					else jsonb_build_object('guarded', true, 'admitted', (note->'admitted') - unknown) end
+				from closed c where c.name = s.name and `+blindSQL+` and $1 ?| array(select name from closed) returning s.name)
+			select array(table opened)`, columns).Scan(&opened)
+		if err == nil && len(opened) > 0 {
+			_, err = tx.Exec(ctx, `with ended as (insert into levada.ended (reason) values ('a node has said which columns were synced'))
+				select levada.renote(name, '{}', false) from unnest($1::text[]) name`, opened)
 		}
 		return err
 	})
+}
+
+const blindSQL = "note->'blind' = 'true' and note->'wanted' <> 'null'"
+
+func blindTablesNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
+	var names string
+	err := conn.QueryRow(ctx, "select coalesce(string_agg(name, ', ' order by name), '') from levada.synced where "+blindSQL).Scan(&names)
+	if names == "" {
+		return nil, err
+	}
+	return []Need{{Command: "levada apply", Why: "These restored tables are closed, since the backup may have columns that were never synced: " +
+		names + `. Start a node that has its data folder, or give each table a list of "columns"`}}, nil
 }
 
 // backends is the roles that may claim a mutator's write in one ledger.
@@ -111,6 +129,20 @@ func (p *pastTails) keepBackends(ctx context.Context, conn *pgx.Conn) error {
 		p.backends.Store(&now)
 	}
 	return err
+}
+
+// keepBackendsAside is keepBackends for a process that lacks the slot, and may be the one to get it after a restore.
+func (db *DB) keepBackendsAside(ctx context.Context) {
+	db.past.lookedAside.Do(func() {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = WithConn(ctx, db, func(conn *pgx.Conn) error { // the next look will do
+			if err := checkInstalled(ctx, conn); err != nil {
+				return err
+			}
+			return db.past.keepBackends(ctx, conn)
+		})
+	})
 }
 
 // dropLeftPublication drops the publication of that OID if it has outlived the ledger. A restore in place drops the

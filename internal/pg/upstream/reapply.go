@@ -167,13 +167,17 @@ func (db *DB) ApplyDurably(
 	if changed, err = db.Installation.Apply(ctx, check); err != nil {
 		return nil, err
 	}
+	return changed, awaitStandbys(ctx, conn, db.FailoverMayLoseWrites, patience)
+}
+
+func awaitStandbys(ctx context.Context, conn *pgx.Conn, mayLoseWrites bool, patience time.Duration) error {
 	var position uint64
-	err = conn.QueryRow(ctx, "select pg_current_wal_flush_lsn() - '0/0'").Scan(&position)
+	err := conn.QueryRow(ctx, "select pg_current_wal_flush_lsn() - '0/0'").Scan(&position)
 	if err == nil {
-		err = failover.Await(ctx, conn, db.FailoverMayLoseWrites, position, patience)
+		err = failover.Await(ctx, conn, mayLoseWrites, position, patience)
 	}
 	if err == nil {
-		return changed, nil
+		return nil
 	}
-	return changed, fmt.Errorf("the configuration is stored, but a failover could take it back, so run this again: %w", err)
+	return fmt.Errorf("the configuration is stored, but a failover could take it back, so run this again: %w", err)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -24,6 +25,8 @@ type Resumption struct {
 	Reset bool
 	// Mutators says that the app has some, so a client's write may have changed any table.
 	Mutators bool
+	// StandbyPatience, unless it is zero, is how long a migration waits for the standbys, as ApplyDurably does.
+	StandbyPatience time.Duration
 	// CheckRules is Apply's check.
 	CheckRules func(*row.Schema) error
 	// InstallLedger installs the ledger's functions, before any write is let in.
@@ -102,8 +105,14 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		if err == nil {
 			_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1)", stayed)
 		}
+		if err == nil {
+			_, err = conn.Exec(ctx, doubtColumnsSQL)
+		}
 		return err
 	})
+	if err == nil && r.Migrated && r.StandbyPatience > 0 {
+		err = awaitStandbys(ctx, conn, db.FailoverMayLoseWrites, r.StandbyPatience)
+	}
 	return expired || !found.Installed, err
 }
 
@@ -159,7 +168,10 @@ func brokenSealNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sealNeed(s), nil
+	if s.Broken() {
+		return sealNeed(s), nil
+	}
+	return blindTablesNeed(ctx, conn)
 }
 
 // checkMayMint fails if a restore has dropped the publication along with tables, since it will make its own.

@@ -76,6 +76,9 @@ type Tail struct {
 // the transactions then open in Postgres. The context bounds only this call.
 func (db *DB) Tail(ctx context.Context, options TailOptions) (*Tail, error) {
 	conn, err := db.connector.lockSlot(ctx)
+	if errors.Is(err, ErrSlotBusy) {
+		db.keepBackendsAside(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/time/rate"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
@@ -156,7 +157,8 @@ type pastTails struct {
 	silences    atomic.Uint32
 	furthest    atomic.Uint64
 	backends    atomic.Pointer[backends] // see keepBackends
-	publication atomic.Uint32            // the OID of the last Tail's
+	lookedAside rate.Sometimes
+	publication atomic.Uint32 // the OID of the last Tail's
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 	// unsent counts the streams that Postgres has failed after furthest, and undecoded those that the decoder has, by xid.
@@ -206,6 +208,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 	return &DB{
 		BackfillRate: DefaultBackfillRate, Wanted: wanted, Installation: &Installation{connector: c, log: log, wanted: wanted},
 		Primaries: primaries, connector: c, log: log, silence: silenceTimeout,
+		past: pastTails{lookedAside: rate.Sometimes{Interval: catalogInterval}},
 	}, nil
 }
 

@@ -15,7 +15,7 @@ create table if not exists levada.seal (
   turn   bigint not null default 0,      -- changes whenever commits may have been lost though the ledger has stayed
   former bytea[] not null default '{}',  -- the latest secrets that levada resume has replaced
   named  boolean not null default true,  -- levada.meta.database is final; until then the first node may give its own
-  blind  boolean not null default false, -- it was installed over a backup, and no node has said which columns were synced
+  blind  boolean not null default false, -- it was installed over a backup, and levada resume has yet to close the tables without a list
   moved  boolean not null default true   -- a node has moved the sequences on since the last levada resume
 );
 
@@ -130,6 +130,9 @@ begin
   return true;
 end $$;
 
+create or replace function levada.lists_columns(wanted jsonb) returns boolean language sql immutable
+return jsonb_typeof(wanted->'columns') is not distinct from 'array';
+
 -- Keeps levada.sealed in step with a table's next note, and says whether the table is closed until the operator's word.
 --
 -- A table that clients do not write follows those that they do: while one of those is gone it is awaited, and once one has
@@ -170,7 +173,7 @@ begin
     update levada.sealed set (relation, writable, replaced, doubted) =
       (becomes.relation, becomes.writable, becomes.replaced, becomes.doubted) where name = of_name;
   end if;
-  return held;
+  return held or not levada.lists_columns(wanted) and exists (select from levada.synced where name = of_name and note->'blind' = 'true');
 end $$;
 
 -- Nodes and backends take this error for a passing one.

@@ -4,6 +4,7 @@
 --   lapsed    the names in the list whose columns have gone, and which are therefore no misspellings
 --   strayed   see levada.strayed
 --   guarded   whether the table has ever had a column that was not admitted
+--   blind     the table came from a backup, and is closed until it is known which of its columns were synced
 --   renamed   the columns that are not admitted, under the name by which installation 26's tailers withhold them
 -- A column that is neither admitted nor excluded waits for a configuration to name it.
 
@@ -130,7 +131,8 @@ begin
   where (jsonb_path_query_array(last, '$.admitted.*') ? name or last->'lapsed' ? name)
     and not jsonb_path_query_array(admitted, '$.*') ? name;
   return jsonb_build_object('admitted', admitted, 'excluded', excluded, 'strayed', strayed, 'renamed', withheld,
-    'lapsed', lapsed, 'guarded', (last->'guarded' = 'true') is true or withheld <> '[]');
+    'lapsed', lapsed, 'guarded', (last->'guarded' = 'true') is true or withheld <> '[]')
+    || case when last ? 'blind' and levada.lists_columns(wanted) then '{"blind": false}'::jsonb else '{}' end;
 end $$;
 
 -- Installations before 27 noted the columns to withhold. Every other column that they list is synced, and stays so.

@@ -28,10 +28,13 @@ language sql set search_path = pg_catalog, pg_temp as $$
   on conflict (history) do nothing returning at
 $$;
 
--- The latest transaction that is known to be from before a loss of commits, if no client has written since.
+create or replace function levada.next_xid(x xid) returns xid language sql immutable
+return greatest((x::text::bigint + 1) % (2 ^ 32)::bigint, 3)::text::xid;
+
+-- The horizon behind the latest transaction that is known to be from before a loss of commits, if no client has written since.
 create or replace function levada.last_witness(known xid) returns xid
 language sql stable set search_path = pg_catalog, pg_temp as $$
-  select x from (select known union all select xmin from levada.mark union all select xmin from levada.ledger) witnesses(x)
+  select levada.next_xid(x) from (select known union all select xmin from levada.mark union all select xmin from levada.ledger) witnesses(x)
   where age(x) > 0 order by age(x) limit 1
 $$;
 
@@ -142,7 +145,7 @@ begin
     coalesce(restored, case when sequence is null or cycles then levada.highest_before(n, null) else levada.drawn(sequence) end, '-infinity'),
     case when restored is not null then keyed end
   from levada.numbered() n left join lateral (
-    select ((xmin::text::bigint + 1) % (2 ^ 32)::bigint)::text::xid from pg_index
+    select levada.next_xid(xmin) from pg_index
     where indrelid = any (n.relation || array(select p.relation from levada.parts(n.relation) p)) and indisunique
       and n.relation <> all (stayed) order by age(xmin) limit 1) key(keyed) on true,
     lateral (select case when identifies and keyed is not null then levada.highest_before(n, keyed) end offset 0) rows(restored)

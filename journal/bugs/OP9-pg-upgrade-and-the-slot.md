@@ -1,0 +1,13 @@
+# OP9. `pg_upgrade` from Postgres 17 refused to run
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** After Levada and Postgres were stopped, `pg_upgrade` said that Levada's slot had not consumed the WAL.
+
+**Cause.** From version 17, `pg_upgrade` refuses any slot with a commit left to read. The manual had no procedure, and did not mention the slot.
+
+**Fix.** docs/upgrading.md has the procedure, which drops the slot. No code has changed. To confirm the slot at a node's stop would not do: any later commit of the app brings the refusal back, and `levada resume` replaces the slot anyway.
+
+**Tests.** None in the project. The procedure was run once by hand, from Postgres 17 to 18, and a write was saved afterwards.
+
+**Cost.** One more step.
