@@ -16,8 +16,8 @@ import (
 
 // RoomGate watches whether a group's user may be in one room. It is a task of its own, so no patch ever waits for it.
 //
-// Invariant: it admits only by the group's present claims, the latest schema, and the rows at the end of some commit,
-// and only while those claims have a session.
+// Invariant: it admits and refuses only by the group's present claims, the latest schema, and the rows at the end of some commit,
+// and admits only while those claims have a session.
 type RoomGate struct {
 	task  sched.Task
 	group *Group
@@ -124,7 +124,7 @@ func (r *RoomGate) tellFact() {
 	case err != nil:
 		logRoomBug(err)
 		r.tell("", errRoomUnknown)
-	case !ready:
+	case !ready, gate.View != nil && gate.Fact() != query.Holds && !views.FactIsCommitted(gate.View, r):
 		r.tell("", nil)
 	case gate.View == nil || gate.Fact() != query.Holds:
 		r.tell("", errRoomForbidden)

@@ -108,3 +108,16 @@ func TestARoomNeedsASession(t *testing.T) {
 	n.wait(farewell / 2)
 	n.expect("when one session has ended", []string{last(inside), last(outside)}, []string{"forbidden", "in"})
 }
+
+func TestARemovalThatIsNeverCommittedForbidsNoRoom(t *testing.T) {
+	n := newNodeOf(t, taskRooms, trackerTables())
+	n.commit(n.op(row.Insert, "task", 1, 7, 0), n.op(row.Insert, "member", 7, 1), n.op(row.Insert, "member", 7, 2))
+	one, two := n.connect(1), n.connect(2)
+	n.wait(time.Second)
+	n.advancePartway(n.op(row.Delete, "member", 7, 1), n.op(row.Delete, "member", 7, 2))
+	stays, goes := one.watchRoom(1), two.watchRoom(1)
+	n.wait(time.Second)
+	n.commit(n.op(row.Insert, "member", 7, 1))
+	n.expect("it was refused", slices.Contains(*stays, "forbidden"), false)
+	n.expect("after the commit", []string{last(stays), last(goes)}, []string{"in", "forbidden"})
+}

@@ -113,7 +113,7 @@ func (g *Group) reviewSession() {
 	switch fact, ready, err := s.fact(); {
 	case err != nil && !errors.Is(err, registry.ErrRetired):
 		g.fail(sessionInDoubt(err))
-	case !ready:
+	case !ready, fact != s.want && !g.hub.views.FactIsCommitted(s.gate[0].View, reviewer{g}):
 		s.state = sessionUnknown
 		g.patcher.slots.forgetSession()
 	case fact != s.want && s.held && g.state == live:

@@ -55,3 +55,18 @@ func (r *Registry) Whole(s Span) (Stamp, bool) {
 	}
 	return whole, whole.Tick >= s.From
 }
+
+// FactIsCommitted reports whether the latest fact of a gate, which may be nil, is known to hold at the end of some commit.
+// If not, the waiter is woken when that may have changed.
+func (r *Registry) FactIsCommitted(gate *View, w Waiter) bool {
+	if gate == nil {
+		return true
+	}
+	span := r.Span(0)
+	span.Narrow(gate)
+	_, committed := r.Whole(span)
+	if !committed {
+		r.Await(span.Slowest, w)
+	}
+	return committed
+}

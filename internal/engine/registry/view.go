@@ -174,6 +174,7 @@ func (v *View) FailedAt() int64 { return v.extra().failedAt }
 func (v *View) Key() query.Key { return query.Key{Shape: v.plan.Form.Key.Shape, Args: v.args} }
 
 // Fact returns a gate's latest fact. The gate has no result from before that began to hold.
+// The fact may be from inside a transaction, so no client may learn of it but through a Span or FactIsCommitted.
 func (v *View) Fact() query.Fact { return v.newest.Fact }
 
 // Rows returns the view's rows at a tick in its Span, and whether it is known to have others at a later tick.
