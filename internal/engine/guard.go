@@ -19,13 +19,15 @@ var (
 // cannot be put down to one query: it ends the run, and the next begins with a new hub. A fault in one of the copy's mapped
 // files also has the copy replaced.
 func (r *run) guard(f func()) {
-	if crash := attempt(f); crash != nil {
+	if crash := r.attempt(f); crash != nil {
 		r.abandon(crash)
 	}
 }
 
 // attempt returns the panic of a function, or nil. One that was caught before, without the lock, is returned as it is.
-func attempt(f func()) (crash *sched.Panic) {
+// The function is one turn, so no row or set is freed under it.
+func (r *run) attempt(f func()) (crash *sched.Panic) {
+	defer r.env.Rows.Begin().End()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {

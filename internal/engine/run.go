@@ -181,7 +181,7 @@ func (r *run) runWorker() {
 		if len(batch) == 0 && r.stopped.Load() {
 			return
 		}
-		if len(batch) == 0 && r.hub.Queue().Idle() && !r.env.Rows.HasGarbage() {
+		if len(batch) == 0 && r.hub.Queue().Idle() && !r.env.Rows.CanSweep() { // whoever ends a turn looks again
 			if r.dispatch(); !r.stopped.Load() {
 				r.busy, r.awake = r.busy+r.now()-since, r.awake-1
 				r.work.Wait()
@@ -192,15 +192,20 @@ func (r *run) runWorker() {
 		unsure := len(batch) > 0 && batch[len(batch)-1].Class() != sched.Upkeep
 		r.unsure += count(unsure)
 		r.dispatch()
+		turn := r.env.Rows.Begin()
 		r.mu.Unlock()
 		batch = slices.DeleteFunc(batch, r.stepsAside)
-		r.env.Rows.Sweep()
+		turn.End()
+		crash := r.sweep()
 		if now := r.now(); now-since > workerTurn(time.Duration(r.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
 			r.mu.Lock()
 			r.busy, since = r.busy+now-since, r.now()
 		} else {
 			r.mu.Lock()
+		}
+		if crash != nil {
+			r.abandon(crash)
 		}
 		r.unsure -= count(unsure)
 		r.hub.SetTime(r.now())
@@ -210,6 +215,14 @@ func (r *run) runWorker() {
 			batch[i] = nil
 		}
 	}
+}
+
+// sweep returns the panic by which a double release shows, or nil.
+func (r *run) sweep() *sched.Panic {
+	if !r.env.Rows.CanSweep() {
+		return nil
+	}
+	return r.attempt(func() { r.env.Rows.Sweep() })
 }
 
 // stepsAside runs a slice, and reports whether that has to wait for the disk. It then goes on in a goroutine of its own, so
@@ -310,7 +323,7 @@ func (r *run) tick(t store.Tick) {
 		return
 	}
 	for done := false; !done && !r.stopped.Load(); {
-		crash := attempt(r.hub.Views().Match)
+		crash := r.attempt(r.hub.Views().Match)
 		r.do(func(h *hub.Hub) {
 			if crash != nil {
 				panic(crash)

@@ -61,7 +61,7 @@ func ReleaseAll(feeds []rows.Set) {
 func (v *View) release() {
 	v.result.Release()
 	ReleaseAll(v.feeds)
-	v.holds.table.Drop(v.holds.rows)
+	v.holds.table.Release(v.holds.rows...)
 }
 
 func (v *View) setFeeds(feeds []rows.Set) {

@@ -233,6 +233,8 @@ func (s *script) commit(text string) {
 // run hydrates or repairs a view, registers its routes, and says what has changed.
 func (s *script) run(v *scriptView, verb string, f func(*Env, Input) Output, in Input) Output {
 	before := v.result
+	before.Hold()
+	defer before.Release()
 	in.Snapshot, s.lookups = s.snapshot.Reader(), 0
 	out := f(&s.env, in)
 	s.must(cmp.Or(out.Err, in.Snapshot.Close()))

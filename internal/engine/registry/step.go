@@ -70,7 +70,7 @@ func (v *View) Start() sched.Step {
 		feedAfter(v, at)
 	}
 	s.pinned, v.reached = v.pinned, s.tick.number
-	ivm.HoldAll(s.last.Exports)
+	s.last.Hold() // the step may pause, and the view may end meanwhile
 	ivm.HoldAll(s.in.Feeds)
 	s.tick.Snapshot.Retain()
 	return s
@@ -98,8 +98,12 @@ func (r *Registry) newStep() *step {
 	return s
 }
 
+// recycle ends the holds that Start took, once nothing of the step is left to run.
 func (s *step) recycle(r *Registry) {
 	const mostSpare, largest = 256, 1024
+	s.tick.Snapshot.Release()
+	ivm.ReleaseAll(s.in.Feeds)
+	s.last.Release()
 	clear(s.in.Changes)
 	clear(s.hits)
 	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
@@ -180,9 +184,6 @@ func (v *View) SliceEnded() {
 func (s *step) Finish(err error) {
 	v, r := s.view, s.view.plan.registry
 	defer s.recycle(r)
-	s.tick.Snapshot.Release()
-	ivm.ReleaseAll(s.in.Feeds)
-	ivm.ReleaseAll(s.last.Exports)
 	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
 		s.damage = fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause)
 	}

@@ -10,9 +10,26 @@ import (
 // garbage is what has been let go of, perhaps under the engine's lock, and waits for a worker.
 type garbage struct {
 	sync.Mutex
+	// What was let go of in the present epoch, in the one before, and earlier. No open turn can see the last.
+	fresh, aging, ripe pile
+	some               atomic.Bool
+	turns              turns
+	closing            bool // nobody reads any more, so no turn counts
+}
+
+type pile struct {
 	blocks []discarded
 	rows   []Row // each with a hold that is to end
-	some   atomic.Bool
+}
+
+func (p *pile) isEmpty() bool { return len(p.blocks)+len(p.rows) == 0 }
+
+// empty keeps the pile's room, unless that is large.
+func (p *pile) empty() {
+	const mostKept = 1 << 16
+	if p.blocks, p.rows = p.blocks[:0], p.rows[:0]; cap(p.rows)+cap(p.blocks) > mostKept {
+		*p = pile{}
+	}
 }
 
 // discarded is a Set without a hold, or a Bundle.
@@ -24,51 +41,77 @@ type discarded struct {
 func (g *garbage) add(d discarded) {
 	g.Lock()
 	defer g.Unlock()
-	g.blocks = append(g.blocks, d)
+	g.fresh.blocks = append(g.fresh.blocks, d)
 	g.some.Store(true)
 }
 
-// Drop is Release, but leaves the work to Sweep.
-func (t *Table) Drop(rows []Row) {
+// Release ends a hold on each of some rows. A later Sweep frees those that have no other.
+func (t *Table) Release(rows ...Row) {
 	if len(rows) > 0 {
 		g := &t.garbage
 		g.Lock()
 		defer g.Unlock()
-		g.rows = append(g.rows, rows...)
+		g.fresh.rows = append(g.fresh.rows, rows...)
 		g.some.Store(true)
 	}
 }
 
-// take returns some rows, or else a block, or else neither.
+// ripen begins new epochs as far as the open turns allow, and reports whether anything is ripe. It needs the lock.
+func (g *garbage) ripen() bool {
+	for (!g.fresh.isEmpty() || !g.aging.isEmpty()) && (g.closing || g.turns.advance()) {
+		if g.ripe.isEmpty() {
+			g.ripe, g.aging = g.aging, g.ripe
+		}
+		g.ripe.blocks, g.ripe.rows = append(g.ripe.blocks, g.aging.blocks...), append(g.ripe.rows, g.aging.rows...)
+		g.aging.empty()
+		g.aging, g.fresh = g.fresh, g.aging
+	}
+	return !g.ripe.isEmpty()
+}
+
+// take returns some ripe rows, or else a ripe block, or else neither.
 func (g *garbage) take(room []Row) (rows []Row, d discarded) {
 	g.Lock()
 	defer g.Unlock()
-	if rest := max(len(g.rows)-cap(room), 0); len(g.rows) > 0 {
-		rows, g.rows = append(room, g.rows[rest:]...), g.rows[:rest]
-	} else if last := len(g.blocks) - 1; last >= 0 {
-		d, g.blocks = g.blocks[last], g.blocks[:last]
+	p := &g.ripe
+	if p.isEmpty() && !g.ripen() {
+		return nil, d
 	}
-	const mostKept = 1 << 16
-	if len(g.rows)+len(g.blocks) == 0 {
-		if g.some.Store(false); cap(g.rows)+cap(g.blocks) > mostKept {
-			g.rows, g.blocks = nil, nil
-		}
+	if rest := max(len(p.rows)-cap(room), 0); len(p.rows) > 0 {
+		rows, p.rows = append(room, p.rows[rest:]...), p.rows[:rest]
+	} else {
+		d, p.blocks = p.blocks[len(p.blocks)-1], p.blocks[:len(p.blocks)-1]
+	}
+	if p.isEmpty() {
+		p.empty()
+		g.some.Store(!g.fresh.isEmpty() || !g.aging.isEmpty())
 	}
 	return rows, d
 }
 
-// HasGarbage reports whether Sweep has work.
+// HasGarbage reports whether Sweep has work, or will have once the open turns have ended.
 func (t *Table) HasGarbage() bool { return t.garbage.some.Load() }
 
-// sweptAtOnce is a quarter of a millisecond's work. It is more rows than a slice of a task can keep, so a worker that
-// sweeps after each slice never falls behind.
-const sweptAtOnce = 2048
+// CanSweep reports whether Sweep has work now.
+func (t *Table) CanSweep() bool {
+	if !t.HasGarbage() {
+		return false
+	}
+	t.garbage.Lock()
+	defer t.garbage.Unlock()
+	return t.garbage.ripen()
+}
+
+// sweptAtOnce is half a millisecond's work. It is more holds than a slice of a task takes, so a worker that sweeps after each
+// slice never falls behind.
+const sweptAtOnce = 4096
 
 var rooms = sync.Pool{New: func() any { return new([sweptAtOnce]Row) }}
 
-// Sweep frees some of what has been released, and reports whether more is left. Workers call it without the engine's lock.
+// Sweep frees some of what has been released and no open Turn can see, and reports whether there is more of that. Workers
+// call it without the engine's lock.
 func (t *Table) Sweep() (more bool) {
-	if !t.HasGarbage() {
+	if !t.CanSweep() {
 		return false
 	}
 	const perBlock = 4
@@ -80,15 +123,17 @@ func (t *Table) Sweep() (more bool) {
 			rows = Bundle{d.block}.free(room[:0])
 		} else if d.block != 0 {
 			rows = t.free(Set{d.block}, room[:0])
+		} else if len(rows) == 0 {
+			break
 		}
 		if len(rows) > left {
-			t.Drop(rows)
+			t.Release(rows...)
 			rows = nil
 		}
-		t.Release(rows...)
+		t.release(rows...)
 		left -= perBlock + len(rows)
 	}
-	return t.HasGarbage()
+	return t.CanSweep()
 }
 
 // Bundle is a block that has holds on some sets and rows, and bytes that only its owner understands.

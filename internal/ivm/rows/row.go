@@ -5,7 +5,7 @@
 // contents never change, so one core can repair a view while another makes a patch from the view's earlier result.
 //
 // Any goroutine may call anything here. Reading, Hold and the Release of a Set take constant time and wait for nobody, so
-// they may be called under the engine's lock. The freeing is left to Table.Sweep.
+// they may be called under the engine's lock. Only Table.Sweep frees a row or a set, and none that an open Turn can have seen.
 //
 // No price, size or refusal may depend on whether a row was in the Table already, since that would tell of other users.
 package rows
@@ -168,6 +168,8 @@ func (r Row) AppendDelete(to protocol.Items) protocol.Items {
 
 // Hold keeps the row until Table.Release, and returns it. The caller must know of another hold.
 func (r Row) Hold() Row {
-	r.holds().Add(1)
+	if r.holds().Add(1) <= 1 {
+		panic("rows: a row is held again after its last release")
+	}
 	return r
 }

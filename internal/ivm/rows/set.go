@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
@@ -89,18 +90,28 @@ func (s Set) page(i int) page {
 	return slab.From[page](s.block, headerSize)[i]
 }
 
-func (s Set) pages() int { return 1 << headerOf(s.block).width }
+func (s Set) pages() int { return 1 << s.held().width }
 
 func pageNumber(key Key, width uint8) int { return int(uint64(key) << width >> 32) }
 
+// held returns the header for one of the set's readers. A turn would cover a late reader, but a step that pauses outlasts its
+// turn. So tests ask that every reader know of a hold.
+func (s Set) held() *header {
+	h := headerOf(s.block)
+	if invariants.Enabled && s.block != 0 && h.holds.Load() <= 0 {
+		panic("rows: a set is read after its last release")
+	}
+	return h
+}
+
 // Len returns the number of distinct rows.
-func (s Set) Len() int { return int(headerOf(s.block).rows) }
+func (s Set) Len() int { return int(s.held().rows) }
 
 // Bytes returns the size of the rows' cells.
-func (s Set) Bytes() int { return int(headerOf(s.block).bytes) }
+func (s Set) Bytes() int { return int(s.held().bytes) }
 
 // Tables returns a mask that has the TableBit of every member.
-func (s Set) Tables() uint64 { return headerOf(s.block).tables }
+func (s Set) Tables() uint64 { return s.held().tables }
 
 // TableBit returns a table's bit in a mask of tables.
 func TableBit(table uint32) uint64 { return 1 << (table % 64) }
@@ -137,7 +148,7 @@ func (s Set) AppendRows(to []Row) []Row {
 
 // from returns the rows of a key's page, from that key on.
 func (s Set) from(key Key) []Row {
-	width := headerOf(s.block).width
+	width := s.held().width
 	rows := s.page(pageNumber(key, width)).rows()
 	return rows[search(rows, key, width):]
 }
@@ -209,7 +220,7 @@ func (s Set) Release() {
 // a row that one set lacks. If both are given, they can still have the same cells.
 func Diff(from, to Set, yield func(old, new Row)) {
 	a, b := cursor{set: from}, cursor{set: to}
-	width := max(headerOf(from.block).width, headerOf(to.block).width)
+	width := max(from.held().width, to.held().width)
 	for i := 0; from != to && i < 1<<width; i++ {
 		if from.pages() == to.pages() && from.page(i) == to.page(i) {
 			continue

@@ -67,7 +67,7 @@ func TestASetIsLikeAMap(t *testing.T) {
 			if same := maps.EqualFunc(before, model, func(a, b Member) bool { return a.Row.SameCells(b.Row) }); visible == same {
 				t.Fatalf("step %d: the change is said to be visible: %v", step, visible)
 			}
-			interner.Release(made...)
+			interner.release(made...)
 			sets, models = append(sets, set), append(models, model)
 			for _, earlier := range []int{step - 1, random.IntN(step)} {
 				checkSet(t, sets[earlier], models[earlier], model)
@@ -161,7 +161,7 @@ func setOf(table *Table, size int) Set {
 	}
 	set, _ := table.Apply(Set{}, slices.Clone(members))
 	for _, m := range members {
-		table.Release(m.Row)
+		table.release(m.Row)
 	}
 	return set
 }
@@ -169,7 +169,7 @@ func setOf(table *Table, size int) Set {
 // rewrite gives one of a setOf's rows another version.
 func rewrite(table *Table, set Set, id, version int) Set {
 	r := table.Intern(pairs[0], storetest.IntRow(id, version), uint64(version))
-	defer table.Release(r)
+	defer table.release(r)
 	next, _ := table.Apply(set, []Member{{set.Version(r), -1}, {r, 1}})
 	return next
 }

@@ -47,8 +47,10 @@ func (t *Table) Heap() *slab.Heap { return t.heap }
 // Close frees everything, whether or not it is held.
 func (t *Table) Close() { t.heap.Close() }
 
-// CheckEmpty panics unless every hold has been released, and every block of the Heap freed.
+// CheckEmpty panics unless every hold has been released, and every block of the Heap freed. Nobody may be using the table.
 func (t *Table) CheckEmpty() {
+	t.garbage.closing = true
+	defer func() { t.garbage.closing = false }()
 	for t.Sweep() {
 	}
 	if left := t.heap.Usage(); left.Blocks > 0 {
@@ -114,8 +116,8 @@ func (t *Table) intern(c *content) Row {
 	return r
 }
 
-// Release ends a hold on each of some rows, and frees those that had no other. It may wait for another goroutine.
-func (t *Table) Release(rows ...Row) {
+// release ends a hold on each of some rows, and frees those that had no other. It may wait for another goroutine.
+func (t *Table) release(rows ...Row) {
 	// Rows and slots lie far apart, so they are taken a few at a time, and the waits for memory overlap.
 	var room [32]Row
 	var slots [len(room)]mapped.Span

@@ -43,7 +43,7 @@ func TestARowGivesBackWhatItWasMadeOf(t *testing.T) {
 					!bytes.Equal(r.AppendDelete(nil), protocol.Items{}.Append(of.ID, key)) {
 					t.Errorf("a row of %d bytes, with its key in column %d, at version %d, is not what it was", size, column, version)
 				}
-				table.Release(r)
+				table.release(r)
 			}
 		}
 	}
@@ -74,7 +74,7 @@ func TestLiveRowsHaveTheSameKeyExactlyIfTheyAreVersionsOfOneRow(t *testing.T) {
 				delete(keys, names[r.Key])
 				delete(names, r.Key)
 			}
-			table.Release(r)
+			table.release(r)
 			live[i], live = live[len(live)-1], live[:len(live)-1]
 		}
 	}
@@ -94,7 +94,7 @@ func TestViewsShareTheNewestVersionOfARowHoweverManyOthersLive(t *testing.T) {
 	if s := table.shardOf(held[0].Key); s.count != 1 {
 		t.Errorf("one row has %d slots", s.count)
 	}
-	table.Release(held...)
+	table.release(held...)
 }
 
 // Each goroutine has a view of the same few rows, and hands its sets to others, who let go of them in any order.
@@ -111,7 +111,7 @@ func TestViewsAndReadersOnManyCores(t *testing.T) {
 					changes = append(changes[:random.IntN(2)], Member{old, -1})
 				}
 				next, _ := table.Apply(set, changes)
-				table.Release(r)
+				table.release(r)
 				sent <- set
 				set = next
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,8 +41,14 @@ type state struct {
 	live, carved  uint16 // how many blocks are in use, and how many ever were
 }
 
-// The link of a freed block follows the word that shows it to be poisoned.
+// The link of a freed block follows the word that shows it to be free, or poisoned.
 const linkAt, smallest = 8, 12
+
+// freeMark is that word. It is random, so that no user's data can pass for it. Each half is a large negative number, so a count
+// of holds that lay there shows a late hold or release.
+var freeMark = rand.Uint64()&^0x4000_0000_4000_0000 | 0xa000_0000_a000_0000
+
+func (b Block) mark() *uint64 { return (*uint64)(b.address()) }
 
 func (b Block) link() *Block { return (*Block)(unsafe.Add(b.address(), linkAt)) }
 
@@ -153,15 +160,13 @@ func (c *class) remove(n number) {
 	s.before, s.after = 0, 0
 }
 
-// Free gives a block back, unless it is zero.
+// Free gives a block back, unless it is zero. In any build, it panics if the block is free already.
 func (h *Heap) Free(b Block) {
 	if b == 0 {
 		return
 	}
-	if invariants.Enabled {
-		if b.checkLive(); places[b.slab()].heap != h.id {
-			panic("slab: a block is freed in another heap than its own")
-		}
+	if b.checkLive(); places[b.slab()].heap != h.id {
+		panic("slab: a block is freed in another heap than its own")
 	}
 	if size := int(places[b.slab()].size); size > slabSize {
 		h.countLarge(-1, -size)
@@ -183,7 +188,7 @@ func (h *Heap) reuse(b Block) {
 			states[s.after].before = n
 		}
 	}
-	*b.link(), s.free, s.live = s.free, b, s.live-1
+	*b.mark(), *b.link(), s.free, s.live = freeMark, s.free, b, s.live-1
 	c.blocks, c.bytes = c.blocks-1, c.bytes-size
 	empty := s.live == 0
 	if empty {

@@ -86,7 +86,7 @@ func SizeOf[T any](n int) int {
 const poisonWord = invariants.PoisonByte * 0x0101_0101_0101_0101
 
 func (b Block) checkLive() {
-	if places[b.slab()].heap == 0 || *(*uint64)(b.address()) == poisonWord {
+	if places[b.slab()].heap == 0 || *b.mark() == freeMark || invariants.Enabled && *b.mark() == poisonWord {
 		panic(fmt.Sprintf("slab: block %#x is used after it was freed", uint32(b)))
 	}
 }

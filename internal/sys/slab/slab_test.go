@@ -146,3 +146,25 @@ func BenchmarkAllocAndFree(b *testing.B) {
 		}
 	})
 }
+
+func TestASecondFreePanicsInAnyBuild(t *testing.T) {
+	for _, size := range []int{smallest, slabSize, 2 * slabSize, 2 * mostKept} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			h := New(nil)
+			defer h.Close()
+			b := h.Alloc(size)
+			h.Alloc(size)
+			if size > slabSize {
+				h.Free(b)
+			} else {
+				h.reuse(b) // as Free does without the tag
+			}
+			defer func() {
+				if got := fmt.Sprint(recover()); !strings.Contains(got, "after it was freed") {
+					t.Errorf("the panic is %q", got)
+				}
+			}()
+			h.Free(b)
+		})
+	}
+}
