@@ -80,6 +80,8 @@ type Error struct {
 	LostFrom uint64 `json:"lost_from,omitempty"`
 	// ResendFrom may come with ClientExpired. No write from this id on was applied, or can be, so the client sends those again.
 	ResendFrom uint64 `json:"resend_from,omitempty"`
+	// NoSession may come with Unauthorized. The token fails the session rule, so the client empties its replica.
+	NoSession bool `json:"no_session,omitempty"`
 }
 
 // Errorf makes an Error with the action that belongs to its code.
@@ -96,7 +98,7 @@ func (e *Error) TokenMayPass() bool { return e.Code == Unauthorized && e.RetryMS
 // SessionEnded is for a client whose token fails the app's session rule. As after any refused token, it keeps its pending
 // writes and tries again.
 func SessionEnded() *Error {
-	return &Error{Code: Unauthorized, Action: Stop, Message: "the session has ended", RetryMS: 1000}
+	return &Error{Code: Unauthorized, Action: Stop, Message: "the session has ended", RetryMS: 1000, NoSession: true}
 }
 
 // SessionUnseen is for a client that has no session in a node's copy, and may have one in Postgres.

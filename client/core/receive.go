@@ -69,11 +69,24 @@ func (c *Core) receiveMessage(frame []byte) error {
 	case *protocol.Stored:
 		c.held.tracker.stored(m.Step, c.position.Step)
 	case *protocol.Error:
-		c.receiveError(m)
+		if c.receiveError(m); m.NoSession {
+			c.forgetRows()
+		}
 	}
 	c.rooms.receive(message)
 	c.driver.link.Receive(c.driver.now, message)
 	return nil
+}
+
+// forgetRows empties the replica, and leaves its position and the pending writes. The next hello gives its content.
+func (c *Core) forgetRows() {
+	if c.held.replica == nil || c.held.replica.Len() == 0 {
+		return
+	}
+	_ = c.held.apply(&protocol.Welcome{SchemaID: c.held.schema.id}, &protocol.Patch{Reset: true}) // that schema was read before
+	c.held.tracker.since = c.position.Step
+	c.queries.recompile()
+	c.writes.unshown, c.driver.out.Save = true, true
 }
 
 // receiveWelcome leaves the epoch and the schema for the first patch: until then the old rows are still shown.

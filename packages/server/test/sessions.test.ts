@@ -89,3 +89,35 @@ test("with no second connection to look for such a ban, a mutator holds it off",
   const outcome = await connect({ mutators: { it() {} } }).mutate.it().outcome;
   expect(outcome).toEqual({ status: "saved", value: [{ mode: "ShareLock" }] });
 });
+
+test("a device whose fresh token has no session forgets its rows, and gets them back with the session", async () => {
+  const ddl = `CREATE TABLE account (id int PRIMARY KEY, epoch int); INSERT INTO account VALUES (1, 1)`;
+  const session = {
+    while: {
+      and: [
+        ["id", "=", { auth: "sub" }],
+        ["epoch", "=", { auth: "epoch" }],
+      ],
+    },
+  };
+  const { connect } = await startWorldWithBackend(
+    ddl,
+    ["account"],
+    {},
+    { rules: { account: { read: true, session } } },
+  );
+  let epoch = 1;
+  const client: any = connect({ token: () => tokenFor(1, { epoch }) });
+  const live = client.watch({ ast: { from: "account" } });
+  live.subscribe(() => {});
+  await expect.poll(() => live.current.data).toHaveLength(1);
+
+  epoch = 2;
+  client.refreshToken();
+  await expect.poll(() => client.status.current.error?.code).toBe("unauthorized");
+  await expect.poll(() => live.current.data).toEqual([]);
+
+  epoch = 1;
+  client.refreshToken();
+  await expect.poll(() => live.current.data).toHaveLength(1);
+});

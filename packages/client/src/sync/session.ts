@@ -4,7 +4,7 @@
  */
 import type { Problem, Status } from "../api.ts";
 import { fromArray } from "../replica/bytes.ts";
-import type { Change } from "../replica/layout.ts";
+import { guessLayout, type Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
@@ -75,6 +75,7 @@ interface NodeError extends Problem {
   readonly try?: string;
   readonly lost_from?: number;
   readonly resend_from?: number;
+  readonly no_session?: boolean;
 }
 
 type NodeMessage =
@@ -275,6 +276,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "move":
         return link.move(message.try);
       case "error":
+        if (message.no_session) forgetRows();
         return receiveError(message);
       default:
         return host.toSeats(message);
@@ -316,6 +318,17 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     else if (action === "stop") stopped = true;
     else elsewhere = code !== "slow" && code !== "write_gap";
     link.hangUp(error, elsewhere, clamp(retry_ms, 0, 60_000), suggested);
+  }
+
+  /** Empties the replica, in storage and in every tab, and leaves its position and the pending writes. */
+  function forgetRows(): void {
+    if (!state.schemaId || held?.bytes === 0) return;
+    // Rows that cannot be trusted are still shown. Their layout is not known here, so the next node must send its own.
+    if (!held) state.schemaId = "unknown";
+    held = new Held(held?.layout ?? guessLayout(config.schema), state.position.step);
+    changes = [held.snapshot()];
+    state.digest = 0;
+    touch();
   }
 
   /** With a reason, the writes that may have been applied are given up. */
