@@ -81,10 +81,12 @@ func (s *Spill) read(file *os.File, number int, buffer []byte) ([]byte, error) {
 
 // Sorter collects spills. Any goroutine may spill. Once none does any more, any may merge.
 type Sorter struct {
-	open func() (*os.File, error)
+	open    func() (*os.File, error)
+	lasting bool
 
 	mu     sync.Mutex
 	file   *os.File
+	users  int // of the file
 	size   int64
 	spills []Spill
 }
@@ -95,25 +97,43 @@ func New(dir string) *Sorter {
 }
 
 // Lasting returns a sorter that adds to a file which outlives it, so that a later one can Adopt its spills.
+// The file is open only while it is read or written, so there can be any number of such sorters.
 func Lasting(path string) *Sorter {
-	return &Sorter{open: func() (*os.File, error) { return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) }}
+	return &Sorter{lasting: true, open: func() (*os.File, error) { return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) }}
 }
 
-// ready needs the lock.
-func (s *Sorter) ready() error {
+// withFile calls f without the lock.
+func (s *Sorter) withFile(f func(*os.File) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.file == nil {
+		file, err := s.open()
+		if err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		if err != nil {
+			return errors.Join(err, file.Close())
+		}
+		s.file, s.size = file, info.Size()
+	}
+	file := s.file
+	s.users++
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		if s.users--; s.users == 0 && s.lasting {
+			s.closeFile()
+		}
+	}()
+	return f(file)
+}
+
+func (s *Sorter) closeFile() {
 	if s.file != nil {
-		return nil
+		s.file.Close() // every block is checked when it is read
+		s.file = nil
 	}
-	file, err := s.open()
-	if err != nil {
-		return err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	s.file, s.size = file, info.Size()
-	return nil
 }
 
 // Pairs returns how many have been spilled.
@@ -132,30 +152,32 @@ func (s *Sorter) Keep(b *Batch) (Spill, error) {
 	}
 	blocks := b.encode()
 	b.data, b.items = b.data[:0], b.items[:0]
-	s.mu.Lock()
-	err := s.ready()
-	spill, file := Spill{s.size, blocks}, s.file
-	s.spills, s.size = append(s.spills, spill), s.size+int64(len(b.packed))
-	s.mu.Unlock()
-	if err == nil {
-		_, err = file.WriteAt(b.packed, spill.Start)
-	}
+	spill := Spill{Blocks: blocks}
+	err := s.withFile(func(file *os.File) error {
+		s.mu.Lock()
+		spill.Start = s.size
+		s.spills, s.size = append(s.spills, spill), s.size+int64(len(b.packed))
+		s.mu.Unlock()
+		_, err := file.WriteAt(b.packed, spill.Start)
+		return err
+	})
 	return spill, err
 }
 
 // Adopt takes over a spill that is in the sorter's file, unless it is damaged.
 func (s *Sorter) Adopt(spill Spill) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var buffer []byte
-	err := s.ready()
-	for number := 0; number < len(spill.Blocks) && err == nil; number++ {
-		buffer, err = spill.read(s.file, number, buffer)
-	}
-	if err == nil {
+	return s.withFile(func(file *os.File) (err error) {
+		var buffer []byte
+		for number := range spill.Blocks {
+			if buffer, err = spill.read(file, number, buffer); err != nil {
+				return err
+			}
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		s.spills = append(s.spills, spill)
-	}
-	return err
+		return nil
+	})
 }
 
 // Range is the keys from Low up to High. Either is nil if there is no such bound. The counts are estimates.
@@ -194,8 +216,6 @@ func (s *Sorter) Ranges(most int) []Range {
 func (s *Sorter) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.file != nil {
-		s.file.Close() // every block is checked when it is read
-	}
-	s.file, s.size, s.spills = nil, 0, nil
+	s.closeFile()
+	s.size, s.spills = 0, nil
 }

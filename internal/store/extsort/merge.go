@@ -17,7 +17,14 @@ func (s *Sorter) Merge(visit func(key, value []byte) error) error {
 
 // MergeRange visits the pairs in a range, as Merge does, and leaves the sorter open.
 func (s *Sorter) MergeRange(r Range, visit func(key, value []byte) error) error {
-	m := merger{file: s.file, high: r.High}
+	if len(s.spills) == 0 {
+		return nil
+	}
+	return s.withFile(func(file *os.File) error { return s.merge(file, r, visit) })
+}
+
+func (s *Sorter) merge(file *os.File, r Range, visit func(key, value []byte) error) error {
+	m := merger{file: file, high: r.High}
 	for i := range s.spills {
 		spill := &s.spills[i]
 		after, _ := slices.BinarySearchFunc(spill.Blocks, r.Low, func(b Block, low []byte) int { return bytes.Compare(b.First, low) })
