@@ -50,5 +50,5 @@ func (x *Index) countDead(t *pager.Turn, number int, entries uint32, tick uint64
 	if x.side && x.run.indexes[0].marks.some.Load() || x.run.Prunes.Any() {
 		x.read(t, &l, number)
 	}
-	return bits.OnesCount32(entries &^ x.run.unpruned(&l, entries&^x.deadAmong(&l, number, entries, tick), tick))
+	return bits.OnesCount32(entries &^ x.unpruned(t, &l, number, entries&^x.deadAmong(&l, number, entries, tick), tick))
 }

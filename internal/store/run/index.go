@@ -36,6 +36,7 @@ type Index struct {
 	// deadSince is kept for an index in a side file. For each leaf it is 0, or 1 more than a tick at which a reader found
 	// all the leaf's rows dead, so that later scans can pass over the leaf without reading it.
 	deadSince []atomic.Uint64
+	findings  atomic.Pointer[findings] // nil until a reader meets a prune
 }
 
 // node has the heads of some leaves' fences, padded with ones, and their places.

@@ -115,11 +115,12 @@ func (x *Index) deadAmong(l *leaf, number int, entries uint32, tick uint64) (dea
 
 // allDead reports whether a full leaf is known to have had no live entry at a tick, without reading the leaf.
 func (x *Index) allDead(number int, tick uint64) bool {
+	pruned := x.knownPruned(number, tick)
 	if x.side {
 		since := x.deadSince[number].Load()
-		return since != 0 && since-1 <= tick
+		return since != 0 && since-1 <= tick || pruned == math.MaxUint32
 	}
-	return x.marks.deadAt(number, tick) == math.MaxUint32
+	return x.marks.deadAt(number, tick)|pruned == math.MaxUint32
 }
 
 // marksSpan returns the memory that says which entries of a leaf are dead, if that is in one place.

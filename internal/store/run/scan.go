@@ -74,7 +74,7 @@ func (s *Scan) enter(entries uint32) {
 	} else {
 		entries, s.last = entries&before, i < s.leaf.entries || s.number == s.x.leaves-1
 	}
-	s.left = s.x.run.unpruned(&s.leaf, entries&^s.x.deadAmong(&s.leaf, s.number, entries, s.tick), s.tick)
+	s.left = s.x.unpruned(s.Turn, &s.leaf, s.number, entries&^s.x.deadAmong(&s.leaf, s.number, entries, s.tick), s.tick)
 	if s.cold = s.left; s.x.file.Paged() {
 		return
 	}

@@ -189,7 +189,7 @@ func (s *Search) Start(t *pager.Turn, side *Side, hashes []trigram.Hash, tick ui
 			if number := int(c.firstLeaf) + i; entries != 0 {
 				if entries &^= primary.marks.deadAt(number, tick); side.run.Prunes.Any() {
 					primary.read(t, &s.scan.leaf, number)
-					entries = side.run.unpruned(&s.scan.leaf, entries, tick)
+					entries = primary.unpruned(t, &s.scan.leaf, number, entries, tick)
 				}
 				if entries != 0 {
 					s.found, rows = append(s.found, candidates{uint32(number), entries}), rows+bits.OnesCount32(entries)
