@@ -17,14 +17,15 @@ const migrated = `
 
 var migratedTables = append(tables("m"), partitionedColumns...)
 
-// eachRole runs a test with the event trigger, and as a role that may not create it.
+// eachRole runs a test as the role that the manual asks for, with the event triggers and without.
 func eachRole(t *testing.T, test func(f *fixture, triggered bool)) {
 	for _, triggered := range []bool{true, false} {
 		t.Run(fmt.Sprint("triggered=", triggered), func(t *testing.T) {
 			t.Parallel()
-			url := pgtest.Database(t)
-			if !triggered {
-				url = asRole(t, url, grantEnough)
+			admin := newFixture(t, ownDatabase(t), nil)
+			url := asRole(t, admin.url, grantEnough)
+			if triggered {
+				admin.must(Setup(admin.ctx, admin.db))
 			}
 			pgtest.Exec(t, url, migrated)
 			f := follow(t, url, migratedTables)

@@ -14,10 +14,15 @@ import (
 // These tests are about migrations that change a table's rows where the stream, or the event trigger, does not show it.
 
 // followOwnServer is for a test whose open transactions would hold up the slots of others.
-func followOwnServer(t *testing.T, triggered bool, ddl string, tables []Table) *fixture {
+// ownDatabase returns the URL of a database on a server of its own.
+func ownDatabase(t *testing.T) string {
 	server := pgtest.Server(t, localpg.Options{})
 	pgtest.Exec(t, server.URL("postgres"), "create database app")
-	return followAs(t, server.URL("app"), triggered, ddl, tables)
+	return server.URL("app")
+}
+
+func followOwnServer(t *testing.T, triggered bool, ddl string, tables []Table) *fixture {
+	return followAs(t, ownDatabase(t), triggered, ddl, tables)
 }
 
 func followAs(t *testing.T, url string, triggered bool, ddl string, tables []Table) *fixture {
