@@ -194,6 +194,19 @@ func (qs *queries) recompile() {
 	}
 }
 
+func (qs *queries) complete() (all []*replica.Query) {
+	for _, q := range qs.open {
+		compiled := q.compiled
+		if q.stale {
+			compiled, _ = qs.held.replica.Compile(q.Query.Query, q.Params, qs.held.claims)
+		}
+		if compiled != nil && q.result.State == Complete {
+			all = append(all, compiled)
+		}
+	}
+	return all
+}
+
 // empty follows the loss of the replica.
 func (qs *queries) empty() {
 	for _, q := range qs.open {
@@ -295,6 +308,9 @@ func (q *openQuery) alive() bool { return !q.forgotten }
 
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.
 func (qs *queries) refreshAnswers() {
+	if qs.held.replica != nil {
+		qs.held.replica.CompleteQueries = qs.complete
+	}
 	for id, q := range qs.open {
 		if q.result.State == Refused {
 			q.result.Rows = nil

@@ -60,6 +60,10 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 		before := e.replica.withoutPending().matching(q, parent)
 		if sent == 0 && len(before) > 0 && !e.isConfirmed(q, parent) {
 			clear(before) // so the held rows are aggregated
+		} else if subqueriesOf(q.Where) != nil {
+			inDoubt := func(data string, _ bool) bool { return e.isInDoubt(q, row.Row(data)) }
+			maps.DeleteFunc(before, inDoubt)
+			maps.DeleteFunc(added, inDoubt)
 		}
 		if len(before) == sent && !maps.Equal(before, added) {
 			clear(ts) // every row is held, so even a min whose row has gone is known

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"testing"
@@ -60,6 +61,31 @@ func TestTheAverageOfIntegersIsRoundedOnce(t *testing.T) {
 		all.sum.Add(row.Int, row.AppendInt(nil, math.MaxInt32*rows), 1)
 		if got := value(&row.Type{Kind: row.Float, Name: "float8"}, all.result(q.root)); got != float64(math.MaxInt32) {
 			t.Errorf("the average of %d rows is %v", rows, got)
+		}
+	}
+}
+
+func TestAPendingWriteMovesACountOnlyIfItsRowIsKnownToBeCounted(t *testing.T) {
+	const comments = `{"from": "comment", "on": {"post": "id"}}`
+	const quiet = `"from": "post", "where": {"not": {"exists": ` + comments + `}}`
+	for list, want := range map[string]string{
+		`{"from": "post"}`:    "[]", // post 1 may have a comment that the device lacks
+		`{"from": "comment"}`: `[{"by":7,"count":1}]`,
+		`{"from": "post", "related": {"comments": ` + comments + `}}`: `[{"by":7,"count":1}]`,
+		`{` + quiet + `}`: `[{"by":7,"count":1}]`,
+	} {
+		b := newBoard(t, 0)
+		b.write(protocol.Op{Insert: "post"}, 1, 0, 0)
+		b.confirm()
+		open, err := b.Compile([]byte(list), nil, nil)
+		q, other := b.Compile([]byte(`{`+quiet+`, "aggregate": ["count"], "group": ["by"]}`), nil, nil)
+		if err != nil || other != nil {
+			t.Fatal(err, other)
+		}
+		q.Complete, b.CompleteQueries = true, func() []*Query { return []*Query{open} }
+		b.write(protocol.Op{Update: "post"}, 1, 0, 7)
+		if got, _ := json.Marshal(append([]Row{}, b.Answer(q, nil)...)); string(got) != want {
+			t.Errorf("beside %s it shows %s, want %s", list, got, want)
 		}
 	}
 }

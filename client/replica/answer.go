@@ -138,6 +138,7 @@ type evaluation struct {
 	query   *Query
 	// confirmed has the aggregates that the node has answered. It is nil until it is needed.
 	confirmed map[aggregateOf]bool
+	covered   map[*query.Query]coverage // by subquery
 }
 
 // answer runs q, which is a part of the whole query.

@@ -20,6 +20,8 @@ import (
 type Replica struct {
 	// Salt keys the fingerprints. It must not change between a content and the patch that answers it.
 	Salt protocol.Salt
+	// CompleteQueries returns the open queries that a node has answered.
+	CompleteQueries func() []*Query
 
 	schema  *row.Schema // as patches have it
 	whole   *row.Schema // as queries and writes name it, which differs for the tables that have column families
@@ -75,7 +77,7 @@ func New(schemaText []byte) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Replica{schema: schema, whole: whole, tables: make([]table, len(schema.Tables))}, nil
+	return &Replica{schema: schema, whole: whole, tables: make([]table, len(schema.Tables)), CompleteQueries: func() []*Query { return nil }}, nil
 }
 
 // Inherit fills a new replica with the confirmed rows that a patch keeps of one under another schema. A patch by content

@@ -193,3 +193,29 @@ test("an average is rounded once", async () => {
   for (let rows = 5_000_001; rows < 5_000_020; rows++)
     expect(average({ kind: "int", name: "int4" }, String(2147483647n * BigInt(rows)), rows)).toBe(2147483647);
 });
+
+test("a pending write moves a count only if the device can tell whether its row is counted", async () => {
+  const { q, connect } = await startWorld(lanes, ["card", "reply", "seen"]);
+  const seen = { from: "seen", on: { reply_id: "id" } };
+  const unseen = { from: "reply", where: { not: { exists: seen } } };
+  count(q.card); // loads the aggregates
+  const counted = { ast: { ...unseen, aggregate: ["count"] } };
+  /** A list that is open too, a write, and the count while that is pending. It is 3 before. */
+  const cases: [object, string, string, object, number][] = [
+    [{ from: "reply" }, "delete", "reply", { id: 4 }, 3],
+    [{ from: "reply" }, "insert", "reply", { id: 5 }, 4],
+    [{ from: "reply", related: { seen } }, "delete", "reply", { id: 4 }, 3],
+    [{ from: "reply", related: { seen } }, "delete", "reply", { id: 1 }, 2],
+    [{ ...unseen, limit: 1 }, "insert", "seen", { reply_id: 1 }, 2],
+  ];
+  for (const [ast, verb, table, row, shown] of cases) {
+    const client = connect();
+    for (const query of [counted, { ast }]) {
+      client.watch(query).subscribe(() => {});
+      await client.fetch(query);
+    }
+    client.setOffline(true);
+    client[verb](table, row);
+    expect.soft(client.watch(counted).current.data, JSON.stringify([ast, verb, row])).toBe(shown);
+  }
+});

@@ -1,4 +1,5 @@
 /** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
+import type { QueryAst } from "../query/ast.ts";
 import { appLayout } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
 import { atOnce, repeating } from "../slices.ts";
@@ -31,6 +32,8 @@ export class Replica {
   laid = 0;
   /** Set if it is a preview: the keys of the only queries that it may answer. */
   queries?: readonly string[];
+  /** The tab's queries that a node has answered. */
+  completeQueries = (): readonly QueryAst[] => [];
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: Table[] = [];
   /** The layouts of `tables`, as JSON. */

@@ -12,8 +12,9 @@ import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { fingerprint } from "../sync/content.ts";
+import { rowsFor } from "./evidence.ts";
 import { extensions, type Place, type Plan } from "./plan.ts";
-import { Tallies, rowsFor } from "./tallies.ts";
+import { Tallies } from "./tallies.ts";
 import { Total, compareCells, decimal, isSum, knownBytes, trimScale } from "./tally.ts";
 import { markStale, viewExtensions, type Level } from "./view.ts";
 
@@ -179,7 +180,9 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
       !answered ||
       (pending && sentRows === 0 && heldConfirmed() > 0 && !isConfirmed(parent)) ||
       // If every row is held, even a min whose row has gone is known.
-      ([...removed.values()].some((total) => !total.reversible) && heldConfirmed() === sentRows)
+      ([...removed.values()].some((total) => !total.reversible) &&
+        heldConfirmed() === sentRows &&
+        rowsFor(plan, parent).every(pending!.isCertain))
     ) {
       merge(held(), 1);
     } else {

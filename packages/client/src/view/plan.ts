@@ -33,6 +33,7 @@ type Aggregate = (parent: Row | undefined, before?: unknown) => unknown;
 export const extensions: { aggregate?: (plan: Plan, query: QueryAst, place: Place) => Aggregate } = {};
 
 export class Plan {
+  readonly ast: QueryAst;
   readonly table: Table;
   /** The join: each of `columns` must equal the parent's column at the same place in `parentColumns`. */
   readonly columns: number[] = [];
@@ -51,7 +52,7 @@ export class Plan {
   /** Leaves out some rows of a run that do not match. */
   readonly sieve: Sieve = (run) => run;
   /** That part of the condition which reads no other row. */
-  readonly #mayMatch: Predicate;
+  readonly mayMatch: Predicate;
   readonly #order: readonly { column: number; sign: number; nullSign: number }[];
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly subqueries: Plan[] = [];
@@ -66,6 +67,7 @@ export class Plan {
   constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table, place: Place = [query, ""]) {
     const { via, ...target } = query;
     if (via) query = { ...via, one: query.one, related: { target }, select: [] };
+    this.ast = query;
     this.junction = Boolean(via);
     const table = (this.table = replica.table(query.from));
     this.replica = replica;
@@ -107,7 +109,7 @@ export class Plan {
         else this.sieve = newSieve(column, type, value as Bytes | null);
       }
     }
-    this.#mayMatch = all(local);
+    this.mayMatch = all(local);
     this.matches = all([...local, ...joined]);
     const [root, path, complete, above = []] = place;
     this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
@@ -130,9 +132,14 @@ export class Plan {
     return this.table !== this.replica.table(this.table.layout.name) || this.#below.some((plan) => plan.stale);
   }
 
+  /** The plan of another query, for the same replica and claims. */
+  beside(query: QueryAst): Plan {
+    return new Plan(this.replica, query, this.#claims);
+  }
+
   /** Notes that a pending write's guess depends on its answer. */
   forGuess(): Plan {
-    this.table.reads.push(this.#mayMatch);
+    this.table.reads.push(this.mayMatch);
     if (this.aggregate) this.replica.table(0).reads.push(all([]));
     for (const plan of this.#below) plan.forGuess();
     return this;
@@ -242,7 +249,7 @@ export class Plan {
    * those for which an `exists` may have turned. A parent is looked up as it is now; if it was otherwise, it has moved.
    */
   affected(moves: Moves): Move[] {
-    const relevant = (move: Move) => (move[0] && this.#mayMatch(move[0])) || (move[1] && this.#mayMatch(move[1]));
+    const relevant = (move: Move) => (move[0] && this.mayMatch(move[0])) || (move[1] && this.mayMatch(move[1]));
     const affected = moves.get(this.table)?.filter(relevant) ?? [];
     for (const child of this.subqueries) {
       const parents = new Set<Row>();
@@ -253,7 +260,7 @@ export class Plan {
         if (value === undefined || seen.has(value)) continue;
         seen.add(value);
         const rows = column === undefined ? this.table.rows.values() : this.table.find(child.parentColumns[0]!, value);
-        for (const parent of rows) if (this.#mayMatch(parent)) parents.add(parent);
+        for (const parent of rows) if (this.mayMatch(parent)) parents.add(parent);
       }
       for (const parent of parents) affected.push([parent, parent]);
     }

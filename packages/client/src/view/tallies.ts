@@ -2,17 +2,16 @@
 import type { Sortable } from "../replica/decode.ts";
 import type { Move } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
+import { certainty, rowsFor } from "./evidence.ts";
 import type { Plan } from "./plan.ts";
 import { Tally, knownBytes, type Measure } from "./tally.ts";
-
-/** A plan's own rows for a parent, in no order and beyond any limit. */
-export const rowsFor = (plan: Plan, parent: Row | undefined): Row[] =>
-  [...plan.candidates(parent)].filter((row) => plan.joins(row, parent) && plan.matches(row));
 
 /** The matching rows that are shown but not confirmed, and the reverse. */
 interface Pending {
   readonly added: Tally;
   readonly removed: Tally;
+  /** Whether the device can tell if a row matches. Any other row is in neither tally. */
+  readonly isCertain: (row: Row) => boolean;
 }
 
 /** Each tally is made when it is first read, and dropped when `follow` cannot bring it up to date by the moves alone. */
@@ -88,14 +87,24 @@ export class Tallies {
     );
     const { table } = this.#plan;
     const confirmedAt = replica.confirmedIn(table);
-    const ids = this.#plan.affected(moves).map(([before, after]) => table.idOf((before ?? after)!));
+    let ids = this.#plan.affected(moves).map(([before, after]) => table.idOf((before ?? after)!));
+    let isCertain = (_: Row) => true;
+    if (this.#readsOthers) {
+      const certainAt = (rowAt: (id: Sortable) => Row | undefined) =>
+        ids.filter((id) => !rowAt(id) || isCertain(rowAt(id)!));
+      replica.confirmed(() => {
+        isCertain = certainty(this.#plan);
+        ids = certainAt(confirmedAt);
+      });
+      ids = certainAt((id) => table.rows.get(id));
+    }
     const tallyOf = (rowAt: (id: Sortable) => Row | undefined) => {
       const tally = new Tally(this.#measure);
       for (const row of ids.map(rowAt)) if (row) tally.set(row, matches(row));
       return tally;
     };
     const removed = this.#readsOthers ? replica.confirmed(() => tallyOf(confirmedAt)) : tallyOf(confirmedAt);
-    return (this.#pending = { added: tallyOf((id) => table.rows.get(id)), removed });
+    return (this.#pending = { added: tallyOf((id) => table.rows.get(id)), removed, isCertain });
   }
 
   held(parent: Row | undefined, join: Sortable): Tally {

@@ -189,6 +189,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
     });
   }
 
+  const completeQueries = () => [...all].flatMap(({ ast, handle }) => (shown.verdicts[handle!] === true ? ast : []));
+
   const watches = {
     app,
     all,
@@ -264,6 +266,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       const newVerdicts = next.verdicts !== shown.verdicts;
       const newLayout = next.replica.layout !== layout;
       shown = next;
+      next.replica.completeQueries = completeQueries;
       layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);

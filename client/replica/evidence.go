@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// A node sends no evidence for an aggregate. So where the replica has no witness of an "exists", there may still be one,
+// unless some complete query would have brought it.
+
+// coverage has the values of a subquery's join for which the replica has a witness if there is one.
+type coverage struct {
+	all   bool
+	joins map[string]bool
+}
+
+func filtersOf(c *query.Cond) []*query.Cond {
+	switch c.Op {
+	case query.And:
+		return c.Parts
+	case query.True:
+		return nil
+	}
+	return []*query.Cond{c}
+}
+
+func subqueriesOf(c *query.Cond) (all []*query.Query) {
+	if c.Op == query.Exists || c.Op == query.NotExists {
+		return []*query.Query{c.Query}
+	}
+	for _, part := range c.Parts {
+		all = append(all, subqueriesOf(part)...)
+	}
+	return all
+}
+
+// hasAllOf reports whether a query has every row of a subquery, their joins and its limit aside.
+func hasAllOf(q, sub *query.Query) bool {
+	narrows := func(a *query.Cond) bool {
+		return !slices.ContainsFunc(filtersOf(sub.Where), func(b *query.Cond) bool { return reflect.DeepEqual(a, b) })
+	}
+	return q.Table == sub.Table && q.Aggregate == nil && sub.Needs()&^q.Needs() == 0 &&
+		!slices.ContainsFunc(filtersOf(q.Where), narrows)
+}
+
+func (e *evaluation) coverageOf(parent *row.Table, sub *query.Query) coverage {
+	c, known := e.covered[sub]
+	if known {
+		return c
+	}
+	c.joins = map[string]bool{}
+	covers := func(child *query.Query) bool { return slices.Equal(child.On, sub.On) && hasAllOf(child, sub) }
+	for _, other := range e.replica.CompleteQueries() {
+		q := other.root
+		c.all = c.all || q.Limit == query.NoLimit && hasAllOf(q, sub)
+		shows := slices.ContainsFunc(q.Related, func(child query.Related) bool { return child.Query.Limit == query.NoLimit && covers(child.Query) })
+		denies := slices.ContainsFunc(filtersOf(q.Where), func(f *query.Cond) bool { return f.Op == query.NotExists && covers(f.Query) })
+		if q.Table == parent && q.Aggregate == nil && (shows || denies) {
+			for _, listed := range e.replica.withoutPending().list(q, row.Row(nil)) {
+				c.joins[string(sub.AppendOf(nil, nil, listed.data))] = true
+			}
+		}
+	}
+	if e.covered == nil {
+		e.covered = map[*query.Query]coverage{}
+	}
+	e.covered[sub] = c
+	return c
+}
+
+// isCertain reports whether the rows of r, which may be without the pending writes, decide if a row matches.
+func (e *evaluation) isCertain(r *Replica, q *query.Query, data row.Row) bool {
+	inDoubt := func(sub *query.Query) bool {
+		doubted := false
+		for _, child := range r.joined(sub, data) {
+			if !e.isCertain(r, sub, child) {
+				doubted = true
+			} else if r.matches(sub, child) {
+				return false
+			}
+		}
+		return doubted || !e.holdsAllChildren(q.Table, sub, data)
+	}
+	return !possible(q.Where, q.Table, data) || !slices.ContainsFunc(subqueriesOf(q.Where), inDoubt)
+}
+
+func (e *evaluation) holdsAllChildren(t *row.Table, sub *query.Query, parent row.Row) bool {
+	var own, theirs int // so many columns of each key are in the join
+	for _, join := range sub.On {
+		if parent.Cell(join.Parent) == nil {
+			return true
+		}
+		if slices.Contains(t.Key, join.Parent) {
+			own++
+		}
+		if slices.Contains(sub.Table.Key, join.Child) {
+			theirs++
+		}
+	}
+	confirmed, c := e.replica.withoutPending(), e.coverageOf(t, sub)
+	return c.all || c.joins[string(sub.AppendOf(nil, nil, parent))] ||
+		theirs == len(sub.Table.Key) && len(confirmed.joined(sub, parent)) > 0 ||
+		own == len(t.Key) && confirmed.find(t, parent) == nil // nothing refers to a new row yet
+}
+
+// isInDoubt reports whether the device cannot tell if the row with some key matches, before the pending writes or after.
+func (e *evaluation) isInDoubt(q *query.Query, like row.Row) bool {
+	return slices.ContainsFunc([]*Replica{e.replica.withoutPending(), e.replica}, func(r *Replica) bool {
+		data := r.find(q.Table, like)
+		return data != nil && !e.isCertain(r, q, data)
+	})
+}

@@ -1,0 +1,65 @@
+/**
+ * A node sends no evidence for an aggregate. So where the replica has no witness of an `exists`, there may still be one,
+ * unless some complete query would have brought it.
+ */
+import { conjuncts, type QueryAst } from "../query/ast.ts";
+import type { Sortable } from "../replica/decode.ts";
+import { combine, knownCells, type Row } from "../replica/table.ts";
+import type { Plan } from "./plan.ts";
+
+/** A plan's own rows for a parent, in no order and beyond any limit. */
+export const rowsFor = (plan: Plan, parent: Row | undefined): Row[] =>
+  [...plan.candidates(parent)].filter((row) => plan.joins(row, parent) && plan.matches(row));
+
+const filtersOf = ({ where = { and: [] } }: QueryAst) => conjuncts(where);
+const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
+
+/** Whether a query has every row of a subquery, their joins aside. */
+function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
+  const { from, via, aggregate, limit, after, start, through, select } = query;
+  const narrowed = via ?? aggregate ?? limit ?? after ?? start ?? through ?? select;
+  const filters = filtersOf(sub);
+  return from === sub.from && narrowed === undefined && filtersOf(query).every((a) => filters.some((b) => same(a, b)));
+}
+
+/** The values of a subquery's join for which the replica has a witness if there is one, or true for all. */
+function coveredJoins(parent: Plan, { ast: sub, parentColumns }: Plan): ReadonlySet<Sortable> | true {
+  const joins = new Set<Sortable>();
+  for (const ast of parent.replica.completeQueries()) {
+    if (hasAllOf(ast, sub)) return true;
+    const denied = filtersOf(ast).flatMap((filter): QueryAst[] => Object(filter).not?.exists ?? []);
+    const covers = (child: QueryAst) => same(child.on, sub.on) && hasAllOf(child, sub);
+    if (ast.from !== parent.ast.from || ast.aggregate || ![...Object.values(ast.related ?? {}), ...denied].some(covers))
+      continue;
+    const list = parent.beside({ ...ast, related: undefined });
+    for (const row of rowsFor(list, undefined).sort(list.compare).slice(0, list.limit))
+      joins.add(combine(row, parentColumns));
+  }
+  return joins;
+}
+
+/**
+ * To be called on the confirmed rows. Returns a test of whether the held rows decide if a row matches, with or without the
+ * pending writes.
+ */
+export function certainty(plan: Plan): (row: Row) => boolean {
+  const confirmedAt = plan.replica.confirmedIn(plan.table);
+  const tests = plan.subqueries.map((sub) => {
+    const [covered, isCertain] = [coveredJoins(plan, sub), certainty(sub)];
+    const toOne = sub.table.layout.key.every((at) => sub.columns.includes(at));
+    const byOwnKey = plan.table.layout.key.every((at) => sub.parentColumns.includes(at));
+    const wasHeld = (row: Row) => [...sub.table.beneath.values()].some((child) => child && sub.joins(child, row));
+    return (row: Row) => {
+      const children = [...sub.candidates(row)].filter((child) => sub.joins(child, row));
+      if (children.some((child) => sub.matches(child) && isCertain(child))) return true;
+      const hasAll =
+        covered === true ||
+        covered.has(combine(knownCells(row), sub.parentColumns)) ||
+        sub.parentColumns.some((at) => row.at(at) === null) ||
+        (toOne && (children.length > 0 || wasHeld(row))) ||
+        (byOwnKey && !confirmedAt(plan.table.idOf(row))); // nothing refers to a new row yet
+      return hasAll && children.every(isCertain);
+    };
+  });
+  return (row) => !plan.mayMatch(row) || tests.every((test) => test(row));
+}
