@@ -74,3 +74,39 @@ func TestABackupWhoseIDHasExpiredRepeatsNoWrite(t *testing.T) {
 		t.Errorf("the write was applied %s times", got)
 	}
 }
+
+func TestTwoCopiesOfAStateThatWriteAtOnceSaveEachWriteOnce(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{})
+	file := filepath.Join(t.TempDir(), "state")
+	drain := func(file string) func() {
+		u := w.connect(1, client.Options{Storage: client.File(file)})
+		return func() {
+			for done := false; !done; u.Resume() { // copies replace each other's sockets while they share an id
+				u.await("its writes are settled", func(s *client.Snapshot) bool {
+					done = s.Live && s.Pending == 0
+					return done || s.Stopped != nil
+				})
+			}
+			u.Close()
+		}
+	}
+	drain(file)()
+	backup, err := os.ReadFile(file)
+	w.must(err)
+	w.must(os.WriteFile(file+"2", backup, 0o600))
+	for i, name := range []string{file, file + "2"} {
+		u := w.connect(1, client.Options{Storage: client.File(name), Addrs: []string{"127.0.0.1:1"}})
+		for n := range 3 + i {
+			u.write(client.Upsert("tally", client.Values{"person": 1, "n": 10*(i+1) + n}))
+		}
+		u.Close()
+	}
+	first, second := drain(file), drain(file+"2")
+	first()
+	second()
+	w.exec("DO 'BEGIN LOCK levada.ledger IN SHARE MODE; END'") // until queries see the last write
+	if got := w.value("SELECT string_agg(n::text, ' ' ORDER BY n) FROM audit WHERE person = 1 AND n >= 10"); got != "10 11 12 20 21 22 23" {
+		t.Errorf("these were applied: %s", got)
+	}
+}

@@ -11,3 +11,5 @@
 **Tests.** "a write is not taken for saved because a copy of the device has used its id" in packages/client/test/backup.test.ts, `TestOnlyTheWritesOfItsOwnRunAreSettledByTheirIDs` and `TestAWriteDoesNotFollowThatOfAnotherCopy`.
 
 **Cost.** 25 bytes in each stored write's message, up to about 200 in its ledger row and in each patch that settles it, and one more call of a function for each claim. Writes of two runs no longer share a claim. The time was not measured.
+
+**A sibling.** An app that seeded `Math.random` alike in each run also repeated its temporary ids. They now depend on the time too. See packages/client/test/seeded-ids.test.ts.

@@ -27,8 +27,9 @@ export type RealIds = Readonly<Record<string, string>>;
 /** What became of the ids of settled writes, by block, oldest first. A write none of whose ids stands for a row has null. */
 export type SettledIds = Readonly<Record<string, RealIds | null>>;
 
-// Tabs do not agree on their blocks. Each starts at one of two billion places.
-let lastBlock = 5e15 + Math.floor(Math.random() * 2e9) * BLOCK;
+// Tabs do not agree on their blocks. Each starts at one of two billion places. The time counts too, since an app may
+// seed `Math.random` alike in each run.
+let lastBlock = 5e15 + ((Math.floor(Math.random() * 2e9) + (hash(0, String(Date.now())) >>> 0)) % 2e9) * BLOCK;
 
 export const newBlock = (): number => (lastBlock += BLOCK);
 
