@@ -9,8 +9,8 @@ import (
 const MaxRuns = 8
 
 const (
-	runsCode   Code = "runs" // of the entry with the id 0
-	unnamedRun      = "-"    // stands for the writes that came without a run
+	runsCode   Code   = "runs" // of the entry with the id 0
+	unnamedRun string = "-"    // stands for the writes that came without a run
 )
 
 // Runs says which runs of the app made the writes of a ledger. Copies of one storage share a client id, and give the same

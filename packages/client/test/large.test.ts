@@ -158,7 +158,7 @@ test("a replica is stored anew for the rows that were replaced, and not for thos
   const snapshots = ["a", "b"].map((letter) => {
     const change = { deletes: "", puts: many(300, (id) => issue(id, { title: letter.repeat(1000) })) };
     held.apply(change, 1, stateAfter(change).digest);
-    return Boolean(compaction.snapshotFor([change], held));
+    return Boolean(compaction.snapshotFor([change], held, false));
   });
   expect(snapshots).toEqual([false, true]);
 });

@@ -170,7 +170,7 @@ test("it goes if the replica proves to be damaged", async () => {
 
 test("a list is not shown early without a row that has entered it", async () => {
   const { client, reload, isCurrent } = await newDevice(9);
-  await client.preload(q.issue.where("project_id", "=", 9)).complete; // so that the list's last row stays held
+  await client.preload(q.issue.where("project_id", "=", 9).related("assignee")).complete; // so that the list's last row stays held
   await isCurrent();
   await rig.sql("INSERT INTO issue (id, project_id, title) VALUES (9, 9, 'entered')");
   await client.catchUp();

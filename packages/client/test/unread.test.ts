@@ -548,7 +548,7 @@ test("a tab with no listener leaves another tab's rejection to the next page", a
   await dashboard.close();
   const heard: unknown[] = [];
   const next = newTab();
-  next.onFailedWrite(({ ops }) => heard.push(ops![0]!.row.title));
+  next.onFailedWrite(({ ops }) => heard.push(ops));
   await next.catchUp();
-  expect(heard).toEqual(["an hour's work"]);
+  expect(heard).toMatchObject([[{ row: { title: "an hour's work" } }]]);
 });
