@@ -217,3 +217,17 @@ func TestClientsLeaveANodeThatReachesNothingAndKnowsNoBetterNode(t *testing.T) {
 	w.untilReadyAnswers(w.Nodes[0], http.StatusOK)
 	c.finish(0)
 }
+
+func TestANodeThatReachesOnlyItsOwnLogServerIsNotReady(t *testing.T) {
+	t.Parallel()
+	w := start(t, bank, devcluster.Options{CarriedLog: true, Nodes: 3})
+	node := w.Nodes[0]
+	w.Postgres.Kill()
+	w.until("all have stalled for a while", func() bool { return w.stat("behind_ms", node) > 4000 })
+	w.untilReadyAnswers(node, http.StatusOK)
+	for _, other := range w.Nodes[1:] {
+		other.Pause()
+		defer other.Resume()
+	}
+	w.untilReadyAnswers(node, http.StatusServiceUnavailable)
+}

@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,7 +26,8 @@ var errRelieved = errors.New("the slot is now held on this machine, so a second 
 // has come back, from itself or from another tailer, and after a failover it sends again those that have not.
 type broadcaster struct {
 	*publisher
-	monitor tailerMonitor
+	monitor  tailerMonitor
+	logQuick atomic.Bool // the log's server has lately answered at once; only a second tailer asks
 
 	selection *selection
 	sent      uint64    // the latest version that was sent during this selection, or has come back
@@ -43,6 +45,9 @@ func (p *publisher) broadcast(ctx context.Context, seen uint64) error {
 			a.monitor.hear(b)
 		}
 	})()
+	if p.second {
+		go a.timeLog(ctx)
+	}
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
 		now, h := time.Now(), a.monitor.get()
 		takingOver := !p.second || a.firstIsLate(&h, now)
@@ -61,10 +66,18 @@ func (p *publisher) broadcast(ctx context.Context, seen uint64) error {
 	return ctx.Err()
 }
 
-// firstIsLate is false while the first tailer's commits keep coming, however late. The servers are then probably
-// overloaded, and a second sender would make that worse.
+// timeLog keeps logQuick. The server's answer waits behind whatever batches it has for this process.
+func (a *broadcaster) timeLog(ctx context.Context) {
+	for sleep(ctx, standbyKeepaliveGap) {
+		n := a.log.failover.selection.Load()
+		a.logQuick.Store(n.up.Load() && n.conn.FlushTimeout(keepaliveGap) == nil)
+	}
+}
+
+// firstIsLate is false while the first tailer's commits keep coming through a log that is slow itself, however late. A
+// second sender would make that worse.
 func (a *broadcaster) firstIsLate(h *tailerStatus, now time.Time) bool {
-	if now.Sub(h.first.delivered) < takeoverAfter {
+	if now.Sub(h.first.delivered) < takeoverAfter && !a.logQuick.Load() {
 		return false
 	}
 	lacked, ok := a.buffer.next(h.first.version)

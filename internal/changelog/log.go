@@ -225,8 +225,16 @@ func (l *Log) HearsTailer() bool {
 	return heard
 }
 
-// Connected reports whether the process has a connection to one of the log's servers. It never blocks.
-func (l *Log) Connected() bool { return l.failover.anyUp() }
+// Connected reports whether the process has connections to most of the log's servers. It never blocks.
+func (l *Log) Connected() bool {
+	up := 0
+	for _, n := range l.failover.all {
+		if n.up.Load() {
+			up++
+		}
+	}
+	return 2*up > len(l.failover.all)
+}
 
 // Shared reports whether other processes can reach this log.
 func (l *Log) Shared() bool { return l.config.Server == nil || l.config.Server.config.Listen != "" }

@@ -89,3 +89,23 @@ func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {
 		t.Error("it asks by the server that its tailer has left")
 	}
 }
+
+func TestSecondSpeaksForAFirstThatSteadilyFallsBehind(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		var heard tailerMonitor
+		defer l.failover.listen(heard.hear)()
+		one := startScript(t, l, "e", 1, 0)
+		await(t, "a keepalive", func() bool { return heard.get().first.run != 0 })
+		two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, heard.get().first.run })
+		const last = 100
+		for version := uint64(2); version <= last; version++ {
+			if two.send(commit(version, 1)); version%2 == 0 {
+				one.send(commit(1+version/2, 1))
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		if reached := heard.get().version; reached < last-20 {
+			t.Errorf("the nodes have %d of %d commits", reached, last)
+		}
+	})
+}

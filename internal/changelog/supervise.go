@@ -50,6 +50,10 @@ func (s *Server) supervise(ctx context.Context) {
 		if failed && failedBefore { // once may be a stream that is just being replaced
 			s.config.Logger.Error("the log could not write: if its disk is full, make room, and it will go on by itself",
 				"dir", s.config.Dir)
+			// Or a tailer would find JetStream well and its stream stuck, and replace that.
+			if err := s.nats.Load().ShutdownJetStream(); err != nil {
+				s.config.Logger.Warn("JetStream did not stop", "error", err)
+			}
 			if s.restart(ctx, func() bool { return hasRoom(s.config.Dir) }, false) {
 				s.config.Logger.Info("the log's server runs again")
 			}
@@ -66,7 +70,7 @@ func (s *Server) supervise(ctx context.Context) {
 
 // cannotWrite reports whether a write has failed, which JetStream remembers until it is started again.
 //
-// When the disk is full, JetStream turns itself off. After any other failed write it calls the stream unhealthy. That
+// When the disk is full, JetStream may turn itself off. After any other failed write it calls the stream unhealthy. That
 // is of use only on a lone server, since a stream in a cluster is also unhealthy during each election.
 func (s *Server) cannotWrite() bool {
 	local := s.nats.Load()

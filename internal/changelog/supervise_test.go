@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,4 +81,21 @@ func TestOnlyAReplicaThatGainsNothingBesideOthersIsStuck(t *testing.T) {
 			t.Errorf("%s: given up at check %d, not %d", name, got, c.want)
 		}
 	}
+}
+
+// A tailer replaces a stream that takes nothing while JetStream answers.
+func TestALoneServerWithoutRoomDoesNotPassForAStuckStream(t *testing.T) {
+	t.Parallel()
+	s := startServer(t, ServerConfig{})
+	l := connect(t, Config{Server: s, MaxBytes: 100 << 10})
+	await(t, "a stream", func() bool { return l.stream.ensure(t.Context(), "db") == nil })
+	noRoom := filepath.Join(s.config.Dir, "room.probe")
+	if err := errors.Join(os.MkdirAll(filepath.Join(noRoom, "taken"), 0o700), os.RemoveAll(streamFolder(s))); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "JetStream to stop", func() bool { return storeLarge(t, l) == 0 && !l.stream.jetStreamUp(t.Context()) })
+	if err := os.RemoveAll(noRoom); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "the log to store again", func() bool { return l.stream.ensure(t.Context(), "db") == nil && storeLarge(t, l) > 0 })
 }

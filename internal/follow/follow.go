@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -26,12 +25,6 @@ import (
 	"github.com/levada-sync/levada/internal/pg/sequences"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/store"
-)
-
-const (
-	// The pause after a failure doubles between these, so that one which repeats cannot swamp Postgres with copies.
-	leastPause = 100 * time.Millisecond
-	mostPause  = 30 * time.Second
 )
 
 // Config is what a Follower needs.
@@ -89,6 +82,7 @@ type Follower struct {
 	version, applied, postgresCopies, checkpoints, gaps, repairs, postgresScans, postgresRows atomic.Int64
 
 	repairing atomic.Bool
+	gapEnd    atomic.Uint64
 }
 
 // Open locks the data folder and listens for other nodes.
@@ -187,7 +181,7 @@ func (f *Follower) Stats() map[string]int64 {
 // failure, and returns an error only if the folder, the log and the database do not belong together.
 func (f *Follower) Run(ctx context.Context, sink Sink) error {
 	var defect error // what is wrong with the copy, though the store takes it for whole
-	for pause := leastPause; ; pause = min(2*pause, mostPause) {
+	for pause := (backoff{most: mostPause}); ; {
 		current, err := f.awaitPostgres(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -206,9 +200,9 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 		}
 		f.logger.Warn("stopped following the log; starting again", "reason", err)
 		if served > mostPause || errors.Is(err, ErrNewEpoch) {
-			pause = leastPause
+			pause.reset()
 		}
-		if !sleep(ctx, pause) {
+		if !pause.wait(ctx) {
 			return nil
 		}
 	}
@@ -238,6 +232,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	t := f.startTicker(current)
 	defer t.close()
 	defer f.repairing.Store(false)
+	defer f.gapEnd.Store(0)
 	if err := t.settleDraft(ctx); err != nil {
 		return 0, err
 	}
@@ -282,14 +277,4 @@ func (f *Follower) whyReplace(current *postgresState, defect error) error {
 		return errUnproven
 	}
 	return nil
-}
-
-// sleep waits for about d, so that nodes do not act in step, and reports whether the context is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d/2 + rand.N(d)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

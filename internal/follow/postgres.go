@@ -24,7 +24,7 @@ type postgresState struct {
 // retry asks Postgres until it answers.
 func (f *Follower) retry(ctx context.Context, ask func(context.Context) error) error {
 	logged := time.Now()
-	for pause := leastPause / 2; ; pause = min(2*pause, time.Second) {
+	for pause := (backoff{most: time.Second}); ; {
 		attempt, cancel := context.WithTimeout(ctx, askTimeout)
 		err := ask(attempt)
 		cancel()
@@ -35,7 +35,7 @@ func (f *Follower) retry(ctx context.Context, ask func(context.Context) error) e
 			f.logger.Warn("waiting for Postgres", "error", err)
 			logged = time.Now()
 		}
-		if !sleep(ctx, pause) {
+		if !pause.wait(ctx) {
 			return context.Cause(ctx)
 		}
 	}

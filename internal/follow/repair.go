@@ -24,14 +24,18 @@ type mending struct {
 	following  []row.Transaction // the first of the log after them
 }
 
-// Repairing reports whether a repair is being found or applied. The pause after one that has failed does not count.
+// Repairing reports whether the copy has met a gap in the log, and has yet to cross it.
 func (f *Follower) Repairing() bool { return f.repairing.Load() }
+
+// GapEnd returns the version to which a repair has last taken the copy after a lost slot, in this run of ticks; or 0.
+func (f *Follower) GapEnd() uint64 { return f.gapEnd.Load() }
 
 // repair takes the copy over the gap that a lost slot has left, while the sink goes on with its last version. If the gap
 // is of another kind, or the copy cannot be repaired, the error includes the gap.
 func (t *ticker) repair(ctx context.Context, gap error) error {
 	began := time.Now()
-	for pause := leastPause; ; pause = min(2*pause, mostPause) {
+	t.repairing.Store(true)
+	for pause := (backoff{most: mostPause}); ; {
 		base, err := t.findBase(ctx)
 		if err == nil {
 			if t.arrival != nil {
@@ -39,13 +43,13 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 			} else {
 				t.logger.Warn("the slot was lost; repairing the copy, which stays at its version meanwhile", "version", t.copy.Version())
 			}
-			t.repairing.Store(true)
 			err = t.beginMending(ctx, base)
-			t.repairing.Store(err == nil)
 		}
 		switch {
 		case err == nil:
-			t.repairs.Add(1)
+			if t.repairs.Add(1); t.arrival == nil {
+				t.gapEnd.Store(t.mending.difference.Version)
+			}
 			t.logger.Info("found what the copy lacks", "changes", t.mending.difference.Ops, "took", time.Since(began).Round(time.Millisecond))
 			return nil
 		case ctx.Err() != nil:
@@ -55,7 +59,7 @@ func (t *ticker) repair(ctx context.Context, gap error) error {
 			return fmt.Errorf("%w (%w)", gap, err)
 		}
 		t.logger.Warn("cannot get past a gap in the log for now; trying again", "error", err)
-		if !sleep(ctx, pause) {
+		if !pause.wait(ctx) {
 			return context.Cause(ctx)
 		}
 	}

@@ -3,6 +3,8 @@ package follow
 import (
 	"context"
 	"time"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 const (
@@ -48,14 +50,18 @@ func (t *ticker) examineStall(ctx context.Context) {
 		t.outdated.Store(&finding{version, "it has commits that Postgres has lost"})
 		// A tailer that started while the log was down does not know that. If this fails, the next look tries again.
 		_ = t.checkVersion(ctx, uint64(version))
-	case uint64(version) < now.Confirmed && !heard && !t.config.Log.HearsTailer():
+	case !heard:
+		confirmed, err := upstream.Confirmed(ctx, t.config.Upstream)
+		if err != nil || uint64(version) >= confirmed || t.config.Log.HearsTailer() {
+			return
+		}
 		// A new slot starts further on, a moment before its tailer is heard. So that one must be seen to move.
-		moved := t.unheardAt > uint64(version) && now.Confirmed > t.unheardAt
+		moved := t.unheardAt > uint64(version) && confirmed > t.unheardAt
 		since := uint64(version)
 		if moved {
 			since = t.unheardAt // it may be yet another slot
 		}
-		t.unheardAt = now.Confirmed
+		t.unheardAt = confirmed
 		if gap, err := t.config.Upstream.GapAfter(ctx, t.epoch, since); gap || err != nil && !moved {
 			return
 		}

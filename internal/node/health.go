@@ -20,8 +20,10 @@ const (
 	vitalsGap = 100 * time.Millisecond
 	// A node in trouble asks this many others at a time, and this often. When the log stalls, every node does.
 	peersAsked = 3
-	askGap     = 500 * time.Millisecond
-	askTimeout = 700 * time.Millisecond
+	// One that only lacks Postgres goes by how most others are, which needs a larger sample.
+	peersPolled = 15
+	askGap      = 500 * time.Millisecond
+	askTimeout  = 700 * time.Millisecond
 )
 
 // health is what a node knows of its own fitness and of the other nodes. Nodes ask each other on their peer ports, and
@@ -98,7 +100,14 @@ func (h *health) askAll(ctx context.Context, nodes []balance.Load, take func(bal
 // machines, some of those are asked, and their silence alone counts. The node's own peer URL tells its machine.
 func (h *health) compare(ctx context.Context, ownURL string) {
 	h.mu.Lock()
-	nodes := slices.DeleteFunc(h.directory.Present(h.reportGap), func(l balance.Load) bool { return l.PeerURL == "" })
+	nodes, asked, stale := h.directory.Present(h.reportGap), peersPolled, h.fitness.Stale()
+	if len(nodes) == 0 { // a server of the log that is cut off with this node still brings it its own reports
+		nodes = h.directory.Missing(h.reportGap)
+	}
+	if stale {
+		asked = peersAsked
+	}
+	nodes = slices.DeleteFunc(nodes, func(l balance.Load) bool { return l.PeerURL == "" })
 	if i := slices.IndexFunc(nodes, func(l balance.Load) bool { return l.Node == h.betterPeer }); i > 0 {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
@@ -114,20 +123,31 @@ func (h *health) compare(ctx context.Context, ownURL string) {
 	if len(far) == 0 {
 		near, far = nil, near
 	}
-	near, far = near[:min(len(near), 1)], far[:min(len(far), peersAsked)]
-	witnessed := false
+	near, far = near[:min(len(near), 1)], far[:min(len(far), asked)]
+	witnessed, answers := false, map[string]balance.Health{}
+	weigh := func(node string) {
+		if h.fitness.Compare(answers[node], time.Now()) {
+			h.betterPeer = node
+		}
+	}
 	h.askAll(ctx, slices.Concat(far, near), func(node balance.Load, answer balance.Health, err error) {
 		if err != nil && err != errAnotherNode {
 			return // a refused connection tells nothing either: that node may have been restarted elsewhere
 		}
-		if h.fitness.Compare(answer, time.Now()) {
-			h.betterPeer = node.Node
+		answers[node.Node] = answer
+		if h.fitness.Hear(answer, time.Now()); stale { // one fresh node settles that, so a silent one is not waited for
+			weigh(node.Node)
 		}
 		witnessed = witnessed || len(near) == 0 || node.Node != near[0].Node
 	})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for node := range answers {
+		if !stale {
+			weigh(node)
+		}
+	}
 	if !witnessed {
-		h.mu.Lock()
-		defer h.mu.Unlock()
 		h.fitness.NobodyAnswered(time.Now())
 	}
 }
@@ -153,6 +173,12 @@ func (h *health) cutOff(ctx context.Context) (names []string) {
 	return names
 }
 
+// logLost does not count a server that is cut off together with this node. If the node carries one, so do its peers, and
+// their reports stop sooner than connections fail.
+func (n *Node) logLost() bool {
+	return !n.log.Connected() || n.options.Carries != nil && !n.health.hasPeers()
+}
+
 // watchHealth tells the gateway whenever other nodes would serve its clients better, until the context ends.
 func (n *Node) watchHealth(ctx context.Context) error {
 	var comparing sync.WaitGroup
@@ -169,8 +195,9 @@ func (n *Node) watchHealth(ctx context.Context) error {
 		mine := balance.Vitals{
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
 			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
-			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: !n.log.Connected(),
+			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: n.logLost(),
 			Outdated: n.follower.Outdated(), Repairing: n.follower.Repairing(),
+			Version: state.Version, GapEnd: n.follower.GapEnd(),
 		}
 		h.mu.Lock()
 		h.fitness.Observe(mine, time.Now())

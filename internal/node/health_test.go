@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -50,6 +51,29 @@ func TestNodesOnTheSameMachineDoNotShowThatItHasANetwork(t *testing.T) {
 			h.fitness.Observe(balance.Vitals{Serving: true, Behind: time.Minute, PostgresLost: time.Minute, LogLost: true}, time.Now())
 			if h.compare(t.Context(), "http://a:1"); h.fitness.Verdict().HandOver != c.cutOff {
 				t.Fatalf("%s: the verdict is %+v", name, h.fitness.Verdict())
+			}
+		}
+	}
+}
+
+func TestANodeWithoutPostgresGoesByMostOthersWhoeverAnswersFirst(t *testing.T) {
+	for writable, handOver := range map[int]bool{2: false, 10: true} {
+		peers, now := network{}, time.Now()
+		h := &health{id: "a:1", client: &http.Client{Transport: peers}}
+		for i := range 14 {
+			peer, vitals := &health{id: fmt.Sprint("b:", i)}, balance.Vitals{Serving: true}
+			if i >= writable {
+				vitals.PostgresLost = time.Minute
+			}
+			peer.fitness.Observe(vitals, now.Add(-time.Minute))
+			peers[peer.id] = peer
+			h.hear(balance.Load{Node: peer.id, PeerURL: "http://" + peer.id}, time.Hour)
+		}
+		for range 20 {
+			h.fitness = balance.Fitness{}
+			h.fitness.Observe(balance.Vitals{Serving: true, PostgresLost: time.Minute}, now)
+			if h.compare(t.Context(), "http://a:1"); h.fitness.Verdict().HandOver != handOver {
+				t.Fatalf("with %d of 14 others well, the verdict is %+v", writable, h.fitness.Verdict())
 			}
 		}
 	}

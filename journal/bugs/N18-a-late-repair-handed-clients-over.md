@@ -6,10 +6,14 @@
 
 **Cause.** The judgement of fitness knew nothing of repairs, so their lag looked like the node's own fault.
 
-**Fix** (internal/session/balance/health.go). The follower says when it repairs. The lag that this leaves is not counted
-against the node, and the allowance shrinks as it catches up. A node that loses the log or Postgres, or falls further
-behind after a repair has ended or failed, still hands over.
+**Fix** (internal/session/balance/health.go). The lag that a gap in the log leaves is not counted against a node, and the
+allowance shrinks as it catches up. The node knows of the gap from its own repair, pauses included, or from a peer that has
+crossed it. The allowance ends 20 s after another node is fresh. A node that loses the log or Postgres, or falls further
+behind after its repair, hands over at once.
 
-**Test.** `TestTheLagOfARepairIsNotUnfitness`.
+**Tests.** `TestTheLagOfARepairIsNotUnfitness` and `TestAGapExcusesANodeBeforeItHasMetItButNotForEver`.
 
-**Cost.** A node whose repair is slow keeps its clients at the old version, though another node is fresh.
+**Cost.** A node whose repair is slow or fails keeps its clients at the old version for 20 s, though another node is fresh.
+
+**What failed.** The first fix covered only a try that was under way. A node still handed over before it had met the gap, or
+between two tries, and one whose try never ended kept its clients for ever.

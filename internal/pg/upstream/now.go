@@ -3,6 +3,8 @@ package upstream
 import (
 	"context"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // History returns what Tail.History would now.
@@ -18,10 +20,9 @@ func (db *DB) History(ctx context.Context) (history uint64, err error) {
 
 // Moment is how Postgres stands.
 type Moment struct {
-	Position  uint64    // that no commit so far is past
-	History   uint64    // as Tail.History
-	Clock     time.Time // by Postgres's clock
-	Confirmed uint64    // the version up to which a tailer has had a log store the commits; 0 without a slot
+	Position uint64    // that no commit so far is past
+	History  uint64    // as Tail.History
+	Clock    time.Time // by Postgres's clock
 }
 
 // Now returns the present Moment. It needs nothing that Install makes.
@@ -31,8 +32,16 @@ func (db *DB) Now(ctx context.Context) (m Moment, err error) {
 		return m, err
 	}
 	defer hangUp(conn)
-	err = conn.QueryRow(ctx, `select pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`, clock_timestamp(),
-		coalesce((select confirmed_flush_lsn - '0/0' from pg_replication_slots where slot_name = `+slotNameSQL+`), 0)`).
-		Scan(&m.Position, &m.History, &m.Clock, &m.Confirmed)
+	err = conn.QueryRow(ctx, `select pg_current_wal_insert_lsn() - '0/0', `+HistorySQL+`, clock_timestamp()`).
+		Scan(&m.Position, &m.History, &m.Clock)
 	return m, err
+}
+
+// Confirmed returns the version up to which a tailer has had a log store the commits, or at which a new slot starts. The
+// slot itself does not tell, since an operator can advance it.
+func Confirmed(ctx context.Context, db *DB) (version uint64, err error) {
+	err = WithConn(ctx, db, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, "select last_value from levada.confirmed").Scan(&version)
+	})
+	return version, err
 }

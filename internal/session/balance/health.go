@@ -2,6 +2,7 @@ package balance
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -25,6 +26,9 @@ const (
 	// Each client that it sent away would only join their lines. One that has not caught up by then has more clients than
 	// it can serve.
 	busyPatience = 10 * time.Second
+	// repairPatience is how long a node keeps its clients while it has yet to cross a gap that another has crossed. Every node
+	// has to, and they do not all end at once. It leaves time to move the clients within the 30 s in which they must converge.
+	repairPatience = 20 * time.Second
 )
 
 // Health is what a node tells another that asks it directly.
@@ -35,6 +39,7 @@ type Health struct {
 	WritableFor time.Duration `json:"writable_for_ns"`
 	// CalmFor is how long it has been fresh without being busy.
 	CalmFor time.Duration `json:"calm_for_ns"`
+	GapEnd  uint64        `json:"gap_end"` // as in Vitals
 }
 
 // Vitals is what a node knows of itself at one moment.
@@ -43,9 +48,11 @@ type Vitals struct {
 	Behind       time.Duration // the age of that copy's latest commit
 	Busy         bool          // it is short of processor time, or a crowd of clients is arriving
 	Stuck        bool          // it gets no commits, or finishes no tasks
-	Repairing    bool          // it is taking its copy over a gap in the log
+	Repairing    bool          // it has met a gap in the log, and has yet to cross it
+	Version      uint64        // of its copy
+	GapEnd       uint64        // where the last gap ends that it has crossed after a lost slot, or 0
 	PostgresLost time.Duration // since Postgres last answered it
-	LogLost      bool          // it has no connection to any of the log's servers
+	LogLost      bool          // it is cut off from most of the log's servers
 	Outdated     string        // why Postgres shows that its being behind is its own fault, if it does
 }
 
@@ -57,17 +64,30 @@ type Verdict struct {
 
 // Fitness decides whether other nodes would serve a node's clients better. Being behind does not show that, since all
 // nodes are when Postgres or the log stalls, and moving clients then only adds to the trouble. So a node in trouble
-// asks others how they are. Its zero value is ready for use.
+// asks others how they are, and is unfit once they show that the trouble is its own:
+//
+//   - It is stale while another is fresh. If it is busy, or has a gap to cross, it first gets a bounded time to catch up.
+//   - It does not reach Postgres while at least half of the others do.
+//   - It reaches nothing at all.
+//
+// Its zero value is ready for use.
 type Fitness struct {
 	mine                      Vitals
 	freshSince, writableSince time.Time     // zero while it is not
 	busyAt                    time.Time     // when it last was; it stays behind for a while after that
 	calmPeerAt                time.Time     // when another node was last found to have time to spare
 	repairLag                 time.Duration // how far behind a repair has left it; zero once it is fresh
+	outrun                    time.Time     // since when another node has been fresh, and this one not
+	answers                   []answer      // the latest of each node, if that is no older than verdictLasts
 
 	verdict       Verdict
 	first, judged time.Time // when the node was first and last found to be unfit, without a break
 	troubled      time.Time // like first, but over any breaks of less than relapseWithin
+}
+
+type answer struct {
+	Health
+	at time.Time
 }
 
 // Observe takes the node's vitals. It should be called several times in freshWithin.
@@ -87,17 +107,51 @@ func (f *Fitness) Observe(mine Vitals, now time.Time) {
 	if recovered := !f.freshSince.IsZero() && !f.writableSince.IsZero(); recovered || now.Sub(f.judged) > verdictLasts {
 		f.verdict = Verdict{}
 	}
-	switch {
-	case mine.Behind < freshWithin || mine.LogLost:
-		f.repairLag = 0
-	case mine.Repairing && !f.verdict.HandOver: // one more try of a repair that keeps failing does not make it fit
-		f.repairLag = mine.Behind
-	default:
-		f.repairLag = min(f.repairLag, mine.Behind)
-	}
+	f.answers = slices.DeleteFunc(f.answers, func(a answer) bool { return now.Sub(a.at) > verdictLasts })
+	f.allowForGap(now)
 	if mine.Serving && mine.Outdated != "" {
 		f.judge(now, true, mine.Outdated)
 	}
+}
+
+// allowForGap keeps repairLag. Another node may tell of a gap before this one has met it.
+func (f *Fitness) allowForGap(now time.Time) {
+	hasGap, outrun := f.mine.Repairing, false
+	for _, a := range f.answers {
+		hasGap, outrun = hasGap || a.GapEnd > f.mine.Version, outrun || a.FreshFor >= settledAfter
+	}
+	if f.mine.Behind < freshWithin || !outrun {
+		f.outrun = time.Time{}
+	} else if f.outrun.IsZero() {
+		f.outrun = now
+	}
+	switch {
+	case f.mine.Behind < freshWithin || f.mine.LogLost || outrun && now.Sub(f.outrun) >= repairPatience:
+		f.repairLag = 0
+	case hasGap && !f.verdict.HandOver: // a gap does not make an unfit node fit
+		f.repairLag = f.mine.Behind
+	default:
+		f.repairLag = min(f.repairLag, f.mine.Behind)
+	}
+}
+
+// othersReachPostgres is false if most nodes share the trouble. An overloaded Postgres still answers a few in time, and
+// those could not take the clients of all the rest.
+func (f *Fitness) othersReachPostgres() bool {
+	writable := 0
+	for _, a := range f.answers {
+		if a.WritableFor >= settledAfter {
+			writable++
+		}
+	}
+	return 2*writable >= len(f.answers)
+}
+
+// Hear takes another node's answer, and judges nothing yet. All the answers of a round should come before any Compare.
+func (f *Fitness) Hear(other Health, now time.Time) {
+	f.answers = slices.DeleteFunc(f.answers, func(a answer) bool { return a.Node == other.Node })
+	f.answers = append(f.answers, answer{other, now})
+	f.allowForGap(now)
 }
 
 // Health returns what to tell a node that asks.
@@ -109,14 +163,19 @@ func (f *Fitness) Health(node string, now time.Time) Health {
 		return now.Sub(t)
 	}
 	fresh := since(f.freshSince)
-	return Health{Node: node, FreshFor: fresh, WritableFor: since(f.writableSince), CalmFor: min(fresh, now.Sub(f.busyAt))}
+	return Health{
+		Node: node, FreshFor: fresh, WritableFor: since(f.writableSince), CalmFor: min(fresh, now.Sub(f.busyAt)), GapEnd: f.mine.GapEnd,
+	}
 }
 
 func (v Vitals) stale() bool      { return v.Behind > troubleAfter }
 func (v Vitals) unwritable() bool { return v.PostgresLost > troubleAfter }
 
-// lags leaves out what a repair accounts for: every node has to make it, and they do not all end at once.
+// lags leaves out what a gap accounts for.
 func (f *Fitness) lags() bool { return f.mine.Behind-f.repairLag > troubleAfter }
+
+// Stale reports whether the node is in trouble for being behind.
+func (f *Fitness) Stale() bool { return f.mine.stale() }
 
 // InTrouble reports whether the node should ask others for their Health.
 func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() || f.mine.unwritable()) }
@@ -124,6 +183,7 @@ func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() ||
 // Compare takes another node's answer, and reports whether that node is better off. Being stale is worse than not
 // reaching Postgres, since a stale node settles no write either.
 func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
+	f.Hear(other, now)
 	if other.CalmFor >= settledAfter {
 		f.calmPeerAt = now
 	}
@@ -132,7 +192,7 @@ func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 		return false
 	case f.lags() && (f.mine.Stuck || now.Sub(f.busyAt) > busyPatience):
 		f.judge(now, true, fmt.Sprintf("it is %v behind, while another node is fresh", behind))
-	case f.mine.unwritable() && other.WritableFor >= settledAfter:
+	case f.mine.unwritable() && other.WritableFor >= settledAfter && f.othersReachPostgres():
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
 	case f.lags():
 		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))

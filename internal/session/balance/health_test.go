@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -197,5 +198,21 @@ func TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp(t *testing.T
 	}
 	if at := handOverAt(tick, 30*time.Second, 0); at < 30*time.Second+briefPatience {
 		t.Errorf("a node that had been well for long began to hand over at %v", at)
+	}
+}
+
+// An overloaded Postgres answers a few nodes in time, and those cannot take the clients of all the others.
+func TestANodeKeepsItsClientsWhilePostgresIsSlowForMostNodes(t *testing.T) {
+	var f Fitness
+	now := time.Now()
+	f.Observe(Vitals{Serving: true, PostgresLost: 3 * time.Second}, now)
+	for i := range 13 {
+		f.Compare(Health{Node: fmt.Sprint(i), FreshFor: time.Minute}, now)
+	}
+	for range 20 {
+		f.Compare(Health{Node: "lucky", FreshFor: time.Minute, WritableFor: time.Minute}, now)
+	}
+	if f.Verdict() != (Verdict{}) {
+		t.Error("fourteen nodes would hand their clients to one")
 	}
 }

@@ -32,3 +32,16 @@ func TestTheLagOfARepairIsNotUnfitness(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapExcusesANodeBeforeItHasMetItButNotForEver(t *testing.T) {
+	crossed := func(time.Duration) Vitals { return Vitals{Serving: true, GapEnd: 2} }
+	for name, mine := range map[string]Vitals{"has yet to meet": {Version: 1}, "never gets over": {Version: 3, Repairing: true}} {
+		first, _ := handOverSpan(func(t time.Duration) Vitals {
+			mine.Serving, mine.Stuck, mine.Behind = true, true, lostUntil(time.Hour, t)
+			return mine
+		}, crossed)
+		if stale := first - troubleStarts; stale < repairPatience || stale > 25*time.Second {
+			t.Errorf("a node that %s the gap handed over when it was %v behind", name, stale)
+		}
+	}
+}
