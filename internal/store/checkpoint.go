@@ -7,7 +7,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/store/run"
@@ -42,21 +41,18 @@ func (s *Store) Give(ctx context.Context, w io.Writer, requests io.Reader) error
 
 // give offers the version that the manifest has.
 func (f *folder) give(ctx context.Context, w io.Writer, requests io.Reader) error {
-	head, m, files, err := f.openSaved()
-	defer func() {
-		for _, file := range files {
-			file.Close()
-		}
-	}()
-	if err == nil {
-		_, err = w.Write(head)
+	head, m, err := f.offer()
+	if err != nil {
+		return err
 	}
+	defer f.withdraw(m)
+	_, err = w.Write(head)
 	for buffer := make([]byte, copyBuffer); err == nil; {
 		var id runID
 		if err = binary.Read(requests, binary.LittleEndian, &id); errors.Is(err, io.EOF) {
 			return nil
 		} else if i := slices.IndexFunc(m.runs, func(r manifestRun) bool { return r.ID == id }); i >= 0 {
-			err = sendRun(ctx, w, files[i], m.runs[i].Seal, buffer)
+			err = f.sendRun(ctx, w, id, m.runs[i].Seal, buffer)
 		} else if id != 0 {
 			err = errors.New("it was asked for a run that it has not offered")
 		}
@@ -65,7 +61,12 @@ func (f *folder) give(ctx context.Context, w io.Writer, requests io.Reader) erro
 }
 
 // sendRun checks the file against its checksum on the way.
-func sendRun(ctx context.Context, w io.Writer, file *os.File, want run.Seal, buffer []byte) error {
+func (f *folder) sendRun(ctx context.Context, w io.Writer, id runID, want run.Seal, buffer []byte) error {
+	file, err := f.openOffered(id)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
 	for sent := (run.Seal{}); sent != want; {
 		n, err := file.ReadAt(buffer[:min(copyBuffer, want.Size-sent.Size)], sent.Size)
 		sent = run.Seal{Size: sent.Size + int64(n), Sum: run.Checksum(sent.Sum, buffer[:n])}

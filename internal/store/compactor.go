@@ -25,6 +25,10 @@ const (
 type compactor struct {
 	engine *engine
 	merges atomic.Int64 // counted for Stats
+
+	// The engine's mu guards these.
+	limit    int64 // the runLimit, as of the last look for a merge
+	roomLeft int64 // on the disk, if the last merge lacked room; the next then only frees some
 }
 
 // compaction is one merge or rewrite.
@@ -47,12 +51,19 @@ func (c *compactor) start(ctx context.Context, workers *sync.WaitGroup) {
 // loop does one compaction after another until the engine stops. It calls next with the engine's lock.
 func (c *compactor) loop(ctx context.Context, next func() *compaction) {
 	e := c.engine
-	for {
+	for retry := time.Second; ; {
 		work, tick := c.claim(ctx, next)
 		if work == nil {
 			return
 		}
 		err := work.do(ctx, tick)
+		if short, ok := errors.AsType[noRoom](err); ok {
+			e.mu.Lock()
+			c.roomLeft = short.free
+			e.mu.Unlock()
+		} else if err == nil {
+			retry = time.Second
+		}
 		c.release(work)
 		switch {
 		case err == nil && work.large:
@@ -63,8 +74,9 @@ func (c *compactor) loop(ctx context.Context, next func() *compaction) {
 			slog.Warn(work.warning+"; make room on its disk", "dir", e.folder.path, "err", err)
 			select {
 			case <-ctx.Done():
-			case <-time.After(diskRetry):
+			case <-time.After(retry): // soon at first: a file that was just deleted has room until its last reader lets go
 			}
+			retry = min(2*retry, diskRetry)
 		}
 	}
 }
@@ -107,11 +119,12 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 	e := c.engine
 	var size int64
 	e.mu.Lock()
+	limit := c.limit
 	for _, r := range inputs {
 		size += liveBytes(r)
 	}
 	if t := e.current.layout.holding(inputs[0].Run); t != nil {
-		full := t.runs[min(e.growing(t.runs), len(t.runs)-1):] // or else the largest
+		full := t.runs[min(growing(t.runs, limit), len(t.runs)-1):] // or else the largest
 		largest = !slices.ContainsFunc(full, func(r *runFile) bool { return !slices.Contains(inputs, r) })
 	}
 	e.mu.Unlock()
@@ -124,7 +137,7 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 		s := e.snapshot()
 		t := s.layout.holding(inputs[0].Run)
 		s.Release()
-		if t == nil || e.growing(t.runs) < manyRuns {
+		if t == nil || growing(t.runs, limit) < manyRuns {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()

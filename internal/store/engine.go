@@ -35,6 +35,7 @@ type tuning struct {
 	smallRun         int64         // runs below this size count as this size
 	smallMerge       int64         // merges up to this size never queue behind larger ones
 	largestRun       int64         // no merge makes a larger run, so none takes time or room in proportion to its table
+	leastRunLimit    int64         // see runLimit
 	manifestMarks    int           // how many bytes of a run's death marks the manifest may have
 	countSamples     int           // how many leaves of a run, or entries of a memtable, an estimate rests on
 	leastIndexBudget int64         // a smaller copy has the same budget for local indexes as one of this size
@@ -44,7 +45,7 @@ var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, largestRun: 2 << 30, countSamples: 6,
-	leastIndexBudget: 64 << 20, manifestMarks: 8 << 10,
+	leastIndexBudget: 64 << 20, manifestMarks: 8 << 10, leastRunLimit: 64 << 20,
 }
 
 var errClosed = errors.New("the copy was closed")
@@ -124,7 +125,7 @@ func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.indexer = newIndexer(ctx, e, wanted)
-	e.compactor = &compactor{engine: e}
+	e.compactor = &compactor{engine: e, limit: e.largestRun}
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flusher.loop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flusher.startIfUnsaved) })
@@ -168,6 +169,9 @@ func (e *engine) renewArena(l *layout, need int) error {
 func (e *engine) publish(l *layout, tick uint64) {
 	if l.snapshots.Add(1) == 1 {
 		l.complete()
+		// A released snapshot still points to its layout, and a flush makes one of those for each table.
+		e.maybeHeld = slices.DeleteFunc(e.maybeHeld, (*snapshot).isReleased)
+		e.arenaReaders = slices.DeleteFunc(e.arenaReaders, (*snapshot).isReleased)
 	}
 	next, previous := &snapshot{engine: e, layout: l, tick: tick}, e.current
 	next.Retain()
@@ -318,7 +322,7 @@ func (e *engine) roomNeeded() (need int) {
 // all made, so readers go on meanwhile and see none of them.
 func (e *engine) write(truncated []*row.Table, edits []Change) {
 	l, tick := e.current.layout, e.current.tick+1
-	for len(e.arenaReaders) > 1 && e.arenaReaders[0].holders.Load() == 0 {
+	for len(e.arenaReaders) > 1 && e.arenaReaders[0].isReleased() {
 		e.arenaReaders = e.arenaReaders[1:]
 	}
 	l.active.UnlinkDead(e.arenaReaders[0].tick)
@@ -355,7 +359,7 @@ func (e *engine) truncate(l *layout, tables []*row.Table) {
 // trimDeaths frees the records of the deaths that every held snapshot already sees. It spares the runs that are being
 // copied, because a merge reads them at its own tick without holding a snapshot.
 func (e *engine) trimDeaths() {
-	e.maybeHeld = slices.DeleteFunc(e.maybeHeld, func(s *snapshot) bool { return s.holders.Load() == 0 })
+	e.maybeHeld = slices.DeleteFunc(e.maybeHeld, (*snapshot).isReleased)
 	for _, t := range e.current.layout.tables {
 		for _, r := range t.runs {
 			if e.beingCopied[r.Run] == nil {

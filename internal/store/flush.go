@@ -62,6 +62,7 @@ func (fl *flusher) startInto(l *layout, need int) error {
 		}
 		for i := 0; i < len(t.runs) && !fl.engine.midTransaction; i++ {
 			t.runs[i].CutMarks()
+			t.runs[i].deadAtCut = t.runs[i].DeadCells.Load()
 		}
 	}
 	fl.engine.publish(l, fl.engine.current.tick)

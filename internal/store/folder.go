@@ -27,15 +27,16 @@ type folder struct {
 	flushRoom     int64
 	manifestMarks int // as in tuning
 
-	mu     sync.Mutex     // held while the manifest is replaced, and while runs are deleted or opened for a checkpoint
-	named  map[runID]bool // the runs that the manifest names
-	closed bool           // the path may now hold another copy
+	mu      sync.Mutex     // held while the manifest is replaced, and while runs are deleted or opened for a checkpoint
+	named   map[runID]bool // the runs that the manifest names
+	offered map[runID]int  // how many checkpoints that are being given name each run
+	closed  bool           // the path may now hold another copy
 }
 
 func newFolder(path string, origin Origin, tune tuning, m manifest) *folder {
 	f := &folder{
 		path: path, origin: origin, durable: tune.durable, pager: tune.pager,
-		flushRoom: 2 * int64(tune.memtableLimit), manifestMarks: tune.manifestMarks, named: map[runID]bool{},
+		flushRoom: 2 * int64(tune.memtableLimit), manifestMarks: tune.manifestMarks, named: map[runID]bool{}, offered: map[runID]int{},
 	}
 	for _, r := range m.runs {
 		f.named[r.ID] = true
@@ -56,10 +57,19 @@ func (f *folder) checkRoom(size, remaining int64) error {
 	if err := unix.Statfs(f.path, &disk); err != nil {
 		return err
 	}
-	if need, free := remaining+min(size, f.flushRoom), int64(disk.Bavail)*int64(disk.Bsize); free < need {
-		return fmt.Errorf("it needs %d MiB of the disk, and %d are free", need>>20+1, free>>20)
+	if need, free := remaining+f.reserve(size), int64(disk.Bavail)*int64(disk.Bsize); free < need {
+		return noRoom{need, free}
 	}
 	return nil
+}
+
+// reserve returns how much of the disk is left to flushes while a file of some size is made.
+func (f *folder) reserve(size int64) int64 { return min(size, max(size/4, f.flushRoom/8), f.flushRoom) }
+
+type noRoom struct{ need, free int64 }
+
+func (e noRoom) Error() string {
+	return fmt.Sprintf("it needs %d MiB of the disk, and %d are free", e.need>>20+1, e.free>>20)
 }
 
 // unsaved says what a failed flush means for the operator.
@@ -92,12 +102,12 @@ func (f *folder) save(as *flush, runs []*runFile) error {
 	return nil
 }
 
-// remove deletes some runs with their side files. It keeps those that the manifest still names, and returns them.
+// remove deletes some runs with their side files. It keeps those that the manifest or a checkpoint still names, and returns them.
 func (f *folder) remove(ids []runID) (kept []runID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range ids {
-		if f.named[id] {
+		if f.named[id] || f.offered[id] > 0 {
 			kept = append(kept, id)
 		} else {
 			for _, path := range []string{id.path(f.path), id.marksPath(f.path, 0), id.marksPath(f.path, 1)} {
@@ -111,31 +121,47 @@ func (f *folder) remove(ids []runID) (kept []runID) {
 	return kept
 }
 
-// openSaved returns the start of a checkpoint, and its files. Being open, they outlive their deletion.
-func (f *folder) openSaved() (head []byte, m manifest, files []*os.File, err error) {
+// offer returns the start of a checkpoint. Its runs stay on the disk until withdraw is called.
+func (f *folder) offer() (head []byte, m manifest, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
-		return nil, m, nil, errClosed
+		return nil, m, errClosed
 	}
 	content, m, err := readManifest(f.path)
 	if err != nil {
-		return nil, m, nil, err
+		return nil, m, err
 	}
 	for _, r := range m.runs {
-		file, err := os.Open(r.ID.path(f.path))
-		if errors.Is(err, os.ErrNotExist) {
-			err = damaged("%v", err)
-		}
-		if err != nil {
-			return nil, m, files, err
-		}
-		files = append(files, file)
+		f.offered[r.ID]++
 	}
-	return appendSection(appendSection([]byte(checkpointMagic), f.origin.encode()), content), m, files, nil
+	return appendSection(appendSection([]byte(checkpointMagic), f.origin.encode()), content), m, nil
 }
 
-// close makes every later checkpoint fail. Those that have opened their files go on.
+func (f *folder) withdraw(m manifest) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range m.runs {
+		if f.offered[r.ID]--; f.offered[r.ID] == 0 {
+			delete(f.offered, r.ID)
+		}
+	}
+}
+
+func (f *folder) openOffered(id runID) (*os.File, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return nil, errClosed
+	}
+	file, err := os.Open(id.path(f.path))
+	if errors.Is(err, os.ErrNotExist) {
+		err = damaged("%v", err)
+	}
+	return file, err
+}
+
+// close makes every checkpoint fail, at its next run.
 func (f *folder) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -218,14 +218,14 @@ func (l *Loader) plan() error {
 		sizes[id] = all.Bytes + all.Pairs*entryBytes*(len(t.Indexes)-1)
 		total += sizes[id]
 	}
-	share, fullRun := max(total/cores.Most(), l.store.spillBytes), int(l.largestRun)
+	share, fullRun := max(total/cores.Most(), l.store.spillBytes), int(l.runLimit(int64(total)))
 	l.tasks = []*buildTask{}
 	for id, size := range sizes {
 		if size == 0 {
 			continue
 		}
 		ranges := 1 + size/fullRun
-		if ranges > 1 {
+		if size >= int(l.largestRun) {
 			ranges = max(ranges, min((size+share/2)/share, mostForCores))
 		}
 		for _, r := range l.tables[id].Ranges(ranges) {

@@ -50,13 +50,14 @@ type runHeader struct {
 	Marks  uint64 // the length of the latest death marks; see savedMarks
 	Filed  filedMarks
 	Prunes uint32 // their length
+	Dead   int64  // as run.Run.DeadCells
 }
 
 func appendManifest(dst []byte, version uint64, time int64, schema *row.Schema, runs []*runFile, tick uint64) []byte {
 	m := manifest{version: version, time: time, schema: schema}
 	for _, r := range runs {
 		t := schema.Heir(r.Table)
-		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Filed: r.marks.filed}
+		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Filed: r.marks.filed, Dead: r.deadAtCut}
 		named := manifestRun{runHeader: header, marks: r.marks.latest, prunes: r.Prunes.Append(nil, tick)}
 		if outdated(t)(r.Run) {
 			named.older, _ = json.Marshal(r.Table) // cannot fail
@@ -166,6 +167,7 @@ func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[i
 			}
 			runs[i] = newRunFile(named.ID, r)
 			runs[i].marks = savedMarks{named.Filed, bytes.Clone(named.marks)}
+			r.DeadCells.Store(named.Dead)
 			marks, err := named.allMarks(dir)
 			if err != nil {
 				return err

@@ -9,10 +9,41 @@ import (
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
+// runLimit returns the most bytes that a merge or a load may put in one run, given the live bytes of the whole copy.
+//
+// It keeps the copy within twice its size. Dead rows take up to a third of each run, and so add half. A merge needs room
+// for its result beside its inputs, which adds a third. The rest is for flushes and small merges.
+func (tune *tuning) runLimit(copyBytes int64) int64 {
+	return min(tune.largestRun, max(copyBytes/3+1, tune.leastRunLimit))
+}
+
+func (l *layout) liveBytes() (size int64) {
+	for i := range l.tables {
+		for _, r := range l.tables[i].runs {
+			size += liveBytes(r)
+		}
+	}
+	return size
+}
+
+// mostWasteful returns the run that would free most of the disk if it were merged alone in the room that is left, or nil.
+func (c *compactor) mostWasteful(l *layout) (worst *runFile) {
+	for i := range l.tables {
+		for _, r := range l.upToDate(l.tables[i].runs) {
+			if c.engine.beingCopied[r.Run] == nil && 8*r.DeadBytes() > r.Size() && (worst == nil || r.DeadBytes() > worst.DeadBytes()) &&
+				liveBytes(r)+c.engine.folder.reserve(liveBytes(r)) <= c.roomLeft {
+				worst = r
+			}
+		}
+	}
+	return worst
+}
+
 // nextMerge returns the small or the large merge that joins most runs, or nil if none is worth making.
 func (c *compactor) nextMerge(large bool) *compaction {
 	var inputs []*runFile
 	l := c.engine.current.layout
+	c.limit = c.engine.runLimit(l.liveBytes())
 	for _, t := range l.tables {
 		if t.direct == nil { // runs of different layouts cannot be merged
 			t.runs = l.upToDate(t.runs)
@@ -20,6 +51,12 @@ func (c *compactor) nextMerge(large bool) *compaction {
 		if picked := c.pick(t.runs, large); len(picked) > len(inputs) {
 			inputs = picked
 		}
+	}
+	if large && c.roomLeft > 0 {
+		if r := c.mostWasteful(l); r != nil {
+			inputs = []*runFile{r}
+		}
+		c.roomLeft = 0
 	}
 	if inputs == nil {
 		return nil
@@ -32,39 +69,39 @@ func (c *compactor) nextMerge(large bool) *compaction {
 
 // pick returns the runs of a table that are worth merging now, or nil. They are its smallest runs, up to the last one
 // that is pruned, a third dead, or not much larger than all the smaller ones together. Sizes therefore grow
-// geometrically, and a table has few runs besides those that are full. No merge has more than largestRun bytes alive.
+// geometrically, and a table has few runs besides those that are full. No merge has more bytes alive than the limit.
 func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
 	e := c.engine
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool {
-		return e.beingCopied[r.Run] != nil || e.isFull(r) && !isWasteful(r)
+		return e.beingCopied[r.Run] != nil || isFull(r, c.limit) && !isWasteful(r)
 	})
 	var picked []*runFile
 	var smaller int64
 	for i, r := range runs {
 		worthIt := i > 0 && r.Seal.Size <= e.mergeRatio*max(smaller, e.smallRun) || isWasteful(r)
 		switch smaller += liveBytes(r); {
-		case smaller <= e.largestRun && worthIt && large == (smaller > e.smallMerge):
+		case smaller <= c.limit && worthIt && large == (smaller > min(e.smallMerge, c.limit/4)):
 			picked = runs[:i+1]
-		case smaller > e.largestRun && picked == nil && large && isWasteful(r):
+		case smaller > c.limit && picked == nil && large && isWasteful(r):
 			return runs[i : i+1]
 		}
 	}
 	return picked
 }
 
-func isWasteful(r *runFile) bool { return 3*r.Dead() > r.Rows() || r.Prunes.Any() }
+func isWasteful(r *runFile) bool {
+	return 3*r.Dead() > r.Rows() || 3*r.DeadBytes() > r.Size() || r.Prunes.Any()
+}
 
 // isFull reports whether a run is too large to be merged with its like.
-func (tune *tuning) isFull(r *runFile) bool { return r.Size() > tune.largestRun/2 }
+func isFull(r *runFile, limit int64) bool { return r.Size() > limit/2 }
 
 // growing returns how many of a table's runs are not full.
-func (tune *tuning) growing(runs []*runFile) int {
-	return sort.Search(len(runs), func(i int) bool { return tune.isFull(runs[i]) })
+func growing(runs []*runFile, limit int64) int {
+	return sort.Search(len(runs), func(i int) bool { return isFull(runs[i], limit) })
 }
 
-func liveBytes(r *runFile) int64 {
-	return int64(float64(r.Seal.Size) * float64(r.Rows()-r.Dead()) / float64(r.Rows()))
-}
+func liveBytes(r *runFile) int64 { return r.Size() - r.DeadBytes() }
 
 func labelCount(t *row.Table) (labels int) {
 	for _, c := range t.Columns {

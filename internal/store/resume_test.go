@@ -83,7 +83,7 @@ func buildOneRun(t *testing.T, l *Loader) {
 func TestALoadMakesOneRunOfATableThatFits(t *testing.T) {
 	w := newWorld(2)
 	tune := w.tuning()
-	tune.spillBytes, tune.largestRun = 16<<10, 1<<30
+	tune.spillBytes, tune.largestRun, tune.leastRunLimit = 16<<10, 1<<30, defaultTuning.leastRunLimit
 	s, _ := openLoaded(t, w, tune, 0)
 	loader, err := s.Load(w.origin, w.version)
 	must(t, err)

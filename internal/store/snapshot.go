@@ -49,9 +49,10 @@ func newRunID() runID { return runID(max(rand.Uint64(), 1)) }
 type runFile struct {
 	*run.Run
 	holders
-	id    runID
-	marks savedMarks // belongs to the flush
-	sides atomic.Pointer[[]*sideFile]
+	id        runID
+	marks     savedMarks // belongs to the flush
+	deadAtCut int64      // likewise: its DeadCells as that began
+	sides     atomic.Pointer[[]*sideFile]
 }
 
 func newRunFile(id runID, r *run.Run) *runFile {
@@ -206,6 +207,8 @@ func (s *snapshot) another() *snapshot {
 
 func (s *snapshot) Reader() Reader { return &reader{snapshot: s, turn: s.engine.pager.Turn()} }
 func (s *snapshot) Retain()        { s.holders.Add(1) }
+
+func (s *snapshot) isReleased() bool { return s.holders.Load() == 0 }
 
 func (s *snapshot) Release() {
 	switch left := s.holders.Add(-1); {

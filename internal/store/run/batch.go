@@ -122,9 +122,11 @@ func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64
 		return 0, false
 	}
 	position, at, ok := x.find(p.Turn, x.locate(p.Turn, key), key)
-	if !ok || r.prunedAt(at, tick) || !x.marks.markDead(position, tick) {
+	if !ok || r.prunedAt(p.Turn, at, tick) || !x.marks.markDead(position, tick) {
 		return 0, false
 	}
+	cells, _ := r.RowIn(p.Turn, at)
+	r.DeadCells.Add(int64(len(cells)))
 	r.dead, p.tick = r.dead+1, tick
 	p.seekEntries(r, at)
 	return at, true

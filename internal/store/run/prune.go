@@ -54,7 +54,9 @@ func (ps *Prunes) upTo(tick uint64) []prune {
 	return all
 }
 
-func (r *Run) prunedAt(at Ref, tick uint64) bool { return r.isPruned(nil, at, r.Prunes.upTo(tick)) }
+func (r *Run) prunedAt(t *pager.Turn, at Ref, tick uint64) bool {
+	return r.isPruned(t, at, r.Prunes.upTo(tick))
+}
 
 func (r *Run) isPruned(t *pager.Turn, at Ref, by []prune) bool {
 	if len(by) == 0 {

@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -58,6 +59,8 @@ type Run struct {
 	Seal   Seal
 	Table  *row.Table
 	Prunes Prunes
+	// DeadCells is about the bytes of the dead rows' cells. Marks do not tell that, so whoever saves those saves this too.
+	DeadCells atomic.Int64
 
 	floor     uint64 // no row's version is lower
 	indexes   []Index
@@ -148,6 +151,13 @@ func (r *Run) Leaves() (n int) {
 // Dead returns how many rows are dead. It must not be called during a MarkDead.
 func (r *Run) Dead() int { return r.dead }
 
+// DeadBytes estimates how much of the file the dead rows take, with their entries. It must not be called during a MarkDead.
+func (r *Run) DeadBytes() int64 {
+	const usualHead = crc32.Size + 3
+	besideCells := r.Seal.Size/int64(r.Rows()) - int64(r.rowBytes) + usualHead
+	return min(r.DeadCells.Load()+int64(r.dead)*besideCells, r.Seal.Size)
+}
+
 // Row returns a row and its version.
 func (r *Run) Row(at Ref) (row.Row, uint64) { return r.RowIn(nil, at) }
 
@@ -189,7 +199,7 @@ func (r *Run) Locate(t *pager.Turn, key []byte, hash filter.Hash, tick uint64) (
 		return 0, 0, false
 	}
 	position, at, ok = x.find(t, x.locate(t, key), key)
-	if !ok || x.marks.isDead(position, tick) || r.prunedAt(at, tick) {
+	if !ok || x.marks.isDead(position, tick) || r.prunedAt(t, at, tick) {
 		return 0, 0, false
 	}
 	mapped.Prefetch(&r.data[at], r.rowLines)
