@@ -23,10 +23,10 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 	return r, errors.Join(problems...)
 }
 
-// RulesOnTextOrder returns the refusal of each of a schema's own rules that depends on Levada's order of text.
-func RulesOnTextOrder(schema *row.Schema) []error {
+// OutdatedRules returns the refusal of each of a schema's own rules that only an earlier release took.
+func OutdatedRules(schema *row.Schema) []error {
 	_, problems := storedRules(schema)
-	return slices.DeleteFunc(problems, func(err error) bool { return !errors.Is(err, row.ErrOrderInRule) })
+	return slices.DeleteFunc(problems, func(err error) bool { return !errors.Is(err, row.ErrOrderInRule) && !errors.Is(err, row.ErrNoOffset) })
 }
 
 func storedRules(schema *row.Schema) (_ *Rules, problems []error) {

@@ -25,8 +25,8 @@ func (t *Type) ParseJSON(raw []byte) (Cell, error) {
 		return nil, nil
 	}
 	c, err := t.parseJSON(raw)
-	if errors.Is(err, errNoOffset) {
-		return nil, fmt.Errorf("%.60s is not a valid %s: %w", raw, t.Name, errNoOffset)
+	if errors.Is(err, ErrNoOffset) {
+		return nil, fmt.Errorf("%.60s is not a valid %s: %w", raw, t.Name, ErrNoOffset)
 	} else if err != nil {
 		return nil, fmt.Errorf("%.60s is not a valid %s", raw, t.Name)
 	}

@@ -23,8 +23,8 @@ var (
 	clock    = regexp.MustCompile(`^([012]\d):([0-5]\d)(?::([0-5]\d)(\.\d+)?)?$`)
 )
 
-// Postgres would read such a time in the session's zone, and a device has no session.
-var errNoOffset = errors.New("give a time with Z or an offset")
+// ErrNoOffset is for a literal of a timestamptz. Postgres would read it in the session's zone, and a device has no session.
+var ErrNoOffset = errors.New("give a time with Z or an offset")
 
 func number(digits string) int {
 	n, _ := strconv.Atoi(digits) // 0 if there are none
@@ -60,7 +60,7 @@ func (t *Type) parseTime(s string) (int64, error) {
 		return 0, errLiteral
 	}
 	if m[5] == "" && m[7] == "" && t.Name == "timestamptz" {
-		return 0, errNoOffset
+		return 0, ErrNoOffset
 	}
 	if m[5] != "" && t.Name != "timestamp" { // Postgres ignores the zone for a column that has none
 		micros -= int64(number(m[5])*60+number(m[5][:1]+m[6])) * 60e6

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/pager"
@@ -167,6 +168,8 @@ func TestAPowerCutInAMergeLeavesTheSavedVersion(t *testing.T) {
 type waits int
 
 func (w *waits) StepAside() { *w++ }
+
+func (*waits) Spend(time.Duration) bool { return true }
 
 func TestColdReadsWaitForTheDiskTogether(t *testing.T) {
 	const rows, owners, budget = 16_000, 100, 4 << 20

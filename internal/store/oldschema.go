@@ -253,7 +253,7 @@ type oldSchemaReader struct {
 	restorers map[*row.Table]*cellRestorer
 }
 
-func (r *oldSchemaReader) ReadFor(class pager.Class, w pager.Worker) { ReadFor(r.Reader, class, w) }
+func (r *oldSchemaReader) ReadFor(class pager.Class, w Worker) { ReadFor(r.Reader, class, w) }
 
 func (r *oldSchemaReader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	found, ok := r.Reader.Get(t, sortKey)

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -21,23 +22,31 @@ var pastAll = []byte{0xff}
 type reader struct {
 	snapshot      *snapshot
 	turn          *pager.Turn // nil if all of the copy was in memory when the reader was made
+	worker        Worker      // or nil
 	smallestFirst bool        // the rows that it gets have mostly changed lately, so it tries the largest run last
 	spare         *cursor     // closed ones, chained
 	lent          []row.Row
 	err           error
 }
 
-// ReadFor says whose a reader's waits for the disk are. By default they count as a tick's, and keep the caller's goroutine.
-func ReadFor(r Reader, class pager.Class, worker pager.Worker) {
+// Worker is the task for which a reader works.
+type Worker interface {
+	pager.Worker
+	// Spend counts work, and may let other tasks run before it returns.
+	Spend(cost time.Duration) bool
+}
+
+// ReadFor says whose a reader's waits for the disk, and its sorting, are. By default they count as a tick's, and keep the caller's goroutine.
+func ReadFor(r Reader, class pager.Class, worker Worker) {
 	if r, ok := r.(interface {
-		ReadFor(pager.Class, pager.Worker)
+		ReadFor(pager.Class, Worker)
 	}); ok {
 		r.ReadFor(class, worker)
 	}
 }
 
-func (r *reader) ReadFor(class pager.Class, worker pager.Worker) {
-	if r.turn != nil {
+func (r *reader) ReadFor(class pager.Class, worker Worker) {
+	if r.worker = worker; r.turn != nil {
 		r.turn.Class, r.turn.Worker = class, worker
 	}
 }

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
 func openCollated(t *testing.T) (*world, *Store, *row.Table) {
@@ -42,7 +44,8 @@ func TestRowsWhoseKeysAreCutComeInTheirExactOrder(t *testing.T) {
 	awaitIndexes(t, s)
 	snapshot := s.Snapshot()
 	defer snapshot.Release()
-	r := snapshot.Reader()
+	r, worker := snapshot.Reader(), new(countingWorker)
+	ReadFor(r, pager.Query, worker)
 	for _, x := range r.Indexes(plain) {
 		keyOf := func(cells row.Row) []byte { return x.AppendSortKey(nil, cells) }
 		slices.SortFunc(rows, func(a, b row.Row) int { return bytes.Compare(keyOf(a), keyOf(b)) })
@@ -66,7 +69,18 @@ func TestRowsWhoseKeysAreCutComeInTheirExactOrder(t *testing.T) {
 			low, high = w.bound(x, rows[w.IntN(len(rows))]), w.bound(x, rows[w.IntN(len(rows))])
 		}
 	}
-	must(t, r.Close())
+	if must(t, r.Close()); worker.pauses < len(rows) {
+		t.Errorf("sorting ties gave other tasks %d chances to run", worker.pauses)
+	}
+}
+
+type countingWorker struct{ pauses int }
+
+func (*countingWorker) StepAside() {}
+
+func (w *countingWorker) Spend(time.Duration) bool {
+	w.pauses++
+	return true
 }
 
 func TestAnIndexOfLongTextsIsFarSmallerThanTheyAre(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause.** The node, the TypeScript client and the backend each took a missing offset for zero.
 
-**Fix.** All three refuse a value for a `timestamptz` that has neither `Z` nor an offset, and say so. The manual had always asked for RFC 3339, which has one.
+**Fix.** In a query or a rule, all three refuse a value for a `timestamptz` that has neither `Z` nor an offset, and say so. A write [leaves it to Postgres](FA2-queued-times-with-no-offset.md). The manual had always asked for RFC 3339, which has one.
 
 **Tests.** testdata/corpus/types.txt, which every evaluator runs, and packages/server/test/moments.test.ts.
 

@@ -271,6 +271,9 @@ func (in *Installation) runInstall(ctx context.Context, conn *pgx.Conn, why occa
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret, copied) values ($1, $2, $3, $4)
 			on conflict (one) do update set version = excluded.version`, installVersion, database, secret, restored)
+		if err == nil && version != 0 && why != resuming { // which checks the rules that it stores
+			err = refuseOutdatedRules(ctx, conn, in, why)
+		}
 		if err == nil && version == 0 {
 			err = seal.Begin(ctx, conn, restored)
 		} else if err == nil && version < firstOwnOrderVersion {

@@ -8,7 +8,8 @@ import (
 
 // Compare orders two texts as their keys do, without making those.
 func (t *Order) Compare(a, b []byte) int {
-	for x, y := a, b; ; {
+	shared := sharedLen(a, b)
+	for x, y := a[shared:], b[shared:]; ; {
 		first, n := t.onlyLetter(x)
 		second, m := t.onlyLetter(y)
 		if n == 0 || m == 0 {
@@ -63,14 +64,17 @@ func (t *Order) compareLevel(a, b []byte, level int) int {
 
 // sharedLen returns the length of a start that two texts have in common, and whose elements do not depend on what follows.
 func sharedLen(a, b []byte) (shared int) {
-	for at := 0; at < len(a); {
-		c, size := utf8.DecodeRune(a[at:])
-		if c == utf8.RuneError || !bytes.HasPrefix(b[at:], a[at:at+size]) {
-			break
+	const chunk = 64
+	for most := min(len(a), len(b)); shared < most && a[shared] == b[shared]; shared++ {
+		for shared%chunk == 0 && shared+chunk < most && bytes.Equal(a[shared:][:chunk+1], b[shared:][:chunk+1]) {
+			shared += chunk
 		}
-		if shared, at = at, at+size; !isLeadingVowel(c) && c != 'l' && c != 'L' {
-			shared = at
-		}
+	}
+	for shared > 0 && (shared < len(a) && !utf8.RuneStart(a[shared]) || shared < len(b) && !utf8.RuneStart(b[shared])) {
+		shared--
+	}
+	if last, size := utf8.DecodeLastRune(a[:shared]); isLeadingVowel(last) || last == 'l' || last == 'L' {
+		shared -= size
 	}
 	return shared
 }

@@ -1,6 +1,7 @@
 package sqlgen
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -87,7 +88,11 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 		}
 		raw = column.Type.Written(raw)
 		cell, err := column.Type.ParseJSON(raw)
-		if err != nil {
+		if errors.Is(err, row.ErrNoOffset) && column.Type.Kind == row.Timestamp { // which Postgres reads in the database's zone
+			text, _ := (&row.Type{Kind: row.Text}).ParseJSON(raw) // it has been read as a string
+			o.columns, o.values = append(o.columns, i), append(o.values, text)
+			continue
+		} else if err != nil {
 			return bad("column %q: %v", column.Name, err)
 		}
 		if t := &column.Type; t.Kind == row.Array && t.Elem.Kind == row.JSON {

@@ -24,7 +24,7 @@ export const issue = (id: number, more: Record<string, Json> = {}) =>
     project_id: id % 2,
     assignee_id: null,
     status: 0,
-    updated_at: "2026-01-01",
+    updated_at: "2026-01-01T00:00:00Z",
     title: "",
     ...more,
   });

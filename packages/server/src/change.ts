@@ -6,7 +6,7 @@ import { PassedRows } from "./passed.ts";
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
-import { keepsSpaces, storedIn, toText } from "./values.ts";
+import { keepsSpaces, storedIn, writtenText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
 
@@ -89,7 +89,7 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
   const origins = new Map(columns.map((column) => [column, originOf(row, column)]));
   const json = others.filter((column) => holdsJson(target.type(column)) && !origins.get(column));
   const textOf = (column: string, before: Stored | undefined) =>
-    toText(writtenAs(target.type(column)), writtenLiteral(target.type(column), given.get(column), before));
+    writtenText(writtenAs(target.type(column)), writtenLiteral(target.type(column), given.get(column), before));
   const texts = new Map(columns.map((column) => [column, textOf(column, origins.get(column))]));
   const findable = key.every((column) => given.has(column) && !/json|array/.test(target.type(column).kind));
 

@@ -19,6 +19,9 @@ function inUTC(type: ColumnType, text: string): string | undefined {
 /** A migration may have given a column a time or a zone that the backend's schema lacks. Its values then keep both. */
 const instant: ColumnType = { kind: "timestamp", name: "timestamptz" };
 
+export const lacksOffset = (literal: string) =>
+  !inUTC(instant, literal) && !!inUTC({ ...instant, name: "timestamp" }, literal);
+
 export const readMoment = (type: ColumnType, text: string) => inUTC(text.includes("T") ? instant : type, zoned(text));
 
 /** A timestamp without a zone is read as if it were in UTC. */

@@ -2,7 +2,7 @@
 import type { ColumnType, Json } from "@levada/client";
 import { literalText, notValid, parseJson, spelledArray, type Stored } from "@levada/client/internal";
 import { misfit } from "./failure.ts";
-import { momentText, readMoment } from "./moments.ts";
+import { lacksOffset, momentText, readMoment } from "./moments.ts";
 
 /** Postgres's input for a literal. Arguments come from clients, so a literal of another type is an error. */
 export function toText(type: ColumnType, literal: Json): string | null {
@@ -11,6 +11,10 @@ export function toText(type: ColumnType, literal: Json): string | null {
   if (text === undefined) throw notValid(type, literal);
   return text;
 }
+
+/** A written time may lack its offset. Postgres then reads it in the connection's zone, as it does a row operation's. */
+export const writtenText = (type: ColumnType, literal: Json) =>
+  type.name === "timestamptz" && typeof literal === "string" && lacksOffset(literal) ? literal : toText(type, literal);
 
 function plainText(type: ColumnType, literal: Json): string | undefined {
   switch (type.kind) {

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { toText } from "../src/values.ts";
+import { toText, writtenText } from "../src/values.ts";
 
 const instant = { kind: "timestamp", name: "timestamptz" } as const;
 
@@ -15,5 +15,6 @@ test.each([
 
 test.each(["2026-02-02", "2026-02-02T09:00", "2026-02-02T09:00:00"])("%s is no instant", (given) => {
   expect(() => toText(instant, given)).toThrow("give a time with Z or an offset");
+  expect(writtenText(instant, given)).toBe(given);
   expect(toText({ ...instant, name: "timestamp" }, given)).toMatch(/^2026-02-02T0[09]:00:00/);
 });
