@@ -29,7 +29,9 @@ var (
 )
 
 // isNamed reports whether name is the bug's ID, or the letters of its area.
-func (b bug) isNamed(name string) bool { return name == b.id || name == strings.TrimRight(b.id, "0123456789") }
+func (b bug) isNamed(name string) bool {
+	return name == b.id || name == strings.TrimRight(b.id, "0123456789")
+}
 
 // readList reads the list from a checkout, and checks it against the tests' files and the page of known issues.
 func readList(root fs.FS) ([]bug, error) {
