@@ -8,6 +8,6 @@
 
 **Fix.** The tab tells the others. Whichever leads stores the rows again once it is online, since before then its rows may be older than those that were shown. The same follows another tab's drain, which also deletes the rows.
 
-**Tests.** "the leader stores the rows again that a tab in memory has deleted" in packages/client/test/unread.test.ts.
+**Tests.** "the leader stores the rows again that a tab in memory has deleted" in packages/client/test/other-tabs.test.ts.
 
 **Cost.** A tab that takes the lead later may store the rows once more than is needed.

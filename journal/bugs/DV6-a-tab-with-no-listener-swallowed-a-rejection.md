@@ -8,6 +8,6 @@
 
 **Fix.** It keeps that of any other page's write, and that of its own if it has had a listener.
 
-**Tests.** "a tab with no listener leaves another tab's rejection to the next page" in packages/client/test/unread.test.ts.
+**Tests.** "a tab with no listener leaves another tab's rejection to the next page" in packages/client/test/other-tabs.test.ts.
 
 **Cost.** A page that never listens holds the contents of others' failed writes, up to 20,000.

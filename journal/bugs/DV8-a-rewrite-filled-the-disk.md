@@ -8,6 +8,6 @@
 
 **Fix.** That error now means a full disk, and a commit whose snapshot fails for any reason is made without it. In a browser, no rewrite starts while a write is queued, unless a tab cannot read the stored rows.
 
-**Tests.** "a browser's rows are not written a second time while it has a queue" in packages/client/test/unread.test.ts. No test of the project fills a real disk under Chromium.
+**Tests.** "a browser's rows are not written a second time while it has a queue" in packages/client/test/other-tabs.test.ts. No test of the project fills a real disk under Chromium.
 
 **Cost.** In a browser that stays offline with a queue, a row that has left stays in storage until the queue is sent. A browser may still delete a site's storage by itself when others fill the disk.

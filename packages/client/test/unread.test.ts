@@ -2,25 +2,13 @@
 import { DatabaseSync } from "@photostructure/sqlite";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, queries, type StorageDatabase, type StorageDriver } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
-import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
+import { fakeLocks, fullDevice, load, newDevice, rig } from "./fake-tabs.ts";
+import { startRig, tokenFor } from "./rig.ts";
 import { schema } from "./tracker.ts";
-
-let rig: Rig;
-beforeAll(async () => void (rig = await startRig({ sql: someIssues })));
-afterAll(() => rig.stop());
-
-function newDevice(db = new DatabaseSync(":memory:")) {
-  return () => sqliteStorage((sql, params) => db.prepare(sql).all(...params));
-}
-
-function load(storage: StorageDriver) {
-  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
-  return createClient({ ...options, schema, storage });
-}
 
 const fail = () => Promise.reject(new Error("the disk does not answer"));
 
@@ -58,29 +46,6 @@ test("a second client of a database with nothing queued writes from memory", asy
   expect(second.status.current.storage).toBe("memory");
   await Promise.all([first.close(), second.close()]);
 });
-
-/** As much of Web Locks as tabs need. `revoke` takes the lead from the tab that has it. */
-function fakeLocks() {
-  const queues = new Map<string, Promise<unknown>>();
-  let revoke = () => {};
-  function request(name: string, ...rest: unknown[]) {
-    const held = (queues.get(name) ?? Promise.resolve()).then(
-      () =>
-        new Promise((released, revoked) => {
-          if (name.endsWith("leader")) revoke = revoked;
-          void Promise.resolve((rest.at(-1) as () => unknown)()).then(released);
-        }),
-    );
-    queues.set(
-      name,
-      held.catch(() => {}),
-    );
-    return held;
-  }
-  vi.stubGlobal("navigator", { locks: { request } });
-  onTestFinished(() => void vi.unstubAllGlobals());
-  return () => revoke();
-}
 
 /** Two tabs of one device. The storage of each can be made to fail. */
 function twoTabs() {
@@ -139,25 +104,6 @@ test.each([false, true])("a failed tab writes again once the leader (failed: %s)
   await Promise.all([leader.close(), other.close()]);
   expect(await rig.saved("SELECT title FROM issue WHERE id = 102")).toEqual(["later"]);
 });
-
-/** Tabs of one device. While `fails` gives a promise for a transaction, that fails once the promise resolves. */
-function fullDevice(change: Partial<StorageDriver> = {}, db?: InstanceType<typeof DatabaseSync>) {
-  const own = newDevice(db)();
-  let opened: Promise<StorageDatabase> | undefined;
-  const noRoom = () => Promise.reject(new DOMException("no room", "QuotaExceededError"));
-  return function newTab(fails?: (mode: string) => Promise<void> | false) {
-    async function open(name: string): Promise<StorageDatabase> {
-      const db = await (opened ??= own.open(name, () => {}));
-      return {
-        transaction: (mode, work) => (fails?.(mode) || undefined)?.then(noRoom) ?? db.transaction(mode, work),
-        close() {},
-      };
-    }
-    const client = load({ ...own, sharedByTabs: true, open, ...change });
-    onTestFinished(() => client.close());
-    return client;
-  };
-}
 
 /** Two offline tabs with no note of their queue, in which the leader has a write. */
 async function behindQueue(fails: (mode: string) => Promise<void> | false) {
@@ -495,60 +441,4 @@ test("a tab does not overtake its own queue because another has cleared the note
   await later.queued;
   tab.setOffline(false);
   expect(await later.outcome).toMatchObject({ status: "rejected", code: "storage" });
-});
-
-test("the leader stores the rows again that a tab in memory has deleted", async () => {
-  fakeLocks();
-  const db = new DatabaseSync(":memory:");
-  const newTab = fullDevice({}, db);
-  const leader = newTab();
-  await leader.preload(queries(schema).issue).complete;
-  let full = false;
-  const other = newTab((mode) => full && mode !== "read" && !(full = false) && Promise.resolve());
-  await other.catchUp();
-  full = true;
-  await other.update("issue", { id: 110, title: "from memory" }).outcome;
-  expect(other.status.current.storage).toBe("memory");
-  await expect.poll(() => db.prepare("SELECT 1 FROM levada WHERE value LIKE '%issue 29%'").all()).toHaveLength(1);
-});
-
-test("a browser's rows are not written a second time while it has a queue", async () => {
-  fakeLocks();
-  const db = new DatabaseSync(":memory:");
-  const newTab = fullDevice({}, db);
-  const base = () => db.prepare("SELECT min(key) AS key FROM levada WHERE store = 'log'").get().key;
-  const first = newTab();
-  await first.preload(queries(schema).issue).complete;
-  await first.delete("issue", { id: 229 }).outcome;
-  first.setOffline(true);
-  await first.update("issue", { id: 110, title: "queued" }).queued;
-  await first.close();
-  const before = base();
-
-  const next = newTab();
-  next.setOffline(true);
-  await expect.poll(() => next.status.current.connection).toBe("offline");
-  await next.update("issue", { id: 110, title: "queued too" }).queued;
-  expect(base()).toBe(before);
-  next.setOffline(false);
-  await expect.poll(base).not.toBe(before);
-});
-
-test("a tab with no listener leaves another tab's rejection to the next page", async () => {
-  fakeLocks();
-  const newTab = fullDevice();
-  const dashboard = newTab();
-  await dashboard.catchUp();
-  dashboard.setOffline(true);
-  const editor = newTab();
-  await editor.update("issue", { id: 1, title: "an hour's work" }).queued;
-  await editor.close();
-  dashboard.setOffline(false);
-  await dashboard.catchUp();
-  await dashboard.close();
-  const heard: unknown[] = [];
-  const next = newTab();
-  next.onFailedWrite(({ ops }) => heard.push(ops));
-  await next.catchUp();
-  expect(heard).toMatchObject([[{ row: { title: "an hour's work" } }]]);
 });

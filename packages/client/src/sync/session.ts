@@ -10,6 +10,7 @@ import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
 import { atOnce, inSlices } from "../slices.ts";
 import { newLink } from "./link.ts";
+import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
@@ -53,42 +54,6 @@ export interface SessionStart {
   /** Takes what the session does not read itself, which is presence. */
   toSeats(message: object): void;
 }
-
-interface Welcome {
-  readonly client: string;
-  readonly epoch: string;
-  readonly history: string;
-  /** Postgres has lost the version that the hello named, so the first patch may go back. */
-  readonly rewound?: boolean;
-  readonly line?: string;
-  readonly schema_id: string;
-  readonly schema?: object;
-  readonly beat_ms: number;
-  readonly quick_beat_ms?: number;
-  readonly presence?: boolean;
-  readonly former?: Readonly<Record<string, number>>;
-}
-
-interface NodeError extends Problem {
-  readonly action: "retry" | "resync" | "stop";
-  readonly retry_ms: number;
-  readonly try?: string;
-  readonly lost_from?: number;
-  readonly resend_from?: number;
-  readonly no_session?: boolean;
-}
-
-type NodeMessage =
-  | ({ type: "welcome" } & Welcome)
-  | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
-  | { type: "line"; line: string }
-  | { type: "need_content" }
-  | { type: "verify"; kept: string; sum?: string; digest?: number }
-  | { type: "stored"; step: number }
-  | { type: "beat"; behind_ms: number; idle?: boolean }
-  | { type: "large"; bytes: number }
-  | { type: "move"; try?: string }
-  | ({ type: "error" } & NodeError);
 
 const clamp = (ms: number, low: number, high: number) => Math.min(Math.max(ms || 0, low), high);
 

@@ -102,7 +102,7 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
       if (status === "partial") return;
       const confirmed = status === "complete" ? watches.confirmed(lastQuery) : [];
       if (data.length < size && confirmed.length < size) {
-        lastParts = []; // a delete that was pending may have been of the last row
+        if (list.current.hasMore) lastParts = []; // a delete that was pending may have been of the last row
         return announce();
       }
       const order = totalOrder(lastQuery.order, schema[lastQuery.from]!.key);

@@ -88,7 +88,7 @@ export class Tallies {
     const { table } = this.#plan;
     const confirmedAt = replica.confirmedIn(table);
     let ids = this.#plan.affected(moves).map(([before, after]) => table.idOf((before ?? after)!));
-    let isCertain = (_: Row) => true;
+    let isCertain: Pending["isCertain"] = () => true;
     if (this.#readsOthers) {
       const certainAt = (rowAt: (id: Sortable) => Row | undefined) =>
         ids.filter((id) => !rowAt(id) || isCertain(rowAt(id)!));

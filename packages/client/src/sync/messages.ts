@@ -1,0 +1,38 @@
+/** The text messages that a node sends. */
+import type { Problem } from "../api.ts";
+
+export interface Welcome {
+  readonly client: string;
+  readonly epoch: string;
+  readonly history: string;
+  /** Postgres has lost the version that the hello named, so the first patch may go back. */
+  readonly rewound?: boolean;
+  readonly line?: string;
+  readonly schema_id: string;
+  readonly schema?: object;
+  readonly beat_ms: number;
+  readonly quick_beat_ms?: number;
+  readonly presence?: boolean;
+  readonly former?: Readonly<Record<string, number>>;
+}
+
+export interface NodeError extends Problem {
+  readonly action: "retry" | "resync" | "stop";
+  readonly retry_ms: number;
+  readonly try?: string;
+  readonly lost_from?: number;
+  readonly resend_from?: number;
+  readonly no_session?: boolean;
+}
+
+export type NodeMessage =
+  | ({ type: "welcome" } & Welcome)
+  | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
+  | { type: "line"; line: string }
+  | { type: "need_content" }
+  | { type: "verify"; kept: string; sum?: string; digest?: number }
+  | { type: "stored"; step: number }
+  | { type: "beat"; behind_ms: number; idle?: boolean }
+  | { type: "large"; bytes: number }
+  | { type: "move"; try?: string }
+  | ({ type: "error" } & NodeError);
