@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -59,4 +60,16 @@ func TestAfterARestoreAWriteReachesAnOlderRowWithAHigherID(t *testing.T) {
 	h.connect()
 	h.patch(first(ledger(0)), map[int64]string{1000: "imported"})
 	h.sentText(`"id":1000`)
+}
+
+func TestAWriteThatAnEarlierReleaseStoredGetsTheStoredRowsAsItsBasis(t *testing.T) {
+	const state = `{"format": 1, "position": {"epoch": "e", "history": "h", "version": 7}, "last_ref": 1,
+		"pending": [{"ref": 1, "ops": [{"delete": "note", "row": {"id": 4}}]}]}`
+	c, err := Restore(testConfig(), time.Now(), []byte(state))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if basis := c.writes.pending[0].Basis; basis != "h:7" {
+		t.Errorf("its basis is %q", basis)
+	}
 }

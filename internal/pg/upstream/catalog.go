@@ -183,7 +183,9 @@ func (n *note) read(without []int) *tableReader {
 		wanted: *n.Wanted, shape: n.Shape, predicates: n.Predicates, admission: n.admission, without: without,
 	}
 	r.read()
-	if n.Held && n.Shape.OID != 0 {
+	if n.Held && n.Blind {
+		r.fatal.add(`%s came from a backup: start a node that has its data folder, or apply a list of "columns"`, n.Wanted.quoted())
+	} else if n.Held && n.Shape.OID != 0 {
 		r.fatal.add("%s was replaced: once the restore or the migration has ended, run levada resume", n.Wanted.quoted())
 	}
 	return r

@@ -29,6 +29,7 @@ type note struct {
 	Predicates map[string]string
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
 	Held       bool     `json:",omitempty"` // the table is gone or is another, and is closed until levada resume
+	Blind      bool     `json:",omitempty"` // it is closed only until it is known which of a backup's columns were synced
 	Hurried    bool     // the table was locked, so Predicates are those of the note before
 	Empty      []uint32 // those of its new leaves that have no rows
 	Rewritten  []uint32 `json:",omitempty"` // the last note's files that an event trigger saw being rewritten
