@@ -77,7 +77,7 @@ func TestALoneNodeAppliesItsFileOnlyIfThatHasChanged(t *testing.T) {
 	for _, step := range []struct{ applied, file, want string }{
 		{"1", "9", "1"}, // the apply came from elsewhere
 		{"", "9", "1"},
-		{"", "2", "2"},
+		{"", "2", "1"}, // nothing shows that this file has heard of the apply
 		{"3", "3", "3"},
 		{"", "2", "2"}, // a release is rolled back
 	} {

@@ -282,12 +282,16 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
 	case !identity.Differs:
+		return nil
 	case s.Log == "" && identity.Newer:
 		return alone(ctx, db, func() error { return s.applyFile(ctx, db, identity.Database) })
-	default:
-		s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +
-			"if these are the right ones, run levada apply")
+	case s.Log == "": // it may have strayed beside others, whose slot it must not take
+		if err := alone(ctx, db, func() error { return nil }); err != nil {
+			return err
+		}
 	}
+	s.Logger.Warn("this process's tables or rules are NOT in force, since Postgres has others; " +
+		"if these are the right ones, run levada apply")
 	return nil
 }
 

@@ -10,11 +10,14 @@
 
 - Every node notes its file in its folder. A cluster's process also clears Postgres's note.
 - Without a note, nothing is applied.
-- The note, the file and the stored configuration are compared rule by rule. If the file still has anything that an `apply` has replaced, nothing is applied.
+- A file is applied only if that of the last start has been in force ever since. An `apply` that changes anything outdates every note.
 
-**Tests.** `TestAStartNeverUndoesAnApply`. Three of its four cases fail without the fix.
+**Tests.** `TestAStartNeverUndoesAnApply`. One step of `TestALoneNodeAppliesItsFileOnlyIfThatHasChanged` had expected an edited file to replace an earlier `apply`, and now expects that to stay.
 
-**Cost.** A lone node that has no note, or a file that is partly out of date, warns and needs one `levada apply`.
+**Cost.** After an `apply`, or without a note, a lone node with a changed file warns, and needs `levada apply`.
+
+**What failed.** The first fix compared the note, the file and the stored configuration rule by rule, and applied a file that had nothing which an `apply` had replaced.
+An independent tester of that fix got past it with two applies in a row, and with a list of columns. It also let a stray node with no note start beside a cluster.
 
 **Turned down.** Merging the file's changes into the stored configuration, which would put a mixture in force that nobody has read.
 

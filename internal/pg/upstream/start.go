@@ -2,8 +2,6 @@ package upstream
 
 import (
 	"context"
-	"encoding/json"
-	"reflect"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -21,50 +19,24 @@ func (in *Installation) NoteStart(ctx context.Context) error {
 	defer hangUp(conn)
 	return conn.QueryRow(ctx, `
 		with start(note) as (select jsonb_build_object('at', extract(epoch from clock_timestamp()), 'tables', $1::jsonb)),
-		kept as (update levada.applied set started_with = case when $2 then note end from start where $2 or started_with is not null)
+		kept as (update levada.applied set started_with = case when $2 then note end from start where $2 or started_with ? 'tables')
 		table start`, in.wanted.sources, in.AppliesFile).Scan(&in.LastStart)
 }
 
-// fileIsNewer reports whether this process's tables are known to come after the stored ones: they have changed since the
-// last start, also in every part that a levada apply has changed since.
+// outdateStartsSQL follows levada.want in an apply. If that has changed anything, it leaves a note without tables, which is
+// later than every start's.
+const outdateStartsSQL = `update levada.applied set started_with = jsonb_build_object('at', extract(epoch from clock_timestamp()))
+	from levada.synced where name = 'levada.ledger' and (note->>'appliedAt')::int8 = at`
+
+// fileIsNewer reports whether this process's tables are known to come after the stored ones: the last start had other
+// tables, and those have been in force ever since.
 func (in *Installation) fileIsNewer(ctx context.Context, conn *pgx.Conn) (bool, error) {
-	var file, started, stored []map[string]json.RawMessage // all as jsonb prints them, so that their texts can be compared
-	err := conn.QueryRow(ctx, `select $1::jsonb,
-			(select note->'tables' from levada.applied, unnest(array[started_with, $2]) note order by note->'at' desc nulls last limit 1),
-			(select jsonb_agg(note->'wanted') from levada.synced where note->'wanted' <> 'null')`,
-		in.wanted.sources, in.LastStart).Scan(&file, &started, &stored)
-	if err != nil || started == nil || reflect.DeepEqual(file, started) {
+	var started Wanted
+	err := conn.QueryRow(ctx, `select nullif(note->'tables', $1) from levada.applied, unnest(array[started_with, $2]) note
+		order by note->'at' desc nulls last limit 1`, in.wanted.sources, in.LastStart).Scan(&started.sources)
+	if err != nil || started.sources == nil {
 		return false, err
 	}
-	now, was, inForce := settingsOf(file), settingsOf(started), settingsOf(stored)
-	for _, side := range []map[tableSetting]string{was, inForce} {
-		for s := range side {
-			if inForce[s] != was[s] && now[s] == was[s] {
-				return false, nil
-			}
-		}
-	}
-	return true, nil
-}
-
-// tableSetting names one rule, declared query or other field of a table.
-type tableSetting struct{ table, field, name string }
-
-func settingsOf(tables []map[string]json.RawMessage) map[tableSetting]string {
-	texts := map[tableSetting]string{}
-	for _, t := range tables {
-		for field, text := range t {
-			if field == "levada_order" || field == "closed" { // an upgrade and a restore set these
-				continue
-			}
-			var named map[string]json.RawMessage
-			if json.Unmarshal(text, &named) != nil {
-				named = map[string]json.RawMessage{"": text}
-			}
-			for name, text := range named {
-				texts[tableSetting{string(t["name"]), field, name}] = string(text)
-			}
-		}
-	}
-	return texts
+	_, differs, err := started.compareStored(ctx, conn)
+	return !differs, err
 }

@@ -53,8 +53,11 @@ func withKeptOrder(ctx context.Context, conn *pgx.Conn, file []wantedTable) ([]w
 func storeTables(ctx context.Context, conn *pgx.Conn, file []wantedTable) (changed []string, _ error) {
 	tables, err := withKeptOrder(ctx, conn, file)
 	if err == nil {
-		err = conn.QueryRow(ctx, "select array(select name from levada.want($1) name where name <> $2)",
-			tables, row.Ledger().Name).Scan(&changed)
+		var batch pgx.Batch // one transaction
+		batch.Queue("select array(select name from levada.want($1) name where name <> $2)", tables, row.Ledger().Name).
+			QueryRow(func(r pgx.Row) error { return r.Scan(&changed) })
+		batch.Queue(outdateStartsSQL)
+		err = conn.SendBatch(ctx, &batch).Close()
 	}
 	return changed, err
 }
