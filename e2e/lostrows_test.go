@@ -91,10 +91,11 @@ func (u *user) runSQL(sql string, arg any) *client.Write {
 func TestAWriteFromALostHistoryReachesOnlyTheRowsThatTheBackupHas(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		dump, restore string
-		emptyFolder   bool
+		dump, restore      string
+		emptyFolder, twice bool
 	}{
 		"files":                             {},
+		"files, started twice":              {twice: true},
 		"files, and an empty folder":        {emptyFolder: true},
 		"a whole dump":                      {restore: inPlace},
 		"a whole dump, and an empty folder": {restore: inPlace, emptyFolder: true},
@@ -144,7 +145,12 @@ func TestAWriteFromALostHistoryReachesOnlyTheRowsThatTheBackupHas(t *testing.T) 
 				u.runSQL("INSERT INTO loan (title) SELECT title FROM book WHERE id = $1", 2),
 			}
 
-			restore()
+			if restore(); c.twice {
+				w.exec("SELECT pg_logical_emit_message(false, 'filler', ''), pg_switch_wal()") // as a shutdown does that archives
+				w.Postgres.Shutdown()
+				w.must(w.Postgres.Restart(w.ctx()))
+				w.db.Reset()
+			}
 			if w.exec(addToLibrary("new")); c.restore != "" {
 				w.resume("--wait=0")
 			}
@@ -235,9 +241,10 @@ func TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted(t *testing.T) 
 		id := w.value("SELECT max(id) FROM book")
 		u.agree(shown, "SELECT * FROM book ORDER BY id")
 		online.Store(false)
-		w.Nodes[0].Kill()
+		w.must(w.Nodes[0].Stop())
 		queued := u.write(client.Update("book", client.Values{"id": id, "title": "edited"}))
 		restart(stop)
+		restart(w.Postgres.Shutdown)
 		w.exec("CHECKPOINT")
 		w.restart(w.Nodes[0])
 		online.Store(true)
@@ -257,6 +264,19 @@ func TestNoWriteIsRejectedWhileARestoreTakesTheTablesApart(t *testing.T) {
 	run(inPlace)
 	w.resume()
 	w.must(waiting.Wait(w.ctx()))
+}
+
+func TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks(t *testing.T) {
+	t.Parallel()
+	w, run := startLibrary(t)
+	w.exec(`CREATE TABLE report (n int); CREATE TABLE line (n int); CREATE VIEW lines AS TABLE line; CREATE SCHEMA api;
+		CREATE FUNCTION api.list(lines) RETURNS SETOF report LANGUAGE sql AS 'TABLE public.report'`)
+	run(`pg_dump -Fc -f dump "$APP"`)
+	run(inPlace)
+	said := w.levada("resume", "--upstream", w.Upstream)
+	if said.want(0); strings.Contains(said.text, string(protocol.ClientExpired)) {
+		t.Error(said.text)
+	}
 }
 
 func TestAWriteToATableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) {

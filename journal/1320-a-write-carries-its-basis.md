@@ -36,7 +36,7 @@ Only the last was built.
 ## What is left
 
 - After a promotion, the first checkpoint comes too late. The last mark and the last client's write stand in for it, so a row that the app inserted in the last second before the loss is refused.
-- If restored files are started, written by the app, and restarted, all before any tailer looks, that run is taken for a part of the last.
+- If restored files are started, written by the app, and restarted, all before any tailer looks, that run's rows are taken for the backup's.
 - An id that the app keeps in memory, and uses after the new rows have come, has the new basis.
 - A mutator that stores a lost id in a column without a foreign key, and never reads that table, is not noticed.
 

@@ -10,7 +10,8 @@ import (
 // release, and must come before that is upgraded.
 //
 // The seal speaks for the tables that it has. If the ledger is a backup's, then so is the seal, which lacks the later
-// tables. A dump makes the functions before the tables, so a table that is older than levada.claim has not come from it.
+// tables. A table that is older than the schema levada has not come from the dump. That schema may have stayed too, so the
+// same goes for one that is older than levada.claim: a dump makes the functions before all tables but those that they need.
 // A restore of only rows gives new files to the tables that it empties.
 func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []uint32, _ error) {
 	var hasSeal bool
@@ -27,6 +28,18 @@ func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []uint32, _ e
 		where relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384 and relnamespace <> 'levada'::regnamespace
 			and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e'))
 			and not `+replaced+` and case when not $1 then true when `+emptied+` then relfilenode = oid
-				else oid < least('levada.ledger'::regclass::oid, to_regprocedure('levada.claim(text)')::oid) end)`, s.NewLedger).Scan(&stayed)
+				else oid < 'levada'::regnamespace::oid or
+					oid < least('levada.ledger'::regclass::oid, to_regprocedure('levada.claim(text)')::oid) and not `+neededEarlySQL+` end)`, s.NewLedger).Scan(&stayed)
 	return stayed, err
 }
+
+// neededEarlySQL is true of a table c on which a function or a type depends.
+const neededEarlySQL = `exists (
+	with recursive needing(class, id) as (
+		select 'pg_class'::regclass::oid, c.oid
+		union select case classid when 'pg_rewrite'::regclass then 'pg_class'::regclass else classid end,
+			coalesce((select ev_class from pg_rewrite r where (classid, r.oid) = ('pg_rewrite'::regclass, objid)), objid)
+		from needing join pg_depend on (refclassid, refobjid) = (class, id))
+	select from needing where class = 'pg_proc'::regclass
+		or class = 'pg_type'::regclass and (select typtype in ('d', 'r') from pg_type t where t.oid = id)
+		or class = 'pg_class'::regclass and (select relkind = 'c' from pg_class k where k.oid = id))`

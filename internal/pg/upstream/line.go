@@ -14,6 +14,17 @@ const BeginRunSQL = "select levada.begin_run(" + HistorySQL + ")"
 const cutInRunSQL = `select levada.add_cut(null, levada.last_witness(null))
 	where exists (select from levada.mark where history = ` + HistorySQL + `)`
 
+// Postgres may have run unseen between the last recorded run and this one, so what the tailer finds corrects the cut.
+const (
+	// keptRunSQL is for an epoch that goes on. It takes the log's last version, which is of that run while this has no mark.
+	keptRunSQL = `update levada.cut set upto = $1 where at = (select max(at) from levada.cut where upto is not null) and upto < $1
+		and not exists (select from levada.mark where history = ` + HistorySQL + `)`
+	// lostRunSQL is for one that may have lost commits. Only the marks then vouch for that run. If $1 is true, a
+	// promotion in this very run does too.
+	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))
+		where at = (select max(at) from levada.cut where upto is not null) and not ($1 and pg_last_wal_replay_lsn() is not null)`
+)
+
 // Line names the commits that a node delivers, so that Postgres can later tell whether it has them. See sql/76-cuts.sql.
 type Line struct {
 	History uint64 // as HistorySQL

@@ -148,13 +148,20 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	}
 	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
+			if _, err := c.conn.Exec(ctx, keptRunSQL, c.options.seen(e.ID)); err != nil {
+				return nil, err
+			}
 			return c.db.checkEpoch(ctx, c.conn, e.ID)
 		}
 	}
 	if err == nil {
 		err = checkMayMint(ctx, c.conn)
 	}
-	if err == nil && strings.Contains(reason, reasonForked) { // a machine that is restored with its memory keeps its history
+	lost := strings.Contains(reason, reasonForked)
+	if err == nil && e != nil && (lost || e.ended == "") {
+		_, err = c.conn.Exec(ctx, lostRunSQL, justPromoted && !lost)
+	}
+	if err == nil && lost { // a machine that is restored with its memory keeps its history
 		_, err = c.conn.Exec(ctx, seal.TurnSQL+"; "+cutInRunSQL)
 	}
 	if err == nil && (justPromoted || reason == reasonRestarted || reason == reasonGoneBack || strings.Contains(reason, reasonForked)) {

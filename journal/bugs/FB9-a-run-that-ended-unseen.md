@@ -1,0 +1,13 @@
+# FB9. After a crash and a restart, a good write was rejected
+
+**Found by.** An independent tester of the fixes for restores.
+
+**How it showed.** No node looked while Postgres crashed, was restarted cleanly, and made a checkpoint. A queued edit of the last row was rejected as `missing_id`.
+
+**Cause.** Nothing in Postgres still showed where the recorded run had ended, so its cut fell back to the last mark.
+
+**Fix.** If the epoch goes on, the tailer moves the cut up to the log's last version.
+
+**Tests.** `TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted`.
+
+**Cost.** One statement when a tailer starts. If the log is lost as well, the mark still decides.
