@@ -197,9 +197,7 @@ func (q *Queue) next() (*batch, *protocol.Error) {
 		}
 		return nil, nil
 	}
-	t := q.writer.ticketOf(q.socket, q.waiting[0])
-	t.Settled = max(t.Settled, min(q.settled, t.ID-1)) // which keeps the ledger's row short while a long queue drains
-	b := newBatch(t, q.waiting, int(q.reach))
+	b := newBatch(q.ticketOf(q.waiting[0]), q.waiting, int(q.reach))
 	q.drop(1)
 	return b, nil
 }
@@ -248,9 +246,12 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 		return protocol.Errorf(protocol.BadMessage, "write ids count from 1, and stay below 2^63")
 	}
 	history := q.writer.pool.history()
-	refusal := q.writer.settle(ctx, q.writer.ticketOf(q.socket, p), p)
+	q.mu.Lock()
+	t := q.ticketOf(p)
+	q.mu.Unlock()
+	refusal := q.writer.settle(ctx, t, p)
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
-		return q.writer.Retire(ctx, q.socket, p.write.Settled)
+		return q.writer.Retire(ctx, q.socket, t.Settled)
 	}
 	if refusal != nil && refusal.Code == protocol.WriteGap && q.writer.history.finished.doubts(q, p.write.ID-1, q.writer.pool.history()) {
 		return stranded() // the gap is Postgres's, and this write has met it before closeStranded did
@@ -261,8 +262,10 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	return refusal
 }
 
-func (w *Writer) ticketOf(s Socket, p pending) ticket {
-	t := w.ticket(s, p.write.ID, p.write.Settled)
+// ticketOf adds what later writes have acknowledged, which keeps the ledger's row short while a long queue drains.
+// The caller holds mu.
+func (q *Queue) ticketOf(p pending) ticket {
+	t := q.writer.ticket(q.socket, p.write.ID, max(p.write.Settled, min(q.settled, p.write.ID-1)))
 	t.Origin, t.Run, t.RunBefore = ledger.OriginOf(p.write), ledger.RunOf(p.write), p.runBefore
 	return t
 }

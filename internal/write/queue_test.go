@@ -224,3 +224,25 @@ func TestTheSizeOfAWriteCountsItsListOfKeptColumns(t *testing.T) {
 		t.Errorf("a write that holds %d bytes counts as %d", names*stringBytes, n)
 	}
 }
+
+// Each write logs the ledger's row again, and is charged for the rejections in it.
+func TestAWriteThatRunsAloneDropsTheRejectionsThatLaterWritesAcknowledge(t *testing.T) {
+	f := newFixture(t)
+	q, _ := f.open(f.node(Config{}), "c")
+	const missing = `{"update": "notice", "row": {"id": 9, "author": 1}}`
+	q.Submit(ops(1, missing), personOne)
+	q.Submit(ops(2, missing), personOne)
+	f.untilLast("c", "2")
+	release, releaseLast := f.begin("LOCK event"), f.begin("LOCK doc")
+	last := ops(5, retitle)
+	last.Settled = 2
+	for _, write := range []*protocol.Write{event(3), ops(4, missing), last} {
+		q.Submit(write, personOne)
+	}
+	release()
+	f.untilLast("c", "4")
+	if kept := f.rejections("c"); len(kept) != 1 || kept[0].ID != 4 {
+		t.Errorf("the ledger keeps %v", kept)
+	}
+	releaseLast()
+}
