@@ -17,6 +17,7 @@ import (
 // Errors of writes, besides a rejection.
 var (
 	ErrUnknown       = core.ErrUnknown
+	ErrSkipped       = core.ErrSkipped
 	ErrNoUser        = core.ErrNoUser
 	ErrTooManyWrites = core.ErrTooManyWrites
 )

@@ -147,6 +147,8 @@ type Op struct {
 	Serial string `json:"serial,omitempty"`
 	// Keep names the columns whose JSON may have been respelled since it was read, so a stored value that it stands for stays.
 	Keep []string `json:"keep,omitempty"`
+	// Types has, by column, the type for which its value was made. An entry also holds for the write's later operations on the table.
+	Types map[string]string `json:"types,omitempty"`
 }
 
 // Token replaces the token of a live socket.

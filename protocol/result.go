@@ -33,6 +33,9 @@ type Result struct {
 	// If the write had Guessed, a table's first entries are in that order, and the id is empty for a row that has no match.
 	IDs   [][2]string     `json:"ids,omitempty"`
 	Value json.RawMessage `json:"value,omitempty"` // that a mutator returned
+	// Skipped says that a trigger skipped an insert beside a row that the user may not read. The write has committed, but
+	// that insert's values may not be stored.
+	Skipped bool `json:"skipped,omitempty"`
 }
 
 // AddEntries reads the list that a ledger's row in Postgres holds.

@@ -50,6 +50,7 @@ type untold struct {
 	Client    string          `json:"client"`
 	ID        uint64          `json:"id"`
 	Saved     bool            `json:"saved,omitempty"`
+	Skipped   bool            `json:"skipped,omitempty"`
 	Rejection *protocol.Error `json:"rejection,omitempty"`
 	IDs       map[int64]int64 `json:"ids,omitempty"`
 	Value     json.RawMessage `json:"value,omitempty"`
@@ -59,6 +60,8 @@ func (u untold) outcome() Outcome {
 	o := Outcome{Ref: u.Ref, Client: u.Client, ID: u.ID, IDs: u.IDs, Value: u.Value}
 	if u.Rejection != nil {
 		o.Err = u.Rejection
+	} else if u.Skipped {
+		o.Err = ErrSkipped
 	} else if !u.Saved {
 		o.Err = ErrUnknown
 	}
@@ -79,7 +82,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
-		u := untold{Ref: o.Ref, Client: o.Client, ID: o.ID, Saved: o.Err == nil, IDs: o.IDs, Value: o.Value}
+		u := untold{Ref: o.Ref, Client: o.Client, ID: o.ID, Saved: o.Err == nil, Skipped: o.Err == ErrSkipped, IDs: o.IDs, Value: o.Value}
 		errors.As(o.Err, &u.Rejection)
 		s.Untold = append(s.Untold, u)
 	}
@@ -142,6 +145,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		}
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
+		c.writes.addTypes(restored)
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
 			restored.Salt = c.held.salt
 			c.held.replica, c.held.schema = restored, schema{s.SchemaID, s.Schema}
@@ -149,4 +153,15 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	c.writes.replay()
 	return c, nil
+}
+
+// addTypes gives the types of the stored schema to the writes that an earlier release has queued, if they have room for those.
+func (ws *writes) addTypes(stored *replica.Replica) {
+	for i, w := range ws.pending {
+		typed := pendingWrite{Ops: stored.WithTypes(w.Ops), Basis: w.Basis}
+		size, err := measure(typed)
+		if err == nil && (2*size <= maxBodyBytes || size+ws.growth(&typed) <= maxBodyBytes) { // real ids cannot double it
+			ws.pending[i].Ops = typed.Ops
+		}
+	}
 }

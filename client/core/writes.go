@@ -20,6 +20,8 @@ var (
 	ErrTooManyWrites = errors.New("too many writes are pending; wait for some to be settled")
 	// ErrUnknown is the outcome of a write that may or may not have been applied, and will not be sent again.
 	ErrUnknown = errors.New("the write may or may not have been applied")
+	// ErrSkipped wraps ErrUnknown. The write has committed, but the values of one of its inserts may not be stored.
+	ErrSkipped = fmt.Errorf("%w: a trigger skipped an insert beside a row that the user may not read", ErrUnknown)
 	// ErrNoUser refuses a write that would be stored without its user, and so could later be sent as anybody's.
 	ErrNoUser = errors.New("a client with Storage cannot write until it knows its user: set Options.User, or wait for a token")
 	// ErrSignedOut rejects the writes of a client that has no user.
@@ -113,7 +115,7 @@ func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	if len(ops) == 0 {
 		return 0, errors.New("write: it has no operations")
 	}
-	w := pendingWrite{Ops: cloneOps(ops)}
+	w := pendingWrite{Ops: c.held.replica.WithTypes(cloneOps(ops))}
 	if err := w.introduceOps(); err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}
@@ -178,8 +180,9 @@ func (ws *writes) show(w *pendingWrite) {
 	}
 	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
 		tx.Now = w.shownAt
+		types := protocol.ValueTypes{}
 		for _, op := range w.Ops {
-			if err := tx.Apply(op); err != nil {
+			if err := tx.Apply(types.Next(op)); err != nil {
 				return err
 			}
 		}
@@ -267,6 +270,8 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 			outcome.Err = ErrMissingID
 		case rejection != nil:
 			outcome.Err = rejection
+		case result.Skipped:
+			outcome.Err = ErrSkipped
 		}
 		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
 		ws.driver.out.Settled = append(ws.driver.out.Settled, outcome)

@@ -266,3 +266,34 @@ func TestAnotherUserGetsNoneOfTheSavedRows(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteNamesEachColumnsTypeOnce(t *testing.T) {
+	const typed = `"text":"x"},"types":{"id":"int8","text":"text"}},{"delete":"note","row":{"id":2}}]`
+	h := liveHarness(t)
+	h.write(`{"update": "note", "row": {"id": 1, "text": "x"}}, {"delete": "note", "row": {"id": 2}}`)
+	h.sentText(typed)
+
+	h.writes.pending[0].Ops[0].Types = nil // as an earlier release stored it
+	h.disk = h.Save()
+	h.crash()
+	h.connect()
+	h.patch(first(ledger(0)), nil)
+	h.sentText(typed)
+}
+
+func TestASkippedInsertIsUnknownEvenIfThatIsToldAfterACrash(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	p := ledger(1)
+	p.Ledger.Results = []protocol.Rejection{{ID: 1, Code: protocol.Saved, Message: `{"ids":[["note","3"]],"skipped":true}`}}
+	outcomes := h.patch(p, nil).Settled
+	restored, err := Restore(testConfig(), h.now, h.SaveUntold(outcomes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, o := range []Outcome{outcomes[0], restored.Take().Settled[0]} {
+		if o.Err != ErrSkipped || !errors.Is(o.Err, ErrUnknown) || len(o.IDs) != 1 {
+			t.Errorf("the outcome is %v", o)
+		}
+	}
+}

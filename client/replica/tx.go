@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -55,12 +54,12 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 // if Postgres has been migrated since, and the rest of the write is shown without it.
 func (tx *Tx) Apply(op protocol.Op) error {
 	r := tx.replica
-	name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
+	name := op.Table()
 	t := r.whole.Table(name)
 	if t == nil {
 		return nil
 	}
-	given, err := parseCells(t, op.Row)
+	given, err := parseCells(t, op)
 	if err != nil {
 		return err
 	}
@@ -136,18 +135,20 @@ func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 	return nil
 }
 
-func parseCells(t *row.Table, literals Values) (map[int]row.Cell, error) {
-	cells := make(map[int]row.Cell, len(literals))
-	for name, literal := range literals {
+func parseCells(t *row.Table, op protocol.Op) (map[int]row.Cell, error) {
+	cells := make(map[int]row.Cell, len(op.Row))
+	for name, literal := range op.Row {
 		column := t.Column(name)
 		if column < 0 {
 			continue
 		}
-		cell, err := t.Type(column).ParseJSON(t.Type(column).Written(literal))
+		literal, err := t.Type(column).WrittenFor(op.Types[name], literal)
+		if err == nil {
+			cells[column], err = t.Type(column).ParseJSON(literal)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
 		}
-		cells[column] = cell
 	}
 	return cells, nil
 }

@@ -141,6 +141,9 @@ func size(write *protocol.Write) int {
 		for name, value := range op.Row {
 			n += perColumn + len(name) + len(value)
 		}
+		for name, label := range op.Types {
+			n += perColumn + len(name) + len(label)
+		}
 		for _, name := range op.Keep {
 			n += perColumn + len(name)
 		}

@@ -182,7 +182,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 }
 
-// is lets a client add a Keep, of columns that it changes, to an op that the app gave none. The write's effects are judged
+// is lets a client add Types, or a Keep of columns that it changes, to an op that the app gave none. The write's effects are judged
 // without that.
 func (w *write) is(sent *protocol.Write) bool {
 	ops := slices.Clone(sent.Ops)
@@ -190,6 +190,9 @@ func (w *write) is(sent *protocol.Write) bool {
 		unwritten := func(column string) bool { return op.Row[column] == nil }
 		if w.ops[i].Keep == nil && op.Insert == "" && !slices.ContainsFunc(op.Keep, unwritten) {
 			ops[i].Keep = nil
+		}
+		if w.ops[i].Types == nil {
+			ops[i].Types = nil
 		}
 	}
 	made, _ := json.Marshal(w.ops)

@@ -62,7 +62,8 @@ BEGIN
         levada.real_id(write#>>ARRAY['inserted', place::text, '1'])::text);
     END LOOP;
     result := concat('{', '"origin":' || (write->'origin')::text || ',',
-      coalesce(substr(write->>'result', 2), concat('"ids":', to_jsonb(pairs), '}')));
+      coalesce(substr(write->>'result', 2), concat('"ids":', to_jsonb(pairs),
+        CASE WHEN current_setting('levada.skipped', true) = 'on' THEN ',"skipped":true' END, '}')));
     IF octet_length(result) > {{most_result_bytes}} THEN
       RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
     ELSIF write ? 'first_ids' THEN

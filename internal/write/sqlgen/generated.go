@@ -105,18 +105,17 @@ func (b *changeBuilder) noteID() {
 	}
 }
 
-// result is what levada.keep_results needs to know of a write that has made ids.
+// result is what levada.keep_results needs to know of a write that has made ids, or whose insert may be skipped.
 type result struct {
 	Client   string           `json:"client"`
 	ID       uint64           `json:"id"`
 	Origin   string           `json:"origin,omitempty"`
-	Inserted json.RawMessage  `json:"inserted"`
+	Inserted [][2]string      `json:"inserted,omitempty"`
 	FirstIDs map[string]int64 `json:"first_ids,omitempty"`
 }
 
 func (ids *temporaryIDs) result(w Write) result {
-	inserted, _ := json.Marshal(ids.inserted) // cannot fail
-	return result{w.Client, w.ID, w.Origin, inserted, w.FirstIDs()}
+	return result{w.Client, w.ID, w.Origin, ids.inserted, w.FirstIDs()}
 }
 
 // report follows the last write. It puts the ids that the writes have made in the ledger, as protocol.Results.

@@ -86,7 +86,10 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 		if !given || o.verb == remove && !o.isKey(i) {
 			continue
 		}
-		raw = column.Type.Written(raw)
+		raw, err := column.Type.WrittenFor(op.Types[column.Name], raw)
+		if err != nil {
+			return bad("column %q: %v", column.Name, err)
+		}
 		cell, err := column.Type.ParseJSON(raw)
 		if errors.Is(err, row.ErrNoOffset) && column.Type.Kind == row.Timestamp { // which Postgres reads in the database's zone
 			text, _ := (&row.Type{Kind: row.Text}).ParseJSON(raw) // it has been read as a string

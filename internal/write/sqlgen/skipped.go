@@ -121,19 +121,26 @@ func (b *checkBuilder) judgeSkipped(rule *query.Cond, columns []int, missing str
 	b.add("), ", missing, ")")
 }
 
-// unlessHidden adds a verdict on the row r that a skipped insert has met, if a trigger has changed that for the user, or
-// the user may read it. A verdict on any other row would test a guess at its values, so the insert passes, as in Postgres.
+// skippedSetting is set once an insert has been skipped beside a hidden row. levada.keep_results reads it.
+const skippedSetting = "'levada.skipped'"
+
+// unlessHidden adds a verdict on the row r that a skipped insert has met, if a trigger has made or changed that for the user,
+// or the user may read it. A verdict on any other row would test a guess at its values, so the insert passes, as in Postgres.
+// The result tells of a hidden row that was there before. It is the same whether or not that changed, which would test a guess too.
 func (b *checkBuilder) unlessHidden(verdict func()) {
-	otherwise := "'" + VerdictUncompared + "'"
-	b.add("CASE WHEN ", rowTouched)
+	b.add("CASE")
 	if b.mute() { // the row may have been stored under another key, unjudged
-		otherwise = sqlSkipped
-	} else if b.grants.Compares {
-		otherwise = "CASE WHEN " + noteRow(rowLeftAlone) + ne + "'' THEN " + sqlOK + " END"
-		b.add(" OR ")
-		b.cond(b.read, b.row)
+		b.add(" WHEN (", rowTouched, ") IS NOT TRUE THEN ", sqlSkipped)
 	}
-	b.add(" THEN ")
+	b.add(" WHEN CASE WHEN ", rowTouched, " AND ", noRowFound, " THEN true")
+	otherwise := "'" + VerdictUncompared + "'"
+	if b.grants.Compares {
+		otherwise = "CASE WHEN " + noteRow(rowLeftAlone) + ne + "'' THEN " + sqlOK + " END"
+		b.add(" WHEN ")
+		b.cond(b.read, b.row)
+		b.add(" THEN true WHEN pg_catalog.set_config(", skippedSetting, ", 'on', true)", ne, "'' THEN ", rowTouched)
+	}
+	b.add(" END THEN ")
 	verdict()
 	b.add(" ELSE ", otherwise, " END")
 }

@@ -149,7 +149,7 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 		for ; from < len(t.statements); from++ {
 			t.statements[from].Write = i + 1
 		}
-		if len(ids.inserted) > 0 {
+		if len(ids.inserted) > 0 || how.Compares {
 			results = append(results, ids.result(w))
 		}
 	}
@@ -189,13 +189,13 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		t.guardSession(w.Claims)
 	}
 	var size expansion
-	p, how := t.policy, t.grants.Manner
+	p, how, types := t.policy, t.grants.Manner, protocol.ValueTypes{}
 	for _, op := range w.Ops {
 		number := 1
 		if t.last != nil {
 			number += t.last.number
 		}
-		o, rejection := p.parse(number, op, &size)
+		o, rejection := p.parse(number, types.Next(op), &size)
 		if rejection == nil {
 			rejection = ids.resolve(o, op)
 		}

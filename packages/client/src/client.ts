@@ -26,6 +26,7 @@ import {
   withRealIds,
 } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
+import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { newPagedList } from "./view/pages.ts";
@@ -127,6 +128,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
     });
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
+  if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
   body = { ...body, uses: usesOf(group, body), name: group.nextName(), basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.

@@ -10,6 +10,7 @@ import { freePort } from "../../testing/dev.ts";
 import { idsIn } from "../src/write/ids.ts";
 import { createClient, defineMutators, defineSchema, queries, type FailedWrite } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
+import { LONG_QUEUE } from "../src/sync/limits.ts";
 import { secret, startRig, tokenFor, type Rig } from "./rig.ts";
 
 const table = {
@@ -282,4 +283,23 @@ test("a backup's queued insert does not take the result of another write that ha
   const parents = await rig.saved("SELECT 'see ' || id FROM note WHERE name = 'parent' ORDER BY id DESC LIMIT 2");
   expect(parents).toHaveLength(2);
   expect(await lastNote()).toEqual([parents[0]]);
+});
+
+test("a queue in which each id is waited for is not stored and replayed once for each", async () => {
+  const db = new DatabaseSync(":memory:");
+  const { client } = connect({ db });
+  await client.catchUp();
+  client.setOffline(true);
+  const rows = 120;
+  for (let i = 0; i < rows; i++)
+    client.update("note", { id: client.insert("note", { name: "new" }).id, name: "chained" });
+  const lengths = new Set<number>();
+  client.status.subscribe(({ pendingWrites }) => lengths.add(pendingWrites));
+  // With no timer to end a gathering of patches, their number does not depend on the machine's speed.
+  vi.useFakeTimers({ toFake: ["setTimeout"] });
+  onTestFinished(() => void vi.useRealTimers());
+  client.setOffline(false);
+  await client.catchUp();
+  expect([...lengths].filter((length) => length > LONG_QUEUE).length).toBeLessThan(rows / 4);
+  expect(await rig.saved("SELECT count(*) FROM note WHERE name = 'chained'")).toEqual([String(rows)]);
 });

@@ -94,6 +94,7 @@ export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: 
       ...mapValues<unknown, unknown>(op, renamed),
       row: mapKeys(op.row, (name) => sqlColumn(schema, table, name)),
       ...(op.serial && { serial: sqlColumn(schema, table, op.serial) }),
+      ...(op.types && { types: mapKeys(op.types, (name) => sqlColumn(schema, table, name)) }),
       ...(op.keep && { keep: op.keep.map((name) => sqlColumn(schema, table, name)) }),
     };
   });

@@ -4,6 +4,7 @@
  */
 import type { Inspection, Outcome } from "../api.ts";
 import type { RealIds, SettledIds, Span } from "../write/ids.ts";
+import type { TableTypes } from "../write/types.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
 import type { Insert, LostRows } from "../sync/lost.ts";
@@ -64,6 +65,8 @@ export interface GroupState {
    * stored rows were read, or by an earlier release.
    */
   earlier?: readonly [last: number, seen: string];
+  /** The types that the stored schema had when writes without any were found, which an earlier release had queued. */
+  formerTypes?: TableTypes | undefined;
 }
 
 /** A write's `basis` in the protocol. */

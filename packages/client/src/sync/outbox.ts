@@ -17,15 +17,18 @@ import {
   type RealIds,
   type SettledIds,
 } from "../write/ids.ts";
+import { tableOf } from "../write/op.ts";
+import { lacksTypes, typesIn, withTypes } from "../write/types.ts";
+import { sqlTable } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite } from "../view/screen.ts";
 import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
 import type { Ledger } from "./patch.ts";
 import { authorOf, runOfName } from "./runs.ts";
-import { formerIds, inferMakers, keepRealIds, noteMakers } from "./survivors.ts";
+import { addMakers, formerIds, inferMakers, keepRealIds, pruneMakers } from "./survivors.ts";
 import { fromText } from "../replica/bytes.ts";
-import { BLOCKS_KEPT, MAX_IN_FLIGHT, MAX_MESSAGE_BYTES } from "./limits.ts";
+import { BLOCKS_KEPT, MAX_BODY_BYTES, MAX_IN_FLIGHT, MAX_MESSAGE_BYTES } from "./limits.ts";
 
 /** A write that cannot be sent must still use up its id. The node rejects this in its place, and quotes the reason. */
 const standIn = (reason: string) => `{"ops":[{"delete":"${reason}","row":{}}]}`;
@@ -41,18 +44,26 @@ const restored: Problem = { code: "restored", message: "it was settled before th
 
 const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
 
+const skippedInsert: Problem = {
+  code: "skipped",
+  message: "a trigger skipped an insert beside a row that the user may not read; the rest of the write was applied",
+};
+
+/** The ids of writes that have committed, though their outcomes are unknown. */
+const idsInDoubt = new WeakMap<Settlement, RealIds>();
+
 const ifFits = (message?: string | false) => !!message && fromText(message).length <= MAX_MESSAGE_BYTES && message;
 
 const hasAny = (ids: RealIds | null) => Object.keys(ids ?? {}).length > 0;
 
 /**
  * Reads the result of a saved write, and passes each id that it made to `note`. A backend may have
- * written it, and whatever it says, the write is saved.
+ * written it, and whatever it says, the write has committed.
  */
 function readResult(text: string, body: WriteBody = {}, note: (table: string, id: string) => void): Settlement {
   const ids: Record<string, string> = {};
   try {
-    const { ids: made = [], value } = JSON.parse(text);
+    const { ids: made = [], value, skipped } = JSON.parse(text);
     const next = idsOf(body);
     for (const [table, id, guessed = true] of made) {
       const temporary = guessed && next(table);
@@ -60,7 +71,10 @@ function readResult(text: string, body: WriteBody = {}, note: (table: string, id
       note(table, String(BigInt(id)));
       if (temporary) ids[temporary] = String(BigInt(id));
     }
-    return { status: "saved", ids, value };
+    if (skipped !== true) return { status: "saved", ids, value };
+    const outcome: Settlement = { status: "unknown", ...skippedInsert };
+    idsInDoubt.set(outcome, ids);
+    return outcome;
   } catch {
     return { status: "saved", ids };
   }
@@ -85,34 +99,63 @@ export type Outbox = ReturnType<typeof newOutbox>;
 /** It changes `state`, which is the session's. */
 export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schema) {
   let sentHere = 0;
+  /** `state.ids` as `forgetOldIds` left it. */
+  let pruned = state.ids;
+
+  /** Takes the layout of the stored rows. The first patch may replace that, and writes are sent only afterwards. */
+  function noteFormerTypes(layout: string | undefined): void {
+    const ops = writes.pending().flatMap(({ body }) => (lacksTypes(body.ops) ? body.ops! : []));
+    if (ops.length === 0) delete state.formerTypes;
+    else state.formerTypes ??= layout ? typesIn(layout, new Set(ops.map((op) => sqlTable(schema, tableOf(op))))) : {};
+  }
+
+  /** A write that has no room for its types goes without them. */
+  function jsonOf(write: PendingWrite | undefined): string {
+    if (!write?.json) return standIn(DAMAGED);
+    const typed = state.formerTypes && lacksTypes(write.body.ops) && withTypes(write.json, state.formerTypes);
+    return typed && fromText(typed).length + 4 * idsIn(typed).length <= MAX_BODY_BYTES ? typed : write.json;
+  }
 
   function writeAt(number: number): PendingWrite | undefined {
     return writes.pending().find((write) => write.number === number);
   }
 
+  /** The stored writes after one number and up to another. It does not look at the rest of a long queue. */
+  function between(after: number, upTo: number): PendingWrite[] {
+    const all = writes.pending();
+    const end = all.findIndex(({ number }) => number! > upTo);
+    return all.slice(0, end < 0 ? all.length : end).filter(({ number }) => number! > after);
+  }
+
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
   function awaitsId(number: number, used: readonly number[]): boolean {
     const blocks = new Set<number | undefined>(used);
-    const makes = (write: PendingWrite) =>
-      write.number! > state.settled && write.number! < number && blocks.has(write.body.block);
-    return blocks.size > 0 && writes.pending().some(makes);
+    return blocks.size > 0 && between(state.settled, number - 1).some(({ body }) => blocks.has(body.block));
   }
 
   /** Remembers what became of the ids of the writes after a number, which have just been settled. */
   function keepIds(after: number): void {
     const makers: Record<number, number> = {};
-    const fresh = writes.pending().flatMap(({ number, body }): [number, RealIds | null][] => {
-      if (!body.block || !(number! > after && number! <= state.settled)) return [];
-      makers[body.block] = number! - state.offset;
+    const fresh = between(after, state.settled).flatMap(({ number, body }): [number, RealIds | null][] => {
+      if (!body.block) return [];
       const outcome = outbox.outcomes.get(number!);
+      const ids = outcome && outcome.status !== "saved" ? (idsInDoubt.get(outcome) ?? null) : (outcome?.ids ?? {});
       // A leader whose device was full has stored the ids, and the ledger may have forgotten them since.
-      if (state.ids?.[body.block]) return [];
-      const ids = outcome && outcome.status !== "saved" ? null : (outcome?.ids ?? {});
+      const stored = state.ids?.[body.block];
+      if (hasAny(stored ?? ids)) makers[body.block] = number! - state.offset;
+      if (stored) return [];
       // A guess may have given out ids for rows that the backend did not make.
       return [[body.block, hasAny(ids) || !wasGiven(body.block) ? ids : null]];
     });
     if (fresh.length === 0) return;
-    const all = [...Object.entries(state.ids ?? {}), ...fresh];
+    state.ids = { ...state.ids, ...Object.fromEntries(fresh) };
+    if (Object.keys(makers).length > 0) addMakers(state, makers);
+  }
+
+  /** Looks at the whole queue, so it runs once for each commit. A queue that uses temporary ids needs a patch for each id. */
+  function forgetOldIds(): void {
+    if (state.ids === pruned) return;
+    const all = Object.entries(state.ids ?? {});
     const worthKeeping = ([, ids]: (typeof all)[number]) => !ids || hasAny(ids);
     const needed = new Set(
       all
@@ -123,8 +166,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     for (const write of writes.pending())
       if (write.number! > state.settled) for (const block of needsOf(write)) needed.add(block);
     const kept = all.filter(([block]) => needed.has(Number(block)));
-    state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
-    noteMakers(state, makers);
+    pruned = state.ids = kept.length > 0 ? (Object.fromEntries(kept) as SettledIds) : undefined;
+    pruneMakers(state);
   }
 
   function outcomeOf(number: number, entry: Problem): Settlement {
@@ -178,6 +221,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     /** Not yet stored, by number. */
     outcomes: new Map<number, Settlement>(),
     abandon,
+    forgetOldIds,
+    noteFormerTypes,
 
     /** Marks as sent what is about to be, counting writes that are stored together with that mark. */
     reserve(adding: number): boolean {
@@ -222,11 +267,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       if (stored.client !== state.client) return messages;
       const upTo = Math.min(stored.sent, writes.last());
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
-        const {
-          json = standIn(DAMAGED),
-          body: { uses = [], ops = [], block, name, basis } = {},
-          sentAs,
-        } = writeAt(number) ?? {};
+        const write = writeAt(number);
+        const { body: { uses = [], ops = [], block, name, basis } = {}, sentAs } = write ?? {};
+        const json = jsonOf(write);
         const numbers = idsIn(json).map(Number);
         // The page that made the write may not yet have read which ids earlier pages gave out.
         const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];

@@ -80,6 +80,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const tokens = newTokens(config.token, tokenChanged);
   const queries = newSyncedQueries(start.queries, flush);
   const outbox = newOutbox(state, start.writes, config.schema);
+  outbox.noteFormerTypes(start.replica?.layout);
   const compaction = newCompaction(state, touch);
 
   let stored = start.state;
@@ -338,10 +339,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       newGroup();
       link.hangUp(undefined);
     }
-    touch();
     unstoredBytes += bytes;
     if (unstoredBytes > MAX_UNSTORED_BYTES) link.hangUp({ code: "slow", message: "storage is behind" });
     flush();
+    touch(); // only now, since `wake` gathers patches if the node has writes to work on, which may have waited for an id
   }
 
   /** Throws unless the patch fits. */
@@ -453,6 +454,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       const queued = host.writes.last() + adding > state.settled;
       const snapshot = compaction.snapshotFor(changes, held, queued && host.evictable);
       state.commits++;
+      outbox.forgetOldIds();
       const preview = compaction.previewFor(changes, patched && !queued ? held : undefined, host.shown);
       const commit = { state: { ...state }, changes, snapshot, preview, outcomes: outbox.outcomes, queries: open };
       changes = [];

@@ -25,10 +25,14 @@ interface IdState {
 
 const realIdsOf = ({ ids }: IdState, block: string): string[] => Object.values(ids?.[block] ?? {});
 
-/** Notes which writes of the present id have made some blocks, and forgets the makers of blocks that have no real ids. */
-export function noteMakers(state: IdState, fresh: Makers[string] = {}): void {
-  const all = { ...state.makers, [state.client]: { ...state.makers?.[state.client], ...fresh } };
-  const kept = Object.entries(all).flatMap(([client, writes]) => {
+/** Notes which writes of the present id have made some blocks. */
+export function addMakers(state: IdState, fresh: Makers[string]): void {
+  state.makers = { ...state.makers, [state.client]: { ...state.makers?.[state.client], ...fresh } };
+}
+
+/** Forgets the makers of blocks that have no real ids. */
+export function pruneMakers(state: IdState): void {
+  const kept = Object.entries(state.makers ?? {}).flatMap(([client, writes]) => {
     const needed = Object.entries(writes).filter(([block]) => realIdsOf(state, block).length > 0);
     return needed.length > 0 ? [[client, Object.fromEntries(needed)] as const] : [];
   });
@@ -48,7 +52,7 @@ export function keepRealIds(state: IdState, inLedger: (client: string, write: nu
     for (const [block, write] of Object.entries(writes)) if (!inLedger(client, write)) lost.add(block);
   if (lost.size === 0) return false;
   state.ids &&= mapValues(state.ids, (ids, block) => (lost.has(block) ? null : ids));
-  noteMakers(state);
+  pruneMakers(state);
   return true;
 }
 
@@ -70,5 +74,5 @@ export function inferMakers(state: IdState): void {
     }
     if (!(block in known)) inferred[block] = write;
   }
-  noteMakers(state, inferred);
+  addMakers(state, inferred);
 }

@@ -7,7 +7,8 @@ import type { GuessedRow } from "./match.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
 import { Plan } from "../view/plan.ts";
 import { dropAssumed, omitted } from "./omitted.ts";
-import type { Op, Verb } from "./op.ts";
+import { tableOf, type Op, type Verb } from "./op.ts";
+import { jsonFrom, labelOf } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
@@ -44,7 +45,7 @@ export interface WriteBody {
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
   mutator
     ? { mutator, args: decodeArgs(args) }
-    : { ops: ops?.map(({ keep: _keep, ...op }) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
+    : { ops: ops?.map(({ keep: _keep, types: _types, ...op }) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
 
 /** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
 export function nameOf({ ops = [], mutator }: WriteContents): string {
@@ -121,9 +122,11 @@ export function rowWriter<Returns>(
       const columns = own(schema, table)?.columns;
       const given = writtenFields(own(schema, table), name, row);
       let keep: string[] | undefined;
+      const labels: [string, string][] = [];
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
           const type = own(columns, column) ?? addedType(replica, table, column);
+          if (type) labels.push([column, labelOf(type)]);
           const json = holdsJson(type);
           const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
           if (json && !before && name !== "insert") (keep ??= []).push(column);
@@ -132,9 +135,10 @@ export function rowWriter<Returns>(
       );
       if (name === "update" || name === "upsert") dropAssumed(replica, table, row, literals);
       keep = keep?.filter((column) => column in literals);
+      const types = Object.fromEntries(labels);
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
-      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep };
-      return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial };
+      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep, types };
+      return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial, types };
     });
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
 }
@@ -144,12 +148,15 @@ export function insertedId(schema: Schema, { insert = "", row }: Op): number | b
   return readId(schema, insert, row[serialColumn(schema, insert)!]);
 }
 
-/** An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica. */
 /** The row of each insert that has been shown. It depends on no other row, and a long queue is replayed often. */
 const inserted = new WeakMap<Op, Parameters<Replica["guess"]>>();
 
-function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
-  const name = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+/**
+ * An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica.
+ * `typed` are those of the write's operations that name types.
+ */
+function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): void {
+  const name = tableOf(op);
   if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
   const table = replica.table(name);
   const shown = inserted.get(op);
@@ -158,10 +165,16 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date): void {
     return replica.guess(...shown);
   }
   const { key, columns } = table.layout;
+  const literalOf = (column: string, { kind }: ColumnType) => {
+    const literal = op.row[column]!;
+    if (kind !== "json" || typeof literal !== "string") return literal;
+    const labels = typed.map((other) => (tableOf(other) === name ? own(other.types, column) : undefined));
+    return jsonFrom(labels.find(Boolean), literal);
+  };
   const given = new Map(
     // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
     columns.flatMap(({ name: column, type }, at) =>
-      Object.hasOwn(op.row, column) ? [[at, parseLiteral(type, op.row[column]!)] as const] : [],
+      Object.hasOwn(op.row, column) ? [[at, parseLiteral(type, literalOf(column, type))] as const] : [],
     ),
   );
   if (key.some((column) => given.get(column) == null)) return;
@@ -217,7 +230,8 @@ export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> 
   const mutator = own(scene.mutators, body.mutator ?? "");
   if (!mutator || write.stuck) {
     try {
-      for (const op of body.ops ?? []) applyOp(scene, op, write.seenAt);
+      const typed = body.ops?.filter((op) => op.types);
+      for (const op of body.ops ?? []) applyOp(scene, op, write.seenAt, typed);
     } catch {
       replica.rewind(mark);
     }

@@ -8,4 +8,8 @@ export type Op = { readonly [verb in Verb]?: string } & {
   readonly serial?: string;
   /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
   readonly keep?: readonly string[];
+  /** By column, the type for which its value was made. An entry also holds for the write's later operations on the table. */
+  readonly types?: Readonly<Record<string, string>>;
 };
+
+export const tableOf = (op: Op): string => op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";

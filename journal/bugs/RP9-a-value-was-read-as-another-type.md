@@ -1,0 +1,17 @@
+# RP9. After a column was retyped, a write's value was read as the new type
+
+**Found by.** An independent tester who tried what users of similar products had reported.
+
+**How it showed.** A `text` column that held JSON became `jsonb`. A queued write, and one from an older app, were saved as JSON strings. A `date` for a column that had become `timestamptz` showed as the evening before in New York.
+
+**Cause.** A literal does not say its type, and the node read each by the column's present one.
+
+**Fix.** Operations name their values' types, once for each column in a write: the TypeScript client by the app's schema, and the Go client by its replica's.
+If a type differs, internal/row/retyped.go converts the value as Postgres would a driver's, or rejects the write where the meaning could change.
+Writes that the last release queued get the types of the device's stored schema when they are first loaded. Those are stored before any patch can replace that schema.
+
+**Tests.** `TestAValueThatWasMadeForAnotherTypeKeepsItsMeaningOrIsRejected`, `TestAWriteNamesEachColumnsTypeOnce` and packages/client/test/retyped.test.ts.
+
+**Cost.** A write is longer by the names of its columns and their types, which count towards its limit.
+
+**What is left.** A client of the last release names no types. The Go client has no schema but the node's, so a Go program that goes on giving a string for a column that is now JSON writes a JSON string.
