@@ -412,13 +412,3 @@ func TestARejectionIsStoredAlthoughTheDatabaseLacksItsCharacters(t *testing.T) {
 		}
 	}
 }
-
-func TestAWriteWhoseTriggerTruncatesWhatItsRuleIsReadingIsRejectedAtOnce(t *testing.T) {
-	f := newFixture(t, `CREATE FUNCTION empty() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN TRUNCATE member; RETURN NULL; END';
-		CREATE TRIGGER empty AFTER UPDATE ON doc FOR EACH ROW EXECUTE FUNCTION empty()`)
-	w := f.node(Config{})
-	q, _ := f.open(w, "c")
-	q.Submit(ops(1, retitle), personOne)
-	f.until("it is rejected, or has failed", func() bool { return w.rejected.Load() > 0 || w.retried.Load() > 0 })
-	f.want("SELECT coalesce(max(rejected->0->>'code'), 'none') FROM levada.ledger", "constraint")
-}

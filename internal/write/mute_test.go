@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -40,4 +41,24 @@ func TestARuleInsteadOfAChangeLetsNoWritePastItsWriteRule(t *testing.T) {
 		}
 	}
 	f.want("SELECT string_agg(id || ':' || author, ' ' ORDER BY id) FROM notice", "1:2 3:1 4:1 101:1")
+}
+
+func TestPostgresMakesAnIDBesideARuleInsteadOfInserts(t *testing.T) {
+	f := newFixture(t, `ALTER TABLE event ALTER id SET GENERATED ALWAYS;
+		CREATE RULE ignore AS ON INSERT TO event WHERE NEW.n < 0 DO INSTEAD NOTHING`)
+	w := f.node(Config{})
+	events := table("event", 1, "id int8", "n int8")
+	events.Columns[0].Serial = true
+	schema := row.NewSchema([]*row.Table{row.Ledger(), events})
+	schema.Rules = []byte(`{"event": {` + allColumns + `, "write": true}}`)
+	_, ledger := f.send(w, schema, ops(1, `{"insert": "event", "serial": "id", "row": {"id": 5000000000000001, "n": 7}},
+		{"insert": "event", "serial": "id", "row": {"id": 5000000000000002, "n": 5000000000000001}}`))
+	if result, rejection := ledger.Outcome(1); rejection != nil || len(result.IDs) != 2 || result.IDs[1][1] != "2" {
+		t.Errorf("got %v and %v", result, rejection)
+	}
+	_, ledger = f.send(w, schema, ops(2, `{"insert": "event", "serial": "id", "row": {"id": 5000000000000003, "n": -1}}`))
+	if got := told(ledger, 2); got != "constraint" {
+		t.Errorf("an insert that the rule dropped was %s", got)
+	}
+	f.want("SELECT string_agg(id || ':' || n, ' ' ORDER BY id) FROM event", "1:7 2:1")
 }

@@ -100,10 +100,7 @@ func transient(failure *pgconn.PgError) bool {
 	if strings.HasPrefix(failure.Message, "invalid memory alloc request size") {
 		return false // a value that would take over 1 GB, which Postgres reports as an internal error
 	}
-	if failure.Routine == "CheckTableNotInUse" {
-		return false // the write's own session is using a table that its trigger truncates or alters
-	}
-	if unreadable(failure) {
+	if usesOwnTable(failure) || unreadable(failure) {
 		return false
 	}
 	switch class(failure) {
@@ -112,6 +109,12 @@ func transient(failure *pgconn.PgError) bool {
 	}
 	return slices.Contains([]string{"25006", "42P05", "55006", "55P03"}, failure.Code) || keyless(failure) ||
 		failure.SeverityUnlocalized != "ERROR"
+}
+
+// usesOwnTable reports whether the write's own session was using a table that its trigger truncates or alters.
+func usesOwnTable(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Routine == "CheckTableNotInUse"
 }
 
 // inArgument matches the context that Postgres gives an error while it reads an argument, in any language.

@@ -335,6 +335,10 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.Mute = append(p.manner.Mute, failed.Table)
 			continue
 		}
+		if failed.Table != nil && usesOwnTable(r.err) && !slices.Contains(p.manner.Apart, failed.Table) {
+			p.manner.Plain, p.manner.Apart = append(p.manner.Plain, failed.Table), append(p.manner.Apart, failed.Table)
+			continue
+		}
 		if failed.Op > p.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked && !raisedByApp(r.err) {
 			doubted, err := w.mayOverwrite(ctx, failed, attempt{patient: patient, user: p.user()})
 			if err != nil {

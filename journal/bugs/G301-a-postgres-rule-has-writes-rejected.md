@@ -22,3 +22,7 @@ A delete judges the locked row in a statement of its own, and then deletes it wi
 - With the deferrable constraint, an upsert runs again only once its write rule is known to hold, since a further run would tell a stranger that no row has the key. It stays `forbidden` if that needs a default which the client could not give.
 
 **Later.** If Postgres refuses `RETURNING` too, the change runs without it, and is judged by the row that has its key afterwards. The test passes. An insert that leaves its key to Postgres cannot be found again, and is a stated limit, as are the other two cases.
+
+**An insert with a serial key.** An independent tester of the project's records showed that such an insert works in SQL beside a rule `INSTEAD` of inserts, and was rejected.
+It now draws its id from the column's sequence first, so its row can be found and judged afterwards. `TestPostgresMakesAnIDBesideARuleInsteadOfInserts` shows that.
+By the code, it is still rejected if the column does not own its sequence, or the write rule reads a column that the insert leaves out. Postgres refuses the two upserts above in plain SQL as well.

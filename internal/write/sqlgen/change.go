@@ -22,20 +22,22 @@ type changeBuilder struct {
 func (o *operation) appendStatements(statements []Statement) []Statement {
 	steps := append(make([]func(*changeBuilder), 0, 4), (*changeBuilder).check)
 	switch {
-	case o.updatesAtOnce():
+	case o.updatesAtOnce() && !o.apart():
 		steps[0] = (*changeBuilder).updateAtOnce
 	case (o.verb == upsert || o.verb == remove) && slices.Contains(o.relies.Plain, o.table):
 		steps = append(steps, o.plainSteps()...)
+	case o.drawsID():
+		steps = append(steps, (*changeBuilder).drawID, (*changeBuilder).insert)
 	case o.verb == insert:
-		steps = append(steps, (*changeBuilder).insert)
+		steps = append(o.judgeAhead(steps, insert), (*changeBuilder).insert)
 	case o.verb == upsert:
 		steps = append(steps, (*changeBuilder).upsert)
 	case o.verb == remove:
 		steps = append(steps, (*changeBuilder).remove)
 	case o.changes():
-		steps = append(steps, (*changeBuilder).update)
+		steps = append(o.judgeAhead(steps, update), (*changeBuilder).update)
 	}
-	if len(steps) > 1 && o.mute() && !slices.ContainsFunc(o.table.Key, o.lacks) {
+	if len(steps) > 1 && o.mute() && o.knowsKey() {
 		steps = append(steps, (*changeBuilder).weighStored)
 	}
 	if len(steps) > 1 && (!o.inert || o.verb == upsert) {
@@ -69,7 +71,11 @@ func (b *changeBuilder) returning(rule *query.Cond) {
 
 func (b *changeBuilder) judgeWritten(rule *query.Cond) {
 	b.add("levada.expect(")
-	b.verdict(rule, b.row, b.withinBounds())
+	if b.apart() && hasSubquery(rule) {
+		b.sameAsJudged(rule)
+	} else {
+		b.verdict(rule, b.row, b.withinBounds())
+	}
 	b.add("), ", noteRow(rowWritten))
 	if b.verb != remove {
 		b.weigh()
@@ -87,18 +93,22 @@ func (b *changeBuilder) set() {
 func (b *changeBuilder) insertValues() {
 	b.inserts = b.operation
 	b.add("INSERT INTO ", b.name, " AS r ")
-	if len(b.columns) == 0 {
+	columns := b.columns
+	if b.drawsID() {
+		columns = append(slices.Clip(columns), b.generated.column)
+	}
+	if len(columns) == 0 {
 		b.add("DEFAULT VALUES")
 		return
 	}
 	b.add("(")
-	b.list(b.columns, ", ", b.columnName)
+	b.list(columns, ", ", b.columnName)
 	b.add(")")
-	if b.verb == upsert {
+	if b.verb == upsert || b.drawsID() {
 		b.add(" OVERRIDING SYSTEM VALUE")
 	}
 	b.add(" SELECT ")
-	b.list(b.columns, ", ", b.value)
+	b.list(columns, ", ", b.value)
 }
 
 func (b *changeBuilder) insert() {

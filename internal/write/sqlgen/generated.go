@@ -100,7 +100,7 @@ func (o *operation) generates(column int) bool {
 
 // noteID adds to the RETURNING list of an insert the call that keeps its real id.
 func (b *changeBuilder) noteID() {
-	if g := b.generated; g != nil {
+	if g := b.generated; g != nil && !b.mute() {
 		b.add(", levada.note_id(", b.arg(g.temporary), ", ", b.row.column(g.column), ")")
 	}
 }

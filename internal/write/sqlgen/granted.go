@@ -39,6 +39,7 @@ type Manner struct {
 
 	LockWait time.Duration // for how long it waits for a lock, if not for the usual time
 	Mute     []*row.Table  // those of Plain on which Postgres has refused RETURNING too
+	Apart    []*row.Table  // those of Plain whose triggers found a table in use; see apart.go
 	Failure  string        // the SQLSTATE with which DoubtedOp failed, unless that tells of another row
 	Plain    []*row.Table  // those on which Postgres has refused the usual form of a statement; see plain.go
 }

@@ -7,9 +7,23 @@ import "slices"
 // upserts and deletes are made of plain statements. Those change no stored row but the one that the check has locked.
 
 // A rule INSTEAD of inserts or updates forbids their RETURNING too. Such a mute change is then judged as one that a trigger has
-// skipped: by the row that has its key afterwards. So an insert must give its key, and one that is mute can make no id.
+// skipped: by the row that has its key afterwards. So an insert must give its key, or draw its id beforehand.
 func (o *operation) mute() bool {
-	return o.verb != remove && o.generated == nil && slices.Contains(o.relies.Mute, o.table)
+	return o.verb != remove && slices.Contains(o.relies.Mute, o.table)
+}
+
+// drawsID reports whether an insert takes its id from the sequence itself, since no RETURNING can tell it.
+func (o *operation) drawsID() bool { return o.generated != nil && o.mute() }
+
+// knowsKey reports whether the operation's row can be looked for even if no RETURNING has run.
+func (o *operation) knowsKey() bool {
+	return !slices.ContainsFunc(o.table.Key, func(column int) bool { return o.lacks(column) && !(o.drawsID() && o.generates(column)) })
+}
+
+func (b *changeBuilder) drawID() {
+	b.partial = true
+	b.add("SELECT NULL, levada.note_id(", b.arg(b.generated.temporary), ", pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(",
+		b.arg([]byte(b.name)), ", ", b.arg([]byte(b.table.Columns[b.generated.column].Name)), ")::regclass))")
 }
 
 func (b *changeBuilder) weighStored() {
@@ -26,10 +40,10 @@ func (o *operation) plainSteps() []func(*changeBuilder) {
 	}
 	steps := []func(*changeBuilder){(*changeBuilder).chooseBranch}
 	if o.changes() {
-		steps = append(steps, (*changeBuilder).updateIfFound)
+		steps = append(o.judgeAhead(steps, update), (*changeBuilder).updateIfFound)
 	}
 	if o.mayInsert() {
-		steps = append(steps, (*changeBuilder).insertUnlessFound)
+		steps = append(o.judgeAhead(steps, insert), (*changeBuilder).insertUnlessFound)
 	}
 	return steps
 }

@@ -95,7 +95,7 @@ func (b *checkBuilder) judgeSkippedFresh() {
 	switch {
 	case needs(b.fresh, b.lacks):
 		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
-	case slices.ContainsFunc(b.table.Key, b.lacks):
+	case !b.knowsKey():
 		b.add(sqlSkipped)
 	default:
 		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
