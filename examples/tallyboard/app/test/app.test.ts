@@ -306,6 +306,72 @@ test("users on one device share nothing, and a wipe leaves nothing", async () =>
   await expect.poll(tab.panel).toMatch(/Rows held\s+0\s/);
 });
 
+test("a wipe asks before it drops an unsaved change", async () => {
+  const { id, path } = await newIssue("Not yet saved");
+  const device = await newDevice();
+  let cut = false;
+  await device.routeWebSocket(/\/sync/, (socket) => (cut ? socket.close() : void socket.connectToServer()));
+  const tab = await Tab.open(device, ada, path);
+  await tab.page.getByLabel("Title").waitFor();
+  cut = true;
+  await tab.page.reload();
+  await tab.comment("Keep me");
+  let asked = false;
+  tab.page.once("dialog", (dialog) => void dialog.dismiss().then(() => (asked = true)));
+  await tab.pick("Switch user", "Wipe");
+  await expect.poll(() => asked).toBe(true);
+  cut = false;
+  await expect.poll(() => savedComments(id)).toEqual(["Keep me"]);
+});
+
+test("marking all as read covers those that the device does not hold", async () => {
+  const { id } = await newIssue("Much discussed");
+  await world.sql("INSERT INTO notification SELECT nextval('new_id'), $1, $2 FROM generate_series(1, 131)", ada, id);
+  const unread = async () =>
+    (await world.sql("SELECT count(*) FROM notification WHERE issue_id = $1 AND NOT read", id))[0].count;
+  const tab = await Tab.open(await newDevice(), ada, "/inbox");
+  await tab.page.getByText("Much discussed").first().waitFor();
+  await tab.button("Mark all as read").click();
+  await expect.poll(unread).toBe("0");
+});
+
+test("a board shows the filter of statuses that its list has set", async () => {
+  const tab = await Tab.open(await newDevice(), ada, "/project/2/list");
+  await tab.pick("Filter by status", "Done");
+  await tab.page.getByRole("link", { name: "Board", exact: true }).click();
+  await tab.page.getByRole("region", { name: "To do" }).waitFor();
+  expect(await tab.button("Filter by status").allInnerTexts()).toEqual(["Done"]);
+});
+
+test("a new issue goes to the project of the issue that is open", async () => {
+  const { id, path } = await newIssue("In her last project");
+  const moved = await world.sql(
+    "UPDATE issue SET project_id = (SELECT max(project_id) FROM member WHERE person_id = $1) WHERE id = $2 RETURNING project_id",
+    ada,
+    id,
+  );
+  const tab = await Tab.open(await newDevice(), ada, path);
+  await tab.page.getByLabel("Title").waitFor();
+  await tab.page.keyboard.press("c");
+  await tab.page.getByPlaceholder("Issue title").fill("Its neighbour");
+  await tab.page.keyboard.press("Enter");
+  const saved = () => world.sql("SELECT project_id FROM issue WHERE title = 'Its neighbour'");
+  await expect.poll(saved).toHaveLength(1);
+  expect(await saved()).toEqual(moved);
+});
+
+test("a double click that creates an issue does not open the card behind the dialog", async () => {
+  const tab = await Tab.open(await newDevice(), ada, "/project/2/board");
+  await tab.page.locator(".card").first().waitFor();
+  await tab.page.keyboard.press("c");
+  await tab.page.getByPlaceholder("Issue title").fill("Clicked twice");
+  await tab.page.locator("main").evaluate((main) => main.addEventListener("click", () => (main.id = "clicked")));
+  await tab.button("Create issue").dblclick();
+  expect(await tab.page.locator("#clicked").count()).toBe(0);
+  await tab.page.locator(".card").getByText("Clicked twice").click();
+  await tab.page.getByLabel("Title", { exact: true }).waitFor();
+});
+
 test("when its node dies, a tab moves to another, and what it had sent applies once", async () => {
   const { id, path } = await newIssue("A node dies");
   const tab = await Tab.open(await newDevice(), ada, path);

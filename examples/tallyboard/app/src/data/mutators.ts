@@ -41,6 +41,13 @@ export const mutators = defineMutators(schema, {
     await tx.delete("issue", { id: issue.id });
   },
 
+  /** The device holds only the latest notifications. Any that come after `upTo` have not been seen, and stay unread. */
+  async readAll(tx, { upTo }: { upTo: string }) {
+    const unread = q.notification.where("person_id", "=", claim("sub")).where("read", "=", false);
+    for (const { id } of await tx.read(unread.where("created_at", "<=", upTo)))
+      await tx.update("notification", { id, read: true });
+  },
+
   async setHeadline(tx, { projectId, headline }: { projectId: bigint; headline: string }) {
     // The browser could tell as well, but then the demo would have no rejection to show.
     if (tx.location === "server" && (await roleOf(tx, BigInt(tx.claims.sub), projectId)) !== "admin") {

@@ -25,10 +25,30 @@ export function NewIssue({ status, onClose }: { status: number; onClose(): void 
   );
 }
 
+/** The project of the page, or of the issue that it shows. */
+function useCurrentProject(): bigint | undefined {
+  const [path] = useLocation();
+  const [, page, id] = /^\/(project|issue)\/(\d{1,18})\b/.exec(path) ?? [];
+  const { data: issue } = useQuery(page === "issue" ? queries.issue({ id: BigInt(id!) }) : undefined);
+  return page === "project" ? BigInt(id!) : issue?.project_id;
+}
+
+/** The dialog closes at the first click of a double click, and the second would land on what was behind it. */
+function ignoreRestOfDoubleClick() {
+  const done = new AbortController();
+  const ignore = (event: MouseEvent) => {
+    if (event.detail < 2) return done.abort();
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", ignore, { capture: true, signal: done.signal });
+}
+
 function Form({ firstStatus, onDone }: { firstStatus: number; onDone(): void }) {
-  const [path, navigate] = useLocation();
+  const [, navigate] = useLocation();
   const projects = useQuery(queries.myProjects).data.flatMap(({ project }) => project ?? []);
-  const [chosen, choose] = useState(() => BigInt(/^\/project\/(\d+)/.exec(path)?.[1] ?? 0));
+  const current = useCurrentProject();
+  const [chosen = current, choose] = useState<bigint>();
   const [draft, setDraft] = useState({
     title: "",
     status: firstStatus,
@@ -47,6 +67,7 @@ function Form({ firstStatus, onDone }: { firstStatus: number; onDone(): void }) 
       description: draft.title,
       action: { label: "Open", onClick: () => navigate(`/issue/${id}`) },
     });
+    ignoreRestOfDoubleClick();
     onDone();
   };
   const move = (id: bigint) => {

@@ -44,7 +44,7 @@ export function useIssueFilters(): IssueFilters {
   };
 }
 
-/** Labels and people belong to a project, and a board has a column for each status. */
+/** Labels and people belong to a project. A board has a column for each status, so it shows that filter only if it is set. */
 export function Filters({ project, board }: { project?: bigint; board?: boolean }) {
   const { text, status, priority, label, assignee, any, clear, search, toggle } = useFilters();
   const { data: labels } = useQuery(project === undefined ? undefined : queries.labels({ project }));
@@ -58,7 +58,7 @@ export function Filters({ project, board }: { project?: bigint; board?: boolean 
           Clear
         </button>
       )}
-      {!board && (
+      {(!board || status.length > 0) && (
         <Filter name="Status" icon={<CircleDashed />} count={status.length} first={statuses[status[0]!]}>
           <StatusMenu chosen={status} onChoose={toggle("status")} staysOpen />
         </Filter>

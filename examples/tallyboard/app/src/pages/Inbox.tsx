@@ -12,8 +12,7 @@ export function Inbox() {
   const pages = usePages(queries.inbox);
   const { data: fresh } = useQuery(queries.unread);
   const mark = (id: bigint, read: boolean) => client.update("notification", { id, read });
-  const readAll = () =>
-    client.write((rows) => fresh.forEach(({ id }) => rows.update("notification", { id, read: true })));
+  const readAll = () => client.mutate.readAll({ upTo: fresh[0]!.created_at! });
   return (
     <>
       <title>Inbox · Tallyboard</title>

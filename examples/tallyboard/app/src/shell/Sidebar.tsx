@@ -70,6 +70,13 @@ export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
   );
 }
 
+async function wipeCopy() {
+  const unsaved = client.status.current.pendingWrites > 0;
+  if (unsaved && !confirm("Some of your changes are not saved yet, and will be lost. Wipe them too?")) return;
+  await client.logout();
+  switchUser(me);
+}
+
 function UserMenu() {
   const [ids, setIds] = useState([me]);
   useEffect(() => {
@@ -83,7 +90,7 @@ function UserMenu() {
       placeholder="Switch to…"
       choices={[...choices, wipe]}
       chosen={[me]}
-      onChoose={(user) => (user === null ? client.logout().then(() => switchUser(me)) : switchUser(user))}
+      onChoose={(user) => (user === null ? wipeCopy() : switchUser(user))}
     />
   );
 }
