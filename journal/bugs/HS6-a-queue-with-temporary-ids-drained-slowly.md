@@ -19,4 +19,4 @@ So each patch was stored by itself, and all pending writes were replayed after e
 **Cost.** While such a queue is long, outcomes and rows are shown up to half a second late, as for any other long queue. Each id still costs a round trip.
 
 **What is left.** The Go client replays its whole queue after each patch, and with storage it saves its whole state. With 3,000 pending writes those took 17 ms and 13 ms, so such a queue still takes quadratic time there.
-It marks a write as sent in that state before it sends it, so it cannot gather patches as the TypeScript client does.
+It marks a write as sent in that state before it sends it, so it cannot gather patches as the TypeScript client does. `TestAQueueThatWaitsForIDsIsNotReplayedOnceForEach` shows it, and is expected to fail.
