@@ -359,5 +359,5 @@ func TestASkippedOperationTakesNoOtherChangeForItsTriggers(t *testing.T) {
 	// If the winner's row passed for the trigger's work, the first two would be saved, and the third forbidden.
 	want("an upsert that lost a race", loseRace(client.Upsert("cart", item(4, "2")), 1), protocol.Constraint, "(4,1,1.0)")
 	want("an insert that lost a race", loseRace(client.Insert("cart", item(4, "2")), 1), protocol.Constraint, "(4,1,1.0)")
-	want("an insert that lost to a hidden row", loseRace(client.Insert("cart", item(4, "2")), 2), "", "(4,2,1.0)")
+	want("an insert that lost to a hidden row", loseRace(client.Insert("cart", item(4, "2")), 2), codeOf(client.ErrSkipped), "(4,2,1.0)")
 }

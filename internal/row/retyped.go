@@ -52,6 +52,8 @@ func (t *Type) convert(label string, value []byte) (converted []byte, ok bool) {
 	switch {
 	case string(bytes.TrimSpace(value)) == "null", wasJSON && t.Kind == JSON:
 		return value, true
+	case label == "timestamp" && t.Name == "timestamptz" && hasOffset(text):
+		return value, true
 	case wasArray && t.Kind == Array:
 		return t.Elem.convertElements(element, value)
 	case wasArray, (label == "bytea") != (t.Kind == Bytes),
@@ -71,6 +73,12 @@ func (t *Type) convert(label string, value []byte) (converted []byte, ok bool) {
 		return []byte(word), known
 	}
 	return value, true
+}
+
+// hasOffset reports whether a time names an instant by itself. A Z does not, since clients read a timestamp as a time in UTC.
+func hasOffset(text string) bool {
+	m := dateTime.FindStringSubmatch(text)
+	return m != nil && m[5] != ""
 }
 
 // convertElements converts an array whose elements were made for the type with that label. It changes only a plain list.

@@ -50,6 +50,7 @@ func TestAValueThatWasMadeForAnotherTypeKeepsItsMeaningOrIsRejected(t *testing.T
 	schema := row.NewSchema([]*row.Table{row.Ledger(), cell})
 	schema.Rules = []byte(`{"cell": {` + allColumns + `, "write": true}}`)
 	w := f.node(Config{})
+	f.exec("SET timezone = 'UTC'")
 	const rejected = "bad_write"
 	for i, c := range []struct{ was, column, value, want string }{
 		{"text", "jsonb", `"{\"a\":1}"`, `{"a": 1}`},
@@ -72,6 +73,7 @@ func TestAValueThatWasMadeForAnotherTypeKeepsItsMeaningOrIsRejected(t *testing.T
 		{"date", "timestamp", `"2026-01-31"`, "2026-01-31 00:00:00"},
 		{"date", "timestamptz", `"2026-01-31T00:00:00Z"`, rejected},
 		{"timestamp", "timestamptz", `"2026-01-31T10:00:00Z"`, rejected},
+		{"timestamp", "timestamptz", `"2026-01-31T10:00:00+02:00"`, "2026-01-31 08:00:00+00"},
 		{"timestamptz", "timestamp", `"2026-01-31T10:00:00Z"`, rejected},
 		{"text[]", "jsonbs", `["1", null, "true"]`, "{1,NULL,true}"},
 		{"text[]", "jsonbs", `[["1"]]`, rejected},

@@ -14,4 +14,6 @@ Writes that the last release queued get the types of the device's stored schema 
 
 **Cost.** A write is longer by the names of its columns and their types, which count towards its limit.
 
+**What failed.** To reject every `timestamp` for a `timestamptz` broke `TestAWriteWaitsForItsNodeToHearOfAnotherType`. A value with an offset of its own names one instant, so that is stored.
+
 **What is left.** A client of the last release names no types. The Go client has no schema but the node's, so a Go program that goes on giving a string for a column that is now JSON writes a JSON string.
