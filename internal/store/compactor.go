@@ -26,9 +26,11 @@ type compactor struct {
 	engine *engine
 	merges atomic.Int64 // counted for Stats
 
-	// The engine's mu guards these.
-	limit    int64 // the runLimit, as of the last look for a merge
-	roomLeft int64 // on the disk, if the last merge lacked room; the next then only frees some
+	limit      int64 // the runLimit, as of the last look for a merge; the engine's mu guards it
+	unreviewed int   // bytes that ticks have added since they last looked at the disk; likewise
+
+	roomLeft atomic.Int64  // on the disk while that is short, and otherwise 0 (room.go)
+	short    chan struct{} // says that it is, to a large merge that waits to be tried again
 }
 
 // compaction is one merge or rewrite.
@@ -43,13 +45,13 @@ type compaction struct {
 // start runs small merges, large merges and rewrites, on one goroutine each. So a small merge never waits for a large one,
 // and merges need room on the disk for two of the largest runs at most.
 func (c *compactor) start(ctx context.Context, workers *sync.WaitGroup) {
-	workers.Go(func() { c.loop(ctx, func() *compaction { return c.nextMerge(false) }) })
-	workers.Go(func() { c.loop(ctx, func() *compaction { return c.nextMerge(true) }) })
-	workers.Go(func() { c.loop(ctx, c.nextRewrite) })
+	workers.Go(func() { c.loop(ctx, nil, func() *compaction { return c.nextMerge(false) }) })
+	workers.Go(func() { c.loop(ctx, c.short, func() *compaction { return c.nextMerge(true) }) })
+	workers.Go(func() { c.loop(ctx, nil, c.nextRewrite) })
 }
 
 // loop does one compaction after another until the engine stops. It calls next with the engine's lock.
-func (c *compactor) loop(ctx context.Context, next func() *compaction) {
+func (c *compactor) loop(ctx context.Context, retryNow <-chan struct{}, next func() *compaction) {
 	e := c.engine
 	for retry := time.Second; ; {
 		work, tick := c.claim(ctx, next)
@@ -57,12 +59,10 @@ func (c *compactor) loop(ctx context.Context, next func() *compaction) {
 			return
 		}
 		err := work.do(ctx, tick)
-		if short, ok := errors.AsType[noRoom](err); ok {
-			e.mu.Lock()
-			c.roomLeft = short.free
-			e.mu.Unlock()
-		} else if err == nil {
+		if err == nil {
 			retry = time.Second
+		} else if retryNow != nil {
+			c.roomLeft.Store(0) // no tick waits for a retry
 		}
 		c.release(work)
 		switch {
@@ -74,6 +74,7 @@ func (c *compactor) loop(ctx context.Context, next func() *compaction) {
 			slog.Warn(work.warning+"; make room on its disk", "dir", e.folder.path, "err", err)
 			select {
 			case <-ctx.Done():
+			case <-retryNow:
 			case <-time.After(retry): // soon at first: a file that was just deleted has room until its last reader lets go
 			}
 			retry = min(2*retry, diskRetry)
@@ -113,7 +114,7 @@ func (c *compactor) release(work *compaction) {
 // the writing of that run, and whether the run will have most of its table's rows.
 //
 // The pace keeps a long compaction to about a third of a core, in slices too short for a tick to notice, unless runs pile
-// up. It gives up before the disk is full, as other nodes may be merging on it too.
+// up or the disk is short. It gives up before the disk is full, as other nodes may be merging on it too.
 func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func() error, largest bool, err error) {
 	const slice = 2 * time.Millisecond
 	e := c.engine
@@ -137,7 +138,7 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 		s := e.snapshot()
 		t := s.layout.holding(inputs[0].Run)
 		s.Release()
-		if t == nil || growing(t.runs, limit) < manyRuns {
+		if (t == nil || growing(t.runs, limit) < manyRuns) && c.roomLeft.Load() == 0 {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()

@@ -125,7 +125,8 @@ func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.indexer = newIndexer(ctx, e, wanted)
-	e.compactor = &compactor{engine: e, limit: e.largestRun}
+	e.compactor = &compactor{engine: e, limit: e.largestRun, short: make(chan struct{}, 1)}
+	e.compactor.reviewRoom()
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flusher.loop(ctx) })
 	e.workers.Go(func() { every(ctx, e.flushEvery, e.flusher.startIfUnsaved) })
@@ -287,13 +288,15 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 }
 
 // makeRoom returns once the active arena has room for the tick, and starts a flush if one is due. It waits only if
-// changes come faster than the disk takes them.
+// changes come faster than the disk takes them, or than merges free its room.
 func (e *engine) makeRoom(more bool) error {
+	e.compactor.expect(e.roomNeeded())
 	entering := more && !e.midTransaction // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
 		l, need := e.current.layout, e.roomNeeded()
 		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit
 		switch {
+		case e.compactor.holdsTicks():
 		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes):
 			return e.flusher.start(need)
 		case fits:

@@ -141,6 +141,7 @@ func (fl *flusher) loop(ctx context.Context) {
 		}
 		fl.engine.mu.Unlock()
 		kept, err := fl.run(ctx, f)
+		fl.engine.compactor.reviewRoom()
 		fl.engine.mu.Lock()
 		if err != nil {
 			fl.engine.fail(fl.engine.folder.unsaved(err))

@@ -23,6 +23,7 @@ type folder struct {
 	origin  Origin
 	durable bool // files are synced to the disk
 	pager   *pager.Pager
+	free    func() (int64, error) // how many bytes the disk has left
 	// flushRoom is the most that flushes may need of the disk while a merge is running.
 	flushRoom     int64
 	manifestMarks int // as in tuning
@@ -35,7 +36,7 @@ type folder struct {
 
 func newFolder(path string, origin Origin, tune tuning, m manifest) *folder {
 	f := &folder{
-		path: path, origin: origin, durable: tune.durable, pager: tune.pager,
+		path: path, origin: origin, durable: tune.durable, pager: tune.pager, free: func() (int64, error) { return freeBytes(path) },
 		flushRoom: 2 * int64(tune.memtableLimit), manifestMarks: tune.manifestMarks, named: map[runID]bool{}, offered: map[runID]int{},
 	}
 	for _, r := range m.runs {
@@ -53,24 +54,21 @@ func (f *folder) newRun(t *row.Table, pace func() error) (run.Spec, runID) {
 // checkRoom keeps background work, which can wait, from filling the disk under a flush, which cannot. The work makes a
 // file of at most size bytes, and has yet to write remaining of them.
 func (f *folder) checkRoom(size, remaining int64) error {
+	free, err := f.free()
+	if need := remaining + f.reserve(size); err == nil && free < need {
+		return fmt.Errorf("it needs %d MiB of the disk, and %d are free", need>>20+1, free>>20)
+	}
+	return err
+}
+
+func freeBytes(path string) (int64, error) {
 	var disk unix.Statfs_t
-	if err := unix.Statfs(f.path, &disk); err != nil {
-		return err
-	}
-	if need, free := remaining+f.reserve(size), int64(disk.Bavail)*int64(disk.Bsize); free < need {
-		return noRoom{need, free}
-	}
-	return nil
+	err := unix.Statfs(path, &disk)
+	return int64(disk.Bavail) * int64(disk.Bsize), err
 }
 
 // reserve returns how much of the disk is left to flushes while a file of some size is made.
 func (f *folder) reserve(size int64) int64 { return min(size, max(size/4, f.flushRoom/8), f.flushRoom) }
-
-type noRoom struct{ need, free int64 }
-
-func (e noRoom) Error() string {
-	return fmt.Sprintf("it needs %d MiB of the disk, and %d are free", e.need>>20+1, e.free>>20)
-}
 
 // unsaved says what a failed flush means for the operator.
 func (f *folder) unsaved(err error) error {

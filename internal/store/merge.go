@@ -26,19 +26,6 @@ func (l *layout) liveBytes() (size int64) {
 	return size
 }
 
-// mostWasteful returns the run that would free most of the disk if it were merged alone in the room that is left, or nil.
-func (c *compactor) mostWasteful(l *layout) (worst *runFile) {
-	for i := range l.tables {
-		for _, r := range l.upToDate(l.tables[i].runs) {
-			if c.engine.beingCopied[r.Run] == nil && 8*r.DeadBytes() > r.Size() && (worst == nil || r.DeadBytes() > worst.DeadBytes()) &&
-				liveBytes(r)+c.engine.folder.reserve(liveBytes(r)) <= c.roomLeft {
-				worst = r
-			}
-		}
-	}
-	return worst
-}
-
 // nextMerge returns the small or the large merge that joins most runs, or nil if none is worth making.
 func (c *compactor) nextMerge(large bool) *compaction {
 	var inputs []*runFile
@@ -52,11 +39,13 @@ func (c *compactor) nextMerge(large bool) *compaction {
 			inputs = picked
 		}
 	}
-	if large && c.roomLeft > 0 {
-		if r := c.mostWasteful(l); r != nil {
-			inputs = []*runFile{r}
+	if large && c.roomLeft.Load() > 0 {
+		if picked := c.pickForRoom(l, inputs); picked != nil && !c.engine.midTransaction {
+			inputs = picked
+		} else {
+			c.roomLeft.Store(0)
+			c.engine.changed.Broadcast()
 		}
-		c.roomLeft = 0
 	}
 	if inputs == nil {
 		return nil

@@ -132,15 +132,14 @@ func TestAFewLongRowsGiveTheirSpaceBackAcrossRestarts(t *testing.T) {
 	}
 }
 
-func TestAfterALackOfRoomAMergeFreesWhatItCan(t *testing.T) {
-	s, loader := loadTables(t, testTuning(), 1, 1000)
-	must(t, loader.Commit(t.Context()))
-	changeAll(t, s, 0, 250, 1, func(id int) row.Op { return row.Op{Kind: row.Delete, Table: 1, Key: plainKey(id)} })
-	c := s.engine.compactor
-	c.engine.mu.Lock()
-	defer c.engine.mu.Unlock()
-	for room, merges := range map[int64]bool{0: false, 500_000: false, 2_000_000: true} {
-		if c.roomLeft = room; (c.nextMerge(true) != nil) != merges {
+func TestOnAShortDiskATickWaitsForTheMergesThatFit(t *testing.T) {
+	for room, merges := range map[int64]bool{500_000: false, 2_000_000: true, 1 << 40: false} {
+		s, loader := loadTables(t, testTuning(), 1, 1000)
+		must(t, loader.Commit(t.Context()))
+		s.engine.folder.free = func() (int64, error) { return room, nil }
+		before := s.Stats()["copy_bytes"]
+		changeAll(t, s, 0, 250, 1, func(id int) row.Op { return row.Op{Kind: row.Delete, Table: 1, Key: plainKey(id)} })
+		if commit(t, s); (s.Stats()["copy_bytes"] < before) != merges {
 			t.Errorf("with room for %d bytes, merging is %v", room, !merges)
 		}
 	}
