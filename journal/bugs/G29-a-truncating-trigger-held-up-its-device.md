@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Later.** An independent tester of the project's records counted that rejection as a bug, since the write works in SQL. After that error the write now runs again with its rule in a statement before the change, whose `RETURNING` only makes sure that the written row has the values that were judged (internal/write/sqlgen/apart.go).
-If a default or a trigger sets one of those values, or the operation is a delete whose trigger meets that error, the write is still rejected at once. The tests in internal/write/apart_test.go replace the Go test above. Such a write costs one more run.
+If a default or a trigger sets one of those values, the write is still rejected at once, as internal/write/known_triggers_test.go shows. The tests in internal/write/apart_test.go replace the Go test above. Such a write costs one more run.
