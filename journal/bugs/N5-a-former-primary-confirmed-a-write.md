@@ -13,3 +13,6 @@ A node with an empty folder could also read its first copy from the former prima
 **Tests.** `TestANewNodeWaitsUntilItHearsWhetherAStandbyWasPromoted` and `TestANodeGoesBackToAFormerPrimaryOnlyAfterResume`.
 
 **Cost.** Under a quorum, a restart of the primary stops sync until all its synchronous standbys are back or forgotten. Going back to an earlier timeline needs `levada resume`.
+
+**What failed.** An independent tester of the fix found that a plain restart stopped sync, if a synchronous standby had once left a dead connection or been given a slot.
+Such a standby now counts as back when its name is connected, unless its own slot is still there and idle (`TestASynchronousStandbyThatIsConnectedIsNotMissingWhateverItWasBefore`).

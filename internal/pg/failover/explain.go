@@ -117,9 +117,7 @@ func (s *Standbys) Obstacle() string {
 // Missing names the synchronous standbys that have followed this primary, are away, and may have been promoted. Commits
 // need not wait for them. It also gives the command that forgets them.
 func (s *Standbys) Missing() (names, command string) {
-	isMissing := func(r Replica) bool {
-		return r.named && r.Word != Never && r.Servers > 0 && r.Present < max(r.atOnce, 1)
-	}
+	isMissing := func(r Replica) bool { return r.missing }
 	return s.join(", ", func(r Replica) (string, bool) { return r.String(), isMissing(r) }), s.forget(isMissing)
 }
 

@@ -396,3 +396,22 @@ func TestABrokenHandshakeIsForgottenWhenItsStandbyGetsThroughUnlessItWasListed(t
 	p.standby("walreceiver", "spare")
 	p.want("name:walreceiver 0/1? spare 1/1")
 }
+
+func TestASynchronousStandbyThatIsConnectedIsNotMissingWhateverItWasBefore(t *testing.T) {
+	bare, slotted := ID{Name: "a"}, sighting{ID: ID{"old", true}, Servers: 1, Called: "a"}
+	for name, c := range map[string]struct {
+		look
+		missing string
+	}{
+		"it once left a connection behind": {look{Seen: []sighting{{ID: bare, Servers: 2, AtOnce: 2}}, Senders: []sender{{Name: "a", Kind: following}}}, ""},
+		"it has been given a slot":         {look{Seen: []sighting{{ID: bare, Servers: 1}}, Senders: []sender{{Name: "a", Slot: "new", Kind: following}}}, ""},
+		"its slot was replaced":            {look{Seen: []sighting{slotted}, Senders: []sender{{Name: "a", Slot: "new", Kind: following}}}, ""},
+		"a namesake has another slot":      {look{Seen: []sighting{slotted}, Slots: []slot{{Name: "old"}}, Senders: []sender{{Name: "a", Slot: "new", Kind: following}}}, "old"},
+		"it is away":                       {look{Seen: []sighting{{ID: bare, Servers: 1}}, Senders: []sender{{Name: "b", Kind: following}}}, "name:a"},
+	} {
+		c.Synchronous = "ANY 1 (a, b)"
+		if got, _ := c.standbys(false).Missing(); got != c.missing {
+			t.Errorf("%s: missing is %q", name, got)
+		}
+	}
+}

@@ -27,9 +27,9 @@ type Replica struct {
 	Flushed    uint64 `json:"flushed"`   // how far all have the WAL; 0 if one is away, or this role may not see that
 	Behind     uint64 `json:"behind_bytes"`
 
-	atOnce int  // as in sighting
-	named  bool // by synchronous_standby_names
-	asked  bool // for a word that a restore may have lost
+	atOnce  int  // as in sighting
+	missing bool // as for Standbys.Missing
+	asked   bool // for a word that a restore may have lost
 }
 
 // Standbys says what a commit waits for before it is delivered.
@@ -67,13 +67,15 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		if listed {
 			r.Servers = 1
 		}
-		r.named = Names(l.Synchronous, id.Name)
+		name := id.Name
 		if id.Slot {
-			r.named = Names(l.Synchronous, seen[id].Called)
+			name = seen[id].Called
 		}
-		r.asked = l.WordsLost && !mayLose && !r.named
+		synchronous := Names(l.Synchronous, name)
+		r.asked = l.WordsLost && !mayLose && !synchronous
 		asks := asks || r.asked
 		r.measure(senders[id], l.End)
+		r.missing = synchronous && r.Word != Never && r.Servers > 0 && r.Present == 0 && !l.isBackOtherwise(id, name)
 		r.Awaited = listed || r.Servers > 0 && (r.Word == MayPromote && !mayLose || r.Word == Unsaid && asks)
 		r.NeedsWord = r.Awaited && !listed && r.Servers > words[id] || asks && r.Word == Unsaid && r.CatchingUp
 		s.List = append(s.List, r)
@@ -83,6 +85,13 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		s.guesser = l.Role
 	}
 	return s
+}
+
+// isBackOtherwise reports whether a synchronous standby is connected under another ID. Postgres knows such a standby by its
+// name alone, so only a slot that is still there shows another server.
+func (l *look) isBackOtherwise(id ID, name string) bool {
+	hasSlot := id.Slot && slices.ContainsFunc(l.Slots, func(s slot) bool { return s.Name == id.Name })
+	return !hasSlot && slices.ContainsFunc(l.Senders, func(s sender) bool { return s.counts() && strings.EqualFold(s.Name, name) })
 }
 
 var standbyName = regexp.MustCompile(`"((?:[^"]|"")*)"|([^\s(),"]+)`)
