@@ -1,0 +1,28 @@
+//go:build knownbugs
+
+package upstream
+
+import (
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+func TestTheSecondTailerPassesAMigrationAloneBesideAStandby(t *testing.T) {
+	f, primary := followServer(t, localpg.Options{})
+	pgtest.Standby(t, primary, "spare", localpg.Options{})
+	f.awaitSQL(standbyFollows)
+	second := f.second()
+	f.tail.Close() // as one that is far behind
+	f.exec("create index on t (v)")
+	migrated := ask[uint64](f, "select pg_current_wal_insert_lsn() - '0/0'")
+	f.exec("insert into t values (3)")
+	for range 100 {
+		if time.Sleep(100 * time.Millisecond); second.tail.decoded.Load() > migrated {
+			return
+		}
+	}
+	t.Error("later commits wait for the slot's holder")
+}
