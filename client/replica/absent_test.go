@@ -113,3 +113,21 @@ func TestANewRowIsFilteredByItsDefaults(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeWithNoOffsetIsAbsentWhileItsWriteIsPending(t *testing.T) {
+	r, err := New([]byte(`{"tables": [{"id": 1, "name": "t", "key": [0], "columns": [
+		{"name": "id", "type": {"kind": "int", "name": "int4"}}, {"name": "at", "type": {"kind": "timestamp", "name": "timestamptz"}}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	list, _ := r.Compile([]byte(`{"from": "t"}`), nil, nil)
+	for _, offset := range []string{"", "Z", ""} {
+		op := protocol.Op{Upsert: "t", Row: Values{"id": []byte("1"), "at": []byte(`"2026-02-01T09:00:00` + offset + `"`)}}
+		if err := r.Try(nil, func(tx *Tx) error { return tx.Apply(op) }); err != nil {
+			t.Fatal(err)
+		}
+		if shown := r.Answer(list, nil)[0]; shown.Has("at") != (offset != "") {
+			t.Errorf("with the offset %q it shows %v", offset, shown.Get("at"))
+		}
+	}
+}

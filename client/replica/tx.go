@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -59,7 +60,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	if t == nil {
 		return nil
 	}
-	given, err := parseCells(t, op)
+	given, zoneless, err := parseCells(t, op)
 	if err != nil {
 		return err
 	}
@@ -83,7 +84,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 		for _, column := range t.Key { // an equal key can be spelled differently, and the row keeps its own
 			delete(given, column)
 		}
-		r.leaveOut(t, old, r.unknownAfter(t, old, given), given)
+		r.leaveOut(t, old, r.unknownAfter(t, old, given, zoneless), given)
 		r.guess(t, old, merge(t, old, given))
 	}
 	return nil
@@ -104,13 +105,13 @@ func (r *Replica) leaveOut(t *row.Table, data row.Row, unknown []int, given map[
 }
 
 // unknownAfter returns a row's absent columns, and the generated ones of which an update changes a source.
-func (r *Replica) unknownAfter(t *row.Table, old row.Row, given map[int]row.Cell) []int {
+func (r *Replica) unknownAfter(t *row.Table, old row.Row, given map[int]row.Cell, zoneless []int) []int {
 	changes := func(source string) bool {
 		column := t.Column(source)
 		cell, has := given[column]
-		return has && !reflect.DeepEqual(cell, old.Cell(column))
+		return has && !reflect.DeepEqual(cell, old.Cell(column)) || slices.Contains(zoneless, column)
 	}
-	absent := r.absent.of(t, old)
+	absent := slices.Concat(r.absent.of(t, old), zoneless)
 	return slices.DeleteFunc(allColumns(t), func(column int) bool {
 		return !slices.Contains(absent, column) && !slices.ContainsFunc(t.Columns[column].Sources, changes)
 	})
@@ -135,8 +136,9 @@ func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 	return nil
 }
 
-func parseCells(t *row.Table, op protocol.Op) (map[int]row.Cell, error) {
-	cells := make(map[int]row.Cell, len(op.Row))
+// parseCells sets apart the columns whose times have no offset. Postgres reads those in its own zone, so they are Absent.
+func parseCells(t *row.Table, op protocol.Op) (cells map[int]row.Cell, zoneless []int, _ error) {
+	cells = make(map[int]row.Cell, len(op.Row))
 	for name, literal := range op.Row {
 		column := t.Column(name)
 		if column < 0 {
@@ -146,11 +148,14 @@ func parseCells(t *row.Table, op protocol.Op) (map[int]row.Cell, error) {
 		if err == nil {
 			cells[column], err = t.Type(column).ParseJSON(literal)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
+		if errors.Is(err, row.ErrNoOffset) && t.Type(column).Kind == row.Timestamp {
+			zoneless = append(zoneless, column)
+			delete(cells, column)
+		} else if err != nil {
+			return nil, nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
 		}
 	}
-	return cells, nil
+	return cells, zoneless, nil
 }
 
 // merge returns the old row, or a row of NULLs if there is none, with the given cells in place of its own.

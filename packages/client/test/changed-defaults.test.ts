@@ -79,3 +79,14 @@ test("a device that was offline while defaults changed does not save the old one
     "undone new public",
   ]);
 });
+
+test("a time with no offset is undefined while its write is pending", async () => {
+  const { q, connect } = await startWorld("CREATE TABLE event (id int PRIMARY KEY, at timestamptz)", ["event"]);
+  const client = connect();
+  const read = () => client.watch(q.event).current.data;
+  client.insert("event", { id: 1, at: "2026-02-01T09:00" });
+  expect(read()).toStrictEqual([{ id: 1 }]);
+  client.update("event", { id: 1, at: "2026-02-01T09:00:00Z" });
+  client.update("event", { id: 1, at: "2026-02-02" });
+  expect(read()).toStrictEqual([{ id: 1 }]);
+});

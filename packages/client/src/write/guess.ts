@@ -6,7 +6,7 @@ import { followInserts, type Places } from "./inserts.ts";
 import type { GuessedRow } from "./match.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
 import { Plan } from "../view/plan.ts";
-import { dropAssumed, omitted } from "./omitted.ts";
+import { dropAssumed, lacksZone, omitted } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
 import { jsonFrom, labelOf } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
@@ -171,10 +171,13 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): v
     const labels = typed.map((other) => (tableOf(other) === name ? own(other.types, column) : undefined));
     return jsonFrom(labels.find(Boolean), literal);
   };
+  const zoneless = columns.map((column) => lacksZone(column.type, own(op.row, column.name)));
   const given = new Map(
     // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
     columns.flatMap(({ name: column, type }, at) =>
-      Object.hasOwn(op.row, column) ? [[at, parseLiteral(type, literalOf(column, type))] as const] : [],
+      Object.hasOwn(op.row, column) && !zoneless[at]
+        ? [[at, parseLiteral(type, literalOf(column, type))] as const]
+        : [],
     ),
   );
   if (key.some((column) => given.get(column) == null)) return;
@@ -190,18 +193,19 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): v
   const declared = own(schema, name)?.columns;
   const changes = (source: string) => {
     const at = table.column(source);
-    return given.has(at) && given.get(at) !== before![at];
+    return zoneless[at] || (given.has(at) && given.get(at) !== before![at]);
   };
   const absent: number[] = [];
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
     if (before) {
-      if (old.absent?.includes(at) || column.sources?.some(changes)) absent.push(at);
+      if (zoneless[at] || old.absent?.includes(at) || column.sources?.some(changes)) absent.push(at);
       return before[at]!;
     }
     const left = omitted(column, own(declared, column.name), now);
+    if (zoneless[at]) left.value = now.toISOString();
     // An upsert's row may exist outside the replica, with any values.
-    if (op.upsert || left.absent) absent.push(at);
+    if (op.upsert || left.absent || zoneless[at]) absent.push(at);
     return parseLiteral(column.type, left.value);
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);

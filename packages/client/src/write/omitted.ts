@@ -3,7 +3,7 @@
  * absent: the app reads `undefined`, and the replica has a placeholder by which it sorts and filters the row.
  */
 import { attempt } from "../attempt.ts";
-import type { ColumnSchema, Json } from "../query/schema.ts";
+import type { ColumnSchema, ColumnType, Json } from "../query/schema.ts";
 import { isForeseen, type ColumnLayout } from "../replica/layout.ts";
 import { splitCells } from "../replica/bytes.ts";
 import { parseLiteral } from "../replica/literal.ts";
@@ -26,6 +26,10 @@ export function dropAssumed(replica: Replica, name: string, row: object, literal
     });
   }); // a node will say what is wrong with a row that does not fit the replica
 }
+
+/** Postgres reads such a time in its own zone, so its value is absent as well. */
+export const lacksZone = ({ name }: ColumnType, literal: Json | undefined): boolean =>
+  name === "timestamptz" && /^\d+-\d\d-\d\d([T ][\d:.]+)?$/i.test(String(literal));
 
 /** The app's schema may be older than a migration, so it counts only where no node has said what the default is. */
 export function omitted({ default: said }: ColumnLayout, declared: ColumnSchema | undefined, now: Date) {
