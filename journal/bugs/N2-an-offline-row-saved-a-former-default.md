@@ -1,15 +1,13 @@
-# N2. An offline row was saved with a former default
+# N2. An offline row is saved with a former default (open)
 
 **Found by.** An independent reader of the limits, which admitted it.
 
-**How it showed.** A default became "private". An offline device inserted a row and saved it whole, and it was stored as "public".
+**How it shows.** A default becomes "private". An offline device inserts a row and saves it whole, and it is stored as "public".
 
-**Cause.** A pending row shows the defaults that the device knows, and a write sent every field.
+**Cause.** A pending row shows the defaults that the device knows, and a write sends every field.
 
-**Fix.** The replica knows which columns of a pending row some write has set. An update or upsert that has the whole row leaves out each other column whose value it repeats. A write that names only some columns sends them all.
+**What failed.** We left out of a whole pending row each value that only repeated its shown default. But `{ ...row }` and `{ ...row, audience: "public" }` are equal objects, so that also dropped
+values that the app had set ([FC1](FC1-a-spelled-out-default-was-not-sent.md)), and was undone. It also missed rows that were passed to a mutator.
+A pending row that showed no defaults would be sound, but changes the types of every app ([956](../956-a-second-look-at-pending-values-hints-and-users.md)).
 
-**Tests.** "a device that was offline while defaults changed does not save the old ones with a whole row" in packages/client/test/changed-defaults.test.ts.
-
-**Cost.** `{ ...row, audience: "public" }` cannot be told from `{ ...row }` while the row shows that default, so it too leaves the column to Postgres.
-
-**What failed.** The fix does not reach a row that is passed to a mutator, copied to another row, or kept by the app and saved after its insert is settled. Only showing no defaults would, which changes the types of every app.
+**Test.** packages/client/test/n2.known.ts, which is expected to fail.

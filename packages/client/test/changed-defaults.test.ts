@@ -57,29 +57,6 @@ test("a generated column is undefined while a change of one of its sources is pe
   expect(read().total).toBe(12);
 });
 
-test("a device that was offline while defaults changed does not save the old ones with a whole row", async () => {
-  const sql = "CREATE TABLE doc (id serial PRIMARY KEY, title text, tag text, audience text NOT NULL DEFAULT 'public')";
-  const { rig, q, connect } = await startWorld(sql, ["doc"]);
-  const client = connect();
-  await client.fetch(q.doc);
-  client.setOffline(true);
-  await rig.sql("ALTER TABLE doc ALTER audience SET DEFAULT 'private', ALTER tag SET DEFAULT 'new'");
-  const draft = () => client.watch(q.doc.where("id", "=", client.insert("doc", {}).id).one().local()).current.data;
-  const [whole, chosen, undone] = [draft(), draft(), draft()];
-  client.update("doc", { ...whole, title: "first" });
-  client.update("doc", { ...whole, title: "whole" });
-  client.update("doc", { id: chosen.id, title: "chosen", audience: "public" });
-  client.update("doc", { ...undone, audience: "team" });
-  client.update("doc", { ...undone, title: "undone" });
-  client.setOffline(false);
-  await client.catchUp();
-  expect(await rig.saved("SELECT concat_ws(' ', title, tag, audience) FROM doc ORDER BY id")).toEqual([
-    "whole new private",
-    "chosen new public",
-    "undone new public",
-  ]);
-});
-
 test("a time with no offset is undefined while its write is pending", async () => {
   const { q, connect } = await startWorld("CREATE TABLE event (id int PRIMARY KEY, at timestamptz)", ["event"]);
   const client = connect();
@@ -89,4 +66,14 @@ test("a time with no offset is undefined while its write is pending", async () =
   client.update("event", { id: 1, at: "2026-02-01T09:00:00Z" });
   client.update("event", { id: 1, at: "2026-02-02" });
   expect(read()).toStrictEqual([{ id: 1 }]);
+});
+
+test("a value that the app spells out is saved, though a pending row shows it as its default", async () => {
+  const sql =
+    "CREATE TABLE pref (id int PRIMARY KEY, loud bool NOT NULL DEFAULT false); INSERT INTO pref VALUES (1, true)";
+  const { rig, connect } = await startWorld(sql, ["pref"]);
+  const client = connect();
+  client.insert("pref", { id: 1 }); // it is rejected, since the row is there
+  await client.update("pref", { id: 1, loud: false }).outcome;
+  expect(await rig.saved("SELECT loud::text FROM pref")).toEqual(["false"]);
 });

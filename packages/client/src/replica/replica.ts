@@ -182,7 +182,6 @@ export class Replica {
     this.rebases++;
     for (const table of this.allTables) {
       table.beneath.clear();
-      table.written.clear();
       table.reads = [];
     }
   }

@@ -104,8 +104,6 @@ export class Table {
 
   /** The confirmed row, or its lack, for each id that a guess has changed or tried to. */
   readonly beneath = new Map<Sortable, Row | undefined>();
-  /** For each row that a pending write has made, the columns that pending writes have set. */
-  readonly written = new Map<Sortable, object>();
   /** Each holds for at least the rows that a query of a pending mutator would have read. */
   reads: ((row: Row) => boolean)[] = [];
 

@@ -6,7 +6,7 @@ import { followInserts, type Places } from "./inserts.ts";
 import type { GuessedRow } from "./match.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
 import { Plan } from "../view/plan.ts";
-import { dropAssumed, lacksZone, omitted } from "./omitted.ts";
+import { lacksZone, omitted } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
 import { jsonFrom, labelOf } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
@@ -133,8 +133,6 @@ export function rowWriter<Returns>(
           return [column, writtenLiteral(type, value, before)];
         }),
       );
-      if (name === "update" || name === "upsert") dropAssumed(replica, table, row, literals);
-      keep = keep?.filter((column) => column in literals);
       const types = Object.fromEntries(labels);
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
       if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep, types };
@@ -160,10 +158,7 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): v
   if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
   const table = replica.table(name);
   const shown = inserted.get(op);
-  if (shown?.[0] === table && !table.forGuess(shown[1])) {
-    table.written.set(shown[1], op.row);
-    return replica.guess(...shown);
-  }
+  if (shown?.[0] === table && !table.forGuess(shown[1])) return replica.guess(...shown);
   const { key, columns } = table.layout;
   const literalOf = (column: string, { kind }: ColumnType) => {
     const literal = op.row[column]!;
@@ -186,7 +181,6 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): v
   if (old && op.insert) throw new Error(`${name} already has a row with this key`);
   if (op.delete) return old && replica.guess(table, id, undefined);
   if (!old && op.update) return;
-  if (!old || table.written.has(id)) table.written.set(id, { ...(old && table.written.get(id)), ...op.row });
   // An equal key can be spelled differently, and the row keeps its own.
   if (old) for (const column of key) given.delete(column);
   const before = old && splitCells(old.bytes);
