@@ -4,8 +4,7 @@
  */
 import { own } from "../query/ast.ts";
 import { sqlColumn, sqlTable } from "../query/names.ts";
-import type { Schema } from "../query/schema.ts";
-import type { WriteBody } from "./guess.ts";
+import type { Json, Schema } from "../query/schema.ts";
 import { idsIn, idsOf, type NewId } from "./ids.ts";
 import { brief, matchRows, type GuessedRow, type MadeRow } from "./match.ts";
 import type { Op } from "./op.ts";
@@ -13,8 +12,13 @@ import type { Op } from "./op.ts";
 /** For each table, which of its guessed rows a run's first insert is, and its second, and so on; -1 for none. */
 export type Places = Map<string, number[]>;
 
+type MutatorBody = Parameters<typeof idsOf>[0] & {
+  readonly args?: Json;
+  readonly guessed?: readonly GuessedRow[] | undefined;
+};
+
 /** Follows one run. With no `places`, it takes the order to be that of the guessed rows. */
-export function followInserts(schema: Schema, body: WriteBody, places?: Places) {
+export function followInserts(schema: Schema, body: MutatorBody, places?: Places) {
   const { guessed = [] } = body;
   const [made, rows]: [MadeRow[], GuessedRow[]] = [[], []];
   const [idAt, given, at] = [idsOf(body), new Map() as Places, new Map<string, number>()];
