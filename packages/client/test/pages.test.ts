@@ -1,4 +1,5 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { Replica } from "../src/replica/replica.ts";
 import { startWorld } from "./world.ts";
 
 const sql =
@@ -63,4 +64,14 @@ test("a list starts again if a migration takes its cursor's label", async () => 
   await rig.sql("ALTER TYPE state RENAME VALUE 'open' TO 'new'");
   await expect.poll(() => pages.current.data[0]?.state).toBe("new");
   expect(await scrollToEnd(pages)).toBe(5);
+});
+
+test("a list at its end does not take back all pending writes at each new one", async () => {
+  const { q, connect } = await startWorld(sql, ["task"]);
+  const client = connect();
+  await scrollToEnd(client.pages(q.task.limit(200)));
+  const reads = vi.spyOn(Replica.prototype, "confirmed");
+  onTestFinished(() => reads.mockRestore());
+  for (let rank = 2; rank < 20; rank++) client.update("task", { id: 1, rank });
+  expect(reads).toHaveBeenCalledTimes(1);
 });

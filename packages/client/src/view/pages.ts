@@ -23,6 +23,8 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
   let moreWanted = false;
   /** A node has accepted all the present cursors. */
   let accepted = false;
+  /** The last page without the pending writes. It is kept, since to read it takes all those back. */
+  let onNode: readonly [query: QueryAst, digest: number, rows: number] | undefined;
   let lastQuery = ast;
   let pages = [watch(ast)];
   let stops: (() => void)[] = [];
@@ -55,9 +57,11 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
 
   /** A pending write may have taken a row off a page that is full on the node. */
   function isFull({ data, status }: Result<readonly object[]>): boolean {
-    return (
-      data.length === size || (status === "complete" && watches.guessing && !!watches.confirmed(lastQuery)[size - 1])
-    );
+    const { digest, mark } = watches.replica;
+    if (data.length === size || status !== "complete" || mark === 0) return data.length === size;
+    if (onNode?.[0] !== lastQuery || onNode[1] !== digest)
+      onNode = [lastQuery, digest, watches.confirmed(lastQuery).length];
+    return onNode[2] === size;
   }
 
   function announce(): void {

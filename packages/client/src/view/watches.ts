@@ -203,8 +203,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       return watch;
     },
 
-    get guessing(): boolean {
-      return shown.replica.mark > 0;
+    get replica(): Replica {
+      return shown.replica;
     },
 
     /** A list's rows without the pending writes, and without their related rows. */
