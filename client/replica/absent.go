@@ -23,6 +23,9 @@ func (Absent) MarshalJSON() ([]byte, error) { return nil, ErrAbsent }
 type absences struct {
 	columns map[Item][]int // no list ever changes
 	undo    []absenceEdit
+
+	// upserted has the rows that may exist outside the replica, with any values.
+	upserted map[Item]bool
 }
 
 type absenceEdit struct {
@@ -43,7 +46,7 @@ func (a *absences) of(t *row.Table, data row.Row) []int {
 
 func (a *absences) set(edits int, t *row.Table, data row.Row, columns []int) {
 	if len(a.undo) == 0 {
-		a.columns = map[Item][]int{}
+		a.columns, a.upserted = map[Item][]int{}, map[Item]bool{}
 	}
 	item := itemOf(t, data)
 	a.undo = append(a.undo, absenceEdit{edits, item, data, a.columns[item]})

@@ -131,3 +131,16 @@ func TestATimeWithNoOffsetIsAbsentWhileItsWriteIsPending(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDefaultsOfAnUpsertedRowCountInNoAggregate(t *testing.T) {
+	r, err := New([]byte(`{"tables": [{"id": 1, "name": "t", "key": [0], "columns": [{"name": "id", "type": {"kind": "int", "name": "int4"}},
+		{"name": "n", "type": {"kind": "int", "name": "int4"}, "default": {"value": 100}}]}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	most, _ := r.Compile([]byte(`{"from": "t", "aggregate": ["max", "n"]}`), nil, nil)
+	err = r.Try(nil, func(tx *Tx) error { return tx.Apply(protocol.Op{Upsert: "t", Row: Values{"id": []byte("1")}}) })
+	if got := r.Answer(most, nil)[0].Get("max"); got != nil || err != nil {
+		t.Errorf("the greatest is %v, with the error %v", got, err)
+	}
+}

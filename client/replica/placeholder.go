@@ -53,7 +53,7 @@ var emptyValues = map[row.Kind]string{
 
 // isUnknown reports whether a column of a row has only a stand-in. That has no related rows, and counts in no aggregate.
 func (r *Replica) isUnknown(t *row.Table, data row.Row, column int) bool {
-	return slices.Contains(r.absent.of(t, data), column) && constantDefault(&t.Columns[column]) == nil
+	return slices.Contains(r.absent.of(t, data), column) && (r.absent.upserted[itemOf(t, data)] || constantDefault(&t.Columns[column]) == nil)
 }
 
 // known returns a row with NULL in those columns.

@@ -74,6 +74,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
 		r.leaveOut(t, next, allColumns(t), given)
+		r.absent.upserted[itemOf(t, next)] = op.Upsert != ""
 		r.guess(t, nil, merge(t, placeholders(t, tx.Now), given))
 	case old == nil:
 	case op.Insert != "":
