@@ -91,11 +91,10 @@ func (u *user) runSQL(sql string, arg any) *client.Write {
 func TestAWriteFromALostHistoryReachesOnlyTheRowsThatTheBackupHas(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		dump, restore      string
-		emptyFolder, twice bool
+		dump, restore string
+		emptyFolder   bool
 	}{
 		"files":                             {},
-		"files, started twice":              {twice: true},
 		"files, and an empty folder":        {emptyFolder: true},
 		"a whole dump":                      {restore: inPlace},
 		"a whole dump, and an empty folder": {restore: inPlace, emptyFolder: true},
@@ -145,12 +144,7 @@ func TestAWriteFromALostHistoryReachesOnlyTheRowsThatTheBackupHas(t *testing.T) 
 				u.runSQL("INSERT INTO loan (title) SELECT title FROM book WHERE id = $1", 2),
 			}
 
-			if restore(); c.twice {
-				w.exec("SELECT pg_logical_emit_message(false, 'filler', ''), pg_switch_wal()") // as a shutdown does that archives
-				w.Postgres.Shutdown()
-				w.must(w.Postgres.Restart(w.ctx()))
-				w.db.Reset()
-			}
+			restore()
 			if w.exec(addToLibrary("new")); c.restore != "" {
 				w.resume("--wait=0")
 			}
@@ -235,13 +229,15 @@ func TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted(t *testing.T) 
 		w.must(w.Postgres.Restart(w.ctx()))
 		w.db.Reset()
 	}
-	for _, stop := range []func(){w.Postgres.Kill, w.Postgres.Shutdown} {
+	for round, stop := range []func(){w.Postgres.Kill, w.Postgres.Shutdown} {
 		restart(stop) // which the socket outlasts
+		w.must(u.CatchUp(w.ctx()))
 		w.exec("INSERT INTO book DEFAULT VALUES")
 		id := w.value("SELECT max(id) FROM book")
-		u.agree(shown, "SELECT * FROM book ORDER BY id")
+		u.await("it has the row", func(s *client.Snapshot) bool { return len(s.Results[shown.ID()].Rows) > round })
 		online.Store(false)
 		w.must(w.Nodes[0].Stop())
+		w.exec("DELETE FROM levada.mark WHERE age(xmin) < (SELECT min(age(xmin)) FROM book)") // as if it had stopped at once
 		queued := u.write(client.Update("book", client.Values{"id": id, "title": "edited"}))
 		restart(stop)
 		restart(w.Postgres.Shutdown)
@@ -249,6 +245,26 @@ func TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted(t *testing.T) 
 		w.restart(w.Nodes[0])
 		online.Store(true)
 		w.must(queued.Wait(w.ctx()))
+	}
+}
+
+// To a tailer, this is a base backup that was started twice. The versions in between may be those of lost commits.
+func TestTheVersionsOfARunThatNoNodeSawDoNotCountAsKept(t *testing.T) {
+	t.Parallel()
+	w, _ := startLibrary(t)
+	w.until("there is a mark", func() bool { return w.value("SELECT count(*) FROM levada.mark") != "0" })
+	w.must(w.Nodes[0].Stop())
+	run := w.value("SELECT max(history) FROM levada.cut")
+	var between string
+	for range 2 {
+		between = w.value("SELECT pg_current_wal_insert_lsn() - '0/0' - 1")
+		w.must(w.Postgres.Restart(w.ctx()))
+		w.db.Reset()
+		w.exec("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+	}
+	w.restart(w.Nodes[0])
+	if w.value("SELECT upto < "+between+" FROM levada.cut WHERE history = "+run) != "true" {
+		t.Error("a write that was made at such a version would not be doubted")
 	}
 }
 

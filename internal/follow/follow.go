@@ -210,7 +210,7 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 
 // follow makes one run of ticks, if it gets so far, and says how long that lasted and why it ended.
 func (f *Follower) follow(ctx context.Context, current *postgresState, defect *error, sink Sink) (time.Duration, error) {
-	releaseCopyLock := func() {}
+	releaseCopyLock, kept := func() {}, f.copy.Version()
 	if why := f.whyReplace(current, *defect); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
 		forked, err := false, f.handDown(ctx, current)
@@ -223,7 +223,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 		if err != nil {
 			return 0, err
 		}
-		*defect = nil
+		*defect, kept = nil, 0
 	}
 	defer releaseCopyLock()
 
@@ -238,7 +238,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	}
 	first, err := t.catchUp(ctx)
 	if err == nil { // only now is it known that a copy which was kept has no lost commit
-		err = f.sampleSequences(ctx, current)
+		err = f.noteCaughtUp(ctx, current, kept)
 	}
 	if err != nil {
 		return 0, err

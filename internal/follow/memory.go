@@ -40,8 +40,14 @@ func (f *Follower) handDown(ctx context.Context, current *postgresState) error {
 	})
 }
 
-func (f *Follower) sampleSequences(ctx context.Context, current *postgresState) error {
+// noteCaughtUp takes the version of the copy that the node has gone on from, or 0, and samples the sequences.
+func (f *Follower) noteCaughtUp(ctx context.Context, current *postgresState, kept uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, sequencesTimeout)
 	defer cancel()
-	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error { return f.marks.Sample(ctx, conn, current.line()) })
+	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, upstream.KeptRunSQL, kept); err != nil {
+			return err
+		}
+		return f.marks.Sample(ctx, conn, current.line())
+	})
 }

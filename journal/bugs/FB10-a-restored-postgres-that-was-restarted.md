@@ -8,6 +8,6 @@
 
 **Fix.** When a tailer ends the epoch because commits may be lost, it moves the cut back to the run's last mark.
 
-**Tests.** The case "files, started twice" of `TestAWriteFromALostHistoryReachesOnlyTheRowsThatTheBackupHas`.
+**Tests.** `TestTheVersionsOfARunThatNoNodeSawDoNotCountAsKept`.
 
 **Cost.** None. Rows that the app inserts during the unseen run still pass for the backup's.

@@ -6,8 +6,10 @@
 
 **Cause.** Nothing in Postgres still showed where the recorded run had ended, so its cut fell back to the last mark.
 
-**Fix.** If the epoch goes on, the tailer moves the cut up to the log's last version.
+**Fix.** If the epoch goes on, the tailer moves the cut up to the log's last version, and each node up to that of the copy which it has kept.
 
 **Tests.** `TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted`.
 
-**Cost.** One statement when a tailer starts. If the log is lost as well, the mark still decides.
+**Cost.** One statement when a tailer or a node starts. A version that a killed node had delivered and not yet stored can still count as lost.
+
+**What failed.** The log alone was not enough: after a clean stop, its last version was still behind the client's.

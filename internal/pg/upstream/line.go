@@ -16,9 +16,9 @@ const cutInRunSQL = `select levada.add_cut(null, levada.last_witness(null))
 
 // Postgres may have run unseen between the last recorded run and this one, so what the tailer finds corrects the cut.
 const (
-	// keptRunSQL is for an epoch that goes on. It takes the log's last version, which is of that run while this has no mark.
-	keptRunSQL = `update levada.cut set upto = $1 where at = (select max(at) from levada.cut where upto is not null) and upto < $1
-		and not exists (select from levada.mark where history = ` + HistorySQL + `)`
+	// KeptRunSQL takes a version from which the epoch has gone on. That is of the last run if it lies between its marks and this one's.
+	KeptRunSQL = `update levada.cut c set upto = $1 where at = (select max(at) from levada.cut where upto is not null) and upto < $1
+		and history = (select history from levada.mark where position <= $1 order by position desc limit 1)`
 	// lostRunSQL is for one that may have lost commits. Only the marks then vouch for that run. If $1 is true, a
 	// promotion in this very run does too.
 	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))

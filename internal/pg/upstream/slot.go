@@ -148,7 +148,7 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	}
 	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
-			if _, err := c.conn.Exec(ctx, keptRunSQL, c.options.seen(e.ID)); err != nil {
+			if _, err := c.conn.Exec(ctx, KeptRunSQL, c.options.seen(e.ID)); err != nil {
 				return nil, err
 			}
 			return c.db.checkEpoch(ctx, c.conn, e.ID)
