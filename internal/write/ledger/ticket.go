@@ -98,7 +98,9 @@ func (t Ticket) String() string {
 }
 
 // place begins a ticket with where it may be claimed, and under which configuration.
-func (t Ticket) place() string { return fmt.Sprintf("%d.%d.%x@", t.History, t.Ledger, t.Applied) }
+func (t Ticket) place() string {
+	return strings.TrimSuffix(fmt.Sprintf("%d.%d.%x", t.History, t.Ledger, t.Applied), ".") + "@"
+}
 
 func decimal[N uint64 | uint32 | int](n N) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
 
