@@ -2,28 +2,58 @@ package mapped
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
+	"path"
+	"slices"
 	"strings"
 )
 
-// Memory returns the bytes that the machine has, or its container if that is less. Only Linux tells; elsewhere it is 0.
-func Memory() int64 { return contained(number("/proc/meminfo", "MemTotal:")<<10, 0) }
+// Memory returns the bytes that the machine has, or the process's cgroups if that is less. Only Linux tells; elsewhere it is 0.
+func Memory() int64 {
+	all, _ := memoryOf(os.DirFS("/"))
+	return all
+}
 
 // Room returns how many of those could hold mapped files, with the ones that do now.
 func Room() int64 {
-	return contained(number("/proc/meminfo", "MemAvailable:")<<10, number("/sys/fs/cgroup/memory.stat", "anon "))
+	_, room := memoryOf(os.DirFS("/"))
+	return room
 }
 
-func contained(bytes, taken int64) int64 {
-	if limit := number("/sys/fs/cgroup/memory.max", ""); limit > 0 {
-		return min(bytes, limit-taken)
+// cgroups has the names by which versions 2 and 1 tell of memory.
+var cgroups = []struct{ controller, mount, limit, taken string }{
+	{"", "sys/fs/cgroup", "memory.max", "anon "},
+	{"memory", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss "},
+}
+
+// memoryOf looks at the process's own group, as systemd sets it, and at each above it. A container sees its own as the root.
+func memoryOf(root fs.FS) (all, room int64) {
+	all, room = number(root, "proc/meminfo", "MemTotal:")<<10, number(root, "proc/meminfo", "MemAvailable:")<<10
+	for _, version := range cgroups {
+		for group, last := groupOf(root, version.controller), ""; group != last; group, last = path.Dir(group), group {
+			if limit := number(root, path.Join(version.mount, group, version.limit), ""); limit > 0 {
+				taken := number(root, path.Join(version.mount, group, "memory.stat"), version.taken)
+				all, room = min(all, limit), min(room, limit-taken)
+			}
+		}
 	}
-	return bytes
+	return all, room
+}
+
+func groupOf(root fs.FS, controller string) string {
+	text, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(text)) {
+		if parts := strings.SplitN(strings.TrimSpace(line), ":", 3); len(parts) == 3 && slices.Contains(strings.Split(parts[1], ","), controller) {
+			return path.Join("/", parts[2])
+		}
+	}
+	return "/"
 }
 
 // number returns what follows a label at the start of a line of a file, or 0 if that is no number.
-func number(path, label string) (n int64) {
-	text, _ := os.ReadFile(path)
+func number(root fs.FS, name, label string) (n int64) {
+	text, _ := fs.ReadFile(root, name)
 	for line := range strings.Lines(string(text)) {
 		if rest, ok := strings.CutPrefix(line, label); ok {
 			_, _ = fmt.Sscan(rest, &n)

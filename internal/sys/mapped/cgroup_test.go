@@ -1,0 +1,26 @@
+package mapped
+
+import (
+	"testing"
+	"testing/fstest"
+)
+
+func TestEveryKindOfCgroupLimitsMemory(t *testing.T) {
+	for name, c := range map[string]struct{ own, dir, limit, stat string }{
+		"a container":     {"0::/", "", "memory.max", "anon 100"},
+		"a service":       {"0::/a.slice/b.service", "a.slice/b.service/", "memory.max", "anon 100"},
+		"its slice":       {"0::/a.slice/b.service", "a.slice/", "memory.max", "anon 100"},
+		"under version 1": {"0::/\n4:cpu,memory:/docker/1", "memory/", "memory.limit_in_bytes", "rss 1\ntotal_rss 100"},
+	} {
+		dir := "sys/fs/cgroup/" + c.dir
+		all, room := memoryOf(fstest.MapFS{
+			"proc/meminfo":      {Data: []byte("MemTotal: 64 kB\nMemAvailable: 32 kB\n")},
+			"proc/self/cgroup":  {Data: []byte(c.own + "\n")},
+			dir + c.limit:       {Data: []byte("1000\n")},
+			dir + "memory.stat": {Data: []byte(c.stat)},
+		})
+		if all != 1000 || room != 900 {
+			t.Errorf("%s has %d bytes, and room for %d", name, all, room)
+		}
+	}
+}
