@@ -24,7 +24,7 @@ type missingReader struct {
 
 func (d slowDisk) Reader() store.Reader { return missingReader{d.Snapshot.Reader(), d} }
 
-func (r missingReader) ReadFor(class pager.Class, worker pager.Worker) {
+func (r missingReader) ReadFor(class pager.Class, worker store.Worker) {
 	if class == pager.Query && r.disk.missNext.Swap(false) {
 		worker.StepAside()
 		<-r.disk.answer
