@@ -40,7 +40,7 @@ func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
 	f.tail.Close()
 	for line := range strings.Lines(released) {
 		if name, ok := strings.CutPrefix(line, "function "); ok {
-			f.exec("do $$ begin create function " + name + " returns int language plpgsql as 'begin end'; exception when duplicate_function then null; end $$")
+			f.exec("do $$ begin create function " + name + " returns int language plpgsql as 'begin return 1; end'; exception when duplicate_function then null; end $$")
 		}
 	}
 	f.exec("select levada.before_update('t')")
