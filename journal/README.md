@@ -640,60 +640,48 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1030](1030-one-analysis-of-bounds.md) One analysis of a query's bounds
 - [1031](1031-cheaper-lookups-and-priced-searches.md) Cheaper lookups, and searches with a price
 - [1040](1040-compiling-once-for-each-pattern.md) Compiling a query once for each pattern of its values
-- [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
-- [1061](1061-the-tailers-wakeups.md) What the tailer and the log server cost, and a fast insert
-- [1065](1065-trying-stages-and-sets-of-tables.md) Trying stages, and a schema as a set of tables, from outside
 - [1041](1041-views-named-by-their-answer.md) A common view is named by the answer of its rule
 - [1042](1042-what-a-migration-reads.md) What a migration reads, and why a new rule still takes seconds
 - [1045](1045-two-apps-that-the-engine-had-not-seen.md) Two apps that the engine had not seen
-- [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
-- [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
-- [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
-- [1075](1075-trying-shared-transactions.md) Trying shared transactions
-- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1050](1050-why-the-crash-became-slower.md) Why a node's death came to cost five times as much
 - [1051](1051-one-controller-for-arrivals.md) One controller for arrivals
 - [1052](1052-a-cheaper-resume.md) A cheaper resume, a gentler back-off, and a smaller session
 - [1053](1053-overload-attacks-and-upgrades.md) Overload, attacks and upgrades under the one controller
 - [1054](1054-affinity-and-spare-sockets.md) Affinity and spare sockets: two designs that are not built
+- [1055](1055-arrivals-and-slabs-tried-from-outside.md) Arrivals, restarts and slabs, tried from outside
 - [1060](1060-staging-open-transactions.md) Staging a large transaction while it is open
 - [1061](1061-the-tailers-wakeups.md) What the tailer and the log server cost, and a fast insert
+- [1065](1065-trying-stages-and-sets-of-tables.md) Trying stages, and a schema as a set of tables, from outside
 - [1070](1070-postgres-remembers-real-ids.md) Postgres remembers real ids
 - [1071](1071-postgres-own-caches-count-the-migrations.md) Postgres's own caches count the migrations
 - [1072](1072-writes-that-share-a-transaction.md) Writes that share a transaction
 - [1075](1075-trying-shared-transactions.md) Trying shared transactions
-- [1055](1055-arrivals-and-slabs-tried-from-outside.md) Arrivals, restarts and slabs, tried from outside
 - [1080](1080-repairing-a-copy-in-place.md) Repairing a copy in place after a lost slot
 - [1081](1081-locks-of-a-mint-and-a-copy.md) The locks of a mint and of a copy
-- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1085](1085-trying-the-repair.md) Trying the repair from outside
+- [1090](1090-a-schema-is-a-set-of-tables.md) A schema is a set of tables
 - [1091](1091-the-crash-after-the-flat-engine.md) The crash, after the flat engine
 - [1092](1092-a-stage-that-outlives-the-send-buffer.md) A stage that outlives the send buffer
+- [1100](1100-what-a-crowd-waits-for.md) What a crowd waits for
+- [1110](1110-the-full-slice-under-a-profiler.md) The full slice under a profiler
+- [1120](1120-a-large-commit-was-blamed-for-a-later-grant.md) The lab blamed a large commit for a later grant
+- [1121](1121-why-a-bystander-waited.md) Why a client waited beside a large change
+- [1130](1130-a-copy-on-disk.md) A copy on disk
+- [1131](1131-a-billion-rows-on-paper.md) A billion rows, on paper
+- [1140](1140-a-first-copy-is-a-draft-and-a-repair.md) A first copy is a draft and a repair
+- [1141](1141-fetching-a-copy.md) Fetching a copy at the speed that is to spare
+- [1142](1142-a-forked-copy-is-a-draft.md) A forked copy is a draft
+- [1145](1145-trying-a-resumed-copy.md) Trying a resumed copy, and one run for a table
+- [1150](1150-a-session-can-be-ended.md) A session can be ended
+- [1151](1151-plain-mutators-share-a-transaction.md) Plain mutators share a transaction
+- [1155](1155-where-sharing-was-unsafe.md) Where sharing a transaction was unsafe
+- [1160](1160-what-the-bundle-is-made-of.md) What the bundle is made of
+- [1161](1161-a-large-replica.md) A large replica in a browser
+- [1165](1165-trying-large-replicas-and-edits.md) Trying large replicas, edits and the shortened build
 - [1170](1170-edits-of-long-rows.md) A small change to a long row sends little
 - [1171](1171-presence.md) Presence
 - [1175](1175-trying-presence-and-equal-nodes.md) Trying presence, and three equal processes
 - [1190](1190-the-target-on-the-flat-engine.md) The target on the flat engine
-- [1270](1270-wide-types.md) Splitting the widest types
-- [1290](1290-one-round-trip-beside-a-standby.md) One round trip beside a standby
-- [1291](1291-a-real-power-cut.md) A real power cut in a merge
-- [1292](1292-the-target-once-more.md) The target once more
-- [1293](1293-an-entry-that-nobody-kept-current.md) An entry that nobody kept current
-- [1150](1150-a-session-can-be-ended.md) A session can be ended
-- [1140](1140-a-first-copy-is-a-draft-and-a-repair.md) A first copy is a draft and a repair
-- [1110](1110-the-full-slice-under-a-profiler.md) The full slice under a profiler
-- [1120](1120-a-large-commit-was-blamed-for-a-later-grant.md) The lab blamed a large commit for a later grant
-- [1141](1141-fetching-a-copy.md) Fetching a copy at the speed that is to spare
-- [1142](1142-a-forked-copy-is-a-draft.md) A forked copy is a draft
-- [1145](1145-trying-a-resumed-copy.md) Trying a resumed copy, and one run for a table
-- [1160](1160-what-the-bundle-is-made-of.md) What the bundle is made of
-- [1161](1161-a-large-replica.md) A large replica in a browser
-- [1165](1165-trying-large-replicas-and-edits.md) Trying large replicas, edits and the shortened build
-- [1151](1151-plain-mutators-share-a-transaction.md) Plain mutators share a transaction
-- [1155](1155-where-sharing-was-unsafe.md) Where sharing a transaction was unsafe
-- [1100](1100-what-a-crowd-waits-for.md) What a crowd waits for
-- [1130](1130-a-copy-on-disk.md) A copy on disk
-- [1131](1131-a-billion-rows-on-paper.md) A billion rows, on paper
-- [1121](1121-why-a-bystander-waited.md) Why a client waited beside a large change
 - [1191](1191-three-equal-processes.md) Three equal processes
 - [1200](1200-a-copy-from-before-the-first-mark.md) A copy from before the first mark of a run
 - [1201](1201-room-for-tests-with-timeouts.md) Room for the tests that have timeouts
@@ -701,6 +689,8 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1211](1211-whom-a-heartbeat-waits-for.md) Whom a heartbeat waits for
 - [1212](1212-migrations-on-too-few-cores.md) Migrations on too few cores
 - [1220](1220-where-a-crowds-time-goes.md) Where a crowd's time goes
+- [1230](1230-the-echoes-of-a-hot-row.md) The echoes of a hot row, and four ideas that lost
+- [1231](1231-huge-pages-from-the-start.md) Slabs get huge pages from the start
 - [1240](1240-five-ways-into-the-wrong-line.md) Five ways in which an ordinary commit joined the wrong line
 - [1241](1241-where-a-large-change-waits.md) Where a large change waits, and why Quaydesk stalls
 - [1242](1242-a-key-that-collided.md) A key that collided hid a new template
@@ -709,6 +699,18 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1251](1251-the-soak-on-the-flat-engine.md) The soak and the mutants on the flat engine
 - [1260](1260-a-preview-of-a-large-replica.md) A preview of a large replica
 - [1261](1261-trying-features-from-a-browser.md) Six features, from a browser, through a node's death
-- [1230](1230-the-echoes-of-a-hot-row.md) The echoes of a hot row, and four ideas that lost
-- [1231](1231-huge-pages-from-the-start.md) Slabs get huge pages from the start
 - [1265](1265-trying-the-preview.md) A subset of the rows is not a subset of an answer
+- [1270](1270-wide-types.md) Splitting the widest types
+- [1290](1290-one-round-trip-beside-a-standby.md) One round trip beside a standby
+- [1291](1291-a-real-power-cut.md) A real power cut in a merge
+- [1292](1292-the-target-once-more.md) The target once more
+- [1293](1293-an-entry-that-nobody-kept-current.md) An entry that nobody kept current
+- [1300](1300-reading-only-committed-transactions.md) Reading only committed transactions
+- [1301](1301-telling-upkeep-from-a-rewrite.md) Telling upkeep from a rewrite
+- [1310](1310-only-the-app-rejects-a-mutator.md) Only the app's verdict rejects a mutator
+- [1311](1311-matching-temporary-ids.md) Matching a mutator's temporary ids by the rows' values
+- [1320](1320-a-write-carries-its-basis.md) A write carries its basis, and Postgres judges its ids
+- [1330](1330-never-going-back-to-a-former-primary.md) Never going back to a former primary
+- [1340](1340-telling-copies-of-a-device-apart.md) Telling the copies of a device apart
+- [1350](1350-nothing-is-freed-under-a-turn.md) Nothing is freed under a turn
+- [1370](1370-what-the-fixes-cost.md) What the fixes cost

@@ -1,0 +1,21 @@
+# 1370. What the fixes cost
+
+## Writes
+
+`go run ./lab/ceilings writes -rows 200000 -pg-cpus 0-3 -levada-cpus 4-6` ran on a 32-core machine that did nothing else, with the WAL in memory. The two commits took turns, three runs each.
+
+| writes a second | ba107268 | 1a1aa9e0 |
+|---|---|---|
+| row writes | 16,285; 18,834; 16,888 | 17,101; 17,702; 17,946 |
+| with `-kind trigger` | 6,381; 6,696; 6,695 | 7,549; 7,226; 5,904 |
+| with `-mutators -queue 500` | 4,371; 4,819; 4,745 | 4,204; 4,248; 3,816 |
+| the mutators' p99, in ms | 401; 428; 373 | 474; 545; 611 |
+
+Plain mutators lost about a tenth. Row writes did not move beyond the noise. That commit is from before writes named their types.
+
+Mutators that use an ORM, and one client's long queue on a table with `DEFAULT now()`, should have lost most, and were not measured. Nor were the slice and the crash.
+
+## Elsewhere
+
+- Other clients wait for seconds behind a large transaction ([1300](1300-reading-only-committed-transactions.md)).
+- The client's bundle grew from under 52,000 bytes to about 55,800, and its bound with it.
