@@ -5,6 +5,7 @@
  * Postgres lists its own settings, but not an app's, such as `app.tenant`. Those are found by their names: in the statements and
  * their values, in the app's functions and, if a function computes the name that it sets, in its policies and views.
  */
+import { DeferredTriggers } from "./deferred.ts";
 import type { Session } from "./session.ts";
 
 type Values = Map<string, string | null>;
@@ -26,16 +27,17 @@ const inDefinitions = String.raw`
   ) bodies, regexp_matches(replace(body, '"', ''), $$(?:'|set\s+(?:(?:local|session)\s+)?)(\w+(?:\.[\w$]+)+)$$, 'gi') part
   WHERE body ~* $$set_config|current_setting|set\s+(local\s|session\s|\S+\.)$$`;
 
-const deferredTriggers = `SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
-  WHERE connamespace <> 'levada'::regnamespace GROUP BY connamespace, conname
-  HAVING every(contype = 't' AND condeferred AND has_schema_privilege(connamespace, 'USAGE'))`;
-
 /** In this order they are given up first, and taken on last, since the others may need the backend's own rights. */
 const identity = ["session_authorization", "role"];
 
 export class Settings {
   readonly #session: Session;
   readonly #names = new Set(identity);
+  /** What looked like a name in the holder's statements. Most is data, so only what Postgres comes to know joins `#names`. */
+  readonly #candidates = new Set<string>();
+  readonly #deferred: DeferredTriggers;
+  /** The settings of the transactions whose deferred triggers still wait, each with the mutator's own value at that time. */
+  readonly #forTriggers = new Map<string, { value: string | null; own: string | null | undefined }>();
   #hasReadDefinitions = false;
   /** The transaction whose settings are in force. With none, the mutator's own are. */
   #holder: object | undefined;
@@ -46,11 +48,13 @@ export class Settings {
 
   constructor(session: Session) {
     this.#session = session;
+    this.#deferred = new DeferredTriggers(session);
   }
 
   /** Puts a transaction's settings in force, or the mutator's own. After an error, only a rollback can run anyway. */
   async enter(transaction: object | undefined): Promise<void> {
     if (transaction === this.#holder || this.#session.lastError) return;
+    await this.#deferred.note(this.#holder);
     if (this.#holder) {
       const changed = await this.#changed();
       this.#changes.set(this.#holder, new Map(changed));
@@ -61,17 +65,33 @@ export class Settings {
     if (!this.#hasReadDefinitions)
       for (const { name } of (await this.#session.query(inDefinitions)).rows) this.#names.add(name as string);
     this.#hasReadDefinitions = true;
+    this.#candidates.clear();
     this.#own = await this.#read();
     await this.#set(this.#changes.get(transaction) ?? new Map(), "last");
   }
 
-  /** Runs the deferred triggers while a transaction's settings are in force, if it has any of its own. Keys stay deferred. */
+  /** Runs a transaction's deferred triggers while its settings are in force, if it has any of its own. */
   async commit(transaction: object | undefined): Promise<void> {
     if (!transaction || this.#session.lastError) return;
     await this.enter(transaction);
-    if ((await this.#changed()).length === 0) return void (this.#holder = undefined);
-    const list = (await this.#session.query(deferredTriggers)).rows.map(({ name }) => name).join();
-    if (list) await this.#session.forApp(`SET CONSTRAINTS ${list} IMMEDIATE; SET CONSTRAINTS ${list} DEFERRED`);
+    const changed = await this.#changed();
+    if (changed.length === 0) {
+      await this.#deferred.note(transaction);
+      this.#holder = undefined;
+    } else if (!(await this.#deferred.run(transaction))) {
+      await this.enter(undefined);
+      const own = await this.#read();
+      for (const [name, value] of changed) this.#forTriggers.set(name, { value, own: own.get(name) });
+    }
+  }
+
+  /** The mutator has ended. Triggers that had to wait get their transactions' settings, except those that it has changed since. */
+  async finish(transaction: object | undefined): Promise<void> {
+    await this.enter(transaction);
+    if (this.#forTriggers.size === 0 || this.#session.lastError) return;
+    this.#own = await this.#read();
+    const kept = [...this.#forTriggers].filter(([name, { own }]) => own === this.#own.get(name));
+    await this.#set(new Map(kept.map(([name, { value }]) => [name, value])), "last");
   }
 
   /** A transaction begins with the settings of the one that encloses it. The mutator's own must be in force. */
@@ -80,7 +100,8 @@ export class Settings {
   }
 
   /** Postgres has gone back to a savepoint that was made under this transaction's settings, or the mutator's own. */
-  rolledBackTo(transaction: object | undefined): void {
+  async rolledBackTo(transaction: object | undefined): Promise<void> {
+    if (this.#holder && !transaction) await this.#deferred.note("undone");
     this.#holder = transaction;
   }
 
@@ -89,11 +110,15 @@ export class Settings {
     if (!this.#holder || this.#session.lastError) return;
     const named = Array.from(text.replaceAll('"', "").matchAll(inText), (found) => found[1]!);
     const given = values.flat().filter((value): value is string => typeof value === "string" && asValue.test(value));
-    const fresh = [...named, ...given].map((name) => name.toLowerCase()).filter((name) => !this.#names.has(name));
+    const fresh = [...named, ...given]
+      .map((name) => name.toLowerCase())
+      .filter((name) => !this.#names.has(name) && !this.#candidates.has(name));
     if (fresh.length === 0) return;
-    for (const name of fresh) this.#names.add(name);
-    const before = await this.#read();
-    for (const name of fresh) this.#own.set(name, before.get(name) ?? null);
+    const { rows } = await this.#session.query("SELECT current_setting(unnest($1::text[]), true) AS value", [fresh]);
+    for (const [at, name] of fresh.entries()) {
+      this.#candidates.add(name);
+      this.#own.set(name, rows[at]!.value as string | null);
+    }
   }
 
   async #changed() {
@@ -103,11 +128,12 @@ export class Settings {
   async #read(): Promise<Values> {
     const { rows } = await this.#session.query(
       `SELECT name, current_setting(name, true) AS value FROM (
-         SELECT lower(name) FROM pg_catalog.pg_show_all_settings() WHERE source = 'session' UNION SELECT unnest($1::text[])
+         SELECT lower(name) FROM pg_catalog.pg_show_all_settings() WHERE source = 'session' AND setting IS DISTINCT FROM reset_val
+         UNION SELECT unnest($1::text[])
        ) known (name) WHERE name !~ '^(transaction_(isolation|read_only|deferrable)$|levada[.])'`,
-      [[...this.#names]],
+      [[...this.#names, ...this.#candidates]],
     );
-    for (const { name } of rows) this.#names.add(name as string);
+    for (const { name, value } of rows) if (value !== null) this.#names.add(name as string);
     return new Map(rows.map(({ name, value }) => [name as string, value as string | null]));
   }
 
@@ -117,7 +143,8 @@ export class Settings {
     const who = values.has(identity[0]!) ? identity : identity.filter((name) => values.has(name));
     const others = [...values.keys()].filter((name) => !identity.includes(name));
     const names = placeOfIdentity === "first" ? [...who, ...others] : [...others, ...who];
-    await this.#session.query(
+    // A function may have left a setting that the backend has no right to change. Waiting would not mend that.
+    await this.#session.forApp(
       "SELECT set_config(name, value, true) FROM unnest($1::text[], $2::text[]) s (name, value)",
       [names, names.map((name) => (values.has(name) ? values : this.#own).get(name))],
     );

@@ -246,7 +246,7 @@ export class PostgresTransaction implements Transaction<Schema> {
       throw error;
     });
     this.#session.fit.noteStatement(command.text);
-    if (command.kind === "undo") this.#settings.rolledBackTo(transaction);
+    if (command.kind === "undo") await this.#settings.rolledBackTo(transaction);
     return result;
   }
 
@@ -289,7 +289,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#rolledBack = undefined;
     if (!name) return;
     await this.#session.forApp(`ROLLBACK TO ${name}; RELEASE ${name}`);
-    this.#settings.rolledBackTo(undefined);
+    await this.#settings.rolledBackTo(undefined);
   }
 
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
@@ -392,7 +392,7 @@ export class PostgresTransaction implements Transaction<Schema> {
         throw new TypeError("a transaction inside the mutator has not ended: an await is missing");
       this.#finished = true;
       await this.#finishRollback();
-      await this.#settings.enter(this.#bare);
+      await this.#settings.finish(this.#bare);
       return { made: this.#ids, value: value === undefined ? undefined : encodeArgs(value) };
     } catch (error) {
       this.#finished = true;

@@ -1,9 +1,11 @@
 /** A transaction inside a mutator has its own settings and mode, as it has on a plain pool. */
 import { sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/node-postgres";
-import { expect, test } from "vitest";
+import pg from "pg";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { poolOf } from "../src/orm.ts";
 import { startBackend } from "./backend.ts";
+import { startScripted } from "./scripted.ts";
 
 const ddl = `CREATE TABLE note (n int);
   CREATE FUNCTION enter() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.inner', '7', true) $$;
@@ -61,4 +63,26 @@ test("what the mutator has set itself holds inside a transaction, and after it",
   });
   expect(await post()).toBe("done");
   expect(seen).toEqual(["pg_monitorp1", "nonep2", "pg_monitorp1"]);
+});
+
+test("a setting that only a function may change makes no write wait", async () => {
+  const { run } = await startScripted(`CREATE FUNCTION act_as(what text) RETURNS text LANGUAGE sql SECURITY DEFINER
+    RETURN set_config('session_replication_role', what, true)`);
+  const limited = "SET LOCAL ROLE pg_monitor";
+  expect(await run(limited, "BEGIN; SELECT act_as('replica'), act_as('origin'); COMMIT")).toBe("done");
+  expect(await run(limited, "BEGIN; SELECT act_as('replica'); COMMIT", "SELECT")).toBe("rejected");
+  expect(await run(limited, "BEGIN; SELECT act_as('replica'); COMMIT")).toBe("rejected");
+});
+
+test("data that looks like a setting's name is not asked about again and again", async () => {
+  const { run } = await startScripted("CREATE TABLE file (name text)");
+  const query = vi.spyOn(pg.Client.prototype, "query");
+  onTestFinished(() => query.mockRestore());
+  const inserts = Array.from({ length: 20 }, (_, n) => `INSERT INTO file VALUES ('img_${n}.jpg')`);
+  for (const script of [["BEGIN", ...inserts, "COMMIT"], inserts.map((insert) => `BEGIN; ${insert}; COMMIT`)]) {
+    query.mockClear();
+    expect(await run(...script)).toBe("done");
+    const asked = query.mock.calls.flatMap(([, values]) => [values].flat(2) as unknown[]);
+    expect(asked.filter((value) => value === "img_0.jpg").length).toBeLessThanOrEqual(2);
+  }
 });
