@@ -10,4 +10,4 @@
 
 **Tests.** packages/server/test/retyped.test.ts.
 
-**Cost.** Such a rejection first asks one question for each table. A column that is not synced is recognised only by a statement that has worked before.
+**Cost.** Such a rejection first asks one question for each table. A column that is not synced is recognised only by a statement that has worked before. That guess caused [FB2](FB2-missing-tenant-blocked-its-client.md), and has been deleted.

@@ -58,6 +58,9 @@ export function isConflict(error: unknown): boolean {
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
 
+/** Only `serializable` has this conflict. It goes by whole pages and tables, so the two transactions may share no row. */
+export const isOverReads = (error: unknown) => isPostgresError(error) && error.file === "predicate.c";
+
 /** PL/pgSQL keeps its plans for the life of a connection, and fails in this way once a type that they read has changed. */
 export const mayBeStalePlan = (error: unknown) =>
   isPostgresError(error) && error.code === "42804" && !!error.where && error.routine !== "exec_stmt_raise";
@@ -110,6 +113,8 @@ export const misfit = (what: string, cause?: unknown) =>
   new OutOfStep(`${what}: unless a migration is about to change that, ${regenerate}`, { cause });
 
 export const lacksPrivilege = (error: unknown): error is Error => isPostgresError(error) && error.code === "42501";
+
+export const lacksTable = (error: unknown) => isPostgresError(error) && error.code === "42P01";
 
 /** A statement names a table or a column that Postgres lacks, or uses one as another type. */
 export const mayMeetMigration = (error: unknown): error is Error =>

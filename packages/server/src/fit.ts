@@ -3,7 +3,7 @@
  * migration has retyped would come back changed. A mutator that uses such a column waits for the backend's next release.
  */
 import type { ColumnType, Schema } from "@levada/client";
-import { lacksPrivilege, mayMeetMigration, misfit } from "./failure.ts";
+import { lacksPrivilege, lacksTable, mayMeetMigration, misfit } from "./failure.ts";
 import type { Session } from "./session.ts";
 import { Source } from "./statement.ts";
 
@@ -36,16 +36,11 @@ function typesOf(type: ColumnType, value: string): [expected: ColumnType, presen
   return [[type, `pg_typeof(${base})::text`], ...(type.elem ? typesOf(type.elem, `(${base})[1]`) : [])];
 }
 
-/** The app's own statements that have worked, oldest first. If one of them no longer parses, a migration has broken it. */
-const worked = new Set<string>();
-const [mostWorked, longestWorked] = [2000, 8000];
-
 /** What one transaction has used of the schema. */
 export class Fit {
   readonly #session: Session;
   readonly #sources: Source[] = [];
   readonly #checked = new Set<string>();
-  #brokenByMigration: unknown;
 
   constructor(session: Session) {
     this.#session = session;
@@ -54,13 +49,6 @@ export class Fit {
   /** Notes an operation, which may fail before it can be checked. */
   note(sources: readonly Source[]): void {
     this.#sources.push(...sources);
-  }
-
-  /** Notes how a statement of the app's own has ended. */
-  noteStatement(text: string, error?: unknown): void {
-    if (error) this.#brokenByMigration = worked.has(text) && mayMeetMigration(error) ? error : this.#brokenByMigration;
-    else if (text.length <= longestWorked && worked.add(text).size > mostWorked)
-      worked.delete(worked.values().next().value!);
   }
 
   /** Throws unless the columns in use are as the schema has them. Call it after a statement, whose locks keep them so. */
@@ -87,9 +75,8 @@ export class Fit {
   async confirm(schema: Schema, reason: unknown): Promise<void> {
     await this.check(this.#sources);
     if (!mayMeetMigration(reason)) return;
-    if (reason === this.#brokenByMigration) throw this.#session.fail(misfit(reason.message, reason));
-    // Nothing says which columns the app's own SQL names.
-    for (const [table, { columns }] of Object.entries(schema))
-      await this.check([new Source(schema, table).using(Object.keys(columns))]);
+    // Nothing says which columns the app's own SQL names. But no change of a column explains a missing table.
+    for (const [table, { key, columns }] of Object.entries(schema))
+      await this.check([new Source(schema, table).using(lacksTable(reason) ? key : Object.keys(columns))]);
   }
 }

@@ -1,6 +1,6 @@
 /** The backend's half of the contract in docs/writes.md. */
 import type { Schema } from "@levada/client";
-import { lookAgain } from "./bans.ts";
+import { lookAgain, reserveLookout } from "./bans.ts";
 import { readCall, readTogether, type Call } from "./call.ts";
 import { Conduct, Reputations } from "./conduct.ts";
 import {
@@ -8,6 +8,7 @@ import {
   isConflict,
   isDeadlock,
   isLockedOut,
+  isOverReads,
   isRefusal,
   isTimeout,
   judgesWrite,
@@ -89,6 +90,7 @@ export function createMutatorHandler<S extends Schema>(
         return verdict;
       }).catch((error) => (error instanceof StaleConnection ? run(true) : Promise.reject(error)));
     try {
+      await reserveLookout(options.pool, lockTimeoutOf(options));
       verdict = await run(false);
     } catch (error) {
       report(error, write);
@@ -208,6 +210,8 @@ async function decide<S extends Schema>(
     if (verdict) return verdict;
   }
   if (isDeadlock(conflict) || options.isolation === "read committed" || !budget.free) throw conflict;
+  // The app has asked for a lock on a row, which is no reason to stop every writer of a table.
+  if (isOverReads(conflict) && options.isolation !== "serializable") throw conflict;
 
   const frozen = conflict instanceof TableRewritten && (await rewrites.tablesToFreeze());
   const settled = frozen && (await budget.spend(timeoutOf(options), () => run({ tables: frozen })));

@@ -59,7 +59,7 @@ export class Precedence {
   ask(transaction: object, commands: readonly Command[], patienceMs: number): Promise<boolean> | undefined {
     if (commands.some(({ locks }) => locks)) this.#first ??= { transaction, waiters: [] };
     const first = this.#first;
-    const contends = ({ locks, words }: Command) => locks || /^(update|delete|merge|with) /.test(words);
+    const contends = ({ locks, changes }: Command) => locks || changes;
     if (!first || first.transaction === transaction || !commands.some(contends)) return undefined;
     return new Promise((resolve) => {
       const timer = setTimeout(resolve, patienceMs, false);

@@ -10,6 +10,8 @@ export interface Command {
   readonly name: string;
   /** It asks for locks: on tables, or on rows or advisory ones. */
   readonly locks?: "tables" | "other";
+  /** It is an UPDATE, a DELETE or a MERGE, or a WITH that has one. */
+  readonly changes?: true;
 }
 
 const token =
@@ -41,12 +43,13 @@ export function split(script: string): Command[] {
   let depth = 0; // of parentheses
   let atomic = 0; // of BEGIN ATOMIC, and of each CASE inside that
   let locks: Command["locks"];
+  let changes: Command["changes"];
   const finish = () => {
     const joined = words.join(" ");
     const kind = kinds.find(([pattern]) => pattern.test(joined))?.[1] ?? "other";
     if (words.length > 0)
-      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks });
-    [start, words, locks] = [at, [], undefined];
+      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks, changes });
+    [start, words, locks, changes] = [at, [], undefined, undefined];
   };
   while (at < script.length) {
     token.lastIndex = at;
@@ -61,6 +64,8 @@ export function split(script: string): Command[] {
     if (text[0] === '"') continue;
     if (word === "lock" && words.length === 1) locks = "tables";
     if (previous === "for" && /^(update|share|no|key)$/.test(word)) locks = "other";
+    const mayBeVerb = words.length === 1 || (words[0] === "with" && !/^([.,]|as|select)$/.test(previous));
+    if (mayBeVerb && /^(update|delete|merge)$/.test(word)) changes = true;
     if (word === "(") depth++;
     else if (word === ")") depth--;
     else if (atomic > 0 ? word === "case" : word === "atomic" && previous === "begin" && words[0] === "create")

@@ -241,11 +241,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     const plainly = () => this.#session.forApp(config, values);
     const readOnly = command.kind === "other" && this.#readOnly.has(transaction!);
     const send = readOnly ? () => this.#session.readOnly(plainly) : plainly;
-    const result = await (this.#locks?.watch(command, send) ?? send()).catch((error) => {
-      this.#session.fit.noteStatement(command.text, error);
-      throw error;
-    });
-    this.#session.fit.noteStatement(command.text);
+    const result = await (this.#locks?.watch(command, send) ?? send());
     if (command.kind === "undo") await this.#settings.rolledBackTo(transaction);
     return result;
   }

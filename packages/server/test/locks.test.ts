@@ -2,8 +2,11 @@
 import { drizzle } from "drizzle-orm/node-postgres";
 import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
+import { Precedence } from "../src/locks.ts";
 import { poolOf } from "../src/orm.ts";
+import { split } from "../src/script.ts";
 import { startBackend } from "./backend.ts";
+import { addBesideStranger } from "./stranger.ts";
 
 const ddl = `CREATE TABLE ward (id int); INSERT INTO ward VALUES (1);
   CREATE TABLE doctor (id int PRIMARY KEY, on_call bool); INSERT INTO doctor VALUES (1, true), (2, true)`;
@@ -58,4 +61,33 @@ test("a mutator's transactions that run at once heed each other's locks", async 
     await Promise.all([10, 20, 30].map(add));
   });
   expect([await post(), (await pool.query("TABLE ward")).rows]).toEqual(["done", [{ id: 61 }]]);
+});
+
+test("a transaction that has locked can await another that only reads, with WITH", async () => {
+  const { post } = await startBackend(ddl, async (tx) => {
+    const db = drizzle(poolOf(tx));
+    await db.transaction(async (outer) => {
+      await outer.execute("SELECT FROM ward FOR UPDATE");
+      await db.transaction((inner) => inner.execute("WITH d AS (SELECT 'update' AS delete FROM doctor) TABLE d"));
+    });
+  });
+  expect(await post()).toBe("done");
+});
+
+test.each([
+  "UPDATE t SET n = 1",
+  "WITH gone AS (DELETE FROM t RETURNING n) TABLE gone",
+  "WITH many AS (SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9) UPDATE t SET n = 1",
+])("%s waits for a transaction that has locked", async (statement) => {
+  const [precedence, first] = [new Precedence(), {}];
+  void precedence.ask(first, split("SELECT FROM t FOR UPDATE"), 60_000);
+  const turn = precedence.ask({}, split(statement), 60_000);
+  precedence.end(first);
+  expect(await turn).toBe(true);
+});
+
+test("a mutator that has locked a row locks no table for its conflicts with strangers", async () => {
+  const { modes } = await addBesideStranger();
+  expect(modes).toContain("RowExclusiveLock");
+  expect(modes).not.toContain("ExclusiveLock");
 });

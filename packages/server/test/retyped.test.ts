@@ -36,14 +36,21 @@ test("a column that has only been widened needs no release, and nor do domains",
 });
 
 test("the app's own SQL waits for a column that a migration has dropped, and is rejected for one that never was", async () => {
-  const ddl = "CREATE TABLE book (id int PRIMARY KEY, legacy text); CREATE TABLE unsynced (id int, legacy text)";
-  const { rig, mutate } = await startHandler(ddl, ["book"]);
+  const { rig, mutate } = await startHandler("CREATE TABLE book (id int PRIMARY KEY, legacy text)", ["book"]);
   const run = async (text: string) => (await mutate((tx) => sql(tx, text))).outcome;
-  expect([await run("SELECT typo FROM book"), await run("SELECT legacy FROM unsynced")]).toEqual(["rejected", "done"]);
-  await rig.sql("ALTER TABLE unsynced DROP legacy");
-  expect(await run("SELECT legacy FROM unsynced")).toBe(503);
+  expect(await run("SELECT typo FROM book")).toBe("rejected");
   await rig.sql("ALTER TABLE book DROP legacy");
   expect(await run("SELECT legacy FROM book")).toBe(503);
+});
+
+test("a statement that has worked for one tenant is rejected for one that is gone, even beside a migration", async () => {
+  const ddl = "CREATE TABLE book (id int PRIMARY KEY, legacy text); CREATE SCHEMA acme; CREATE TABLE acme.log ()";
+  const { rig, mutate } = await startHandler(ddl, ["book"]);
+  const run = async (tenant: string) =>
+    (await mutate((tx) => sql(tx, `SET LOCAL search_path = ${tenant}; TABLE log`))).outcome;
+  expect([await run("acme"), await run("gone")]).toEqual(["done", "rejected"]);
+  await rig.sql("ALTER TABLE book DROP legacy");
+  expect(await run("gone")).toBe("rejected");
 });
 
 test("no type that Postgres has is taken for a changed one", async () => {

@@ -90,6 +90,17 @@ test("with no second connection to look for such a ban, a mutator holds it off",
   expect(outcome).toEqual({ status: "saved", value: [{ mode: "ShareLock" }] });
 });
 
+test("mutators that could take all connections leave one to look for such a ban", async () => {
+  const locks = "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'";
+  const it = (tx: any) => sql(tx, `SELECT pg_sleep(0.05); ${locks}`);
+  const pooler = (pool: any) => ((pool.options.max = 2), { connect: () => pool.connect() });
+  const { connect } = await startWorldWithBackend(banDdl, ["ban", "entry"], { it }, banRules, pooler);
+  const clients = [1, 2, 3, 4].map((user) => connect({ mutators: { it() {} }, user, token: tokenFor(user) }));
+  for (const client of clients) await client.mutate.it().outcome;
+  const burst = () => Promise.all(clients.map((client) => client.mutate.it().outcome));
+  await expect.poll(burst).toEqual(clients.map(() => ({ status: "saved", value: [] })));
+});
+
 test("a device whose fresh token has no session forgets its rows, and gets them back with the session", async () => {
   const ddl = `CREATE TABLE account (id int PRIMARY KEY, epoch int); INSERT INTO account VALUES (1, 1)`;
   const session = {

@@ -1,0 +1,15 @@
+# FB6. Mutators that locked different rows failed each other, and then locked tables
+
+**Found by.** An independent tester of the mutators' fixes.
+
+**How it showed.** 30 users each locked their own list, counted its items and added one. They saved 95 to 165 writes in 20 s, where the last release saved 821.
+
+**Cause.** The fix of WR5 runs such a mutator as `serializable`, whose conflicts go by index pages. After a few conflicts, the handler locked the tables against every writer.
+
+**Fix.** Only in part. Unless the app has chosen `serializable`, such a conflict goes back to the node, and locks no table. The conflicts remain, as a known issue: one run of the same load saved 170 writes.
+
+**Tests.** packages/server/test/locks.test.ts, and fb6.known.ts for what remains.
+
+**Cost.** A slow mutator can keep losing to faster neighbours for as long as they write.
+
+**Turned down.** Going back to `repeatable read` would bring back WR5's wrong answers.
