@@ -1,22 +1,6 @@
-import { build } from "esbuild";
 import { compile } from "svelte/compiler";
-import { expect, onTestFinished, test } from "vitest";
-import { browsers } from "./browsers.ts";
-import { root } from "./dev.ts";
-
-/** A client that has a later answer than the page's snapshot. */
-const scope = `import { queryKey } from "@levada/client/binding";
-  const query = { ast: { from: "todo" } };
-  const fixed = (current) => ({ current, subscribe: () => () => {} });
-  const scope = {
-    snapshot: { user: "1", answers: { [queryKey(query.ast)]: { data: ["old"], position: { epoch: "e", version: 1 } } } },
-    client: {
-      user: "1",
-      watch: () => fixed({ data: ["new"], status: "complete" }),
-      status: fixed({ connection: "online" }),
-      inspect: () => ({ position: { epoch: "e", version: 2 } }),
-    },
-  };`;
+import { expect, test } from "vitest";
+import { startPages } from "./later-components.ts";
 
 const sveltePage = `<script>
   import { provideLevada, useQuery } from "@levada/svelte";
@@ -46,13 +30,6 @@ const apps = {
 };
 
 test("a component that does not hydrate starts from the client's rows, and not from the page's snapshot", async () => {
-  const browser = await browsers[0]!.launch();
-  onTestFinished(() => browser.close());
-  for (const [name, app] of Object.entries(apps)) {
-    const stdin = { contents: scope + app, resolveDir: root };
-    const { outputFiles } = await build({ stdin, bundle: true, write: false });
-    const page = await (await browser.newDevice()).newTab();
-    const first = await page.evaluate((script) => new Function(`${script}; return first`)(), outputFiles[0]!.text);
-    expect.soft(first, name).toEqual(["new"]);
-  }
+  const firstRead = await startPages();
+  for (const [name, app] of Object.entries(apps)) expect.soft(await firstRead(app), name).toEqual(["new"]);
 });

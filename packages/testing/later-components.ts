@@ -1,0 +1,30 @@
+import { build } from "esbuild";
+import { onTestFinished } from "vitest";
+import { browsers } from "./browsers.ts";
+import { root } from "./dev.ts";
+
+/** A client that has a later answer than the page's snapshot. */
+const scope = `import { queryKey } from "@levada/client/binding";
+  const query = { ast: { from: "todo" } };
+  const fixed = (current) => ({ current, subscribe: () => () => {} });
+  const scope = {
+    snapshot: { user: "1", answers: { [queryKey(query.ast)]: { data: ["old"], position: { epoch: "e", version: 1 } } } },
+    client: {
+      user: "1",
+      watch: () => fixed({ data: ["new"], status: "complete" }),
+      status: fixed({ connection: "online" }),
+      inspect: () => ({ position: { epoch: "e", version: 2 } }),
+    },
+  };`;
+
+/** Starts a browser. The result runs an app, which may use `scope` and `query`, and gives the `first` that it sets. */
+export async function startPages() {
+  const browser = await browsers[0]!.launch();
+  onTestFinished(() => browser.close());
+  return async (app: string) => {
+    const stdin = { contents: scope + app, resolveDir: root };
+    const { outputFiles } = await build({ stdin, bundle: true, write: false });
+    const page = await (await browser.newDevice()).newTab();
+    return page.evaluate((script) => new Function(`${script}; return first`)(), outputFiles[0]!.text);
+  };
+}
