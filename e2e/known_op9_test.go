@@ -30,6 +30,9 @@ func TestPgUpgradeAcceptsADatabaseWhoseNodeHasStopped(t *testing.T) {
 	target.Shutdown()
 	w.must(w.Nodes[0].Stop())
 	w.Postgres.Shutdown()
+	for _, server := range []*localpg.Server{w.Postgres, target} { // pg_upgrade connects by a Unix socket
+		w.must(os.WriteFile(filepath.Join(server.DataDir(), "pg_hba.conf"), []byte("local all all trust\n"), 0o600))
+	}
 
 	check := exec.CommandContext(w.ctx(), filepath.Join(postgres.Bin, "pg_upgrade"), "--check", "--username=postgres",
 		"--old-bindir", postgres.Bin, "--old-datadir", w.Postgres.DataDir(), "--new-datadir", target.DataDir())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/protocol"
 )
 
 func TestAGoProgramsTextKeepsItsMeaningInAColumnThatHasBecomeJSON(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAGoProgramsTextKeepsItsMeaningInAColumnThatHasBecomeJSON(t *testing.T) 
 	w.exec("ALTER TABLE profile ALTER settings TYPE jsonb USING settings::jsonb")
 	u.agree(all, "SELECT * FROM profile")
 	err := u.write(client.Insert("profile", client.Values{"id": 2, "settings": settings})).Wait(w.ctx())
-	if codeOf(err) != "" {
+	if _, rejected := err.(*protocol.Error); rejected {
 		return // a rejection is safe
 	}
 	w.must(err)

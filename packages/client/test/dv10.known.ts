@@ -6,8 +6,8 @@ test("a min or max does not keep the value of a row whose delete is pending", as
   const sql = "CREATE TABLE bid (id int PRIMARY KEY, price int); INSERT INTO bid VALUES (1, 10), (2, 20), (3, 30)";
   const { q, connect } = await startWorld(sql, ["bid"]);
   for (const [query, id, price] of [
-    [min<any, any, any>(q.bid, "price"), 1, 10],
-    [max<any, any, any>(q.bid, "price"), 3, 30],
+    [min(q.bid, "price" as never), 1, 10],
+    [max(q.bid, "price" as never), 3, 30],
   ]) {
     const client = connect();
     const best = client.watch(query);
