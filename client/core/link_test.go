@@ -228,10 +228,3 @@ func TestAClientCanBeSteeredOnlyOnceOnItsWay(t *testing.T) {
 		t.Error("having been live, it may not")
 	}
 }
-
-// It could not show a write to a table that it has not been told of.
-func TestTheClientAsksForEveryTable(t *testing.T) {
-	if newHarness(t).connect().Subset {
-		t.Error("it asks for a subset")
-	}
-}

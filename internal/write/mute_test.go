@@ -62,3 +62,15 @@ func TestPostgresMakesAnIDBesideARuleInsteadOfInserts(t *testing.T) {
 	}
 	f.want("SELECT string_agg(id || ':' || n, ' ' ORDER BY id) FROM event", "1:7 2:1")
 }
+
+func TestAnIDThatIsDrawnAheadIsTheColumnsDefault(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE shard (id bigserial PRIMARY KEY, n int8);
+		ALTER TABLE shard ALTER id SET DEFAULT nextval('shard_id_seq') * 1000 + 3;
+		CREATE RULE ignore AS ON INSERT TO shard WHERE NEW.n < 0 DO INSTEAD NOTHING`)
+	shard := table("shard", 1, "id int8", "n int8")
+	shard.Columns[0].Serial = true
+	schema := row.NewSchema([]*row.Table{row.Ledger(), shard})
+	schema.Rules = []byte(`{"shard": {` + allColumns + `, "write": true}}`)
+	f.send(f.node(Config{}), schema, ops(1, `{"insert": "shard", "serial": "id", "row": {"id": 5000000000000001, "n": 7}}`))
+	f.want("SELECT id FROM shard", "1003")
+}

@@ -1,4 +1,6 @@
-# H121. A local setting outlived the ORM's transaction (open)
+# H121. A local setting outlived the ORM's transaction
+
+This is the first attempt. [A later note](H121-settings-outlasted-a-transaction.md) has the fix.
 
 **How it shows.** In a mutator, an ORM's transaction ran `SET LOCAL`. The setting, which may be a role or a tenant, still held for the statements after its commit.
 

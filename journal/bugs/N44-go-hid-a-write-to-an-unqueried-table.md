@@ -6,8 +6,4 @@
 
 **Cause.** The client asked for only the tables of its queries. Unlike the TypeScript client, it has no schema of its own for the others.
 
-**Fix.** It asks for the whole schema.
-
-**Tests.** `TestTheClientAsksForEveryTable`.
-
-**Cost.** A Go client is sent all of a large schema, at first and after each migration.
+**What failed.** We had it ask for the whole schema. A client of 100 tables was then sent all of them after every migration, which `TestAClientOfALargeSchemaIsToldOnlyOfTheTablesThatItUses` forbids, so we undid that. The bug is open.

@@ -18,7 +18,7 @@ func (d *doctor) checkBackend(ctx context.Context) {
 		d.ok("there is none to check")
 		return
 	}
-	ticket := ledger.Ticket{Client: mutator.Probe, Issued: time.Now(), History: 1} // no run of Postgres has that number
+	ticket := ledger.Ticket{Client: mutator.Probe, Issued: time.Now()} // no write has the id 0
 	brief, cancel := context.WithTimeout(ctx, 2*shortRequest)
 	defer cancel()
 	answer, err := mutator.NewClient(d.config.Mutators.URL, d.config.Mutators.Secret, 1).Post(brief,

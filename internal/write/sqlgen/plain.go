@@ -12,7 +12,7 @@ func (o *operation) mute() bool {
 	return o.verb != remove && slices.Contains(o.relies.Mute, o.table)
 }
 
-// drawsID reports whether an insert takes its id from the sequence itself, since no RETURNING can tell it.
+// drawsID reports whether an insert works out its id's default itself, since no RETURNING can tell it.
 func (o *operation) drawsID() bool { return o.generated != nil && o.mute() }
 
 // knowsKey reports whether the operation's row can be looked for even if no RETURNING has run.
@@ -22,8 +22,8 @@ func (o *operation) knowsKey() bool {
 
 func (b *changeBuilder) drawID() {
 	b.partial = true
-	b.add("SELECT NULL, levada.note_id(", b.arg(b.generated.temporary), ", pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(",
-		b.arg([]byte(b.name)), ", ", b.arg([]byte(b.table.Columns[b.generated.column].Name)), ")::regclass))")
+	b.add("SELECT NULL, levada.note_id(", b.arg(b.generated.temporary), ", levada.next_id(",
+		b.arg([]byte(b.name)), ", ", b.arg([]byte(b.table.Columns[b.generated.column].Name)), "))")
 }
 
 func (b *changeBuilder) weighStored() {
