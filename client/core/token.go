@@ -68,8 +68,10 @@ func (c *Core) SetToken(now time.Time, text string) {
 			c.stopped = anothersWrites(c.token.user)
 			return
 		}
-		if c.token.user != "" && !c.token.vouched {
-			c.forgetLastUser()
+		if c.token.user != "" && !c.token.vouched { // the saved state has proved to be another user's
+			c.client, c.position, c.held = "", protocol.Position{}, heldRows{driver: &c.driver, salt: c.held.salt}
+			c.writes.forgetGroup()
+			c.queries.empty()
 		} else if c.token.user != "" && user != "" && c.client != "" {
 			c.stopped = anothersToken(user, c.token.user)
 			return
@@ -105,13 +107,9 @@ func isSavedAs(user, saved string) bool {
 	return user == saved || json.Unmarshal([]byte(`"`+saved+`"`), &decoded) == nil && user == decoded
 }
 
-// forgetLastUser drops the rows and the group of a saved state that has proved to be another user's.
-func (c *Core) forgetLastUser() {
-	ws := &c.writes
-	c.client, c.position = "", protocol.Position{}
-	c.held = heldRows{driver: &c.driver, salt: c.held.salt}
+// forgetGroup leaves what belongs to this process. No write may be pending.
+func (ws *writes) forgetGroup() {
 	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, takenRef: ws.takenRef}
-	c.queries.empty()
 }
 
 func anothersToken(user, own string) *protocol.Error {

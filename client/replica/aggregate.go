@@ -136,9 +136,9 @@ func (e *evaluation) sentTotals(q *query.Query, parent row.Row) (ts totals, rows
 func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 	rows := map[string]bool{}
 	for _, candidate := range r.joined(q, parent) {
-		unknown := func(column int) bool { return r.isUnknown(q.Table, candidate, column) }
+		unknown := func(column int) bool { return r.absent.isUnknown(q.Table, candidate, column) }
 		if r.isListed(q, candidate) && !slices.ContainsFunc(q.Aggregate.Group, unknown) {
-			rows[string(r.known(q.Table, candidate))] = true
+			rows[string(r.absent.known(q.Table, candidate))] = true
 		}
 	}
 	return rows

@@ -70,7 +70,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 			if kept != nil && len(r.touched) <= mostTouches && !reaches[j](data) {
 				rows[i].related[j] = kept[j]
 			} else {
-				rows[i].related[j] = e.answer(child.Query, r.known(q.root.Table, data))
+				rows[i].related[j] = e.answer(child.Query, r.absent.known(q.root.Table, data))
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (e *evaluation) answer(q *query.Query, parent row.Row) []Row {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
 			for j, child := range q.Related {
-				rows[i].related[j] = e.answer(child.Query, e.replica.known(q.Table, rows[i].data))
+				rows[i].related[j] = e.answer(child.Query, e.replica.absent.known(q.Table, rows[i].data))
 			}
 		}
 	}
@@ -181,7 +181,7 @@ func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
 
 // isListed is matches for a row that joins a parent, which it must do by values that are known.
 func (r *Replica) isListed(q *query.Query, data row.Row) bool {
-	return r.matches(q, data) && !slices.ContainsFunc(q.On, func(join query.Join) bool { return r.isUnknown(q.Table, data, join.Child) })
+	return r.matches(q, data) && !slices.ContainsFunc(q.On, func(join query.Join) bool { return r.absent.isUnknown(q.Table, data, join.Child) })
 }
 
 // first returns those of some matching rows that are within the query's limit, each once and in order.

@@ -52,14 +52,14 @@ var emptyValues = map[row.Kind]string{
 }
 
 // isUnknown reports whether a column of a row has only a stand-in. That has no related rows, and counts in no aggregate.
-func (r *Replica) isUnknown(t *row.Table, data row.Row, column int) bool {
-	return slices.Contains(r.absent.of(t, data), column) && (r.absent.upserted[itemOf(t, data)] || constantDefault(&t.Columns[column]) == nil)
+func (a *absences) isUnknown(t *row.Table, data row.Row, column int) bool {
+	return slices.Contains(a.of(t, data), column) && (a.upserted[itemOf(t, data)] || constantDefault(&t.Columns[column]) == nil)
 }
 
 // known returns a row with NULL in those columns.
-func (r *Replica) known(t *row.Table, data row.Row) row.Row {
-	for _, column := range r.absent.of(t, data) {
-		if r.isUnknown(t, data, column) {
+func (a *absences) known(t *row.Table, data row.Row) row.Row {
+	for _, column := range a.of(t, data) {
+		if a.isUnknown(t, data, column) {
 			data = merge(t, data, map[int]row.Cell{column: nil})
 		}
 	}
