@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -194,27 +196,41 @@ func TestAWriteFromALostHistoryDoesNotReachATableThatIsMadeAgain(t *testing.T) {
 
 func TestAWriteFromBeforeALossyFailoverReachesOnlyTheRowsThatTheStandbyHad(t *testing.T) {
 	t.Parallel()
-	w, moveName := startAtMovableName(t, lending)
-	var online atomic.Bool
-	u := w.connectWhile(1, &online)
-	shown := u.complete(books, nil)
-	insert, _ := client.InsertNew("book", "id", nil)
-	u.save(insert)
-	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
-	w.must(next.Promote(w.ctx()))
-	const more = "INSERT INTO book (title) SELECT '' FROM generate_series(1, 50)" // a promotion skips up to 32 ids
-	w.exec(more)
-	w.must(next.Exec(w.ctx(), "app", more))
-	u.agree(shown, "SELECT * FROM book ORDER BY id")
-	online.Store(false)
-	w.Nodes[0].Kill()
-	kept, lost := u.write(client.Delete("book", client.Values{"id": 1})), u.write(client.Delete("book", client.Values{"id": 50}))
-	w.Postgres.Kill()
-	moveName(next)
-	w.restart(w.Nodes[0])
-	online.Store(true)
-	if w.must(kept.Wait(w.ctx())); codeOf(lost.Wait(w.ctx())) != protocol.MissingID {
-		t.Errorf("the delete of a lost row ended with %v", lost.Wait(w.ctx()))
+	for node, name := range []string{"sent to a node that has restarted", "sent to a node that has run on"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, moveName := startAtMovableName(t, lending)
+			var route atomic.Pointer[string] // the only node that the client can reach, if any
+			route.Store(&w.Addrs()[0])
+			u := w.connect(1, client.Options{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+				if addr := route.Load(); addr != nil {
+					return new(net.Dialer).DialContext(ctx, network, *addr)
+				}
+				return nil, net.ErrClosed
+			}})
+			shown := u.complete(books, nil)
+			insert, _ := client.InsertNew("book", "id", nil)
+			u.save(insert)
+			next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
+			w.must(next.Promote(w.ctx()))
+			const more = "INSERT INTO book (title) SELECT '' FROM generate_series(1, 50)" // a promotion skips up to 32 ids
+			w.exec(more)
+			w.must(next.Exec(w.ctx(), "app", more))
+			u.agree(shown, "SELECT * FROM book ORDER BY id")
+			route.Store(nil)
+			w.Nodes[0].Kill()
+			u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+			kept, lost := u.write(client.Delete("book", client.Values{"id": 1})), u.write(client.Delete("book", client.Values{"id": 50}))
+			w.Postgres.Kill()
+			moveName(next)
+			w.restart(w.Nodes[0])
+			route.Store(&w.Addrs()[node])
+			if w.must(kept.Wait(w.ctx())); codeOf(lost.Wait(w.ctx())) != protocol.MissingID {
+				t.Errorf("the delete of a lost row ended with %v", lost.Wait(w.ctx()))
+			}
+			w.must(next.Exec(w.ctx(), "app",
+				"DO $$ BEGIN ASSERT array(SELECT id FROM book WHERE id IN (1, 50)) = '{50}', 'the wrong rows are left'; END $$"))
+		})
 	}
 }
 
