@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
@@ -43,6 +44,19 @@ func TestAStartNeverUndoesAnApply(t *testing.T) {
 			w.restart(node)
 			if applied := w.value(stored) != before; applied != c.applied {
 				t.Errorf("the file was applied: %v", applied)
+			}
+			inForce := c.file
+			if !c.applied {
+				inForce = c.applies[len(c.applies)-1]
+			}
+			w.settled()
+			u := w.connect(1, client.Options{})
+			if rows := u.complete(teamNotes, u.team()).Result().Rows; (len(rows) == 3) != (inForce != bank) {
+				t.Errorf("the user reads %d notes", len(rows))
+			}
+			const hasPin = "SELECT note->'wanted'->'columns' ? 'pin' FROM levada.synced WHERE name = 'account'"
+			if synced := w.value(hasPin) == "true"; synced != c.applied {
+				t.Errorf("the pin is synced: %v", synced)
 			}
 		})
 	}
