@@ -145,7 +145,6 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		}
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
-		c.writes.addTypes(restored)
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
 			restored.Salt = c.held.salt
 			c.held.replica, c.held.schema = restored, schema{s.SchemaID, s.Schema}
@@ -153,15 +152,4 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	c.writes.replay()
 	return c, nil
-}
-
-// addTypes gives the types of the stored schema to the writes that an earlier release has queued, if they have room for those.
-func (ws *writes) addTypes(stored *replica.Replica) {
-	for i, w := range ws.pending {
-		typed := pendingWrite{Ops: stored.WithTypes(w.Ops), Basis: w.Basis}
-		size, err := measure(typed)
-		if err == nil && (2*size <= maxBodyBytes || size+ws.growth(&typed) <= maxBodyBytes) { // real ids cannot double it
-			ws.pending[i].Ops = typed.Ops
-		}
-	}
 }

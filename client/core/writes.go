@@ -115,7 +115,7 @@ func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	if len(ops) == 0 {
 		return 0, errors.New("write: it has no operations")
 	}
-	w := pendingWrite{Ops: c.held.replica.WithTypes(cloneOps(ops))}
+	w := pendingWrite{Ops: cloneOps(ops)}
 	if err := w.introduceOps(); err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}

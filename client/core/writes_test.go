@@ -267,18 +267,18 @@ func TestAnotherUserGetsNoneOfTheSavedRows(t *testing.T) {
 	}
 }
 
-func TestAWriteNamesEachColumnsTypeOnce(t *testing.T) {
-	const typed = `"text":"x"},"types":{"id":"int8","text":"text"}},{"delete":"note","row":{"id":2}}]`
+// The replica may be older or newer than the program, so its types say nothing of what a value was made for.
+func TestAWriteTakesNoTypesFromTheReplica(t *testing.T) {
+	const untyped = `"text":"x"}}]`
 	h := liveHarness(t)
-	h.write(`{"update": "note", "row": {"id": 1, "text": "x"}}, {"delete": "note", "row": {"id": 2}}`)
-	h.sentText(typed)
+	h.write(`{"update": "note", "row": {"id": 1, "text": "x"}}`)
+	h.sentText(untyped)
 
-	h.writes.pending[0].Ops[0].Types = nil // as an earlier release stored it
 	h.disk = h.Save()
 	h.crash()
 	h.connect()
 	h.patch(first(ledger(0)), nil)
-	h.sentText(typed)
+	h.sentText(untyped)
 }
 
 func TestASkippedInsertIsUnknownEvenIfThatIsToldAfterACrash(t *testing.T) {

@@ -6,14 +6,14 @@
 
 **Cause.** A literal does not say its type, and the node read each by the column's present one.
 
-**Fix.** Operations name their values' types, once for each column in a write: the TypeScript client by the app's schema, and the Go client by its replica's.
+**Fix.** The TypeScript client's operations name their values' types. A value that was read from the replica has the replica's type (FD1, FD2), and any other that of the app's schema.
 If a type differs, internal/row/retyped.go converts the value as Postgres would a driver's, or rejects the write where the meaning could change.
 Writes that the last release queued get the types of the device's stored schema when they are first loaded. Those are stored before any patch can replace that schema.
 
-**Tests.** `TestAValueThatWasMadeForAnotherTypeKeepsItsMeaningOrIsRejected`, `TestAWriteNamesEachColumnsTypeOnce` and packages/client/test/retyped.test.ts.
+**Tests.** `TestAValueThatWasMadeForAnotherTypeKeepsItsMeaningOrIsRejected` and packages/client/test/retyped.test.ts.
 
 **Cost.** A write is longer by the names of its columns and their types, which count towards its limit.
 
 **What failed.** To reject every `timestamp` for a `timestamptz` broke `TestAWriteWaitsForItsNodeToHearOfAnotherType`. A value with an offset of its own names one instant, so that is stored.
 
-**What is left.** A client of the last release names no types. The Go client has no schema but the node's, so a Go program that goes on giving a string for a column that is now JSON writes a JSON string.
+**What is left.** A client of the last release names no types. Nor does the Go client, since its replica's were the wrong ones (FD4). So the bug is open for Go, for queued writes too, and lab/known/bugs.txt names its test.

@@ -9,7 +9,7 @@ import { startRig, tokenFor, type Rig } from "./rig.ts";
 
 vi.mock("../src/write/types.ts", { spy: true });
 
-const tables = ["queued", "queued_earlier", "online"];
+const tables = ["queued", "queued_earlier", "online", "resaved", "rezoned"];
 
 let rig: Rig;
 beforeAll(async () => {
@@ -69,4 +69,35 @@ test("an older app's text for a column that is now JSON is shown and stored as t
   expect(rows.current.data[0]!.settings).toEqual({ theme: "dark" });
   await write.outcome;
   expect(await themes("online")).toEqual(["dark", ""]);
+});
+
+test("a JSON string that an older app has read stays one, also beside its own text and after its row has gone", async () => {
+  const { client, rows, failures } = await connect("resaved");
+  await rig.sql(`ALTER TABLE resaved ALTER the_settings TYPE jsonb USING '"42"'`);
+  await expect.poll(() => rows.current.data[0]?.settings).toBe("42");
+  const row = rows.current.data[0]!;
+  const write = client.write((tx) => {
+    tx.update("profile", { ...row });
+    tx.update("profile", { id: 2, settings });
+    tx.insert("profile", { ...row, id: 3 });
+  });
+  expect(rows.current.data.map((shown) => shown.settings)).toEqual(["42", { theme: "dark" }, "42"]);
+  await write.outcome;
+  const kinds = () => rig.saved("SELECT jsonb_typeof(the_settings) FROM resaved ORDER BY id");
+  expect(await kinds()).toEqual(["string", "object", "string"]);
+
+  await client.write((tx) => [1, 2, 3].forEach((id) => tx.delete("profile", { id }))).outcome;
+  await client.upsert("profile", structuredClone(row)).outcome;
+  expect(await kinds()).toEqual(["string"]);
+  expect(failures).toEqual([]);
+});
+
+test("an older app can save a whole row that it has read since a time got a zone", async () => {
+  const { client, rows } = await connect("rezoned");
+  await rig.sql("ALTER TABLE rezoned ALTER seen TYPE timestamptz USING now()");
+  await expect.poll(() => rows.current.data[0]?.seen).toBeTruthy();
+  const row = rows.current.data[0]!;
+  expect(await client.update("profile", { ...row, settings }).outcome).toMatchObject({ status: "saved" });
+  const ownTime = client.update("profile", { ...row, seen: "2026-01-31T10:00:00Z" });
+  expect(await ownTime.outcome).toMatchObject({ status: "rejected" });
 });

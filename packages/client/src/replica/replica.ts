@@ -1,5 +1,5 @@
 /** The rows that a tab shows: the confirmed ones, with the guesses of pending writes laid on top. */
-import type { QueryAst } from "../query/ast.ts";
+import { own, type QueryAst } from "../query/ast.ts";
 import { appLayout } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
 import { atOnce, repeating } from "../slices.ts";
@@ -63,7 +63,7 @@ export class Replica {
     this.#texts = [...texts];
     for (const added of tables) {
       if (this.#byNameOrId.has(added.id)) continue;
-      const table = new Table(added);
+      const table = new Table(added, own(this.schema, added.name));
       this.tables.push(table);
       this.#byNameOrId.set(added.id, table).set(added.name, table);
     }

@@ -5,13 +5,14 @@
  * A row of a table with column families arrives as one piece for each family, and is kept as all its held pieces joined.
  * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
  */
-import { fieldOf, toLiteral } from "../query/ast.ts";
-import type { ColumnType } from "../query/schema.ts";
+import { fieldOf, own, toLiteral } from "../query/ast.ts";
+import type { ColumnType, TableSchema } from "../query/schema.ts";
 import { Reader, byteAt, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
+import { fingerprint, readValues } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
 
 /** A row, or a list of values by column. */
@@ -110,7 +111,11 @@ export class Table {
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;
 
-  constructor(layout: TableLayout) {
+  /** By column. It outlasts the rows, since the app may keep those, as in a form. */
+  readonly #readValues: readonly (Set<number> | undefined)[];
+
+  constructor(layout: TableLayout, declared?: TableSchema) {
+    this.#readValues = layout.columns.map(({ name, type }) => readValues(type, own(declared?.columns, name)));
     this.families = layout.columns.reduce((all, { family }) => (family ? all | (1 << family) | 1 : all), 0);
     this.layout = this.families ? { ...layout, key: layout.key.slice(0, -1) } : layout;
     this.types = layout.columns.map((column) => column.type);
@@ -177,10 +182,17 @@ export class Table {
     splitCells(row.bytes).forEach((bytes, i) => {
       const { name, type } = this.layout.columns[i]!;
       const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
-      if (shown && !row.absent?.includes(i))
-        fields.push(...fieldsOf(name, type, appValue(type, bytes), storedIn(type, bytes)));
+      if (!shown || row.absent?.includes(i)) return;
+      const value = appValue(type, bytes);
+      this.#readValues[i]?.add(fingerprint(value));
+      fields.push(...fieldsOf(name, type, value, storedIn(type, bytes)));
     });
     return Object.fromEntries(fields);
+  }
+
+  /** The column's type, if the app has another for it, but has read this very value from it. */
+  readAs(name: string, value: unknown): ColumnType | undefined {
+    return this.layout.columns.find((c, i) => c.name === name && this.#readValues[i]?.has(fingerprint(value)))?.type;
   }
 
   /** Puts or removes a row, and returns the one that was there. */

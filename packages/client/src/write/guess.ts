@@ -8,7 +8,7 @@ import { decodeArgs, type Claims, type Mutators, type Transaction } from "./muta
 import { Plan } from "../view/plan.ts";
 import { lacksZone, omitted } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
-import { jsonFrom, labelOf } from "./types.ts";
+import { jsonFrom } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
@@ -16,6 +16,7 @@ import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
+import { labelOf } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
@@ -121,11 +122,12 @@ export function rowWriter<Returns>(
     run(() => {
       const columns = own(schema, table)?.columns;
       const given = writtenFields(own(schema, table), name, row);
+      const held = replica.has(table) ? replica.table(table) : undefined;
       let keep: string[] | undefined;
       const labels: [string, string][] = [];
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
-          const type = own(columns, column) ?? addedType(replica, table, column);
+          const type = held?.readAs(column, value) ?? own(columns, column) ?? addedType(replica, table, column);
           if (type) labels.push([column, labelOf(type)]);
           const json = holdsJson(type);
           const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
@@ -151,7 +153,7 @@ const inserted = new WeakMap<Op, Parameters<Replica["guess"]>>();
 
 /**
  * An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica.
- * `typed` are those of the write's operations that name types.
+ * `typed` are the write's operations that name types, up to this one.
  */
 function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): void {
   const name = tableOf(op);
@@ -164,7 +166,7 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): v
     const literal = op.row[column]!;
     if (kind !== "json" || typeof literal !== "string") return literal;
     const labels = typed.map((other) => (tableOf(other) === name ? own(other.types, column) : undefined));
-    return jsonFrom(labels.find(Boolean), literal);
+    return jsonFrom(labels.findLast(Boolean), literal);
   };
   const zoneless = columns.map((column) => lacksZone(column.type, own(op.row, column.name)));
   const given = new Map(
@@ -228,8 +230,11 @@ export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> 
   const mutator = own(scene.mutators, body.mutator ?? "");
   if (!mutator || write.stuck) {
     try {
-      const typed = body.ops?.filter((op) => op.types);
-      for (const op of body.ops ?? []) applyOp(scene, op, write.seenAt, typed);
+      const typed: Op[] = [];
+      for (const op of body.ops ?? []) {
+        if (op.types) typed.push(op);
+        applyOp(scene, op, write.seenAt, typed);
+      }
     } catch {
       replica.rewind(mark);
     }

@@ -3,20 +3,22 @@
  * say for which type each value was made.
  */
 import { own } from "../query/ast.ts";
-import type { ColumnType, Json } from "../query/schema.ts";
+import type { Json } from "../query/schema.ts";
 import { parseLayout } from "../replica/layout.ts";
+import { labelOf } from "../replica/retyped.ts";
 import { tableOf, type Op } from "./op.ts";
 
 /** By table and column, as Postgres names them. */
 export type TableTypes = Readonly<Record<string, Op["types"]>>;
 
-export const labelOf = ({ name, elem }: ColumnType): string => (elem ? `${elem.name}[]` : name);
-
-/** A column's type also holds for the write's later operations, so it is named once. */
+/** A column's type also holds for the write's later operations, so it is named only where it changes. */
 export function withoutRepeatedTypes(ops: readonly Op[]): Op[] {
-  const named = new Set<string>();
+  const named = new Map<string, string>();
   return ops.map(({ types = {}, ...op }) => {
-    const fresh = Object.entries(types).filter(([column]) => named.size < named.add(`${tableOf(op)}\0${column}`).size);
+    const fresh = Object.entries(types).filter(([column, label]) => {
+      const key = `${tableOf(op)}\0${column}`;
+      return named.get(key) !== label && named.set(key, label);
+    });
     return fresh.length > 0 ? { ...op, types: Object.fromEntries(fresh) } : op;
   });
 }

@@ -1,0 +1,25 @@
+/**
+ * An app reads a column by the type that it has in the replica, which a migration can make differ from the app's own.
+ * A string cannot remember where it came from, so this notes the values that the app has read of such a column.
+ */
+import { toLiteral } from "../query/ast.ts";
+import type { ColumnType } from "../query/schema.ts";
+import { fromText, hash } from "./bytes.ts";
+
+/** Names a type in a write. */
+export const labelOf = ({ name, elem }: ColumnType): string => (elem ? `${elem.name}[]` : name);
+
+/** Is short, and equal for a value and its copies. */
+export function fingerprint(value: unknown): number {
+  try {
+    const bytes = fromText(JSON.stringify(toLiteral(value)));
+    return bytes.length * 2 ** 32 + hash(0, bytes);
+  } catch {
+    return 0; // it is no JSON, or is nested too deeply
+  }
+}
+
+/** A set for the fingerprints of the values that are read, if the app has another type for the column. */
+export function readValues(held: ColumnType, declared: ColumnType | undefined): Set<number> | undefined {
+  return declared && labelOf(declared) !== labelOf(held) ? new Set() : undefined;
+}
