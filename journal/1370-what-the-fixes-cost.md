@@ -18,4 +18,4 @@ Mutators that use an ORM, and one client's long queue on a table with `DEFAULT n
 ## Elsewhere
 
 - Other clients wait for seconds behind a large transaction ([1300](1300-reading-only-committed-transactions.md)).
-- The client's bundle grew from under 52,000 bytes to about 55,800, and its bound with it.
+- The client's bundle grew from under 52,000 bytes to 55,910, and its bound with it.
