@@ -19,3 +19,8 @@ Mutators that use an ORM, and one client's long queue on a table with `DEFAULT n
 
 - Other clients wait for seconds behind a large transaction ([1300](1300-reading-only-committed-transactions.md)).
 - The client's bundle grew from under 52,000 bytes to 55,910, and its bound with it.
+
+## Checks at d6f69cd2
+
+- `.ci/run` passed on a fresh clone, in 14 minutes. Two runs on earlier commits had failed, each for faults that were then mended, and one was stopped.
+- Tallyboard ran on three nodes through the death of one, with `--scale 0.025 --fault kill-node`. All 4,741 states of its 69 checked clients were compared with SQL, and none was wrong. The machine was busy, so its times mean little.
