@@ -274,7 +274,8 @@ func TestAWriteThatOutlastsAnAttemptIsGivenUp(t *testing.T) {
 	const atCommit = `
 		CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(NEW.n); RETURN NEW; END $$;
 		CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON event INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION dawdle()`
-	for name, ddl := range map[string]string{"in its operations": slowEvents, "in its commit": atCommit} {
+	deaf := strings.Replace(slowEvents, "END $$", "EXCEPTION WHEN query_canceled THEN RETURN NEW; END $$", 1)
+	for name, ddl := range map[string]string{"in its operations": slowEvents, "in its commit": atCommit, "though its cancel is lost": deaf} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, ddl)
 			w := f.running(Config{giveUpAfter: time.Nanosecond})

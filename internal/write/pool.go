@@ -250,6 +250,9 @@ func (p *pool) fly(c *conn, a attempt) result {
 	if r.took = time.Since(began) + 1; r.err == nil {
 		return r
 	}
+	if c.IsClosed() && !time.Now().Before(deadline) {
+		p.watchdog.noteOverdue(f)
+	}
 	seen := locked(p.watchdog, &f.seen)
 	switch failure, refused := errors.AsType[*pgconn.PgError](r.err); {
 	case locked(p.watchdog, &f.ended):

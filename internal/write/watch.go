@@ -48,6 +48,7 @@ type watchdog struct {
 	inFlight map[*flight]struct{}
 	requests map[*request]struct{}
 	waiting  map[*wait]struct{}
+	overdue  []*flight // that have been left at their deadline, and whose processes may still run
 }
 
 // watched is an attempt of either kind. Its fields are guarded by watchdog.mu.
@@ -185,6 +186,7 @@ func (d *watchdog) probe(ctx context.Context) {
 	if err != nil {
 		d.pool.closeIdle(time.Now()) // whatever ended this connection has probably ended them all
 	}
+	d.endOverdue(ctx)
 	for _, f := range suspects {
 		waitsFor, exists := waits[f.pid]
 		if !exists {
