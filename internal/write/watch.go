@@ -3,13 +3,12 @@ package write
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
 const (
@@ -257,9 +256,17 @@ func (d *watchdog) end(ctx context.Context, f *flight) {
 		return
 	}
 	d.pool.replaced.Add(1)
+	d.endProcess(ctx, f, 0)
+}
+
+// endProcessSQL spares a later process that has the same id.
+const endProcessSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+WHERE pid = $1 AND application_name = current_setting('application_name') AND backend_start < clock_timestamp() - $2::interval`
+
+// endProcess ends the process of an attempt that was left so long ago. If that fails, TCP's keep-alives end it.
+func (d *watchdog) endProcess(ctx context.Context, f *flight, left time.Duration) {
 	if d.conn != nil {
-		_, _ = d.query(ctx, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = "+f.pid+
-			" AND application_name = '"+sqlgen.ApplicationName+"'") // TCP's keep-alives end it otherwise
+		_, _ = d.query(ctx, endProcessSQL, []byte(f.pid), fmt.Appendf(nil, "%d ms", left.Milliseconds())) // probe reports a silent Postgres
 	}
 }
 
