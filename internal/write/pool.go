@@ -73,6 +73,8 @@ type result struct {
 	overran bool          // it used up the time for a statement or for an attempt, with nothing in its way
 	took    time.Duration // on its connection
 	stale   bool          // it may have failed only because its connection is older than a migration
+
+	trespassed []int // the statements whose verdict was sqlgen.VerdictTrespassed
 }
 
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
@@ -380,6 +382,9 @@ func (r *result) take(rows *pgconn.ResultReader, s statement) {
 	}
 	if _, r.err = rows.Close(); r.err != nil {
 		return
+	}
+	if verdict == sqlgen.VerdictTrespassed {
+		r.trespassed = append(r.trespassed, r.failed)
 	}
 	if s.partial {
 		r.hidden = r.hidden || verdict == sqlgen.VerdictBlind

@@ -2,6 +2,7 @@ package write
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -81,4 +82,53 @@ func TestOnlyAnInsertThatIsSkippedBesideAHiddenRowIsInDoubt(t *testing.T) {
 		}
 	}
 	f.want("SELECT count(*) FROM page WHERE body = 'new'", "4")
+}
+
+func TestAMergeThatFailsTheRuleTestsNoGuessOfAHiddenRow(t *testing.T) {
+	const differs = " WHERE id = NEW.id AND name <> NEW.name"
+	instead := func(change string) string {
+		return pagesWith(`IF TG_OP = 'INSERT' AND NEW.id < 3 THEN ` + change + differs + `; RETURN NULL; END IF;`)
+	}
+	const own = `["owner", "=", "me"]`
+	for name, ddl := range map[string]string{
+		"merges":  instead("UPDATE page SET name = NEW.name"),
+		"deletes": instead("DELETE FROM page"),
+		"is a RULE": pagesWith("") +
+			"; CREATE RULE merge AS ON INSERT TO page WHERE NEW.id < 3 DO INSTEAD UPDATE page SET name = NEW.name" + differs,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, ddl+"; CREATE TABLE visit (id int8 PRIMARY KEY, run serial)")
+			w := f.node(Config{})
+			for _, rule := range []string{own, `{"and": [` + own + `, {"exists": {"from": "page", "on": {}, "where": ["id", "=", 1]}}]}`} {
+				schema := row.NewSchema([]*row.Table{row.Ledger(), table("page", 1, "id int8", "owner text", "name text"), table("visit", 1, "id int8")})
+				schema.Rules = []byte(`{"visit": {` + allColumns + `, "write": true},
+					"page": {` + allColumns + `, "read": ` + own + `, "write": ` + rule + `}}`)
+				// guess returns all that the user can see, which includes how often the write ran.
+				guess := func(name string, times int) string {
+					f.exec("DELETE FROM levada.ledger; TRUNCATE visit RESTART IDENTITY")
+					insert := strings.Repeat(`{"insert": "page", "row": {"id": 2, "owner": "me", "name": "`+name+`"}},`, times)
+					_, ledger := f.send(w, schema, ops(1, `{"insert": "visit", "row": {"id": 1}},`+insert+`{"insert": "visit", "row": {"id": 2}}`))
+					f.want("SELECT name FROM page WHERE id = 2", "hidden")
+					return told(ledger, 1) + " " + f.value("SELECT concat(count(*), array_agg(run ORDER BY id)) FROM visit")
+				}
+				for times := 1; times == 1 || times == 2 && name != "deletes"; times++ { // a second guess needs the row
+					if right, wrong := guess("hidden", times), guess("guess", times); right != wrong || !strings.HasPrefix(right, "skipped 2") {
+						t.Errorf("under %s, %d right guesses gave %s, and wrong ones %s", rule, times, right, wrong)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAMergeIntoAReadableRowMustPassTheRule(t *testing.T) {
+	f := newFixture(t, pagesWith(`IF TG_OP = 'INSERT' THEN UPDATE page SET name = NEW.name WHERE id = NEW.id; RETURN NULL; END IF;`))
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table("page", 1, "id int8", "owner text", "name text")})
+	schema.Rules = []byte(`{"page": {` + allColumns + `, "read": ["id", "=", 1], "write": ["owner", "=", "me"]}}`)
+	_, ledger := f.send(f.node(Config{}), schema, ops(1, `{"insert": "page", "row": {"id": 2, "owner": "me", "name": "a"}},
+		{"insert": "page", "row": {"id": 1, "owner": "me", "name": "b"}}`))
+	if _, why := ledger.Outcome(1); why == nil || why.Code != protocol.Forbidden || !strings.HasPrefix(why.Message, "op 2") {
+		t.Errorf("the outcome was %v", why)
+	}
+	f.want("SELECT string_agg(name, ' ' ORDER BY id) FROM page", "taken hidden")
 }

@@ -323,6 +323,13 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			lingers: p.manner.LockWait > 0, wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
 		})
 		o = judge(statements, r)
+		if o.rejection != nil && (len(r.trespassed) > 0 || raisedVerdict(r.err) == sqlgen.VerdictRehearsed) {
+			for _, i := range r.trespassed {
+				p.manner.Omitted = append(p.manner.Omitted, statements[i].Op)
+			}
+			p.manner.Rehearsed = true
+			continue
+		}
 		var failed sqlgen.Statement
 		if o.rejection != nil && r.failed < len(statements) {
 			failed = statements[r.failed]

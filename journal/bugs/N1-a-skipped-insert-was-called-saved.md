@@ -15,5 +15,4 @@ By the code, an upsert that meets a hidden row is `forbidden`, and a mutator's s
 
 **Cost.** An insert that a trigger merges into a stored row now runs twice, and the second run needs the tables of the read rule.
 
-**What is left.** A merge whose result fails the rule for inserts is `forbidden`, as before. If the trigger merges only new values, that differs from the outcome of a right guess.
-`TestAMergeThatFailsTheRuleTestsNoGuessOfAHiddenRow` shows that, and is expected to fail.
+**What is left.** A merge whose result fails the rule for inserts stayed `forbidden`, until [G201](G201-a-skipped-insert-tests-a-guess.md) was fixed.

@@ -20,7 +20,13 @@ type changeBuilder struct {
 // appendStatements adds a check and then the change. The check comes first, and covers the new values, because a
 // constraint that failed earlier would tell a stranger about other rows. The change checks once more what was stored.
 func (o *operation) appendStatements(statements []Statement) []Statement {
+	if slices.Contains(o.relies.Omitted, o.number) {
+		return append(statements, o.omission())
+	}
 	steps := append(make([]func(*changeBuilder), 0, 4), (*changeBuilder).check)
+	if o.mayTrespass() {
+		steps = append(steps, (*changeBuilder).noteBeside)
+	}
 	switch {
 	case o.updatesAtOnce() && !o.apart():
 		steps[0] = (*changeBuilder).updateAtOnce
@@ -40,7 +46,9 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	if len(steps) > 1 && o.mute() && o.knowsKey() {
 		steps = append(steps, (*changeBuilder).weighStored)
 	}
-	if len(steps) > 1 && (!o.inert || o.verb == upsert) {
+	if o.mayTrespass() {
+		steps = append(steps, (*changeBuilder).checkTrespass)
+	} else if len(steps) > 1 && (!o.inert || o.verb == upsert) {
 		steps = append(steps, (*changeBuilder).checkSkipped)
 	}
 	if o.readsOwnTable() {

@@ -186,12 +186,14 @@ func (b *checkBuilder) refuseFixed() {
 // checkAfter sees the table with the change, which the subqueries of a RETURNING do not.
 func (b *checkBuilder) checkAfter() {
 	b.useNotedKey()
-	b.add("SELECT levada.expect(coalesce((SELECT ")
+	b.add("SELECT levada.expect(coalesce(")
+	if b.verb == insert {
+		b.add("CASE WHEN ", notedRow, eq, rowLeftAlone, " THEN ", sqlOK, " END, ")
+	}
+	b.add("(SELECT ")
 	switch b.verb {
 	case insert:
-		b.add("CASE WHEN ", notedRow, eq, rowLeftAlone, " THEN ", sqlOK, " ELSE ")
 		b.verdict(b.fresh, b.row, sqlOK)
-		b.add(" END")
 	case update:
 		b.verdict(b.stored.After, b.row, sqlOK)
 	default:

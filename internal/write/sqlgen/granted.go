@@ -33,6 +33,7 @@ type Manner struct {
 	FailedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 	DoubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
 	Compares   bool // a trigger skipped a row, so a skipped insert is compared with the row that has its key
+	Rehearsed  bool // a run that compared has been taken back; see trespass.go
 	// Postgres has denied it. It then waits unless Levada's role has the rights of its tables' owners. That is not asked at
 	// first, since a role that has other grants instead may go on writing.
 	Denied bool
@@ -42,6 +43,7 @@ type Manner struct {
 	Apart    []*row.Table  // those of Plain whose triggers found a table in use; see apart.go
 	Failure  string        // the SQLSTATE with which DoubtedOp failed, unless that tells of another row
 	Plain    []*row.Table  // those on which Postgres has refused the usual form of a statement; see plain.go
+	Omitted  []int         // the inserts that have trespassed
 }
 
 // grants is what one attempt at a write relies on.

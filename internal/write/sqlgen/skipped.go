@@ -63,7 +63,13 @@ func (b *rowBuilder) noteStart() {
 // checkSkipped lets an operation that wrote no row pass only if its row is as it asks, or a trigger has changed that
 // row in its place. The row must then pass the rule.
 func (b *checkBuilder) checkSkipped() {
-	b.add("SELECT levada.expect(CASE")
+	b.add("SELECT levada.expect(")
+	b.skippedVerdict()
+	b.add(")")
+}
+
+func (b *checkBuilder) skippedVerdict() {
+	b.add("CASE")
 	if b.verb == upsert {
 		b.add(" WHEN ", rowHidden, " THEN ", sqlBlind)
 	}
@@ -88,7 +94,7 @@ func (b *checkBuilder) checkSkipped() {
 		}
 		b.judgeSkipped(b.stored.After, b.changed, gone)
 	}
-	b.add(" END)")
+	b.add(" END")
 }
 
 func (b *checkBuilder) judgeSkippedFresh() {
@@ -97,6 +103,10 @@ func (b *checkBuilder) judgeSkippedFresh() {
 		b.add(sqlBlind) // the rule was never tested, so the trigger has worked for anybody
 	case !b.knowsKey():
 		b.add(sqlSkipped)
+	case b.verb == insert && !b.grants.Compares: // a row that was there may be hidden, whatever has become of it
+		b.add("CASE WHEN ", noRowFound, " THEN ")
+		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
+		b.add(" ELSE '", VerdictUncompared, "' END")
 	default:
 		b.judgeSkipped(b.fresh, b.columns, sqlSkipped)
 	}
@@ -121,9 +131,6 @@ func (b *checkBuilder) judgeSkipped(rule *query.Cond, columns []int, missing str
 	b.add("), ", missing, ")")
 }
 
-// skippedSetting is set once an insert has been skipped beside a hidden row. levada.keep_results reads it.
-const skippedSetting = "'levada.skipped'"
-
 // unlessHidden adds a verdict on the row r that a skipped insert has met, if a trigger has made or changed that for the user,
 // or the user may read it. A verdict on any other row would test a guess at its values, so the insert passes, as in Postgres.
 // The result tells of a hidden row that was there before. It is the same whether or not that changed, which would test a guess too.
@@ -138,7 +145,8 @@ func (b *checkBuilder) unlessHidden(verdict func()) {
 		otherwise = "CASE WHEN " + noteRow(rowLeftAlone) + ne + "'' THEN " + sqlOK + " END"
 		b.add(" WHEN ")
 		b.cond(b.read, b.row)
-		b.add(" THEN true WHEN pg_catalog.set_config(", skippedSetting, ", 'on', true)", ne, "'' THEN ", rowTouched)
+		b.add(" THEN true WHEN ", turnOn(skippedSetting), " THEN ", rowTouched)
+		b.add(" OR ", isOn(trespassedSetting), " AND levada.own(r.xmin)") // an insert that will be omitted may have done its work
 	}
 	b.add(" END THEN ")
 	verdict()

@@ -153,6 +153,9 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 			results = append(results, ids.result(w))
 		}
 	}
+	if how.Compares {
+		t.statements = append(t.statements, endRehearsal(how))
+	}
 	if len(results) > 0 {
 		t.statements = append(t.statements, report(results))
 	}
