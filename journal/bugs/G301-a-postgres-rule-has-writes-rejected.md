@@ -26,3 +26,7 @@ A delete judges the locked row in a statement of its own, and then deletes it wi
 **An insert with a serial key.** An independent tester of the project's records showed that such an insert works in SQL beside a rule `INSTEAD` of inserts, and was rejected.
 It now draws its id from the column's sequence first, so its row can be found and judged afterwards. `TestPostgresMakesAnIDBesideARuleInsteadOfInserts` shows that.
 By the code, it is still rejected if the column does not own its sequence, or the write rule reads a column that the insert leaves out. Postgres refuses the two upserts above in plain SQL as well.
+
+**Any default.** Such an insert now draws the defaults of its whole key, and of each column that its rule reads, and is then checked and run as if it had given them (internal/write/sqlgen/drawn.go).
+That replaces the special case for serial ids, and costs two more statements. `TestDefaultsAreJudgedWhereAnInsertCannotReturnThem` shows it, and that a default which counts is drawn once.
+A column that is generated or set by a trigger cannot be given, so that case is open. To judge the stored row afterwards would let the row, or what its triggers insert, vouch for itself.

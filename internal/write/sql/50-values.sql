@@ -26,6 +26,26 @@ LANGUAGE sql STABLE SET datestyle = ISO SET extra_float_digits = 1 RETURN pg_get
 CREATE OR REPLACE FUNCTION levada.trigger_text(id oid) RETURNS text
 LANGUAGE sql STABLE SET datestyle = ISO SET extra_float_digits = 1 RETURN pg_get_triggerdef(id);
 
+-- draw_default returns the text of what an insert would give a column. It runs in the app's path, as the default would.
+CREATE OR REPLACE FUNCTION levada.draw_default(target regclass, name text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  made pg_catalog.text;
+BEGIN
+  EXECUTE levada.draw_default_sql(target, name) INTO made;
+  RETURN made;
+END $$;
+
+-- default_of returns the expression of a column's default, or of a generated column.
+CREATE OR REPLACE FUNCTION levada.default_of(target regclass, name text) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT coalesce(levada.default_text(adbin, adrelid), levada.default_text(typdefaultbin, 0),
+    CASE WHEN attidentity <> '' THEN format('pg_catalog.nextval(%L::pg_catalog.regclass)', pg_get_serial_sequence(target::text, attname)) END, 'NULL')
+  FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+  WHERE attrelid = target AND attname = name);
+
+CREATE OR REPLACE FUNCTION levada.draw_default_sql(target regclass, name text) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT format('SELECT levada.text_of((%s)::%s)', levada.default_of(target, name), format_type(atttypid, -1))
+  FROM pg_attribute WHERE attrelid = target AND attname = name);
+
 -- rounded returns a value as a column would store it, or as it is if it does not fit: an error would tell a stranger
 -- that no hidden row has ended the check before.
 CREATE OR REPLACE FUNCTION levada.rounded(INOUT value anyelement, target regclass, name text)
@@ -131,11 +151,9 @@ BEGIN
     RETURN;
   END IF;
   FOR needed IN
-    SELECT attname, format_type(atttypid, atttypmod) AS type, coalesce(
-      CASE WHEN packed ? attname THEN quote_ident(attname) END, levada.default_text(adbin, adrelid), levada.default_text(typdefaultbin, 0),
-      CASE WHEN attidentity <> '' THEN format('nextval(%L)', pg_get_serial_sequence(target::text, attname)) END, 'NULL') AS source
-    FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
-      LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    SELECT attname, format_type(atttypid, atttypmod) AS type,
+      CASE WHEN packed ? attname THEN quote_ident(attname) ELSE levada.default_of(target, attname) END AS source
+    FROM pg_catalog.pg_attribute
     WHERE attrelid = target AND attname = ANY(wanted) ORDER BY attgenerated <> ''
   LOOP
     SELECT string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s AS %1$I', attname, format_type(atttypid, atttypmod)), ', ') INTO known

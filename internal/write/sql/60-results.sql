@@ -5,20 +5,10 @@ BEGIN
   PERFORM set_config('levada.ids', concat(current_setting('levada.ids', true), ',', temporary, ':', id), true);
 END $$;
 
--- next_id returns what an insert would give a serial or identity column. It runs in the app's path, as the default would.
-CREATE OR REPLACE FUNCTION levada.next_id(target text, name text) RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE
-  id pg_catalog.int8;
-BEGIN
-  EXECUTE levada.next_id_sql(target, name) INTO id;
-  RETURN id;
-END $$;
-
-CREATE OR REPLACE FUNCTION levada.next_id_sql(target text, name text) RETURNS text LANGUAGE sql STABLE
-RETURN 'SELECT ' || coalesce(
-  (SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-    WHERE adrelid = target::regclass AND attname = name),
-  format('pg_catalog.nextval(%L::pg_catalog.regclass)', pg_get_serial_sequence(target, name)));
+-- next_id returns what an insert would give a serial or identity column.
+DROP FUNCTION IF EXISTS levada.next_id_sql;
+CREATE OR REPLACE FUNCTION levada.next_id(target text, name text) RETURNS bigint LANGUAGE sql
+RETURN levada.draw_default(target::regclass, name)::bigint;
 
 -- real_id fails if no id was noted, as when a trigger has dropped the row.
 CREATE OR REPLACE FUNCTION levada.real_id(temporary text) RETURNS bigint LANGUAGE sql STABLE

@@ -23,6 +23,9 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	if slices.Contains(o.relies.Omitted, o.number) {
 		return append(statements, o.omission())
 	}
+	if whole := o.withDefaults(); whole != nil {
+		statements, o = append(statements, o.statement((*changeBuilder).check), whole.statement((*changeBuilder).draw)), whole
+	}
 	steps := append(make([]func(*changeBuilder), 0, 4), (*changeBuilder).check)
 	if o.mayTrespass() {
 		steps = append(steps, (*changeBuilder).noteBeside)
@@ -32,8 +35,6 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 		steps[0] = (*changeBuilder).updateAtOnce
 	case (o.verb == upsert || o.verb == remove) && slices.Contains(o.relies.Plain, o.table):
 		steps = append(steps, o.plainSteps()...)
-	case o.drawsID():
-		steps = append(steps, (*changeBuilder).drawID, (*changeBuilder).insert)
 	case o.verb == insert:
 		steps = append(o.judgeAhead(steps, insert), (*changeBuilder).insert)
 	case o.verb == upsert:
@@ -55,18 +56,22 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 		steps = append(steps, (*changeBuilder).checkAfter)
 	}
 	for _, step := range steps {
-		b := &changeBuilder{checkBuilder: checkBuilder{rowBuilder: o.newRowBuilder()}}
-		spare := b.borrowText()
-		step(b)
-		first, rest, _ := bytes.Cut(b.text, []byte(" "))
-		sql := string(first) + mark + string(rest)
-		b.returnText(spare)
-		statements = append(statements, Statement{
-			SQL: sql, Args: b.args, Op: o.number, refusals: b.refusals, Upserts: b.upserts, inserts: b.inserts,
-			Table: o.table, Partial: b.partial,
-		})
+		statements = append(statements, o.statement(step))
 	}
 	return statements
+}
+
+func (o *operation) statement(step func(*changeBuilder)) Statement {
+	b := &changeBuilder{checkBuilder: checkBuilder{rowBuilder: o.newRowBuilder()}}
+	spare := b.borrowText()
+	step(b)
+	first, rest, _ := bytes.Cut(b.text, []byte(" "))
+	sql := string(first) + mark + string(rest)
+	b.returnText(spare)
+	return Statement{
+		SQL: sql, Args: b.args, Op: o.number, refusals: b.refusals, Upserts: b.upserts, inserts: b.inserts,
+		Table: o.table, Partial: b.partial,
+	}
 }
 
 func (b *changeBuilder) returning(rule *query.Cond) {
@@ -101,22 +106,18 @@ func (b *changeBuilder) set() {
 func (b *changeBuilder) insertValues() {
 	b.inserts = b.operation
 	b.add("INSERT INTO ", b.name, " AS r ")
-	columns := b.columns
-	if b.drawsID() {
-		columns = append(slices.Clip(columns), b.generated.column)
-	}
-	if len(columns) == 0 {
+	if len(b.columns) == 0 {
 		b.add("DEFAULT VALUES")
 		return
 	}
 	b.add("(")
-	b.list(columns, ", ", b.columnName)
+	b.list(b.columns, ", ", b.columnName)
 	b.add(")")
-	if b.verb == upsert || b.drawsID() {
+	if b.verb == upsert || b.drawsSerial() {
 		b.add(" OVERRIDING SYSTEM VALUE")
 	}
 	b.add(" SELECT ")
-	b.list(columns, ", ", b.value)
+	b.list(b.columns, ", ", b.value)
 }
 
 func (b *changeBuilder) insert() {

@@ -110,7 +110,7 @@ func (b *checkBuilder) checkFresh(unwanted *protocol.Error) {
 func (b *checkBuilder) checkUpsertedFresh() {
 	var serial []row.Cell
 	for _, column := range b.columns {
-		if c := b.table.Columns[column]; c.Serial {
+		if c := b.table.Columns[column]; c.Serial && !slices.Contains(b.drawn, column) {
 			serial = append(serial, row.Cell(c.Name))
 		}
 	}

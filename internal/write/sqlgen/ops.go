@@ -27,7 +27,8 @@ type operation struct {
 	listed  []int    // the given arrays of JSON that are plain lists, which say neither their dimensions nor their JSON nulls
 	unsure  []unsureArray
 
-	generated  *generatedID // of an insert; its column is not among those given
+	generated  *generatedID // of an insert; its column is not among columns, unless it is drawn
+	drawn      []int        // those of columns whose values are their defaults; see drawn.go
 	references []int        // the given columns whose values are temporary ids of earlier operations
 
 	stored query.Permission // for a row that exists: that of an update or of a delete

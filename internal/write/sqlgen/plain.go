@@ -7,24 +7,13 @@ import "slices"
 // upserts and deletes are made of plain statements. Those change no stored row but the one that the check has locked.
 
 // A rule INSTEAD of inserts or updates forbids their RETURNING too. Such a mute change is then judged as one that a trigger has
-// skipped: by the row that has its key afterwards. So an insert must give its key, or draw its id beforehand.
+// skipped: by the row that has its key afterwards. So an insert must give its key, or draw it (drawn.go).
 func (o *operation) mute() bool {
 	return o.verb != remove && slices.Contains(o.relies.Mute, o.table)
 }
 
-// drawsID reports whether an insert works out its id's default itself, since no RETURNING can tell it.
-func (o *operation) drawsID() bool { return o.generated != nil && o.mute() }
-
 // knowsKey reports whether the operation's row can be looked for even if no RETURNING has run.
-func (o *operation) knowsKey() bool {
-	return !slices.ContainsFunc(o.table.Key, func(column int) bool { return o.lacks(column) && !(o.drawsID() && o.generates(column)) })
-}
-
-func (b *changeBuilder) drawID() {
-	b.partial = true
-	b.add("SELECT NULL, levada.note_id(", b.arg(b.generated.temporary), ", levada.next_id(",
-		b.arg([]byte(b.name)), ", ", b.arg([]byte(b.table.Columns[b.generated.column].Name)), "))")
-}
+func (o *operation) knowsKey() bool { return !slices.ContainsFunc(o.table.Key, o.lacks) }
 
 func (b *changeBuilder) weighStored() {
 	b.partial = true

@@ -31,8 +31,10 @@ func (o *operation) newRowBuilder() rowBuilder {
 func (b *rowBuilder) value(column int) string {
 	if b.given[column] == "" {
 		var arg string
-		if b.generates(column) { // only after the insert
+		if b.generates(column) { // only once its id has been noted
 			arg = b.arg(b.generated.temporary)
+		} else if slices.Contains(b.drawn, column) {
+			arg = b.drawnValue(column)
 		} else {
 			arg = b.arg(b.values[slices.Index(b.columns, column)])
 		}
