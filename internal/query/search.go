@@ -63,8 +63,6 @@ func (needlesOf) Append(dst []byte, run row.Row) ([]byte, error) {
 	text := run.Cell(0)
 	if len(text) > MaxSearch {
 		return dst, fmt.Errorf("%w: the text of a search is over %d bytes", ErrShape, MaxSearch)
-	} else if letter := words.Unsearchable(text); letter != nil {
-		return dst, fmt.Errorf("the text of a search has %q, which cannot be searched by words: use ilike", letter)
 	}
 	return appendCells(dst, words.Needles(text)), nil
 }

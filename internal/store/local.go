@@ -203,7 +203,7 @@ func moveIndex(x *row.Index, to *row.Table) *row.Index {
 
 // localID hashes everything that the bytes of a side file depend on, apart from its run.
 func localID(l run.Local) uint64 {
-	const formatVersion = 5
+	const formatVersion = 6
 	x, hash := l.Index, xxhash.New()
 	describe := func(values ...any) { _ = json.NewEncoder(hash).Encode(values) } // none of these can fail
 	describe(formatVersion, l.Trigram, l.Words, x.Table.Name, x.Table.Birth)

@@ -3,7 +3,7 @@
 //
 // The classes of characters are fixed ranges and not Unicode's categories, because those differ between the versions of
 // Unicode that Go, each browser and Postgres have. For the same reason, the few blocks that still gain cases and
-// decompositions are left as they are, so each of their letters matches only itself.
+// decompositions are not decomposed, and are lowercased by a fixed table.
 //
 // Any goroutine may use the package.
 package words
@@ -25,13 +25,16 @@ import (
 
 const (
 	// separators are spaces, punctuation, symbols and emoji.
-	separators = "[\x00-/:-@[-`{-\u00ac\u00ae-\u00bf\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368" +
-		"\u2000-\u2bff\u2e00-\u303f\u30fb\ua700-\ua721\ufe00-\ufe6f" +
+	separators = "[\x00-/:-@[-`{-\u00a9\u00ab\u00ac\u00ae-\u00b4\u00b6-\u00b9\u00bb-\u00bf" +
+		"\u00d7\u00f7\u0589\u05be\u060c\u061b\u061f\u06d4\u0964\u0965\u1361-\u1368" +
+		"\u2000-\u2070\u2072-\u207e\u2080-\u208f\u209d-\u2101\u2116-\u2118\u211e-\u2123\u2139-\u213b\u214a-\u214d" +
+		"\u214f-\u215f\u2189-\u2bff\u2e00-\u2e7f\u2fe0-\u3004\u3008-\u3020\u302a-\u3030\u303d-\u303f\u30fb" +
+		"\ua700-\ua716\ua720\ua721\ufe00-\ufe6f" +
 		"\U0001cc00-\U0001d3ff\U0001d800-\U0001deff\U0001e95e-\U0001edff\U0001eebc-\U0001ffff]+"
-	// rare are the letters that are neither decomposed nor lowercased.
+	// rare are the letters that are not decomposed, and are lowercased only by rareCapitals.
 	rare = "[\u1c80-\u1c8f\ua7cb-\ua7ff\U00010000-\U0001cbff\U0001df00-\U0001e8ff\U0001ee00-\U0001eebb" +
 		"\U0002f800-\U0002ffff]"
-	// signs are the letters among the separators that serve as symbols, such as µ, Ⅳ, 々 and the radicals of Chinese.
+	// signs are letters that serve as symbols, such as µ, Ⅳ, 々 and the radicals of Chinese. Each is a word.
 	signs = "[\u00aa\u00b5\u00ba\u2071\u207f\u2090-\u209c\u2102-\u2115\u2119-\u211d\u2124-\u2138\u213c-\u2149\u214e\u2160-\u2188" +
 		"\u2e80-\u2fdf\u3005-\u3007\u3021-\u3029\u3031-\u303c\ua717-\ua71f]"
 	// accents are ignored. They include the vowel points of Hebrew and Arabic, and the soft hyphen.
@@ -43,6 +46,23 @@ const (
 // respelled lists the letters that Unicode does not decompose, each with the plain ones that people type for it.
 var respelled = []string{
 	"ß", "ss", "æ", "ae", "œ", "oe", "ð", "d", "đ", "d", "ħ", "h", "ı", "i", "ł", "l", "ø", "o", "ς", "σ",
+}
+
+// rareCapitals has runs of capitals, as of Unicode 17, each with the distance to its small letters.
+var rareCapitals = []struct{ first, last, step, distance rune }{
+	{0x1c89, 0x1c89, 1, 1}, {0xa7cb, 0xa7cb, 1, -42343}, {0xa7cc, 0xa7da, 2, 1}, {0xa7dc, 0xa7dc, 1, -42561},
+	{0xa7f5, 0xa7f5, 1, 1}, {0x10400, 0x10427, 1, 40}, {0x104b0, 0x104d3, 1, 40}, {0x10570, 0x10595, 1, 39},
+	{0x10c80, 0x10cb2, 1, 64}, {0x10d50, 0x10d65, 1, 32}, {0x118a0, 0x118bf, 1, 32}, {0x16e40, 0x16e5f, 1, 32},
+	{0x16ea0, 0x16eb8, 1, 27},
+}
+
+func lowerRare(c rune) rune {
+	for _, run := range rareCapitals {
+		if run.first <= c && c <= run.last && (c-run.first)%run.step == 0 {
+			return c + run.distance
+		}
+	}
+	return c
 }
 
 // folder has what each character stands for in a word. A space stands for the end of a word.
@@ -71,8 +91,10 @@ func (f *folder) fold(c rune) string {
 		page.folds = new([256]string)
 		for i := range page.folds {
 			text := string(c&^0xff + rune(i))
-			if !f.rare.MatchString(text) {
-				text = norm.NFKD.String(f.separators.ReplaceAllString(text, " "))
+			if f.rare.MatchString(text) {
+				text = strings.Map(lowerRare, text)
+			} else {
+				text = norm.NFKD.String(f.signs.ReplaceAllString(f.separators.ReplaceAllString(text, " "), " $0 "))
 				text = f.respell.Replace(f.accents.ReplaceAllString(strings.ToLower(text), ""))
 			}
 			page.folds[i] = f.separators.ReplaceAllString(f.ideographs.ReplaceAllString(text, " $0 "), " ")
@@ -148,15 +170,6 @@ func (l List) Starts(yield func([]byte) bool) {
 	for rest := l[1:]; len(rest) > 0 && yield(rest); {
 		rest = rest[bytes.IndexByte(rest, ' ')+1:]
 	}
-}
-
-// Unsearchable returns a sign of a search that has no words, and so would find every row; or else nil. Beside a word a
-// sign is a separator, so that "佐々木" and "10µm" can be found.
-func Unsearchable(search []byte) []byte {
-	if len(Needles(search)) > 0 {
-		return nil
-	}
-	return loaded().signs.Find(search)
 }
 
 // Needles returns what a List must contain, byte for byte, to match a search. For "Quick bro" they are " quick " and

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"unicode"
 	"unicode/utf16"
 )
 
@@ -22,6 +23,15 @@ func TestEveryCharacterIsSplitAsClientsSplitIt(t *testing.T) {
 	want, err := os.ReadFile("../../../testdata/words.sha256")
 	if got := fmt.Sprintf("%x\n", digest.Sum(nil)); err != nil || got != string(want) {
 		t.Errorf("the words have the digest %s, and not %s (%v)", got, want, err)
+	}
+}
+
+func TestNoLetterIsToldFromItsOtherCase(t *testing.T) {
+	for c := range rune(0x31000) {
+		capital, small := List(nil).Append([]byte(string(c))), List(nil).Append([]byte(string(unicode.ToLower(c))))
+		if string(capital) != string(small) {
+			t.Errorf("%U has the words %q, and its small letter has %q", c, capital, small)
+		}
 	}
 }
 

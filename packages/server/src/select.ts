@@ -240,9 +240,11 @@ class Compiler {
     let has = `concat(' ', concat_ws(' ', ${columns.map((column) => rows.column(column)).join(", ")}), ' ') COLLATE "C"`;
     const runs = pattern(new RegExp(`([^${words.rare.source.slice(1)}*)(${words.rare.source}*)`, "u"));
     const plain = `translate(normalize(${replace("run[1]", /[^ -~]/, "\\&\u034f")}, NFKD), ${text(capitals)}, ${text(smalls)})`;
+    const rare = `translate(run[2], ${foldRare(needles.join("")).map(text).join(", ")})`;
+    has = replace(has, words.signs, " \\& ");
     has = `regexp_matches(${replace(has, words.separators, " ")}, ${runs}, 'g') WITH ORDINALITY runs(run, place)`;
     has = replace(
-      `(SELECT string_agg(${plain} || run[2], '' ORDER BY place) FROM ${has}) COLLATE "C"`,
+      `(SELECT string_agg(${plain} || ${rare}, '' ORDER BY place) FROM ${has}) COLLATE "C"`,
       words.accents,
       "",
     );
@@ -346,14 +348,19 @@ class Compiler {
 const lower = (character: string) => String.fromCodePoint(character.toLowerCase().codePointAt(0)!);
 
 const lastCased = 0x1ffff;
-let capitals: [capital: string, small: string][] | undefined;
 
-/** Lists the capitals of a text's letters, because Postgres's `lower` depends on the locale. */
-function fold(text: string): [from: string, to: string] {
-  capitals ??= Array.from({ length: lastCased }, (_, point) => String.fromCodePoint(point))
-    .filter((character) => lower(character) !== character)
-    .map((capital) => [capital, lower(capital)]);
-  const pattern = Array.from(text, lower).join("");
-  const pairs = capitals.filter(([, small]) => pattern.includes(small));
-  return [pairs.map((pair) => pair[0]).join(""), pairs.map((pair) => pair[1]).join("")];
+/** Makes a function that lists the capitals of a text's letters, because Postgres's `lower` depends on the locale. */
+function folding(lower: (character: string) => string): (text: string) => [from: string, to: string] {
+  let capitals: [capital: string, small: string][] | undefined;
+  return (text) => {
+    capitals ??= Array.from({ length: lastCased }, (_, point) => String.fromCodePoint(point))
+      .filter((character) => lower(character) !== character)
+      .map((capital) => [capital, lower(capital)]);
+    const pattern = Array.from(text, lower).join("");
+    const pairs = capitals.filter(([, small]) => pattern.includes(small));
+    return [pairs.map((pair) => pair[0]).join(""), pairs.map((pair) => pair[1]).join("")];
+  };
 }
+
+const fold = folding(lower);
+const foldRare = folding(words.lowerRare);
