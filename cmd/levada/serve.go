@@ -128,11 +128,11 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	// every user. See journal/534-declared-queries.md.
 	flags.BoolVar(&options.AnyQuery, "any-query", false,
 		"serve queries that are not declared; only for users whom you trust (docs/security.md)")
-	// This saves the node 2 ms for a first load of 387 KB, and keeps a patch's length from telling what its rows have
-	// in common. It is off because that load is then 217 KB longer, which by calculation is 170 ms and a round trip at
-	// 10 Mbit/s. Turn it on if rows hold short secrets beside text that other users write (docs/security.md). See
-	// journal/554-compressing-large-patches.md.
-	flags.BoolVar(&options.NoCompression, "no-compression", false, "send large patches as they are")
+	// Compression shortens a first load of 387 KB by 217 KB, which by calculation is 170 ms and a round trip at 10 Mbit/s.
+	// It is off because a patch's length then tells what its rows have in common. Turn it on if no row holds a short
+	// secret beside text that other users write (docs/security.md). See journal/bugs/N29-a-patchs-length-told-a-secret.md.
+	flags.BoolVar(&options.NoCompression, "no-compression", true,
+		"send large patches as they are; give =false to compress them, after reading docs/security.md")
 	// This keeps the tailer's work off the node: about 0.25 cores on the node that holds the slot, and 0.03 on one that
 	// stands by, at 3,000 commits a second. It is off because some process must read the slot. Turn it on if you run
 	// levada tailer on its own. See journal/022-standing-by.md.

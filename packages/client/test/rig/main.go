@@ -113,6 +113,7 @@ func (r *rig) start(ctx context.Context, q request) (started map[string]any, err
 	}
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: q.Binary, Config: q.Config, Nodes: q.Nodes, CarriedLog: q.Equal, LogServers: apart, Tailers: apart,
+		Tune: func(p *devcluster.Process) { p.Env = append(p.Env, "LEVADA_NO_COMPRESSION=false") },
 		Prepare: func(ctx context.Context, url string) error {
 			_, err := sql(ctx, url, q.SQL)
 			return err
