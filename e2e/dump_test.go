@@ -169,6 +169,26 @@ func TestANodeWithAnEmptyFolderSyncsNoColumnThatARestoreBringsBack(t *testing.T)
 	}
 }
 
+func TestARestoredTableThatNoCopyHasStaysClosedUntilItHasAList(t *testing.T) {
+	t.Parallel()
+	w := start(t, openTables("CREATE TABLE person (id int PRIMARY KEY)", "person"), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	marks, people := u.complete(`{"from": "mark"}`, nil), u.complete(`{"from": "person"}`, nil)
+	w.exec("DROP TABLE person")
+	u.refused(people, protocol.Migrating, "levada apply")
+	w.must(w.Nodes[0].Stop())
+	w.restore(dropLevada + `CREATE TABLE person (id int PRIMARY KEY, reset_token text);
+		INSERT INTO person VALUES (1, 'secret'); INSERT INTO mark VALUES (2, 0)`)
+	w.resume("--wait=0")
+	w.restart(w.Nodes[0])
+	u.agree(marks, "SELECT id, n FROM mark ORDER BY id")
+	u.refused(u.open(`{"from": "person", "limit": 1}`, nil), protocol.Migrating, "levada apply")
+
+	w.writeFile(openTables("", `"person": {"columns": ["id"]}`))
+	w.levada("apply", "--upstream", w.Upstream).want(0)
+	u.agree(people, "SELECT id FROM person")
+}
+
 func TestARestoreWithoutTheSchemaLevadaSyncsNoExcludedColumnUnderItsOldName(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.but(`"columns": ["id", "team", "balance"]`, `"exclude": ["pin"]`), devcluster.Options{})

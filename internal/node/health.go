@@ -195,7 +195,7 @@ func (n *Node) watchHealth(ctx context.Context) error {
 		mine := balance.Vitals{
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
 			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
-			PostgresLost: n.writer.Trouble().PostgresLost, LogLost: n.logLost(),
+			PostgresLost: n.writer.Trouble().Unwritable(state.Behind), LogLost: n.logLost(),
 			Outdated: n.follower.Outdated(), Repairing: n.follower.Repairing(),
 			Version: state.Version, GapEnd: n.follower.GapEnd(),
 		}

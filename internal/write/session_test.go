@@ -44,6 +44,23 @@ func TestARowWriteDoesNotOutliveItsSession(t *testing.T) {
 	f.want("SELECT (last, rejected, (SELECT count(*) FROM notice)) FROM levada.ledger", "(1,[],2)")
 }
 
+func TestASessionWhoseRowIsReplacedHasNotEnded(t *testing.T) {
+	f := newFixture(t)
+	w, moving := f.node(Config{}), pgtest.Connect(t, f.url)
+	if _, err := moving.Exec(t.Context(), "BEGIN; DELETE FROM member WHERE person = 1; INSERT INTO member VALUES (9, 1)"); err != nil {
+		t.Fatal(err)
+	}
+	told := make(chan *protocol.Error, 1)
+	go func() { told <- w.JudgeSession(t.Context(), Socket{Schema: sessionRuled}, personOne) }()
+	f.until("the test waits", func() bool { return len(told) > 0 || f.value("SELECT bool_or(NOT granted) FROM pg_locks") == "true" })
+	if _, err := moving.Exec(t.Context(), "COMMIT"); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-told; *got != *protocol.SessionUnseen() {
+		t.Errorf("a user who has had a session at every commit is told %v", got)
+	}
+}
+
 func TestAClaimTestsTheSessionAndKeepsIt(t *testing.T) {
 	f := newFixture(t)
 	call, err := f.node(Config{}).sessionCall(t.Context(), pending{claims: personOne, schema: sessionRuled}, false)

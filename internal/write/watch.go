@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 const (
@@ -25,9 +27,16 @@ const (
 // Trouble is what holds up a node's writes.
 type Trouble struct {
 	PostgresLost time.Duration `json:"postgres_lost_ns"`     // since it last answered; under a second is normal
+	Elsewhere    time.Duration `json:"-"`                    // for how long it has answered in another history than the node's
 	LongestWait  time.Duration `json:"longest_wait_ns"`      // of the writes that are being tried
 	Write        string        `json:"write,omitempty"`      // names the one that has waited longest
 	LastError    string        `json:"last_error,omitempty"` // of that one
+}
+
+// Unwritable returns for how long a node that is so far behind has been unable to write. A server of another history counts
+// only while the node's own goes on committing. Otherwise that server is the next one, which the node is about to follow.
+func (t Trouble) Unwritable(behind time.Duration) time.Duration {
+	return max(t.PostgresLost, t.Elsewhere-behind)
 }
 
 // watchdog asks Postgres twice a second whether it is there, on a connection of its own, and ends the pool's
@@ -44,6 +53,7 @@ type watchdog struct {
 
 	mu       sync.Mutex
 	answered time.Time
+	strayed  time.Time // since when each new connection has led to another history than the node's, or zero
 	inFlight map[*flight]struct{}
 	requests map[*request]struct{}
 	waiting  map[*wait]struct{}
@@ -138,6 +148,9 @@ func (w *Writer) Trouble() Trouble {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := Trouble{PostgresLost: time.Since(d.answered)}
+	if !d.strayed.IsZero() {
+		t.Elsewhere = time.Since(d.strayed)
+	}
 	var longest *wait
 	for write := range d.waiting {
 		if longest == nil || write.began.Before(longest.began) {
@@ -177,6 +190,9 @@ func (d *watchdog) run(ctx context.Context) {
 }
 
 func (d *watchdog) probe(ctx context.Context) {
+	if !locked(d, &d.strayed).IsZero() {
+		d.disconnect() // the address may lead to the right server by now
+	}
 	suspects := olderThan(d, d.inFlight, suspectAfter)
 	waits, err := d.waitsOf(ctx, suspects)
 	if _, refused := errors.AsType[*pgconn.PgError](err); refused || ctx.Err() != nil {
@@ -228,7 +244,26 @@ func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][
 			return nil, err
 		}
 		d.conn = conn
+		rows, err := d.ask(ctx, "SELECT "+upstream.HistorySQL, nil)
+		if err != nil {
+			return nil, err
+		}
+		d.noteHistory(d.history == 0 || string(rows[0][0]) == strconv.FormatUint(d.history, 10))
 	}
+	return d.ask(ctx, sql, args)
+}
+
+func (d *watchdog) noteHistory(isNodes bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if isNodes {
+		d.strayed = time.Time{}
+	} else if d.strayed.IsZero() {
+		d.strayed = time.Now()
+	}
+}
+
+func (d *watchdog) ask(ctx context.Context, sql string, args [][]byte) ([][][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	result := d.conn.ExecParams(ctx, sql, args, nil, nil, nil).Read()

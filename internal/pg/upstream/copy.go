@@ -15,7 +15,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
@@ -133,7 +132,8 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	defer hangUp(control.conn)
-	if _, err := c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
+	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch)
+	if err != nil {
 		return 0, err
 	}
 	exporter, err := c.db.connector.connectReplication(ctx, "copy", copySettings)
@@ -157,11 +157,10 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if _, err := control.commit(ctx, barrierPrefix); err != nil {
 		return 0, err
 	}
-	if err := failover.Await(ctx, control.conn, c.db.FailoverMayLoseWrites, uint64(position), failover.Forever); err != nil {
+	if err := awaitUnlessMoved(ctx, c.db, control.conn, e.history, uint64(position)); err != nil {
 		return 0, err
 	}
-	e, err := c.db.checkEpoch(ctx, control.conn, c.epoch)
-	if err != nil {
+	if e, err = c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
 	if base := c.options.Base; base != nil && base.History != e.history {

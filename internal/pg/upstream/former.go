@@ -65,7 +65,7 @@ func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, er
 	if err != nil {
 		return 0, err
 	}
-	return e.walEnd, failover.Await(ctx, control.conn, db.FailoverMayLoseWrites, position, failover.Forever)
+	return e.walEnd, awaitUnlessMoved(ctx, db, control.conn, e.history, position)
 }
 
 // dropLeftSlots keeps dropping the slot that a former primary still has as a standby, wherever the URL leads to one. That

@@ -3,7 +3,6 @@ package upstream
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -152,26 +151,8 @@ func (g *guard) followStandbys(ctx context.Context) error {
 	return err
 }
 
-// errMoved ends a Tail, so that the next one reads the server that new connections reach.
-var errMoved = errors.New("the upstream's address now leads to another Postgres server")
-
-// watchAddress notices that the database's name has moved to a new primary while the old one runs on.
 func (g *guard) watchAddress(ctx context.Context) error {
-	return repeat(ctx, addressInterval, func() error {
-		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
-		defer cancel()
-		conn, err := g.db.connector.connect(ctx, "control", nil)
-		if err != nil {
-			return nil // which shows no other server
-		}
-		defer hangUp(conn)
-		var history uint64
-		err = conn.QueryRow(ctx, "select "+HistorySQL).Scan(&history)
-		if err != nil || history == g.epoch.history {
-			return nil
-		}
-		return errMoved
-	})
+	return g.db.connector.watchAddress(ctx, g.epoch.history)
 }
 
 // awaitStandbys returns once a failover could not take the version back.

@@ -63,7 +63,7 @@ const doubtColumnsSQL = `with told as (update levada.seal set blind = false wher
 	select levada.renote(name, '{}', false) from levada.synced where ` + blindSQL
 
 // RecallColumns takes the schema of a node's copy. If that has a closed table, it is of the former installation. Each
-// column that the copy lacks then waits, and the tables are opened.
+// column that the copy lacks then waits, and the table is opened. A table that the copy lacks stays closed.
 func RecallColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {
 	columns := map[string][]string{}
 	for _, t := range had.Tables { // a table that is being backfilled is there twice
@@ -79,7 +79,7 @@ func RecallColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {
 			opened as (
 				update levada.synced s set note = note - 'blind' || case when unknown = '{}' then '{}'
 					else jsonb_build_object('guarded', true, 'admitted', (note->'admitted') - unknown) end
-				from closed c where c.name = s.name and `+blindSQL+` and $1 ?| array(select name from closed) returning s.name)
+				from closed c where c.name = s.name and `+blindSQL+` and $1 ? s.name returning s.name)
 			select array(table opened)`, columns).Scan(&opened)
 		if err == nil && len(opened) > 0 {
 			_, err = tx.Exec(ctx, `with ended as (insert into levada.ended (reason) values ('a node has said which columns were synced'))

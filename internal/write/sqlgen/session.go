@@ -88,7 +88,11 @@ func (p *Policy) SessionTest(claims query.Values) (*SessionTest, error) {
 		b.add("SELECT ")
 	}
 	start := string(b.text)
+	b.add("CASE WHEN ")
 	b.lockingCond(rule, subject{})
+	b.add(" THEN true WHEN ") // as in whenGranted, another row may have come in the place of one that has just gone
+	b.cond(rule, subject{})
+	b.add(" THEN levada.wait_for_session() IS NULL END")
 	test.Text = patternEscapes.Replace(string(b.text))
 	if end := len(b.text); escapesLocks(rule) {
 		b.cond(rule, subject{})
