@@ -1,11 +1,16 @@
-# DV11. In a browser, a queue delays the purge of revoked rows (open)
+# DV11. In a browser, a queue delayed the purge of revoked rows
 
-**Found by.** The developer of the fix for [DV8](DV8-a-rewrite-filled-the-disk.md), which causes it.
+**Found by.** The developer of the fix for [DV8](DV8-a-rewrite-filled-the-disk.md), which caused it.
 
-**How it shows.** A revoked row leaves every query at once. If the browser then stays offline with a queued write, the row stays in storage beyond the promised hour.
+**How it showed.** A revoked row left every query at once. If the browser then stayed offline with a queued write, the row stayed in storage beyond the promised hour.
 
-**Cause.** The purge writes all rows anew. That can fill the disk and cost the queue, so it waits for the queue.
+**Cause.** The purge wrote all rows anew. That can fill the disk and cost the queue, so it waited for the queue.
 
-**Why it is open.** Deleting all stored rows needs no room, but leaves an offline app with none. A purge that needs little room would have to store the rows in small records, which was not tried.
+**Fix.** IndexedDB now keeps rows in records of 256 KiB, under fractions of their commit's number, which earlier releases read as they are. Beside a queue, each record that has a departed row is rewritten in a transaction of its own.
+The oldest comes first, so the log gives the same rows after every step. A tab that is behind and meets a purged record reads the log from its start.
 
-**Test.** packages/client/test/purge.known.ts, which is expected to fail.
+**Tests.** packages/client/test/purge.test.ts. DV8's case, with 4 MB free on a real disk, still keeps its queue.
+
+**Cost.** A purge reads the stored rows once more. A long record, from an earlier release or from a driver without `fractionalKeys`, is deleted before its rows are stored again. A page that ends between those two transactions has to sync its rows anew.
+
+**What was not chosen.** Deleting all rows before every rewrite needs no short records, but would run that risk at every purge.

@@ -2,7 +2,7 @@
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
-import { dropRows } from "../src/storage/records.ts";
+import { dropRows } from "../src/storage/log.ts";
 import { faultyDisk } from "./disk.ts";
 import { webLocks } from "./locks.ts";
 import { startRig, tokenFor, type Rig } from "./rig.ts";

@@ -20,13 +20,14 @@ test("the leader stores the rows again that a tab in memory has deleted", async 
   await expect.poll(() => db.prepare("SELECT 1 FROM levada WHERE value LIKE '%issue 29%'").all()).toHaveLength(1);
 });
 
-test("a browser's rows are not written a second time while it has a queue", async () => {
+test("a browser that has a queue purges a row without writing the others a second time", async () => {
   fakeLocks();
   const db = new DatabaseSync(":memory:");
   const newTab = fullDevice({}, db);
   const base = () => db.prepare("SELECT min(key) AS key FROM levada WHERE store = 'log'").get().key;
   const first = newTab();
   await first.preload(queries(schema).issue).complete;
+  await first.update("issue", { id: 229, title: "a secret" }).outcome;
   await first.delete("issue", { id: 229 }).outcome;
   first.setOffline(true);
   await first.update("issue", { id: 110, title: "queued" }).queued;
@@ -38,8 +39,7 @@ test("a browser's rows are not written a second time while it has a queue", asyn
   await expect.poll(() => next.status.current.connection).toBe("offline");
   await next.update("issue", { id: 110, title: "queued too" }).queued;
   expect(base()).toBe(before);
-  next.setOffline(false);
-  await expect.poll(base).not.toBe(before);
+  expect(db.prepare("SELECT 1 FROM levada WHERE value LIKE '%a secret%'").all()).toEqual([]);
 });
 
 test("a tab with no listener leaves another tab's rejection to the next page", async () => {

@@ -1,6 +1,6 @@
 /** The schema as a node describes it, by which rows are laid out, and how it compares with the app's. */
 import type { ColumnSchema, ColumnType, Schema } from "../query/schema.ts";
-import type { Bytes } from "./bytes.ts";
+import { Reader, cell, type Bytes } from "./bytes.ts";
 import { learnLetters } from "./equality.ts";
 
 export interface TableLayout {
@@ -53,6 +53,13 @@ export function parseLayout(layout: string): readonly TableLayout[] {
   const { tables, letters } = JSON.parse(layout);
   learnLetters(letters);
   return [...tables, aggregates];
+}
+
+/** The cells of a row's key. */
+export function keyCells({ key }: TableLayout, row: Bytes): Bytes {
+  let cells = "";
+  for (const column of key) cells += cell(new Reader(row).cell(column));
+  return cells;
 }
 
 /** A layout for showing writes on a device that has never reached a node. */

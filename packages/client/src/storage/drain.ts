@@ -10,7 +10,8 @@
 import { attempt } from "../attempt.ts";
 import { cleared, type Device } from "./device.ts";
 import type { StorageTransaction } from "./driver.ts";
-import { dropRows, putState, readQueue, readState } from "./records.ts";
+import { dropRows } from "./log.ts";
+import { putState, readQueue, readState } from "./records.ts";
 import { inMemory, type Commit, type GroupState, type News, type Request, type Settlement } from "./storage.ts";
 
 /** This tab cannot send the rest of the queue, however long it waits: another tab has taken it on, or the group's id is void. */

@@ -48,6 +48,8 @@ export interface StorageDatabase {
  * cannot be read may be given as `null`.
  */
 export interface StorageTransaction {
+  /** Set it if a key of `log` may be any positive number. The client then stores rows in short records. */
+  readonly fractionalKeys?: boolean;
   /** Gives `undefined` if there is no such record. */
   get(store: StoreName, key: string): Promise<unknown>;
   /** Gives the records with `after < key <= upTo`, in the order of their keys. */

@@ -5,7 +5,8 @@
 import { cleared, isFull, newDevice, type Device } from "./device.ts";
 import { drain } from "./drain.ts";
 import type { StorageDriver } from "./driver.ts";
-import { dropReserve, dropRows, markTold, readPreview, readQueue, readState, takeReserve } from "./records.ts";
+import { dropRows, purge } from "./log.ts";
+import { dropReserve, markTold, readPreview, readQueue, readState, takeReserve } from "./records.ts";
 import {
   firstState,
   inMemory,
@@ -111,6 +112,10 @@ export function newHome(
     let error: unknown;
     try {
       if (home.where === "device") {
+        if (commit?.purges) {
+          commit.purges = false; // a commit that is refused is offered again each second
+          await purge(device!.run).catch(() => (commit.state.residue = true));
+        }
         if (adds.length > 0 || given) {
           news = await add(request).catch((refusal) => void (error = refusal ?? "no reason"));
           request = { ...request, adds: [], given: undefined, look: true };

@@ -185,6 +185,7 @@ function errorOf({ error }: IDBTransaction) {
 
 function operations(tx: IDBTransaction): StorageTransaction {
   return {
+    fractionalKeys: true,
     get: (store, key) => result(tx.objectStore(store).get(key)),
     async range(store, after, upTo) {
       if (after >= upTo) return [];

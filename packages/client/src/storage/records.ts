@@ -5,8 +5,8 @@
 import { attempt } from "../attempt.ts";
 import { withSpan } from "../write/ids.ts";
 import { hash } from "../replica/bytes.ts";
-import type { Change } from "../replica/layout.ts";
 import type { StorageTransaction } from "./driver.ts";
+import { END, dropRows, putEntry, readLog } from "./log.ts";
 import {
   OUTCOMES_KEPT,
   firstState,
@@ -18,12 +18,9 @@ import {
   type Settlement,
 } from "./storage.ts";
 
-/** The log's record under this key is the preview. So whatever deletes the rows deletes that too, also in earlier releases. */
-const END = Number.MAX_SAFE_INTEGER;
 /** Room that a device takes once it has a queue, and gives back when it is full, to store what sending that queue needs. */
 const RESERVE_BYTES = 128 << 10;
 
-export const dropRows = (tx: StorageTransaction) => tx.delete("log", 0, END);
 /** Its key in `meta` is a number, since a driver deletes only by number. */
 export const dropReserve = (tx: StorageTransaction) => tx.delete("meta", 0, 1);
 
@@ -32,13 +29,6 @@ export async function takeReserve(tx: StorageTransaction): Promise<void> {
   let noise = ""; // browsers compress what they store
   while (noise.length < RESERVE_BYTES) noise += Math.random().toString(36);
   tx.put("meta", 1, noise);
-}
-
-/** Stored under its number. One with a snapshot, or whose first change is a reset, is the first in the log. */
-interface LogEntry {
-  readonly commit: number;
-  readonly changes: readonly Change[];
-  readonly snapshot: Change | undefined;
 }
 
 /** It does not depend on the order of fields, which a driver need not keep. */
@@ -149,17 +139,16 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
 }
 
 async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
-  const [stored, counter, log, writes, given, queries] = await Promise.all([
+  const [stored, counter, changes, writes, given, queries] = await Promise.all([
     tx.get("meta", "state"),
     tx.get("meta", "last"),
-    tx.range("log", seen.commits, END - 1),
+    readLog(tx, seen.commits),
     tx.range("writes", seen.last, END),
     tx.get("meta", "given"),
     wantQueries && tx.get("meta", "queries"),
   ]);
-  const entries = log.map(([, entry]) => entry as LogEntry);
   const sound = isState(stored);
-  const damaged = !sound && (stored !== undefined || entries.length > 0 || seen.commits > 0);
+  const damaged = !sound && (stored !== undefined || changes.length > 0 || seen.commits > 0);
   const last = Math.max(Number(counter) || 0, writes.at(-1)?.[0] ?? 0, seen.last, sound ? stored.settled : 0);
   // Without the client's id, no pending write can safely be sent again.
   const state = sound ? stored : { ...firstState, sent: damaged ? last : 0 };
@@ -188,9 +177,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   return {
     state,
     gone,
-    changes: sound
-      ? entries.flatMap((e) => (e?.snapshot && e.commit !== seen.commits + 1 ? e.snapshot : e?.changes))
-      : [],
+    changes: sound ? changes : [],
     outcomes,
     untold,
     writes: pending,
@@ -210,9 +197,7 @@ function write({ jsonOf }: Request, commit: Commit, settledBefore: number, tx: S
   putState(tx, state);
   if (commit.queries) tx.put("meta", "queries", commit.queries);
   if (snapshot || changes[0]?.layout) dropRows(tx);
-  if (snapshot || changes.length > 0) {
-    tx.put("log", state.commits, { commit: state.commits, changes, snapshot } satisfies LogEntry);
-  }
+  if (snapshot || changes.length > 0) putEntry(tx, { commit: state.commits, changes, snapshot });
   if (commit.preview) tx.put("log", END, { changes: [], preview: commit.preview });
   if (state.settled <= settledBefore) return;
   // An outcome takes its write's place, so no tab and no reload can find one without the other having gone.

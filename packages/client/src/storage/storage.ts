@@ -99,6 +99,8 @@ export interface Commit {
   readonly changes: readonly Change[];
   /** All rows after the changes, to take the place of the log. */
   readonly snapshot: Change | undefined;
+  /** Departed rows are first to be purged from the log. */
+  purges?: boolean;
   /** Those rows after the changes that the leader shows, if they are to be stored anew. */
   readonly preview?: Preview | undefined;
   /** Of the writes that the state newly settles; the others were saved, and have nothing more to tell. */

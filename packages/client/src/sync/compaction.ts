@@ -27,12 +27,17 @@ export function newCompaction(state: GroupState, commit: () => void) {
   let previewDue = true;
   let previewTimer: typeof timer;
 
-  function beginLog(): void {
+  function clearResidue(): void {
     compaction.stop();
-    state.preview = undefined; // it goes with the log
+    state.preview = undefined; // it may have departed rows too
     previewDue = true;
+    state.residue = overdue = false;
+  }
+
+  function beginLog(): void {
+    clearResidue();
     state.logCost = 0;
-    state.residue = demanded = overdue = false;
+    demanded = false;
   }
 
   function outdatesPreview({ deletes, puts }: Change): boolean {
@@ -45,6 +50,13 @@ export function newCompaction(state: GroupState, commit: () => void) {
     demand(): void {
       demanded = true;
       commit();
+    },
+
+    /** Whether a commit is to purge the log in place, for want of a snapshot. To be called before `snapshotFor`. */
+    purges(queueAtRisk: boolean): boolean {
+      if (!overdue || !queueAtRisk) return false;
+      clearResidue();
+      return true;
     },
 
     /**

@@ -3,9 +3,9 @@
  * patch before anything else sees it, and tells a node what the replica holds.
  */
 import { attempt } from "../attempt.ts";
-import { Reader, cell, detach, forEachItem, fromText, hash, item, type Bytes } from "../replica/bytes.ts";
+import { Reader, detach, forEachItem, fromText, hash, item, type Bytes } from "../replica/bytes.ts";
 import { readInt } from "../replica/decode.ts";
-import { parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
+import { keyCells, parseLayout, type Change, type TableLayout } from "../replica/layout.ts";
 import { atOnce, repeating } from "../slices.ts";
 import { contentSize, encodingContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
 import { MAX_CONTENT_BYTES, TRACKING_SLACK } from "./limits.ts";
@@ -91,9 +91,7 @@ export class Held {
   }
 
   #keyCells(table: number, row: Bytes): Bytes {
-    let key = "";
-    for (const column of this.#tables.get(table)!.key) key += cell(new Reader(row).cell(column));
-    return key;
+    return keyCells(this.#tables.get(table)!, row);
   }
 
   #print(entry: Entry): Fingerprint {

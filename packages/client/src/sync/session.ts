@@ -452,11 +452,14 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       const open = queries.take();
       if (open && patched) state.verdicts = queries.verdicts();
       const queued = host.writes.last() + adding > state.settled;
-      const snapshot = compaction.snapshotFor(changes, held, queued && host.evictable);
+      const queueAtRisk = queued && host.evictable;
+      const purges = compaction.purges(queueAtRisk);
+      const snapshot = compaction.snapshotFor(changes, held, queueAtRisk);
       state.commits++;
       outbox.forgetOldIds();
       const preview = compaction.previewFor(changes, patched && !queued ? held : undefined, host.shown);
-      const commit = { state: { ...state }, changes, snapshot, preview, outcomes: outbox.outcomes, queries: open };
+      const { outcomes } = outbox;
+      const commit = { state: { ...state }, changes, snapshot, purges, preview, outcomes, queries: open };
       changes = [];
       outbox.outcomes = new Map();
       unstoredBytes = 0;
