@@ -6,8 +6,9 @@
 
 **Cause.** A component read the snapshot until it was mounted, for as long as its provider had one.
 
-**Fix.** Only a component that hydrates does so. Svelte does not say which do, so there it is those that are made before their outermost provider is mounted.
+**Fix.** Only a component that hydrates does so. Svelte has no public way to ask, so an outermost provider asks `sibling`, a function of the runtime that every compiled component calls.
+Taking every later root for one that does not hydrate would break islands that hydrate late.
 
 **Tests.** packages/testing/later-components.test.ts.
 
-**Cost.** None. A Svelte root that is mounted later, with a provider of its own and an old snapshot, still reads that snapshot while it is set up.
+**Cost.** The binding depends on one function that Svelte does not document. Should that go, every root counts as hydrating again, and the test fails.

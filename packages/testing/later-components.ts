@@ -23,7 +23,8 @@ export async function startPages() {
   onTestFinished(() => browser.close());
   return async (app: string) => {
     const stdin = { contents: scope + app, resolveDir: root };
-    const { outputFiles } = await build({ stdin, bundle: true, write: false });
+    const alias = { "solid-js": "solid-js" }; // the app's, and not the copy that the binding is built with
+    const { outputFiles } = await build({ stdin, alias, absWorkingDir: root, bundle: true, write: false });
     const page = await (await browser.newDevice()).newTab();
     return page.evaluate((script) => new Function(`${script}; return first`)(), outputFiles[0]!.text);
   };

@@ -267,3 +267,25 @@ export function followLatestWrite(report: (state: WriteState) => void): (write: 
     return write;
   };
 }
+
+/** A component's latest write. A component can outlast its user, and the next user must not see that write's outcome. */
+export interface LatestWrite {
+  stateFor(client: Pick<Client, "user">): WriteState;
+}
+
+export const noWrite: LatestWrite = { stateFor: () => idle };
+
+/** Like `followLatestWrite`, but each write is given with the client that made it. */
+export function followUsersWrite(
+  report: (latest: LatestWrite) => void,
+): (client: Pick<Client, "user">, write: Write) => Write {
+  let writer: string;
+  const follow = followLatestWrite((state) => {
+    const owner = writer;
+    report({ stateFor: ({ user }) => (user === owner ? state : idle) });
+  });
+  return ({ user }, write) => {
+    writer = user;
+    return follow(write);
+  };
+}

@@ -17,9 +17,9 @@ import {
   type Write,
 } from "@levada/client";
 import {
-  followLatestWrite,
-  idle,
+  followUsersWrite,
   innerScope,
+  noWrite,
   isDisconnected,
   isEmpty,
   pagesSource,
@@ -211,10 +211,13 @@ export function useWrite<Args extends unknown[]>(
 ): [run: (...args: Args) => Write, state: WriteState] {
   const client = useClient();
   const latestMake = useLatest(make);
-  const [state, setState] = useState(idle);
-  const [follow] = useState(() => followLatestWrite(setState));
-  const run = useCallback((...args: Args) => follow(latestMake.current(client, ...args)), [client, follow, latestMake]);
-  return [run, state];
+  const [latest, setLatest] = useState(noWrite);
+  const [follow] = useState(() => followUsersWrite(setLatest));
+  const run = useCallback(
+    (...args: Args) => follow(client, latestMake.current(client, ...args)),
+    [client, follow, latestMake],
+  );
+  return [run, latest.stateFor(client)];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */

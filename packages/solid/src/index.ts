@@ -6,10 +6,10 @@
 import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
-  followLatestWrite,
+  followUsersWrite,
   gettersFor,
-  idle,
   innerScope,
+  noWrite,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -123,9 +123,9 @@ export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Accessor<WriteState>] {
   const client = useClient();
-  const [state, setState] = createSignal(idle);
-  const follow = followLatestWrite(setState);
-  return [(...args) => follow(make(client(), ...args)), state];
+  const [latest, setLatest] = createSignal(noWrite);
+  const follow = followUsersWrite(setLatest);
+  return [(...args) => follow(client(), make(client(), ...args)), () => latest().stateFor(client())];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */

@@ -6,10 +6,10 @@
 import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
-  followLatestWrite,
+  followUsersWrite,
   gettersFor,
-  idle,
   innerScope,
+  noWrite,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -25,6 +25,7 @@ import {
 import { getContext, onMount, setContext } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
 import { fromStore, toStore, writable } from "svelte/store";
+import { mayBeHydrating } from "./hydrating.ts";
 
 export type { Scope, WriteState };
 
@@ -44,10 +45,7 @@ export interface Current<T> {
 
 const key = Symbol("levada");
 
-/**
- * Svelte hydrates each root in one pass, and does not say when it is doing so. So the components below an outermost provider
- * count as hydrating until it or one of them is mounted.
- */
+/** If an outermost provider hydrates, so do the components below it, until it or one of them is mounted. */
 const rootKey = Symbol("levada root");
 type Root = { hydrated: boolean };
 
@@ -56,7 +54,7 @@ export function provideLevada(scope: () => Partial<Scope>): void {
   const outer = getContext<(() => Scope) | undefined>(key);
   setContext(key, () => innerScope(outer?.(), scope()));
   if (outer) return;
-  const root = setContext<Root>(rootKey, { hydrated: false });
+  const root = setContext<Root>(rootKey, { hydrated: !mayBeHydrating() });
   onMount(() => void (root.hydrated = true));
 }
 
@@ -138,9 +136,12 @@ export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Current<WriteState>] {
   const client = useClient();
-  const latest = state(idle);
-  const follow = followLatestWrite((next) => (latest.current = next));
-  return [(...args) => follow(make(client.current, ...args)), latest];
+  const latest = state(noWrite);
+  const follow = followUsersWrite((next) => (latest.current = next));
+  return [
+    (...args) => follow(client.current, make(client.current, ...args)),
+    gettersFor(() => ({ current: latest.current.stateFor(client.current) }), ["current"]),
+  ];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */

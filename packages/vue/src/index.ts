@@ -5,9 +5,9 @@
 import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
-  followLatestWrite,
-  idle,
+  followUsersWrite,
   innerScope,
+  noWrite,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -155,9 +155,10 @@ export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Readonly<Ref<WriteState>>] {
   const client = useClient();
-  const state = shallowRef(idle);
-  const follow = followLatestWrite((next) => (state.value = next));
-  return [(...args) => follow(make(client.value, ...args)), state];
+  const latest = shallowRef(noWrite);
+  const follow = followUsersWrite((next) => (latest.value = next));
+  const state = computed(() => latest.value.stateFor(client.value));
+  return [(...args) => follow(client.value, make(client.value, ...args)), state];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
