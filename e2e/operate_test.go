@@ -36,7 +36,7 @@ type outcome struct {
 
 func (w *world) levada(args ...string) outcome {
 	cmd := exec.CommandContext(w.ctx(), clustertest.Binary(w), args...)
-	cmd.Env = append(os.Environ(), "LEVADA_ANY_QUERY=true")
+	cmd.Env = append(os.Environ(), "LEVADA_ANY_QUERY=true", "LEVADA_ALL_COLUMNS=true")
 	if w.Cluster != nil {
 		cmd.Env = append(cmd.Env, "LEVADA_CLUSTER_SECRET="+w.Secret, "LEVADA_CONFIG="+w.ConfigFile)
 	}

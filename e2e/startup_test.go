@@ -31,6 +31,7 @@ func refuses(t *testing.T, config []byte, args []string, says ...string) {
 	defer cancel()
 	cmd := exec.CommandContext(ctx, clustertest.Binary(t), append([]string{"serve"}, args...)...)
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "LEVADA_LISTEN=127.0.0.1:0", "LEVADA_ADMIN=", "LEVADA_ANY_QUERY=true")
+	cmd.Env = append(cmd.Env, "LEVADA_ALL_COLUMNS=true")
 	if err := os.WriteFile(filepath.Join(cmd.Dir, "levada.json"), config, 0o600); err != nil {
 		t.Fatal(err)
 	}

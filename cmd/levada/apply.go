@@ -16,6 +16,7 @@ const standbyPatience = 30 * time.Second
 
 func applyCommand() *cobra.Command {
 	var url, configFile string
+	var allColumns bool
 	var modules []string
 	cmd := &cobra.Command{
 		Use:   "apply --upstream URL",
@@ -33,6 +34,7 @@ func applyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			c.AllColumns = allColumns
 			db, err := upstream.New(url, c.UpstreamTables(), nil)
 			if err != nil {
 				return err
@@ -55,6 +57,7 @@ func applyCommand() *cobra.Command {
 	cmd.Flags().StringVar(&configFile, "config", "levada.json", "the configuration `file`")
 	cmd.Flags().StringSliceVar(&modules, "from", nil,
 		"TypeScript `modules` whose queries and rules are first written into the file, as by levada declare")
+	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd
 }

@@ -67,3 +67,9 @@ func columnsCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&configFile, "config", "levada.json", "the configuration `file`")
 	return cmd
 }
+
+// addAllColumns adds the flag for config.Config.AllColumns.
+func addAllColumns(cmd *cobra.Command, all *bool) {
+	cmd.Flags().BoolVar(all, "all-columns", false,
+		`sync every present column of a table that has no list of "columns", and that this database has never synced`)
+}

@@ -43,7 +43,7 @@ func doctorCommand() *cobra.Command {
 				return err
 			}
 			options := doctor.Options{
-				Upstream: shared.Upstream, Records: flags.options.Records, ConfigFile: flags.configFile,
+				Upstream: shared.Upstream, Records: flags.options.Records, ConfigFile: flags.configFile, AllColumns: flags.allColumns,
 				Data: flags.options.Data, Log: shared.LogConfig(), WriteConnections: flags.options.WriteConnections,
 				AnyQuery: flags.options.AnyQuery, AllowWeakSecrets: flags.cluster.allowWeak, CarriesLog: flags.options.Carries != nil,
 				WeakFlags: append(weakPassword("cluster-secret", shared.ClusterSecret), weakPassword("admin-token", shared.AdminToken)...),

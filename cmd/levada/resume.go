@@ -15,6 +15,7 @@ import (
 
 func resumeCommand() *cobra.Command {
 	var url, configFile string
+	var allColumns bool
 	var patience time.Duration
 	var r upstream.Resumption
 	cmd := &cobra.Command{
@@ -30,6 +31,7 @@ func resumeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			c.AllColumns = allColumns
 			db, err := upstream.New(url, c.UpstreamTables(), nil)
 			if err != nil {
 				return err
@@ -60,6 +62,7 @@ func resumeCommand() *cobra.Command {
 	flags.BoolVar(&r.RowsOnly, "rows-only", false, "you restored rows or partitions into tables that stayed, so tell clients of lost writes")
 	flags.DurationVar(&patience, "wait", 10*time.Second, "how long to wait for a node to move the sequences on")
 	cmd.MarkFlagsMutuallyExclusive("migrated", "rows-only")
+	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd
 }

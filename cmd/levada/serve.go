@@ -26,6 +26,7 @@ import (
 type sharedFlags struct {
 	shared     node.Shared
 	configFile string
+	allColumns bool
 	logMiB     int64
 	batchGap   time.Duration
 	cluster    clusterFlags
@@ -34,6 +35,7 @@ type sharedFlags struct {
 func (f *sharedFlags) add(cmd *cobra.Command) {
 	f.addAddresses(cmd)
 	cmd.Flags().StringVar(&f.configFile, "config", "levada.json", "the configuration `file`")
+	addAllColumns(cmd, &f.allColumns)
 	cmd.Flags().StringVar(&f.shared.AdminToken, "admin-token", "",
 		"opens all of the admin port but /metrics; best set in the environment (default: a node makes one, in --data)")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
@@ -62,6 +64,7 @@ func (f *sharedFlags) load() (s node.Shared, err error) {
 		s.Config, err = config.Load(f.configFile)
 	}
 	if err == nil {
+		s.Config.AllColumns = f.allColumns
 		err = f.cluster.refuseWeak(append(s.Config.Weaknesses(), weakPassword("admin-token", s.AdminToken)...)...)
 	}
 	return s, err

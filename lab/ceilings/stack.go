@@ -57,7 +57,7 @@ func (s *stack) start(name, cpus string, args ...string) *process {
 	log := must(os.OpenFile(s.dir+"/"+name+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 	defer log.Close()
 	p.Stdout, p.Stderr, p.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGINT}
-	p.Env = append(os.Environ(), "LEVADA_CLUSTER_SECRET=c"+secret, "LEVADA_ADMIN_TOKEN=a"+secret)
+	p.Env = append(os.Environ(), "LEVADA_CLUSTER_SECRET=c"+secret, "LEVADA_ADMIN_TOKEN=a"+secret, "LEVADA_ALL_COLUMNS=true")
 	check(p.Start())
 	s.processes = append(s.processes, p)
 	return p

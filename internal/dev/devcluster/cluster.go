@@ -247,10 +247,13 @@ func (c *Cluster) Standbys(ctx context.Context, flags ...string) error {
 	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"standbys"}, flags...)...)
 }
 
+// allColumns spares a cluster's tables their lists of columns, as it serves only a developer or a test.
+const allColumns = "LEVADA_ALL_COLUMNS=true"
+
 // Command runs one of levada's commands on a database, as an operator would.
 func Command(ctx context.Context, binary, upstream string, args ...string) error {
 	command := exec.CommandContext(ctx, binary, args...)
-	command.Env = append(os.Environ(), "LEVADA_UPSTREAM="+upstream)
+	command.Env = append(os.Environ(), "LEVADA_UPSTREAM="+upstream, allColumns)
 	if said, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, said)
 	}
@@ -308,6 +311,7 @@ func (c *Cluster) newProcess(role Role, index int) *Process {
 		Data: filepath.Join(c.Dir, name), LogFile: filepath.Join(c.Dir, name+".log"),
 		Env: []string{
 			"LEVADA_CLUSTER_SECRET=" + c.Secret, "LEVADA_ADMIN_TOKEN=" + c.options.AdminToken, "LEVADA_ALLOW_WEAK_SECRETS=true",
+			allColumns,
 		},
 		binary: c.options.Binary,
 	}

@@ -38,7 +38,11 @@ func EditColumns(ctx context.Context, configFile, url string, fresh bool) (*Colu
 func (e *ColumnEditor) Notices() []string { return columnNotices(e.tables, "") }
 
 func columnNotices(tables []upstream.TableColumns, flags string) (notices []string) {
+	var unlisted []string
 	for _, t := range tables {
+		if t.Unlisted {
+			unlisted = append(unlisted, t.Table)
+		}
 		if len(t.Waiting) > 0 {
 			notices = append(notices, t.Need(flags).String())
 		}
@@ -46,6 +50,10 @@ func columnNotices(tables []upstream.TableColumns, flags string) (notices []stri
 			notices = append(notices, fmt.Sprintf(
 				"The configuration names a column of %s that was renamed or dropped. Run: levada columns update%s", t.Table, flags))
 		}
+	}
+	if unlisted != nil {
+		notices = append(notices, fmt.Sprintf(`These tables need a list of "columns" before you deploy them: %s. Run: levada columns update%s`,
+			strings.Join(unlisted, ", "), flags))
 	}
 	return notices
 }
@@ -117,7 +125,7 @@ func (e *ColumnEditor) write(concerns func(table string) bool) (changes []string
 			})...)
 		}
 		set(t.Table, "exclude", was.Exclude, t.Excluded)
-		e.tables[i].Renamed, e.tables[i].Lapsed = false, nil
+		e.tables[i].Renamed, e.tables[i].Unlisted, e.tables[i].Lapsed = false, false, nil
 	}
 	if err == nil {
 		_, err = update(e.file, edited.Text())

@@ -198,12 +198,19 @@ func declare(ctx context.Context, p config.Project, read func(path string)) erro
 	return err
 }
 
-func (r *Reloader) apply(ctx context.Context) error {
+// open reads the configuration as the node of levada dev does.
+func (r *Reloader) open() (*config.Config, *upstream.DB, error) {
 	c, err := config.LoadWithoutSecrets(ConfigFile)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
+	c.AllColumns = true
 	db, err := upstream.New(r.Upstream, c.UpstreamTables(), quiet)
+	return c, db, err
+}
+
+func (r *Reloader) apply(ctx context.Context) error {
+	c, db, err := r.open()
 	if err != nil {
 		return err
 	}

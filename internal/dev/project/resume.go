@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -14,11 +13,7 @@ import (
 // resume does what an operator would after a reset of the database, or a migration that has replaced a table. The caller
 // has found that every table of the configuration is there. If the reset goes on to replace one, this is done again.
 func (r *Reloader) resume(ctx context.Context, nodeRuns bool) error {
-	c, err := config.LoadWithoutSecrets(ConfigFile)
-	if err != nil {
-		return err
-	}
-	db, err := upstream.New(r.Upstream, c.UpstreamTables(), quiet)
+	c, db, err := r.open()
 	if err != nil {
 		return err
 	}

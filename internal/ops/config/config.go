@@ -65,6 +65,11 @@ type Config struct {
 	// the commits around it. Turn it on only if nobody can run levada setup. See journal/930-event-triggers-by-default.md.
 	PollForMigrations bool `json:"poll_for_migrations"`
 
+	// AllColumns is the flag --all-columns. It lets a database take up a table that has no list, with every column that the
+	// table then has, which spares a throwaway database the lists. It is off because a secret column that waits in another
+	// database would be sent. See journal/bugs/N12-a-new-database-sent-a-column-that-waits.md.
+	AllColumns bool `json:"-"`
+
 	file *file
 }
 
@@ -323,6 +328,7 @@ func (c *Config) UpstreamTables() []upstream.Table {
 	for name, t := range c.Tables {
 		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
 		table.LevadaOrder, table.SyncNewColumns = c.TextOrder == levadaOrder, t.SyncNewColumns
+		table.Unnamed = len(t.Columns) == 0 && !t.SyncNewColumns && !c.AllColumns
 		table.PostgresOrder = c.TextOrder == postgresOrder
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })

@@ -17,7 +17,7 @@ func (d *doctor) checkConfig(ctx context.Context) {
 		d.fail("%v", err)
 		return
 	}
-	d.config = c
+	d.config, c.AllColumns = c, d.AllColumns
 	d.ok("%s is well formed; tables: %d", d.ConfigFile, len(c.Tables))
 
 	var rules map[string]map[string]json.RawMessage

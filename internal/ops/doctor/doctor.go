@@ -29,6 +29,7 @@ type Options struct {
 	CarriesLog        bool             // its servers run inside the nodes
 	WriteConnections  int
 	AnyQuery          bool
+	AllColumns        bool
 	AllowWeakSecrets  bool
 	WeakFlags         []error // the secrets among the flags that could be guessed
 }

@@ -158,6 +158,9 @@ func (w *Wanted) describe(ctx context.Context, conn *pgx.Conn) (*description, er
 	if len(all) > 0 {
 		return nil, setupError(all...)
 	}
+	if err := w.refuseUnnamed(ctx, conn); err != nil {
+		return nil, err
+	}
 	d.schema = row.NewSchema(tables)
 	return d, checkRelations(ctx, conn, d.tables...)
 }

@@ -86,6 +86,34 @@ func rememberColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error
 	return err
 }
 
+// refuseUnnamed fails for the tables of which levada.admit would take every column, although nobody has asked for that.
+func (w *Wanted) refuseUnnamed(ctx context.Context, conn *pgx.Conn) error {
+	var names []string
+	for _, t := range w.sources {
+		if t.Unnamed {
+			names = append(names, t.Name)
+		}
+	}
+	err := conn.QueryRow(ctx, `select array(select unnest($1::text[]) except select name from levada.shelved
+		except select name from levada.synced where note->'wanted' <> 'null' and note ? 'admitted' order by 1)`, names).Scan(&names)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return setupError(`these tables have no list of "columns", and this database has never synced them, so it cannot tell ` +
+		"which of their columns are secret: " + strings.Join(names, ", ") + ". Run levada columns update --upstream URL, " +
+		"with a database that syncs them if you have one, and read the lists that it writes. " +
+		"Or, to sync every column that they have now, pass --all-columns or set LEVADA_ALL_COLUMNS=true")
+}
+
+// withAllColumns is for a caller that lets no client read a table by what it finds.
+func (w Wanted) withAllColumns() *Wanted {
+	w.sources = slices.Clone(w.sources)
+	for i := range w.sources {
+		w.sources[i].Unnamed = false
+	}
+	return &w
+}
+
 // TableColumns sorts a table's columns by what a configuration makes of them. It has their present names.
 type TableColumns struct {
 	Table                     string
@@ -96,10 +124,12 @@ type TableColumns struct {
 	Renamed bool
 	// Lapsed has the listed names of columns that have been dropped, which a new database would lack too.
 	Lapsed []string
+	// Unlisted says that the configuration neither lists the columns nor asks for all, which a new database would refuse.
+	Unlisted bool
 }
 
 func (n *note) columns() TableColumns {
-	t := TableColumns{Table: n.Wanted.Name, Lapsed: n.Lapsed}
+	t := TableColumns{Table: n.Wanted.Name, Lapsed: n.Lapsed, Unlisted: len(n.Wanted.Columns) == 0 && !n.Wanted.SyncNewColumns}
 	for _, c := range n.Shape.Columns {
 		switch {
 		case n.waits(c.Name):

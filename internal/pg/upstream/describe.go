@@ -32,7 +32,7 @@ func (w *Wanted) Describe(ctx context.Context) (*Catalog, error) {
 		return nil, explainConnect(err)
 	}
 	defer hangUp(conn)
-	described, err := w.describeUninstalled(ctx, conn)
+	described, err := w.withAllColumns().describeUninstalled(ctx, conn)
 	if err != nil {
 		return nil, err
 	}

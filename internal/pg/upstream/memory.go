@@ -62,6 +62,18 @@ const doubtColumnsSQL = `with told as (update levada.seal set blind = false wher
 	update levada.synced set note = note || '{"blind": true}' from told where note->'wanted' <> 'null' and not levada.lists_columns(note->'wanted');
 	select levada.renote(name, '{}', false) from levada.synced where ` + blindSQL
 
+// isBlind reports whether doubtColumnsSQL is going to close those tables. An earlier installation's seal lacks the column.
+func isBlind(ctx context.Context, conn *pgx.Conn, found seal.State) (blind bool, err error) {
+	if !found.Installed {
+		return true, nil
+	}
+	version, err := installedVersion(ctx, conn)
+	if version >= installVersion {
+		err = conn.QueryRow(ctx, "select exists (select from levada.seal where blind)").Scan(&blind)
+	}
+	return blind, err
+}
+
 // RecallColumns takes the schema of a node's copy. If that has a closed table, it is of the former installation. Each
 // column that the copy lacks then waits, and the table is opened. A table that the copy lacks stays closed.
 func RecallColumns(ctx context.Context, conn *pgx.Conn, had *row.Schema) error {

@@ -50,7 +50,13 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 	case r.Migrated && (found.NewLedger || !found.Installed):
 		return false, errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
 	}
-	described, err := db.Wanted.describeUninstalled(ctx, conn)
+	wanted := db.Wanted
+	if blind, err := isBlind(ctx, conn, found); err != nil {
+		return false, err
+	} else if blind {
+		wanted = wanted.withAllColumns()
+	}
+	described, err := wanted.describeUninstalled(ctx, conn)
 	if err == nil {
 		err = r.CheckRules(described.schema)
 	}

@@ -49,6 +49,8 @@ type Table struct {
 	Name    string   `json:"name"`              // "issue" is public.issue; "other.t" names a schema
 	Columns []string `json:"columns,omitempty"` // if empty, those that it has when it is first configured
 	Exclude []string `json:"exclude,omitempty"` // columns that are not synced
+	// Unnamed says that nobody has named its columns or asked for all, so it is refused unless Postgres has synced it before.
+	Unnamed bool `json:"-"`
 	// SyncNewColumns admits a column that a migration adds, although no configuration names it.
 	SyncNewColumns bool `json:"sync_new_columns,omitempty"`
 	// ByteOrder names text columns that are ordered by their bytes, whatever their collation.
