@@ -172,7 +172,7 @@ func TestTheSchemaLevadaIsNotMadeWhereItWouldMixWithTheApps(t *testing.T) {
 			pgtest.Exec(t, server.URL("postgres"), "CREATE ROLE "+c.role+" LOGIN SUPERUSER")
 			url := strings.Replace(server.URL("postgres"), "postgres@", c.role+"@", 1)
 			pgtest.Exec(t, url, "CREATE TABLE item (id int PRIMARY KEY);"+c.ddl)
-			s := (&world{T: t}).shell("LEVADA_UPSTREAM=" + url)
+			s := (&world{T: t}).shell("LEVADA_UPSTREAM="+url, "LEVADA_ALL_COLUMNS=true")
 			if err := os.WriteFile(filepath.Join(s.dir, "levada.json"), openItems.configText(), 0o600); err != nil {
 				t.Fatal(err)
 			}

@@ -59,7 +59,7 @@ func TestANewColumnWaitsUntilItIsNamed(t *testing.T) {
 
 	w.levada(flags("columns", "sync", "person.ciyt")...).want(1, "person.ciyt")
 	w.levada(flags("columns", "sync", "person.city")...).want(0, "never person.reset_token")
-	w.levada(flags("columns", "never", "person.reset_token")...).want(0, "No column waits")
+	w.levada(flags("columns", "never", "person.reset_token")...).want(0, "before you deploy them: mark.")
 	w.levada(flags("apply")...).want(0)
 	u.agree(all, "SELECT id, name, city FROM person")
 	w.untilStatus(w.Nodes[0], "All is well.")
@@ -69,6 +69,6 @@ func TestANewColumnWaitsUntilItIsNamed(t *testing.T) {
 	w.levada(flags("apply")...).want(0)
 	w.levada(flags("generate")...).want(0, "town")
 	w.levada(flags("columns")...).want(0, "levada columns update")
-	w.levada(flags("columns", "update")...).want(0, "[id, town]")
+	w.levada(flags("columns", "update")...).want(0, "[id, town]", "No column waits")
 	w.levada(flags("apply")...).want(0)
 }
