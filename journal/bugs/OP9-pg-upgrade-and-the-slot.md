@@ -8,6 +8,6 @@
 
 **Fix.** docs/upgrading.md has the procedure, which drops the slot. No code has changed. To confirm the slot at a node's stop would not do: any later commit of the app brings the refusal back, and `levada resume` replaces the slot anyway.
 
-**Tests.** e2e/known_op9_test.go shows the refusal, and passes if the slot is dropped first. The procedure was run once by hand, from Postgres 17 to 18, and a write was saved afterwards.
+**Tests.** `TestPostgresIsUpgradedAsTheGuideSays` takes the step from the page itself. The tester's script lacks that step, so it still shows the refusal, as it would for any logical slot with a commit left to read. The procedure was run once by hand, from Postgres 17 to 18, and a write was saved afterwards.
 
 **Cost.** One more step.
