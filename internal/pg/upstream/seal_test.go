@@ -238,6 +238,34 @@ func TestWritesWaitAfterThePartitionOfADumpHasBeenAttached(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAttachedPartitionCountsAsOne(t *testing.T) {
+	t.Parallel()
+	for _, major := range []string{"15", "17", "18"} {
+		t.Run(major, func(t *testing.T) {
+			t.Parallel()
+			url := pgtest.Database(t, simpleTable)
+			if major != "15" {
+				url = onPostgres(t, major, simpleTable)
+			}
+			f := follow(t, url, tables("t"))
+			for i, columns := range []string{
+				"k int", "id bigserial, k int default 1, primary key (id, k)", "id int generated always as identity, k int not null",
+				"twice int generated always as (k * 2) stored, k int check (k > 0), note text collate \"C\" references other",
+			} {
+				parent := fmt.Sprint("parent", i)
+				f.exec(fmt.Sprintf(`create table if not exists other (id text primary key);
+					create table %s (%s) partition by list (k); create table %[1]s_made partition of %[1]s for values in (1);
+					create table %[1]s_attached (like %[1]s including constraints including generated including defaults);
+					alter table %[1]s attach partition %[1]s_attached for values in (2)`, parent, columns))
+				got := ask[string](f, "select string_agg(relation::regclass::text, ' ') from levada.parts('"+parent+"'::regclass) where attached")
+				if got != parent+"_attached" {
+					t.Errorf("with the columns (%s), these count as attached: %s", columns, got)
+				}
+			}
+		})
+	}
+}
+
 func TestEveryTableThatARestoreReplacesIsClosedAndLeftAlone(t *testing.T) {
 	t.Parallel()
 	for _, triggered := range []bool{true, false} {

@@ -98,8 +98,9 @@ end $$;
 -- Every partition that a sealed table has had since the last levada resume.
 create table if not exists levada.sealed_part (name text, place text, relation oid not null, primary key (name, place));
 
--- A table's partitions. The place of each is its name and its bounds. One that was made by PARTITION OF has all its
--- columns from that one command, and ATTACH PARTITION writes them again.
+-- A table's partitions. The place of each is its name and its bounds. ATTACH PARTITION writes every column
+-- again in the step that links it to its parent. PARTITION OF writes them in earlier steps. If later transactions have
+-- altered every column, the partition may have been attached, and counts as such.
 create or replace function levada.parts(root oid) returns table (place text, relation oid, attached boolean)
 language plpgsql stable set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 begin
@@ -107,7 +108,8 @@ begin
     select root union all select unnest(array(select inhrelid from pg_inherits where inhparent = id)) from below)
   select encode(sha256(convert_to(concat_ws(' ', (select nspname from pg_namespace n where n.oid = relnamespace), relname,
       regexp_replace(relpartbound::text, ':location -?[0-9]+', '', 'g')), getdatabaseencoding())), 'hex'), c.oid,
-    (select count(distinct concat(a.xmin, ' ', a.cmin)) > 1 from pg_attribute a where attrelid = c.oid and attnum in (-1, 1))
+    (select bool_or(a.cmin = i.cmin) filter (where a.xmin = i.xmin) is not false
+      from pg_inherits i, pg_attribute a where (inhrelid, attrelid) = (c.oid, c.oid) and attnum > 0)
   from pg_class c where c.oid = any (array(table below)) and relispartition;
 end $$;
 
