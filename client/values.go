@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Values are a query's params or a row's columns, by name. Each goes through json.Marshal, except that []byte is a
@@ -20,6 +21,7 @@ import (
 // A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
 // Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
 // as it is, and is otherwise SQL's NULL. An array that Row.Get has given keeps its bounds and dimensions.
+// A string that spells an object or a list is refused for a JSON column, and a []byte for any column but a bytea.
 // A nil slice is NULL too, except that a nil []any is an empty list as a query's param.
 type Values map[string]any
 
@@ -38,7 +40,7 @@ func (v Values) literals() (replica.Values, error) {
 	return literals, nil
 }
 
-// Absent is what Row.Get gives for a value that Postgres has yet to make. A write leaves out a column that has it.
+// Absent is what Row.Get gives for a value that the row lacks, or that Postgres has yet to make. A write leaves out a column that has it.
 var Absent any = replica.Absent{}
 
 // JSONNull returns a JSON null that is written as such, also where the column had SQL's NULL. Row.Get gives the same.
@@ -63,6 +65,32 @@ func (v Values) written() (literals replica.Values, unsure []string, err error) 
 	slices.Sort(unsure)
 	literals, err = exact.literals()
 	return literals, unsure, err
+}
+
+// label says in an operation what the Go types of its values tell, and their literals do not.
+func (v Values) label(op *protocol.Op) {
+	set := func(labels *map[string]string, column, label string) {
+		if *labels == nil {
+			*labels = map[string]string{}
+		}
+		(*labels)[column] = label
+	}
+	for name, value := range v {
+		if data, _ := value.([]byte); data != nil {
+			set(&op.Types, name, "bytea")
+		} else if text := quotedJSON(op.Row[name]); text != nil && (text[0] == '{' || text[0] == '[') {
+			set(&op.Seen, name, "text") // a driver would store the document, and json.Marshal makes a string
+		}
+	}
+}
+
+// quotedJSON returns the text of a literal that is a string, if that text is itself JSON.
+func quotedJSON(literal []byte) []byte {
+	var text string
+	if !bytes.HasPrefix(literal, []byte(`"`)) || json.Unmarshal(literal, &text) != nil || !json.Valid([]byte(text)) {
+		return nil
+	}
+	return bytes.TrimSpace([]byte(text))
 }
 
 // saysMore reports whether a list says more than a plain literal would: its bounds, the kind of a null, or
@@ -118,7 +146,7 @@ func spelled(value any) any {
 	text := exactText(value)
 	raw, _ := value.(json.RawMessage)
 	_, _, likeArray := row.SpelledArray(sent)
-	if _, likeJSON := row.SpelledJSON(sent); likeJSON || likeArray || replica.IsJSONNull(raw) || !bytes.Equal(text, sent) {
+	if _, likeJSON := row.SpelledJSON(sent); likeJSON || likeArray || replica.IsJSONNull(raw) || quotedJSON(raw) != nil || !bytes.Equal(text, sent) {
 		return map[string]string{"$json": string(text)}
 	}
 	return json.RawMessage(sent)

@@ -76,6 +76,7 @@ func RawOp(op protocol.Op) Op { return Op{op: op} }
 func newOp(op protocol.Op, row Values) Op {
 	var err error
 	op.Row, op.Keep, err = row.written()
+	row.label(&op)
 	return Op{op, err}
 }
 

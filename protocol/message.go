@@ -149,6 +149,8 @@ type Op struct {
 	Keep []string `json:"keep,omitempty"`
 	// Types has, by column, the type for which its value was made. An entry also holds for the write's later operations on the table.
 	Types map[string]string `json:"types,omitempty"`
+	// Seen is like Types, from a client that knows only which type the column had. The value may be for that type or the present one.
+	Seen map[string]string `json:"seen,omitempty"`
 }
 
 // Token replaces the token of a live socket.

@@ -106,7 +106,7 @@ func New(config Config, now time.Time) *Core {
 		driver: d, held: &c.held, retryRefused: config.RetryRefused,
 		open: map[uint32]*openQuery{}, byWire: map[uint32]*openQuery{},
 	}
-	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators}
+	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators, seen: seenTypes{}}
 	c.rooms = rooms{driver: d}
 	return c
 }

@@ -1,11 +1,13 @@
 package core
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -17,6 +19,9 @@ type madeRow struct {
 
 // brief returns a literal as a short text.
 func brief(literal json.RawMessage) string {
+	if exact, _ := row.SpelledJSON(literal); bytes.HasPrefix(exact, []byte(`"`)) {
+		literal = exact
+	}
 	text := string(literal)
 	_ = json.Unmarshal(literal, &text) // any other literal than a string stays as it is
 	if len(text) <= 24 {

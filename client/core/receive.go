@@ -132,6 +132,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	}
 	if p.First || p.Claims || c.held.replica != rows {
 		c.queries.recompile()
+		c.writes.seen.see(c.held.replica)
 	}
 	c.queries.receiveStates(p)
 	if p.Ledger != nil && c.writes.settle(c.client, p.Ledger) {

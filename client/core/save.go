@@ -37,6 +37,8 @@ type saved struct {
 	User    string             `json:"user,omitempty"`
 	Untold  []untold           `json:"untold,omitempty"`
 	Check   uint32             `json:"check,omitempty"` // zero in the state of an older client
+
+	Labelled bool `json:"labelled,omitempty"` // its writes have had their Seen
 }
 
 // checksum covers what numbers the writes. With a wrong digit there, a node would take a new write for an old one.
@@ -78,7 +80,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
 		Claims: c.held.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Lost: c.writes.lost, Line: c.writes.line,
+		Lost: c.writes.lost, Line: c.writes.line, Labelled: true,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -145,6 +147,9 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		}
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
+		if !s.Labelled {
+			c.writes.labelStored(restored)
+		}
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
 			restored.Salt = c.held.salt
 			c.held.replica, c.held.schema = restored, schema{s.SchemaID, s.Schema}

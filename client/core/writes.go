@@ -48,6 +48,7 @@ type writes struct {
 	driver   *driver
 	held     *heldRows // on which the pending writes are shown
 	mutators map[string]Mutator
+	seen     seenTypes
 
 	pending  []pendingWrite
 	settled  uint64
@@ -115,7 +116,7 @@ func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	if len(ops) == 0 {
 		return 0, errors.New("write: it has no operations")
 	}
-	w := pendingWrite{Ops: cloneOps(ops)}
+	w := pendingWrite{Ops: c.writes.seen.label(ops)}
 	if err := w.introduceOps(); err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}

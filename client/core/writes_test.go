@@ -267,20 +267,6 @@ func TestAnotherUserGetsNoneOfTheSavedRows(t *testing.T) {
 	}
 }
 
-// The replica may be older or newer than the program, so its types say nothing of what a value was made for.
-func TestAWriteTakesNoTypesFromTheReplica(t *testing.T) {
-	const untyped = `"text":"x"}}]`
-	h := liveHarness(t)
-	h.write(`{"update": "note", "row": {"id": 1, "text": "x"}}`)
-	h.sentText(untyped)
-
-	h.disk = h.Save()
-	h.crash()
-	h.connect()
-	h.patch(first(ledger(0)), nil)
-	h.sentText(untyped)
-}
-
 func TestASkippedInsertIsUnknownEvenIfThatIsToldAfterACrash(t *testing.T) {
 	h := liveHarness(t)
 	h.write(newNote)

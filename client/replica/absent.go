@@ -8,13 +8,13 @@ import (
 
 // Absent is the value of a column that a pending insert has left out, or an upsert of a row that the replica lacked.
 // Only Postgres can tell what the column holds. Queries sort and filter the row as if that were its constant
-// default, or else the present time, NULL, zero or an empty value.
+// default, or else the present time, NULL, zero or an empty value. A column that a row does not show is Absent too.
 type Absent struct{}
 
 func (Absent) String() string { return "<absent>" }
 
 // ErrAbsent says that an Absent value was used where it cannot be left out.
-var ErrAbsent = errors.New("the value is absent until its row is saved: test Row.Has, and leave the value out")
+var ErrAbsent = errors.New("the row lacks the value, or Postgres has yet to make it: test Row.Has, and leave the value out")
 
 // MarshalJSON fails, since any JSON would pass for a value.
 func (Absent) MarshalJSON() ([]byte, error) { return nil, ErrAbsent }

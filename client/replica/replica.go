@@ -278,3 +278,6 @@ func (r *Replica) SoleKey(table string) (column string, known bool) {
 	}
 	return t.Columns[t.Key[0]].Name, true
 }
+
+// Tables returns the tables as queries and writes name them. The caller must not change them.
+func (r *Replica) Tables() []*row.Table { return r.whole.Tables }

@@ -107,7 +107,7 @@ func TestAColumnThatIsGoneKeepsItsCellsAndIsNeverShown(t *testing.T) {
 	narrowed.Inherit(old, new(protocol.Patch))
 	q, _ := narrowed.Compile([]byte(`{"from": "t"}`), nil, nil)
 	r := narrowed.Answer(q, nil)[0]
-	if text, _ := r.MarshalJSON(); string(text) != `{"id":1}` || len(r.Columns()) != 1 || r.Get("") != nil {
+	if text, _ := r.MarshalJSON(); string(text) != `{"id":1}` || len(r.Columns()) != 1 || r.Get("") != (Absent{}) {
 		t.Fatalf("it shows %s, with the columns %q", text, r.Columns())
 	}
 }

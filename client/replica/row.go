@@ -87,8 +87,8 @@ func (r Row) Related(name string) []Row {
 	return nil
 }
 
-// Get returns a column's value, with nothing rounded. It is nil for NULL, and for a column that is hidden or not selected.
-// It is Absent if the row is pending and Postgres has yet to make the value.
+// Get returns a column's value, with nothing rounded. It is nil only for NULL. It is Absent if the column is
+// hidden, not selected or not synced, or if the row is pending and Postgres has yet to make the value.
 //
 //	bool                       bool
 //	int                        int64
@@ -101,9 +101,7 @@ func (r Row) Related(name string) []Row {
 //	array                      []any, nested once for each further dimension
 func (r Row) Get(column string) any {
 	i := r.query.Table.Column(column)
-	if i < 0 || !r.shows(i) {
-		return nil
-	} else if !r.has(i) {
+	if i < 0 || !r.has(i) {
 		return Absent{}
 	}
 	return value(r.query.Table.Type(i), r.data.Cell(i))

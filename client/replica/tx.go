@@ -149,7 +149,7 @@ func parseCells(t *row.Table, op protocol.Op) (cells map[int]row.Cell, zoneless 
 		if err == nil {
 			cells[column], err = t.Type(column).ParseJSON(literal)
 		}
-		if errors.Is(err, row.ErrNoOffset) && t.Type(column).Kind == row.Timestamp {
+		if errors.Is(err, row.ErrNoOffset) {
 			zoneless = append(zoneless, column)
 			delete(cells, column)
 		} else if err != nil {

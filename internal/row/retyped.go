@@ -32,6 +32,50 @@ func (t *Type) WrittenFor(label string, value []byte) ([]byte, error) {
 	return t.Written(converted), nil
 }
 
+// HoldsJSON reports whether a label is that of JSON, or of an array of it.
+func HoldsJSON(label string) bool {
+	label = strings.TrimSuffix(label, "[]")
+	return label == "json" || label == "jsonb"
+}
+
+// CheckSeen refuses a value that may have been made for the type with that label or for this one, if that makes a difference.
+func (t *Type) CheckSeen(label string, value []byte) error {
+	if label == "" || label == t.Label() || !t.inDoubt(label, value, maxDimensions) {
+		return nil
+	}
+	advice := ""
+	if HoldsJSON(t.Label()) {
+		advice = ": in Go, give a json.RawMessage"
+	}
+	return fmt.Errorf("its value means one thing as %.40s and another as %s%s", label, t.Label(), advice)
+}
+
+func (t *Type) inDoubt(label string, value []byte, depth int) bool {
+	literal, _, spelled := SpelledArray(value)
+	if !spelled {
+		literal = bytes.TrimSpace((&Type{Kind: Text}).Written(value))
+	}
+	if element, wasArray := strings.CutSuffix(label, "[]"); wasArray && t.Kind == Array {
+		var items []json.RawMessage
+		if depth == 0 || json.Unmarshal(literal, &items) != nil {
+			return t.Elem.inDoubt(element, value, 0)
+		}
+		return slices.ContainsFunc(items, func(item json.RawMessage) bool { return t.inDoubt(label, item, depth-1) })
+	}
+	var text string
+	if !bytes.HasPrefix(literal, []byte(`"`)) || json.Unmarshal(literal, &text) != nil {
+		return false // any other literal means the same for each type that takes it
+	}
+	switch _, exact := SpelledJSON(value); {
+	case label == "bytea" || t.Kind == Bytes:
+		return strings.HasPrefix(text, `\x`)
+	case t.Kind == JSON:
+		return !exact && !HoldsJSON(label) && json.Valid([]byte(text))
+	}
+	_, same := t.convert(label, value)
+	return !same
+}
+
 var (
 	zoned    = []string{"timestamptz", "timetz", "tstzrange", "tstzmultirange"}
 	zoneless = []string{"date", "timestamp", "time", "daterange", "tsrange", "datemultirange", "tsmultirange"}

@@ -8,6 +8,6 @@
 
 **Fix.** The Go client adds no labels, to new writes or to stored ones.
 
-**Tests.** `TestAWriteTakesNoTypesFromTheReplica`.
+**Tests.** `TestAWriteNamesOnlyTheTypesThatItsOwnRunHasSeen`, since [entry 1430](../1430-what-a-go-program-has-seen.md).
 
 **Cost.** RP9 is open for Go, now for queued writes too.

@@ -16,4 +16,14 @@ Writes that the last release queued get the types of the device's stored schema 
 
 **What failed.** To reject every `timestamp` for a `timestamptz` broke `TestAWriteWaitsForItsNodeToHearOfAnotherType`. A value with an offset of its own names one instant, so that is stored.
 
-**What is left.** A client of the last release names no types. Nor does the Go client, since its replica's were the wrong ones (FD4). So the bug is open for Go, for queued writes too, and lab/known/bugs.txt names its test.
+**What is left.** A client of the last release names no types. At first the Go client did not either, since its replica's were the wrong ones (FD4).
+
+## The Go client
+
+**Fix.** [Entry 1430](../1430-what-a-go-program-has-seen.md). A write names the types that its own run has seen, and the node rejects a value that the two types would read differently. A string that spells an object or a list is always rejected for a JSON column.
+
+**Tests.** e2e/govalues_test.go and client/core/seen_test.go.
+
+**Cost.** A write is longer by a label for each column that it gives a string. A program that stores a document inside a JSON string must give a `json.RawMessage`.
+
+**What is left.** A program that first connects after the migration, for a string that spells a JSON scalar, and for times. Its bytes are the same as those of an updated program.

@@ -159,6 +159,9 @@ func (c *client) sentWrite(sent *protocol.Write) {
 		return
 	}
 	w := c.writes[number-1]
+	if label := c.wrongLabel(w, sent); label != "" {
+		c.violate(InOrder, w.firstRow(), "it sent write %d with the label %s, which that column has never had", number, label)
+	}
 	orphan := w.usesIDs && c.ids.checkSent(w, sent)
 	for _, claims := range []map[string]json.RawMessage{c.socket.claims, c.socket.latest} {
 		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims,
@@ -182,7 +185,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 }
 
-// is lets a client add Types, or a Keep of columns that it changes, to an op that the app gave none. The write's effects are judged
+// is lets a client add Types, Seen, or a Keep of columns that it changes, to an op that the app gave none. The write's effects are judged
 // without that.
 func (w *write) is(sent *protocol.Write) bool {
 	ops := slices.Clone(sent.Ops)
@@ -194,6 +197,7 @@ func (w *write) is(sent *protocol.Write) bool {
 		if w.ops[i].Types == nil {
 			ops[i].Types = nil
 		}
+		ops[i].Seen = w.ops[i].Seen
 	}
 	made, _ := json.Marshal(w.ops)
 	text, _ := json.Marshal(ops)

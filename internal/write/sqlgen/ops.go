@@ -87,17 +87,24 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 		if !given || o.verb == remove && !o.isKey(i) {
 			continue
 		}
+		if err := column.Type.CheckSeen(op.Seen[column.Name], raw); err != nil && op.Types[column.Name] == "" {
+			return bad("column %q: %v", column.Name, err)
+		}
 		raw, err := column.Type.WrittenFor(op.Types[column.Name], raw)
 		if err != nil {
 			return bad("column %q: %v", column.Name, err)
 		}
 		cell, err := column.Type.ParseJSON(raw)
-		if errors.Is(err, row.ErrNoOffset) && column.Type.Kind == row.Timestamp { // which Postgres reads in the database's zone
-			text, _ := (&row.Type{Kind: row.Text}).ParseJSON(raw) // it has been read as a string
-			o.columns, o.values = append(o.columns, i), append(o.values, text)
-			continue
-		} else if err != nil {
+		if errors.Is(err, row.ErrNoOffset) { // which Postgres reads in the database's zone
+			if text := asSpelled(&column.Type, raw); text != nil {
+				o.columns, o.values = append(o.columns, i), append(o.values, text)
+				continue
+			}
+		}
+		if err != nil {
 			return bad("column %q: %v", column.Name, err)
+		} else if underflows(&column.Type, raw) {
+			return bad("column %q: a number is too close to zero for its type", column.Name)
 		}
 		if t := &column.Type; t.Kind == row.Array && t.Elem.Kind == row.JSON {
 			if _, _, spelled := row.SpelledArray(raw); !spelled {

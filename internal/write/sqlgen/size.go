@@ -15,6 +15,9 @@ import (
 const (
 	// Before anything is sent to Postgres, its numbers written out in full may add this much, plus its own size.
 	spareGrowth = 4 << 10
+	// Those that a double can hold are any program's floats. They may add as much as a message could have carried.
+	doublesGrowth  = protocol.MaxMessageBytes
+	doubleExponent = 324
 	// In Postgres, the rows that it leaves behind may take this much together, as text. That covers padding, defaults,
 	// triggers, and a short update of a long row. It is half of the longest value that can be synced.
 	MaxWrittenBytes = 16 << 20
@@ -27,8 +30,9 @@ const (
 	VerdictTooLarge = "too_large"
 )
 
-// growth returns at most how many digits the numbers in some JSON gain when their exponents are written out.
-func growth(text []byte) (digits int) {
+// growth returns at most how many digits the numbers in some JSON gain when their exponents are written out,
+// and how many of those are gained by numbers in the range of a double.
+func growth(text []byte) (digits, ofDoubles int) {
 	const most = 1 << 20 // for one number, which is more than Postgres takes
 	for i := 0; i < len(text); i++ {
 		switch b := text[i]; {
@@ -45,14 +49,21 @@ func growth(text []byte) (digits int) {
 					exponent = min(10*exponent+int(text[i+1]-'0'), most)
 				}
 			}
-			digits += exponent
+			if digits += exponent; exponent <= doubleExponent {
+				ofDoubles += exponent
+			}
 		}
 	}
-	return digits
+	return digits, ofDoubles
 }
 
 // expansion adds up what a write's values take as they were sent, and what Postgres will add to that.
-type expansion struct{ sent, grown, padded int }
+type expansion struct{ sent, grown, ofDoubles, padded int }
+
+func (e *expansion) addJSON(text []byte) {
+	digits, ofDoubles := growth(text)
+	e.grown, e.ofDoubles = e.grown+digits, e.ofDoubles+ofDoubles
+}
 
 // unwrapped returns a literal as Postgres will parse it, so that no exponent hides in the string of a {"$json": TEXT}.
 func unwrapped(t *row.Type, literal []byte, cell row.Cell) []byte {
@@ -82,7 +93,7 @@ func (e *expansion) add(t *row.Type, sent, text []byte) {
 	e.sent += len(sent)
 	switch t.Kind {
 	case row.JSON:
-		e.grown += growth(sent)
+		e.addJSON(sent)
 	case row.Numeric:
 		e.grown += max(0, len(text)-2*len(sent)) // the text of an array quotes each element
 	case row.Other:
@@ -104,7 +115,8 @@ var (
 func growthInText(text []byte) (digits int) {
 	plain := uuid.ReplaceAllString(ignored.Replace(string(text)), " ")
 	for _, number := range withExponent.FindAllStringSubmatch(plain, -1) {
-		digits += growth([]byte("e" + number[1]))
+		more, _ := growth([]byte("e" + number[1]))
+		digits += more
 	}
 	return digits
 }
@@ -117,7 +129,7 @@ func (e *expansion) check(op int) *protocol.Error {
 	if e.padded > MaxWrittenBytes {
 		return TooLarge(op)
 	}
-	if e.grown <= e.sent+spareGrowth {
+	if e.grown-min(e.ofDoubles, doublesGrowth) <= e.sent+spareGrowth {
 		return nil
 	}
 	return RejectOp(op, protocol.BadWrite, "its numbers are too long once their exponents are written out")
@@ -125,7 +137,9 @@ func (e *expansion) check(op int) *protocol.Error {
 
 // CheckArgs protects a backend that passes a mutator's arguments to Postgres as they are.
 func CheckArgs(args []byte) *protocol.Error {
-	return (&expansion{sent: len(args), grown: growth(args)}).check(0)
+	e := expansion{sent: len(args)}
+	e.addJSON(args)
+	return e.check(0)
 }
 
 // TooLarge is the rejection of a write whose rows are too large together.

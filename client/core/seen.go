@@ -1,0 +1,61 @@
+package core
+
+import (
+	"bytes"
+	"maps"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// seenTypes has the labels of the types that columns had while this run of the program was connected, by table and column.
+// A Go program has no schema of its own, so these are all that tells for which type it may have made a value. A stored replica
+// does not: an earlier version of the program may have left it.
+type seenTypes map[[2]string]string
+
+// see keeps the former type of a column that has become JSON, since the program may go on giving it strings.
+func (s seenTypes) see(rows *replica.Replica) {
+	for _, t := range rows.Tables() {
+		for _, c := range t.Columns {
+			column, label := [2]string{t.Name, c.Name}, c.Type.Label()
+			if s[column] == "" || !row.HoldsJSON(label) {
+				s[column] = label
+			}
+		}
+	}
+}
+
+// label returns a write's operations with their Seen. Only a string can be read in two ways.
+func (s seenTypes) label(ops []protocol.Op) []protocol.Op {
+	ops = cloneOps(ops)
+	said := protocol.ValueTypes{}
+	for i, op := range ops {
+		known, seen := said.Next(op), map[string]string{}
+		maps.Copy(seen, op.Seen)
+		for column, value := range op.Row {
+			label := s[[2]string{op.Table(), column}]
+			stands := label == "" || label == known.Seen[column] || op.Seen[column] != "" && row.HoldsJSON(label)
+			if !stands && known.Types[column] == "" && bytes.ContainsRune(value, '"') {
+				seen[column] = label
+			}
+		}
+		if len(seen) > 0 {
+			ops[i].Seen = seen
+			said.Next(ops[i])
+		}
+	}
+	return ops
+}
+
+// labelStored gives the writes of a state that has no labels those of the replica that was stored with them, if they have room.
+func (ws *writes) labelStored(rows *replica.Replica) {
+	stored := seenTypes{}
+	stored.see(rows)
+	for i, w := range ws.pending {
+		w.Ops, w.Original = stored.label(w.Ops), nil
+		if size, err := measure(w); err == nil && size+ws.growth(&w) <= maxBodyBytes {
+			ws.pending[i].Ops = w.Ops
+		}
+	}
+}
