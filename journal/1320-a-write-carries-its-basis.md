@@ -8,10 +8,10 @@ Each of the four failed (OP6, H62, OP1).
 ## The design
 
 - A write has a *basis*: the run of Postgres, the latest cut that the node knew, and the version of the rows that the device showed.
-- Postgres keeps its *cuts*. Each run of the server ends in one, at the position where the next began. `levada resume` and a new installation add one that is behind everything.
+- Postgres keeps its *cuts*. Each run of the server ends in one, at the last position that Levada witnessed. `levada resume` and a new installation add one that is behind everything.
 - A write whose basis is before every cut runs as it always did. In the node's own line that costs one comparison, and after a plain restart one query for each socket.
 - For each cut, Postgres knows the highest id that came through. A sequence only rises, so every lower id still means the same row. That id is found from the rows' `xmin`:
-  after files, the rows from before the run's first checkpoint; after a dump, those from before the table's key. So it is right even if the app has inserted first.
+  after files, the rows that [Levada had witnessed](bugs/OP13-a-run-that-no-node-saw.md); after a dump, those from before the table's key. So it is right even if the app has inserted first.
 - Row operations say which values are ids. A mutator does not, so every integer of its arguments is a suspect, and the commit fails if the mutator has changed or locked a suspect's row.
   A read leaves no such trace. So a search of that table fails it too, unless a node has said that the lost ids were all lower.
 
@@ -35,9 +35,6 @@ Only the last was built.
 
 ## What is left
 
-- After a promotion, the first checkpoint comes too late. The last mark and the last client's write stand in for it, so a row that the app inserted in the last second before the loss is refused.
-- If restored files are started, written by the app, and restarted, all before any tailer looks, that run's rows are taken for the backup's.
 - An id that the app keeps in memory, and uses after the new rows have come, has the new basis.
-- A mutator that stores a lost id in a column without a foreign key, and never reads that table, is not noticed.
 
 The cost in throughput was not measured. A write is about 40 bytes longer.

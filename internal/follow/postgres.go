@@ -92,7 +92,7 @@ func (f *Follower) Database() string { return f.copy.Origin().Database }
 
 // Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
 func (f *Follower) Check(ctx context.Context, database string) error {
-	if ours := f.Database(); ours != "" && ours != database {
+	if ours := f.Database(); ours != "" && ours != database && !f.config.Upstream.Installation.Renamed(ctx) {
 		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
 	}
 	if f.logOf == database { // asking again would wait for JetStream, which no copy needs

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/internal/pg/upstream"
-	"github.com/levada-sync/levada/internal/write/sqlgen"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -82,18 +82,18 @@ func (s *pasts) judge(ctx context.Context, p pending, patient bool) (doubts []by
 		return nil, outcome{retry: err}
 	}
 	cuts, made := sqlList(between), p.write.AsMade()
+	policy, err := s.writer.policyFor(p.schema())
+	if err != nil {
+		return nil, outcome{retry: err}
+	}
 	if p.write.Mutator != "" {
 		numbers, err := s.ask(ctx, p, patient, "SELECT levada.doubt_numbers($1, $2)", cuts, sqlList(numbersIn(made.Args)))
 		if err != nil || numbers == "{}" {
 			return nil, outcome{retry: err}
 		}
-		return fmt.Appendf(nil, "%s %s", cuts, numbers), outcome{}
+		return fmt.Appendf(nil, "%s %s %s", cuts, numbers, joinsText(policy.Joins())), outcome{}
 	}
-	var policy *sqlgen.Policy
-	if policy, err = s.writer.policyFor(p.schema()); err == nil {
-		err = policy.Awaits(made.Ops)
-	}
-	if err != nil {
+	if err := policy.Awaits(made.Ops); err != nil {
 		return nil, outcome{retry: err}
 	}
 	names, _ := json.Marshal(rowsNamedBy(made.Ops, policy.Schema, policy.Joins())) // cannot fail
@@ -112,3 +112,15 @@ func (s *pasts) ask(ctx context.Context, p pending, patient bool, sql string, ar
 }
 
 func sqlList(numbers []string) []byte { return []byte("{" + strings.Join(numbers, ",") + "}") }
+
+// joinsText is what levada.joins_lost_row takes.
+func joinsText(joins declare.Joins) []byte {
+	list := [][4]string{}
+	for from, others := range joins {
+		for _, to := range others {
+			list = append(list, [4]string{from.Table, from.Name, to.Table, to.Name})
+		}
+	}
+	text, _ := json.Marshal(list) // cannot fail
+	return text
+}

@@ -193,7 +193,8 @@ func Adopt(ctx context.Context, conn *pgx.Conn, here string, known func(context.
 	if here == "" && resumed && known != nil {
 		here = known(ctx)
 	}
-	_, err := conn.Exec(ctx, `with unnamed as (update levada.seal set named = true where not named returning one)
-		update levada.meta set database = $1 from unnamed where $1 <> ''`, here)
+	_, err := conn.Exec(ctx, `with unnamed as (update levada.seal set named = true where not named returning one),
+		renamed as (update levada.applied set renamed = $1 = '' and $2 from unnamed)
+		update levada.meta set database = $1 from unnamed where $1 <> ''`, here, resumed)
 	return err
 }

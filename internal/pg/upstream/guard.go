@@ -39,6 +39,7 @@ type guard struct {
 	// Only the stream's reader uses these.
 	barriers    *committer
 	safe        uint64
+	witnessed   uint64
 	lastBarrier time.Time
 	checked     snapshot // the latest in which the event triggers were still on
 	lastCheck   time.Time

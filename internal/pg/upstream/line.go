@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -24,6 +25,15 @@ const (
 	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))
 		where at = (select max(at) from levada.cut where upto is not null) and not ($1 and pg_last_wal_replay_lsn() is not null)`
 )
+
+// witness comes before a commit's rows are delivered, so that any later backup shows them to be its own. It waits for no
+// disk or standby: if its record is lost, those rows are only doubted.
+func (g *guard) witness(ctx context.Context, version uint64) error {
+	if g.second || version <= g.witnessed {
+		return nil
+	}
+	return g.barriers.conn.QueryRow(ctx, "select levada.witness() from set_config('synchronous_commit', 'off', true)").Scan(&g.witnessed)
+}
 
 // Line names the commits that a node delivers, so that Postgres can later tell whether it has them. See sql/76-cuts.sql.
 type Line struct {

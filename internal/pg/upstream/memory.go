@@ -24,6 +24,11 @@ func (db *DB) Address() string {
 // Remember gives the Identity.Database that this address has had.
 func (in *Installation) Remember(database string) { in.remembered.Store(&database) }
 
+// Renamed reports whether the database has taken the place of the one that this address had, by a restore that lost its name.
+func (in *Installation) Renamed(ctx context.Context) bool {
+	return in.remembered.Load() != nil && in.connector.says(ctx, "select renamed from levada.applied")
+}
+
 // checkMayInstall fails if only levada resume may install or upgrade: the schema levada is from a dump, or is missing
 // from a database that has had it. No dump has a slot, so a slot shows the latter as well.
 func (in *Installation) checkMayInstall(ctx context.Context, conn *pgx.Conn) error {

@@ -86,6 +86,9 @@ func (r *slotReader) deliver(c commit) error {
 	if err == nil && r.poller == nil {
 		err = r.guard.checkTriggers(r.running, r.decoder.xid)
 	}
+	if err == nil && !r.decoder.spool.empty() {
+		err = r.guard.witness(r.running, c.version)
+	}
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,8 @@ BEGIN
     PERFORM levada.expect_session(convert_from(decode(split_part(ticket, '~', 3), 'hex'), 'UTF8')::text[]);
   END IF;
   IF split_part(ticket, '~', 4) <> '' THEN
-    PERFORM levada.watch_suspects(split_part(doubts, ' ', 1)::bigint[], split_part(doubts, ' ', 2)::bigint[])
+    PERFORM levada.watch_suspects(split_part(doubts, ' ', 1)::bigint[], split_part(doubts, ' ', 2)::bigint[],
+      substring(doubts, '[[].*')::jsonb)
     FROM convert_from(decode(split_part(ticket, '~', 4), 'hex'), 'UTF8') doubts;
   END IF;
   RETURN true;

@@ -31,15 +31,32 @@ $$;
 create or replace function levada.next_xid(x xid) returns xid language sql immutable
 return greatest((x::text::bigint + 1) % (2 ^ 32)::bigint, 3)::text::xid;
 
+-- A position and a transaction of the latest run in which a tailer has delivered rows. Unlike levada.delivered, they are in
+-- every backup of Postgres's files and on every standby. Sequences leave no dead rows.
+create sequence if not exists levada.witnessed_position minvalue 0;
+create sequence if not exists levada.witnessed_xid minvalue 0;
+
+-- Records that all commits so far are this run's, and returns a position that none of them is past.
+create or replace function levada.witness() returns bigint
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  reached constant bigint := pg_current_wal_insert_lsn() - '0/0';
+begin
+  perform setval('levada.witnessed_xid', pg_current_xact_id()::text::bigint);
+  return setval('levada.witnessed_position', reached);
+end $$;
+
 -- The horizon behind the latest transaction that is known to be from before a loss of commits, if no client has written since.
 create or replace function levada.last_witness(known xid) returns xid
 language sql stable set search_path = pg_catalog, pg_temp as $$
-  select levada.next_xid(x) from (select known union all select xmin from levada.mark union all select xmin from levada.ledger) witnesses(x)
+  select levada.next_xid(x) from (
+    select known union all select xmin from levada.mark union all select xmin from levada.ledger
+    union all select last_value::text::xid8::xid from levada.witnessed_xid where is_called) witnesses(x)
   where age(x) > 0 order by age(x) limit 1
 $$;
 
--- Ends the last run's row, and makes this one's. Where this run began is exact after a recovery, and otherwise until the
--- first checkpoint. Only a checkpoint that nothing runs beside, as at a shutdown, begins at its own record.
+-- Ends the last run's row, and makes this one's. Postgres does not tell whether it has run in between, perhaps on restored
+-- files and with the app inserting. So the last run reaches only as far as Levada has witnessed it.
 create or replace function levada.begin_run(now bigint) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
@@ -47,12 +64,9 @@ begin
     return;
   end if;
   update levada.cut c set
-    upto = coalesce(first.checkpoint_lsn - '0/0', pg_last_wal_replay_lsn() - '0/0',
-      (select greatest(v.last_value, d.last_value, (select max(position) from levada.mark)) from levada.vouched v, levada.delivered d)),
-    horizon = case when first.next_xid is null then coalesce(levada.last_witness(horizon), horizon)
-      else split_part(first.next_xid, ':', 2)::xid end
-  from (select) one left join pg_control_checkpoint() first on redo_lsn = checkpoint_lsn
-    and checkpoint_lsn >= coalesce(pg_last_wal_replay_lsn(), '0/0')
+    upto = greatest((select last_value from levada.witnessed_position), (select last_value from levada.delivered),
+      (select max(position) from levada.mark)),
+    horizon = coalesce(levada.last_witness(horizon), horizon)
   where history <> now and upto is null;
 end $$;
 
@@ -140,6 +154,7 @@ declare
   made constant bigint := levada.add_cut(null);
 begin
   update levada.cut set upto = x'7fffffffffffffff'::bigint where history <> now and upto is null;
+  perform levada.witness(); -- the dump's may be of another server
   insert into levada.kept
   select made, name, attname, relation, attnum,
     coalesce(restored, case when sequence is null or cycles then levada.highest_before(n, null) else levada.drawn(sequence) end, '-infinity'),
@@ -217,27 +232,92 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   from (table tables union select indexrelid from tables join pg_index on indrelid = id) searched
 $$;
 
+-- Whether a row that this transaction sees was written by it, or by one of its subtransactions.
+create or replace function levada.is_own(writer xid) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  return pg_xact_status((pg_current_xact_id()::text::bigint - age(writer))::text::xid8) = 'in progress';
+exception when invalid_parameter_value then -- a frozen row can seem to be from the future
+  return false;
+end $$;
+
+-- Where the rows that this transaction has written have one of some numbers: as a value, as a whole text, or in an array or
+-- JSON. It leaves out foreign keys and the rows' own ids. A table that this role may not read may have any, in a null column.
+-- "among" is null, or lists the only columns to look at, each as "RELATION COLUMN".
+create or replace function levada.stored(numbers bigint[], among text[] = null) returns table (relation oid, attname name, id bigint)
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  written oid;
+  cells text;
+begin
+  for written in select c.oid from pg_locks l join pg_class c on c.oid = l.relation
+    where pid = pg_backend_pid() and mode = 'RowExclusiveLock' and relkind = 'r' and relpersistence <> 't'
+      and relnamespace not in ('levada'::regnamespace, 'pg_catalog'::regnamespace) and numbers <> '{}'
+  loop
+    relation := coalesce(pg_partition_root(written), written);
+    select string_agg(format('(%L, pg_catalog.to_jsonb(t.%1$I))', a.attname), ', ') into cells from pg_attribute a
+    where attrelid = stored.relation and attnum > 0 and not attisdropped and (attrelid || ' ' || a.attname = any (among)) is not false
+      and not exists (select from pg_constraint where (conrelid, contype) = (attrelid, 'f') and attnum = any (conkey))
+      and not exists (select from pg_depend join pg_sequence on (classid, objid) = ('pg_class'::regclass, seqrelid)
+        where (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum))
+      and (attrelid, attnum) not in (select n.relation, n.attnum from levada.numbered() n);
+    continue when cells is null;
+    begin
+      return query select stored.relation, f.attname, f.id from json_to_recordset(levada.ask_table(written, format(
+        $sql$ select pg_catalog.json_agg(f) from (
+          select distinct cell.attname, number.id
+          from (select * from only %s where pg_catalog.age(xmin) <= 0 and levada.is_own(xmin) offset 0) t,
+            lateral (values %s) cell(attname, value), pg_catalog.jsonb_path_query(cell.value, 'strict $.**') part(value)
+          join pg_catalog.unnest(%L::bigint[]) number(id)
+            on part.value in (pg_catalog.to_jsonb(number.id), pg_catalog.to_jsonb(number.id::pg_catalog.text))) f $sql$,
+        written::regclass, cells, numbers))::json) f(attname name, id bigint);
+    exception when insufficient_privilege then
+      return query select stored.relation, null::name, unnest(numbers);
+    end;
+  end loop;
+end $$;
+
+-- Whether this transaction has stored a lost row's id outside a foreign key. A declared join, given as [table, column, other
+-- table, other column], says what a column's numbers mean. Any other column may hold ids, but only those count that a new row has.
+create or replace function levada.stores_lost_id(cuts bigint[], numbers bigint[], reused bigint[], joins jsonb) returns boolean
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  with joined as (select relation || ' ' || (j->>1) place, j from jsonb_array_elements(joins) j join levada.sealed on name = j->>0),
+  found as (
+    select id, j from levada.stored(numbers, case when reused = '{}' then array(select place from joined) end)
+    left join joined on place = relation || ' ' || attname::text collate "default")
+  select exists (select from found where j is null and id = any (reused)) or levada.names_lost_row(cuts, (
+    select jsonb_agg(jsonb_build_object('name', j->2, 'attname', j->3, 'id', id, 'own', true, 'may_be_new', false))
+    from found where j is not null))
+$$;
+
 -- Begins a mutator that was made beyond some cuts. levada.expect_suspects_unused ends it.
-create or replace function levada.watch_suspects(cuts bigint[], numbers bigint[]) returns void
+drop function if exists levada.watch_suspects(bigint[], bigint[]);
+create or replace function levada.watch_suspects(cuts bigint[], numbers bigint[], joins jsonb = null) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   suspects constant jsonb := levada.suspects(cuts, numbers);
 begin
-  perform set_config('levada.watch', jsonb_build_object(
-    'cuts', cuts::text, 'numbers', numbers::text, 'suspects', suspects, 'searches', levada.searches(suspects))::text, true);
+  perform set_config('levada.watch', jsonb_build_object('cuts', cuts::text, 'numbers', numbers::text, 'joins', coalesce(joins, '[]'),
+    'suspects', suspects, 'searches', levada.searches(suspects))::text, true);
 end $$;
 
 create or replace function levada.expect_suspects_unused(watch jsonb) returns void
 language plpgsql strict set search_path = pg_catalog, pg_temp as $$
 declare
   searched constant boolean := levada.searches(watch->'suspects') <> (watch->'searches')::numeric;
-  now constant jsonb := levada.suspects((watch->>'cuts')::bigint[], (watch->>'numbers')::bigint[]);
+  cuts constant bigint[] := watch->>'cuts';
+  numbers constant bigint[] := watch->>'numbers';
+  now constant jsonb := levada.suspects(cuts, numbers);
+  used constant boolean := searched
+    or exists (select from jsonb_each(watch->'suspects') where value->'trace' is distinct from now->key->'trace');
+  reused constant bigint[] := array(select split_part(key, ' ', 3) from jsonb_each(watch->'suspects')
+    where (value->'twice')::boolean and value->'trace' <> 'null');
 begin
-  if searched or exists (select from jsonb_each(watch->'suspects') where value->'trace' is distinct from now->key->'trace') then
+  if not used and exists (select from jsonb_each(now) where value->'trace' <> 'null' and not watch->'suspects' ? key) then
+    raise lock_not_available using message = 'one of the write''s numbers has just become an id, so it is tried again';
+  elsif used or levada.stores_lost_id(cuts, numbers, reused, watch->'joins') then
     raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
       message = 'the write was made before a restore, and uses an id that may now be another row''s';
-  elsif exists (select from jsonb_each(now) where value->'trace' <> 'null' and not watch->'suspects' ? key) then
-    raise lock_not_available using message = 'one of the write''s numbers has just become an id, so it is tried again';
   end if;
   perform set_config('levada.watch', '', true);
 end $$;

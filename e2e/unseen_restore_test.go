@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -8,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // queueAcrossRestore queues a write while book 1 exists, and restores files that lack it. It returns the write's outcome.
@@ -31,24 +30,27 @@ func queueAcrossRestore(t *testing.T, queue func(*user) *client.Write, beforeThe
 }
 
 func TestAQueuedWriteReachesNoRowOfARunThatNoNodeSaw(t *testing.T) {
+	t.Parallel()
 	remove := func(u *user) *client.Write { return u.write(client.Delete("book", client.Values{"id": 1})) }
 	restart := func(w *world) {
 		w.Postgres.Shutdown()
 		w.must(w.Postgres.Restart(w.ctx()))
 	}
-	if queueAcrossRestore(t, remove, restart) == nil {
-		t.Error("a queued write has deleted a new row")
+	if err := queueAcrossRestore(t, remove, restart); codeOf(err) != protocol.MissingID {
+		t.Errorf("the delete of a lost row ended with %v", err)
 	}
 }
 
 func TestAQueuedMutatorStoresNoLostIDWithoutAForeignKey(t *testing.T) {
+	t.Parallel()
 	wish := func(u *user) *client.Write { return u.runSQL("INSERT INTO loan (wish) VALUES ($1)", 1) }
-	if queueAcrossRestore(t, wish, func(*world) {}) == nil {
-		t.Error("a queued mutator has referred to a new row")
+	if err := queueAcrossRestore(t, wish, func(*world) {}); codeOf(err) != protocol.MissingID {
+		t.Errorf("a reference to a lost row ended with %v", err)
 	}
 }
 
 func TestANodeWithItsFolderJoinsThoseThatStartedEmptyAfterARestore(t *testing.T) {
+	t.Parallel()
 	w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 2})
 	w.must(w.Nodes[1].Stop())
 	w.must(w.Nodes[0].Wipe())
