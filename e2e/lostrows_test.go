@@ -110,7 +110,7 @@ func TestAWriteFromALostHistoryReachesOnlyTheRowsThatTheBackupHas(t *testing.T) 
 			t.Parallel()
 			w, run := startLibrary(t)
 			w.exec(addToLibrary("kept"))
-			w.must(w.connect(2, client.Options{}).CatchUp(w.ctx()))
+			w.untilWitnessed("book", 1)
 			restore := func() { run(c.restore) }
 			if c.restore == "" {
 				restore = w.snapshotDisks()

@@ -10,8 +10,7 @@ Each of the four failed (OP6, H62, OP1).
 - A write has a *basis*: the run of Postgres, the latest cut that the node knew, and the version of the rows that the device showed.
 - Postgres keeps its *cuts*. Each run of the server ends in one, at the last position that Levada witnessed. `levada resume` and a new installation add one that is behind everything.
 - A write whose basis is before every cut runs as it always did. In the node's own line that costs one comparison, and after a plain restart one query for each socket.
-- For each cut, Postgres knows the highest id that came through. A sequence only rises, so every lower id still means the same row. That id is found from the rows' `xmin`:
-  after files, the rows that [Levada had witnessed](bugs/OP13-a-run-that-no-node-saw.md); after a dump, those from before the table's key. So it is right even if the app has inserted first.
+- For each cut, Postgres knows the highest id that came through. A sequence only rises, so every lower id still means the same row. The backup itself [has a record of that id](1420-a-backup-knows-its-ids.md).
 - Row operations say which values are ids. A mutator does not, so every integer of its arguments is a suspect, and the commit fails if the mutator has changed or locked a suspect's row.
   A read leaves no such trace. So a search of that table fails it too, unless a node has said that the lost ids were all lower.
 

@@ -45,15 +45,30 @@ func rowsNamedBy(ops []protocol.Op, schema *row.Schema, joins declare.Joins) []n
 	return slices.AppendSeq([]namedRow{}, maps.Keys(names))
 }
 
-func idsIn(literal json.RawMessage, t *row.Type) []int64 {
-	if t.Kind != row.Int || literal == nil {
+// longestKey is the most bytes that Postgres puts in an index's entry.
+const longestKey = 2704
+
+// idsIn returns the values that a sequence may have given to a literal.
+func idsIn(literal json.RawMessage, t *row.Type) (ids []int64) {
+	if t.Kind != row.Int && t.Kind != row.Numeric && t.Kind != row.Text || literal == nil || len(literal) > longestKey {
 		return nil
 	}
 	cell, err := t.ParseJSON(literal)
-	if err != nil || cell == nil {
-		return nil
+	id, ok := int64(0), false
+	if err == nil {
+		id, ok = t.Number(cell)
 	}
-	return []int64{cell.Int()}
+	if !ok {
+		return nil
+	} else if t.Kind != row.Text {
+		return []int64{id}
+	}
+	for _, match := range integer.FindAllStringSubmatch(t.Text(cell), -1) {
+		if id, err := strconv.ParseInt(match[1], 10, 64); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 var integer = regexp.MustCompile(`-?(\d+)`)

@@ -6,12 +6,10 @@
 
 **Cause.** The start of this run was taken for the end of the last recorded one. The rows of a run in between passed for the backup's.
 
-**Fix** (`levada.witness`). Before it delivers rows, the tailer puts the WAL's position and a transaction id into two logged sequences. A run reaches only as far as those, its marks and its ledger rows show.
-Checkpoints are no longer consulted. So every row that was synced before a backup counts as kept, also after a promotion, where the last second's rows used to be refused.
+**Fix** (`levada.begin_run`). A run reaches only as far as Levada's own marks and deliveries show, and [its ids are on record](../1420-a-backup-knows-its-ids.md). Checkpoints are no longer consulted.
 
 **Tests.** `TestAQueuedWriteReachesNoRowOfARunThatNoNodeSaw`. The test of writes from a lost history now lets its first rows be synced before the backup.
 
-**Cost.** One more round trip and one asynchronous commit for each group of commits that is delivered. It was not measured.
-After a restore, a queued write is refused if its row is in the backup but had not been synced by then, as when Levada was stopped.
+**Cost.** See entry 1420.
 
 **Turned down.** Finding out whether Postgres has run in between. SQL shows no count of starts, and to read the WAL takes rights that Levada's role lacks.

@@ -55,10 +55,12 @@ const clientMade = 1 << 40
 // plausible reports whether a value may have come from the sequence. One that was chosen by hand must not use that up.
 func plausible(value, highest int64, t *row.Type) bool {
 	room := int64(clientMade)
-	switch t.Name {
-	case "int2":
+	switch {
+	case t.Kind == row.Text: // its digits may be a date's, and invoices must not leap to that
+		room = 200
+	case t.Name == "int2":
 		room = math.MaxInt16 - highest
-	case "int4":
+	case t.Name == "int4":
 		room = math.MaxInt32 - highest
 	}
 	return value-highest <= room/2+1
@@ -78,13 +80,14 @@ func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err er
 				continue
 			}
 			for _, place := range m.serialsOf(schema)[op.Table] {
-				t, cell := schema.Tables[op.Table], op.Row.Cell(place)
+				t := schema.Tables[op.Table]
 				c := column{t.Name, t.Columns[place].Name}
-				if cell == nil {
+				number, ok := t.Columns[place].Type.Number(op.Row.Cell(place))
+				if !ok {
 					continue
 				}
 				k := m.marks[c]
-				if value := k.along(cell.Int()); value > k.Highest && plausible(value, k.Highest, &t.Columns[place].Type) {
+				if value := k.along(number); value > k.Highest && plausible(value, k.Highest, &t.Columns[place].Type) {
 					k.column, k.Highest = c, value
 					m.marks[c], raised[c] = k, k
 				}
@@ -99,7 +102,7 @@ func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
 		m.schema, m.serials = schema, map[uint32][]int{}
 		for _, t := range schema.Tables {
 			for place, c := range t.Columns {
-				if (c.Serial || c.Numbered) && c.Type.Kind == row.Int {
+				if c.Serial || c.Numbered {
 					m.serials[t.ID] = append(m.serials[t.ID], place)
 				}
 			}
@@ -109,7 +112,8 @@ func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
 }
 
 // sequencesSQL lists the sequences of the synced tables' columns, but for those that go round.
-const sequencesSQL = "select name, attname, sequence, way from levada.numbered() where sequence is not null and not cycles"
+const sequencesSQL = `select name, attname, sequence, way from levada.numbered() join levada.sealed using (name, relation)
+	where sequence is not null and not cycles`
 
 // Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
 // If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.

@@ -23,6 +23,7 @@ type decoder struct {
 	oversized func(table, column string)
 	// written has the names of the tables that clients have written, in all the transactions so far.
 	written map[string]bool
+	ids     newIDs // of the transactions that have yet to be delivered
 	chunks  uint64 // how many of backfills have come
 	fenced  bool   // a fence has come; see fencePrefix
 
@@ -77,7 +78,7 @@ func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.T
 	return &decoder{
 		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
 		missed: missed, oversized: func(string, string) {}, written: map[string]bool{},
-		emptied: emptiedLeaves{}, wrong: map[string]uint64{},
+		emptied: emptiedLeaves{}, wrong: map[string]uint64{}, ids: newIDs{},
 	}
 }
 
@@ -229,6 +230,9 @@ func (d *decoder) addOp(t *target) error {
 		if err := d.missed(d.xid, t.table, t.table.AppendKey(nil, op.Row)); err != nil {
 			return err
 		}
+	}
+	if op.Kind == row.Insert || op.Kind == row.Update && op.Key != nil {
+		d.ids.note(t.table, op.Row)
 	}
 	return d.spool.add(op)
 }

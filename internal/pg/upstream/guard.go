@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,16 +31,17 @@ type guard struct {
 	epoch    *epochRow
 	second   bool                              // so it records nothing
 	standbys atomic.Pointer[failover.Standbys] // as watch last found them
+	witness  witness
 
 	beats      *committer // only beat uses it
-	watcher    *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
-	marked     time.Time  // likewise only for watch
+	watching   sync.Mutex // guards watcher
+	watcher    *pgx.Conn  // watch and recordIDs use it; it never waits for a standby, so it sees why the others do
+	marked     time.Time  // only watch uses it
 	reconciler *pgx.Conn  // only the reconciler uses it; nil in a second Tail
 
 	// Only the stream's reader uses these.
 	barriers    *committer
 	safe        uint64
-	witnessed   uint64
 	lastBarrier time.Time
 	checked     snapshot // the latest in which the event triggers were still on
 	lastCheck   time.Time
@@ -49,6 +51,7 @@ type guard struct {
 
 func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *guard, err error) {
 	g := &guard{db: db, epoch: epoch, second: second}
+	g.witness.pending, g.witness.grew = map[string]map[string]span{}, make(chan struct{}, 1)
 	if g.watcher, err = db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
 		return nil, err
 	}
@@ -115,6 +118,8 @@ func (g *guard) beat(ctx context.Context) error {
 func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error) error {
 	recorded := g.epoch.awaited
 	return repeat(ctx, watchInterval, func() error {
+		g.watching.Lock()
+		defer g.watching.Unlock()
 		err := checkStandbyNames(ctx, g.watcher)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,7 +11,7 @@ import (
 const BeginRunSQL = "select levada.begin_run(" + HistorySQL + ")"
 
 // cutInRunSQL records that commits were lost though Postgres has run on. If no tailer has marked this run, the loss came before it.
-const cutInRunSQL = `select levada.add_cut(null, levada.last_witness(null))
+const cutInRunSQL = `select levada.keep_reached(levada.add_cut(null, levada.last_witness(null)))
 	where exists (select from levada.mark where history = ` + HistorySQL + `)`
 
 // Postgres may have run unseen between the last recorded run and this one, so what the tailer finds corrects the cut.
@@ -25,15 +24,6 @@ const (
 	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))
 		where at = (select max(at) from levada.cut where upto is not null) and not ($1 and pg_last_wal_replay_lsn() is not null)`
 )
-
-// witness comes before a commit's rows are delivered, so that any later backup shows them to be its own. It waits for no
-// disk or standby: if its record is lost, those rows are only doubted.
-func (g *guard) witness(ctx context.Context, version uint64) error {
-	if g.second || version <= g.witnessed {
-		return nil
-	}
-	return g.barriers.conn.QueryRow(ctx, "select levada.witness() from set_config('synchronous_commit', 'off', true)").Scan(&g.witnessed)
-}
 
 // Line names the commits that a node delivers, so that Postgres can later tell whether it has them. See sql/76-cuts.sql.
 type Line struct {

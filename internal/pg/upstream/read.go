@@ -86,12 +86,10 @@ func (r *slotReader) deliver(c commit) error {
 	if err == nil && r.poller == nil {
 		err = r.guard.checkTriggers(r.running, r.decoder.xid)
 	}
-	if err == nil && !r.decoder.spool.empty() {
-		err = r.guard.witness(r.running, c.version)
-	}
 	if err != nil {
 		return err
 	}
+	r.guard.witness.take(r.decoder.ids)
 	return r.decoder.spool.drain(func(ops []row.Op, more bool) error {
 		return r.enqueue(row.Transaction{
 			Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat,

@@ -221,6 +221,7 @@ func (d *decoder) truncate(w *stream.Reader) error {
 			d.drafted().empty(name, emptied)
 		default:
 			for _, t := range e.tables() {
+				d.ids.note(t, nil)
 				if err := d.spool.add(row.Op{Kind: row.Truncate, Table: t.ID}); err != nil {
 					return err
 				}
@@ -270,6 +271,7 @@ func (d *decoder) chunk(prefix string, w *stream.Reader) (err error) {
 		if w.Short {
 			return errMalformed
 		}
+		d.ids.note(t, cells)
 		if err := d.spool.add(row.Op{Kind: row.Backfill, Table: t.ID, Row: cells}); err != nil {
 			return err
 		}

@@ -108,8 +108,12 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		if expired = misfit != seal.InStep; err == nil {
 			err = misfit.Expire(ctx, conn)
 		}
+		if err == nil && found.Kept() { // these may be restored files, or a former primary's
+			_, err = conn.Exec(ctx, BeginRunSQL)
+		}
 		if err == nil {
-			_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1)", stayed)
+			_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1, $2, $3)", stayed, found.NewLedger,
+				found.NewLedger || !found.Installed || len(now.Replaced) > 0)
 		}
 		if err == nil {
 			_, err = conn.Exec(ctx, doubtColumnsSQL)

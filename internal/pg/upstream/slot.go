@@ -108,6 +108,9 @@ func createSlot(ctx context.Context, conn *pgx.Conn) error {
 		failover = ", failover => true"
 	}
 	_, err := conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
+	if err == nil {
+		_, err = conn.Exec(ctx, witnessAllSQL)
+	}
 	return explainSlot(err)
 }
 

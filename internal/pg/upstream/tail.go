@@ -192,6 +192,7 @@ func (t *Tail) run() {
 	group.Go(func() { t.fail(watch()) })
 	if !t.second {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
+		group.Go(func() { t.fail(t.guard.recordIDs(t.running)) })
 		group.Go(func() { t.fail(t.reconcile()) })
 		group.Go(func() { t.fail(t.dropLeftSlots()) })
 	}
@@ -245,6 +246,7 @@ func (t *Tail) recordLast() {
 	defer cancel()
 	if conn, err := t.db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err == nil {
 		defer hangUp(conn)
+		_ = t.guard.witness.record(ctx, conn)
 		_ = t.recordConfirmed(ctx, conn)
 	}
 }

@@ -7,14 +7,19 @@ language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
     and not exists (select from pg_depend where (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid))
 $$;
 
--- The columns of synced tables that take their values from a sequence. That is null for a key which the app's code may fill
+-- The columns of some tables that take their values from a sequence. That is null for a key which the app's code may fill
 -- from a loose one. "way" is -1 if it counts down, and such ids are negated wherever they are called higher or highest.
-create or replace function levada.numbered() returns table (
+create or replace function levada.numbered_in(names text[], relations oid[]) returns table (
   name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean)
-language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
-  select name, relation, attnum, attname::text collate "default", seqrelid, coalesce(sign(seqincrement), 1)::int, seqcycle is true,
-    typcategory = 'N' and exists (select from pg_index where indrelid = relation and indisunique and attnum = any (indkey))
-  from levada.sealed join pg_attribute on attrelid = relation and attnum > 0 join pg_type t on t.oid = atttypid
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
+  set enable_seqscan = off as $$
+#variable_conflict use_column
+begin
+  return query
+  select name, relation, attnum, attname::text collate "default", seqrelid::regclass, coalesce(sign(seqincrement), 1)::int, seqcycle is true,
+    typcategory in ('N', 'S') and exists (select from pg_index where indrelid = relation and indisunique and attnum = any (indkey))
+  from unnest(names, relations) given(name, relation) join pg_attribute on attrelid = relation and attnum > 0
+  join pg_type t on t.oid = atttypid
   left join lateral (
     select * from pg_sequence where seqrelid = any (array(
       select objid from pg_depend
@@ -25,8 +30,33 @@ language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
     when typinput in ('int2in'::regproc, 'int4in'::regproc, 'int8in'::regproc) and exists (select from levada.loose_sequences())
     then exists (select from pg_index where indrelid = relation and indisprimary and indnkeyatts = 1 and indkey[0] = attnum)
       and not exists (select from pg_constraint where (conrelid, contype) = (relation, 'f') and attnum = any (conkey))
-      and (atthasdef or exists (select from pg_trigger where tgrelid = relation and tgtype & 7 = 7)) end -- before each inserted row
+      and (atthasdef or exists (select from pg_trigger where tgrelid = relation and tgtype & 7 = 7)) end; -- before each inserted row
+end $$;
+
+-- Those of the synced tables, and of the others that their foreign keys lead to, if this role may read them.
+create or replace function levada.numbered() returns table (
+  name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean)
+language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+  with recursive referred(id) as (
+    select relation from levada.sealed
+    union select confrelid from referred join pg_constraint on (conrelid, contype, conparentid) = (id, 'f', 0))
+  select n.* from (
+    select array_agg(coalesce(name, id::regclass::text)) names, array_agg(id) ids from referred left join levada.sealed on relation = id
+    where name is not null or has_table_privilege(id, 'select') and not row_security_active(id)
+      and has_schema_privilege((select relnamespace from pg_class where oid = id), 'usage')) tables, levada.numbered_in(names, ids) n
 $$;
+
+-- The value that a sequence will give next, if it has given none since it was made or set.
+create or replace function levada.first_value(sequence regclass) returns bigint
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  first bigint;
+begin
+  execute format('select last_value from %s', sequence) into first;
+  return first;
+exception when insufficient_privilege then
+  return (select seqstart from pg_sequence where seqrelid = sequence);
+end $$;
 
 -- The highest value that a sequence may have given out, or for null any loose one.
 create or replace function levada.drawn(sequence regclass) returns numeric
@@ -34,7 +64,7 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   select max(sign(seqincrement)::int * case
     when not has_sequence_privilege(seqrelid, 'select, usage') then case when seqincrement > 0 then seqmax else seqmin end
     else coalesce(pg_sequence_last_value(seqrelid), least(greatest(
-      seqstart::numeric - sign(seqincrement)::int, -9223372036854775807), 9223372036854775807)) end)
+      levada.first_value(seqrelid)::numeric - sign(seqincrement)::int, -9223372036854775807), 9223372036854775807)) end)
   from pg_sequence where seqrelid = any (case when sequence is null then array(select levada.loose_sequences()) else array[sequence] end::oid[])
 $$;
 

@@ -20,6 +20,77 @@ create table if not exists levada.kept (
   horizon xid, -- the table's own, in place of the cut's
   primary key (cut, name, attname)
 );
+-- Unless this is null, ids up to here may have come through too, and levada.highest_kept has yet to look at the rows.
+alter table levada.kept add if not exists perhaps numeric;
+
+-- The highest id of each column that nodes have been given. Every backup and every standby has this table as it then was,
+-- so it knows its own ids, whatever the app does to the rows and the sequences after a restore.
+create table if not exists levada.reached (
+  name text, attname text, relation oid not null, attnum smallint not null,
+  highest numeric not null, -- of those that its sequence had given out
+  perhaps numeric not null, -- with those that the app chose, and may since have set the sequence past
+  primary key (name, attname)
+);
+-- A dump from before this table was made, if restored in place, leaves the later ids here.
+delete from levada.reached using levada.meta where version < 30;
+
+create or replace function levada.keep_reached(of_cut bigint) returns void
+language sql set search_path = pg_catalog, pg_temp as $$
+  insert into levada.kept select of_cut, name, attname, relation, attnum, highest, null, perhaps from levada.reached on conflict do nothing
+$$;
+
+-- Takes what a tailer has delivered, as {table: {column: {Low, High}}}, or null for all that the synced tables have.
+-- No tailer sees the rows of an unsynced table that those refer to, so its record is only a lower bound.
+create or replace function levada.witness(ids jsonb) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = 0 set jit = off as $$
+declare
+  n record;
+  was levada.reached;
+  drawn numeric;
+  seen numeric;
+begin
+  delete from levada.reached where ids is null;
+  for n in
+    with synced as (select name, relation from levada.sealed where ids is null or ids ? name),
+    tables as (
+      table synced union select confrelid::regclass::text, confrelid from synced
+      join pg_constraint on (conrelid, contype, conparentid) = (relation, 'f', 0) where confrelid not in (select relation from levada.sealed))
+    select numbered.*, numbered.relation in (select relation from synced) synced
+    from (select array_agg(name) names, array_agg(relation) relations from tables) listed, levada.numbered_in(names, relations) numbered
+    where identifies and not cycles
+  loop
+    select * into was from levada.reached r where (r.name, r.attname) = (n.name, n.attname);
+    seen := n.way * (ids->n.name->n.attname->case n.way when 1 then 'High' else 'Low' end)::numeric;
+    begin
+      set local lock_timeout = '20ms';
+      drawn := levada.drawn(n.sequence);
+      if ids is null and n.synced and not levada.is_text(n.relation, n.attname)
+        and exists (select from pg_index where indrelid = n.relation and indisunique and indkey[0] = n.attnum)
+      then
+        seen := coalesce(n.way * levada.ask_table(n.relation, format('select pg_catalog.%s(%I) from %s',
+          case n.way when 1 then 'max' else 'min' end, n.attname, n.relation::regclass))::numeric, '-infinity');
+      elsif seen is null and has_sequence_privilege(n.sequence, 'select, usage') then
+        seen := drawn;
+      end if;
+      set local lock_timeout = 0;
+    exception when others then -- a migration has the table, or has just changed it
+      drawn := coalesce(was.highest, '-infinity');
+      seen := coalesce(seen, 'infinity');
+    end;
+    continue when seen is null or drawn is null;
+    if drawn >= was.highest then -- or the sequence has been set back
+      drawn := greatest(was.highest, least(seen, drawn));
+      seen := greatest(seen, nullif(was.perhaps, 'infinity'));
+    else
+      drawn := least(seen, drawn);
+    end if;
+    seen := case when n.synced then seen else 'infinity' end;
+    continue when (was.relation, was.highest, was.perhaps) = (n.relation, drawn, seen);
+    insert into levada.reached values (n.name, n.attname, n.relation, n.attnum, drawn, seen)
+    on conflict (name, attname) do update
+    set (relation, attnum, highest, perhaps) = (excluded.relation, excluded.attnum, excluded.highest, excluded.perhaps);
+  end loop;
+end $$;
 
 create or replace function levada.add_cut(history bigint, horizon xid = null) returns bigint
 language sql set search_path = pg_catalog, pg_temp as $$
@@ -31,27 +102,12 @@ $$;
 create or replace function levada.next_xid(x xid) returns xid language sql immutable
 return greatest((x::text::bigint + 1) % (2 ^ 32)::bigint, 3)::text::xid;
 
--- A position and a transaction of the latest run in which a tailer has delivered rows. Unlike levada.delivered, they are in
--- every backup of Postgres's files and on every standby. Sequences leave no dead rows.
-create sequence if not exists levada.witnessed_position minvalue 0;
-create sequence if not exists levada.witnessed_xid minvalue 0;
-
--- Records that all commits so far are this run's, and returns a position that none of them is past.
-create or replace function levada.witness() returns bigint
-language plpgsql set search_path = pg_catalog, pg_temp as $$
-declare
-  reached constant bigint := pg_current_wal_insert_lsn() - '0/0';
-begin
-  perform setval('levada.witnessed_xid', pg_current_xact_id()::text::bigint);
-  return setval('levada.witnessed_position', reached);
-end $$;
-
 -- The horizon behind the latest transaction that is known to be from before a loss of commits, if no client has written since.
 create or replace function levada.last_witness(known xid) returns xid
 language sql stable set search_path = pg_catalog, pg_temp as $$
   select levada.next_xid(x) from (
     select known union all select xmin from levada.mark union all select xmin from levada.ledger
-    union all select last_value::text::xid8::xid from levada.witnessed_xid where is_called) witnesses(x)
+    union all select xmin from levada.reached) witnesses(x)
   where age(x) > 0 order by age(x) limit 1
 $$;
 
@@ -63,9 +119,9 @@ begin
   if exists (select from levada.cut where history = now) or levada.add_cut(now) is null then
     return;
   end if;
+  perform levada.keep_reached(at) from levada.cut where history <> now and upto is null;
   update levada.cut c set
-    upto = greatest((select last_value from levada.witnessed_position), (select last_value from levada.delivered),
-      (select max(position) from levada.mark)),
+    upto = greatest(0, (select last_value from levada.delivered), (select max(position) from levada.mark)),
     horizon = coalesce(levada.last_witness(horizon), horizon)
   where history <> now and upto is null;
 end $$;
@@ -106,28 +162,52 @@ end $$;
 create or replace function levada.older_sql(horizon xid) returns text language sql immutable
 return coalesce('pg_catalog.age(xmin) > pg_catalog.age(''' || horizon::text || '''::pg_catalog.xid)', 'true');
 
+create or replace function levada.is_text(relation oid, attname text) returns boolean
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  select typcategory = 'S' from pg_attribute a join pg_type t on t.oid = atttypid where (attrelid, a.attname) = ($1, $2::name)
+$$;
+
 -- The highest id that a sequence may have given to such a row, or null. "n" is a row of levada.numbered.
 create or replace function levada.highest_before(n record, horizon xid) returns numeric
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
+  if levada.is_text(n.relation, n.attname) then
+    return levada.ask_table(n.relation, format($sql$ select pg_catalog.max(levada_id) from %s, cast(pg_catalog.substring(
+        %I::pg_catalog.text collate pg_catalog."C", '([0-9]+)[^0-9]*$') as numeric) as levada_number(levada_id) where levada_id <= %s and %s $sql$,
+      n.relation::regclass, n.attname, levada.drawn(n.sequence), levada.older_sql(horizon)))::numeric;
+  end if;
   return n.way * levada.ask_table(n.relation, format('select %I from %s where %1$I %3$s and %4$s order by 1 %5$s limit 1',
     n.attname, n.relation::regclass,
     case when n.cycles then 'is not null' else concat(case n.way when 1 then '<= ' else '>= ' end, n.way * levada.drawn(n.sequence)) end,
     levada.older_sql(horizon), case n.way when 1 then 'desc' end))::numeric;
 end $$;
 
+-- Only where levada.reached had no exact record is the answer taken from the rows' age. A row that has been updated since
+-- the cut then counts as lost.
 create or replace function levada.highest_kept(of_cut bigint, n record) returns numeric
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  found_id numeric := coalesce(
-    (select highest from levada.kept k where (cut, k.name, k.attname) = (of_cut, n.name, n.attname)),
-    (select min(highest) from levada.kept k where (cut, k.relation, k.attnum) = (of_cut, n.relation, n.attnum)));
+  k levada.kept;
 begin
-  if found_id is null then
-    found_id := coalesce(levada.highest_before(n, (select horizon from levada.cut where at = of_cut)), '-infinity');
-    insert into levada.kept values (of_cut, n.name, n.attname, n.relation, n.attnum, found_id) on conflict do nothing;
+  select * into k from levada.kept where (cut, name, attname) = (of_cut, n.name, n.attname);
+  if not found then
+    select * into k from levada.kept where (cut, relation, attnum) = (of_cut, n.relation, n.attnum) order by highest limit 1;
   end if;
-  return found_id;
+  if found and k.perhaps is null then
+    return k.highest;
+  elsif not found or n.cycles then
+    select '-infinity', 'infinity' into k.highest, k.perhaps;
+  elsif levada.drawn(n.sequence) < k.highest then -- it has been set back, perhaps before the cut
+    k.highest := '-infinity';
+  end if;
+  if k.perhaps > k.highest then
+    k.highest := greatest(k.highest, least(k.perhaps,
+      coalesce(levada.highest_before(n, coalesce(k.horizon, (select horizon from levada.cut where at = of_cut))), '-infinity')));
+  end if;
+  insert into levada.kept values (of_cut, n.name, n.attname, n.relation, n.attnum, k.highest, k.horizon)
+  on conflict (cut, name, attname) do update set (relation, attnum, highest, perhaps) = (n.relation, n.attnum, k.highest, null)
+  where kept.perhaps is not null;
+  return k.highest;
 end $$;
 
 -- A row that is updated no longer shows that it came through a cut, so a node calls this before it takes writes.
@@ -146,26 +226,42 @@ begin
   end loop;
 end $$;
 
--- The cut of a dump's restore, which has replaced all but some tables. A dump makes a table's key after its rows, so any
--- later row is the app's. A dump has no positions, so this cut stands for the end of the run in which it was made.
-create or replace function levada.cut_by_dump(now bigint, stayed oid[]) returns void
+-- The cut of a dump's restore, which has replaced all but some tables, or only their rows. "whole" says that the dump had
+-- the schema levada. A dump makes a table's first key after its rows, so any later row is the app's.
+-- A dump has no positions, so this cut stands for the end of the run in which it was made.
+drop function if exists levada.cut_by_dump(bigint, oid[]);
+create or replace function levada.cut_by_dump(now bigint, stayed oid[], whole boolean, replaced boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   made constant bigint := levada.add_cut(null);
+  n record;
+  keyed xid;
 begin
   update levada.cut set upto = x'7fffffffffffffff'::bigint where history <> now and upto is null;
-  perform levada.witness(); -- the dump's may be of another server
-  insert into levada.kept
-  select made, name, attname, relation, attnum,
-    coalesce(restored, case when sequence is null or cycles then levada.highest_before(n, null) else levada.drawn(sequence) end, '-infinity'),
-    case when restored is not null then keyed end
-  from levada.numbered() n left join lateral (
-    select levada.next_xid(xmin) from pg_index
-    where indrelid = any (n.relation || array(select p.relation from levada.parts(n.relation) p)) and indisunique
-      and n.relation <> all (stayed) order by age(xmin) limit 1) key(keyed) on true,
-    lateral (select case when identifies and keyed is not null then levada.highest_before(n, keyed) end offset 0) rows(restored)
-  where identifies on conflict do nothing;
+  for n in select * from levada.numbered() where identifies loop
+    keyed := (
+      select levada.next_xid(first) from unnest(n.relation || array(select p.relation from levada.parts(n.relation) p)) part,
+        lateral (select xmin from pg_index where indrelid = part and indisunique order by age(xmin) desc limit 1) key(first)
+      where n.relation <> all (stayed) order by age(first) limit 1);
+    if keyed is not null and (replaced or levada.highest_before(n, keyed) is not null) then
+      insert into levada.kept
+      select made, n.name, n.attname, n.relation, n.attnum, coalesce(highest, '-infinity'), keyed, coalesce(perhaps, 'infinity')
+      from (select) one left join levada.reached r on whole and (r.name, r.attname) = (n.name, n.attname);
+      perform levada.highest_kept(made, n);
+    else
+      insert into levada.kept values (made, n.name, n.attname, n.relation, n.attnum, coalesce(
+        case when n.sequence is null or n.cycles then levada.highest_before(n, null) else levada.drawn(n.sequence) end, '-infinity'));
+    end if;
+  end loop;
+  delete from levada.reached; -- until the next epoch's slot is made
 end $$;
+
+-- A test of whether a column has an id. A text has each number that is spelled in it.
+create or replace function levada.has_id_sql(relation oid, attname text, id bigint) returns text
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  select format(case when levada.is_text(relation, attname)
+    then $sql$ %I::pg_catalog.text collate pg_catalog."C" ~ '(^|[^0-9])0*%s([^0-9]|$)' $sql$ else '%I = %s' end, attname, id)
+$$;
 
 -- Those of some ids that may not have come through some cuts. Once a sequence has gone round, only a row's age can tell.
 create or replace function levada.doubt_ids(cuts bigint[], n record, ids bigint[]) returns setof bigint
@@ -179,15 +275,16 @@ begin
     from levada.cut c left join levada.kept k on (k.cut, k.relation, k.attnum) = (at, n.relation, n.attnum) where at = any (cuts);
   end if;
   return query select id from unnest(ids) id where n.way * id::numeric > highest or case when older is not null then
-    levada.ask_table(n.relation, format('select 1 from %s where %I = %s and %s', n.relation::regclass, n.attname, id, older)) is null end;
+    levada.ask_table(n.relation, format('select 1 from %s where %s and %s',
+      n.relation::regclass, levada.has_id_sql(n.relation, n.attname, id), older)) is null end;
 end $$;
 
 -- A text that changes when the rows with an id are changed or locked, as by a foreign key. It is null if there are none.
 create or replace function levada.trace_rows(relation oid, attname text, id bigint) returns text
 language sql set search_path = pg_catalog, pg_temp
 return levada.ask_table(relation, format(
-  'select pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), '' '' order by tableoid, ctid) from %s where %I = %s',
-  relation::regclass, attname, id));
+  'select pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), '' '' order by tableoid, ctid) from %s where %s',
+  relation::regclass, levada.has_id_sql(relation, attname, id)));
 
 -- Whether row operations may name a lost row, by its own column or through foreign keys. write.namedRow describes each name.
 create or replace function levada.names_lost_row(cuts bigint[], names jsonb) returns boolean
