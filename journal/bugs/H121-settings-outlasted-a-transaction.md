@@ -7,10 +7,19 @@
 **Cause.** The ORM's transactions are savepoints, whose settings Postgres keeps.
 
 **Fix.** packages/server/src/settings.ts exchanges the settings whenever the next statement is another transaction's. Postgres cannot list an app's own settings, so their names are taken from the statements, their values, and the definitions of functions, policies and views.
-A name that is computed both where it is set and where it is read is missed. Each statement of a `READ ONLY` transaction runs in a savepoint with that mode.
+A name that a statement computes is reported by Postgres: its expression is wrapped in one that notes the name and the earlier value.
+A name that a function or a `DO` block computes, and that no definition spells, is missed: packages/server/test/h121.known.ts. Each statement of a `READ ONLY` transaction runs in a savepoint with that mode.
 
 **Tests.** packages/server/test/settings.test.ts compares with a plain pool. It replaces a test that demanded the old behaviour.
 
 **Cost.** A few more statements for each of an ORM's transactions. An app that relied on a setting's outlasting one must set it with `sql`.
 
 **What failed.** The first version ran deferred triggers without the transaction's settings, which an existing test caught. `RESET ALL` was turned down, since it would also drop what the pool had set.
+
+**Why some SQL must be read.** No view, function or message of Postgres lists an app's own settings. Only three things end one without its name:
+
+- The end of the real transaction, or another connection. The write would no longer commit as one.
+- A rollback to a savepoint, which undoes the transaction's work too. A function's `SET` clause restores only the names that it lists.
+- `RESET ALL`, which has no `LOCAL` form. What the pool or the mutator had set would have to be put back by name, and what was missed would stay lost on the pooled connection.
+
+Refusing each transaction that may reach a function which computes a name was turned down. It would refuse those whose policies spell the name, which work.

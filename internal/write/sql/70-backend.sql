@@ -87,6 +87,10 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   parts text[];
 BEGIN
+  IF ticket = 'turn' THEN -- see levada.turn
+    PERFORM levada.mark_turn(result::int);
+    RETURN;
+  END IF;
   IF levada.together(ticket) IS NOT NULL THEN
     PERFORM levada.report_together(levada.together(ticket)::jsonb, result::jsonb);
     RETURN;

@@ -15,15 +15,15 @@ import {
   mayBeStalePlan,
 } from "./failure.ts";
 import { LockedLate, RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
+import { asBackend } from "./identity.ts";
 import { Locks } from "./locks.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
 import { claim, defaultIsolation, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
-import type { Claimed, HandlerOptions, Identity, Plan } from "./run.ts";
+import type { Claimed, HandlerOptions, Plan } from "./run.ts";
 import { hasRoom, type Session } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
-import { literal } from "./statement.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { runTogether } from "./together.ts";
 import { isolationLevels } from "./transaction.ts";
@@ -260,20 +260,6 @@ async function tryOut<S extends Schema>(options: HandlerOptions<S>, call: Call, 
 const inAscii = (json: string) =>
   json.replace(/[\x80-\uffff]/g, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`);
 
-/**
- * A mutator may have taken another identity. The backend's own reports the result, and is what the connection has after
- * the commit. Until then the mutator gets its identity back, for its deferred triggers.
- */
-function finish(own: Identity, ticket: string, result: string | undefined): string {
-  const become = (login: string, role: string, untilCommit: boolean) =>
-    `set_config('session_authorization', ${login}, ${untilCommit}), set_config('role', ${role}, ${untilCommit})`;
-  const report = result ? `; ${reportStatement(ticket, result)}` : "";
-  // This restores even an identity that looks unchanged, since SET LOCAL can hide an earlier SET.
-  return `SELECT set_config('levada.login', current_setting('session_authorization'), true),
-    set_config('levada.role', current_setting('role'), true), ${become(literal(own.login), literal(own.role), false)}${report},
-    ${become("current_setting('levada.login')", "current_setting('levada.role')", true)}`;
-}
-
 /** Ends the transaction and gives a verdict, or throws if the write must be tried again. */
 async function attempt<S extends Schema>(
   options: HandlerOptions<S>,
@@ -293,7 +279,7 @@ async function attempt<S extends Schema>(
     const stored = result && claimed.encoding !== "UTF8" ? inAscii(result) : result;
     if (stored && new TextEncoder().encode(stored).length > mostResultBytes)
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
-    const last = finish(claimed, call.ticket, stored);
+    const last = asBackend(claimed, stored && reportStatement(call.ticket, stored));
     await rewrites.failAsCommitDid();
     if (claimed.look) await lookAgain(options.pool, claimed.look, watchers.locks, lockTimeoutOf(options));
     committing = true;

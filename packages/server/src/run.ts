@@ -4,6 +4,7 @@ import type { Call } from "./call.ts";
 import type { Conduct } from "./conduct.ts";
 import { explainClaim, OutOfStep, TookTooLong } from "./failure.ts";
 import { Fit } from "./fit.ts";
+import type { Identity } from "./identity.ts";
 import type { Locks } from "./locks.ts";
 import { reportIds } from "./made.ts";
 import type { BackendMutators } from "./mutators.ts";
@@ -122,8 +123,6 @@ export async function runMutator<S extends Schema>(
   return { result, leftRunning: tx.leftRunning };
 }
 
-/** Whose rights a connection has. */
-export type Identity = { readonly login: string; readonly role: string };
 const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
 
 /** Its identity is the backend's own, which may use the schema `levada`. */
@@ -167,7 +166,7 @@ export async function claim<S extends Schema>(
     .catch(explainClaim);
   const rows = [results].flat().flatMap((result) => result.rows);
   session.claimed = !rows.at(-1)!.refused;
-  if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
+  if (session.claimed) return (session.identity = { ...rows[0], ...rows.at(-1) } as unknown as Claimed);
   await session.query("ROLLBACK");
   return undefined;
 }

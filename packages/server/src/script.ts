@@ -51,11 +51,8 @@ export function split(script: string): Command[] {
       commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks, changes });
     [start, words, locks, changes] = [at, [], undefined, undefined];
   };
-  while (at < script.length) {
-    token.lastIndex = at;
-    const [text] = token.exec(script)!;
-    at = endOf(text, script, token.lastIndex);
-    if (/^([ \t\n\r\f\v]|--|\/\*)/.test(text)) continue;
+  for (const [text, end] of tokensOf(script)) {
+    at = end;
     const word = text[0] === '"' ? text.slice(1, -1) : text.toLowerCase();
     if (text === ";" && depth <= 0 && atomic === 0) finish();
     else if (words.length < mostWords) words.push(word);
@@ -73,8 +70,44 @@ export function split(script: string): Command[] {
     else if (atomic > 0 && word === "end") atomic--;
     previous = word;
   }
+  at = script.length;
   finish();
   return commands;
+}
+
+/** Wraps each name that a query computes for `set_config`. A definition stays as it is, since it would keep the wrapper. */
+export function wrapSettingNames(statement: string, wrap: (name: string) => string): string {
+  if (!/set_config/i.test(statement)) return statement;
+  const tokens = [...tokensOf(statement)];
+  const words = tokens.map(([text]) => text.toLowerCase().replace(/^"(\w+)"$/, "$1"));
+  if (!/^(select|with|values|insert|update|delete|merge|\()$/.test(words[0]!)) return statement;
+  let [wrapped, done] = ["", 0];
+  for (const [call, word] of words.entries()) {
+    if (word !== "set_config" || words[call + 1] !== "(") continue;
+    if (words[call - 1] === "." && words[call - 2] !== "pg_catalog") continue;
+    const commas: number[] = [];
+    for (let at = call + 2, depth = 1; at < words.length && depth > 0; at++) {
+      if (/^[([]$/.test(words[at]!)) depth++;
+      else if (/^[)\]]$/.test(words[at]!)) depth--;
+      else if (words[at] === "," && depth === 1) commas.push(at);
+    }
+    const start = tokens[call + 1]![1];
+    const given = /^('[^']*'|\$\d+)(::text)?$/.test(words.slice(call + 2, commas[0]).join(""));
+    if (commas.length !== 2 || given || start < done) continue;
+    const end = tokens[commas[0]! - 1]![1];
+    [wrapped, done] = [wrapped + statement.slice(done, start) + wrap(statement.slice(start, end)), end];
+  }
+  return wrapped + statement.slice(done);
+}
+
+/** Gives each token but spaces and comments, with its end. */
+function* tokensOf(script: string): Generator<[text: string, end: number]> {
+  for (let at = 0; at < script.length;) {
+    token.lastIndex = at;
+    const [text] = token.exec(script)!;
+    at = endOf(text, script, token.lastIndex);
+    if (!/^([ \t\n\r\f\v]|--|\/\*)/.test(text)) yield [text, at];
+  }
 }
 
 /** Returns where a token ends, given where its match does. The two differ for a comment and for a dollar quote. */

@@ -3,6 +3,7 @@ import { followsFailure, isMomentary, isOfLevada, mayBeStalePlan, mayBeStaleType
 import { writesInReadOnly } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import { now } from "./helpers.ts";
+import type { Identity } from "./identity.ts";
 
 export interface QueryResult {
   readonly command: string;
@@ -54,6 +55,8 @@ export class Session {
   lastError: unknown;
   /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
   claimed = false;
+  /** The backend's own, as of the claim. */
+  identity: Identity | undefined;
   /** Each transaction begins by discarding the connection's plans, so that none of them can be stale. */
   replans = false;
   /** A statement has failed in a way that it might not on a new connection. */

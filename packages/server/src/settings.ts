@@ -3,9 +3,11 @@
  * tenant that is set inside a savepoint outlasts it. So the settings are exchanged whenever the next statement is another's.
  *
  * Postgres lists its own settings, but not an app's, such as `app.tenant`. Those are found by their names: in the statements and
- * their values, in the app's functions and, if a function computes the name that it sets, in its policies and views.
+ * their values, in the app's functions and, if a function computes the name that it sets, in its policies, views and defaults.
+ * A statement that computes a name reports it as it runs.
  */
 import { DeferredTriggers } from "./deferred.ts";
+import { wrapSettingNames } from "./script.ts";
 import type { Session } from "./session.ts";
 
 type Values = Map<string, string | null>;
@@ -22,10 +24,17 @@ const inDefinitions = String.raw`
   SELECT DISTINCT lower(part[1]) AS name FROM (
     TABLE functions UNION ALL SELECT body FROM (
       SELECT concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid)) FROM pg_catalog.pg_policy
+      UNION ALL SELECT pg_get_expr(adbin, 0) FROM pg_catalog.pg_attrdef WHERE adbin::text !~ '[{]VAR '
       UNION ALL SELECT pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE oid >= 16384) readers (body)
     WHERE EXISTS (SELECT FROM functions WHERE body ~* $$set_config\s*\((?!\s*'[^']*'(::text)?\s*,)|execute[^;]*'\s*set\s$$)
   ) bodies, regexp_matches(replace(body, '"', ''), $$(?:'|set\s+(?:(?:local|session)\s+)?)(\w+(?:\.[\w$]+)+)$$, 'gi') part
   WHERE body ~* $$set_config|current_setting|set\s+(local\s|session\s|\S+\.)$$`;
+
+/** Gives the same name, and adds it to `levada.before` with the value that its setting has, unless it is there. */
+const reporting = (name: string) => `nullif(split_part(concat(set_config('levada.name', (${name})::text, true), chr(1),
+  set_config('levada.before', (
+    jsonb_build_object(lower(current_setting('levada.name')), current_setting(current_setting('levada.name'), true))
+    || coalesce(nullif(current_setting('levada.before', true), ''), '{}')::jsonb)::text, true)), chr(1), 1), '')`;
 
 /** In this order they are given up first, and taken on last, since the others may need the backend's own rights. */
 const identity = ["session_authorization", "role"];
@@ -36,8 +45,8 @@ export class Settings {
   /** What looked like a name in the holder's statements. Most is data, so only what Postgres comes to know joins `#names`. */
   readonly #candidates = new Set<string>();
   readonly #deferred: DeferredTriggers;
-  /** The settings of the transactions whose deferred triggers still wait, each with the mutator's own value at that time. */
-  readonly #forTriggers = new Map<string, { value: string | null; own: string | null | undefined }>();
+  /** The transactions with settings of their own whose deferred triggers still wait. */
+  readonly #waiting = new Set<object>();
   #hasReadDefinitions = false;
   /** The transaction whose settings are in force. With none, the mutator's own are. */
   #holder: object | undefined;
@@ -61,6 +70,7 @@ export class Settings {
       await this.#set(new Map(changed.map(([name]) => [name, this.#own.get(name) ?? null])), "first");
     }
     this.#holder = transaction;
+    await this.#deferred.beginTurn(transaction);
     if (!transaction) return;
     if (!this.#hasReadDefinitions)
       for (const { name } of (await this.#session.query(inDefinitions)).rows) this.#names.add(name as string);
@@ -80,18 +90,21 @@ export class Settings {
       this.#holder = undefined;
     } else if (!(await this.#deferred.run(transaction))) {
       await this.enter(undefined);
-      const own = await this.#read();
-      for (const [name, value] of changed) this.#forTriggers.set(name, { value, own: own.get(name) });
+      this.#waiting.add(transaction);
     }
   }
 
-  /** The mutator has ended. Triggers that had to wait get their transactions' settings, except those that it has changed since. */
+  /** The mutator has ended. Triggers that had to wait get their transactions' settings. */
   async finish(transaction: object | undefined): Promise<void> {
     await this.enter(transaction);
-    if (this.#forTriggers.size === 0 || this.#session.lastError) return;
+    if (this.#waiting.size === 0 || this.#session.lastError) return;
     this.#own = await this.#read();
-    const kept = [...this.#forTriggers].filter(([name, { own }]) => own === this.#own.get(name));
-    await this.#set(new Map(kept.map(([name, { value }]) => [name, value])), "last");
+    const changed = new Set([...this.#waiting].flatMap((writer) => [...this.#changes.get(writer)!.keys()]));
+    const back = this.#inOrder(new Map([...changed].map((name) => [name, this.#own.get(name) ?? null])), "first");
+    const lists = new Map<object | undefined, object[]>([[undefined, back]]);
+    for (const writer of this.#waiting)
+      lists.set(writer, [...back, ...this.#inOrder(this.#changes.get(writer)!, "last")]);
+    await this.#deferred.runWith(lists);
   }
 
   /** A transaction begins with the settings of the one that encloses it. The mutator's own must be in force. */
@@ -105,9 +118,24 @@ export class Settings {
     this.#holder = transaction;
   }
 
-  /** Learns the settings that a statement may be about to change. */
-  async expect(text: string, values: readonly unknown[] = []): Promise<void> {
-    if (!this.#holder || this.#session.lastError) return;
+  /** Runs a statement of the app's, and learns which settings it may have changed. */
+  async watch<T>(text: string, values: readonly unknown[] = [], send: (text: string) => Promise<T>): Promise<T> {
+    if (!this.#holder || this.#session.lastError) return send(text);
+    await this.#expect(text, values);
+    const sent = wrapSettingNames(text, reporting);
+    const result = await send(sent);
+    if (sent === text) return result;
+    const { rows } = await this.#session.query(
+      "SELECT current_setting('levada.before', true) AS before, set_config('levada.before', '', true)",
+    );
+    for (const [name, value] of Object.entries<string | null>(JSON.parse((rows[0]!.before as string) || "{}"))) {
+      if (!this.#own.has(name)) this.#own.set(name, value);
+      this.#names.add(name);
+    }
+    return result;
+  }
+
+  async #expect(text: string, values: readonly unknown[]): Promise<void> {
     const named = Array.from(text.replaceAll('"', "").matchAll(inText), (found) => found[1]!);
     const given = values.flat().filter((value): value is string => typeof value === "string" && asValue.test(value));
     const fresh = [...named, ...given]
@@ -137,16 +165,21 @@ export class Settings {
     return new Map(rows.map(({ name, value }) => [name as string, value as string | null]));
   }
 
-  async #set(values: Values, placeOfIdentity: "first" | "last"): Promise<void> {
-    if (values.size === 0) return;
+  #inOrder(values: Values, placeOfIdentity: "first" | "last") {
     // A change of the login resets the role.
     const who = values.has(identity[0]!) ? identity : identity.filter((name) => values.has(name));
     const others = [...values.keys()].filter((name) => !identity.includes(name));
     const names = placeOfIdentity === "first" ? [...who, ...others] : [...others, ...who];
+    return names.map((name) => ({ name, value: (values.has(name) ? values : this.#own).get(name) }));
+  }
+
+  async #set(values: Values, placeOfIdentity: "first" | "last"): Promise<void> {
+    if (values.size === 0) return;
+    const list = this.#inOrder(values, placeOfIdentity);
     // A function may have left a setting that the backend has no right to change. Waiting would not mend that.
     await this.#session.forApp(
       "SELECT set_config(name, value, true) FROM unnest($1::text[], $2::text[]) s (name, value)",
-      [names, names.map((name) => (values.has(name) ? values : this.#own).get(name))],
+      [list.map(({ name }) => name), list.map(({ value }) => value)],
     );
   }
 }

@@ -237,8 +237,8 @@ export class PostgresTransaction implements Transaction<Schema> {
   /** Runs a statement of the app's, with the settings and the mode of the transaction that it is in. */
   async #forApp(command: Command, config: QueryConfig, values: unknown[] | undefined, transaction?: object) {
     await this.#settings.enter(transaction);
-    await this.#settings.expect(command.text, values ?? config.values);
-    const plainly = () => this.#session.forApp(config, values);
+    const run = (text: string) => this.#session.forApp({ ...config, text }, values);
+    const plainly = () => this.#settings.watch(command.text, values ?? config.values, run);
     const readOnly = command.kind === "other" && this.#readOnly.has(transaction!);
     const send = readOnly ? () => this.#session.readOnly(plainly) : plainly;
     const result = await (this.#locks?.watch(command, send) ?? send());

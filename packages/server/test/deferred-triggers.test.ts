@@ -30,5 +30,30 @@ test("a transaction with settings runs its own deferred triggers, and nobody els
   expect(await run(debit, writing(1))).toBe("rejected");
 
   expect(await run("INSERT INTO paper VALUES (0)", writing(1))).toBe("done");
-  expect(await audit()).toContain("1:1");
+  expect(await audit()).toEqual(["0:", "1:1"]);
+});
+
+test("a deferred trigger sees each row with the settings under which it was written", async () => {
+  const { run, audit } = await startScripted(`${audited}; CREATE TABLE draft (id int);
+    CREATE FUNCTION publish() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO paper VALUES (NEW.id); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER publish AFTER INSERT ON draft DEFERRABLE FOR EACH ROW EXECUTE FUNCTION publish()`);
+  const own = (id: number) => `SET LOCAL app.who = 1; INSERT INTO paper VALUES (${id})`;
+  const script = [own(1), writing(2), writing(3, "ROLLBACK"), own(4), writing(5), `BEGIN; ${own(6)}; COMMIT`];
+  const throughDrafts = ["SET CONSTRAINTS ALL DEFERRED", ...script.map((text) => text.replace("paper", "draft"))];
+  const afterFlush = ["BEGIN; SET LOCAL app.who = 9; COMMIT", "SET CONSTRAINTS ALL IMMEDIATE", ...throughDrafts];
+  for (const texts of [script, throughDrafts, afterFlush]) {
+    expect(await run(...texts)).toBe("done");
+    expect(await audit()).toEqual(["1:1", "2:2", "4:1", "5:5", "6:1"]);
+  }
+  expect(await run(...script, "INSERT INTO entry VALUES (1)")).toBe("rejected");
+});
+
+test("and with the role", async () => {
+  const { run, audit } = await startScripted(
+    `${audited.replace("current_setting('app.who', true)", "current_user")}; GRANT ALL ON paper, audit TO PUBLIC`,
+  );
+  const as = (role: string, id: number) => `SET LOCAL ROLE ${role}; INSERT INTO paper VALUES (${id})`;
+  const inner = `BEGIN; ${as("pg_read_all_stats", 2)}; COMMIT`;
+  expect(await run(as("pg_monitor", 1), inner, "INSERT INTO paper VALUES (3)")).toBe("done");
+  expect(await audit()).toEqual(["1:pg_monitor", "2:pg_read_all_stats", "3:pg_monitor"]);
 });

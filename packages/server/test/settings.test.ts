@@ -13,7 +13,7 @@ const ddl = `CREATE TABLE note (n int);
   CREATE POLICY mine ON note USING (current_setting('app.computed') = '7')`;
 
 const shown = `SELECT concat(current_setting('role'), current_setting('search_path'), string_agg(current_setting('app.' || key, true), '')) AS s
-  FROM unnest('{tenant,inner,computed}'::text[]) key`;
+  FROM unnest('{tenant,inner,computed,a,b}'::text[]) key`;
 const show = async (db: any) => (await db.execute(shown)).rows[0].s;
 const within = (db: any, statement: unknown) => db.transaction(async (t: any) => (await t.execute(statement), show(t)));
 const codeOf = (error: any) => error.cause.code;
@@ -23,6 +23,13 @@ const scripts: Record<string, (db: any) => Promise<unknown>> = {
   "a parameter": (db) => within(db, sql`SELECT set_config(${"app.tenant"}, '7', true)`),
   "a function": (db) => within(db, "SELECT enter()"),
   "a computed name": (db) => within(db, "SELECT enter('computed')"),
+  "a name that the statement computes": (db) => within(db, sql`SELECT set_config('app.' || ${"a"}, '7', true)`),
+  "a list of names": (db) =>
+    within(db, "SELECT pg_catalog.set_config('App.' || unnest(ARRAY['a', 'b', 'a']), '7', true)"),
+  "names in JSON": (db) =>
+    within(db, sql`SELECT set_config(key, value, true) FROM json_each_text(${'{"app.a": 1, "app.b": 2}'})`),
+  "three computed names at once": (db) =>
+    Promise.all([1, 2, 3].map((n) => within(db, `SELECT set_config(concat('app', '.', 'a'), '${n}', true)`))),
   "a role and a path": (db) => within(db, "SET LOCAL ROLE pg_monitor; SET LOCAL search_path = ''"),
   "a login": (db) => within(db, "SET LOCAL SESSION AUTHORIZATION pg_monitor; SET LOCAL ROLE pg_read_all_stats"),
   "three at once": (db) => Promise.all([1, 2, 3].map((n) => within(db, `SET LOCAL app.tenant = ${n}`))),

@@ -1,0 +1,19 @@
+import { literal } from "./statement.ts";
+
+/** Whose rights a connection has. */
+export type Identity = { readonly login: string; readonly role: string };
+
+const become = (login: string, role: string, untilCommit: boolean) =>
+  `set_config('session_authorization', ${login}, ${untilCommit}), set_config('role', ${role}, ${untilCommit})`;
+
+/**
+ * A mutator may have taken another identity. The backend's `own` runs the `select`, and is what the connection has after
+ * the commit. Until then the mutator gets its identity back.
+ */
+export function asBackend(own: Identity, select: string | undefined): string {
+  // This restores even an identity that looks unchanged, since SET LOCAL can hide an earlier SET.
+  return `SELECT set_config('levada.login', current_setting('session_authorization'), true),
+    set_config('levada.role', current_setting('role'), true),
+    ${become(literal(own.login), literal(own.role), false)}${select ? `; ${select}` : ""},
+    ${become("current_setting('levada.login')", "current_setting('levada.role')", true)}`;
+}
