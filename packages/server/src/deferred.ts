@@ -8,7 +8,7 @@ import type { Session } from "./session.ts";
 
 /** The counts may include the connection's earlier transactions. So at the first look, $1, the locks tell what this one wrote. */
 const triggers = `
-  SELECT format('%s.%I', connamespace::regnamespace, conname) AS name,
+  SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, conname AS bare,
     has_schema_privilege(connamespace, 'USAGE') AND every(contype = 't' AND condeferred) AS usable,
     sum(pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) + pg_stat_get_xact_tuples_deleted(conrelid))
       FILTER (WHERE current_setting('track_counts')::bool)::text AS count,
@@ -20,7 +20,12 @@ const triggers = `
     SELECT connamespace, conname FROM pg_catalog.pg_constraint WHERE contype = 't' AND condeferrable AND connamespace <> 'levada'::regnamespace)
   GROUP BY connamespace, conname`;
 
-type Row = { name: string; usable: boolean; count: string | null; untouched: boolean };
+/** The deferrable constraints that a transaction begins by checking at once. */
+const immediate = `SELECT format('%s.%I', connamespace::regnamespace, conname) AS name FROM pg_catalog.pg_constraint
+  WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
+  GROUP BY connamespace, conname HAVING NOT bool_or(condeferred)`;
+
+type Row = { name: string; bare: string; usable: boolean; count: string | null; untouched: boolean };
 
 export class DeferredTriggers {
   readonly #session: Session;
@@ -28,6 +33,8 @@ export class DeferredTriggers {
   #triggers: Map<string, Row & { writers: Set<object | undefined> }> | undefined;
   readonly #numbers = new Map<object | undefined, number>([[undefined, 0]]);
   #marks = 0;
+  /** Those who have used SET CONSTRAINTS, and have not ended. */
+  readonly #withModes = new Set<object | undefined>();
 
   constructor(session: Session) {
     this.#session = session;
@@ -56,11 +63,34 @@ export class DeferredTriggers {
     await this.#session.query(asBackend(this.#session.identity!, mark));
   }
 
-  /** Has the commit make these changes, in order, before each writer's triggers. Any other writer gets the mutator's. */
-  async runWith(settings: Map<object | undefined, object[]>): Promise<void> {
+  /** Has Postgres make these changes, in order, before each writer's triggers. Any other writer gets the mutator's. */
+  async runWith(settings: Map<object | undefined, object[]>, atCommit: boolean): Promise<void> {
     const lines = Array.from(settings, ([writer, list]) => `\n${this.#numbers.get(writer)}\t${JSON.stringify(list)}`);
     const keep = "SELECT set_config('levada.turns', $1, true) IS NULL, set_config('levada.marks', $2, true)";
-    await this.#session.query(keep, [lines.join(""), String(this.#marks)]);
+    await this.#session.query(keep, [lines.join(""), atCommit ? String(this.#marks) : ""]);
+  }
+
+  /** A writer has used SET CONSTRAINTS. That may have run the marks, so it needs a new one. */
+  async noteModes(writer: object | undefined): Promise<void> {
+    this.#withModes.add(writer);
+    await this.beginTurn(writer);
+  }
+
+  /** Throws if another writer has rows waiting for a trigger that these words name. */
+  async expectOwn(writer: object | undefined, words: string): Promise<void> {
+    await this.note(writer);
+    for (const { bare, writers } of this.#triggers!.values())
+      if (`${words} `.includes(` ${bare} `) && [...writers].some((other) => other !== writer))
+        throw new TypeError(`${bare} waits for rows that were written under other settings: use SET CONSTRAINTS ALL`);
+  }
+
+  /** Ends what a transaction has done by SET CONSTRAINTS. While others have modes of their own, every check may wait. */
+  async endModes(transaction: object, committed: boolean): Promise<void> {
+    if (!this.#withModes.delete(transaction) || !committed) return;
+    const names = this.#withModes.size > 0 ? [] : (await this.#session.query(immediate)).rows.map(({ name }) => name);
+    await this.#session.forApp(
+      `SET CONSTRAINTS ALL DEFERRED; ${names[0] ? `SET CONSTRAINTS ${names.join()} IMMEDIATE` : ""}`,
+    );
   }
 
   /** Runs the triggers of the transaction that ran last. Returns false if some must wait for the mutator's end. */

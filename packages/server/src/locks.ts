@@ -37,39 +37,26 @@ export class Locks {
   /** Runs a statement of the mutator's. Throws, and spoils the run, if that has taken a lock too late. */
   async watch<T>({ locks }: Command, send: () => Promise<T>): Promise<T> {
     if (!locks || this.isolation === "read committed") return send();
-    const list = async () => (locks === "tables" ? (await this.#session.query(held, [this.role])).rows : []);
+    // A run that is given up must not take the lock, since a rollback frees no advisory lock of the session.
+    if (locks === "other") return this.#rise() ? this.#runAgain() : send();
+    const list = async () => (await this.#session.query(held, [this.role])).rows;
     const before = new Set([...this.early, ...(await list()).map(({ lock }) => lock)]);
     const result = await send();
     const taken = (await list()).filter(({ lock }) => !before.has(lock));
     for (const { lock, allowed } of taken) if (allowed) this.early.add(lock as string);
-    const rises = this.isolation !== "serializable" && (locks === "other" || taken.some(({ allowed }) => !allowed));
-    if (rises) serialized.add(this.#mutator);
-    if (rises) this.isolation = "serializable";
-    if (rises || taken.some(({ allowed }) => allowed))
-      throw this.#session.fail(new LockedLate("the mutator took a lock after its snapshot, and will run again"));
-    return result;
-  }
-}
-
-/** The transactions of a mutator share a connection, so no lock keeps one from another. One that has locked goes first instead. */
-export class Precedence {
-  #first: { readonly transaction: object; readonly waiters: (() => void)[] } | undefined;
-
-  /** Returns nothing if a transaction may run these statements now. Otherwise it says whether the one ahead has ended in time. */
-  ask(transaction: object, commands: readonly Command[], patienceMs: number): Promise<boolean> | undefined {
-    if (commands.some(({ locks }) => locks)) this.#first ??= { transaction, waiters: [] };
-    const first = this.#first;
-    const contends = ({ locks, changes }: Command) => locks || changes;
-    if (!first || first.transaction === transaction || !commands.some(contends)) return undefined;
-    return new Promise((resolve) => {
-      const timer = setTimeout(resolve, patienceMs, false);
-      first.waiters.push(() => (clearTimeout(timer), resolve(true)));
-    });
+    const rises = taken.some(({ allowed }) => !allowed) && this.#rise();
+    return rises || taken.some(({ allowed }) => allowed) ? this.#runAgain() : result;
   }
 
-  end(transaction: object | undefined): void {
-    if (this.#first?.transaction !== transaction) return;
-    for (const wake of this.#first?.waiters ?? []) wake();
-    this.#first = undefined;
+  /** Returns false if the run is `serializable` already. */
+  #rise(): boolean {
+    if (this.isolation === "serializable") return false;
+    serialized.add(this.#mutator);
+    this.isolation = "serializable";
+    return true;
+  }
+
+  #runAgain(): never {
+    throw this.#session.fail(new LockedLate("the mutator took a lock after its snapshot, and will run again"));
   }
 }

@@ -22,6 +22,8 @@ interface Savepoint {
   readonly ids: number;
   /** Another's statement has run since. */
   shared: boolean;
+  /** The app has released it, though Postgres may still have it. */
+  released?: boolean;
 }
 
 type Send = (statement: string) => Promise<unknown>;
@@ -83,6 +85,20 @@ export class Savepoints {
     return this.#made;
   }
 
+  /** Returns a number for `Origin.after` that is later than all so far, and belongs to no savepoint. */
+  readonly step = (): number => ++this.#made;
+
+  /** A RELEASE would end the later savepoints of other parts too. It is then left out, which changes no row. */
+  mayRelease(name: string, { owner, after }: Origin): boolean {
+    const isOwn = (savepoint: Savepoint) => savepoint.owner === owner && savepoint.number <= after;
+    const at = this.#stack.findLastIndex((one) => one.name === name && !one.released && isOwn(one));
+    if (at < 0) return true;
+    this.#stack[at]!.released = true;
+    return this.#stack
+      .slice(at)
+      .every((later) => later.released || isOwn(later) || (later.owner && !this.#open.has(later.owner)));
+  }
+
   /** Notes a statement that may change something. */
   ran({ owner, after }: Origin): void {
     for (const savepoint of this.#stack) {
@@ -101,7 +117,7 @@ export class Savepoints {
   undo(name: string, { owner, after }: Origin): number | undefined {
     this.#stack.length = this.#find(name) + 1;
     const savepoint = this.#stack.at(-1);
-    if (!savepoint || savepoint.shared || savepoint.owner !== owner) return undefined;
+    if (!savepoint || savepoint.shared || savepoint.released || savepoint.owner !== owner) return undefined;
     // A transaction that began inside the savepoint would go on without its first part. In a library's, `ran` sees to that.
     if (!owner && [...this.#open.values()].some((made) => made >= savepoint.number)) return undefined;
     if (savepoint.number <= this.#abandoned) this.#abandoned = Infinity;

@@ -84,6 +84,7 @@ export class Settings {
   async commit(transaction: object | undefined): Promise<void> {
     if (!transaction || this.#session.lastError) return;
     await this.enter(transaction);
+    await this.#deferred.endModes(transaction, true);
     const changed = await this.#changed();
     if (changed.length === 0) {
       await this.#deferred.note(transaction);
@@ -97,14 +98,39 @@ export class Settings {
   /** The mutator has ended. Triggers that had to wait get their transactions' settings. */
   async finish(transaction: object | undefined): Promise<void> {
     await this.enter(transaction);
-    if (this.#waiting.size === 0 || this.#session.lastError) return;
-    this.#own = await this.#read();
-    const changed = new Set([...this.#waiting].flatMap((writer) => [...this.#changes.get(writer)!.keys()]));
-    const back = this.#inOrder(new Map([...changed].map((name) => [name, this.#own.get(name) ?? null])), "first");
+    if (this.#waiting.size > 0 && !this.#session.lastError) await this.#prepareTriggers([...this.#waiting], true);
+  }
+
+  /** Runs a SET CONSTRAINTS. Only one for ALL runs the marks between the waiting triggers, and the first of those is the mutator's. */
+  async setConstraints<T>(words: string, send: () => Promise<T>): Promise<T> {
+    if (this.#session.lastError) return send();
+    const changes: Values = new Map(this.#holder && (await this.#changed()));
+    if (this.#holder) this.#changes.set(this.#holder, changes);
+    const writers = [...this.#waiting, ...(changes.size > 0 ? [this.#holder!] : [])];
+    const own =
+      writers[0] && words === "set constraints all immediate" && (await this.#prepareTriggers(writers, false));
+    if (own) await this.#set(own, "first");
+    else if (writers[0] && !words.endsWith(" deferred")) await this.#deferred.expectOwn(this.#holder, words);
+    const result = await send();
+    if (own) {
+      await this.#deferred.runWith(new Map(), false);
+      await this.#set(own, "first");
+      await this.#set(changes, "last");
+    }
+    await this.#deferred.noteModes(this.#holder);
+    return result;
+  }
+
+  /** Returns the mutator's own values of what these writers have changed. */
+  async #prepareTriggers(writers: object[], atCommit: boolean): Promise<Values> {
+    if (atCommit || !this.#holder) this.#own = await this.#read();
+    const changed = writers.flatMap((writer) => [...this.#changes.get(writer)!.keys()]);
+    const own = new Map(changed.map((name) => [name, this.#own.get(name) ?? null]));
+    const back = this.#inOrder(own, "first");
     const lists = new Map<object | undefined, object[]>([[undefined, back]]);
-    for (const writer of this.#waiting)
-      lists.set(writer, [...back, ...this.#inOrder(this.#changes.get(writer)!, "last")]);
-    await this.#deferred.runWith(lists);
+    for (const writer of writers) lists.set(writer, [...back, ...this.#inOrder(this.#changes.get(writer)!, "last")]);
+    await this.#deferred.runWith(lists, atCommit);
+    return own;
   }
 
   /** A transaction begins with the settings of the one that encloses it. The mutator's own must be in force. */
@@ -114,7 +140,10 @@ export class Settings {
 
   /** Postgres has gone back to a savepoint that was made under this transaction's settings, or the mutator's own. */
   async rolledBackTo(transaction: object | undefined): Promise<void> {
-    if (this.#holder && !transaction) await this.#deferred.note("undone");
+    if (this.#holder && !transaction) {
+      await this.#deferred.endModes(this.#holder, false);
+      await this.#deferred.note("undone");
+    }
     this.#holder = transaction;
   }
 

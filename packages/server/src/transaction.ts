@@ -5,10 +5,11 @@ import { change, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import { Helpers, noteUserOfTx, now, pause } from "./helpers.ts";
-import { Precedence, type Locks } from "./locks.ts";
+import type { Locks } from "./locks.ts";
 import { describeRow } from "./made.ts";
 import { Operation } from "./operation.ts";
 import type { PassedRows } from "./passed.ts";
+import { Held, Precedence, type Intent } from "./precedence.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
 import { readAnswer, select } from "./select.ts";
@@ -65,7 +66,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #passed: PassedRows | undefined;
   readonly #locks: Locks | undefined;
   readonly #savepoints = new Savepoints();
-  readonly #precedence = new Precedence();
+  readonly #precedence: Precedence;
   readonly #settings: Settings;
   /** Stands for a transaction that was begun without a connection of its own. It has settings and a mode, but no savepoint. */
   #bare: object | undefined;
@@ -101,6 +102,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   ) {
     this.#locks = locks;
     this.#settings = new Settings(session);
+    this.#precedence = new Precedence(session);
     this.#passed = passed;
     this.#schema = schema;
     this.#session = session;
@@ -111,7 +113,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
     const { sources, ...statement } = select(this.#schema, ast, this.claims);
     this.#expect(sources);
-    return this.#start(async () => {
+    return this.#start([], undefined, async () => {
       await this.#settings.enter(this.#bare);
       const before = sources.some((source) => source.styled) && (await this.#setStyles(nodeStyles));
       const { rows } = await this.#generated(statement, sources);
@@ -175,7 +177,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#expect([target.using(writtenFields(target.table, verb, row).map(([field]) => field))]);
     const { make } = change(this.#schema, verb, table, row, this.#passed);
     this.#trace.conduct?.written.push({ table: target.qualified, deletes: verb === "delete" });
-    return this.#start(async (origin) => {
+    return this.#start([{ kind: "other", changes: verb !== "insert" || undefined }], undefined, async (origin) => {
       this.#savepoints.ran(origin);
       try {
         await this.#settings.enter(this.#bare);
@@ -190,7 +192,11 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   sql(text: string, values: unknown[]): Promise<QueryResult["rows"]> {
-    return this.#start(async (origin) => (await this.#script({ text }, values, undefined, origin)).at(-1)?.rows ?? []);
+    const commands = split(text);
+    return this.#start(commands, undefined, async (origin) => {
+      const results = await this.#script(commands, { text }, values, undefined, origin);
+      return results.at(-1)?.rows ?? [];
+    });
   }
 
   /** Gives a list of results for a text of several statements, as the driver does. */
@@ -202,28 +208,31 @@ export class PostgresTransaction implements Transaction<Schema> {
     if (typeof query === "object" && "submit" in query)
       throw new TypeError("a mutator cannot use a cursor or a stream");
     const config = typeof query === "string" ? { text: query } : query;
-    const turn =
-      borrower?.transaction && this.#precedence.ask(borrower.transaction, split(config.text), (this.#end - now()) / 2);
-    if (turn)
-      return turn.then((came) =>
-        came ? this.query(config, values, borrower) : Promise.reject((this.#doom ??= new TypeError(lockedByItself))),
-      );
-    return this.#start(async (origin) => {
-      const results = await this.#script(config, values, borrower, origin);
+    const commands = split(config.text);
+    return this.#start(commands, borrower, async (origin) => {
+      const results = await this.#script(commands, config, values, borrower, origin);
       return results.length > 1 ? results : (results[0] ?? noResult);
     });
   }
 
   /** Sends each statement by the extended protocol, which takes only one. So Postgres refuses what was split wrongly. */
-  async #script(config: QueryConfig, values: unknown[] | undefined, borrower: Borrower | undefined, origin: Origin) {
+  async #script(
+    commands: Command[],
+    config: QueryConfig,
+    values: unknown[] | undefined,
+    borrower: Borrower | undefined,
+    origin: Origin,
+  ) {
     const results: QueryResult[] = [];
     this.#trace.conduct?.stray();
-    for (const command of split(config.text)) {
+    for (const command of commands) {
       // A named statement would stay on the pooled connection, and fail there once a migration has changed its result.
       const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };
       const send = () => this.#forApp(command, unnamed, values, origin.owner ?? this.#bare);
       await this.#finishRollback();
       origin.owner = borrower?.transaction;
+      if (origin.owner && command.locks)
+        origin.after = Math.max(origin.after, this.#precedence.lock(origin.owner, this.#savepoints.step));
       try {
         results.push((await this.#nests(command, borrower)) ? noResult : await this.#send(command, origin, send));
       } catch (error) {
@@ -241,6 +250,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     const plainly = () => this.#settings.watch(command.text, values ?? config.values, run);
     const readOnly = command.kind === "other" && this.#readOnly.has(transaction!);
     const send = readOnly ? () => this.#session.readOnly(plainly) : plainly;
+    if (command.words.startsWith("set constraints ")) return this.#settings.setConstraints(command.words, plainly);
     const result = await (this.#locks?.watch(command, send) ?? send());
     if (command.kind === "undo") await this.#settings.rolledBackTo(transaction);
     return result;
@@ -290,6 +300,7 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
     if (kind === "other") this.#savepoints.ran(origin);
+    if (kind === "release" && !this.#savepoints.mayRelease(name, origin)) return noResult;
     const result = await send();
     if (kind === "savepoint") origin.after = this.#savepoints.add(name, origin, this.#ids.length);
     if (kind === "release") this.#savepoints.release(name);
@@ -301,8 +312,20 @@ export class PostgresTransaction implements Transaction<Schema> {
     return result;
   }
 
-  /** Runs operations one at a time, in the order in which they were asked for. */
-  #start<T>(work: (origin: Origin) => Promise<T>): Promise<T> {
+  /** Throws `Held` if another part of the mutator must go first. */
+  async #inTurn<T>(intents: Intent[], owner: object | undefined, origin: Origin, work: (origin: Origin) => Promise<T>) {
+    await this.#finishRollback();
+    const [verdict, ids] = [this.#precedence.judge(owner, origin.after, intents), this.#ids.length];
+    if (verdict === "wait") throw new Held();
+    if (verdict === "run" || this.#session.lastError) return work(origin);
+    await this.#settings.enter(owner ?? this.#bare);
+    return this.#precedence
+      .tryOut(() => work(origin))
+      .catch((error) => ((this.#ids.length = ids), Promise.reject(error)));
+  }
+
+  /** Runs operations one at a time, in the order in which they were asked for, but for those that are `Held`. */
+  #start<T>(intents: Intent[], borrower: Borrower | undefined, work: (origin: Origin) => Promise<T>): Promise<T> {
     if (this.#finished && !this.#trace.conduct?.abandoned) {
       if (this.leftRunning) careless.add(this.#mutator!);
       throw new TypeError("tx was used after its mutator had returned: an await is missing");
@@ -310,15 +333,26 @@ export class PostgresTransaction implements Transaction<Schema> {
     const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
     this.#trace.inner = true;
     this.#trace.conduct?.noteOperation();
-    const result = this.#queue.then(() => this.#finishRollback()).then(() => work(origin));
-    let settle!: () => void;
-    const operation = new Operation<T>((resolve) => (settle = () => resolve(result)));
+    let settle!: (result: Promise<T>) => void;
+    const operation = new Operation<T>((resolve) => (settle = resolve));
     Promise.prototype.then.call(operation, undefined, ignore); // its failure is the write's, and not the process's
-    this.#running.add(result);
-    this.#queue = result
-      .catch((error: unknown) => this.#failures.push({ error, attention: operation.attention }))
-      .then(() => (this.#running.delete(result), (this.#quietSince = now())))
-      .then(() => (this.#expectProgress(), this.#trace.resume(origin.after, settle)));
+    const submit = (came: boolean) => {
+      const result = this.#queue.then(() => {
+        if (!came) throw (this.#doom ??= new TypeError(lockedByItself));
+        return this.#inTurn(intents, borrower?.transaction, origin, work);
+      });
+      const end = () => (this.#expectProgress(), this.#trace.resume(origin.after, () => settle(result)));
+      const again = (came: boolean) => this.#finished || submit(came);
+      let held = false;
+      this.#running.add(result);
+      this.#queue = result
+        .catch(
+          (error) => (held = error instanceof Held) || this.#failures.push({ error, attention: operation.attention }),
+        )
+        .then(() => (this.#running.delete(result), (this.#quietSince = now())))
+        .then(() => (held ? this.#precedence.wait(borrower?.transaction, (this.#end - now()) / 2, again) : end()));
+    };
+    submit(true);
     this.#trace.inner = false;
     return operation;
   }
@@ -361,8 +395,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     try {
       this.#expectProgress();
       const value = await returning;
-      const returnedAt = now();
-      for (this.#quietSince = returnedAt; ; await pause()) {
+      for (this.#quietSince = now(); ; await pause()) {
         do {
           await this.#queue;
           await nextTurn(); // a library may begin a statement a little after its call
@@ -374,11 +407,10 @@ export class PostgresTransaction implements Transaction<Schema> {
         if (careless.has(this.#mutator!) && busy !== "library") {
           if (quiet > end - now()) throw new TypeError("a helper of the mutator has not ended: an await is missing");
         } else if (quiet > Math.min(timeoutMs / 10, end - now())) {
-          this.leftRunning = busy !== "library";
+          this.leftRunning = true;
           break;
         }
       }
-      if (this.#quietSince === returnedAt) helpers?.excuseLibraries();
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
       if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;

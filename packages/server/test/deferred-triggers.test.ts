@@ -57,3 +57,16 @@ test("and with the role", async () => {
   expect(await run(as("pg_monitor", 1), inner, "INSERT INTO paper VALUES (3)")).toBe("done");
   expect(await audit()).toEqual(["1:pg_monitor", "2:pg_read_all_stats", "3:pg_monitor"]);
 });
+
+test("SET CONSTRAINTS ends with its transaction, and gives no trigger another's settings", async () => {
+  const { run, audit } = await startScripted(`${audited}; ALTER TABLE paper ADD UNIQUE (id) DEFERRABLE`);
+  const balance = "INSERT INTO entry VALUES (-5); INSERT INTO entry VALUES (5)";
+  const flush = "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO paper VALUES (3); COMMIT";
+  expect(await run("SET LOCAL app.who = 1; INSERT INTO paper VALUES (1)", writing(2, flush), balance)).toBe("done");
+  expect(await audit()).toEqual(["1:1", "2:2", "3:2"]);
+  const named = writing(4, "SET CONSTRAINTS audit IMMEDIATE; DELETE FROM paper; COMMIT");
+  expect([await run(named), await run("INSERT INTO paper VALUES (1)", named)]).toEqual(["done", "rejected"]);
+  const twice = "INSERT INTO paper VALUES (7), (7); DELETE FROM paper";
+  expect(await run(`BEGIN; SET CONSTRAINTS ALL DEFERRED; ${twice}; COMMIT`)).toBe("done");
+  expect(await run("BEGIN; SET CONSTRAINTS ALL DEFERRED; COMMIT", twice)).toBe("rejected");
+});

@@ -31,13 +31,15 @@ test("the write has the inserts that an installed mutator does not await", async
   expect((await pool.query("TABLE part")).rowCount).toBe(2);
 });
 
-test("a library whose work has once left tx alone is no longer waited for", async () => {
-  const track = install("statistics", `(sent) => void (async () => { await sent(); })()`);
-  const waits = [200, 6_000_000];
-  const { post } = await startBackend(ddl, () => track(() => sleep(waits.shift(), 0, { ref: false })), {
-    timeoutMs: 6_000_000,
-  });
-  expect([await post(), await post(crypto.randomUUID())]).toEqual(["done", "done"]);
+test("an installed helper is waited for although it left tx alone in an earlier write", async () => {
+  const add = install(
+    "sometimes",
+    `(tx, id) => [id].forEach(async () => { await require("node:timers/promises").setTimeout(50); if (id) await tx.insert("part", { id }); })`,
+  );
+  let id = 0;
+  const { pool, post } = await startBackend(ddl, (tx) => add(tx, id), { schema, timeoutMs: 600_000 });
+  for (id of [0, 1]) expect(await post(crypto.randomUUID())).toBe("done");
+  expect((await pool.query("TABLE part")).rowCount).toBe(1);
 });
 
 test("the write has a transaction that its mutator does not await", async () => {

@@ -2,9 +2,7 @@
 import { drizzle } from "drizzle-orm/node-postgres";
 import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
-import { Precedence } from "../src/locks.ts";
 import { poolOf } from "../src/orm.ts";
-import { split } from "../src/script.ts";
 import { startBackend } from "./backend.ts";
 import { addBesideStranger } from "./stranger.ts";
 
@@ -74,16 +72,63 @@ test("a transaction that has locked can await another that only reads, with WITH
   expect(await post()).toBe("done");
 });
 
-test.each([
-  "UPDATE t SET n = 1",
-  "WITH gone AS (DELETE FROM t RETURNING n) TABLE gone",
-  "WITH many AS (SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9) UPDATE t SET n = 1",
-])("%s waits for a transaction that has locked", async (statement) => {
-  const [precedence, first] = [new Precedence(), {}];
-  void precedence.ask(first, split("SELECT FROM t FOR UPDATE"), 60_000);
-  const turn = precedence.ask({}, split(statement), 60_000);
-  precedence.end(first);
-  expect(await turn).toBe(true);
+test("whatever changes a row waits for a transaction that has locked", async () => {
+  let add!: (db: any, tx: any) => Promise<unknown>;
+  const bump = "UPDATE stock SET n = n + 50";
+  const { pool, post } = await startBackend(
+    `CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 0); CREATE TABLE delivery (id int PRIMARY KEY);
+     CREATE FUNCTION bump() RETURNS void LANGUAGE sql AS '${bump}';
+     CREATE FUNCTION deliver() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ${bump}; RETURN NULL; END';
+     CREATE TRIGGER deliver AFTER INSERT ON delivery EXECUTE FUNCTION deliver()`,
+    async (tx) => {
+      const db = drizzle(poolOf(tx));
+      let asked!: () => void;
+      const take = db.transaction(async (own) => {
+        const reading = own.execute<{ n: number }>("SELECT n FROM stock FOR UPDATE").then(({ rows }) => rows[0]!.n);
+        setImmediate(() => asked());
+        await own.execute(`UPDATE stock SET n = ${(await reading) - 5}`);
+      });
+      await Promise.all([take, new Promise<void>((resolve) => (asked = resolve)).then(() => add(db, tx))]);
+    },
+    { schema: { delivery: { key: ["id"], columns: { id: { kind: "int", name: "int4" } } } } },
+  );
+  const statements = [
+    bump,
+    "INSERT INTO stock VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = stock.n + 50",
+    "WITH gone AS (DELETE FROM stock RETURNING n) INSERT INTO stock SELECT 1, n + 50 FROM gone",
+    `WITH many AS (SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9) ${bump}`,
+    "SELECT bump()",
+  ];
+  const ways = statements.flatMap((text): (typeof add)[] => [
+    (db) => db.execute(text),
+    (db) => db.transaction((own: any) => own.execute(text)),
+    (_, tx) => sql(tx, text),
+  ]);
+  for (add of [...ways, (_: unknown, tx: any) => tx.insert("delivery", { id: 1 })]) {
+    await pool.query("UPDATE stock SET n = 100");
+    const effect = [await post(crypto.randomUUID()), (await pool.query("SELECT n FROM stock")).rows];
+    expect(effect, `way ${ways.indexOf(add)}`).toEqual(["done", [{ n: 145 }]]);
+  }
+});
+
+test("a mutator that frees its advisory lock of the session leaves none on its connection", async () => {
+  const { pool, post } = await startBackend(ddl, async (tx) => {
+    await sql(tx, "SELECT pg_try_advisory_lock(42)");
+    await sql(tx, "SELECT pg_advisory_unlock(42)");
+  });
+  expect(await post()).toBe("done");
+  expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 42")).rowCount).toBe(0);
+});
+
+test("a mutator that has locked one row loses no update of another", async () => {
+  let bumped = false;
+  const { pool, post } = await startBackend(ddl, async (tx): Promise<void> => {
+    await sql(tx, "SELECT FROM doctor FOR UPDATE");
+    const [ward] = await sql<{ id: number }>(tx, "TABLE ward");
+    if (!bumped) bumped = Boolean(await pool.query("UPDATE ward SET id = id + 10"));
+    await sql(tx, "UPDATE ward SET id = $1", [ward!.id + 1]);
+  });
+  expect([await post(), (await pool.query("TABLE ward")).rows]).toEqual(["done", [{ id: 12 }]]);
 });
 
 test("a mutator that has locked a row locks no table for its conflicts with strangers", async () => {

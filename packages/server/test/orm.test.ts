@@ -128,6 +128,23 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect(await outbox()).toEqual([]);
   });
 
+  test("its transaction that has locked can await an update of the mutator's, while another's waits", async () => {
+    const append = (text: string) => `UPDATE outbox SET message = message || '${text}'`;
+    async function both(orm: Orm) {
+      await orm.execute(add("a"));
+      let locked!: () => void;
+      const other = new Promise<void>((resolve) => (locked = resolve)).then(() => orm.execute(append("d")));
+      await orm.transaction(async (execute) => {
+        await execute("SELECT 1 FROM outbox FOR UPDATE");
+        setImmediate(locked);
+        await orm.execute(append("b"));
+        await execute(append("c"));
+      });
+      await other;
+    }
+    expect([await connect(using(both)).call(), await outbox()]).toEqual([saved, ["abcd"]]);
+  });
+
   test("two of its transactions at once are both saved", async () => {
     const both = (orm: Orm) => Promise.all(["a", "b"].map((text) => orm.transaction((execute) => execute(add(text)))));
     expect(await connect(using(both)).call()).toEqual(saved);
