@@ -22,4 +22,4 @@ None of these was built or measured.
 
 **What is left.** A write that an earlier client or node has sent has no run, and is settled by its id as before. So are the writes of two copies of one *running* process, as from a snapshot of a machine's memory.
 
-One bug, [FA5](bugs/FA5-a-copys-many-runs-get-a-write-given-up.md), is open. A write that was marked as sent is given up as `unknown` if a copy has written in over eight runs before its client returns. To resend it safely, Postgres would have to keep every run of a client, or every write would need its origin.
+Eight runs proved too few, and so would any number: see [1400](1400-every-stored-write-has-its-origin.md).

@@ -109,7 +109,7 @@ type Write struct {
 	Bigints bool `json:"bigints,omitempty"`
 	// Barrier allows a write with no operations. The patch that settles it has every commit made before it was sent.
 	Barrier bool `json:"barrier,omitempty"`
-	// Origin identifies a write that has waited on the device, and so may come from a backup under another id. It is
+	// Origin identifies a write that is stored on the device, and so may come from a backup under another id. It is
 	// "RUN.NUMBER": a random name for the run of the app that made it, and a number that rises in that run.
 	Origin string `json:"origin,omitempty"`
 	// Run is the RUN of the write's origin, whether or not that is sent. See Ledger.Runs.

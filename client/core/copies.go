@@ -24,14 +24,16 @@ func (ws *writes) settle(client string, ledger *protocol.Ledger) (copied bool) {
 		return false
 	}
 	ahead := ledger.Last-ws.settled > uint64(ws.sentEver)
-	own, doubtful := 0, 0
+	own, doubtful, possible := 0, 0, 0 // the ledger has so many, may have so many that cannot be sent again, and may have so many
 	for i := range int(min(ledger.Last-ws.settled, uint64(len(ws.pending)))) {
 		w, sent := &ws.pending[i], i < ws.sentEver
 		switch author := ledger.AuthorOf(ws.settled+1+uint64(i), w.run()); {
 		case author == protocol.ThisRun, author == protocol.Unnamed && !ahead && own == i:
-			own, doubtful = min(i+1, ws.sentEver), i+1
-		case author != protocol.AnotherRun && doubtful == i && (sent || w.Origin == "" && i < ws.restored):
-			doubtful++
+			own, doubtful, possible = min(i+1, ws.sentEver), i+1, i+1
+		case author != protocol.AnotherRun && possible == i && (sent || w.Origin == "" && i < ws.restored):
+			if possible++; author != protocol.Forgotten || !w.Traced {
+				doubtful = possible
+			}
 		}
 	}
 	copied = ws.settled+uint64(own) < ledger.Last

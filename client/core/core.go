@@ -123,7 +123,6 @@ func (c *Core) Take() Effects {
 		c.writes.send()
 	}
 	c.rooms.send(c.welcome)
-	c.writes.takenRef = c.writes.lastRef
 	c.queries.refreshAnswers()
 	out := c.driver.out
 	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, Effects{}

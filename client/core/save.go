@@ -131,7 +131,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
-	c.writes.forgotten, c.writes.takenRef, c.writes.lost, c.writes.line = s.Forgot, s.LastRef, s.Lost, s.Line
+	c.writes.forgotten, c.writes.lost, c.writes.line = s.Forgot, s.Lost, s.Line
 	for _, id := range s.MadeIDs {
 		id.Write = cmp.Or(id.Write, s.Settled) // a state may not say which write it was, but it was no later
 		c.writes.remember(id)

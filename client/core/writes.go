@@ -53,11 +53,10 @@ type writes struct {
 	pending  []pendingWrite
 	settled  uint64
 	lastRef  uint64
-	takenRef uint64 // lastRef at the last Take, so later writes have yet to be stored
-	sentEver int    // so many of pending may have reached a node
-	restored int    // so many of pending came from storage, which may be a backup from before they were sent
-	unshown  bool   // a patch has taken their guesses off the replica
-	sentHere int    // so many were sent on the present socket
+	sentEver int  // so many of pending may have reached a node
+	restored int  // so many of pending came from storage, which may be a backup from before they were sent
+	unshown  bool // a patch has taken their guesses off the replica
+	sentHere int  // so many were sent on the present socket
 
 	lastID  int64             // the last temporary id that a guess was given
 	madeIDs []madeID          // of settled writes, oldest first
@@ -98,10 +97,10 @@ type pendingWrite struct {
 	// Resolved is what a state that was saved without Needs has in its place. See inferNeeds.
 	Resolved bool `json:"resolved,omitempty"`
 
-	// Origin is sent unless the write is prompt: it was marked as sent under the present id when it was first stored.
-	// A backup can have any other write without that mark, and would send it under its next id.
+	// Origin lets Postgres know a stored write again, if this state or a copy of it sends the write under another id.
 	Origin string `json:"origin,omitempty"`
-	prompt bool
+	// Traced says that it is never sent without its Origin, as an earlier release's write may have been.
+	Traced bool `json:"traced,omitempty"`
 
 	shownAt time.Time // stands in for now() in a default, from one replay to the next
 }
@@ -157,7 +156,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	c.writes.lastRef++
 	w.Ref = c.writes.lastRef
 	if c.config.Stored {
-		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
+		w.Origin, w.Traced = fmt.Sprintf("%s.%d", c.run, w.Ref), true
 	}
 	c.writes.noteBasis(&w, c.position)
 	c.writes.retry(&w)
@@ -210,16 +209,10 @@ func (ws *writes) replay() {
 
 func (ws *writes) send() {
 	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites) && !ws.waits(ws.sentHere); ws.sentHere++ {
-		if w := &ws.pending[ws.sentHere]; w.Ref > ws.takenRef {
-			w.prompt = true
-		}
 		if w := &ws.pending[ws.sentHere]; w.Guessed == nil && ws.mutators[w.Mutator] != nil && w.Temporary == nil {
 			w.Guessed = noRows // the backend will not hear of rows that a later run shows
 		}
 		w := ws.pending[ws.sentHere]
-		if w.prompt {
-			w.Origin = ""
-		}
 		if w.Recalled { // an operation on no table is rejected, so the ledger tells it from the write itself
 			w = pendingWrite{Ops: []protocol.Op{{}}, Origin: w.Origin}
 		} else if w.Doomed {
@@ -320,7 +313,7 @@ func (c *Core) renumber() {
 	ws := &c.writes
 	ws.giveUp(c.client)
 	for i := range ws.pending {
-		ws.pending[i].prompt, ws.pending[i].Recalled = false, false
+		ws.pending[i].Recalled = false
 		c.writes.doomIfRowLost(&ws.pending[i])
 	}
 	c.writes.replay()

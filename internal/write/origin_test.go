@@ -2,6 +2,7 @@ package write
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -143,4 +144,26 @@ func TestAnUpgradeKeepsTheOriginsOfAnEarlierBuild(t *testing.T) {
 func TestAnUpgradeDropsWhatOnlyAnEarlierBuildUsed(t *testing.T) {
 	f := newFixture(t, `CREATE TABLE levada.testimony (); CREATE FUNCTION levada.lock_bans(text[]) RETURNS int RETURN 1`)
 	f.want("SELECT num_nonnulls(to_regclass('levada.testimony'), to_regproc('levada.lock_bans'))", "0")
+}
+
+func TestASharedTransactionSettlesAnOriginOnce(t *testing.T) {
+	f := newFixture(t)
+	f.node(Config{})
+	write := func(client string, id uint64, origin string) ticket {
+		return ticket{Client: client, Issued: time.Now(), ID: id, Owner: ledger.OwnerOf("1"), Origin: origin}
+	}
+	claim := func(want string, tickets ...ticket) {
+		t.Helper()
+		_, together, _ := strings.Cut(ledger.Together(tickets, []string{}, nil), "@")
+		f.want(fmt.Sprintf("SELECT levada.claim_together('%s')", together), want)
+	}
+	for _, client := range []string{"phone", "tablet", "unstored"} {
+		claim("true", write(client, 1, ""))
+	}
+	two := write("phone", 2, "zz_run.1")
+	two.More, two.LastNumber = 1, 2
+	claim("true", two, write("unstored", 2, ""))
+	f.want("SELECT string_agg(last::text, ' ' ORDER BY client) FROM levada.ledger", "3 1 2")
+	claim("false", write("unstored", 3, ""), write("tablet", 2, "zz_run.2"))
+	claim("true", write("unstored", 3, ""), write("tablet", 2, "zz_run.3"))
 }

@@ -395,8 +395,9 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 		return outcome{retry: r.err}
 	case r.verdict == verdictOK:
 		w.rejected.Add(1)
-		if why == unclaimed && t.Origin == "" { // with an origin, the claim may have been refused
-			w.log.Error("the mutator backend must call levada.claim in its transaction, in the synced database")
+		if why == unclaimed {
+			w.log.Error("the mutator backend must call levada.claim in its transaction, in the synced database; " +
+				"if it did, the write was a repeat from a copy of a device")
 		}
 	case r.verdict == verdictRepeat && why == unclaimed:
 		w.saved.Add(1)

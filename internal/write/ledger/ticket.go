@@ -56,7 +56,7 @@ const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bi
 
 const (
 	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13) END"
-	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7) END"
+	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7, $8) END"
 )
 
 // ErrRestored rejects a write whose origin has been settled before.
@@ -132,15 +132,26 @@ func SplitOrigin(origin string) (run string, number uint64) {
 	return run, number
 }
 
-// MayShare reports whether ClaimAll can take the ticket.
-func (t Ticket) MayShare() bool { return t.ID > 1 && t.Origin == "" }
+// MayShare reports whether ClaimAll can take the ticket. A run without the prefix may be one that Postgres has forgotten.
+func (t Ticket) MayShare() bool {
+	return t.ID > 1 && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
+}
+
+// origins is the ticket's element of the argument of that name in levada.advance_all.
+func (t Ticket) origins() []byte {
+	if t.Origin == "" {
+		return []byte("NULL")
+	}
+	_, first := SplitOrigin(t.Origin)
+	return fmt.Appendf(nil, "%s.%s.%d", t.Owner, t.Origin, max(first, t.LastNumber))
+}
 
 // ClaimAll is Claim for several clients at once, under the first one's configuration and ledger. It does not say which failed.
 func ClaimAll(tickets []Ticket) Statement {
-	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil, nil}
+	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil, nil, nil}
 	for _, t := range tickets {
 		for i, element := range [][]byte{
-			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.runs()),
+			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.runs()), t.origins(),
 		} {
 			args[2+i] = append(append(args[2+i], ','), element...)
 		}

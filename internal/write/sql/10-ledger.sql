@@ -28,7 +28,7 @@ BEGIN
   END IF;
 END $$;
 
--- forget_ids leaves what a client can still ask for. A write that did not wait on the device had few others ahead of it.
+-- forget_ids leaves what a client can still ask for. A write without an origin is in no stored queue.
 CREATE OR REPLACE FUNCTION levada.forget_ids(who text, waited boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   DELETE FROM levada.made WHERE client = who AND write <= (
@@ -191,7 +191,7 @@ BEGIN
   END;
 END $$;
 
--- A write that has waited on a device can come again under another client id, if the device's storage is restored.
+-- A write that is stored on a device can come again under another client id, if the device's storage is restored.
 -- So it has an origin, "RUN.NUMBER": the run of the app that made it, and its place among that run's writes. This has the
 -- last that was settled of each run. No row is ever deleted, so a device may stay away for any time.
 CREATE TABLE IF NOT EXISTS levada.origin (owner text, run text COLLATE "C", last bigint NOT NULL, PRIMARY KEY (owner, run));
@@ -277,19 +277,31 @@ CREATE OR REPLACE FUNCTION levada.hurry() RETURNS text LANGUAGE sql
 RETURN concat(set_config('lock_timeout', '20ms', true), set_config('statement_timeout', '250ms', true),
   set_config('levada.longest_row', '{{longest_shared_row}}', true));
 
--- advance_all claims the writes from ids to uptos of several clients, which have rows. None of them has an origin.
+-- advance_all claims the writes from ids to uptos of several clients, which have rows.
+-- Each of "origins" is NULL, or "OWNER.RUN.FIRST.LAST". If one has been settled before, the claim fails.
 DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[]);
-CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[], runs text[] = '{}') RETURNS text
+DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[], text[]);
+CREATE OR REPLACE FUNCTION levada.advance_all(
+  whos text[], ids bigint[], uptos bigint[], settleds bigint[], runs text[] = '{}', origins text[] = '{}') RETURNS text
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
   advanced int;
+  part     text[];
   unused   text;
 BEGIN
   unused := concat(levada.hurry(), levada.expect_seal(), levada.commit_durably());
   FOR i IN 1..cardinality(whos) LOOP
     unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(whos[i]))::text; -- as in advance
     IF uptos[i] % {{forget_ids_every}} <= uptos[i] - ids[i] THEN
-      PERFORM levada.forget_ids(whos[i], false);
+      PERFORM levada.forget_ids(whos[i], origins[i] IS NOT NULL);
+    END IF;
+    CONTINUE WHEN origins[i] IS NULL;
+    part := string_to_array(origins[i], '.');
+    unused := pg_advisory_xact_lock(x'6c65766f'::int, hashtext(part[1] || part[2]))::text; -- as in advance_from
+    INSERT INTO levada.origin AS o (owner, run, last) VALUES (part[1], part[2], part[4]::bigint)
+    ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last WHERE o.last < part[3]::bigint;
+    IF NOT FOUND THEN
+      RETURN 'write_gap';
     END IF;
   END LOOP;
   UPDATE levada.ledger

@@ -129,7 +129,8 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
-  body = { ...body, uses: usesOf(group, body), name: group.nextName(), basis: group.screen.basis };
+  const name = group.nextName();
+  body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));

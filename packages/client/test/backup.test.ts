@@ -45,8 +45,7 @@ test("a backup from before the first connection repeats no write, and holds up n
   expect(failures).toEqual([[], ["unknown restored", "unknown restored"]]);
   const saved = await rig.saved("SELECT body FROM note WHERE body NOT LIKE 'once%' ORDER BY id");
   expect(saved).toEqual(["old, changed", "new 0", "new 1"]);
-  // A write that is sent at once needs no origin.
-  expect(await rig.saved("SELECT last FROM levada.origin ORDER BY xmin::text::int8")).toEqual(["2", "1", "1"]);
+  expect(await rig.saved("SELECT last FROM levada.origin ORDER BY xmin::text::int8")).toEqual(["2", "2", "2"]);
 });
 
 test("an app that seeds Math.random alike in each run has no write taken for a restored one", async () => {
@@ -167,7 +166,7 @@ async function copies() {
   const db = new DatabaseSync(":memory:");
   const client = load(db);
   await client.insert("note", { body: "before" }).outcome;
-  return { rig, network, client, backup: copyOf(db), load };
+  return { rig, network, client, db, backup: copyOf(db), load };
 }
 
 test("a write is not taken for saved because a copy of the device has used its id", async () => {
@@ -194,4 +193,26 @@ test("what a restored device writes before it connects is saved", async () => {
   const writes = ["c", "d", "e"].map((body) => restored.insert("note", { body }).outcome);
   expect((await Promise.all(writes)).map(({ status }) => status)).toEqual(["saved", "saved", "saved"]);
   expect(await rig.saved("SELECT body FROM note ORDER BY id")).toEqual(["before", ..."abcde"]);
+});
+
+test.for([
+  ["that was lost on its way is saved", false, "saved"],
+  ["that the copy has saved is not repeated", true, "unknown"],
+] as const)("however many runs a copy of its device has had, a write %s", async ([, copyHasIt, status]) => {
+  const { rig, network, client: phone, db, backup, load } = await copies();
+  network.loses = "the phone's";
+  const write = phone.insert("note", { body: "the phone's" });
+  await write.queued;
+  phone.setOffline(true);
+  await new Promise(setImmediate); // its storage is idle once no microtask is left
+  const copy = copyHasIt ? copyOf(db) : backup;
+  network.loses = "\0";
+  for (let run = 0; run < 10; run++) {
+    const tablet = load(copy);
+    await tablet.insert("note", { body: "the tablet's" }).outcome;
+    await tablet.close();
+  }
+  phone.setOffline(false);
+  expect((await write.outcome).status).toBe(status);
+  expect(await rig.saved("SELECT count(*) FROM note WHERE body = 'the phone''s'")).toEqual(["1"]);
 });

@@ -205,13 +205,16 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   /** The numbers of the last write that the ledger has, and of the last that it may have and that cannot be sent again. */
   function inLedger(ledger: Ledger): [number, number] {
     let [own, doubtful] = [state.settled, state.settled];
+    /** The last that the ledger may have. */
+    let possible = own;
     for (let number = own + 1; number <= Math.min(ledger.last + state.offset, writes.last()); number++) {
-      const name = writeAt(number)?.body.name;
+      const { name, traced } = writeAt(number)?.body ?? {};
       const author = authorOf(ledger, number - state.offset, name);
-      if (author === "own" || hasResult(ledger, number)) own = doubtful = number;
-      else if (author !== "other" && doubtful === number - 1 && (number <= state.sent || !name)) {
-        if (author === "unnamed" && own === doubtful) own++;
-        doubtful++;
+      if (author === "own" || hasResult(ledger, number)) own = doubtful = possible = number;
+      else if (author !== "other" && possible === number - 1 && (number <= state.sent || !name)) {
+        if (author === "unnamed" && own === possible) own++;
+        possible++;
+        if (author !== "forgotten" || !traced) doubtful = number;
       }
     }
     return [own, doubtful];
@@ -268,7 +271,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const upTo = Math.min(stored.sent, writes.last());
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const write = writeAt(number);
-        const { body: { uses = [], ops = [], block, name, basis } = {}, sentAs } = write ?? {};
+        const { body: { uses = [], ops = [], block, name, basis } = {} } = write ?? {};
         const json = jsonOf(write);
         const numbers = idsIn(json).map(Number);
         // The page that made the write may not yet have read which ids earlier pages gave out.
@@ -277,9 +280,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const { ids, lost } = state;
         const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(schema, op, lost!));
         const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
-        // A backup that has the write without this id's mark would send it under its next id, so the node must know it again.
-        const waited = sentAs !== stored.client && writes.onDevice;
-        const origin = name && waited ? `"origin":${JSON.stringify(name)},` : "";
+        // This storage, or a copy of it, may send the write under another id, so Postgres must know it again.
+        const origin = name && writes.onDevice ? `"origin":${JSON.stringify(name)},` : "";
         const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
         const earlier = !basis && number <= (state.earlier?.[0] ?? 0) ? `"basis":"${state.earlier![1]}",` : "";
         const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}`;

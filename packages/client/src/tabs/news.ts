@@ -55,7 +55,7 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
 }
 
 /** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */
-function takeWrites(screen: Screen, parse: Parse, { writes, state, last }: News, durable: boolean): void {
+function takeWrites(screen: Screen, parse: Parse, { writes, last }: News, durable: boolean): void {
   const own = screen.pending.filter((write) => write.number === undefined).reverse();
   const theirs: PendingWrite[] = [];
   for (const [number, json] of writes) {
@@ -65,7 +65,6 @@ function takeWrites(screen: Screen, parse: Parse, { writes, state, last }: News,
     }
     const write = own.pop()!;
     write.number = number;
-    if (number <= state.sent) write.sentAs = state.client;
     write.promises?.queued(durable);
   }
   if (theirs.length === 0) return;

@@ -37,8 +37,6 @@ export interface PendingWrite extends Guessable {
   waits?: boolean;
   /** Unset until it is stored. */
   number?: number;
-  /** The client's id, if the write was marked as sent when it was first stored. */
-  sentAs?: string;
   /** Set once it is settled, which may be before it can be reported. */
   outcome?: Settlement;
   /** The step at which it was settled, if it waits for the next patch. */

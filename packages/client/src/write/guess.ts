@@ -36,8 +36,10 @@ export interface WriteBody {
   readonly guessed?: readonly GuessedRow[];
   /** The names of the blocks of other writes whose ids it uses. It does not run unless their real ids are known. */
   readonly uses?: readonly number[];
-  /** Its `origin` in the protocol, should it need one. */
+  /** Its `origin` in the protocol. */
   readonly name?: string;
+  /** It is never sent from a device without that origin, as an earlier release's write may have been. */
+  readonly traced?: boolean | undefined;
   /** Names the rows that the tab showed when the write was made. */
   readonly basis?: string | undefined;
 }
