@@ -297,11 +297,16 @@ func (q *openQuery) awaitAnswer() {
 // shown is the result as the app gets it.
 func (q *openQuery) shown() Result {
 	if q.compiled == nil || q.compiled.Refusal == nil {
+		if q.result.State == Complete && q.isInDoubt() {
+			return Result{State: Partial, Rows: q.result.Rows}
+		}
 		return q.result
 	}
 	message := q.compiled.Refusal.Error() + `; to end a page at a row, use "through"`
 	return Result{State: Refused, Reason: &protocol.Error{Code: protocol.BadQuery, Message: message}}
 }
+
+func (q *openQuery) isInDoubt() bool { return q.compiled != nil && q.compiled.InDoubt }
 
 // alive reports whether the node keeps the query, or is about to be sent it.
 func (q *openQuery) alive() bool { return !q.forgotten }
@@ -328,7 +333,7 @@ func (qs *queries) refreshAnswers() {
 }
 
 func (qs *queries) refreshAnswer(q *openQuery) {
-	before := q.result.Rows
+	before, wasInDoubt := q.result.Rows, q.isInDoubt()
 	if q.stale {
 		before = nil
 		q.compiled, _ = qs.held.replica.Compile(q.Query.Query, q.Params, qs.held.claims)
@@ -340,6 +345,6 @@ func (qs *queries) refreshAnswer(q *openQuery) {
 		q.compiled.Complete = q.result.State == Complete
 		rows = qs.held.replica.Answer(q.compiled, before)
 	}
-	q.changed = q.changed || !replica.Equal(rows, q.result.Rows)
+	q.changed = q.changed || wasInDoubt != q.isInDoubt() || !replica.Equal(rows, q.result.Rows)
 	q.result.Rows, q.stale = rows, false
 }

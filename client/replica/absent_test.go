@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -120,9 +121,10 @@ func TestATimeWithNoOffsetIsAbsentWhileItsWriteIsPending(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	list, _ := r.Compile([]byte(`{"from": "t"}`), nil, nil)
-	for _, offset := range []string{"", "Z", ""} {
-		op := protocol.Op{Upsert: "t", Row: Values{"id": []byte("1"), "at": []byte(`"2026-02-01T09:00:00` + offset + `"`)}}
+	for i, offset := range []string{"", "Z", ""} {
+		at := fmt.Sprintf("202%d-02-01T09:00:00", i)
+		list, _ := r.Compile([]byte(`{"from": "t", "where": ["at", "=", "`+at+`Z"]}`), nil, nil)
+		op := protocol.Op{Upsert: "t", Row: Values{"id": []byte("1"), "at": []byte(`"` + at + offset + `"`)}}
 		if err := r.Try(nil, func(tx *Tx) error { return tx.Apply(op) }); err != nil {
 			t.Fatal(err)
 		}

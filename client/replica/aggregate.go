@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -56,6 +57,7 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 		return ts
 	}
 	added, removed := e.replica.matching(q, parent), map[string]bool{}
+	var held map[string]bool
 	if answered {
 		before := e.replica.withoutPending().matching(q, parent)
 		if sent == 0 && len(before) > 0 && !e.isConfirmed(q, parent) {
@@ -68,21 +70,54 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 		if len(before) == sent && !maps.Equal(before, added) {
 			clear(ts) // every row is held, so even a min whose row has gone is known
 		} else {
+			held = maps.Clone(added)
 			for data := range before {
 				removed[data] = !added[data]
 				delete(added, data)
 			}
 		}
 	}
-	for sign, rows := range map[int]map[string]bool{1: added, -1: removed} {
-		for data, counts := range rows {
-			if counts {
-				ts.of(q.Aggregate.AppendGroup(nil, row.Row(data))).add(q, row.Row(data), sign)
+	ts.addRows(q, added, 1).addRows(q, removed, -1)
+	var known totals
+	for group, gone := range (totals{}).addRows(q, removed, 1) {
+		if t := ts[group]; t.values > 0 && gone.decides(q, t) {
+			if known == nil {
+				known = totals{}.addRows(q, held, 1)
 			}
+			rest := known.of([]byte(group))
+			e.query.InDoubt = e.query.InDoubt || rest.values != t.values && !rest.reaches(q, t)
+			rest.rows, ts[group] = t.rows, rest
 		}
 	}
 	return ts
 }
+
+func (ts totals) addRows(q *query.Query, rows map[string]bool, sign int) totals {
+	for data, counts := range rows {
+		if counts {
+			ts.of(q.Aggregate.AppendGroup(nil, row.Row(data))).add(q, row.Row(data), sign)
+		}
+	}
+	return ts
+}
+
+// decides reports whether t has a value that cannot be taken away from whole: its min or max, or a sum's NaN or infinity.
+func (t *total) decides(q *query.Query, whole *total) bool {
+	if f := q.Aggregate.Function; f == query.Sum || f == query.Avg {
+		return t.values > 0 && !isFinite(t.sum.Numeric())
+	}
+	return t.reaches(q, whole)
+}
+
+// reaches reports whether t alone has such a value of whole.
+func (t *total) reaches(q *query.Query, whole *total) bool {
+	if t.best != nil && whole.best != nil {
+		return q.Table.Type(q.Aggregate.Column).Equal(t.best, whole.best)
+	}
+	return t.values > 0 && bytes.Equal(t.result(q), whole.result(q))
+}
+
+func isFinite(numeric row.Cell) bool { return numeric[len(numeric)-1] <= '9' }
 
 // isConfirmed reports whether the node's answer has a parent, or another that joins the same rows. For one that only a
 // pending write has brought in, the node has sent nothing because it was not asked.
@@ -169,14 +204,14 @@ func (t *total) add(q *query.Query, data row.Row, sign int) {
 }
 
 // take adds a value, or takes it away. What is left without a min, a max, a NaN or an infinity is not known here, so
-// those stay until the node says.
+// those stay.
 func (t *total) take(q *query.Query, kind row.Kind, value row.Cell, sign int) {
 	switch a := q.Aggregate; {
 	case a.Function == query.Min || a.Function == query.Max:
 		if sign > 0 && (t.best == nil || a.Rank(q.Table, value, t.best) < 0) {
 			t.best = value
 		}
-	case sign > 0 || kind == row.Int || value[len(value)-1] <= '9':
+	case sign > 0 || kind == row.Int || isFinite(value):
 		t.sum.Add(kind, value, sign)
 	}
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -86,6 +89,51 @@ func TestAPendingWriteMovesACountOnlyIfItsRowIsKnownToBeCounted(t *testing.T) {
 		b.write(protocol.Op{Update: "post"}, 1, 0, 7)
 		if got, _ := json.Marshal(append([]Row{}, b.Answer(q, nil)...)); string(got) != want {
 			t.Errorf("beside %s it shows %s, want %s", list, got, want)
+		}
+	}
+}
+
+// packages/client/test/lost-best.test.ts describes the cases, and runs them too.
+func TestAnAggregateIsInDoubtIfAPendingWriteTakesItsBestValue(t *testing.T) {
+	var cases []struct {
+		Name, Aggregate, Before, Status string
+		Prices                          []json.RawMessage
+		Held                            int
+		Price, Shown                    json.RawMessage
+	}
+	text, err := os.ReadFile("../../testdata/lost-best.json")
+	if err = cmp.Or(err, json.Unmarshal(text, &cases)); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range cases {
+		r, err := New([]byte(`{"tables": [{"id": 1, "name": "bid", "key": [0], "columns": [{"name": "id", "type": {"kind": "int", "name": "int4"}},
+			{"name": "price", "nullable": true, "type": {"kind": "numeric", "name": "numeric"}}]}]}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		apply := func(op protocol.Op) { err = cmp.Or(err, r.Try(nil, func(tx *Tx) error { return tx.Apply(op) })) }
+		q, _ := r.Compile(fmt.Appendf(nil, `{"from": "bid", "aggregate": [%q, "price"]}`, c.Aggregate), nil, nil)
+		var values int64
+		for i, price := range c.Prices {
+			if i < c.Held {
+				apply(protocol.Op{Insert: "bid", Row: Values{"id": fmt.Append(nil, i+1), "price": price}})
+			}
+			if string(price) != "null" {
+				values++
+			}
+		}
+		sent := row.Row(nil).Append(row.Cell(q.root.AppendOf(nil, q.root.Aggregate.Name(), nil))).Append(row.Cell{}).
+			Append(row.AppendInt(nil, int64(len(c.Prices)))).Append(row.AppendInt(nil, values)).Append(row.Cell(c.Before))
+		r.set(row.AggregateTable, string(row.Aggregates.AppendKey(nil, sent)), sent)
+		r.undo, r.confirmed, q.Complete = nil, nil, true
+		if c.Price == nil {
+			apply(protocol.Op{Delete: "bid", Row: Values{"id": []byte("1")}})
+		} else {
+			apply(protocol.Op{Update: "bid", Row: Values{"id": []byte("1"), "price": c.Price}})
+		}
+		shown, _ := json.Marshal(r.Answer(q, nil)[0].Get(c.Aggregate))
+		if strings.Trim(string(shown), `"`) != strings.Trim(string(c.Shown), `"`) || q.InDoubt != (c.Status == "partial") || err != nil {
+			t.Errorf("%s: it shows %s, in doubt: %v, with the error %v", c.Name, shown, q.InDoubt, err)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Query struct {
 	Refusal error
 	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
 	Complete bool
+	// InDoubt says that in the last answer a pending write took away a min or a max, and the next one is not known.
+	InDoubt bool
 
 	// unanswered says that the last answer had an aggregate that the node had not answered. It can do so without
 	// sending a row.
@@ -44,8 +46,8 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 // of it keeps the related lists that no change can have reached, so one change in a long list or a large table costs little.
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
-	reusable := len(before) > 0 && !q.unanswered
-	q.unanswered = false
+	reusable := len(before) > 0 && !q.unanswered && !q.InDoubt
+	q.unanswered, q.InDoubt = false, false
 	e := evaluation{replica: r, query: q}
 	if !reusable || q.root.Aggregate != nil {
 		return e.answer(q.root, nil)

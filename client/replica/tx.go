@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -75,7 +76,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
 		r.leaveOut(t, next, allColumns(t), given)
 		r.absent.upserted[itemOf(t, next)] = op.Upsert != ""
-		r.guess(t, nil, merge(t, placeholders(t, tx.Now), given))
+		r.guess(t, nil, merge(t, merge(t, placeholders(t, tx.Now), zoneless), given))
 	case old == nil:
 	case op.Insert != "":
 		return fmt.Errorf("%s already has a row with this key", name)
@@ -86,7 +87,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 			delete(given, column)
 		}
 		r.leaveOut(t, old, r.unknownAfter(t, old, given, zoneless), given)
-		r.guess(t, old, merge(t, old, given))
+		r.guess(t, old, merge(t, merge(t, old, zoneless), given))
 	}
 	return nil
 }
@@ -106,13 +107,14 @@ func (r *Replica) leaveOut(t *row.Table, data row.Row, unknown []int, given map[
 }
 
 // unknownAfter returns a row's absent columns, and the generated ones of which an update changes a source.
-func (r *Replica) unknownAfter(t *row.Table, old row.Row, given map[int]row.Cell, zoneless []int) []int {
+func (r *Replica) unknownAfter(t *row.Table, old row.Row, given, zoneless map[int]row.Cell) []int {
 	changes := func(source string) bool {
 		column := t.Column(source)
 		cell, has := given[column]
-		return has && !reflect.DeepEqual(cell, old.Cell(column)) || slices.Contains(zoneless, column)
+		_, lacksZone := zoneless[column]
+		return has && !reflect.DeepEqual(cell, old.Cell(column)) || lacksZone
 	}
-	absent := slices.Concat(r.absent.of(t, old), zoneless)
+	absent := slices.Concat(r.absent.of(t, old), slices.Collect(maps.Keys(zoneless)))
 	return slices.DeleteFunc(allColumns(t), func(column int) bool {
 		return !slices.Contains(absent, column) && !slices.ContainsFunc(t.Columns[column].Sources, changes)
 	})
@@ -137,9 +139,10 @@ func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 	return nil
 }
 
-// parseCells sets apart the columns whose times have no offset. Postgres reads those in its own zone, so they are Absent.
-func parseCells(t *row.Table, op protocol.Op) (cells map[int]row.Cell, zoneless []int, _ error) {
-	cells = make(map[int]row.Cell, len(op.Row))
+// parseCells sets apart the columns whose times have no offset. Postgres reads those in its own zone, so they are Absent,
+// and the same times in UTC stand in for them.
+func parseCells(t *row.Table, op protocol.Op) (cells, zoneless map[int]row.Cell, _ error) {
+	cells, zoneless = make(map[int]row.Cell, len(op.Row)), map[int]row.Cell{}
 	for name, literal := range op.Row {
 		column := t.Column(name)
 		if column < 0 {
@@ -150,13 +153,23 @@ func parseCells(t *row.Table, op protocol.Op) (cells map[int]row.Cell, zoneless 
 			cells[column], err = t.Type(column).ParseJSON(literal)
 		}
 		if errors.Is(err, row.ErrNoOffset) {
-			zoneless = append(zoneless, column)
+			zoneless[column] = inUTC(t.Type(column), literal)
 			delete(cells, column)
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
 		}
 	}
 	return cells, zoneless, nil
+}
+
+// inUTC reads a time that has no offset, or an array of times, as in UTC. NULL stands in for any other value.
+func inUTC(t *row.Type, literal []byte) row.Cell {
+	plain := &row.Type{Kind: row.Timestamp, Name: "timestamp"}
+	if t.Kind == row.Array {
+		plain = &row.Type{Kind: row.Array, Elem: plain}
+	}
+	cell, _ := plain.ParseJSON(literal)
+	return cell
 }
 
 // merge returns the old row, or a row of NULLs if there is none, with the given cells in place of its own.

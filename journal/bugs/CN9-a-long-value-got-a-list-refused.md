@@ -6,8 +6,8 @@
 
 **Cause.** The whole value became the cursor, and a node takes 8 KiB.
 
-**Fix.** Pages can meet at any place in the order. So a long text or bytea is cut, to a value just past its row, and for a long value of another type the page ends at an earlier row. A list starts again if a migration gets a cursor refused that a node had accepted.
+**Fix.** Pages can meet at any place in the order. So a long text, bytea or numeric is cut, to a value just past its row, and for a long value of another type the page ends at an earlier row. A list starts again if a migration gets a cursor refused that a node had accepted.
 
-**Tests.** "a list reads on past values that are too long for a cursor" and "a list starts again if a migration takes its cursor's label" in packages/client/test/pages.test.ts.
+**Tests.** "a list reads on past pages whose every row is ordered by a very long number", "a list reads on past values that are too long for a cursor" and "a list starts again if a migration takes its cursor's label" in packages/client/test/pages.test.ts.
 
-**Cost.** Rows that share their first 1,300 characters come in one page. A list cannot grow past a page whose every row is ordered by a number of over 1,000 digits.
+**Cost.** Rows that share their first 1,300 characters come in one page. So do numbers that share 900 digits, or have more before their point.

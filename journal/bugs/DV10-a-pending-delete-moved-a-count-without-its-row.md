@@ -13,4 +13,5 @@ one of the child's table, or a list that has the row with that relation or under
 
 **Cost.** Without such a query, as after a reload offline, the aggregate keeps the node's value until the write is saved. With one, each change beside pending writes reads that list again. This was not measured.
 
-**What failed.** Nothing was tried for a `min` or `max` whose row a pending write deletes. It keeps its value until the node answers, unless the device has all the rows.
+**A sibling.** A `min` or `max` kept a value that a pending write had taken away, as did a sum its NaN. Both clients now answer such a group from the held rows, and call the query `partial` unless those rows prove the answer.
+So `fetch` waits for the write. testdata/lost-best.json has the cases, which both clients run.

@@ -6,8 +6,8 @@
 
 **Cause.** That fix took such a field of a whole row for one that the app had not set.
 
-**Fix.** It was undone, so [N2](N2-an-offline-row-saved-a-former-default.md) is open.
+**Fix.** It was undone, and [N2](N2-an-offline-row-saved-a-former-default.md) was fixed in another way.
 
 **Tests.** "a value that the app spells out is saved, though a pending row shows it as its default" in packages/client/test/changed-defaults.test.ts.
 
-**Cost.** N2.
+**Cost.** None.

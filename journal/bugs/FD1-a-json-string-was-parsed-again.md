@@ -12,4 +12,7 @@
 
 **Cost.** One number for each distinct value that is read of such a column, until the replica is replaced.
 
-**What is left.** A value that the app made itself counts as read if it equals one that was. A value that this replica never handed out has the app's type, as when the app kept it from an earlier run.
+**A sibling.** A prefetched row's value, or one kept from an earlier run, still had the app's type. Such a row now has a mark with the type, which travels in a snapshot and through `{ ...row }`. A value that the written row already holds counts as read too.
+The test is "a JSON string stays one if another client has read it".
+
+**What is left.** A value that the app made itself counts as read if it equals one that was. A bare string that this replica neither handed out nor holds in that row is the app's own text: nothing could tell it from one that a user typed.

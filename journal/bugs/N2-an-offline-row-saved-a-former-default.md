@@ -1,13 +1,18 @@
-# N2. An offline row is saved with a former default (open)
+# N2. An offline row was saved with a former default
 
 **Found by.** An independent reader of the limits, which admitted it.
 
-**How it shows.** A default becomes "private". An offline device inserts a row and saves it whole, and it is stored as "public".
+**How it showed.** A default became "private". An offline device inserted a row and saved it whole, and it was stored as "public".
 
 **Cause.** A pending row shows the defaults that the device knows, and a write sends every field.
 
-**What failed.** We left out of a whole pending row each value that only repeated its shown default. But `{ ...row }` and `{ ...row, audience: "public" }` are equal objects, so that also dropped
-values that the app had set ([FC1](FC1-a-spelled-out-default-was-not-sent.md)), and was undone. It also missed rows that were passed to a mutator.
-A pending row that showed no defaults would be sound, but changes the types of every app ([956](../956-a-second-look-at-pending-values-hints-and-users.md)).
+**Fix.** `{ ...row }` and `{ ...row, audience: "public" }` are equal objects, so the value may be neither written nor dropped. A write that has a whole pending row, as some query gave it, now says which defaults it repeats, and waits for that row's insert.
+If such a value is then neither the column's default nor the row's own, the write is rejected as `default_changed`. The same holds for a row in a mutator's arguments. An object with fewer fields is the app's own choice, and is sent as it is.
 
-**Test.** packages/client/test/n2.known.ts, which is expected to fail.
+**Tests.** "a whole row that was saved offline brings back no former default" in packages/client/test/changed-defaults.test.ts.
+
+**Cost.** Such a write waits one round trip, as one that uses a temporary id does. After a change of the default it is rejected, also if the app meant that value.
+A row that the app keeps until its insert is saved, and then writes whole, overwrites as any old copy of a row does.
+
+**What failed.** We first left such values out of the write. That also dropped values that the app had set ([FC1](FC1-a-spelled-out-default-was-not-sent.md)), and was undone.
+A pending row that showed no defaults would be sound, but changes the types of every app ([956](../956-a-second-look-at-pending-values-hints-and-users.md)).

@@ -10,8 +10,9 @@ import {
   type Result,
   type Write,
 } from "./api.ts";
-import { mapValues } from "./query/ast.ts";
-import { hintsFor } from "./write/hints.ts";
+import { fieldOf, mapValues, own } from "./query/ast.ts";
+import { assumedBy } from "./write/assumed.ts";
+import { hintsFor, objectsIn } from "./write/hints.ts";
 import { groups, joinGroup, type Group } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
 import {
@@ -129,6 +130,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
+  if (body.assumed) body = { ...body, assumed: sqlWrite(schema, body.assumed) };
   const name = group.nextName();
   body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
@@ -163,12 +165,20 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
     const [ops, block] = [[] as Op[], newBlock()];
+    const saved: [string, object][] = [];
     let over = false;
     const { replica } = group.screen;
-    const rows = rowWriter(schema, replica, idsOf({ block }), (op) => {
-      if (!over) return insertedId(schema, ops[ops.push(replica.shown(op)) - 1]!);
-      tooLate?.();
-      throw new TypeError(late.message);
+    const rows = rowWriter(schema, replica, idsOf({ block }), (make, row) => {
+      if (over) {
+        tooLate?.();
+        throw new TypeError(late.message);
+      }
+      const op = replica.shown(make);
+      ops.push(op);
+      const table = op.update ?? op.upsert;
+      // A copy, since the app may use one object for several operations.
+      if (table) saved.push([table, mapValues(own(schema, table)?.columns ?? {}, (_, name) => fieldOf(row, name))]);
+      return insertedId(schema, op);
     });
     try {
       const returned = [operations(rows)].flat() as (Partial<Promise<unknown>> | undefined)[];
@@ -179,7 +189,8 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     } finally {
       over = true;
     }
-    return { body: { ops, block: ops.some((op) => op.serial) ? block : undefined } };
+    const assumed = assumedBy(schema, replica, saved, group.screen.pending);
+    return { body: { ops, assumed, block: ops.some((op) => op.serial) ? block : undefined } };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
     submit(
@@ -211,8 +222,22 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
       const args = encodeArgs(given);
-      const hints = hintsFor(schema, group.screen.replica, args);
-      const body = { mutator, args, hints, ...(tables.length > 0 && { block: newBlock(), tables, guessed: [] }) };
+      const { replica, pending } = group.screen;
+      const hints = hintsFor(schema, replica, args);
+      const rows = Object.keys(schema).flatMap((table) =>
+        replica.table(table).defaulted.size > 0
+          ? objectsIn(args)
+              .filter((object) => Object.hasOwn(object, schema[table]!.key[0]!))
+              .map((object) => [table, decodeArgs(object) as object] as const)
+          : [],
+      );
+      const body = {
+        mutator,
+        args,
+        hints,
+        assumed: assumedBy(schema, replica, rows, pending),
+        ...(tables.length > 0 && { block: newBlock(), tables, guessed: [] }),
+      };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };
       return { ...submit(group, schema, { body, saved, guessed }), guess };

@@ -1,5 +1,6 @@
 /** Storage in SQLite, for React Native and Node. It needs one function from your driver, so it works with any. */
 import type { StorageDriver, StorageTransaction, TransactionMode } from "./storage/driver.ts";
+import { dropDamaged, isMalformed, salvage } from "./storage/salvage.ts";
 
 /** Runs one statement, always on the same connection, and gives its rows as objects. */
 export type Execute = (sql: string, params: (string | number)[]) => readonly unknown[] | Promise<readonly unknown[]>;
@@ -14,12 +15,15 @@ const addFormat = [
   `INSERT INTO levada_format SELECT ${FORMAT} WHERE NOT EXISTS (SELECT 1 FROM levada_format)`,
 ];
 
+// `key` has no type, so that numbers sort as numbers and names stay names.
+const createTable =
+  "CREATE TABLE IF NOT EXISTS levada (name TEXT, store TEXT, key, value TEXT, PRIMARY KEY (name, store, key))";
+
 const setUp = [
   // With a rollback journal, anything less can leave the file malformed after a power cut.
   "PRAGMA synchronous = FULL",
   `PRAGMA journal_size_limit = ${JOURNAL_BYTES}`,
-  // `key` has no type, so that numbers sort as numbers and names stay names.
-  "CREATE TABLE IF NOT EXISTS levada (name TEXT, store TEXT, key, value TEXT, PRIMARY KEY (name, store, key))",
+  createTable,
 ];
 
 /** The journal is grown to its full size by overwriting that many bytes. The row stays, empty, so that this happens once. */
@@ -113,18 +117,25 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     sharedByTabs: false,
     queueNote: {
       set: (name, value) => void queued.set(name, value),
-      // No later start can read a malformed file either. One that "is not a database" may only lack its key.
-      get: (name, error) => (/disk image is malformed/.test(String(error)) ? false : queued.get(name)),
+      // No later start can read a file that was beyond salvage. One that "is not a database" may only lack its key.
+      get: (name, error) => (isMalformed(error) ? false : queued.get(name)),
     },
     async open(name) {
       const format = await inTurn(readFormat).catch(rethrow);
       await keepJournal().catch(() => {});
       await run(setUp).catch(rethrow);
       if (!format) await run(addFormat).catch(() => {});
+      await inTurn(() => dropDamaged(execute)).catch(() => {});
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
       open.add(name);
       return {
-        transaction: (mode, work) => inTurn(() => transact(execute, name, mode, work)),
+        transaction: (mode, work) =>
+          inTurn(() =>
+            transact(execute, name, mode, work).catch(async (error) => {
+              if (!isMalformed(error) || !(await salvage(execute, createTable))) throw error;
+              return transact(execute, name, mode, work);
+            }),
+          ),
         close: () => void open.delete(name),
       };
     },
@@ -133,6 +144,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       await inTurn(readFormat);
       await run(setUp);
       await inTurn(async () => execute("DELETE FROM levada WHERE name = ?", [name]));
+      await inTurn(() => dropDamaged(execute));
       // Deleted rows would otherwise stay readable in free pages, and in the journal or a write-ahead log.
       await run([
         "DROP TABLE IF EXISTS levada_reserve",

@@ -1,5 +1,6 @@
 /** An old tab's generated schema knows nothing of later migrations, so a pending row follows what the node says of its table. */
 import { expect, test } from "vitest";
+import { queries } from "../src/index.ts";
 import { startWorld } from "./world.ts";
 
 test("an app that is older than a default or a trigger neither shows nor saves the outdated value", async () => {
@@ -76,4 +77,58 @@ test("a value that the app spells out is saved, though a pending row shows it as
   client.insert("pref", { id: 1 }); // it is rejected, since the row is there
   await client.update("pref", { id: 1, loud: false }).outcome;
   expect(await rig.saved("SELECT loud::text FROM pref")).toEqual(["false"]);
+});
+
+/** By name: what the app does with a pending row that shows the default "public", and whether it has certainly chosen that value. */
+const saves: Record<string, [save: (client: any, row: any, some: any) => any, chosen?: boolean]> = {
+  update: [(client, row) => client.update("doc", { ...row, title: "final" })],
+  upsert: [(client, row) => client.upsert("doc", structuredClone({ ...row, title: "final" }))],
+  mutator: [(client, row) => client.mutate.save({ docs: [{ ...row, title: "final" }] })],
+  selection: [(client, _, some) => client.update("doc", { ...some, title: "final" })],
+  again: [(client, row) => ["draft", "final"].map((title) => client.update("doc", { ...row, title }))[1]],
+  chosen: [(client, { id }) => client.update("doc", { id, title: "final", audience: "public" }), true],
+};
+
+test.for([
+  ["changed", "ALTER TABLE doc ALTER the_audience SET DEFAULT 'private'", "private"],
+  ["is now computed", "ALTER TABLE doc ALTER the_audience SET DEFAULT lower('PRIVATE')", "private"],
+  ["is computed, and the same", "ALTER TABLE doc ALTER the_audience SET DEFAULT lower('PUBLIC')", "public"],
+  ["is unchanged", "ALTER TABLE doc ALTER title SET DEFAULT 'untitled'", "public"],
+])("a whole row that was saved offline brings back no former default: it %s", async ([, migration, stored]) => {
+  const sql = `CREATE TABLE doc (id serial PRIMARY KEY, title text, the_audience text NOT NULL DEFAULT 'public',
+    rank bigint DEFAULT 0, meta jsonb DEFAULT '{}', at timestamptz DEFAULT now())`;
+  const { rig, schema, connect } = await startWorld(sql, ["doc"]);
+  const { the_audience, ...columns } = schema.doc.columns;
+  schema.doc.columns = { ...columns, audience: { ...the_audience, sqlName: "the_audience" } };
+  const q: any = queries(schema);
+  const client = connect({ mutators: { save: (tx: any, { docs }: any) => tx.update("doc", docs[0]) } });
+  await client.preload(q.doc).complete;
+  client.setOffline(true);
+  const writes = [];
+  for (const [name, [save, chosen]] of Object.entries(saves)) {
+    const insert = client.insert("doc", {});
+    await insert.queued;
+    const one = q.doc.where("id", "=", insert.id).one();
+    const [row, some] = [one, one.select("id", "audience", "rank")].map((query) => client.watch(query).current.data);
+    writes.push({ name, insert, passes: chosen || stored === "public", ...save(client, row, some) });
+  }
+  await rig.sql(migration!);
+  client.setOffline(false);
+  for (const { name, insert, passes, outcome } of writes) {
+    const { status, code = status } = await outcome;
+    // The rig has no backend, so the node rejects a mutator that reaches it.
+    expect.soft(code, name).toBe(!passes ? "default_changed" : name === "mutator" ? "bad_write" : "saved");
+    const audience = await rig.saved(`SELECT the_audience FROM doc WHERE id = ${(await insert.outcome).id}`);
+    expect.soft(audience, name).toEqual([passes ? "public" : stored]);
+  }
+});
+
+test("a pending time with no offset is filtered as that time in UTC", async () => {
+  const sql = "CREATE TABLE todo (id int PRIMARY KEY, due timestamptz); INSERT INTO todo VALUES (1)";
+  const { q, connect } = await startWorld(sql, ["todo"]);
+  const client = connect();
+  await client.fetch(q.todo);
+  client.update("todo", { id: 1, due: "2150-05-01T10:00" });
+  client.insert("todo", { id: 2, due: "2150-05-01" });
+  expect(client.watch(q.todo.where("due", ">", "2150-04-29T00:00:00Z")).current.data).toEqual([{ id: 1 }, { id: 2 }]);
 });

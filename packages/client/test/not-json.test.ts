@@ -35,6 +35,9 @@ test("no row operation and no mutator's arguments lose a value that JSON cannot 
   for (const list of [[undefined], [() => 1], Array.from({ length: 1 })])
     for (const row of [{ meta: list }, { parts: list }])
       expect(() => client.update("doc", { id: 1, ...row })).toThrow(TypeError);
+  const bytes = Uint8Array.of(1);
+  for (const row of [{ meta: bytes }, { meta: { bytes } }, { parts: [bytes] }, { unknown: { bytes } }])
+    expect(() => client.update("doc", { id: 1, ...row })).toThrow("bytes are not JSON");
 
   const twice = { left: undefined };
   await client.update("doc", { id: 1, meta: [twice, twice, Object.create(null), new Date(0), Object(1), 2n] }).outcome;

@@ -43,6 +43,17 @@ test("a list reads on past values that are too long for a cursor", async () => {
       expect(await scrollToEnd(client.pages(q.task.orderBy(column, way).limit(3))), column + way).toBe(10);
 });
 
+test("a list reads on past pages whose every row is ordered by a very long number", async () => {
+  const long = `CREATE TABLE task (id int PRIMARY KEY, fine numeric, huge numeric, edge numeric);
+    INSERT INTO task SELECT n, (n || '.' || repeat('9', 1100))::numeric, (n || repeat('1', 1100))::numeric,
+      (n || repeat('1', 898) || '.' || repeat('1', 200))::numeric FROM generate_series(-7, 7) n`;
+  const { q, connect } = await startWorld(long, ["task"]);
+  const client = connect();
+  for (const column of ["fine", "huge", "edge"])
+    for (const way of ["asc", "desc"])
+      expect(await scrollToEnd(client.pages(q.task.orderBy(column, way).limit(3))), column + way).toBe(15);
+});
+
 test("a list has more while a delete on its last page is pending", async () => {
   const { q, connect } = await startWorld(sql, ["task"]);
   const client = connect();

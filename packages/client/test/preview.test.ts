@@ -56,6 +56,7 @@ test("a list is shown early, with its related rows, also after a visit without a
   for (let visit = 0; visit < 2; visit++) {
     const { early, loaded } = await reload();
     expect(early).toEqual([loaded]);
+    expect(loaded.data).toBe(early[0]!.data);
     expect(loaded.status).toBe("partial");
     expect(loaded.data.map(({ assignee }) => assignee?.id)).toEqual([1n, 2n, 3n, 4n, 5n]);
   }

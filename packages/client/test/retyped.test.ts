@@ -3,8 +3,10 @@ import { DatabaseSync } from "@photostructure/sqlite";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
+import { memoryOf, withMemory } from "../src/replica/stored.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import * as types from "../src/write/types.ts";
+import { startWorld } from "./world.ts";
 import { startRig, tokenFor, type Rig } from "./rig.ts";
 
 vi.mock("../src/write/types.ts", { spy: true });
@@ -100,4 +102,47 @@ test("an older app can save a whole row that it has read since a time got a zone
   expect(await client.update("profile", { ...row, settings }).outcome).toMatchObject({ status: "saved" });
   const ownTime = client.update("profile", { ...row, seen: "2026-01-31T10:00:00Z" });
   expect(await ownTime.outcome).toMatchObject({ status: "rejected" });
+});
+
+test("a JSON string stays one if another client has read it, or the app has kept it from an earlier run", async () => {
+  const sql = "CREATE TABLE pref (id int PRIMARY KEY, value text); INSERT INTO pref VALUES (1), (2)";
+  const { rig, q, connect } = await startWorld(sql, ["pref"]);
+  await rig.sql("ALTER TABLE pref ALTER value TYPE jsonb USING to_jsonb(id::text)");
+  const onServer = connect().watch(q.pref);
+  onServer.subscribe(() => {});
+  await expect.poll(() => onServer.current.data[0]?.value).toBe("1");
+  const [first, second] = onServer.current.data;
+  const [data, memory] = JSON.parse(JSON.stringify([first, memoryOf(first)])); // as in a snapshot
+  const client = connect();
+  await client.update("pref", { ...(withMemory(data, memory) as object) }).outcome;
+  await client.preload(q.pref).complete;
+  await client.update("pref", JSON.parse(JSON.stringify(second))).outcome;
+  expect(await rig.saved("SELECT value::text FROM pref ORDER BY id")).toEqual(['"1"', '"2"']);
+});
+
+test("an older app's pending write shows what the node will convert it to", async () => {
+  const cases: [was: string, now: string, given: unknown, shown: unknown][] = [
+    ["int", "text", 22222, "22222"],
+    ["float8", "text", 1.5, "1.5"],
+    ["bool", "text", true, "true"],
+    ["jsonb", "text", { a: [1] }, '{"a":[1]}'],
+    ["int", "bool", 1, true],
+    ["text", "bool", " Off", false],
+    ["int[]", "text[]", [1, null], ["1", null]],
+    ["text", "int", "7", 7],
+  ];
+  const sql = `CREATE TABLE form (id int PRIMARY KEY, ${cases.map(([was], i) => `c${i} ${was}`)}); INSERT INTO form VALUES (1)`;
+  const { rig, q, connect } = await startWorld(sql, ["form"]);
+  await rig.sql(
+    `ALTER TABLE form ${cases.map(([, now], i) => `ALTER c${i} TYPE ${now} USING ${i ? "NULL" : "'new'"}`)}`,
+  );
+  const client = connect();
+  const rows = client.watch(q.form);
+  rows.subscribe(() => {});
+  await expect.poll(() => rows.current.data[0]?.c0).toBe("new");
+  const [given, shown] = [2, 3].map((at) => ({ id: 1, ...Object.fromEntries(cases.map((c, i) => [`c${i}`, c[at]])) }));
+  const write = client.update("form", given);
+  expect(rows.current.data).toMatchObject([shown]);
+  expect(await write.outcome).toEqual({ status: "saved" });
+  expect(rows.current.data).toMatchObject([shown]);
 });

@@ -181,7 +181,7 @@ describe.each<Platform>([chromium, firefox, sqlite])("storage in $name", (platfo
       return tab.tamper("writes", (json: string) => (json.includes("one") ? spoil(json) : json));
     }, how);
     await drained(await load(page));
-    expect(await page.evaluate(() => tab.failed)).toMatchObject([{ status: "rejected", code: "bad_write" }]);
+    expect(await page.evaluate(() => tab.failed)).toMatchObject([{ status: "unknown", code: "storage" }]);
     expect(await applied()).toEqual(["2"]);
   });
 

@@ -130,12 +130,18 @@ export function useSuspenseQuery<Data>(query: Query<Data>, { until = "data" }: S
   /** The query whose answer this component has on the page. */
   const shown = useRef<Live<unknown>>(undefined);
   useEffect(() => void (shown.current = client.watch(query)));
+  /** The same, once that answer has been complete. */
+  const completed = useRef<Live<unknown>>(undefined);
+  useEffect(() => void (result.status === "complete" && (completed.current = shown.current)));
   if (result.status === "refused") throw new LevadaError(result.reason!);
   if (!inBrowser || result.status === "complete" || (until === "data" && !isEmpty(result))) return result;
   const live = client.watch(query);
   // A new snapshot takes no answer off the page, just as a transition would not.
   // oxlint-disable-next-line react/refs -- it says what was committed, and a change of it needs no render
   if (until !== "data" && shown.current === live && live.current.status === "complete") return live.current;
+  // Nor does the user's own write, which can leave an aggregate partial until it is saved.
+  // oxlint-disable-next-line react/refs -- as above
+  if (completed.current === live && client.status.current.pendingWrites > 0) return result;
   // What the client calls complete is partial here, while it is older than the snapshot.
   const answer = until === "data" ? live : querySource(scope, query);
   const ready = () =>

@@ -112,6 +112,7 @@ function spell(
   const { toJSON } = Object(given);
   const value: unknown = typeof toJSON === "function" ? toJSON.call(given) : withClassFields(given, around, cut);
   if (value !== given) checkJson(value);
+  if (value instanceof Uint8Array) throw new TypeError("bytes are not JSON: give them as a string, such as in base64");
   if (!value || typeof value !== "object") {
     const before = typeof tagged === "string" && tagged[0] === "n" ? tagged.slice(1) : "";
     return before && Object.is(Number(before), value) && fitsDouble(before) ? before : JSON.stringify(value);

@@ -128,7 +128,8 @@ export function parseLiteral(type: ColumnType, literal: Json): Bytes | null {
 export function writtenLiteral(type: ColumnType | undefined, value: unknown, before?: Stored): Json {
   const [text, array] = typeof before === "string" ? [before] : [undefined, before];
   if (type?.kind === "json") return textLiteral(jsonText(type, value, text));
-  if (!type && typeof value === "object") jsonText({ kind: "json", name: "json" }, value); // it may be JSON, so check it
+  if (!type && typeof value === "object" && ![value].flat(6).some((part) => part instanceof Uint8Array))
+    jsonText({ kind: "json", name: "json" }, value); // it may be JSON, so check it
   const element = type?.elem;
   if (element && Array.isArray(value)) {
     if (array && element.kind === "json") return jsonArrayLiteral(element, value, array);

@@ -28,6 +28,8 @@ export class Replica {
   round = 0;
   /** Rises with each `rebase`. In between, guesses are only added, and the confirmed rows beneath them stay. */
   rebases = 0;
+  /** `rebases` at the last `takeMoves`. */
+  #prunedAt = 0;
   /** So many pending writes are laid on the rows. */
   laid = 0;
   /** Set if it is a preview: the keys of the only queries that it may answer. */
@@ -68,6 +70,14 @@ export class Replica {
       this.#byNameOrId.set(added.id, table).set(added.name, table);
     }
     return true;
+  }
+
+  /** Takes a preview's own objects for the rows that are the same in both, so that those keep their identity. */
+  adopt(preview: Replica): void {
+    for (const { layout, rows } of preview.layout === this.layout ? preview.tables : []) {
+      const table = this.table(layout.id);
+      for (const [id, row] of rows) if (!row.absent && table.rows.get(id)?.bytes === row.bytes) table.swap(id, row);
+    }
   }
 
   has(name: string): boolean {
@@ -194,6 +204,11 @@ export class Replica {
     }
     this.#edits = [];
     this.round++;
+    // Not at the rebase, since the app may write while the guesses are being laid again.
+    if (this.#prunedAt !== this.rebases)
+      for (const { defaulted, beneath } of this.allTables)
+        for (const id of defaulted.keys()) if (!beneath.has(id) || beneath.get(id)) defaulted.delete(id);
+    this.#prunedAt = this.rebases;
     const moves = new Map<Table, Move[]>();
     for (const [table, rows] of first) {
       const list: Move[] = [];

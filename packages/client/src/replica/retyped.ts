@@ -5,6 +5,7 @@
 import { toLiteral } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { fromText, hash } from "./bytes.ts";
+import { marksOf } from "./stored.ts";
 
 /** Names a type in a write. */
 export const labelOf = ({ name, elem }: ColumnType): string => (elem ? `${elem.name}[]` : name);
@@ -22,4 +23,18 @@ export function fingerprint(value: unknown): number {
 /** A set for the fingerprints of the values that are read, if the app has another type for the column. */
 export function readValues(held: ColumnType, declared: ColumnType | undefined): Set<number> | undefined {
   return declared && labelOf(declared) !== labelOf(held) ? new Set() : undefined;
+}
+
+const MARK = "levada.type ";
+
+/** A field by which a row remembers that itself, also in a copy by `{...row}` and in a snapshot. It is like those of stored.ts. */
+export function typeMark(column: string, value: unknown, type: ColumnType): [symbol, undefined] {
+  return [Symbol(MARK + JSON.stringify([column, fingerprint(value), type])), undefined];
+}
+
+/** The type by which a row's value was read, if the row says so and still has that value. */
+export function markedType(row: object, column: string, value: unknown): ColumnType | undefined {
+  return marksOf<[string, number, ColumnType]>(row, MARK).find(
+    ([name, print]) => name === column && print === fingerprint(value),
+  )?.[2];
 }

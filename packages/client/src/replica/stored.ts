@@ -43,12 +43,18 @@ export function fieldsOf(column: string, type: ColumnType, value: unknown, store
   return fields;
 }
 
+/** What a row's marks with this prefix say. */
+export function marksOf<T>(row: object, prefix: string): T[] {
+  return Object.getOwnPropertySymbols(row).flatMap(({ description }) =>
+    description?.startsWith(prefix) ? [JSON.parse(description.slice(prefix.length))] : [],
+  );
+}
+
 /** What Postgres had where the app read a value of a row that it now writes, if the value or the row remembers that. */
 export function originOf(row: object, column: string): Stored | undefined {
-  const marks = Object.getOwnPropertySymbols(row).flatMap(({ description }): [string, Stored][] =>
-    description?.startsWith(MARK) ? [JSON.parse(description.slice(MARK.length))] : [],
+  return (
+    origins.get((row as Record<string, unknown>)[column]) ?? new Map(marksOf<[string, Stored]>(row, MARK)).get(column)
   );
-  return origins.get((row as Record<string, unknown>)[column]) ?? new Map(marks).get(column);
 }
 
 /** All that a list or an object remembers, as plain JSON, which can travel beside a serialized copy of the value. */

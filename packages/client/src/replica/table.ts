@@ -5,14 +5,15 @@
  * A row of a table with column families arrives as one piece for each family, and is kept as all its held pieces joined.
  * The last cell of a piece or of such a row is a set of families: those whose cells it has. Bit n stands for family n.
  */
+import { attempt } from "../attempt.ts";
 import { fieldOf, own, toLiteral } from "../query/ast.ts";
-import type { ColumnType, TableSchema } from "../query/schema.ts";
+import type { ColumnType, Json, TableSchema } from "../query/schema.ts";
 import { Reader, byteAt, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
-import { fingerprint, readValues } from "./retyped.ts";
+import { fingerprint, readValues, typeMark } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
 
 /** A row, or a list of values by column. */
@@ -63,6 +64,11 @@ export function combine(cells: Cells, columns: readonly number[]): Sortable {
   return columns.map((column) => cells.at(column) ?? "\u0101").join("\u0100");
 }
 
+export interface Defaulted {
+  readonly by: string;
+  readonly defaults: ReadonlyMap<number, Json>;
+}
+
 type Index = Map<Sortable, Row[]>;
 
 function addTo(index: Index, value: Sortable, row: Row): void {
@@ -107,6 +113,11 @@ export class Table {
   readonly beneath = new Map<Sortable, Row | undefined>();
   /** Each holds for at least the rows that a query of a pending mutator would have read. */
   reads: ((row: Row) => boolean)[] = [];
+
+  /** For each row that a pending write inserts: that write's mark, and by column the defaults that no write has replaced. */
+  readonly defaulted = new Map<Sortable, Defaulted>();
+  /** The sets of columns in which the app has been given rows. */
+  readonly selections = new Map<string, readonly number[]>();
 
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;
@@ -178,21 +189,25 @@ export class Table {
   /** Makes a new value with some of a row's columns, or all. It lacks those that are absent, or whose family is not held. */
   pick(row: Row, columns?: readonly number[]): object {
     row.read = true;
+    if (!this.selections.has(`${columns}`)) this.selections.set(`${columns}`, columns ?? [...this.types.keys()]);
     const fields: [PropertyKey, unknown][] = [];
     splitCells(row.bytes).forEach((bytes, i) => {
       const { name, type } = this.layout.columns[i]!;
       const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
       if (!shown || row.absent?.includes(i)) return;
       const value = appValue(type, bytes);
-      this.#readValues[i]?.add(fingerprint(value));
+      if (this.#readValues[i]?.add(fingerprint(value))) fields.push(typeMark(name, value, type));
       fields.push(...fieldsOf(name, type, value, storedIn(type, bytes)));
     });
     return Object.fromEntries(fields);
   }
 
-  /** The column's type, if the app has another for it, but has read this very value from it. */
-  readAs(name: string, value: unknown): ColumnType | undefined {
-    return this.layout.columns.find((c, i) => c.name === name && this.#readValues[i]?.has(fingerprint(value)))?.type;
+  /** The column's type, if the app has another for it, but has read this very value from it, or the row has it. */
+  readAs(row: object, name: string, value: unknown): ColumnType | undefined {
+    const at = this.layout.columns.findIndex((column) => column.name === name);
+    if (!this.#readValues[at]) return undefined;
+    attempt(() => this.valueOf(this.rows.get(this.idIn(row))!)); // the app may have read it in an earlier run
+    return this.#readValues[at].has(fingerprint(value)) ? this.types[at] : undefined;
   }
 
   /** Puts or removes a row, and returns the one that was there. */

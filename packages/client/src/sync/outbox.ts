@@ -4,6 +4,7 @@
  */
 import { attempt } from "../attempt.ts";
 import type { Problem } from "../api.ts";
+import { markOf } from "../write/assumed.ts";
 import type { WriteBody } from "../write/guess.ts";
 import {
   blockOf,
@@ -17,7 +18,7 @@ import {
   type RealIds,
   type SettledIds,
 } from "../write/ids.ts";
-import { tableOf } from "../write/op.ts";
+import { tableOf, type Op } from "../write/op.ts";
 import { lacksTypes, typesIn, withTypes } from "../write/types.ts";
 import { sqlTable } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
@@ -34,11 +35,19 @@ import { BLOCKS_KEPT, MAX_BODY_BYTES, MAX_IN_FLIGHT, MAX_MESSAGE_BYTES } from ".
 const standIn = (reason: string) => `{"ops":[{"delete":"${reason}","row":{}}]}`;
 const DAMAGED = "(a write that was damaged on the device)";
 const LACKS_ID = "(a write that lacks an id)";
+const FORMER_DEFAULT = "(a write that repeats a former default)";
+
+const formerDefault: Problem = {
+  code: "default_changed",
+  message: "it saves a new row whole, with a value that the device showed as the default, and that no longer is",
+};
 
 const missingId: Problem = {
   code: "missing_id",
   message: "it uses the id of a row that was not saved, that a restore has lost, or whose real id is no longer known",
 };
+
+const damaged: Problem = { code: "storage", message: "it was damaged on the device" };
 
 const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };
 
@@ -92,6 +101,8 @@ export interface StoredWrites {
   readonly onDevice: boolean;
   /** In order. It begins with those whose outcomes are not yet stored. */
   pending(): readonly PendingWrite[];
+  /** Whether, by the stored rows and layout, any of a write's assumed defaults is out of date. */
+  misassumes(ops: readonly Op[]): boolean;
 }
 
 export type Outbox = ReturnType<typeof newOutbox>;
@@ -173,6 +184,10 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   function outcomeOf(number: number, entry: Problem): Settlement {
     if (entry.code === "saved") return takeResult(number, entry.message);
     if (entry.code === "restored") return { status: "unknown", ...(entry.message ? entry : restored) };
+    // A damaged write has lost its origin, so Postgres cannot say whether it was saved under another id.
+    if (!writeAt(number)?.json && (!entry.message || entry.message.includes(DAMAGED)))
+      return { status: "unknown", ...damaged };
+    if (entry.message.includes(FORMER_DEFAULT)) return { status: "rejected", ...formerDefault };
     return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
   }
 
@@ -271,12 +286,13 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const upTo = Math.min(stored.sent, writes.last());
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const write = writeAt(number);
-        const { body: { uses = [], ops = [], block, name, basis } = {} } = write ?? {};
+        const { body: { uses = [], ops = [], block, name, basis, assumed } = {} } = write ?? {};
         const json = jsonOf(write);
         const numbers = idsIn(json).map(Number);
         // The page that made the write may not yet have read which ids earlier pages gave out.
         const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
         if (awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
+        if (assumed && between(0, number - 1).some((earlier) => markOf(earlier) === assumed.after)) break;
         const { ids, lost } = state;
         const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(schema, op, lost!));
         const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
@@ -285,14 +301,16 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
         const earlier = !basis && number <= (state.earlier?.[0] ?? 0) ? `"basis":"${state.earlier![1]}",` : "";
         const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}`;
-        const tail = (body || standIn(LACKS_ID)).slice(1);
+        const outdated = body && assumed && attempt(() => writes.misassumes(JSON.parse(body).assumed.ops));
+        const tail = (outdated ? standIn(FORMER_DEFAULT) : body || standIn(LACKS_ID)).slice(1);
         // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
         const lacks = [...new Set(used.map(blockName))].filter((n) => namedBlock(n) !== block && !uses.includes(n));
         const asking =
           !body && !rowLost && `${head}"lacks":[${lacks}],"unresolved":${withRealIds(json, ids, true)},${tail}`;
         const message = ifFits(asking) || head + tail;
         // After a restore, the node must tell the ids that the app gave from those that have come into the write since.
-        const doubted = body && body !== json && (earlier || (basis && !basis.startsWith(`${state.line}:`)));
+        const doubted =
+          body && !outdated && body !== json && (earlier || (basis && !basis.startsWith(`${state.line}:`)));
         messages.push(ifFits(doubted && `${head}"original":${json},${tail}`) || message);
         sentHere = number;
       }

@@ -5,6 +5,8 @@
  */
 import type { Problem, Status } from "../api.ts";
 import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "../write/ids.ts";
+import { isOutdated } from "../write/assumed.ts";
+import { reversed, sqlWrite } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
 import { readNews } from "./news.ts";
@@ -183,6 +185,7 @@ export function newTrader(
       last: () => last,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
+      misassumes: (ops) => sqlWrite(reversed(config.schema), { ops }).ops.some((op) => isOutdated(screen.replica, op)),
     });
   }
 

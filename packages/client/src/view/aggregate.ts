@@ -21,9 +21,18 @@ import { markStale, viewExtensions, type Level } from "./view.ts";
 export function enableAggregates(): void {
   extensions.aggregate = compileAggregate;
   viewExtensions.recount = recount;
+  viewExtensions.isInDoubt = isInDoubt;
 }
 
 const talliesOf = new WeakMap<Plan, Tallies>();
+/** The values of the join for which a pending write has taken away a min or a max, and the device does not know the next. */
+const doubtsOf = new WeakMap<Plan, Set<Sortable>>();
+
+function isInDoubt({ plan, lists, below }: Level): boolean {
+  const doubts = doubtsOf.get(plan);
+  for (const join of doubts ?? []) if (!lists.has(join)) doubts!.delete(join);
+  return !!doubts?.size || below.some(isInDoubt);
+}
 
 function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]): void {
   const tallies = talliesOf.get(plan)!;
@@ -147,6 +156,8 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const measure = { name: name!, column, type, by, join: plan.columns };
   const tallies = new Tallies(plan, measure, hasExists(query.where ?? true));
   talliesOf.set(plan, tallies);
+  const doubts = new Set<Sortable>();
+  doubtsOf.set(plan, doubts);
   const ownName = nameOf(replica, place);
   const isConfirmed = confirmedParents(plan, place);
 
@@ -163,6 +174,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     const merge = (others: Totals, sign: number) =>
       others.forEach((other, key) => key !== undefined && totalOf(key).merge(other, sign));
     const join = combine(knownCells(parent), plan.parentColumns);
+    doubts.delete(join);
     const held = () => tallies.held(parent, join).of(join);
 
     const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!)[at]!));
@@ -188,8 +200,21 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     } else {
       for (const row of sent)
         totalOf(row.at(1) as Bytes).add(Number(row.at(2)), Number(row.at(3)), row.at(4) as Bytes | null);
+      const lost = [...totals].filter(([key, sent]) => {
+        const gone = removed.get(key);
+        return gone && !gone.reversible && (isSum(name) || gone.reaches(sent)) && !added.get(key)?.reaches(sent);
+      });
       merge(removed, -1);
       merge(added, 1);
+      for (const [key, total] of lost) {
+        const known = new Total(measure);
+        known.merge(held().get(key) ?? new Total(measure), 1);
+        const exact = known.values === total.values || known.reaches(total);
+        if (total.values === 0) continue;
+        if (!exact || !rowsFor(plan, parent).every(pending!.isCertain)) doubts.add(join);
+        known.rows = total.rows;
+        totals.set(key, known);
+      }
     }
 
     if (!group) return valueOf(totalOf(""));

@@ -8,6 +8,17 @@ const MAX_VALUE_BYTES = 8192;
 const MAX_SCALAR_BYTES = 1024;
 /** So many characters or bytes always fit. */
 const KEPT = 1300;
+const DIGITS_KEPT = 900;
+
+/** A short number just above a long one, or just below. */
+function rounded(number: string, up: boolean): string {
+  const [kept, sign] = [number.slice(0, DIGITS_KEPT), number[0] === "-" ? -1 : 1];
+  const [whole, fraction] = kept.split(".");
+  if (up !== sign > 0) return kept;
+  return fraction === undefined
+    ? String(sign * Infinity)
+    : `${BigInt(whole + fraction) + BigInt(sign)}e-${fraction.length}`;
+}
 
 /** A cursor at a row, or soon after it. There is none if the row lacks a column of the order, or the first cannot be cut. */
 export function cursorAt(table: TableSchema, order: Order, row: object): object | undefined {
@@ -26,6 +37,7 @@ export function cursorAt(table: TableSchema, order: Order, row: object): object 
     const rises = direction !== "desc";
     if (kind === "text") cursor.push([column, prefix.join("") + (rises ? "\u{10ffff}" : "")]);
     if (kind === "bytes") cursor.push([column, Uint8Array.from(rises ? [...prefix, ...prefix.fill(255)] : prefix)]);
+    if (kind === "numeric") cursor.push([column, rounded(value as string, rises)]);
     break;
   }
   return cursor[0] && Object.fromEntries(cursor);

@@ -144,7 +144,8 @@ export class Screen {
 
   /** Moves to a later state. If its stored rows are damaged or deleted, it keeps those that it shows, and returns false. */
   advance(state: GroupState, changes: readonly Prepared[]): boolean {
-    if (this.replica.queries) this.#empty();
+    const preview = this.replica.queries && this.replica;
+    if (preview) this.#empty();
     if (state.claims && state.claims !== this.state.claims) {
       this.#claims = parseClaims(state.claims);
       this.replica.rebase();
@@ -166,6 +167,7 @@ export class Screen {
     }
     if (this.sound && this.replica.digest === state.digest) {
       this.basis = basisOf(state);
+      if (preview) this.replica.adopt(preview);
       return true;
     }
     undo();

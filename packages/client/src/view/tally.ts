@@ -73,13 +73,20 @@ export class Total {
 
   /**
    * Adds another total, or with the sign -1 takes it away. What is left without a min, a max, a NaN or an infinity is not known
-   * here, so those stay until the node says.
+   * here, so those stay.
    */
   merge(other: Total, sign: number): void {
     const values = this.values + sign * other.values;
     const value = sign > 0 || isSum(this.#measure.name) ? other.value : null;
     this.add(sign * other.rows, /\d/.test(value!) ? sign : 1, value);
     this.values = values;
+  }
+
+  /** Whether this alone has the other's min or max, or a better one. For a sum, it is the same NaN or infinity. */
+  reaches({ value }: Total): boolean {
+    const { name, type } = this.#measure;
+    if (this.value === null || value === null || isSum(name)) return this.value === value;
+    return (name === "min" ? 1 : -1) * compareCells(type, this.value, value) <= 0;
   }
 
   /** Whether `merge` can take it away exactly. */

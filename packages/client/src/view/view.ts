@@ -44,6 +44,8 @@ export interface Level {
   readonly plan: Plan;
   readonly lists: Map<Sortable, List>;
   readonly below: readonly Level[];
+  /** While the view is being made: the lists of the one that it replaces, whose values it keeps where it can. */
+  former?: Level["lists"] | undefined;
 }
 
 const empty: readonly object[] = Object.freeze([]);
@@ -53,6 +55,11 @@ export const sameItems = (a: readonly unknown[], b: readonly unknown[]) =>
 
 function newLevel(plan: Plan): Level {
   return { plan, lists: new Map(), below: plan.related.map(([, child]) => newLevel(child)) };
+}
+
+function setFormer(level: Level, former: Level | undefined): void {
+  level.former = former?.lists;
+  level.below.forEach((child, i) => setFormer(child, former?.below[i]));
 }
 
 function listFor(level: Level, parent: Row | undefined): List {
@@ -69,10 +76,10 @@ function listFor(level: Level, parent: Row | undefined): List {
         parents: new Map(),
         entries: new Map(),
         round: 0,
-        values: empty,
+        values: level.former?.get(id)?.values ?? empty,
         total: level.plan.aggregate?.(parent),
         stale: true,
-        staleBelow: false,
+        staleBelow: true,
       }),
     );
   }
@@ -107,7 +114,10 @@ function place({ plan, lists }: Level, affected: readonly Move[]): void {
 }
 
 /** Only apps that have aggregates load what brings their totals up to date. */
-export const viewExtensions: { recount?: (level: Level, moves: Moves, affected: readonly Move[]) => void } = {};
+export const viewExtensions: {
+  recount?: (level: Level, moves: Moves, affected: readonly Move[]) => void;
+  isInDoubt?: (level: Level) => boolean;
+} = {};
 
 function route(level: Level, moves: Moves): void {
   if (level.lists.size === 0) return;
@@ -132,7 +142,8 @@ function release(list: List, entry: Entry): void {
 function newEntry(list: List, row: Row): Entry {
   const lists = list.level.below.map((level) => listFor(level, row));
   for (const child of lists) child.parents.set(list, (child.parents.get(list) ?? 0) + 1);
-  const entry = { lists, answers: [], value: undefined, round: 0 };
+  const { answers = [], value } = list.level.former?.get(list.id)?.entries.get(row) ?? {};
+  const entry = { lists, answers, value, round: 0 };
   list.entries.set(row, entry);
   return entry;
 }
@@ -194,10 +205,14 @@ export class View {
   readonly plan: Plan;
   readonly root: List;
 
-  constructor(plan: Plan) {
+  /** `former` is a view of the same query, on a replica that shares rows with this one's. */
+  constructor(plan: Plan, former?: View) {
+    const level = newLevel(plan);
     this.plan = plan;
-    this.root = listFor(newLevel(plan), undefined);
+    setFormer(level, former?.root.level);
+    this.root = listFor(level, undefined);
     this.answer = answerOf(this.root, []);
+    setFormer(level, undefined);
   }
 
   /** The replica must already have all the moves. */

@@ -13,7 +13,7 @@ import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { Plan, extensions } from "./plan.ts";
 import { toPreview } from "./preview.ts";
-import { View, noAnswer } from "./view.ts";
+import { View, noAnswer, viewExtensions } from "./view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
 const LINGER_MS = 3000;
@@ -102,7 +102,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
         else
           watch.view =
             answered && (replica.queries?.includes(key) ?? true)
-              ? compile(replica, ast, claims, counted, accepted)
+              ? compile(replica, ast, claims, counted, accepted, watch.view)
               : undefined;
         failed = false;
       } catch (error) {
@@ -114,7 +114,8 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       const was = result;
       const reason = typeof verdict === "object" ? verdict : undefined;
       const refused = reason && !isOverloaded(reason);
-      const status = refused ? "refused" : verdict === true ? "complete" : ast.local ? "local" : "partial";
+      const known = verdict === true && !(aggregates && watch.view && viewExtensions.isInDoubt!(watch.view.root.level));
+      const status = refused ? "refused" : known ? "complete" : ast.local ? "local" : "partial";
       const data = watch.view && !refused ? watch.view.answer : noAnswer(ast);
       if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
       result = reason ? { data, status, reason } : { data, status };
@@ -148,7 +149,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
 }
 
 /** A query that does not fit the replica has no rows here, and the node will say why. If the node has accepted it, this throws. */
-function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: boolean, accepted: boolean) {
+function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: boolean, accepted: boolean, former?: View) {
   let plan: Plan;
   try {
     plan = new Plan(replica, ast, claims, undefined, [ast, "", complete]);
@@ -156,7 +157,7 @@ function compile(replica: Replica, ast: QueryAst, claims: Claims, complete: bool
     if (accepted) throw error;
     return undefined;
   }
-  return replica.shown(() => new View(plan));
+  return replica.shown(() => new View(plan, former?.plan.replica.queries && former));
 }
 
 function usesChangedClaim({ key }: Watch, before: Claims, after: Claims): boolean {

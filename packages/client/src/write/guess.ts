@@ -1,6 +1,7 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "../api.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
+import { markOf, type Assumed } from "./assumed.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts, type Places } from "./inserts.ts";
 import type { GuessedRow } from "./match.ts";
@@ -8,7 +9,7 @@ import { decodeArgs, type Claims, type Mutators, type Transaction } from "./muta
 import { Plan } from "../view/plan.ts";
 import { lacksZone, omitted } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
-import { jsonFrom } from "./types.ts";
+import { converted } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
@@ -16,7 +17,8 @@ import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
-import { labelOf } from "../replica/retyped.ts";
+import type { Defaulted } from "../replica/table.ts";
+import { labelOf, markedType } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
@@ -40,6 +42,8 @@ export interface WriteBody {
   readonly name?: string;
   /** It is never sent from a device without that origin, as an earlier release's write may have been. */
   readonly traced?: boolean | undefined;
+  /** The defaults that it repeats of pending rows. */
+  readonly assumed?: Assumed | undefined;
   /** Names the rows that the tab showed when the write was made. */
   readonly basis?: string | undefined;
 }
@@ -118,7 +122,7 @@ export function rowWriter<Returns>(
   schema: Schema,
   replica: Replica,
   newId: NewId,
-  run: (op: () => Op) => Returns,
+  run: (op: () => Op, row: object) => Returns,
 ): Record<Verb, (table: string, row: object) => Returns> {
   const verb = (name: string) => (table: string, row: object) =>
     run(() => {
@@ -129,7 +133,11 @@ export function rowWriter<Returns>(
       const labels: [string, string][] = [];
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
-          const type = held?.readAs(column, value) ?? own(columns, column) ?? addedType(replica, table, column);
+          const type =
+            markedType(row, column, value) ??
+            held?.readAs(row, column, value) ??
+            own(columns, column) ??
+            addedType(replica, table, column);
           if (type) labels.push([column, labelOf(type)]);
           const json = holdsJson(type);
           const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
@@ -141,7 +149,7 @@ export function rowWriter<Returns>(
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
       if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep, types };
       return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial, types };
-    });
+    }, row);
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
 }
 
@@ -151,25 +159,23 @@ export function insertedId(schema: Schema, { insert = "", row }: Op): number | b
 }
 
 /** The row of each insert that has been shown. It depends on no other row, and a long queue is replayed often. */
-const inserted = new WeakMap<Op, Parameters<Replica["guess"]>>();
+const inserted = new WeakMap<Op, [...Parameters<Replica["guess"]>, Defaulted]>();
 
 /**
  * An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica.
- * `typed` are the write's operations that name types, up to this one.
+ * `types` are those that the write has named for the table so far.
  */
-function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): void {
+function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = op.types): void {
   const name = tableOf(op);
   if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
   const table = replica.table(name);
   const shown = inserted.get(op);
-  if (shown?.[0] === table && !table.forGuess(shown[1])) return replica.guess(...shown);
+  if (shown?.[0] === table && !table.forGuess(shown[1])) {
+    table.defaulted.set(shown[1], shown[3]);
+    return replica.guess(table, shown[1], shown[2]);
+  }
   const { key, columns } = table.layout;
-  const literalOf = (column: string, { kind }: ColumnType) => {
-    const literal = op.row[column]!;
-    if (kind !== "json" || typeof literal !== "string") return literal;
-    const labels = typed.map((other) => (tableOf(other) === name ? own(other.types, column) : undefined));
-    return jsonFrom(labels.findLast(Boolean), literal);
-  };
+  const literalOf = (column: string, type: ColumnType) => converted(type, own(types, column), op.row[column]!);
   const zoneless = columns.map((column) => lacksZone(column.type, own(op.row, column.name)));
   const given = new Map(
     // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
@@ -194,22 +200,30 @@ function applyOp({ replica, schema }: Scene, op: Op, now: Date, typed = [op]): v
     return zoneless[at] || (given.has(at) && given.get(at) !== before![at]);
   };
   const absent: number[] = [];
+  const earlier = old && table.defaulted.get(id);
+  const defaults = new Map([...(earlier?.defaults ?? [])].filter(([at]) => !changes(columns[at]!.name)));
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
+    if (zoneless[at]) {
+      absent.push(at);
+      return parseLiteral({ ...column.type, name: "timestamp" }, op.row[column.name]!); // as if it were in UTC
+    }
     if (before) {
-      if (zoneless[at] || old.absent?.includes(at) || column.sources?.some(changes)) absent.push(at);
+      if (old.absent?.includes(at) || column.sources?.some(changes)) absent.push(at);
       return before[at]!;
     }
-    const left = omitted(column, own(declared, column.name), now);
-    if (zoneless[at]) left.value = now.toISOString();
+    const left = omitted(column, own(declared, column.name), write.seenAt);
     // An upsert's row may exist outside the replica, with any values.
-    if (op.upsert || left.absent || zoneless[at]) absent.push(at);
+    if (op.upsert || left.absent) absent.push(at);
+    else defaults.set(at, left.value);
     return parseLiteral(column.type, left.value);
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const lacks = absent.some((at) => columns[at]!.name);
   const row = table.parse(cells.map(cell).join(""), lacks ? absent : undefined);
-  if (op.insert) inserted.set(op, [table, id, row]);
+  const defaulted = { by: earlier?.by ?? markOf(write), defaults };
+  if (earlier || !old) table.defaulted.set(id, defaulted);
+  if (op.insert) inserted.set(op, [table, id, row, defaulted]);
   replica.guess(table, id, row);
 }
 
@@ -232,10 +246,10 @@ export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> 
   const mutator = own(scene.mutators, body.mutator ?? "");
   if (!mutator || write.stuck) {
     try {
-      const typed: Op[] = [];
+      const types = new Map<string, Op["types"]>();
       for (const op of body.ops ?? []) {
-        if (op.types) typed.push(op);
-        applyOp(scene, op, write.seenAt, typed);
+        if (op.types) types.set(tableOf(op), { ...types.get(tableOf(op)), ...op.types });
+        applyOp(scene, op, write, types.get(tableOf(op)));
       }
     } catch {
       replica.rewind(mark);
@@ -252,7 +266,7 @@ export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> 
   let hasRead = false;
   const apply = (op: Op) => {
     inserts.note(op, hasRead);
-    applyOp(scene, op, write.seenAt);
+    applyOp(scene, op, write);
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {

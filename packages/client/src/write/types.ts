@@ -3,7 +3,8 @@
  * say for which type each value was made.
  */
 import { own } from "../query/ast.ts";
-import type { Json } from "../query/schema.ts";
+import type { ColumnType, Json } from "../query/schema.ts";
+import { literalText } from "../replica/json.ts";
 import { parseLayout } from "../replica/layout.ts";
 import { labelOf } from "../replica/retyped.ts";
 import { tableOf, type Op } from "./op.ts";
@@ -41,9 +42,20 @@ export function withTypes(json: string, types: TableTypes): string {
   return JSON.stringify({ ...body, ops: withoutRepeatedTypes(ops) });
 }
 
-/** What a node makes of a string for a JSON column, if that was made for the type with this label. It throws if that is no JSON. */
-export function jsonFrom(label: string | undefined, text: string): Json {
-  if (!label || /^jsonb?$/.test(label)) return text;
+/**
+ * What a node makes of a literal that was made for the type with this label, as internal/row/retyped.go has it. Where the node
+ * would refuse the literal, this may throw.
+ */
+export function converted(type: ColumnType, label: string | undefined, literal: Json): Json {
+  const { kind, elem } = type;
+  if (!label || label === labelOf(type) || literal === null) return literal;
+  if (elem)
+    return Array.isArray(literal) ? literal.map((part) => converted(elem, label.replace("[]", ""), part)) : literal;
+  const text = typeof literal === "string" ? literal : literalText(literal);
+  if (kind === "text" || kind === "enum") return Array.isArray(literal) && !label.startsWith("json") ? literal : text;
+  if (kind === "bool" && /^\s*(t|true|y|yes|on|1)\s*$/i.test(text)) return true;
+  if (kind === "bool" && /^\s*(f|false|n|no|off|0)\s*$/i.test(text)) return false;
+  if (kind !== "json" || typeof literal !== "string" || /^jsonb?$/.test(label)) return literal;
   JSON.parse(text);
   return { $json: text };
 }
