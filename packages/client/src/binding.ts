@@ -187,7 +187,7 @@ function handOver<T extends Result<unknown>>(
   const position = (answer ?? Object.values(answers)[0])?.position;
   const rendered = shape(
     answer
-      ? { data: withMemory(answer.data, answer.memory), status: "complete" }
+      ? { data: withMemory(answer.data, answer.memory), status: query.ast.local ? "local" : "complete" }
       : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
   );
   /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */

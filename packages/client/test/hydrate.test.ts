@@ -1,7 +1,7 @@
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { prefetch } from "../../server/src/index.ts";
-import { querySource } from "../src/binding.ts";
+import { queryKey, querySource } from "../src/binding.ts";
 import { createClient } from "../src/index.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { q, schema } from "./tracker.ts";
@@ -27,4 +27,10 @@ test("a prefetched list that hydrates after the client has connected keeps its r
   expect(source.current.data, "a later component emptied the list").toHaveLength(30);
   source.subscribe(() => {});
   await expect.poll(() => source.current.status).toBe("complete");
+});
+
+test("a prefetched local query is not rendered as complete", () => {
+  const ast = { from: "todo", local: true } as const;
+  const snapshot = { user: "1", answers: { [queryKey(ast)]: { data: [] } } };
+  expect(querySource({ client: { user: "1" }, snapshot } as never, { ast } as never).rendered.status).toBe("local");
 });

@@ -101,7 +101,10 @@ test("an older app can save a whole row that it has read since a time got a zone
   const row = rows.current.data[0]!;
   expect(await client.update("profile", { ...row, settings }).outcome).toMatchObject({ status: "saved" });
   const ownTime = client.update("profile", { ...row, seen: "2026-01-31T10:00:00Z" });
+  client.update("profile", { id: row.id, settings: "" });
+  const again = client.update("profile", { ...rows.current.data[0]! }); // with the app's own time, which is pending
   expect(await ownTime.outcome).toMatchObject({ status: "rejected" });
+  expect(await again.outcome).toMatchObject({ status: "rejected" });
 });
 
 test("a JSON string stays one if another client has read it, or the app has kept it from an earlier run", async () => {

@@ -38,3 +38,6 @@ export function markedType(row: object, column: string, value: unknown): ColumnT
     ([name, print]) => name === column && print === fingerprint(value),
   )?.[2];
 }
+
+/** By pending row, the columns that show the app's own values though those cannot be converted. Reading one does not retype it. */
+export const unconverted = new WeakMap<object, readonly number[]>();

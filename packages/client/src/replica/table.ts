@@ -13,7 +13,7 @@ import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
 import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
-import { fingerprint, readValues, typeMark } from "./retyped.ts";
+import { fingerprint, readValues, typeMark, unconverted } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
 
 /** A row, or a list of values by column. */
@@ -196,7 +196,10 @@ export class Table {
       const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
       if (!shown || row.absent?.includes(i)) return;
       const value = appValue(type, bytes);
-      if (this.#readValues[i]?.add(fingerprint(value))) fields.push(typeMark(name, value, type));
+      if (this.#readValues[i] && !unconverted.get(row)?.includes(i)) {
+        this.#readValues[i].add(fingerprint(value));
+        fields.push(typeMark(name, value, type));
+      }
       fields.push(...fieldsOf(name, type, value, storedIn(type, bytes)));
     });
     return Object.fromEntries(fields);

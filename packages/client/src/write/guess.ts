@@ -9,7 +9,7 @@ import { decodeArgs, type Claims, type Mutators, type Transaction } from "./muta
 import { Plan } from "../view/plan.ts";
 import { lacksZone, omitted } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
-import { converted } from "./types.ts";
+import { changesMeaning, converted } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
@@ -18,7 +18,7 @@ import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
 import type { Defaulted } from "../replica/table.ts";
-import { labelOf, markedType } from "../replica/retyped.ts";
+import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
@@ -221,6 +221,12 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const lacks = absent.some((at) => columns[at]!.name);
   const row = table.parse(cells.map(cell).join(""), lacks ? absent : undefined);
+  const asGiven = columns.flatMap(({ name: column, type }, at) => {
+    if (!given.has(at)) return unconverted.get(old!)?.includes(at) ? at : [];
+    const label = own(types, column);
+    return label && label !== labelOf(type) && changesMeaning(type, label, op.row[column]!) ? at : [];
+  });
+  if (asGiven.length > 0) unconverted.set(row, asGiven);
   const defaulted = { by: earlier?.by ?? markOf(write), defaults };
   if (earlier || !old) table.defaulted.set(id, defaulted);
   if (op.insert) inserted.set(op, [table, id, row, defaulted]);

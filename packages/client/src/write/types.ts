@@ -4,7 +4,7 @@
  */
 import { own } from "../query/ast.ts";
 import type { ColumnType, Json } from "../query/schema.ts";
-import { literalText } from "../replica/json.ts";
+import { literalText, spelledArray } from "../replica/json.ts";
 import { parseLayout } from "../replica/layout.ts";
 import { labelOf } from "../replica/retyped.ts";
 import { tableOf, type Op } from "./op.ts";
@@ -58,4 +58,21 @@ export function converted(type: ColumnType, label: string | undefined, literal: 
   if (kind !== "json" || typeof literal !== "string" || /^jsonb?$/.test(label)) return literal;
   JSON.parse(text);
   return { $json: text };
+}
+
+const zoned = /^(timestamptz|timetz|tstz(multi)?range)$/;
+const zoneless = /^(date|timestamp|time|(date|ts)(multi)?range)$/;
+
+/** Whether a node refuses such a literal, since it could mean something else for this type. */
+export function changesMeaning({ kind, name, elem }: ColumnType, label: string, literal: Json): boolean {
+  if (elem)
+    return [spelledArray(literal)[0] as unknown]
+      .flat(6)
+      .some((part) => changesMeaning(elem, label.replace("[]", ""), part as Json));
+  if (literal === null || (label === "timestamp" && /:[\d.]+ ?[+-][\d:]+$/.test(`${literal}`))) return false;
+  return (
+    (label === "bytea") !== (kind === "bytes") ||
+    (/^jsonb?$/.test(label) && kind !== "json" && typeof literal === "string") ||
+    (zoned.test(label) ? zoneless.test(name) : zoneless.test(label) && zoned.test(name))
+  );
 }
