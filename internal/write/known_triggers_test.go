@@ -22,3 +22,11 @@ func TestARuleThatReadsATriggersValueIsMetThoughATriggerTruncatesItsTable(t *tes
 		t.Errorf("a valid insert was rejected: %v", got)
 	}
 }
+
+func TestAnExclusionTellsNoStrangerOfAHiddenValueIfATriggerKnowsItsTable(t *testing.T) {
+	f := newFixture(t, pagesWith(`IF pg_typeof(NEW) = 'public.page'::regtype THEN NEW.owner := 'you'; END IF;`)+
+		"; ALTER TABLE page DROP CONSTRAINT page_name_key, ADD EXCLUDE (name WITH =)")
+	if got := f.writePage(f.node(Config{}), `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`); got != "forbidden" {
+		t.Errorf("a stranger was told %s", got)
+	}
+}

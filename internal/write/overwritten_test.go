@@ -136,3 +136,21 @@ func TestWithoutAStandInARowIsSavedOrForbidden(t *testing.T) {
 		}
 	}
 }
+
+func TestADuplicateTellsNoStrangerOfAHiddenKeyIfATriggerKnowsItsTable(t *testing.T) {
+	f := newFixture(t, `CREATE FUNCTION is_page(r anyelement) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN pg_typeof(r) = ''public.page''::regtype; END';`+
+		pagesWith(`IF is_page(NEW) AND NEW.name <> 'mine' THEN NEW.owner := 'you'; END IF;`))
+	w := f.node(Config{})
+	for op, want := range map[string]string{
+		`{"insert": "page", "row": {"id": 2, "owner": "me", "name": "new"}}`:   "forbidden",
+		`{"insert": "page", "row": {"id": 3, "owner": "me", "name": "new"}}`:   "forbidden",
+		`{"insert": "page", "row": {"id": 3, "name": "taken"}}`:                "forbidden",
+		`{"upsert": "page", "row": {"id": 2, "owner": "me", "name": "taken"}}`: "forbidden",
+		`{"upsert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`: "forbidden",
+		`{"insert": "page", "row": {"id": 2, "owner": "me", "name": "mine"}}`:  "constraint",
+	} {
+		if got := f.writePage(w, op); got != want {
+			t.Errorf("%s was %s", op, got)
+		}
+	}
+}

@@ -7,3 +7,5 @@
 **Cause.** The client asked for only the tables of its queries. Unlike the TypeScript client, it has no schema of its own for the others.
 
 **What failed.** We had it ask for the whole schema. A client of 100 tables was then sent all of them after every migration, which `TestAClientOfALargeSchemaIsToldOnlyOfTheTablesThatItUses` forbids, so we undid that. The bug is open.
+
+An offline client can show a write only to a table that it was told of beforehand, and it may write to any. So every fix must send it all tables at least once, which that test also forbids for a first load.

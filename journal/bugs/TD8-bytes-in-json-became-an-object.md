@@ -11,3 +11,6 @@
 **Tests.** packages/client/test/not-json.test.ts.
 
 **Cost.** The mutator has to encode the bytes itself.
+
+**In Go.** A row operation stored a `[]byte`'s hex spelling in a text or JSON column. It now says that the value was made for a `bytea`, so any other column rejects it (`TestAGoProgramsTextIsNotMisreadInAColumnThatHasBecomeJSON`).
+A `time.Duration` in a mutator's arguments is still a number of nanoseconds, as `json.Marshal` has it, and a `time` column rejects that.

@@ -73,10 +73,61 @@ $$;
 CREATE OR REPLACE FUNCTION levada.has_before_row(target regclass, inserts boolean) RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM levada.before_row(target, inserts));
 
+-- unpacking returns the SQL for the names of a packed row's columns, and for their values if that row is $1.
+CREATE OR REPLACE FUNCTION levada.unpacking(target regclass, packed jsonb, OUT names text, OUT given text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT string_agg(quote_ident(attname), ', '),
+    string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s', attname, format_type(atttypid, -1)), ', ')
+  FROM pg_attribute WHERE attrelid = target AND packed ? attname
+$$;
+
+-- packing returns the SQL that packs some columns of a row.
+CREATE OR REPLACE FUNCTION levada.packing(alias text, wanted text[]) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT format('pg_catalog.jsonb_object(ARRAY[%s])', string_agg(format('%L, levada.text_of(%s.%1$I)', name, alias), ', '))
+  FROM unnest(wanted) name);
+
+CREATE OR REPLACE FUNCTION levada.throw_row(packed jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE no_data_found USING MESSAGE = packed, CONSTRAINT = 'levada row';
+END $$;
+
+-- real_row returns the wanted columns of a new row as the table's own defaults and BEFORE triggers make it, or NULL if Postgres
+-- refuses it otherwise than for a unique index. ON CONFLICT shows a duplicate, but only of one index. So this tries them all,
+-- whichever has the duplicate, and undoes each try.
+CREATE OR REPLACE FUNCTION levada.real_row(target regclass, packed jsonb, wanted text[], apps_path text) RETURNS jsonb
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  command text;
+  thrown  text;
+  seen    jsonb;
+BEGIN
+  FOREACH command IN ARRAY ARRAY(
+    SELECT format('INSERT INTO %s AS r (%s) OVERRIDING SYSTEM VALUE SELECT %s ON CONFLICT (%s) %s DO UPDATE SET %I = DEFAULT '
+        'WHERE levada.throw_row(%s) RETURNING levada.throw_row(%s)', target, names, given,
+      (SELECT string_agg('(' || pg_get_indexdef(indexrelid, place, false) || ')', ', ') FROM generate_series(1, indnkeyatts) place),
+      'WHERE ' || levada.default_text(indpred, indrelid), (SELECT min(name) FROM jsonb_object_keys(packed) name),
+      levada.packing('excluded', wanted), levada.packing('r', wanted))
+    FROM pg_index, levada.unpacking(target, packed) WHERE indrelid = target AND indisunique AND indimmediate)
+  LOOP
+    BEGIN
+      PERFORM set_config('search_path', apps_path, true);
+      EXECUTE command USING packed;
+      RAISE no_data_found; -- a trigger has skipped the row
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      GET STACKED DIAGNOSTICS thrown = CONSTRAINT_NAME;
+      IF thrown = 'levada row' THEN
+        seen := SQLERRM;
+      END IF;
+    END;
+  END LOOP;
+  RETURN seen;
+END $$;
+
 -- with_triggers returns the texts of the wanted columns as a table's defaults and BEFORE triggers make them of the given
 -- ones, in an insert or else in an update of the stored row. Postgres does not show a row that it refuses, so this writes to
 -- a stand-in that has no constraints, and undoes all that. It returns no row if there is no trigger, if that fails, or if a
 -- trigger could tell the stand-in from the table. An update that moves a row to another partition also inserts it.
+-- No search of a trigger's source finds every way to tell them apart, so the row on the real table counts, if that can be seen.
 -- If it fails with the SQLSTATE in the setting levada.failure, it raises that error, which owes nothing to the table's rows.
 DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass);
 CREATE OR REPLACE FUNCTION levada.with_triggers(target regclass, packed jsonb, wanted text[], apps_path text, stored text = NULL)
@@ -87,6 +138,7 @@ DECLARE
   kind     text := 'TEMPORARY';
   command  text;
   made     jsonb;
+  seen     jsonb;
 BEGIN
   IF NOT EXISTS (SELECT FROM levada.before_row(target, inserts)) OR EXISTS (
     SELECT FROM levada.before_row(target, inserts) t
@@ -95,6 +147,9 @@ BEGIN
     OR NOT inserts AND EXISTS (SELECT FROM levada.before_row(target, true) t WHERE t.tgrelid <> target)
   THEN
     RETURN;
+  END IF;
+  IF inserts THEN
+    seen := levada.real_row(target, packed, wanted, apps_path);
   END IF;
   -- Under the table's own name, a temporary table would hide the real one from the triggers. No path has this schema.
   IF NOT has_database_privilege(current_database(), 'TEMPORARY') OR EXISTS (
@@ -119,18 +174,15 @@ BEGIN
     EXECUTE command USING stored;
   END LOOP;
 
-  SELECT format(CASE WHEN inserts THEN 'INSERT INTO %s %s SELECT %s' ELSE 'UPDATE %s SET %s = ROW(%s)' END,
-    stand_in, '(' || string_agg(quote_ident(attname), ', ') || ')',
-    string_agg(format('pg_catalog.jsonb_object_field_text($1, %L)::%s', attname, format_type(atttypid, -1)), ', '))
-  INTO command FROM pg_attribute WHERE attrelid = target AND packed ? attname;
-  SELECT format('%s RETURNING pg_catalog.jsonb_object(ARRAY[%s])', command, string_agg(format('%L, levada.text_of(%1$I)', name), ', '))
-  INTO command FROM unnest(wanted) name;
+  SELECT format(CASE WHEN inserts THEN 'INSERT INTO %s AS r (%s) SELECT %s' ELSE 'UPDATE %s r SET (%s) = ROW(%s)' END, stand_in, names, given)
+    || ' RETURNING ' || levada.packing('r', wanted)
+  INTO command FROM levada.unpacking(target, packed);
   PERFORM set_config('search_path', apps_path, true);
   EXECUTE command INTO made USING packed;
   RAISE no_data_found;
 EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF made IS NOT NULL THEN
-    RETURN NEXT made;
+    RETURN NEXT coalesce(seen, made);
   ELSIF SQLSTATE = current_setting('levada.failure', true) THEN
     RAISE;
   END IF;

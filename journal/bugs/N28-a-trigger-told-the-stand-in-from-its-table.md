@@ -1,0 +1,17 @@
+# N28. A trigger that told the stand-in from its table let a stranger see a hidden key
+
+**Found by.** An independent reader of the project's records, as a lead.
+
+**How it showed.** A `BEFORE` trigger asked `pg_typeof(NEW)` through a helper, and on the real table gave the row another owner. The user could write no such row, yet was told `constraint` for a hidden key and `forbidden` for a free one.
+
+**Cause.** After a failed insert, the node runs the triggers on [a stand-in](../927-forbidden-when-the-rule-is-unsure.md), unless a search of their source finds that they could tell. No such search is complete.
+
+**Fix.** `levada.real_row` also inserts into the real table, once for each unique index, with `ON CONFLICT` on that index. Either `excluded` or `RETURNING` then shows the row that the real triggers made, and the try is undone. That row counts in place of the stand-in's.
+All indexes and the stand-in are always tried, so the number of runs tells nothing.
+
+**Test.** `TestADuplicateTellsNoStrangerOfAHiddenKeyIfATriggerKnowsItsTable`.
+
+**Cost.** After a failed insert, the defaults and `BEFORE` triggers run once more for each unique index.
+
+**What is left.** `ON CONFLICT DO UPDATE` cannot use an exclusion constraint or a partition's own index, nor run beside a `RULE`. There the stand-in is still believed, and lab/known/bugs.txt names the test.
+To distrust it would tell every honest user of such a table `forbidden` for a clash, if the table has any `BEFORE` trigger.
