@@ -13,3 +13,4 @@ Only the last was built. Writes with origins used to stay out of shared transact
 
 **Cost.** Each claim by a client with storage takes one more advisory lock and one upsert. `levada.origin` gains a row, for good, for each run that writes at all, and each such run counts against `runs_per_minute`.
 `levada.made` keeps up to 20,000 writes of such a client, and not 1,012.
+Twelve clients that each made 200 writes in turn took 2.9 s, against 2.8 s without origins, in one run on a busy machine. Throughput was not measured.

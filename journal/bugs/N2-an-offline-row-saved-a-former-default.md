@@ -11,7 +11,8 @@ If such a value is then neither the column's default nor the row's own, the writ
 
 **Tests.** "a whole row that was saved offline brings back no former default" in packages/client/test/changed-defaults.test.ts.
 
-**Cost.** Such a write waits one round trip, as one that uses a temporary id does. After a change of the default it is rejected, also if the app meant that value.
+**Cost.** Such a write waits one round trip, as one that uses a temporary id does. A queue of 500 inserts, each followed by such a write, drained in 5.8 s and not 0.2 s, in one run on a busy machine.
+After a change of the default it is rejected, also if the app meant that value.
 A row that the app keeps until its insert is saved, and then writes whole, overwrites as any old copy of a row does.
 
 **What failed.** We first left such values out of the write. That also dropped values that the app had set ([FC1](FC1-a-spelled-out-default-was-not-sent.md)), and was undone.
