@@ -6,6 +6,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A common view (query/common.go) publishes the tokens that it mentions beside its rows. A mention is kept just like
@@ -15,6 +16,8 @@ import (
 // A verdict stops at the first test that fails, so such a row may also fail a later test by which the view is routed. The view then
 // does not hear of its changes, and its entry becomes outdated. That costs only a mention too many, as long as the entry keeps
 // the cells by which it was sorted, and gives way if its row comes back to that place.
+
+var metOutdatedEntry = threshold.NewPath("rows that come back to an outdated entry")
 
 // mostMentions bounds the tokens that a common view may mention, and the rows that it may keep only for a mention. Beyond
 // that, few users could share it, and it gives up.

@@ -10,6 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // exists is the operator for an exists or not-exists subquery. It keeps no state. To judge a parent row it looks the
@@ -143,9 +144,11 @@ func (j *judge) lookUp(n *Node, parent row.Row) bool {
 	return found
 }
 
+var mostRemembered = threshold.New("findings in a run", 1<<14, 1, 3)
+
 func (j *judge) remember(key string, found bool, witnesses []witness, mentions []rows.Row) {
-	const mostRemembered, perFinding = 1 << 14, 128
-	if j.findings == nil || len(j.findings) >= mostRemembered || j.remembered > j.run.env.MaxBytes {
+	const perFinding = 128
+	if j.findings == nil || mostRemembered.ExceededBy(len(j.findings)+1) || j.remembered > j.run.env.MaxBytes {
 		j.findings, j.remembered = map[string]finding{}, 0
 	}
 	for i := range witnesses {
@@ -186,7 +189,7 @@ func (e exists) apply(s *stage, changes []*store.Change) {
 		switch {
 		case !had && !has:
 		case !c.Alters(n.reads) && n.Hidden:
-		case !c.Alters(n.reads) && (len(s.entries) <= shortList || !n.toOneListRow()):
+		case !c.Alters(n.reads) && (!shortList.ExceededBy(len(s.entries)) || !n.toOneListRow()):
 			s.replaceEvidence(c.Table, c.New)
 		default:
 			sameParents := had && has && !slices.ContainsFunc(n.Query.On, func(j query.Join) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Filter tells cheaply whether a change that has one of a view's routes can concern that view. Routes go by equalities and
@@ -20,12 +21,16 @@ type Filter struct {
 	key       []byte
 }
 
+var (
+	longestArgs = threshold.New("bytes of args to filter by", 1<<10, 4, 12)
+	longestRow  = threshold.New("bytes in a row to filter", 8<<10, 30, 150)
+)
+
 // MayConcern returns false only if a repair with the change is sure to leave a view with this plan and these args as it is.
 // It takes at most a few microseconds, whatever the query and the row. If the view itself is given, then it must be at the
 // tick before the change, and must not be running.
 func (f *Filter) MayConcern(p *Plan, args row.Row, v *View, c *store.Change) bool {
-	const longestArgs, longestRow = 1 << 10, 8 << 10
-	if len(args) > longestArgs || max(len(c.Old.Row), len(c.New.Row)) > longestRow {
+	if longestArgs.ExceededBy(len(args)) || longestRow.ExceededBy(max(len(c.Old.Row), len(c.New.Row))) {
 		return true
 	}
 	f.steps.Left = 2048

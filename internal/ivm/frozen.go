@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Frozen is the state of a small View that has nothing to do, serialized. Most of a node's views wait minutes for a
@@ -31,7 +32,7 @@ type unserialized struct {
 
 // mostFrozen is the most entries, windows, groups and routes in a view that is frozen. A larger one would take a good part
 // of a slice to freeze, and is hit more often.
-const mostFrozen = 4096
+var mostFrozen = threshold.New("places in a view", 4096, 8, 30)
 
 // freezer writes a view's state as varints, and thawer reads it back. Their methods come in pairs.
 type freezer struct {
@@ -54,7 +55,7 @@ var freezers = sync.Pool{New: func() any { return new(freezer) }}
 
 // MayFreeze reports whether the view is small enough.
 func (v *View) MayFreeze() bool {
-	return len(v.routes.keys)+v.Places() <= mostFrozen && v.result.Rows.Len() <= 2*mostFrozen
+	return !mostFrozen.ExceededBy(len(v.routes.keys)+v.Places()) && v.result.Rows.Len() <= 2*mostFrozen.Value()
 }
 
 // Freeze returns the view's state, unless that is large. If it does, the View is closed. The view's last

@@ -148,6 +148,7 @@ func (s *stage) change(c *store.Change) {
 		s.remove(w, was.index)
 		if now := s.locate(n, w, c.New.Row); now.inside {
 			if now.found { // an outdated entry of this row (common.go)
+				metOutdatedEntry.Take()
 				s.remove(w, now.index)
 			}
 			s.put(w, now.index, candidate{s.entryOf(c.New), kept})

@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/slab"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // ownJoins is a filter of the join values for which a personal part's user has rows, such as the ids of all the posts
@@ -23,7 +24,7 @@ type ownJoins struct {
 }
 
 // mostOwnJoins bounds a filter. At that size it takes 8 KB, and lets one parent in 16 through in vain.
-const mostOwnJoins = 4096
+var mostOwnJoins = threshold.New("join values of a user", 4096, 0, 1)
 
 func fingerprint(feed int, hash uint32) uint16 { return uint16(hash) + uint16(feed) }
 
@@ -37,7 +38,7 @@ func (o *ownJoins) size() int {
 // learnOwnJoins follows a repair for other parents. It tries to make the filter after 1, 2, 4 and so on of those, each time
 // with about as much work as they have taken, so a user with very many rows costs at most twice what no filter would.
 func (r *run) learnOwnJoins() {
-	const leastWork, workOfARepair = 64, 16
+	const leastWork, workOfARepair, mostWork = 64, 16, 4096
 	if !slices.ContainsFunc(r.plan.Lists, func(n *Node) bool { return n.Parent == nil && n.unjoined != nil }) {
 		return
 	}
@@ -48,7 +49,7 @@ func (r *run) learnOwnJoins() {
 		return
 	}
 	var prints []uint16
-	most := min(leastWork+workOfARepair*int(r.own.fed), mostOwnJoins)
+	most := min(leastWork+workOfARepair*int(r.own.fed), mostWork)
 	for _, n := range r.plan.Lists {
 		add := func(found store.Stored) bool {
 			if hash, ok := r.hashJoin(n, found.Row, false); ok {
@@ -78,7 +79,7 @@ func (s *stage) noteOwnJoins(changes []*store.Change) {
 		i, found := slices.BinarySearch(o.prints, fingerprint(n.Query.Feed, hash))
 		switch {
 		case found || !joins:
-		case len(o.prints) >= mostOwnJoins:
+		case mostOwnJoins.ExceededBy(len(o.prints) + 1):
 			*o = ownJoins{}
 		default:
 			o.prints = slices.Insert(o.prints, i, fingerprint(n.Query.Feed, hash))
@@ -94,13 +95,14 @@ type FeedChange struct {
 	tooMany bool     // to be worth looking for
 }
 
+var mostPrints = threshold.New("parents that come or go", 64, 1, 2)
+
 // DiffFeeds compares two results of one shared part.
 func DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
-	const mostPrints = 64
 	c := &FeedChange{after: after, tooMany: len(before) != len(after)}
 	for feed := 0; feed < len(after) && !c.tooMany; feed++ {
 		rows.Diff(before[feed], after[feed], func(old, new rows.Row) {
-			if c.tooMany = len(c.prints) == mostPrints; (old.IsZero() || new.IsZero()) && !c.tooMany {
+			if c.tooMany = mostPrints.ExceededBy(len(c.prints) + 1); (old.IsZero() || new.IsZero()) && !c.tooMany {
 				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, fingerprint(feed, h.Key(0, cmp.Or(old, new).KeyCells())))
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // reversal follows a subquery's joins backwards from one changed row, and adds the list's rows that it comes to to the stage's
@@ -26,7 +27,7 @@ type reversal struct {
 }
 
 // shortList is the most entries, or windows, that are looked through for one change.
-const shortList = 256
+var shortList = threshold.New("entries in a list", 256, 0, 2, 4)
 
 // left returns the work that may still be done.
 func (r reversal) left() int {
@@ -54,7 +55,7 @@ func (r reversal) follow(n *Node, cells row.Row) {
 	}
 }
 
-func (l *list) isShort() bool { return len(l.entries) <= shortList && len(l.windows) <= shortList }
+func (l *list) isShort() bool { return !shortList.ExceededBy(max(len(l.entries), len(l.windows))) }
 
 // findParents starts from one row of a subquery. It reports false if it has given up.
 func (r reversal) findParents(n *Node, cells row.Row) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A view registers routes so that it hears of every change that could alter it. Which routes depends on the node:
@@ -282,6 +283,8 @@ func (s *stage) followDriver(n *Node, cells row.Row) bool {
 // The work that a change costs a view apart from its reads: if the Filter turns it away, and if it is repaired.
 const filterWork, repairWork = 2, 16
 
+var lastWindowID = threshold.New("windows ever opened by a list", 1<<31, 3, 10)
+
 func (s *routeState) waste(work int) { s.wasted = int32(min(int(s.wasted)+work, access.All)) }
 
 // tooBroad reports whether the view has been hit in vain so often that hydrating it again, to look for narrower routes,
@@ -310,11 +313,10 @@ func (v *View) fillWork() (work int) {
 // overgrown reports whether the view's routes have become too costly: they are too broad, or it has looked up so many join
 // values that most are likely to be stale. Hydrating it again then costs little beside what those have cost.
 func (s *routeState) overgrown(r *run) bool {
-	const lastID = 1 << 31
 	if s.tooBroad(r.View, r.slack()) {
 		s.narrowedAt = s.wasted
 		return true
 	}
 	return len(s.keys) > 2*int(s.firstKeys)+r.slack()+r.fillWork()/16 ||
-		slices.ContainsFunc(r.lists, func(l list) bool { return l.nextID > lastID })
+		slices.ContainsFunc(r.lists, func(l list) bool { return lastWindowID.ExceededBy(int(l.nextID)) })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Most updates alter no column that a plan tests, sorts or joins by: a title, a counter, a price. Such an update moves no row
@@ -67,6 +68,11 @@ func (p *Plan) movesBetween(old, now rows.Row) bool {
 	return slices.ContainsFunc(p.swappings, func(s swapping) bool { return s.table.ID == old.Table() && c.Alters(s.moves) })
 }
 
+var (
+	swapped   = threshold.NewPath("swaps in a frozen view")
+	keptOlder = threshold.NewPath("swaps refused for a row that has moved")
+)
+
 // Swap is View.Repair for changes of which none MovesRows, given the view's last Result. The routes stay as they are. It also
 // returns by how much the view's Size has grown. It does nothing, and reports false, if it might take over a slice or go over
 // the budget, if the view is to count the changes as in vain, or if it keeps a changed row as that was before it moved.
@@ -93,8 +99,10 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 		at, found := slices.BinarySearchFunc(fresh, old, byKey)
 		return found && plan.movesBetween(old, fresh[at])
 	}) {
+		keptOlder.Take()
 		return out, 0, false
 	}
+	swapped.Take()
 	for i, old := range unsent {
 		if at, found := slices.BinarySearchFunc(fresh, old, byKey); found {
 			unsent[i], grown = fresh[at].Hold(), grown+len(fresh[at].Cells())-len(old.Cells())

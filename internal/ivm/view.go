@@ -112,7 +112,7 @@ func (v *View) Close() {
 }
 
 func (v *View) recycle() {
-	if v.Places() <= mostFrozen {
+	if v.Places() <= mostFrozen.Value() {
 		v.empty()
 		v.args = nil
 		v.plan.spare.Put(v)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Columns is a set of one table's columns. The zero Columns is empty.
@@ -13,14 +14,16 @@ type Columns struct {
 	later []int  // those columns, sorted
 }
 
-const sharedBit, comparedBit = 62, 63
+const comparedBit = 63
 
-func bitOf(column int) uint64 { return 1 << min(column, sharedBit) }
+var sharedBit = threshold.New("columns in a table", comparedBit-1, 0, 2, 4)
+
+func bitOf(column int) uint64 { return 1 << min(column, sharedBit.Value()) }
 
 // With returns a set that has some more columns.
 func (s Columns) With(columns ...int) Columns {
 	for _, column := range columns {
-		if s.bits |= bitOf(column); column >= sharedBit {
+		if s.bits |= bitOf(column); sharedBit.ExceededBy(column + 1) {
 			at, _ := slices.BinarySearch(s.later, column)
 			s.later = slices.Insert(slices.Clip(s.later), at, column)
 		}
@@ -56,7 +59,7 @@ func (c *Change) Alters(columns Columns) bool {
 		}
 		atomic.StoreUint64(&c.altered, altered)
 	}
-	if altered &= columns.bits; altered != 1<<sharedBit {
+	if altered &= columns.bits; altered != 1<<sharedBit.Value() {
 		return altered != 0
 	}
 	for column := range c.alteredColumns {

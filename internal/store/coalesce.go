@@ -8,11 +8,12 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // maxTickBytes bounds the stored rows that one tick reads. The log bounds only the ops, and an op of a few bytes can
 // delete a row of megabytes, or change one cell of it.
-const maxTickBytes = 32 << 20
+var maxTickBytes = threshold.New("bytes that a tick reads", 32<<20, 100, 1000)
 
 // coalescer reduces the operations of a tick to one edit for each key. For example, an insert and two updates of a row
 // become one insert, and an insert and a delete become nothing. It does not change the copy, so a tick that fails
@@ -52,7 +53,7 @@ taking:
 		// A piece may not know where its commit ends. No version lies between, so any stamp past the last will do.
 		stamp := max(t.Version, version+1)
 		for i := range t.Ops {
-			if c.read > maxTickBytes {
+			if maxTickBytes.ExceededBy(c.read) {
 				transactions, rest = cutBefore(all, number, i)
 				break taking
 			}

@@ -45,6 +45,7 @@ func (r *reader) search(wanted run.Local, hashes []trigram.Hash) (_ Cursor, esti
 	c := &searchCursor{reader: r, table: t}
 	estimate = c.start(layers, t, layers.locals[i].ID, hashes)
 	if r.snapshot.engine.deterministic {
+		c.makeSieves()
 		estimate = c.normalize(wanted, hashes)
 	}
 	return c, estimate, true
@@ -56,6 +57,7 @@ type searchCursor struct {
 	table  *row.Table
 	layers []candidates // those that are not yet exhausted
 
+	sieves   []run.Sieve
 	borrowed []*run.Search // from spareSearches
 }
 

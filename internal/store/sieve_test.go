@@ -50,7 +50,7 @@ func TestASiftedScanGivesEveryCandidateInOrderAndFewOtherRows(t *testing.T) {
 			sieve, scan := NewSieve(candidates), r.Scan(x, nil, pastAll, reverse)
 			sieve.Sift(scan)
 			got, given := needles(scan)
-			if len(want) == 0 || !slices.Equal(got, want) || given+sieve.Passed != all || given > all/10 || given < all/(mostPassed+1) {
+			if len(want) == 0 || !slices.Equal(got, want) || given+sieve.Passed != all || given > all/10 || given < all/(mostPassed.Value()+1) {
 				t.Errorf("index %d gives %d of %d needles in %d of %d rows, and passes over %d",
 					x.Number, len(got), len(want), given, all, sieve.Passed)
 			}

@@ -21,7 +21,7 @@ const (
 	tallyboard = "--workload examples/tallyboard/workload "
 	shortCrash = "--scale 0.001 --clients 120 --commits 30 --full-clients 12 --states 400 --warmup 1 --seconds 10 " +
 		"--nodes 2 --fault kill-node --scenario absence --scenario-share 0.05"
-	seeds = "-first {seed}0000 -seeds 2000 -postgres-every 20 -keep {dir}"
+	seeds = "-first {seed}0000 -seeds 2000 -postgres-every 20 -shrink=false"
 )
 
 var trials = map[string]trial{
@@ -37,6 +37,8 @@ var trials = map[string]trial{
 
 	"simulation":           {"./lab/oracle", "-test.run TestRandomCases " + seeds},
 	"aggregate-simulation": {"./lab/oracle", "-test.run TestRandomAggregates " + seeds},
+	"long-lives":           {"./lab/oracle", "-test.run TestRandomLongLives -first {seed}0000 -postgres-every 20 -shrink=false"},
+	"node-under-load":      {"./lab/oracle", "-test.run UnderLoad -first {seed}0000 -load-rounds 3"},
 	"twins":                {"./lab/oracle", "-test.run TestHiddenRows -first {seed}0000 -keep {dir}"},
 
 	// These take no seed, so their three runs differ only in their timing.

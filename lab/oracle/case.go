@@ -50,6 +50,9 @@ type Knobs struct {
 	Indexed bool     `json:"indexed,omitempty"` // it is second in their first indexes, which plans prefer
 	Linger  bool     `json:"linger,omitempty"`  // groups that no migration holds move on only after the last step
 
+	Lowered uint64 `json:"lowered,omitempty"` // the seed for Lower, of package threshold
+	Flush   int    `json:"flush,omitempty"`   // a copy is flushed after every so many ticks
+
 	Tuning   ivm.Tuning `json:"tuning,omitzero"`
 	Hashes   uint64     `json:"hashes,omitempty"`   // if not 0, there are only so many different hashes
 	Unshared bool       `json:"unshared,omitempty"` // each client has views of its own

@@ -22,6 +22,8 @@ type generator struct {
 	narrow   bool
 	personal bool                    // see gencommon.go
 	large    bool                    // its tables have up to ten times the rows
+	long     bool                    // see long.go
+	tracker  bool                    // a long case with only lists of a table whose rows are public or private
 	params   []map[string]func() any // for each query, how to draw each of its params
 
 	model *model
@@ -30,6 +32,9 @@ type generator struct {
 
 // Generate returns the same case for the same seed.
 func Generate(seed uint64) *Case {
+	if seed >= FirstLongSeed {
+		return generateLong(seed, 0)
+	}
 	g := newGenerator(seed)
 	if g.knobs(); seed >= FirstLagSeed {
 		return g.lagging()
@@ -117,7 +122,7 @@ func (g *generator) knobs() {
 
 func (g *generator) tables() {
 	g.values.domains[integers] = some(g, pick(g, 3, 4, 5, 6, 8, 12), integers.values)
-	if g.large {
+	if g.large || g.tracker {
 		g.values.domains[integers] = some(g, len(integers.values), integers.values)
 	}
 	project := pick(g, integers, integers, pick(g, orderedPalettes...))
@@ -129,7 +134,11 @@ func (g *generator) tables() {
 		name += strconv.FormatUint(g.c.Seed, 10) // so that cases can share a database
 		t := &Table{Name: name}
 		t.Columns = []Column{g.values.column("id", integers), g.values.column("p", project), g.values.column("u", integers)}
-		for _, name := range []string{"a", "b", "c"}[:g.IntN(4)] {
+		more := g.IntN(4)
+		if g.long {
+			more = 3
+		}
+		for _, name := range []string{"a", "b", "c"}[:more] {
 			t.Columns = append(t.Columns, g.values.column(name, pick(g, others...)))
 		}
 		var ordered []string
@@ -142,6 +151,9 @@ func (g *generator) tables() {
 		t.Columns = some(g, len(t.Columns), t.Columns)
 		t.Key = pick(g, []string{"id"}, []string{"id"}, []string{"p", "u"}, []string{"p", "id"}, []string{"id", "u"},
 			some(g, 1+g.IntN(3), ordered))
+		if g.tracker || g.long && g.chance(30) {
+			t.Key = []string{"id", "p"} // which leaves room for more rows
+		}
 		for _, name := range t.Key {
 			t.column(name).Nullable = false
 		}
@@ -188,6 +200,8 @@ func (g *generator) populate() {
 		rows := pick(g, 1, 6, 8, 8, 12, 12, 12, 24, 24)
 		if g.large {
 			rows *= 10
+		} else if g.long {
+			rows += 12
 		}
 		for range rows {
 			first = append(first, Op{Table: t.Name, Put: g.values.row(t)})

@@ -45,7 +45,7 @@ type liveClient struct {
 	token    string
 	conn     net.Conn
 	rows     map[replica.Item]row.Row
-	tableIDs map[uint32]*row.Table // the node's numbers for this case's tables
+	tableIDs map[uint32]*row.Table // this case's tables, as the node has numbered and described them
 	commits  int
 }
 
@@ -179,7 +179,7 @@ func (c *liveClient) current() (is bool) {
 func (r *liveRun) addClient(addr string, claims object) {
 	c := &liveClient{
 		liveRun: r, checked: make(chan struct{}, 1),
-		rows: map[replica.Item]row.Row{}, tableIDs: map[uint32]*row.Table{},
+		rows: map[replica.Item]row.Row{}, tableIDs: map[uint32]*row.Table{row.AggregateTable: row.Aggregates},
 	}
 	c.options = client.Options{
 		Addrs: []string{addr}, Storage: client.File(filepath.Join(r.t.TempDir(), "state")),
@@ -287,7 +287,7 @@ func (c *liveClient) learnTables(text []byte) {
 	must(err)
 	for _, t := range c.engine.Tables[1:] {
 		if told := schema.Table(t.Name); told != nil {
-			c.tableIDs[told.ID] = t
+			c.tableIDs[told.ID] = told
 		}
 	}
 }
@@ -323,7 +323,9 @@ func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
 	}
 	var held []string
 	for item, cells := range c.rows {
-		held = append(held, label(c.tableIDs[item.Table], cells))
+		if told := c.tableIDs[item.Table]; item.Table != row.AggregateTable { // the answers check those
+			held = append(held, heldLabel(c.engine.Table(told.Name), told, cells))
+		}
 	}
 	v := c.versions[c.commits]
 	c.applied(p)

@@ -5,7 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -17,10 +19,13 @@ import (
 	"github.com/levada-sync/levada/internal/node"
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 var (
 	nodeSeeds    = flag.Uint64("node-seeds", 24, "how many seeds to run through a whole node")
+	loadRounds   = flag.Uint64("load-rounds", 1, "how many nodes to run under load, one after another")
 	reindexEvery = flag.Duration("reindex-every", 0, "how often an index is made or dropped under such a node")
 )
 
@@ -44,6 +49,38 @@ func TestWholeNode(t *testing.T) {
 	logCounts(t, total)
 }
 
+// TestWholeNodeUnderLoad runs long cases on such a node, with 120 clients and several workers. Commits do not wait for the clients,
+// and the node keeps hardly any ticks, so views start over all the time. That is where workers race to free and reuse memory.
+func TestWholeNodeUnderLoad(t *testing.T) {
+	const casesAtOnce, users, leastWorkers = 6, 20, 4
+	const restarts = "views that start over"
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastWorkers)))
+	for round := range *loadRounds {
+		first := *firstSeed + round*casesAtOnce
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			lowered := first
+			for !threshold.Lowers(lowered, "changes in kept ticks") {
+				lowered++
+			}
+			t.Cleanup(threshold.Lower(lowered))
+			var cases []*Case
+			for n := range uint64(casesAtOnce) {
+				c := generateLong(FirstLongSeed+first+n, users)
+				for i := range c.Steps {
+					c.Steps[i].Noise = uint32((i + 1) % 40) // at 0, all clients must catch up
+				}
+				cases = append(cases, withClock(c))
+			}
+			total, taken := Counts{}, pathsFromNow()
+			runOnNode(t, cases, total)
+			total[restarts] = taken()[restarts]
+			if logCounts(t, total); total[restarts] == 0 && invariants.Enabled {
+				t.Error("no view started over")
+			}
+		})
+	}
+}
+
 // withClock adds a table whose one row counts the case's commits. Each client syncs it, which tells the test how many
 // commits a patch has: Postgres does not tell a transaction its own version.
 func withClock(c *Case) *Case {
@@ -54,12 +91,13 @@ func withClock(c *Case) *Case {
 }
 
 func runOnNode(t *testing.T, cases []*Case, total Counts) {
-	all := &Case{Rules: object{}}
+	all := &Case{Rules: object{}, Families: map[string][]Family{}}
 	for _, c := range cases {
 		all.Tables = append(all.Tables, c.Tables...)
 		for name, rule := range c.Rules {
 			all.Rules[name] = rule
 		}
+		maps.Copy(all.Families, c.Families)
 	}
 	url := pgtest.DatabaseWith(t, localpg.ByteOrder, citextSQL, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
 	runs := make([]*liveRun, len(cases))
@@ -140,7 +178,7 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 		for _, column := range table.Columns {
 			columns = append(columns, column.Name)
 		}
-		tables[table.Name] = object{"columns": columns}
+		tables[table.Name] = object{"columns": columns, "exclude": []string{strings.Trim(labelColumn, `"`)}}
 	}
 	settings, err := config.Parse("test", encode(object{
 		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,

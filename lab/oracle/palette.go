@@ -86,7 +86,7 @@ func withLabels(p *palette) *palette {
 
 var paletteOfType = func() map[string]*palette {
 	byType := map[string]*palette{}
-	for _, p := range slices.Concat(orderedPalettes, unorderedPalettes) {
+	for _, p := range slices.Concat(orderedPalettes, unorderedPalettes, []*palette{notes}) {
 		for _, name := range p.types {
 			byType[name] = p
 		}

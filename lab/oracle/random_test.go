@@ -18,6 +18,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/sys/invariants"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 var (
@@ -27,6 +29,7 @@ var (
 	crashSeeds    = flag.Int("crash-seeds", 1, "how many cases to crash at every event")
 	crashEvents   = flag.Int("crash-events", 90, "the most events that such a case has")
 	keepDir       = flag.String("keep", "testdata", "the folder to which a failing case is written, shrunk")
+	shrinks       = flag.Bool("shrink", true, "shrink a failing case, which can take minutes")
 	dumpFile      = flag.String("dump", "", "a file for each seed's questions and answers, as a line of JSON")
 )
 
@@ -49,6 +52,10 @@ func (j judge) run(c *Case, askPostgres bool) (*Report, *Failure) {
 
 // keep shrinks a failing case, and writes it where TestKeptCases will find it.
 func (j judge) keep(c *Case, failure *Failure) {
+	if !*shrinks {
+		j.t.Errorf("seed %d: %.4000v", c.Seed, failure)
+		return
+	}
 	path, askPostgres := filepath.Join(*keepDir, fmt.Sprintf("seed-%d.json", c.Seed)), failure.Kind == "postgres"
 	j.t.Logf("shrinking seed %d, which can take minutes: %.2000v", c.Seed, failure)
 	c = Shrink(c, func(smaller *Case) bool {
@@ -131,6 +138,31 @@ func TestRandomLags(t *testing.T) {
 	}
 	if name := "patches with the news from before a migration"; *seedCount >= 500 && total[name] == 0 {
 		t.Errorf("no case had %s", name)
+	}
+}
+
+// TestRandomLongLives runs long cases under lowered thresholds, and fails unless they take every path that package threshold
+// knows of. It takes the same flags.
+func TestRandomLongLives(t *testing.T) {
+	taken := pathsFromNow()
+	runSeeds(t, FirstLongSeed+*firstSeed)
+	for name, times := range taken() {
+		if times == 0 && invariants.Enabled && *seedCount >= 500 {
+			t.Errorf("no case had %s", name)
+		}
+	}
+	logCounts(t, taken())
+}
+
+// pathsFromNow returns a function that tells how often each path has been taken since.
+func pathsFromNow() func() Counts {
+	before := threshold.Taken()
+	return func() Counts {
+		taken := threshold.Taken()
+		for name := range taken {
+			taken[name] -= before[name]
+		}
+		return taken
 	}
 }
 

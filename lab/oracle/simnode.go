@@ -162,13 +162,16 @@ func (n *simNode) tick(most int) bool {
 	next, rest := store.Cut(n.log[:count])
 	tick, err := n.store.Apply(next)
 	must(err)
-	n.log = slices.Concat(rest, n.log[count:])
+	n.log = slices.Concat(tick.Rest, rest, n.log[count:])
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
 	n.hub.Stage(tick)
 	for n.staged = toMatch; n.Knobs.Large == 0 && n.staged != noTick; {
 		n.goOnWithTick()
 	}
-	n.counts["ticks"]++
+	if n.counts["ticks"]++; n.Knobs.Flush > 0 && n.counts["ticks"]%n.Knobs.Flush == 0 && !tick.More {
+		must(n.store.Sync())
+		n.counts["flushes"]++
+	}
 	if count > 3 {
 		n.counts["ticks of over three commits or pieces"]++
 	}

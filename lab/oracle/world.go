@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 const (
@@ -72,6 +73,7 @@ type world struct {
 
 // Run runs a case, with its nodes' copies under dir. It tells trace, if not nil, what happens.
 func Run(c *Case, dir string, trace io.Writer) (report *Report, failure *Failure) {
+	defer threshold.Lower(c.Knobs.Lowered)()
 	w := &world{records: recordTable{values: map[string][]byte{}}, digest: fnv.New64a(), trace: trace}
 	defer func() {
 		switch p := recover().(type) {

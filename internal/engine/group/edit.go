@@ -3,8 +3,11 @@ package group
 import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 	"github.com/levada-sync/levada/protocol"
 )
+
+var sentEdit = threshold.NewPath("rows sent as edits")
 
 // replace gives a patch the new version of a row that the client holds, as an edit if that is shorter.
 //
@@ -23,6 +26,7 @@ func (m *Maker) replace(p *protocol.Patch, old, new rows.Row) {
 		return
 	}
 	m.edits, p.EditCount = m.edits.Append(new.Table(), m.edit), p.EditCount+1
+	sentEdit.Take()
 	m.Edited += len(cells)
 	// Everybody pays a share of the comparison, since a price must not tell whether another user came first.
 	const comparedPerCopied = 16

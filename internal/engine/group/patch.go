@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -161,9 +162,14 @@ func (m *Maker) gather(sets []rows.Set) {
 	}
 }
 
+var (
+	rowsBetweenPauses  = threshold.New("rows in a patch", 2048, 1, 5)
+	bytesBetweenPauses = threshold.New("bytes in a patch", 128<<10, 100)
+)
+
 func (m *Maker) count(rows, bytes int) {
-	const rowsBetweenPauses, bytesBetweenPauses = 2048, 128 << 10
-	if m.rows, m.bytes = m.rows+rows, m.bytes+bytes; m.rows >= rowsBetweenPauses || m.bytes >= bytesBetweenPauses {
+	m.rows, m.bytes = m.rows+rows, m.bytes+bytes
+	if rowsBetweenPauses.ExceededBy(m.rows+1) || bytesBetweenPauses.ExceededBy(m.bytes+1) {
 		if m.Pause != nil {
 			m.Pause(m.rows, m.bytes)
 		}

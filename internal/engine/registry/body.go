@@ -3,6 +3,7 @@ package registry
 import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // body is the operators' state of one View, which is frozen while nothing happens to it (see ivm.Frozen). It belongs to the
@@ -45,18 +46,18 @@ func (b *body) freeze() {
 // Most views that are hit are not hit again for a long time. So a step that has thawed one freezes it again, while its memory
 // is still in the processor's cache. Only a view that two steps within busyTicks have needed thawed is left to the freezer, or
 // to a later step that could have done with a swap.
-const busyTicks = 128
+var busyTicks = threshold.New("ticks between two thaws", 128, 0, 2)
 
 // cool follows a repair. It takes the body as it was before that, and whether a swap would have done. It returns how many
 // places it has frozen.
 func (b *body) cool(before body, at *tick, swaps bool) (places int) {
 	mark := before.frozen.Mark
-	if isBusy := before.running != nil && !swaps || mark-uint32(at.number) <= busyTicks; !isBusy && b.running.MayFreeze() {
+	if isBusy := before.running != nil && !swaps || !busyTicks.ExceededBy(int(mark-uint32(at.number))); !isBusy && b.running.MayFreeze() {
 		places = b.running.Places()
 		b.freeze()
 	}
 	if b.frozen.Mark = mark; !swaps || before.running == nil {
-		b.frozen.Mark = uint32(at.number) + busyTicks
+		b.frozen.Mark = uint32(at.number) + uint32(busyTicks.Value())
 	}
 	return places
 }

@@ -22,7 +22,7 @@ func TestAViewStaysThawedOnlyWhileItIsBusy(t *testing.T) {
 		return r.body.running != nil
 	}
 	f.expect("thawed after a first change, after a much later one, after two close together, and after a long rest",
-		[]bool{isThawedAfter(0), isThawedAfter(2 * busyTicks), isThawedAfter(busyTicks / 2), isThawedAfter(2 * ticksPerSweep)},
+		[]bool{isThawedAfter(0), isThawedAfter(2 * busyTicks.Value()), isThawedAfter(busyTicks.Value() / 2), isThawedAfter(2 * ticksPerSweep)},
 		[]bool{false, false, true, false})
 }
 
@@ -35,12 +35,12 @@ func TestAnUpdateThatMovesNoRowLeavesItsViewsFrozen(t *testing.T) {
 	}
 	f.work()
 	f.expect("thawed by inserts", r.body.running != nil, true)
-	for board := range 2 * busyTicks {
+	for board := range 2 * busyTicks.Value() {
 		tick := f.commit(storetest.IntOp(row.Update, f.table, 1, 100+board))
 		f.work()
 		set, _ := r.Rows(tick)
 		found := set.Find(f.table.ID, f.table.AppendKey(nil, f.post(1, 0).Row))
 		f.expect("rows, and the new value", []int64{int64(set.Len()), found.Cells().Cell(1).Int()}, []int{3, 100 + board})
-		f.expect("thawed", r.body.running != nil, board < busyTicks)
+		f.expect("thawed", r.body.running != nil, board < busyTicks.Value())
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A commit that reaches very many views or clients is bulk work: a grant to everybody, an update of 5,000 rows, or one row
@@ -15,13 +16,13 @@ import (
 // An ordinary commit can still get stuck behind a bulk repair: of the same view, or of another view of the same client. That
 // repair is then taken out of the line, as in priority inheritance. Often it changes nothing, and its client was a bystander.
 
-const (
+var (
 	// bulkReach is the number of repairs and patches from which a commit is bulk work. They take about 10 ms.
-	bulkReach = 512
+	bulkReach = threshold.New("views that a change reaches", 512, 2, 6)
 	// bulkHits is how many changes of one tick make the repair of a single view bulk work.
-	bulkHits = 32
+	bulkHits = threshold.New("hits of a view in a tick", 32, 2, 4)
 	// bulkRebindings is how many clients one tick may give other views, before that is bulk work for the rest.
-	bulkRebindings = 32
+	bulkRebindings = threshold.New("clients that a tick rebinds", 32, 0, 1)
 )
 
 // reach has, for each change of a tick, the number of repairs and patches that it may cause.
@@ -39,10 +40,10 @@ func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
 		for ; to < len(changes) && sameCause(&changes[from], &changes[to]); to++ {
 			sum += r[to]
 		}
-		if sum >= bulkReach && bulk == nil {
+		if bulkReach.ExceededBy(sum+1) && bulk == nil {
 			bulk = make([]bool, len(changes))
 		}
-		for i := from; i < to && sum >= bulkReach; i++ {
+		for i := from; i < to && bulkReach.ExceededBy(sum+1); i++ {
 			bulk[i] = true
 		}
 	}
@@ -66,7 +67,7 @@ func areBulkWork(hits []hit, w way) bool {
 		switch {
 		case h.tick.end != hits[0].tick.end:
 			return !ordinary
-		case i+1 >= bulkHits, h.change == listedChanges, h.change == allChanges && w != polled:
+		case bulkHits.ExceededBy(i + 2), h.change == listedChanges, h.change == allChanges && w != polled:
 			return true
 		}
 		ordinary = ordinary || h.change < 0 || !h.isBulk()
@@ -87,7 +88,7 @@ func haveOrdinaryWork(hits []hit, w way) bool {
 // newsOfRebinding returns what it means for some clients that a step of some class may have changed which views they need. A
 // grant to one user is as urgent as any ordinary commit. Without news, that work joins the line.
 func (t *tick) newsOfRebinding(class sched.Class, clients int) News {
-	if t.rebound += clients; class == sched.Bulk || t.rebound > bulkRebindings {
+	if t.rebound += clients; class == sched.Bulk || bulkRebindings.ExceededBy(t.rebound) {
 		return NoNews
 	}
 	return ViewNews

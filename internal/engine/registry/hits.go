@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // hit is something in a tick that a view has to take in.
@@ -109,10 +110,10 @@ func (v *View) hitAndSchedule(h hit, class sched.Class) {
 }
 
 // bulkViews is how many personal parts, or polled views, one tick can wake before the repair of further ones is bulk work.
-const bulkViews = 256
+var bulkViews = threshold.New("views that one change wakes", 256, 1)
 
 func classOf(viewsBefore int) sched.Class {
-	if viewsBefore < bulkViews {
+	if !bulkViews.ExceededBy(viewsBefore + 1) {
 		return sched.Upkeep
 	}
 	return sched.Bulk

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Cost is what the views of one plan have cost.
@@ -46,7 +47,7 @@ type plans struct {
 	unused  []*plan // that have had no view at some time, the oldest first
 }
 
-const mostUnusedPlans = 512
+var mostUnusedPlans = threshold.New("unused plans", 512, 1, 2)
 
 func (ps *plans) use(form query.Form, r *Registry) *plan {
 	p := ps.byShape[form.Key.Shape]
@@ -69,7 +70,7 @@ func (r *Registry) releasePlan(p *plan) {
 	if !p.unused {
 		p.unused, ps.unused = true, append(ps.unused, p)
 	}
-	if len(ps.unused) > mostUnusedPlans {
+	if mostUnusedPlans.ExceededBy(len(ps.unused)) {
 		oldest := ps.unused[0]
 		if oldest.unused, ps.unused = false, ps.unused[1:]; oldest.Views == 0 && !oldest.retired {
 			delete(ps.byShape, oldest.Form.Key.Shape)

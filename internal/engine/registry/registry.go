@@ -15,6 +15,7 @@ package registry
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 	"unique"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Config is what a Registry needs to know.
@@ -276,13 +278,20 @@ type Kept struct {
 	Bytes   int
 }
 
+var (
+	// mostKeptChanges holds whatever Kept.Changes is.
+	mostKeptChanges = threshold.New("changes in kept ticks", 1<<20, 4, 12)
+	lostTicks       = threshold.NewPath("views that start over")
+)
+
 func (k Kept) withDefaults() Kept {
-	return Kept{For: cmp.Or(k.For, time.Minute), Changes: cmp.Or(k.Changes, 1<<20), Bytes: cmp.Or(k.Bytes, 256<<20)}
+	return Kept{For: cmp.Or(k.For, time.Minute), Changes: cmp.Or(k.Changes, math.MaxInt), Bytes: cmp.Or(k.Bytes, 256<<20)}
 }
 
 func (r *Registry) abandonOldTicks() {
 	oldest, most := r.ticks.oldestPinned(), &r.config.Kept
-	if oldest == nil || r.queue.Now-oldest.arrived < most.For && r.ticks.changes < most.Changes && r.ticks.bytes < most.Bytes {
+	if oldest == nil || r.queue.Now-oldest.arrived < most.For && r.ticks.changes < most.Changes && r.ticks.bytes < most.Bytes &&
+		!mostKeptChanges.ExceededBy(r.ticks.changes+1) {
 		return
 	}
 	// Letting go of the older half keeps this pass over all views rare.
@@ -290,6 +299,7 @@ func (r *Registry) abandonOldTicks() {
 	for v := range r.views.all() {
 		if v.pinned != nil && v.pinned.number < middle {
 			v.restart()
+			lostTicks.Take()
 			r.Stats.Restarts++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // analysis works out where the rows that pass some tests can lie. Scans, cursors, partial indexes and routes all ask it, so
@@ -59,7 +60,10 @@ func (v values) isAny() bool { return len(v) == len(anyValue) && &v[0] == &anyVa
 
 // Longer lists and values are only known not to be NULL. That bounds the analysis's time, and keeps what a client can make
 // costly away from the values of hidden rows.
-const mostValues, longestValue = 16, 256
+var (
+	mostValues   = threshold.New("values in a list to analyse", 16, 1, 2)
+	longestValue = threshold.New("bytes in a value to analyse", 256, 1, 3, 8)
+)
 
 // begin starts on some tests of a cover's rows, whose columns with one value are known. Those that a parent row fixes are
 // known only if one is given.
@@ -236,7 +240,7 @@ func (a *analysis) passing(c *query.Cond, column int) (may values) {
 		return a.passingTest(c)
 	default:
 		i := a.knownAt(c.Column)
-		if i >= 0 && (c.Op == query.IsNull || c.Op == query.NotNull || len(c.Args(a.args)) <= longestValue) &&
+		if i >= 0 && (c.Op == query.IsNull || c.Op == query.NotNull || !longestValue.ExceededBy(len(c.Args(a.args)))) &&
 			len(a.intersect(c.Column, a.passingTest(c), a.compared("=", a.known[i].value))) == 0 {
 			return nil
 		}
@@ -261,7 +265,7 @@ func (a *analysis) passingTest(c *query.Cond) (may values) {
 		return a.compared(comparisons[c.Op], c.Args(a.args).Cell(0))
 	case c.Op == query.In || c.Op == query.NotIn:
 		list := c.Args(a.args)
-		if n, _ := list[:min(len(list), 2*longestValue)].Count(); n > mostValues || len(list) > 2*longestValue {
+		if n, _ := list[:min(len(list), 2*longestValue.Value())].Count(); mostValues.ExceededBy(n) || len(list) > 2*longestValue.Value() {
 			break
 		} else if c.Op == query.NotIn {
 			may = notNull
@@ -293,7 +297,7 @@ func (a *analysis) following(order []row.Sort, cursor row.Row, inclusive bool, c
 			return a.from(by, value, inclusive || len(cursor) > 0)
 		}
 		i := a.knownAt(by.Column)
-		if i < 0 || len(value) > longestValue {
+		if i < 0 || longestValue.ExceededBy(len(value)) {
 			return anyValue
 		} else if place := by.Compare(a.table, a.known[i].value, value); place != 0 {
 			inclusive = place > 0

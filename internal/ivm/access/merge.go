@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // merger reads some ranges of indexes, and yields the rows that pass their tests in the source's order. It knows nothing of
@@ -62,14 +63,14 @@ const (
 )
 
 // mostMerged bounds the ranges that are read side by side. More are read one after another, and sorted.
-const mostMerged = 1024
+var mostMerged = threshold.New("ranges to merge", 1024, 1, 2)
 
 // open starts on some ranges, and reorders them. A range that gives the order gets a stream, and so do the keys of a scan
 // that has them in order. All other ranges share the last stream.
 func (m *merger) open(ranges []keyRange, repeats bool) {
 	m.close()
 	m.repeats, m.pastAfter = repeats, m.after == nil
-	mayMerge := len(ranges) <= mostMerged
+	mayMerge := !mostMerged.ExceededBy(len(ranges))
 	isUnordered := func(r keyRange) int {
 		return count(r.found != nil || r.scan.along == nil && (r.scan.gives == nil || !mayMerge))
 	}

@@ -130,7 +130,7 @@ func (p *planner) streams(c counted) bool {
 	if p.source.Order == nil || c.search != nil {
 		return p.source.Order == nil
 	}
-	return c.scan.streams() && (c.ranges <= mostMerged || c.scan.along != nil) || c.ranges == 1 && c.scan.unique
+	return c.scan.streams() && (c.ranges <= mostMerged.Value() || c.scan.along != nil) || c.ranges == 1 && c.scan.unique
 }
 
 // rowCost returns the work that the caller is expected to spend on each row that is yielded.

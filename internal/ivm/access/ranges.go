@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // keyRange is one range of an index to read. For a unique scan, low is the key.
@@ -65,15 +66,16 @@ func (b *rangeBuilder) makeRoom(more int) {
 	b.ranges = slices.Grow(b.ranges, more)
 }
 
+var mostBuilt = threshold.New("ranges under a driver", 1<<14, 1, 3)
+
 // explodes reports whether a leg has too many ranges to build: one for each row of its driver and each value of its lists.
 // Building them cannot pause, and 2,000 values under 10,000 rows would take seconds and gigabytes.
 func (l leg) explodes(args *row.Split) bool {
-	const mostRanges = 1 << 14
 	ranges := len(l.drivers())
 	for _, t := range l.scan.prefix {
 		if t.From == FromList {
 			values, _ := t.Test.Args(args).Count()
-			if ranges *= values; values > 1 && ranges > mostRanges {
+			if ranges *= values; values > 1 && mostBuilt.ExceededBy(ranges) {
 				return true
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Routing chooses the covers by which a view hears of changes to the rows of its root. This is the planning of upkeep: the
@@ -14,12 +15,12 @@ import (
 // cover, so the only question is whether its further routes are worth having. Reading the root has answered that, since the
 // rows which were read and turned down are the very ones whose changes would come in vain.
 
-const (
+var (
 	// mostRoutes bounds the rows of a driver that changes are routed by. Each takes about 12 bytes.
-	mostRoutes = 4096
+	mostRoutes = threshold.New("rows of a driver to route by", 4096, 2, 5)
 	// fewRoutes is how many of them a view may have before any waste has been seen, unless it would otherwise hear of
 	// much of the table.
-	fewRoutes = 256
+	fewRoutes = threshold.New("routes before any waste", 256, 0, 1)
 )
 
 // Routing returns bindings such that every row that can matter to the source has the values of one of them. The tally is
@@ -35,7 +36,7 @@ func (r *Reader) Routing(s *Source, tally Tally, wasted int) []Binding {
 		choice.wasteful, wasted = r.whim() > 3, r.whim()*r.whim()
 	}
 	if choice.wasteful {
-		choice.budget = min(max(wasted, int(s.learned.routeWork.Load())), 4*mostRoutes)
+		choice.budget = min(max(wasted, int(s.learned.routeWork.Load())), 4*mostRoutes.Value())
 	}
 	before := r.Work
 	bindings, _ := choice.narrowest(s.Covers)
@@ -73,10 +74,11 @@ func (r router) narrowest(covers []*Cover) (_ []Binding, narrower bool) {
 			continue
 		}
 		d := r.drivers.of(c, nil)
-		if !d.read && r.budget > 0 && (fewest == nil || len(fewest.rows) > fewRoutes) && d.estimate(r.Reader) <= r.budget {
+		if !d.read && r.budget > 0 && (fewest == nil || fewRoutes.ExceededBy(len(fewest.rows))) && d.estimate(r.Reader) <= r.budget {
 			d.tryToRead(r.Reader, 2*r.budget)
 		}
-		affordable := len(d.rows) <= mostRoutes && (len(d.rows) <= max(r.budget, fewRoutes) || !c.source.Covers[0].isSelective())
+		affordable := !mostRoutes.ExceededBy(len(d.rows)) &&
+			(!fewRoutes.ExceededBy(len(d.rows)) || len(d.rows) <= r.budget || !c.source.Covers[0].isSelective())
 		if d.narrows() && (d.relied || r.wasteful) && affordable && (fewest == nil || len(d.rows) < len(fewest.rows)) {
 			fewest = d
 		}

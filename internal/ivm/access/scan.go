@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // scan is how one index serves one cover.
@@ -264,13 +265,14 @@ func (s *scan) promise() int {
 // streams reports whether the scan can yield its first rows without reading all of its range.
 func (s *scan) streams() bool { return s.complete || s.gives != nil }
 
+var mostCombinations = threshold.New("combinations of lists", 256, 1, 3)
+
 // usable reports whether the scan can be used for the values of the tests: a partial index must have every row of the cover.
 func (s *scan) usable(r *Reader) bool {
-	const mostRanges = 256
 	for i, ranges := 0, 1; s.multiplies && i < len(s.prefix); i++ {
 		if t := s.prefix[i]; t.From == FromList {
 			values, _ := t.Test.Args(r.Args).Count()
-			if ranges *= values; ranges > mostRanges {
+			if ranges *= values; mostCombinations.ExceededBy(ranges) {
 				return false
 			}
 		}

@@ -32,7 +32,7 @@ func (x *Index[V]) fetchOwners(changed []changeKey) {
 	for _, key := range keys {
 		b, guard := x.bucketOf(key)
 		guard.Lock()
-		for _, r := range b.all()[:min(b.length, leastCrowd)] {
+		for _, r := range b.all()[:min(int(b.length), leastCrowd.Value())] {
 			if r.check == uint32(key>>32) && len(spans) < cap(spans) {
 				present, o := x.at(r.owner)
 				spans = append(spans, mapped.SpanOf(present, 1), mapped.SpanOf(o, 1))

@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Children gives a changed row one key for each row of another table that belongs to it. A view of "the issues of project
@@ -38,7 +39,9 @@ func NewChildren(t *row.Table, on []query.Join, nulls, columns []int, secret fun
 
 // Children are read while all else waits. So one row may take mostChildWork, and a batch may take spareChildWork more than
 // childWork for each of its changes so far.
-const mostChildWork, childWork, spareChildWork = 64, 32, 4096
+const mostChildWork, childWork = 64, 32
+
+var spareChildWork = threshold.New("reads of children in a batch", 4096, -2*childWork)
 
 // childFinder finds the children of the rows of one batch.
 type childFinder struct {
@@ -64,7 +67,7 @@ func (f *childFinder) find(k *keyer, c *Children, parent row.Row) ([]row.Row, bo
 		return f.rows, !f.unknown
 	}
 	f.name, f.join, f.rows = t.name, append(f.join[:0], f.key...), f.rows[:0]
-	f.unknown = f.reader.Work > spareChildWork+childWork*k.changes || k.batch.altered.under(t, k.batch.Changes)[string(f.join)]
+	f.unknown = spareChildWork.ExceededBy(f.reader.Work-childWork*k.changes) || k.batch.altered.under(t, k.batch.Changes)[string(f.join)]
 	if !f.unknown {
 		f.reader.Store, f.reader.Args, f.reader.PauseAt = k.store(), &f.noArgs, access.All
 		request := access.Request{Source: c.source, Parent: parent, Want: access.All, Most: mostChildWork}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // crowd is the interval index of a bucket in which many views have one key, and differ by their ranges: the pages of a
@@ -19,22 +21,22 @@ type crowd struct {
 	regret int
 }
 
-const (
-	runLength = 16
+var (
+	runLength = threshold.New("registrations in a sorted bucket", 16, 1, 1, 2)
 	// leastCrowd is how many views a change must pass over before their bucket is worth an index.
-	leastCrowd = 4 * runLength
+	leastCrowd = threshold.New("views passed over", 64, 1)
 	// sortCost is that of sorting one registration, in passes over one.
-	sortCost = 64
+	sortCost = threshold.New("passes over a bucket", 64, 1)
 )
 
 // parts yields the parts of a bucket in which some changes may find views. A nil crowd has one.
 func (c *crowd) parts(all []registration, changes Run) iter.Seq[[]registration] {
 	return func(yield func([]registration) bool) {
 		for i := 0; c != nil && i < len(c.runs); i++ {
-			if len(changes.within(c.runs[i])) > 0 && !yield(all[:runLength]) {
+			if len(changes.within(c.runs[i])) > 0 && !yield(all[:runLength.Value()]) {
 				return
 			}
-			all = all[runLength:]
+			all = all[runLength.Value():]
 		}
 		yield(all)
 	}
@@ -42,7 +44,7 @@ func (c *crowd) parts(all []registration, changes Run) iter.Seq[[]registration] 
 
 // regret notes that a change has passed over some of a bucket's views, and sorts the bucket if that is due.
 func (x *Index[V]) regret(b *bucket, s *stripe, passed int) {
-	if passed < leastCrowd {
+	if !leastCrowd.ExceededBy(passed + 1) {
 		return
 	} else if s.crowds == nil {
 		s.crowds = map[*bucket]*crowd{}
@@ -52,7 +54,7 @@ func (x *Index[V]) regret(b *bucket, s *stripe, passed int) {
 		c = new(crowd)
 		s.crowds[b] = c
 	}
-	if c.regret += passed; c.regret >= sortCost*int(b.length) {
+	if c.regret += passed; sortCost.ExceededBy(c.regret/max(int(b.length), 1) + 1) {
 		x.makeRoom(b, s)
 		s.crowds[b] = x.sort(b.all())
 	}
@@ -63,6 +65,9 @@ func (x *Index[V]) sort(all []registration) *crowd {
 		registration
 		Range
 	}
+	if !runLength.ExceededBy(len(all)) {
+		return new(crowd)
+	}
 	sorted := make([]ranged, len(all))
 	for i, r := range all {
 		_, o := x.at(r.owner)
@@ -71,10 +76,10 @@ func (x *Index[V]) sort(all []registration) *crowd {
 	slices.SortStableFunc(sorted, func(a, b ranged) int {
 		return cmp.Or(cmp.Compare(a.check, b.check), cmp.Compare(a.Low, b.Low), cmp.Compare(a.High, b.High))
 	})
-	c := &crowd{runs: slices.Repeat([]Range{{Low: Everything.High}}, len(all)/runLength)}
+	c := &crowd{runs: slices.Repeat([]Range{{Low: Everything.High}}, len(all)/runLength.Value())}
 	for i, r := range sorted {
-		if all[i] = r.registration; i/runLength < len(c.runs) {
-			c.runs[i/runLength].cover(r.Range)
+		if all[i] = r.registration; i/runLength.Value() < len(c.runs) {
+			c.runs[i/runLength.Value()].cover(r.Range)
 		}
 	}
 	return c
@@ -94,9 +99,9 @@ func (x *Index[V]) SetRange(o Owner, bounds Range, keys ...Key) {
 		b, s := x.bucketOf(key)
 		s.Lock()
 		if c := s.crowds[b]; c != nil {
-			for i, r := range b.all()[:len(c.runs)*runLength] {
+			for i, r := range b.all()[:len(c.runs)*runLength.Value()] {
 				if r.owner == o {
-					c.runs[i/runLength].cover(bounds)
+					c.runs[i/runLength.Value()].cover(bounds)
 				}
 			}
 		}

@@ -61,7 +61,7 @@ func TestAChangeIsLookedUpUnderABoundedNumberOfTemplates(t *testing.T) {
 		}
 	}
 	b := change(wide, nil, storetest.IntRow(make([]int, 20)...))
-	if x.Route(b, new(hits)); len(b.keys) != maxTemplates || len(taken) != maxTemplates {
+	if x.Route(b, new(hits)); len(b.keys) != maxTemplates.Value() || len(taken) != maxTemplates.Value() {
 		t.Errorf("%d plans were taken, and a change has %d keys", len(taken), len(b.keys))
 	}
 	further := []*Template{NewTemplate(Template{Table: wide})}
@@ -96,7 +96,7 @@ func TestARowWithAHugeListHasOneKey(t *testing.T) {
 	byTag, x := NewTemplate(Template{Table: doc, Inside: &Inside{Path: []string{"tags"}}}), NewIndex[string](4)
 	x.AddTemplates([]*Template{byTag})
 	x.Add(x.NewOwner("view"), []Key{byTag.Key(rows.Hasher{}, nil, 0)})
-	for members, want := range map[int][2]int{mostMembers: {mostMembers, 0}, mostMembers + 1: {1, 1}, 100_000: {1, 1}} {
+	for members, want := range map[int][2]int{mostMembers.Value(): {mostMembers.Value(), 0}, mostMembers.Value() + 1: {1, 1}, 100_000: {1, 1}} {
 		var got hits
 		b := change(doc, nil, row.Row{}.Append(row.Cell(`{"tags": [`+strings.Repeat("0, ", members-1)+`0]}`)))
 		if x.Route(b, &got); [2]int{len(b.keys), len(got)} != want {

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // keyer computes the keys of changes.
@@ -86,11 +87,14 @@ func (k *keyer) appendChange(keys []changeKey, t *Template, c *store.Change, num
 
 // A row has a key for each member of what an Inside names, and those are made while all else waits. So a row whose cell is
 // beyond these bounds has only the key of the template's columns, which every view of that template registers too.
-const longestInside, mostMembers = 16 << 10, 128
+var (
+	longestInside = threshold.New("bytes in a cell to route by", 16<<10, 3, 12)
+	mostMembers   = threshold.New("members to route by", 128, 1, 2)
+)
 
 // hasPoint reports whether a row is routed by its place in the template's Order. A part of a long value is not looked for.
 func (t *Template) hasPoint(r row.Row) bool {
-	return t.Order != nil && (t.Order[0].Path == "" || len(r.Cell(t.Order[0].Column)) <= longestInside)
+	return t.Order != nil && (t.Order[0].Path == "" || !longestInside.ExceededBy(len(r.Cell(t.Order[0].Column))))
 }
 
 func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int32) []changeKey {
@@ -117,12 +121,12 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 		return k.splitByWords(keys, t, r)
 	}
 	whole, cell := keys[start], r.Cell(t.Inside.Column)
-	if len(cell) > longestInside {
+	if longestInside.ExceededBy(len(cell)) {
 		return keys
 	}
 	keys = keys[:start]
-	for rest := t.Table.Type(t.Inside.Column).Members(cell, t.Inside.Path, mostMembers); len(rest) > 0; {
-		if len(keys)-start == mostMembers {
+	for rest := t.Table.Type(t.Inside.Column).Members(cell, t.Inside.Path, mostMembers.Value()); len(rest) > 0; {
+		if mostMembers.ExceededBy(len(keys) - start + 1) {
 			return append(keys[:start], whole)
 		}
 		var member row.Cell

@@ -8,6 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // templates is those under which changes are looked up.
@@ -23,11 +24,12 @@ type templateUse struct {
 	all []*Template // one for each time that it was added
 }
 
+var mostAsked = threshold.New("plans with one template", 16, 1)
+
 // sieves reports whether a change can concern none of the plans that have the template.
 func (u *templateUse) sieves(c *store.Change) bool {
-	const mostAsked = 16
 	passes := func(t *Template) bool { return t.Sieve == nil || t.Sieve(c) }
-	return len(u.all) <= mostAsked && !slices.ContainsFunc(u.all, passes)
+	return !mostAsked.ExceededBy(len(u.all)) && !slices.ContainsFunc(u.all, passes)
 }
 
 func placeOf(uses []*templateUse, t *Template) int {
@@ -35,7 +37,7 @@ func placeOf(uses []*templateUse, t *Template) int {
 }
 
 // maxTemplates bounds the templates of one table, because each costs a lookup for every change of that table.
-const maxTemplates = 96
+var maxTemplates = threshold.New("templates of a table", 96, 2, 5)
 
 // AddTemplates has changes looked up under a plan's templates. It adds none, and reports false, if one of their tables
 // has too many already.
@@ -72,7 +74,7 @@ func (ts *templates) edit(list []*Template, edit func([]*templateUse, int, *Temp
 		uses := edit(slices.Clone(byTable[t.Table]), placeOf(byTable[t.Table], t), t)
 		if byTable[t.Table] = uses; len(uses) == 0 {
 			delete(byTable, t.Table)
-		} else if len(uses) > maxTemplates {
+		} else if maxTemplates.ExceededBy(len(uses)) {
 			return false
 		}
 	}

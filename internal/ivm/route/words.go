@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/row/words"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A search by words is routed by the start of one of its words. A row has a key for the first 1, 2, 3, 5 and 8 characters
@@ -17,7 +18,7 @@ const routedLengths = 1<<1 | 1<<2 | 1<<3 | 1<<5 | 1<<8
 
 // mostKeysWithWords bounds the time that one batch spends on words while all else waits. The rows after that many keys,
 // as in a bulk update, reach all the searches that have their other columns' values.
-const mostKeysWithWords = 1 << 16
+var mostKeysWithWords = threshold.New("keys in a batch with words", 1<<16, 1, 4)
 
 // routedPrefixes yields those prefixes of the word at the start of a text, the shortest first.
 func routedPrefixes(text []byte, yield func([]byte)) {
@@ -41,7 +42,7 @@ func (k *keyer) splitByWords(keys []changeKey, t *Template, r row.Row) []changeK
 	for _, s := range t.Inside.Words {
 		size += len(r.Cell(s.Column))
 	}
-	if size > longestInside || len(keys) > mostKeysWithWords {
+	if longestInside.ExceededBy(size) || mostKeysWithWords.ExceededBy(len(keys)) {
 		return keys
 	}
 	last := keys[len(keys)-1]

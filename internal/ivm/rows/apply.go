@@ -6,10 +6,14 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/sys/slab"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A set is laid out with about half to all of pageRows in a page, and again when it has twice or an eighth as many.
-const pageRows = 96
+var pageRows = threshold.New("rows in a set", 96, 1, 2, 8)
+
+// narrowCount is the largest count that a page keeps in one byte.
+var narrowCount = threshold.New("uses of a row in a set", math.MaxUint8, 1)
 
 // builder makes a set from another, in memory that it reuses.
 type builder struct {
@@ -49,7 +53,7 @@ func (b *builder) apply(s Set, changes []Member) Set {
 	if !followed {
 		return b.layOut(b.merge(b.membersOf(s), changes))
 	}
-	if perPage := next.Len() / next.pages(); perPage > 2*pageRows || perPage < pageRows/8 && next.pages() > 1 {
+	if perPage := next.Len() / next.pages(); perPage > 2*pageRows.Value() || perPage < pageRows.Value()/8 && next.pages() > 1 {
 		defer next.Release()
 		return b.layOut(b.membersOf(next))
 	}
@@ -103,10 +107,10 @@ func (b *builder) layOut(members []Member) Set {
 	if len(members) == 0 {
 		return Set{}
 	}
-	if b.lineage = uint8(b.begun.Add(1)); len(members) <= 2*pageRows {
+	if b.lineage = uint8(b.begun.Add(1)); !pageRows.ExceededBy((len(members) + 1) / 2) {
 		return b.finish(slab.Block(b.newPage(members, 0)))
 	}
-	width := uint8(min(bits.Len(uint(len(members)/pageRows)), bits.LeadingZeros32(uint32(b.ownBits))))
+	width := uint8(min(bits.Len(uint(len(members)/pageRows.Value())), bits.LeadingZeros32(uint32(b.ownBits))))
 	root, pages := b.newRoot(width)
 	for len(members) > 0 {
 		number, n := pageNumber(members[0].Key, width), 1
@@ -143,7 +147,7 @@ func (b *builder) newPage(members []Member, earlier page) page {
 	}
 	countSize, rowsSize := 1, slab.SizeOf[Row](len(members))
 	for _, m := range members {
-		if m.Count > math.MaxUint8 {
+		if narrowCount.ExceededBy(int(m.Count)) {
 			countSize = 4
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/slab"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Member is a row of a Set, with the number of places in the view that need it. As an argument of Apply, it is a change
@@ -114,7 +115,14 @@ func (s Set) Bytes() int { return int(s.held().bytes) }
 func (s Set) Tables() uint64 { return s.held().tables }
 
 // TableBit returns a table's bit in a mask of tables.
-func TableBit(table uint32) uint64 { return 1 << (table % 64) }
+func TableBit(table uint32) uint64 {
+	if lastTableBit.ExceededBy(int(table)) {
+		table %= uint32(lastTableBit.Value() + 1)
+	}
+	return 1 << table
+}
+
+var lastTableBit = threshold.New("tables in a mask", 63, 0, 1)
 
 // All yields the members in the order of their keys.
 func (s Set) All() iter.Seq[Member] {

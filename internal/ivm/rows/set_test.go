@@ -186,7 +186,7 @@ func TestASmallChangeOfALargeSetCopiesOnePageAndHoldsOneRow(t *testing.T) {
 			copied += len(next.page(i).rows())
 		}
 	}
-	if copied == 0 || copied > pageRows {
+	if copied == 0 || copied > pageRows.Value() {
 		t.Errorf("%d members were copied", copied)
 	}
 	for m := range next.All() {

@@ -3,6 +3,8 @@ package rows
 import (
 	"cmp"
 	"slices"
+
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // net sorts changes by key, adds up those of the very same Row, and leaves out those that cancel.
@@ -25,9 +27,9 @@ func net(changes []Member) []Member {
 
 // sortByKey is a radix sort in place, from the bit at shift down. Keys are spread evenly, so it takes linear time.
 func sortByKey(members []Member, shift int) {
-	const few, piles = 24, 1 << radixBits
+	const piles = 1 << radixBits
 	switch {
-	case len(members) <= few:
+	case !fewToSort.ExceededBy(len(members)):
 		for i := 1; i < len(members); i++ {
 			for j := i; j > 0 && members[j-1].Key > members[j].Key; j-- {
 				members[j-1], members[j] = members[j], members[j-1]
@@ -60,3 +62,5 @@ func sortByKey(members []Member, shift int) {
 }
 
 const radixBits = 6
+
+var fewToSort = threshold.New("members to sort", 24, 1, 3)

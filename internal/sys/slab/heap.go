@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Heap is some blocks that can be given up together.
@@ -225,15 +226,16 @@ type quarantine struct {
 	queue []Block
 }
 
-// mostResting is more than a simulated node ever frees, and little enough for a long test of a real one.
-const mostResting = 8 << 20
+// mostResting is more than a simulated node ever frees, and little enough for a long test of a real one. At 0, a block is
+// used again at once, as in the shipped program.
+var mostResting = threshold.New("bytes of freed blocks", 8<<20, 0, 1000)
 
 func (q *quarantine) add(b Block, reuse func(Block)) {
 	invariants.Poison(b.memory())
 	q.Lock()
 	defer q.Unlock()
 	q.queue, q.blocks, q.bytes = append(q.queue, b), q.blocks+1, q.bytes+len(b.memory())
-	for q.bytes > mostResting {
+	for mostResting.ExceededBy(q.bytes) {
 		oldest := q.queue[0].memory()
 		if bytes.Count(oldest, []byte{invariants.PoisonByte}) != len(oldest) {
 			panic("slab: a block was written to after it was freed")

@@ -53,14 +53,14 @@ func TestASmallBlockWastesLittle(t *testing.T) {
 }
 
 func TestEmptySlabsServeAnySizeAndCloseFreesTheRest(t *testing.T) {
-	const total = 8 * mostResting
+	total := 8 * mostResting.Value()
 	h, before := New("owner"), Taken()
 	for _, size := range []int{64, 1024, 3 * slabSize, 2 * mostKept} {
 		blocks := make([]Block, total/size)
 		for i := range blocks {
 			blocks[i] = h.Alloc(size)
 		}
-		if u := h.Usage(); u.Blocks != len(blocks) || u.Bytes != size*len(blocks) || Taken()-before > total+mostResting+2*slabSize {
+		if u := h.Usage(); u.Blocks != len(blocks) || u.Bytes != size*len(blocks) || Taken()-before > int64(total+mostResting.Value()+2*slabSize) {
 			t.Errorf("blocks of %d bytes: %+v in %d bytes", size, u, Taken()-before)
 		}
 		for _, b := range blocks[1:] {

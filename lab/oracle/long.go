@@ -1,0 +1,250 @@
+package oracle
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// A long case is like an app in use. Its users have the same few lists open, and a few rows near the tops of those change again
+// and again: they move, are hidden, are edited, and come back to where they were. That finds what a view has wrongly kept of a
+// row's past. The engine's thresholds are lowered, so that these few rows take the paths of thousands.
+
+// FirstLongSeed is the first seed of such a case.
+const FirstLongSeed = 6 << 32
+
+// seedsLoweredAlike is how many seeds in a row have the same thresholds, and so can run side by side.
+const seedsLoweredAlike = 6
+
+// notes are for a column that no query tests or sorts by. The long ones are sent as edits.
+var notes = &palette{types: []string{"varchar[]"}, values: []any{
+	[]any{"a"}, []any{"b"}, []any{"ab"}, slices.Repeat([]any{"😀"}, 26), slices.Repeat([]any{"😀"}, 27),
+}}
+
+// life is a row that keeps changing.
+type life struct {
+	table   *Table
+	now     object   // it may have been deleted since
+	columns []string // that change
+	other   object   // the value that each of those takes next
+	left    int      // changes
+}
+
+// generateLong draws a case with at least so many users.
+func generateLong(seed uint64, users int) *Case {
+	kinds := []uint64{0, 0, 0, 0, FirstSearchSeed, FirstNestedSeed, FirstTokenSeed}
+	n := seed - FirstLongSeed
+	g := blankGenerator(kinds[n%uint64(len(kinds))]+n, 3)
+	g.personal, g.large, g.long = g.hasTokens() || g.chance(60), g.chance(2), true
+	if g.tracker = n%uint64(len(kinds)) < 2; g.tracker {
+		g.personal = true
+	}
+	if g.tables(); g.tracker {
+		g.trackerRules()
+	} else {
+		g.rules()
+	}
+	g.populate()
+	for range max(users, 2+g.IntN(4)) {
+		g.c.Users = append(g.c.Users, g.values.claims(pick(g, g.values.valueOf(integers), pick(g, integers.values...))))
+	}
+	g.appQueries()
+	for _, t := range g.c.Tables {
+		t.Columns = append(t.Columns, Column{Name: "note", Type: notes.types[0], Nullable: true})
+	}
+	g.model, g.values.domains[notes] = newModel(g.c), notes.values
+	g.knobs()
+	k := &g.c.Knobs
+	if run := n / seedsLoweredAlike; run%4 > 0 {
+		k.Lowered = run
+	}
+	if g.tracker { // or its views would hear of nearly every row, or give up
+		k.Hashes, k.Polled, k.Tuning.Gathered = 0, false, 0
+	}
+	k.Flush, k.Tick, k.RecordMS = pick(g, 0, 0, 10, 40), pick(g, 0, 0, 2), pick(g, 0, 10, 200)
+	k.Tuning.Greedy = g.hasSearches() || g.chance(30)
+	if g.chance(30) {
+		k.Starve, k.KeptChanges = pick(g, 3, 10, 30), pick(g, 0, 5, 20)
+	}
+	g.longSteps()
+	if g.chance(10) {
+		g.migrations()
+	}
+	if g.chance(20) {
+		g.aggregates()
+	}
+	if g.chance(20) {
+		g.families()
+	}
+	g.c.Seed = seed
+	return g.c
+}
+
+// listed returns the table that most lists are of.
+func (g *generator) listed() *Table { return g.c.Tables[len(g.c.Tables)-1] }
+
+// trackerRules shows that table's private rows only to their owners.
+func (g *generator) trackerRules() {
+	t, a := g.listed(), &author{generator: g, subqueries: 2}
+	*t.column("a"), *t.column("c"), t.column("u").Nullable = Column{Name: "a", Type: "bool"}, Column{Name: "c", Type: "mood", Labels: moods.labels}, false
+	t.Indexes, g.c.Rules = nil, object{}
+	for _, other := range g.c.Tables {
+		g.c.Rules[other.Name] = true
+	}
+	g.c.Rules[t.Name] = object{"or": []any{[]any{"a", "=", false}, pick[any](g, isMine, isMine, isMine, a.aboutMe(t, 0))}}
+}
+
+// appQueries draws some queries with no plan, and some full lists that an index can serve.
+func (g *generator) appQueries() {
+	for n := g.IntN(2); n >= 0 && !g.tracker; n-- {
+		g.addQuery()
+	}
+	for range 1 + g.IntN(3) {
+		a, t := &author{generator: g, drawn: map[string]func() any{}, subqueries: 2}, g.listed()
+		by := pick(g, "b", "b", "b", pick(g, a.orderedColumns(t)...).Name)
+		q := object{"from": t.Name, "order": []any{[]any{by, pick(g, "asc", "desc")}}, "limit": number(pick(g, 2, 3, 5, 8, 20))}
+		switch n := g.IntN(100); {
+		case g.hasSearches() && n < 80:
+			q["where"] = a.search(t, t.column("a"))
+			a.addIndex(t, nil, items(q["order"]))
+		case n < 30 || g.tracker:
+			q["where"] = a.urgentOrTagged(t)
+		case n < 55:
+			q["where"] = a.selective(t, 1)
+		case n < 80:
+			q["where"] = a.inLists(t)
+		}
+		if child := pick(g, g.c.Tables...); g.chance(50) {
+			q["related"] = object{"x": pick(g, g.mine(t), g.mine(t), a.query(child, t, 0, true))}
+		}
+		g.c.Queries, g.params = append(g.c.Queries, q), append(g.params, a.drawn)
+	}
+}
+
+// urgentOrTagged draws a condition whose view is routed by a union, and so does not hear of every row of the table.
+func (a *author) urgentOrTagged(t *Table) any {
+	equals := func(t *Table) any { return []any{"c", "=", a.values.valueOf(t.column("c").palette())} }
+	a.addIndex(a.members, []string{"c"}, nil)
+	tagged := object{"exists": object{"from": a.members.Name, "on": object{"id": "id", "p": "p"}, "where": equals(a.members)}}
+	return object{"or": []any{equals(t), pick[any](a.generator, tagged, tagged, a.selective(t, 1))}}
+}
+
+// inLists draws a condition that an index answers with a range for each pair of values.
+func (a *author) inLists(t *Table) any {
+	in := func(name string) any {
+		return []any{name, "in", a.vary(func() any { return a.values.listOf(t.column(name).palette()) })}
+	}
+	a.addIndex(t, []string{"p", "u"}, nil)
+	a.addIndex(a.members, []string{"u"}, nil)
+	theirs := object{"from": a.members.Name, "on": object{"p": "p"}, "where": []any{"u", "=", a.values.valueOf(integers)}}
+	return object{"and": []any{pick[any](a.generator, in("p"), object{"exists": theirs}), in("u")}}
+}
+
+func (g *generator) longSteps() {
+	for client := range g.c.Users {
+		for range 1 + g.IntN(3) {
+			g.add(g.fill(Step{Do: doOpen, Client: client, Noise: 1 + g.Uint32N(1<<20)}))
+		}
+	}
+	lives, noise, together := make([]life, 1+g.IntN(3)), pick(g, 0, 0, 30, 90), pick(g, 1, 1, 2, 4)
+	var gone []Op
+	for range 100 + g.IntN(100) {
+		step := Step{Do: doCommit}
+		if g.chance(noise) || g.c.Knobs.Starve > 0 {
+			step.Noise, step.Pace = 1+g.Uint32N(1<<20), min(g.c.Knobs.Starve, 1)*(1+g.IntN(300))
+		}
+		switch n := g.IntN(100); {
+		case n < 12:
+			step.Do, step.Client = g.action(), g.IntN(len(g.c.Users))
+			step = g.fill(step)
+		case n < 15:
+			step.Ops, gone = g.bulk(gone)
+		default:
+			for range 1 + g.IntN(together) {
+				step.Ops = append(step.Ops, g.live(&lives[g.IntN(len(lives))]))
+			}
+		}
+		g.add(step)
+	}
+}
+
+// bulk brings back the rows that are gone, or else edits or deletes about half of a table. It returns those that it deletes.
+func (g *generator) bulk(gone []Op) (ops, deleted []Op) {
+	if gone != nil {
+		return gone, nil
+	}
+	t := pick(g, g.c.Tables...)
+	column, deletes := pick(g, t.column("note"), &t.Columns[g.IntN(len(t.Columns))]), g.chance(30)
+	for _, r := range some(g, 1+len(g.db[t.Name])/2, g.db[t.Name]) {
+		op := Op{Table: t.Name, Delete: keyOf(t, r.values)}
+		if deletes {
+			deleted = append(deleted, Op{Table: t.Name, Put: r.values})
+		} else {
+			op.Put = maps.Clone(r.values)
+			op.Put[column.Name] = g.values.cell(column)
+		}
+		ops = append(ops, op)
+	}
+	return ops, deleted
+}
+
+// newLife mostly takes a row that a query would show if no rule hid it, and columns that the query names.
+func (g *generator) newLife() life {
+	l := life{table: pick(g, g.c.Tables...), left: 8 + g.IntN(20)}
+	l.now = g.existing(l.table)
+	opened := g.c.Steps[1+g.IntN(len(g.c.Users))]
+	q, unruled := g.c.Queries[opened.N], newReference(g.c, g.db, binding{opened.Values, g.c.Users[opened.Client]})
+	unruled.rule = true
+	if near := unruled.results(q, nil); len(near) > 0 && g.chance(85) {
+		if l.table, l.now = near[0].table, maps.Clone(pick(g, near...).values); g.tracker {
+			l.now["a"] = g.chance(70)
+		}
+	} else if sub := unruled.claims["sub"]; slices.Contains(g.values.domain(integers), sub) { // such as the user's vote
+		if own := fields(fields(q["related"])["x"])["from"]; own != nil {
+			l.table = g.c.table(own)
+		}
+		l.now, l.columns = g.values.row(l.table), []string{"id", "p"}
+		l.now["u"] = sub
+	}
+	text := string(encode([]any{q["order"], q["where"], pick(g, nil, nil, q["related"])}))
+	for _, c := range l.table.Columns {
+		if strings.Contains(text, `["`+c.Name+`"`) && !slices.Contains(l.table.Key, c.Name) {
+			l.columns = append(l.columns, c.Name)
+		}
+	}
+	if l.columns = some(g, 2, l.columns); len(l.columns) < 2 || g.chance(20) {
+		l.columns = append(l.columns, pick(g, l.table.Columns...).Name)
+	}
+	l.other = object{}
+	for _, name := range l.columns {
+		for range 4 {
+			if l.other[name] = g.values.cell(l.table.column(name)); !reflect.DeepEqual(l.other[name], l.now[name]) {
+				break
+			}
+		}
+	}
+	return l
+}
+
+// live draws a row's next change.
+func (g *generator) live(l *life) Op {
+	if l.left--; l.left < 0 {
+		*l = g.newLife()
+	}
+	op := Op{Table: l.table.Name, Delete: keyOf(l.table, l.now)}
+	if g.chance(3) {
+		return op
+	}
+	if op.Put = maps.Clone(l.now); g.chance(30) {
+		op.Put["note"] = pick(g, notes.values...)
+	} else {
+		// Changing its columns in turn, a row leaves by one way and comes back by another.
+		l.columns = append(l.columns[1:], l.columns[0])
+		for _, name := range pick(g, l.columns[:1], l.columns[:1], l.columns[:1], l.columns[:1], some(g, 1+g.IntN(2), l.columns)) {
+			op.Put[name], l.other[name] = l.other[name], op.Put[name]
+		}
+	}
+	l.now = op.Put
+	return op
+}
