@@ -54,7 +54,7 @@ func (r *run) abandon(crash *sched.Panic) {
 	r.roundOver.Broadcast()
 	r.hub.Abandon(errAbandoned, r.guard)
 	if crash.Fault() {
-		r.reportDamage(fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause))
+		r.reportDamage(fmt.Errorf("%w: %w", store.ErrDamaged, crash))
 		return
 	}
 	r.config.Log.Error("the engine has failed, which is a bug; clients are sent away until it has started again",
@@ -65,7 +65,11 @@ func (r *run) abandon(crash *sched.Panic) {
 }
 
 func (r *run) reportDamage(err error) {
-	r.config.Log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
+	log := r.config.Log
+	if crash, ok := errors.AsType[*sched.Panic](err); ok { // a fault outside the copy's files would be a bug
+		log = log.With("stack", string(crash.Stack))
+	}
+	log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
 	if r.config.Damaged != nil {
 		r.running.Go(func() { r.config.Damaged(err) })
 	}

@@ -185,7 +185,7 @@ func (s *step) Finish(err error) {
 	v, r := s.view, s.view.plan.registry
 	defer s.recycle(r)
 	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
-		s.damage = fmt.Errorf("%w: %v", store.ErrDamaged, crash.Cause)
+		s.damage = fmt.Errorf("%w: %w", store.ErrDamaged, crash)
 	}
 	r.damage = cmp.Or(r.damage, s.damage)
 	switch failure := cmp.Or(s.damage, err, s.out.Err); {

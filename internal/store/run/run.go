@@ -22,6 +22,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -84,6 +86,10 @@ func Recover(panicOnFault bool, err *error) {
 	debug.SetPanicOnFault(panicOnFault)
 	if cause := recover(); cause != nil && *err == nil {
 		*err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+		// A length is read before its checksum, so damage can look like a bug. Either way the copy cannot be trusted.
+		if _, unforeseen := cause.(runtime.Error); unforeseen {
+			slog.Error("a read of the copy failed; unless the disk is faulty, report this as a bug", "panic", cause, "stack", string(debug.Stack()))
+		}
 	}
 }
 

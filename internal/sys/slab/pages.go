@@ -1,32 +1,28 @@
 package slab
 
 import (
-	"unsafe"
-
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
-const (
-	// arenaSize is how much is mapped for slabs at a time. One large reservation would fail under ulimit -v.
-	arenaSize    = 64 << 20
-	slabsPerPage = mapped.HugePage / slabSize
-)
+// arenaSize is how much is mapped for slabs at a time. One large reservation would fail under ulimit -v.
+const arenaSize = 64 << 20
 
-// pages is the memory of the small slabs, which lie in huge pages in the order of their numbers. Each block that a commit
+// pages is the memory of the small slabs, which lie in huge pages. Each block that a commit
 // reaches is far from the others, and finding a small page takes longer than reading from it. The space's lock guards it.
 type pages struct {
 	arena []byte // the part of the latest mapping that is not yet a slab
 	// holes counts the slabs of each page that have given their memory back. Such a page must not be huge, or the kernel
 	// would fill it again.
-	holes [mostSlabs / slabsPerPage]uint8
+	holes map[uintptr]int
 }
 
-// carve returns the memory for the next number.
-func (p *pages) carve(n number) (start uintptr) {
+// carve returns the memory for a further slab.
+func (p *pages) carve() (start uintptr) {
 	if len(p.arena) == 0 {
 		p.arena = mustMap(arenaSize + mapped.HugePage)
 		p.arena = p.arena[-startOf(p.arena)%mapped.HugePage:][:arenaSize]
-		if n == 1 {
+		if p.holes == nil {
+			p.holes = map[uintptr]int{}
 			mapped.AdviseHuge(p.arena[mapped.HugePage:], true) // so that a process with few slabs stays small
 		} else {
 			mapped.AdviseHuge(p.arena, true)
@@ -41,16 +37,15 @@ func (p *pages) carve(n number) (start uintptr) {
 }
 
 // countHole notes that a slab has given its memory back, or is used again.
-func (p *pages) countHole(n number, isHole bool) {
-	holes := &p.holes[(n-1)/slabsPerPage]
-	wasWhole := *holes == 0
+func (p *pages) countHole(start uintptr, isHole bool) {
+	page := start &^ (mapped.HugePage - 1)
+	wasWhole := p.holes[page] == 0
 	if isHole {
-		*holes++
+		p.holes[page]++
 	} else {
-		*holes--
+		p.holes[page]--
 	}
-	if isWhole := *holes == 0; isWhole != wasWhole {
-		page := unsafe.Slice((*byte)(unsafe.Add(nil, places[n].start&^(mapped.HugePage-1))), mapped.HugePage)
-		mapped.AdviseHuge(page, isWhole)
+	if isWhole := p.holes[page] == 0; isWhole != wasWhole {
+		mapped.AdviseHuge(memoryAt(page, mapped.HugePage), isWhole)
 	}
 }

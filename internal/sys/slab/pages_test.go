@@ -1,27 +1,28 @@
 package slab
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 func TestAPageHasHolesOnlyWhileSomeOfItsSlabsAreGivenBack(t *testing.T) {
+	const slabsPerPage = mapped.HugePage / slabSize
 	checkHoles := func() (all int) {
 		cold := map[uintptr]int{}
-		for _, n := range space.cold {
-			cold[places[n].start/mapped.HugePage]++
+		for _, start := range space.cold {
+			cold[start&^(mapped.HugePage-1)]++
 		}
-		for n := 1; n <= space.small; n++ {
-			if got, want := space.pages.holes[(n-1)/slabsPerPage], cold[places[n].start/mapped.HugePage]; int(got) != want {
-				t.Fatalf("the page of slab %d counts %d holes, and has %d", n, got, want)
-			}
+		counted := maps.Clone(space.pages.holes)
+		if maps.DeleteFunc(counted, func(_ uintptr, holes int) bool { return holes == 0 }); !maps.Equal(counted, cold) {
+			t.Fatalf("the pages count the holes %v, and have %v", counted, cold)
 		}
 		return len(space.cold)
 	}
 	for range 2 {
 		h := New(nil)
-		for range space.small + mostWarm + 3*slabsPerPage {
+		for range len(space.cold) + 2*mostWarm + 3*slabsPerPage {
 			takeSlab(h.id, slabSize)
 		}
 		if holes := checkHoles(); holes != 0 {
@@ -29,6 +30,24 @@ func TestAPageHasHolesOnlyWhileSomeOfItsSlabsAreGivenBack(t *testing.T) {
 		}
 		if h.Close(); checkHoles() < 3*slabsPerPage {
 			t.Error("the slabs were not given back")
+		}
+	}
+}
+
+func TestTheNumbersOfFreedBlocksServeBlocksOfAnySize(t *testing.T) {
+	count := len(space.free) + 10*mostWarm
+	most := space.issued + 11*mostWarm
+	for _, size := range []int{slabSize, 2 * slabSize, 3 * slabSize, slabSize} {
+		h := New(nil)
+		for range count {
+			if size == slabSize {
+				takeSlab(h.id, size)
+			} else {
+				h.Alloc(size)
+			}
+		}
+		if h.Close(); space.issued > most {
+			t.Fatalf("%d blocks of %d bytes at a time have taken %d numbers", count, size, space.issued)
 		}
 	}
 }

@@ -25,17 +25,21 @@ var (
 	states [mostSlabs]state
 )
 
-// space is the slabs of the process. Small ones are numbered upwards from 1, and large blocks downwards from the end.
+// space is the slabs of the process.
+//
+// Invariant: each number up to issued is in use, warm or free. Memory that has given its pages back keeps no number, so that
+// Full is right whatever sizes were in use before.
 var space = struct {
 	sync.Mutex
-	small, large int // how many numbers have ever been given out
-	pages        pages
-	warm, cold   []number         // unused slabs that still have their pages, and those that have given them back
-	kept         map[int][]number // freed large blocks that are still mapped, by their mappedSize
-	unmapped     []number         // the numbers of the others
-	used         atomic.Int32
-	taken        atomic.Int64
-}{kept: map[int][]number{}}
+	issued number
+	free   []number
+	warm   []number // unused slabs that still have their pages
+	pages  pages
+	cold   []uintptr         // the starts of those that have given them back
+	kept   map[int][]uintptr // and of freed large blocks that are still mapped, by their mappedSize
+	used   atomic.Int32
+	taken  atomic.Int64
+}{kept: map[int][]uintptr{}}
 
 const mostWarm = 64
 
@@ -51,20 +55,21 @@ func count(n number, more int32) {
 	space.taken.Add(int64(more) * int64(max(places[n].size, slabSize)))
 }
 
-func pop(numbers *[]number) (n number) {
-	if last := len(*numbers) - 1; last >= 0 {
-		n, *numbers = (*numbers)[last], (*numbers)[:last]
+func pop[T any](stack *[]T) (top T) {
+	if last := len(*stack) - 1; last >= 0 {
+		top, *stack = (*stack)[last], (*stack)[:last]
 	}
-	return n
+	return top
 }
 
-// newNumber counts one more number of a kind.
-func newNumber(kind *int) int {
-	if space.small+space.large+1 >= mostSlabs {
+func newNumber() number {
+	if n := pop(&space.free); n != 0 {
+		return n
+	} else if space.issued+1 == mostSlabs {
 		panic("slab: out of block numbers")
 	}
-	*kind++
-	return *kind
+	space.issued++
+	return space.issued
 }
 
 func mustMap(size int) []byte {
@@ -77,17 +82,22 @@ func mustMap(size int) []byte {
 
 func startOf(memory []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(memory))) }
 
+func memoryAt(start uintptr, size int) []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(nil, start)), size)
+}
+
 // takeSlab gives a heap a slab for blocks of one size.
 func takeSlab(heap uint32, size int) number {
 	space.Lock()
 	defer space.Unlock()
 	n := pop(&space.warm)
-	if n == 0 && len(space.cold) > 0 {
-		n = pop(&space.cold)
-		space.pages.countHole(n, false)
-	} else if n == 0 {
-		n = number(newNumber(&space.small))
-		places[n].start = space.pages.carve(n)
+	if n == 0 {
+		n = newNumber()
+		if places[n].start = pop(&space.cold); places[n].start != 0 {
+			space.pages.countHole(places[n].start, false)
+		} else {
+			places[n].start = space.pages.carve()
+		}
 	}
 	places[n].size, places[n].heap, states[n] = uint32(size), heap, state{}
 	count(n, 1)
@@ -108,22 +118,17 @@ func mappedSize(size int) int {
 func takeLarge(heap uint32, size int) number {
 	space.Lock()
 	kept := space.kept[mappedSize(size)]
-	n := pop(&kept)
-	if n != 0 {
-		space.kept[mappedSize(size)], places[n].size, places[n].heap = kept, uint32(size), heap
-		count(n, 1)
+	start := pop(&kept)
+	space.kept[mappedSize(size)] = kept
+	if space.Unlock(); start != 0 {
+		clear(memoryAt(start, size))
+	} else {
+		start = startOf(mustMap(mappedSize(size)))
 	}
-	if space.Unlock(); n != 0 {
-		clear((Block(n) << offsetBits).memory())
-		return n
-	}
-	memory := mustMap(mappedSize(size))
 	space.Lock()
 	defer space.Unlock()
-	if n = pop(&space.unmapped); n == 0 {
-		n = number(mostSlabs - newNumber(&space.large))
-	}
-	places[n] = place{startOf(memory), uint32(size), heap}
+	n := newNumber()
+	places[n] = place{start, uint32(size), heap}
 	count(n, 1)
 	return n
 }
@@ -131,7 +136,7 @@ func takeLarge(heap uint32, size int) number {
 // giveBack takes a slab or a large block from its heap. The calls of the kernel are made without the lock.
 func giveBack(n number) {
 	size := mappedSize(max(int(places[n].size), slabSize))
-	memory := unsafe.Slice((*byte)(unsafe.Add(nil, places[n].start)), size)
+	memory := memoryAt(places[n].start, size)
 	count(n, -1)
 	space.Lock()
 	defer space.Unlock()
@@ -144,14 +149,13 @@ func giveBack(n number) {
 	} else {
 		mapped.Discard(memory)
 	}
-	switch space.Lock(); {
+	space.Lock()
+	switch space.free = append(space.free, n); {
 	case size == slabSize:
-		space.cold = append(space.cold, n)
-		space.pages.countHole(n, true)
+		space.cold = append(space.cold, startOf(memory))
+		space.pages.countHole(startOf(memory), true)
 	case size <= mostKept:
-		space.kept[size] = append(space.kept[size], n)
-	default:
-		space.unmapped = append(space.unmapped, n)
+		space.kept[size] = append(space.kept[size], startOf(memory))
 	}
 }
 
@@ -159,11 +163,9 @@ func giveBack(n number) {
 func numbersOf(heap uint32) (found []number) {
 	space.Lock()
 	defer space.Unlock()
-	for _, span := range [][2]int{{1, space.small + 1}, {mostSlabs - space.large, mostSlabs}} {
-		for n := span[0]; n < span[1]; n++ {
-			if places[n].heap == heap {
-				found = append(found, number(n))
-			}
+	for n := range space.issued + 1 {
+		if places[n].heap == heap {
+			found = append(found, n)
 		}
 	}
 	return found
