@@ -1,6 +1,6 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
-.PHONY: build packages prepare dev release lint known mutants soak check upgrade browser docs postgres programs
+.PHONY: build packages prepare dev release lint known mutants soak soak-engine check upgrade browser docs postgres programs
 .PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-release
 .PHONY: race prepare-race race-upstream race-timed race-busy race-go race-lab race-write race-follow
 
@@ -146,6 +146,12 @@ mutants: build postgres
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 soak: build postgres node_modules
 	scripts/soak.sh $(SOAK)
+	@$(MAKE) --no-print-directory soak-engine
+
+# The engine's long random cases on new seeds, simulated and on real nodes with invariants. It takes about an hour of one core.
+FIRST := 1$(shell date +%j)00000
+soak-engine: postgres
+	$(IN_SCRATCH) $(GO_TEST) -timeout 0 ./lab/oracle -run 'LongLives|UnderLoad' -first $(FIRST) -seeds 9000 -load-rounds 100
 
 # Checks each promise from outside, against real processes under faults, in about 15 minutes. See lab/blackbox/README.md.
 SEED ?= 1

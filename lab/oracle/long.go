@@ -31,11 +31,17 @@ type life struct {
 	left    int      // changes
 }
 
+// biographer draws a long case.
+type biographer struct {
+	*generator
+	gone []Op // bring back the rows of the last bulk delete
+}
+
 // generateLong draws a case with at least so many users.
 func generateLong(seed uint64, users int) *Case {
 	kinds := []uint64{0, 0, 0, 0, FirstSearchSeed, FirstNestedSeed, FirstTokenSeed}
 	n := seed - FirstLongSeed
-	g := blankGenerator(kinds[n%uint64(len(kinds))]+n, 3)
+	g := &biographer{generator: blankGenerator(kinds[n%uint64(len(kinds))]+n, 3)}
 	g.personal, g.large, g.long = g.hasTokens() || g.chance(60), g.chance(2), true
 	if g.tracker = n%uint64(len(kinds)) < 2; g.tracker {
 		g.personal = true
@@ -82,11 +88,11 @@ func generateLong(seed uint64, users int) *Case {
 }
 
 // listed returns the table that most lists are of.
-func (g *generator) listed() *Table { return g.c.Tables[len(g.c.Tables)-1] }
+func (g *biographer) listed() *Table { return g.c.Tables[len(g.c.Tables)-1] }
 
 // trackerRules shows that table's private rows only to their owners.
-func (g *generator) trackerRules() {
-	t, a := g.listed(), &author{generator: g, subqueries: 2}
+func (g *biographer) trackerRules() {
+	t, a := g.listed(), &author{generator: g.generator, subqueries: 2}
 	*t.column("a"), *t.column("c"), t.column("u").Nullable = Column{Name: "a", Type: "bool"}, Column{Name: "c", Type: "mood", Labels: moods.labels}, false
 	t.Indexes, g.c.Rules = nil, object{}
 	for _, other := range g.c.Tables {
@@ -96,12 +102,12 @@ func (g *generator) trackerRules() {
 }
 
 // appQueries draws some queries with no plan, and some full lists that an index can serve.
-func (g *generator) appQueries() {
+func (g *biographer) appQueries() {
 	for n := g.IntN(2); n >= 0 && !g.tracker; n-- {
 		g.addQuery()
 	}
 	for range 1 + g.IntN(3) {
-		a, t := &author{generator: g, drawn: map[string]func() any{}, subqueries: 2}, g.listed()
+		a, t := &author{generator: g.generator, drawn: map[string]func() any{}, subqueries: 2}, g.listed()
 		by := pick(g, "b", "b", "b", pick(g, a.orderedColumns(t)...).Name)
 		q := object{"from": t.Name, "order": []any{[]any{by, pick(g, "asc", "desc")}}, "limit": number(pick(g, 2, 3, 5, 8, 20))}
 		switch n := g.IntN(100); {
@@ -141,14 +147,13 @@ func (a *author) inLists(t *Table) any {
 	return object{"and": []any{pick[any](a.generator, in("p"), object{"exists": theirs}), in("u")}}
 }
 
-func (g *generator) longSteps() {
+func (g *biographer) longSteps() {
 	for client := range g.c.Users {
 		for range 1 + g.IntN(3) {
 			g.add(g.fill(Step{Do: doOpen, Client: client, Noise: 1 + g.Uint32N(1<<20)}))
 		}
 	}
 	lives, noise, together := make([]life, 1+g.IntN(3)), pick(g, 0, 0, 30, 90), pick(g, 1, 1, 2, 4)
-	var gone []Op
 	for range 100 + g.IntN(100) {
 		step := Step{Do: doCommit}
 		if g.chance(noise) || g.c.Knobs.Starve > 0 {
@@ -159,7 +164,7 @@ func (g *generator) longSteps() {
 			step.Do, step.Client = g.action(), g.IntN(len(g.c.Users))
 			step = g.fill(step)
 		case n < 15:
-			step.Ops, gone = g.bulk(gone)
+			step.Ops = g.bulk()
 		default:
 			for range 1 + g.IntN(together) {
 				step.Ops = append(step.Ops, g.live(&lives[g.IntN(len(lives))]))
@@ -169,28 +174,28 @@ func (g *generator) longSteps() {
 	}
 }
 
-// bulk brings back the rows that are gone, or else edits or deletes about half of a table. It returns those that it deletes.
-func (g *generator) bulk(gone []Op) (ops, deleted []Op) {
-	if gone != nil {
-		return gone, nil
+// bulk brings back the rows that are gone, or else edits or deletes about half of a table.
+func (g *biographer) bulk() (ops []Op) {
+	if ops, g.gone = g.gone, nil; ops != nil {
+		return ops
 	}
 	t := pick(g, g.c.Tables...)
 	column, deletes := pick(g, t.column("note"), &t.Columns[g.IntN(len(t.Columns))]), g.chance(30)
 	for _, r := range some(g, 1+len(g.db[t.Name])/2, g.db[t.Name]) {
 		op := Op{Table: t.Name, Delete: keyOf(t, r.values)}
 		if deletes {
-			deleted = append(deleted, Op{Table: t.Name, Put: r.values})
+			g.gone = append(g.gone, Op{Table: t.Name, Put: r.values})
 		} else {
 			op.Put = maps.Clone(r.values)
 			op.Put[column.Name] = g.values.cell(column)
 		}
 		ops = append(ops, op)
 	}
-	return ops, deleted
+	return ops
 }
 
 // newLife mostly takes a row that a query would show if no rule hid it, and columns that the query names.
-func (g *generator) newLife() life {
+func (g *biographer) newLife() life {
 	l := life{table: pick(g, g.c.Tables...), left: 8 + g.IntN(20)}
 	l.now = g.existing(l.table)
 	opened := g.c.Steps[1+g.IntN(len(g.c.Users))]
@@ -228,7 +233,7 @@ func (g *generator) newLife() life {
 }
 
 // live draws a row's next change.
-func (g *generator) live(l *life) Op {
+func (g *biographer) live(l *life) Op {
 	if l.left--; l.left < 0 {
 		*l = g.newLife()
 	}

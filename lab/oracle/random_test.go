@@ -142,10 +142,10 @@ func TestRandomLags(t *testing.T) {
 }
 
 // TestRandomLongLives runs long cases under lowered thresholds, and fails unless they take every path that package threshold
-// knows of. It takes the same flags.
+// knows of. It takes the same flags, but runs two thirds of the seeds, and asks Postgres about a twentieth as many.
 func TestRandomLongLives(t *testing.T) {
 	taken := pathsFromNow()
-	runSeeds(t, FirstLongSeed+*firstSeed)
+	runSomeSeeds(t, FirstLongSeed+*firstSeed, *seedCount*2/3, *postgresEvery*20)
 	for name, times := range taken() {
 		if times == 0 && invariants.Enabled && *seedCount >= 500 {
 			t.Errorf("no case had %s", name)
@@ -167,6 +167,10 @@ func pathsFromNow() func() Counts {
 }
 
 func runSeeds(t *testing.T, first uint64) Counts {
+	return runSomeSeeds(t, first, *seedCount, *postgresEvery)
+}
+
+func runSomeSeeds(t *testing.T, first, count, askEvery uint64) Counts {
 	url, total := pgtest.DatabaseWith(t, localpg.ByteOrder), Counts{}
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
@@ -176,9 +180,9 @@ func runSeeds(t *testing.T, first uint64) Counts {
 	for range min(runtime.GOMAXPROCS(0), 16) {
 		j := judge{t, t.TempDir(), openPostgres(t, url)}
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seedCount && failures.Load() < maxFailures; n = next.Add(1) - 1 {
+			for n := next.Add(1) - 1; n < count && failures.Load() < maxFailures; n = next.Add(1) - 1 {
 				c := Generate(first + n)
-				report, failure := j.run(c, n%*postgresEvery == 0)
+				report, failure := j.run(c, n%askEvery == 0)
 				if failure != nil {
 					if failures.Add(1) <= maxFailures {
 						j.keep(c, failure)
@@ -292,6 +296,9 @@ func TestSeedsReplayExactlyInAnotherProcess(t *testing.T) {
 	if os.Getenv(child) != "" {
 		for n := range *seedCount {
 			seed := *firstSeed + n + n%2*FirstAggregateSeed
+			if n%20 == 19 {
+				seed += FirstLongSeed - FirstAggregateSeed
+			}
 			report, failure := Run(Generate(seed), t.TempDir(), nil)
 			if failure != nil {
 				t.Fatalf("seed %d: %v", seed, failure)
