@@ -29,6 +29,7 @@ const (
 // seconds, so where time matters it may be used only if it is up.
 type serverConn struct {
 	index    int
+	url      string
 	conn     *nats.Conn
 	up       atomic.Bool
 	connects atomic.Int64
@@ -76,7 +77,7 @@ func (l *Log) dialFailover() (*failover, error) {
 	errs := make([]error, len(urls))
 	var dialing sync.WaitGroup
 	for i, url := range urls {
-		n := &serverConn{index: i}
+		n := &serverConn{index: i, url: url}
 		s.all = append(s.all, n)
 		dialing.Go(func() { n.conn, errs[i] = nats.Connect(url, s.options(n, len(urls) > 1)...) })
 	}

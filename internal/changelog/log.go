@@ -108,6 +108,9 @@ func Connect(config Config) (*Log, error) {
 		l.Close()
 		return nil, fmt.Errorf("log: %w", err)
 	}
+	if len(l.failover.all) > 1 {
+		go l.seekMajority(l.failover.running)
+	}
 	return l, nil
 }
 

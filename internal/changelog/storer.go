@@ -67,7 +67,7 @@ func (s *storer) resume(ctx context.Context) error {
 	if err := s.log.stream.ensure(ctx, s.database); err != nil {
 		return err
 	}
-	head, err := s.log.stream.head(ctx, s.epoch)
+	head, err := s.log.stream.byMajority().head(ctx, s.epoch)
 	if err != nil {
 		return err
 	}

@@ -143,6 +143,15 @@ func (s *durableStream) head(ctx context.Context, epoch string) (stored, error) 
 	return s.get(ctx, fmt.Sprintf(`{"last_by_subj":%q}`, storedSubject+epoch))
 }
 
+// byMajority returns the stream as it is read through the connection that stores. The server of the live batches may be cut off.
+func (s *durableStream) byMajority() *durableStream {
+	return &durableStream{fetch: func(ctx context.Context, subject string, request []byte) (*nats.Msg, error) {
+		ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+		defer cancel()
+		return s.jetStream.Conn().RequestWithContext(ctx, subject, request)
+	}}
+}
+
 // from returns the epoch's first message at or after a sequence.
 func (s *durableStream) from(ctx context.Context, epoch string, sequence uint64) (stored, error) {
 	return s.get(ctx, fmt.Sprintf(`{"seq":%d,"next_by_subj":%q}`, sequence, storedSubject+epoch))
@@ -151,7 +160,9 @@ func (s *durableStream) from(ctx context.Context, epoch string, sequence uint64)
 // get asks any replica. It goes round the client library, whose handle on a stream can only be had from a leader.
 func (s *durableStream) get(ctx context.Context, request string) (stored, error) {
 	reply, err := s.fetch(ctx, "$JS.API.DIRECT.GET."+streamName, []byte(request))
-	if err != nil {
+	if errors.Is(err, nats.ErrNoResponders) && s.jetStream != nil {
+		return s.byMajority().get(ctx, request)
+	} else if err != nil {
 		return stored{}, err
 	}
 	if status := reply.Header.Get("Status"); status == "404" {

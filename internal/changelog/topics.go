@@ -1,7 +1,9 @@
 package changelog
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/nats-io/nats.go"
 )
@@ -11,15 +13,34 @@ import (
 type Topics struct {
 	conn   *nats.Conn
 	prefix string
+	stop   context.CancelFunc
 }
 
 // Topics connects in the background, and reconnects until Close.
 func (l *Log) Topics(name string) (*Topics, error) {
-	conn, err := nats.Connect(l.config.URLs, append(l.options("levada-"+name), nats.NoEcho(), nats.RetryOnFailedConnect(true))...)
+	l.failover.begin()
+	server, _ := l.failover.best()
+	conn, err := nats.Connect(server.url, append(l.options("levada-"+name), nats.NoEcho(), nats.RetryOnFailedConnect(true))...)
 	if err != nil {
 		return nil, fmt.Errorf("log: %w", err)
 	}
-	return &Topics{conn, "levada.peer." + name + "."}, nil
+	running, stop := context.WithCancel(l.failover.running)
+	t := &Topics{conn, "levada.peer." + name + ".", stop}
+	go t.follow(running, l.failover, server)
+	return t, nil
+}
+
+// follow keeps the connection with the server that brings the live batches. One that is cut off from the others still
+// answers pings, whereas all servers that hear the tailer hear each other.
+func (t *Topics) follow(ctx context.Context, batches *failover, server *serverConn) {
+	const lookGap = 500 * time.Millisecond
+	for sleep(ctx, lookGap) {
+		best, heard := batches.best()
+		if best != server && (heard || !server.up.Load()) && t.conn.SetServerPool([]string{best.url}) == nil {
+			server = best
+			_ = t.conn.ForceReconnect() // it fails only once closed
+		}
+	}
 }
 
 // Publish sends a message to the other processes that subscribe to a topic.
@@ -39,4 +60,7 @@ func (t *Topics) Subscribe(topic string, hear func(text []byte)) (stop func()) {
 }
 
 // Close ends the connection.
-func (t *Topics) Close() { t.conn.Close() }
+func (t *Topics) Close() {
+	t.stop()
+	t.conn.Close()
+}

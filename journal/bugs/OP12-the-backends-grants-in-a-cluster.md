@@ -10,4 +10,6 @@
 
 **Tests.** `TestANodeThatNeverHadTheSlotKeepsTheBackendsGrantsToo`.
 
+**What failed.** That first fix left out the second tailer, which does not ask for the slot while it reads along. The tester's script then still failed in 4 of 6 runs on a busy machine. The second tailer now looks too: `TestASecondTailerNotesGrantsThatComeWhileItReads`.
+
 **Cost.** One short connection every few seconds, for each process that waits for the slot.

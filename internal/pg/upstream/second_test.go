@@ -23,6 +23,20 @@ func (f *fixture) second() *fixture {
 	return &second
 }
 
+func TestASecondTailerNotesGrantsThatComeWhileItReads(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	other := newFixture(t, f.url, tables("t")).db
+	tail, err := other.SecondTail(f.ctx, TailOptions{})
+	f.must(err)
+	t.Cleanup(tail.Close)
+	f.exec("create function levada.claim(text) returns boolean return true", "grant execute on function levada.claim to pg_monitor")
+	f.await("it knows the role", func() bool {
+		known := other.past.backends.Load()
+		return known != nil && len(known.roles) == 1
+	})
+}
+
 func TestSecondTailGivesTheSameCommitsAndOutlivesTheFirst(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))

@@ -200,7 +200,11 @@ func (t *Tail) run() {
 		t.poller = &ddlPoller{conn: t.guard.barriers.conn, guard: t.guard, gathered: make(chan *segment, 1)}
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
-	group.Go(func() { t.fail(t.guard.watch(t.running, t.recordConfirmed)) })
+	also := t.recordConfirmed
+	if t.second { // which is the likeliest to get the slot after a restore
+		also = func(ctx context.Context, _ *pgx.Conn) error { t.db.keepBackendsAside(ctx); return nil }
+	}
+	group.Go(func() { t.fail(t.guard.watch(t.running, also)) })
 	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())
@@ -230,7 +234,7 @@ func (t *Tail) report() error {
 // recordConfirmed notes in Postgres how far the slot is about to be confirmed, for whyLost.
 func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	confirmed := t.confirmed.Load()
-	if t.second || confirmed <= max(t.start, t.recorded.Load()) {
+	if confirmed <= max(t.start, t.recorded.Load()) {
 		return nil
 	}
 	_, err := conn.Exec(ctx, "select setval('levada.confirmed', greatest(last_value, $1)) from levada.confirmed", confirmed)
