@@ -12,7 +12,7 @@
 
 **Test.** `TestADatabaseTakesUpNoTableWhoseColumnsNobodyHasNamed`. `make upgrade` uses a file without lists and no flag, and so shows that an existing installation goes on.
 
-**Cost.** A hand-written file without lists no longer starts on a new database. That includes most of the testers' scripts for other bugs, which now need the variable; this bug's own script must run without it.
+**Cost.** A hand-written file without lists no longer starts on a new database. That includes most of the testers' scripts for other bugs, which now need `LEVADA_BIN=$PWD/scripts/all-columns.sh`.
 
 **What was rejected.**
 - Writing the lists into the file at the first start. On a developer's new database that would list the secret, and the next deployment would then sync it in production.
