@@ -14,8 +14,10 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
-	f := newFixture(t)
+const banOfPersonOne = "INSERT INTO notice (id, author) VALUES (9, 1)"
+
+// commitAfterBan claims a mutator, bans its user, and commits. It returns the claim's statements too.
+func commitAfterBan(t *testing.T, f *fixture, isolation string) (string, error) {
 	banning := testSchema.With(testSchema.Tables, json.RawMessage(
 		strings.Replace(testRules, `"notice": {`, `"notice": {"session": {"unless": ["author", "=", {"auth": "sub"}]}, `, 1)))
 	f.exec("DELETE FROM notice")
@@ -23,17 +25,24 @@ func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const ban = "INSERT INTO notice (id, author) VALUES (9, 1)"
-	claim := fmt.Sprintf("BEGIN; SELECT levada.claim('%s');", ticket{Client: "a", Issued: time.Now(), ID: 1, Session: call})
+	claim := fmt.Sprintf("BEGIN ISOLATION LEVEL %s; SELECT levada.claim('%s');", isolation,
+		ticket{Client: "a", Issued: time.Now(), ID: 1, Session: call})
 	backend := pgtest.Connect(t, f.url)
 	if _, err := backend.Exec(t.Context(), claim); err != nil {
 		t.Fatal(err)
 	}
-	f.exec(ban)
-	if _, err := backend.Exec(t.Context(), "COMMIT"); err == nil || !strings.Contains(err.Error(), "has ended") {
+	f.exec(banOfPersonOne)
+	_, err = backend.Exec(t.Context(), "COMMIT")
+	return claim, err
+}
+
+func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
+	f := newFixture(t)
+	claim, err := commitAfterBan(t, f, "READ COMMITTED")
+	if err == nil || !strings.Contains(err.Error(), "has ended") {
 		t.Errorf("a commit after the ban gives %v", err)
 	}
-	f.exec("DELETE FROM notice; " + claim + ban + "; COMMIT")
+	f.exec("DELETE FROM notice; " + claim + banOfPersonOne + "; COMMIT")
 	f.want("SELECT last FROM levada.ledger", "1")
 }
 

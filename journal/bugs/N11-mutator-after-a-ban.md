@@ -14,3 +14,6 @@
 **Cost.** One more query for each mutator under such a rule, and up to two more connections for each backend.
 
 **Turned down.** Always locking the tables would make every sign-in and sign-out wait for all mutators. A trigger on the app's table needs its owner's rights.
+
+**What stays open.** A backend in another language that runs under a snapshot and does not ask: internal/write/known_n11_test.go. No query of such a transaction can see the ban.
+A lock in `levada.claim` comes after the snapshot, so it would miss a ban in between. Refusing a commit that has no proof of a second look would stop every mutator of the released `@levada/server` under such a rule.
