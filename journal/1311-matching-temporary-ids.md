@@ -16,3 +16,7 @@ Rows that the device cannot tell apart are interchangeable. After a read, the te
 
 **Other backends.** `levada.vet_ids` believes the order of a backend that does not match only if the counts agree, and the table has one row or the device had read nothing.
 A write that an earlier release stored takes its guess from its first replay. One from an earlier client is still matched by position.
+
+**Copied values.** A payment that copied another bill's amount passed for the one that the device had shown. So the backend also looks at what it has read: a row without text from the arguments must agree in each number or time that it shares with a read row.
+That does not hold for its parent's values, such as a price, or for a column that the mutator changes, such as a counter. This only ever takes a match away.
+A computed value stays open (packages/server/test/n20.known.ts), since `bill.amount + 1` makes another row and `last.number + 1` the same one, by the same reads and writes.

@@ -13,3 +13,4 @@
 **Cost.** A slow mutator can keep losing to faster neighbours for as long as they write.
 
 **Turned down.** Going back to `repeatable read` would bring back WR5's wrong answers.
+[1410](../1410-a-lock-that-comes-after-the-snapshot.md) has the other designs, and why each fails.

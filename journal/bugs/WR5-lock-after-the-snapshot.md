@@ -14,3 +14,4 @@ That protects it from other such mutators. Against other writers, and for a lock
 **Cost.** A mutator with `LOCK` runs twice for each write. One with other locks runs twice for its first write, and may meet more conflicts.
 
 **Turned down.** Running such a mutator at `read committed` would lose updates of the rows that it reads and does not lock. An advisory lock of the session could come before the snapshot, but a cancel would leave it on a pooled connection.
+[1410](../1410-a-lock-that-comes-after-the-snapshot.md) has the other designs, and why each fails.

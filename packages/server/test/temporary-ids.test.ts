@@ -55,3 +55,48 @@ test("a row keeps its temporary id in a replay that inserts in another order", a
   expect(await Promise.all(removals)).toMatchObject([{ status: "saved" }, { code: "missing_id" }]);
   expect(await rig.saved("SELECT title FROM task ORDER BY 1")).toEqual(["new", "other", "precious"]);
 });
+
+test("a delete by a temporary id reaches no row whose numbers and times were copied from another row than the shown one's", async () => {
+  const ddl = `CREATE TABLE payment (id serial PRIMARY KEY, amount int, due date);
+    CREATE TABLE bill (id int PRIMARY KEY, amount int, due date); INSERT INTO bill VALUES (1, 10, '2026-01-01')`;
+  const { rig, q, connect } = await startWorldWithBackend(ddl, ["payment", "bill"], {
+    async payAll(tx): Promise<number[]> {
+      const bills: any[] = await tx.read(q.bill);
+      return Promise.all(bills.map(({ amount, due }) => tx.insert("payment", { amount, due })));
+    },
+  });
+  const client = connect();
+  await client.preload(q.bill).complete;
+  client.setOffline(true);
+  const [id] = await client.mutate.payAll().guess;
+  const removal = client.delete("payment", { id });
+  await rig.sql("DELETE FROM bill; INSERT INTO bill VALUES (2, 500, '2026-02-01')");
+  client.setOffline(false);
+  expect((await removal.outcome).status, "another bill's payment was deleted").not.toBe("saved");
+  await expect.poll(() => rig.saved("SELECT amount::text FROM payment")).toEqual(["500"]);
+});
+
+test("a row without a title is found although its time, its numbers and its parent's price differ", async () => {
+  const ddl = `CREATE TABLE product (id int PRIMARY KEY, price int); INSERT INTO product VALUES (4, 10);
+    CREATE TABLE counter (id int PRIMARY KEY, next int); INSERT INTO counter VALUES (1, 100);
+    CREATE TABLE line (id serial PRIMARY KEY, product_id int REFERENCES product, price int, number int, place int, at float8)`;
+  const { rig, q, connect } = await startWorldWithBackend(ddl, ["product", "counter", "line"], {
+    async add(tx): Promise<number> {
+      const [{ price }, { next }, lines]: any[] = await Promise.all(
+        [q.product.one(), q.counter.one(), q.line].map((query) => tx.read(query)),
+      );
+      await tx.update("counter", { id: 1, next: next + 1 });
+      return tx.insert("line", { product_id: 4, price, number: next, place: lines.length, at: performance.now() });
+    },
+  });
+  const client = connect();
+  for (const query of [q.product, q.counter, q.line]) await client.preload(query).complete;
+  client.setOffline(true);
+  const removal = client.delete("line", { id: await client.mutate.add().guess });
+  await rig.sql(
+    "UPDATE product SET price = 11; UPDATE counter SET next = 101; INSERT INTO line VALUES (DEFAULT, 4, 11, 100, 0)",
+  );
+  client.setOffline(false);
+  expect((await removal.outcome).status).toBe("saved");
+  expect(await rig.saved("SELECT number::text FROM line")).toEqual(["100"]);
+});
