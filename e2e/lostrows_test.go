@@ -243,6 +243,10 @@ func TestAWriteFromBeforeALossyFailoverReachesOnlyTheRowsThatTheStandbyHad(t *te
 
 func TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted(t *testing.T) {
 	t.Parallel()
+	editTheLatestRowAcrossRestarts(t, func(w *world) { w.must(w.Nodes[0].Stop()) })
+}
+
+func editTheLatestRowAcrossRestarts(t *testing.T, endNode func(*world)) {
 	w, _ := startLibrary(t)
 	var online atomic.Bool
 	u := w.connectWhile(1, &online)
@@ -259,7 +263,7 @@ func TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted(t *testing.T) 
 		id := w.value("SELECT max(id) FROM book")
 		u.await("it has the row", func(s *client.Snapshot) bool { return len(s.Results[shown.ID()].Rows) > round })
 		online.Store(false)
-		w.must(w.Nodes[0].Stop())
+		endNode(w)
 		w.exec("DELETE FROM levada.mark WHERE age(xmin) < (SELECT min(age(xmin)) FROM book)") // as if it had stopped at once
 		queued := u.write(client.Update("book", client.Values{"id": id, "title": "edited"}))
 		restart(stop)
@@ -320,11 +324,16 @@ func TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks(t *testing.T) {
 
 func TestAWriteToATableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) {
 	t.Parallel()
+	restoreWithoutAWrittenTable(t, "shelf", inPlace)
+}
+
+func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
 	w, run := startLibrary(t)
 	var online atomic.Bool
 	u := w.connectWhile(1, &online)
 	u.complete(books, nil)
 	run(`pg_dump -Fc -f dump "$APP" -T 'shelf*'`)
+	w.exec("CREATE TABLE IF NOT EXISTS " + table + " (n int)")
 
 	// The write commits only once its node is dead, so its client does not hear of that.
 	w.exec(`CREATE SCHEMA slow; CREATE FUNCTION slow.down() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
@@ -334,19 +343,19 @@ func TestAWriteToATableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) {
 	w.must(err)
 	_, err = gate.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(7)")
 	w.must(err)
-	write := u.runSQL("INSERT INTO shelf DEFAULT VALUES", 0)
+	write := u.runSQL("INSERT INTO "+table+" DEFAULT VALUES", 0)
 	w.until("the write is at its commit", func() bool {
 		return w.value("SELECT count(*) FROM pg_locks WHERE (locktype, objid, granted) = ('advisory', 7, false)") == "1"
 	})
 	w.Nodes[0].Pause()
 	w.must(gate.Rollback(w.ctx()))
-	w.until("it has committed", func() bool { return w.value("SELECT count(*) FROM shelf") == "1" })
+	w.until("it has committed", func() bool { return w.value("SELECT count(*) FROM "+table) == "1" })
 	w.Nodes[0].Kill()
 
-	run(inPlace)
+	run(restore)
 	w.resume("--wait=0")
 	w.restart(w.Nodes[0])
-	if err := write.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) || w.value("SELECT count(*) FROM shelf") != "1" {
-		t.Errorf("its outcome is %v, and there are %s rows", err, w.value("SELECT count(*) FROM shelf"))
+	if err := write.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) || w.value("SELECT count(*) FROM "+table) != "1" {
+		t.Errorf("its outcome is %v, and there are %s rows", err, w.value("SELECT count(*) FROM "+table))
 	}
 }

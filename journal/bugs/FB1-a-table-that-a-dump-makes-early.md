@@ -10,4 +10,4 @@
 
 **Tests.** `TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks`.
 
-**Cost.** If the restore leaves that schema in place, as with an earlier release's dump, such a table is not noticed when it really has stayed.
+**Cost.** If the restore leaves that schema in place, as with an earlier release's dump, such a table is not noticed when it really has stayed: e2e/known_fb1_test.go.

@@ -10,6 +10,6 @@
 
 **Tests.** `TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted`.
 
-**Cost.** One statement when a tailer or a node starts. A version that a killed node had delivered and not yet stored can still count as lost.
+**Cost.** One statement when a tailer or a node starts. A version that a killed node had delivered and not yet stored can still count as lost: e2e/known_fb9_test.go.
 
 **What failed.** The log alone was not enough: after a clean stop, its last version was still behind the client's.
