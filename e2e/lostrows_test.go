@@ -332,7 +332,7 @@ func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
 	var online atomic.Bool
 	u := w.connectWhile(1, &online)
 	u.complete(books, nil)
-	run(`pg_dump -Fc -f dump "$APP" -T 'shelf*'`)
+	run(`pg_dump -Fc -f dump "$APP" -T '` + table + "*'")
 	w.exec("CREATE TABLE IF NOT EXISTS " + table + " (n int)")
 
 	// The write commits only once its node is dead, so its client does not hear of that.

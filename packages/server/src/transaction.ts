@@ -304,7 +304,7 @@ export class PostgresTransaction implements Transaction<Schema> {
 
   async #send({ kind, name }: Command, origin: Origin, send: () => Promise<QueryResult>): Promise<QueryResult> {
     if (kind === "other") this.#savepoints.ran(origin);
-    if (kind === "release" && !this.#savepoints.mayRelease(name, origin)) return noResult;
+    if (kind === "release" && !this.#session.lastError && !this.#savepoints.mayRelease(name, origin)) return noResult;
     const result = await send();
     if (kind === "savepoint") origin.after = this.#savepoints.add(name, origin, this.#ids.length);
     if (kind === "release") this.#savepoints.release(name);

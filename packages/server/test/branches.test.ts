@@ -13,3 +13,13 @@ test.each([true, false])("branches that each make a savepoint are all saved (in 
   });
   expect([await post(), (await pool.query("TABLE part")).rowCount]).toEqual(["done", 6]);
 });
+
+test("a savepoint whose release has failed can be rolled back to", async () => {
+  const { post } = await startBackend("SELECT", async (tx) => {
+    for (const text of ["SAVEPOINT s", "SELECT 1 / 0", "RELEASE s", "ROLLBACK TO s"])
+      await poolOf(tx)
+        .query(text)
+        .catch(() => {});
+  });
+  expect(await post()).toBe("done");
+});
