@@ -49,6 +49,7 @@ type Hello struct {
 	Client   string   `json:"client,omitempty"`
 	Schema   string   `json:"schema,omitempty"`
 	Position Position `json:"position,omitzero"`
+	Line     string   `json:"line,omitempty"` // of the last patch
 	Held     *Held    `json:"held,omitempty"`
 	Content  Content  `json:"content,omitempty"` // in place of Held; with neither, the replica is reset
 	Settled  uint64   `json:"settled,omitempty"`

@@ -77,6 +77,7 @@ type Follower struct {
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
 
 	history  atomic.Pointer[History]
+	runs     sync.Map // has the History.ID of each run of Postgres in the database's past
 	outdated atomic.Pointer[finding]
 
 	version, applied, postgresCopies, checkpoints, gaps, repairs, postgresScans, postgresRows atomic.Int64
@@ -144,6 +145,12 @@ type History struct {
 	Ledger uint32
 	// Line is the upstream.Line of the copy, as clients are told it.
 	Line string
+}
+
+// KnowsRun reports whether a History.ID is known to be of the database that the node follows.
+func (f *Follower) KnowsRun(id uint64) bool {
+	_, known := f.runs.Load(id)
+	return known
 }
 
 // History returns the copy's. It changes before the Sink gets the first tick that it is about.

@@ -79,6 +79,10 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			return identify(ctx) // a restore may have come during the wait for an epoch
 		})
 		if err != nil || identity.Ledger == before.Ledger && bytes.Equal(identity.Secret, before.Secret) {
+			f.runs.Clear()
+			for _, run := range identity.Runs {
+				f.runs.Store(run, nil)
+			}
 			return current, err
 		}
 	}

@@ -132,6 +132,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	t.known = t.reader.History()
 	if line := (upstream.Line{History: t.known, Cut: t.current.cut}); line != t.line {
 		t.line, t.lineName = line, line.String()
+		t.runs.Store(t.known, nil)
 	}
 	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName})
 	tick, err := t.apply(transactions)

@@ -293,7 +293,7 @@ func (n *Node) openGateway() error {
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
 		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, PeersBusy: n.othersBusy.Load, Outage: n.inOutage,
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
-		History: n.follower.History, ConfirmEpoch: n.db.ConfirmEpoch, ResendFrom: n.writer.ResendFrom,
+		History: n.follower.History, KnowsRun: n.follower.KnowsRun, ConfirmEpoch: n.db.ConfirmEpoch, ResendFrom: n.writer.ResendFrom,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

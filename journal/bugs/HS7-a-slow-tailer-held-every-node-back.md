@@ -12,4 +12,5 @@
 
 **Cost.** Two pings a second.
 
-**What is left.** The slot stays with the slow machine, and keeps WAL meanwhile. With awaited standbys, a migration waits for that machine.
+**A second cause.** With awaited standbys, a migration waited for a row of `levada.revision` that only the slot's holder wrote. The second now writes it too, unless the slot is being replaced (`TestTheSecondTailerPassesAMigrationAloneBesideAStandby`).
+The slot stays with the slow machine, and keeps WAL until that catches up.

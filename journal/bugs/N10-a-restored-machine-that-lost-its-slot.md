@@ -14,4 +14,7 @@
 
 **What failed.** The first version stopped all sync after a failover, since an unlogged sequence can be unusable on a promoted standby. The second used `levada.vouched`, which has the start of the last commit and not its end, and so saw forks where there were none.
 
-**What is left.** If the log is lost too, and every tailer has restarted, no tailer knows the later version.
+**If no tailer knows the later version,** as when the log is lost too, the node's copy must show it. Each new slot records the versions that lie between the last delivery and its start.
+A copy at one of those ends the epoch (`TestACopyWithACommitThatNoTailerRemembersIsNotRepaired`). A copy beyond them is replaced.
+
+**What is left.** By reasoning, a node is still repaired if it stays away until the restored Postgres has delivered past its version, and has then lost another slot.

@@ -16,3 +16,10 @@ A node with an empty folder could also read its first copy from the former prima
 
 **What failed.** An independent tester of the fix found that a plain restart stopped sync, if a synchronous standby had once left a dead connection or been given a slot.
 Such a standby now counts as back when its name is connected, unless its own slot is still there and idle (`TestASynchronousStandbyThatIsConnectedIsNotMissingWhateverItWasBefore`).
+
+**An old primary that was never stopped** also took clients back from the new one, since its remaining standby confirmed its commits. A hello now names the run of Postgres that brought the client's last patch.
+If that run is not in this database's past, or the client's version is beyond its WAL, the client waits while a synchronous standby is away
+(`TestAClientOfAnotherServerWaitsWhileAStandbyMayHaveBeenPromoted`, `TestAFormerPrimaryThatRunsOnWithAQuorumConfirmsNoEpoch`). Clients of this database's earlier epochs do not wait.
+
+**Why the rest cannot be fixed.** Take a node that is cut off together with the old primary and b. Whether a is down or has been promoted, that node gets exactly the same messages.
+The manual promises that sync goes on in the first case, which is what `ANY 1` is for. So it goes on in the second too. Only stopping the old primary tells the two apart.

@@ -12,4 +12,5 @@
 
 **Cost.** Under such a role, a real replica without a slot, which is away and was never listed, stops being awaited when a namesake reconnects. Nothing had been delivered while it was connected.
 
-**What is left.** If `levada standbys` is run between the broken handshake and the standby's return, the operator must still answer.
+**If it was listed while away,** it may be promoted only once it has caught up again. So it is dropped as well, provided that a tailer has watched ever since, and no further connection of that name has ended without a slot
+(`TestABrokenHandshakeThatWasListedNeedsNoWordUnlessItsNameHasFollowedSince`). Otherwise this role sees just what it would of a real replica that the operator may promote, so it has to ask.

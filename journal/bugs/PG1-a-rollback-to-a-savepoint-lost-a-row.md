@@ -6,10 +6,8 @@
 
 **Cause.** Postgres left the row out when it streamed the open transaction, which the tester showed without Levada. We believe that it discards the pending snapshot of the catalog together with the undone rows.
 
-**Fix.** Levada asks only for committed transactions ([1300](../1300-reading-only-committed-transactions.md)). The upgrade starts a new epoch, so every copy is read from Postgres again. An earlier release's tailer can hold the slot in that epoch. The next tailer of this release then ends the epoch, if Postgres's statistics show that the slot has streamed.
+**Fix.** Levada asks only for committed transactions ([1300](../1300-reading-only-committed-transactions.md)). The upgrade starts a new epoch, so every copy is read from Postgres again. [No earlier release's tailer may read in that epoch](PG1-an-earlier-tailer-read-the-slot.md).
 
-**Tests.** `TestARollbackToASavepointBesideAMigrationLosesNothing` and `TestAnEpochEndsIfAnEarlierReleaseHasReadOpenTransactionsInIt`.
+**Tests.** `TestARollbackToASavepointBesideAMigrationLosesNothing`.
 
 **Cost.** Later commits wait behind every large transaction. [1300](../1300-reading-only-committed-transactions.md) has the figures.
-
-**What is left.** During a rolling upgrade, an earlier release's second tailer still streams, and nodes take its batches if the first tailer is late.

@@ -393,8 +393,9 @@ func TestABrokenHandshakeIsForgottenWhenItsStandbyGetsThroughUnlessItWasListed(t
 	p.leave(p.connect("walreceiver"))
 	_, err := Survey(p.Context(), p.role, false, true)
 	p.must(err)
+	p.leave(p.connect("walreceiver"))
 	p.standby("walreceiver", "spare")
-	p.want("name:walreceiver 0/1? spare 1/1")
+	p.want("name:walreceiver 0/2? spare 1/1")
 }
 
 func TestASynchronousStandbyThatIsConnectedIsNotMissingWhateverItWasBefore(t *testing.T) {

@@ -42,7 +42,7 @@ type sighting struct {
 	Presumed    bool     `json:"presumed"`    // nobody could see what it was, so it may yet prove to be no standby
 	Connections []string `json:"connections"` // those still open that are accounted for; nil if Servers covers all now open
 	IdleAt      uint64   `json:"idle_at"`     // where a slot without Servers stands, while nobody uses it; or see seeName
-	Called      string   `json:"called"`      // the application_name of the slot's last user, if one has been seen
+	Called      string   `json:"called"`      // the application_name of the slot's last user, if one has been seen; or see retried
 }
 
 // look is all that one query finds.
@@ -125,9 +125,10 @@ func (l *look) sightings() map[ID]sighting {
 }
 
 // retried reports whether connections that showed nothing have all gone, and the next of their name has taken a slot, as
-// after handshakes that broke. Nobody may promote what they came from: levada standbys has never listed it.
+// after handshakes that broke. Nobody may promote what they came from: levada standbys has never listed it, or, if it is
+// Called anything, a tailer has seen that it has not caught up since.
 func (l *look) retried(name sighting) bool {
-	return name.Presumed && len(name.Connections) == 0 && slices.ContainsFunc(l.Senders, func(s sender) bool {
+	return (name.Presumed || name.Called != "") && len(name.Connections) == 0 && slices.ContainsFunc(l.Senders, func(s sender) bool {
 		return s.Name == name.Name && s.Slot != "" && !slices.Contains(l.recorded()[ID{s.Slot, true}].Connections, s.Connection)
 	})
 }
@@ -189,6 +190,12 @@ func (l *look) seeName(was sighting, senders []sender, said int) sighting {
 		if disproved && (s.Slot != "" || s.Kind == backup) && now.Servers > said {
 			now.Servers--
 		}
+	}
+	hasEnded := func(connection string) bool {
+		return !slices.ContainsFunc(l.Senders, func(s sender) bool { return s.Connection == connection })
+	}
+	if said == 0 && l.Watched && l.Blind && !slices.ContainsFunc(was.Connections, hasEnded) {
+		now.Called = was.Called
 	}
 	living := len(now.Connections)
 	if said > 0 && living > max(was.Servers, said) {

@@ -69,7 +69,8 @@ func Survey(ctx context.Context, conn *pgx.Conn, mayLose, record bool) (*Standby
 	}
 	if installed && record && err == nil { // the operator may now rely on whatever is listed
 		err = change(ctx, conn, func() error {
-			_, err := conn.Exec(ctx, "update levada.replica set presumed = false where presumed and not slot")
+			_, err := conn.Exec(ctx, `update levada.replica set presumed = false, called = case when connections = '{}' then name else '' end
+				where (presumed or called <> '') and not slot`)
 			return err
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -45,6 +46,7 @@ var sessionSettings = settings{
 	"constraint_exclusion":                "off", // or planning would parse the functions of a partition's checks
 	"exit_on_error":                       "off", // Levada's functions raise and catch errors
 	"jit":                                 "off",
+	"levada.release":                      strconv.Itoa(installVersion), // for levada.refuse_earlier_tailer
 }
 
 // liftTransactionTimeout does for one more setting what sessionSettings does. Postgres before 17 would refuse its name at

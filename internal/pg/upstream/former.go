@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -41,6 +42,9 @@ func (db *DB) doubtPrimary(ctx context.Context, conn *pgx.Conn) ([]Need, error) 
 		"at it, and stop this server. Otherwise bring it back, or forget it"}}, nil
 }
 
+// ErrStandbyAway is ConfirmEpoch's error if all is well, but for a synchronous standby that may have been promoted.
+var ErrStandbyAway = errors.New("this may be a former primary, since a synchronous standby is away")
+
 // ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
 //
 // A client is taken back on that word, so it must not be a former primary's. It is given only once a tailer has followed
@@ -65,7 +69,14 @@ func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, er
 	if err != nil {
 		return 0, err
 	}
-	return e.walEnd, awaitUnlessMoved(ctx, db, control.conn, e.history, position)
+	if err := awaitUnlessMoved(ctx, db, control.conn, e.history, position); err != nil {
+		return 0, err
+	}
+	standbys, err := failover.Read(ctx, control.conn, db.FailoverMayLoseWrites)
+	if missing, command := standbys.Missing(); missing != "" {
+		err = fmt.Errorf("%w (%s): if that was promoted, stop this server; otherwise bring it back, or run %s", ErrStandbyAway, missing, command)
+	}
+	return e.walEnd, err
 }
 
 // dropLeftSlots keeps dropping the slot that a former primary still has as a standby, wherever the URL leads to one. That

@@ -84,10 +84,20 @@ func (c *slotClaim) renewSlot(ctx context.Context, e *epochRow, id string, branc
 			insert into levada.mark select -1, $2, horizon, history from levada.mark where $2 > 0::int8
 			order by position desc limit 1 `+replaceMarkSQL+`)
 		update levada.epoch set began = '0/0'::pg_lsn + start, timeline = $3, id = $4,
-			parent = case id when $4 then parent else id end, parent_schema = case id when $4 then parent_schema else $5 end
-		from slot`, next.text(), branch, e.nowTimeline, id, was.Number)
+			parent = case id when $4 then parent else id end, parent_schema = case id when $4 then parent_schema else $5 end,
+			skipped = skipped + `+skippedSQL+`
+		from slot`, next.text(), branch, e.nowTimeline, id, was.Number, c.options.seen(e.ID))
 	return "", err
 }
+
+// skippedSQL gives the versions from the last delivery of this run up to the new slot's start. A copy that has one is from
+// a history that was lost when the machine was restored with its memory. A second tailer that we have heard, as $6 shows,
+// may yet deliver some.
+const skippedSQL = `coalesce((
+	select int8multirange(int8range(least(greatest(max(position), (select last_value from levada.delivered)), start), start, '()'))
+	from levada.mark where history = ` + HistorySQL + ` and timeline = $3
+		and not ($6 > 0::int8 and exists (select from pg_replication_slots where slot_name = ` + secondNameSQL + `))
+	having count(*) > 0), '{}')`
 
 // commonPast looks for proof that Postgres has every commit that was delivered. After a failover it also returns where
 // the new timeline branched off.
@@ -209,7 +219,7 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 	var revisions [][]byte
 	// Once Postgres is known to have the copy's version, the marks of its earlier runs hold for the copy too.
 	err = conn.QueryRow(ctx, `select `+revisionsSQL+`,
-			coalesce(bool_or(history = $2 and number = -1 and position < $1), false),
+			coalesce(bool_or(history = $2 and number = -1 and position < $1), false) or (select skipped @> $1::int8 from levada.epoch),
 			coalesce(bool_or(history = $2 and position >= $1), false),
 			coalesce(max(horizon::text::int8) filter (where position <= $1
 				and horizon::text::int8 > `+oldestHorizonSQL+`), 0)

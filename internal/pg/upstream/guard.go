@@ -236,7 +236,7 @@ func (g *guard) checkTriggers(ctx context.Context, xid uint32) error {
 // It also moves levada.delivered past the commits that this lets through.
 func (g *guard) askForTriggers(batch *pgx.Batch, unchanged *bool) {
 	batch.Queue(`select pg_snapshot_xmax(now)::xid, array(select pg_snapshot_xip(now)::xid),
-			coalesce((select footing->'enabled' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
+			coalesce((select footing->'triggers' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
 				from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
 		from pg_current_snapshot() now, levada.note_delivery()`, g.epoch.ID).QueryRow(func(r pgx.Row) error {
 		var now snapshot

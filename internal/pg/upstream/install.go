@@ -88,10 +88,11 @@ const lockForUpgradeSQL = `
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
-	Database string // a log or a data folder made under another name belongs to another database
-	Secret   []byte // 32 random bytes, which sign client ids
-	Ledger   uint32 // as LedgerSQL, so a dump's restore does change this
-	Cut      uint64 // the latest in levada.cut
+	Database string   // a log or a data folder made under another name belongs to another database
+	Secret   []byte   // 32 random bytes, which sign client ids
+	Ledger   uint32   // as LedgerSQL, so a dump's restore does change this
+	Cut      uint64   // the latest in levada.cut
+	Runs     []uint64 // of Postgres, as HistorySQL, in which this database has been followed
 
 	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
 	// to check its rules against. Otherwise Differs says whether the stored configuration is another.

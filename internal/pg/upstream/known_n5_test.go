@@ -11,7 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
-func TestAFormerPrimaryThatRunsOnWithAQuorumConfirmsNoEpoch(t *testing.T) {
+func TestAFormerPrimaryThatRunsOnWithAQuorumDeliversNothing(t *testing.T) {
 	f, old := followServer(t, localpg.Options{})
 	next := pgtest.Standby(t, old, "a", localpg.Options{})
 	pgtest.Standby(t, old, "b", localpg.Options{})
@@ -20,7 +20,10 @@ func TestAFormerPrimaryThatRunsOnWithAQuorumConfirmsNoEpoch(t *testing.T) {
 	f.must(next.Promote(f.ctx))
 	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 	defer cancel()
-	if _, err := f.db.ConfirmEpoch(ctx, f.tail.Epoch().ID); err == nil {
-		t.Error("the former primary is believed")
+	promoted := ask[uint64](f, "select pg_current_wal_insert_lsn() - '0/0'")
+	for tx, err := f.tail.Next(ctx); err == nil; tx, err = f.tail.Next(ctx) {
+		if tx.Version > promoted {
+			t.Fatal("the former primary is believed")
+		}
 	}
 }

@@ -54,8 +54,9 @@ func (in *Installation) identify(ctx context.Context, conn *pgx.Conn) (Identity,
 	}
 	id, err := readIdentity(ctx, conn)
 	if err == nil {
-		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+", (select coalesce(max(at), 0) from levada.cut) from levada.meta").
-			Scan(&id.Secret, &id.Ledger, &id.Cut)
+		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+", (select coalesce(max(at), 0) from levada.cut), "+
+			"array(select history from levada.cut where history is not null) from levada.meta").
+			Scan(&id.Secret, &id.Ledger, &id.Cut, &id.Runs)
 	}
 	return id, err
 }

@@ -103,12 +103,13 @@ func (t *Tail) recallState(ctx context.Context, conn *pgx.Conn) error {
 // standby's slot that lags.
 func (t *Tail) recordState(c commit) error {
 	was := t.state.Swap(c.state)
-	if t.second {
-		return t.awaitRevision(c.version)
+	if t.second && !t.guard.standbys.Load().Awaited() {
+		return nil
 	}
-	if c.state.Number != was.Number {
+	if c.state.Number != was.Number && !t.second {
 		t.db.log.Info("following a migration", "schema", c.state.Number, "version", c.version)
 	}
+	// Once the slot is being replaced, the next state follows from the rows so far, and a second Tail may add none.
 	_, err := t.guard.barriers.conn.Exec(t.running, `
 		with forgotten as (
 			delete from levada.revision where version < (
@@ -117,8 +118,8 @@ func (t *Tail) recordState(c commit) error {
 					where slot_name = `+slotNameSQL+` and version <= restart_lsn - '0/0' order by version desc offset 31 limit 1))),
 		passed as (delete from levada.late where noted < (select min(version) from levada.revision))
 		insert into levada.revision (version, state, partial)
-		select $1, $2, true from levada.epoch where id = $3 for share on conflict do nothing`,
-		c.version, c.state.textAfter(was), t.epoch.ID)
+		select $1, $2, true from levada.epoch where id = $3 and began - '0/0' = $4 for share on conflict do nothing`,
+		c.version, c.state.textAfter(was), t.epoch.ID, t.epoch.began)
 	if err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (t *Tail) recordState(c commit) error {
 }
 
 // awaitRevision returns once a failover could not lose the row of a version, without which no copy of that version could be
-// repaired. Only the slot's holder writes it.
+// repaired. Whichever Tail comes first writes it.
 func (t *Tail) awaitRevision(version uint64) error {
 	for ; t.guard.standbys.Load().Awaited(); time.Sleep(secondPause) {
 		var written bool

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
@@ -46,13 +47,24 @@ func TestASavepointForEachRowIsDecodedInPostgresOwnMemory(t *testing.T) {
 	}
 }
 
-func TestAnEpochEndsIfAnEarlierReleaseHasReadOpenTransactionsInIt(t *testing.T) {
+func TestAnEarlierReleaseNeitherTakesTheSlotNorDeliversAsTheSecond(t *testing.T) {
 	t.Parallel()
 	f, _ := followServer(t, localpg.Options{})
-	f.tail.Close()
+	second := f.second()
+	f.exec("update levada.meta set version = version + 1", "insert into t values (3)")
+	wantRefusal := func(err error) {
+		if err == nil || !strings.Contains(err.Error(), "a later release") {
+			t.Fatalf("it ended with %v", err)
+		}
+	}
+	for _, tail := range []*Tail{f.tail, second.tail} {
+		_, err := tail.Next(f.ctx)
+		for err == nil {
+			_, err = tail.Next(f.ctx)
+		}
+		wantRefusal(err)
+	}
 	f.awaitSQL("not bool_or(active) from pg_replication_slots")
-	f.exec("insert into t select generate_series(10, 5000)", "set logical_decoding_work_mem = '64kB'",
-		"select from pg_logical_slot_peek_binary_changes("+slotNameSQL+
-			"::name, null, null, 'proto_version', '2', 'streaming', 'true', 'publication_names', 'levada')")
-	f.wantNewEpoch(TailOptions{})
+	_, err := f.db.Tail(f.ctx, TailOptions{})
+	wantRefusal(err)
 }

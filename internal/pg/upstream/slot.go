@@ -207,9 +207,6 @@ func (c *slotClaim) whyOver(ctx context.Context, e *epochRow) (string, error) {
 	} else if c.options.seen(e.ID) > e.walEnd {
 		return reasonForked, nil
 	}
-	if streamed, err := c.sentOpenTransactions(ctx); streamed || err != nil {
-		return "a tailer of an earlier release has read open transactions, and may have missed rows", err
-	}
 	switch loss, err := c.whyLost(ctx, e); {
 	case err != nil:
 		return "", err
@@ -230,14 +227,6 @@ const (
 	slotPositionSQL = `(select (confirmed_flush_lsn - '0/0')::bigint from pg_replication_slots
 		where slot_name = ` + slotNameSQL + `)`
 )
-
-// sentOpenTransactions reports whether the slot has been read in a way that can leave out rows; see stream.Conn.Start.
-// During an upgrade, the last release's tailers do so.
-func (c *slotClaim) sentOpenTransactions(ctx context.Context) (sent bool, err error) {
-	err = c.conn.QueryRow(ctx,
-		"select exists (select from pg_stat_replication_slots where stream_txns > 0 and slot_name = "+slotNameSQL+")").Scan(&sent)
-	return sent, err
-}
 
 // whyLost says why the slot cannot give every commit that no tailer has read, if so.
 func (c *slotClaim) whyLost(ctx context.Context, e *epochRow) (loss string, _ error) {

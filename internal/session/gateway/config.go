@@ -36,6 +36,8 @@ type Config struct {
 
 	// History returns that of the Engine's copy.
 	History func() follow.History
+	// KnowsRun is as follow.Follower.KnowsRun. If it is nil, every run is known.
+	KnowsRun func(id uint64) bool
 	// ConfirmEpoch fails unless Postgres says that this is its current epoch. No commit so far is past walEnd.
 	ConfirmEpoch func(ctx context.Context, id string) (walEnd uint64, err error)
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	timerate "golang.org/x/time/rate"
 )
 
 // epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
@@ -12,6 +13,7 @@ import (
 type epochCheck struct {
 	ask      func(ctx context.Context, epoch string) (walEnd uint64, err error)
 	patience time.Duration
+	warnings timerate.Sometimes
 
 	lock   *semaphore.Weighted // guards the rest
 	id     string
@@ -21,7 +23,9 @@ type epochCheck struct {
 }
 
 func newEpochCheck(cfg Config) *epochCheck {
-	return &epochCheck{ask: cfg.ConfirmEpoch, patience: cfg.patience.epoch, lock: semaphore.NewWeighted(1)}
+	return &epochCheck{
+		ask: cfg.ConfirmEpoch, patience: cfg.patience.epoch, warnings: timerate.Sometimes{Interval: time.Minute}, lock: semaphore.NewWeighted(1),
+	}
 }
 
 func (e *epochCheck) confirm(ctx context.Context, id string) (walEnd uint64, err error) {

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
@@ -175,7 +178,7 @@ func (c *arrival) awaitCopy(at protocol.Position) error {
 
 // reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
 // the position is in another epoch, or was lost.
-func (c *arrival) reach(at protocol.Position) (*standing, error) {
+func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 	cfg := &c.server.cfg
 	if err := c.awaitCopy(at); err != nil {
 		return nil, err
@@ -188,13 +191,20 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 		if at.Epoch == node.Epoch.ID {
 			node.rewinds = rewinds
 		}
+		// A run of Postgres that is not in this one's past may be a promoted standby's.
+		run := upstream.ParseLine(cmp.Or(line, at.History)).History
+		foreign := run != 0 && run != node.history.ID && cfg.KnowsRun != nil && !cfg.KnowsRun(run)
 		switch {
 		case !node.Ready:
 			return nil, errNotReady
-		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version:
+		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version && !foreign:
 			return node, nil
-		case at.Epoch != node.Epoch.ID:
-			if _, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID); err != nil {
+		case at.Epoch != node.Epoch.ID || at.Version <= node.Version:
+			_, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID)
+			if away := errors.Is(err, upstream.ErrStandbyAway); away && foreign {
+				c.server.epochs.warnings.Do(func() { cfg.Log.Warn("clients that have followed another Postgres server wait", "reason", err) })
+				return nil, unavailable("the client has followed another Postgres server, and this node's may be a former primary")
+			} else if err != nil && !away {
 				cfg.Log.Debug("cannot confirm the epoch", "error", err)
 				return nil, unavailable("the client is from another epoch, and this node's may be the older")
 			}
@@ -216,7 +226,7 @@ func (c *arrival) reach(at protocol.Position) (*standing, error) {
 
 // welcome waits until the node can serve the client, and then tells it so.
 func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
-	node, err := c.reach(hello.Position)
+	node, err := c.reach(hello.Position, hello.Line)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 		return err
 	}
 	defer func() { c.place.Leave(); c.place = nil }()
-	state, err := c.reach(m.Position)
+	state, err := c.reach(m.Position, m.Line)
 	if err != nil {
 		return err
 	}

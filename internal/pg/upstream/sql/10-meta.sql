@@ -52,3 +52,17 @@ insert into levada.applied (at) values (0) on conflict do nothing;
 -- A dump from before this table was made, if restored in place, brings back its rules and leaves the later time here.
 update levada.applied set at = 0 from levada.meta where version < 25;
 
+
+-- An earlier release's tailer may leave out rows, or make other schemas of the same notes. So it may neither claim the slot,
+-- which it does under slotLock, nor deliver from a copy of that. Its nodes go on following.
+create or replace function levada.refuse_earlier_tailer(delivering boolean) returns void
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  if current_setting('application_name') <> 'levada-control' then
+    return;
+  elsif coalesce(current_setting('levada.release', true)::int, 0) < (select max(version) from levada.meta) and (delivering or exists (
+    select from pg_locks where (locktype, pid) = ('advisory', pg_backend_pid()) and classid::int8 << 32 | objid::int8 = x'6c65766164610002'::int8))
+  then
+    raise 'a later release has upgraded the schema levada, so only its processes may read the slot: upgrade this one';
+  end if;
+end $$;

@@ -5,8 +5,11 @@ drop function if exists levada.runs_dump, levada.notice_restore, levada.end_rest
 
 -- Tells this database from any that is made from a dump of it.
 create or replace function levada.place() returns text
-language sql stable set search_path = pg_catalog, pg_temp
-return (select system_identifier || ' ' || oid from pg_control_system(), pg_database where datname = current_database());
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  perform levada.refuse_earlier_tailer(delivering => false); -- every release asks for the place before it touches the slot
+  return (select system_identifier || ' ' || oid from pg_control_system(), pg_database where datname = current_database());
+end $$;
 
 create table if not exists levada.seal (
   one    boolean primary key default true check (one),

@@ -5,6 +5,7 @@ create unlogged sequence if not exists levada.delivered minvalue 0;
 create or replace function levada.note_delivery() returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
+  perform levada.refuse_earlier_tailer(delivering => true);
   if not exists (select from levada.delivered) then
     drop sequence levada.delivered;
     create unlogged sequence levada.delivered minvalue 0;

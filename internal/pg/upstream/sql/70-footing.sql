@@ -1,9 +1,10 @@
--- What every note rests on: an epoch ends when this changes.
+-- What every note rests on: an epoch ends when this changes. The tailers of version 28 and before, which never call
+-- levada.note_delivery, deliver nothing while it has no key named "enabled".
 create or replace function levada.footing() returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_build_object(
   'triggered', levada.triggered(),
-  'enabled', ( -- by which transactions, since a trigger can be turned off for a migration and on again
+  'triggers', ( -- by which transactions, since a trigger can be turned off for a migration and on again
     select jsonb_agg(xmin::text order by evtname) from pg_event_trigger
     where evtname in ('levada_ddl', 'levada_start') and levada.triggered()),
   'publication', (

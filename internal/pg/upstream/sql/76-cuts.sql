@@ -126,10 +126,12 @@ begin
   where history <> now and upto is null;
 end $$;
 
--- The run whose end decides on what was seen in a history. One that this database lacks began after its backup was taken.
+-- The run whose end decides on what was seen in a history. One that this database lacks began after its backup was taken,
+-- or is that of a standby, which may have started before any run was recorded.
 create or replace function levada.run_of(seen_in bigint, known bigint) returns levada.cut
 language sql stable set search_path = pg_catalog, pg_temp as $$
-  select * from levada.cut where history = seen_in or upto is not null and at <= greatest(seen_in, known)
+  select * from levada.cut where history = seen_in or upto is not null
+    and at <= greatest(seen_in, known, (select min(at) from levada.cut where history is not null))
   order by history = seen_in desc, at desc limit 1
 $$;
 

@@ -179,6 +179,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       client: client || undefined,
       schema: held && schemaId,
       position,
+      line: state.line,
       settled: outbox.acknowledged(stored),
       former: outbox.former,
       movable: link.movable || undefined,

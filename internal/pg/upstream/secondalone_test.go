@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package upstream
 
 import (
@@ -11,6 +9,7 @@ import (
 )
 
 func TestTheSecondTailerPassesAMigrationAloneBesideAStandby(t *testing.T) {
+	t.Parallel()
 	f, primary := followServer(t, localpg.Options{})
 	pgtest.Standby(t, primary, "spare", localpg.Options{})
 	f.awaitSQL(standbyFollows)
@@ -19,10 +18,10 @@ func TestTheSecondTailerPassesAMigrationAloneBesideAStandby(t *testing.T) {
 	f.exec("create index on t (v)")
 	migrated := ask[uint64](f, "select pg_current_wal_insert_lsn() - '0/0'")
 	f.exec("insert into t values (3)")
-	for range 100 {
-		if time.Sleep(100 * time.Millisecond); second.tail.decoded.Load() > migrated {
-			return
+	for ; second.tail.decoded.Load() <= migrated; time.Sleep(10 * time.Millisecond) {
+		if f.ctx.Err() != nil {
+			t.Fatal("later commits wait for the slot's holder")
 		}
 	}
-	t.Error("later commits wait for the slot's holder")
+	f.wantSameEpoch()
 }
