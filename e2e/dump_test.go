@@ -202,7 +202,7 @@ func TestARestoreWithoutTheSchemaLevadaSyncsNoExcludedColumnUnderItsOldName(t *t
 		rows := s.Results[accounts.ID()].Rows
 		return len(rows) > 0 && rows[0].Get("id") != int64(1)
 	})
-	if code := u.Snapshot().Results[accounts.ID()].Rows[0].Get("code"); code != nil {
+	if code := u.Snapshot().Results[accounts.ID()].Rows[0].Get("code"); code != nil && code != client.Absent {
 		t.Errorf("it was sent %v", code)
 	}
 }
@@ -314,7 +314,7 @@ func TestARestoreSyncsNoColumnThatWasExcludedUntilItWasDropped(t *testing.T) {
 				rows := s.Results[accounts.ID()].Rows
 				return len(rows) > 0 && rows[0].Get("id") != int64(1)
 			})
-			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil && pin != client.Absent {
 				t.Errorf("it was sent %v", pin)
 			}
 		})
@@ -337,7 +337,7 @@ func TestARestoreSyncsNoExcludedColumnThatWasRenamedAndThenDropped(t *testing.T)
 		rows := s.Results[accounts.ID()].Rows
 		return len(rows) > 0 && rows[0].Get("id") != int64(1)
 	})
-	if code := u.Snapshot().Results[accounts.ID()].Rows[0].Get("code"); code != nil {
+	if code := u.Snapshot().Results[accounts.ID()].Rows[0].Get("code"); code != nil && code != client.Absent {
 		t.Errorf("it was sent %v", code)
 	}
 }

@@ -154,7 +154,7 @@ func TestTheLaterRulesAreNotPutInForceOverABackup(t *testing.T) {
 			u.refused(accounts, protocol.Migrating, goneBack)
 			w.apply(bank)
 			u.await("it has followed the restore", startsAt(accounts, 1))
-			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+			if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil && pin != client.Absent {
 				t.Errorf("it was sent %v", pin)
 			}
 		})
@@ -181,7 +181,7 @@ func TestALoneNodesRestartDoesNotUndoTheApplyAfterARestore(t *testing.T) {
 	u := w.connect(1, client.Options{})
 	accounts := u.open(teamAccounts, u.team())
 	u.await("it has followed the restore", startsAt(accounts, 1))
-	if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+	if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil && pin != client.Absent {
 		t.Errorf("it was sent %v", pin)
 	}
 }
@@ -226,7 +226,7 @@ func TestANodeThatStartsAfterARestoreWithoutTheSchemaPutsNoRulesOverIt(t *testin
 				u.agree(u.open(myTally, nil), "TABLE tally")
 				accounts := u.open(teamAccounts, u.team())
 				u.await("it is served", startsAt(accounts, 1))
-				if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil {
+				if pin := u.Snapshot().Results[accounts.ID()].Rows[0].Get("pin"); pin != nil && pin != client.Absent {
 					t.Errorf("it was sent %v", pin)
 				}
 			}
