@@ -1,18 +1,12 @@
 // The operator restores dumps in place, by docs/restoring.md, while Levada runs and devices write. It needs pg_dump: set CHECK_PG=17.
-import { execFile } from "node:child_process";
-import { promisify } from "node:util";
 import { random, sleep } from "../app.mjs";
+import { errorsOf, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
 import { faults } from "../faults.mjs";
 import { flags, mine, stage } from "../stage.mjs";
 
 const TABLES = ["trace", "reply"];
 /** For each restore: whether its dump had the ledger, when the tables were gone, and when `levada resume` began. */
 const restores = [];
-// A restore fires no row trigger. Rows here are only ever inserted, so one commit tells the history which of them are lost.
-const TELL_HISTORY = TABLES.map((table) => `insert into oracle.change (tbl, old) select '${table}', r from (
-  select new r from oracle.change where tbl = '${table}' and new is not null
-  except select old from oracle.change where tbl = '${table}'
-  except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";");
 
 await stage({
   sql: "create table reply (id bigserial primary key, owner int not null, device int not null, tag int not null, parent bigint not null); call oracle.record('reply');",
@@ -35,10 +29,9 @@ await stage({
     }
     await s.converge("the start");
 
-    const tool = (name, ...args) => promisify(execFile)(`${process.env.PG_BIN}/${name}`, ["--dbname", c.url("postgres", c.pg.primary.port), ...args]);
     const restore = async (whole, meanwhile) => {
-      const file = `${c.dir}/app.dump`, load = (...args) => tool("pg_restore", ...args, file).then(() => "", (error) => error.stderr);
-      await tool("pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
+      const file = `${c.dir}/app.dump`, load = (...args) => pgTool(c, "pg_restore", ...args, file).then(() => "", (error) => error.stderr);
+      await pgTool(c, "pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
       await sleep(2500);
       s.writers.signal("SIGSTOP");
       s.expected.add(whole ? "ledger_behind" : "client_expired");
@@ -47,9 +40,9 @@ await stage({
       await c.sql(`drop table ${TABLES}`);
       const gone = Date.now(), struck = other[meanwhile]?.();
       let errors = "";
-      if (whole) errors += await load("--clean", "--if-exists");
+      if (whole) (errors += await load("--clean", "--if-exists")), await renewHistory(c);
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
-      await c.sql(TELL_HISTORY);
+      await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
       if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
       await Promise.all([struck, sleep(2000)]);
@@ -58,7 +51,7 @@ await stage({
       s.writers.signal("SIGCONT");
       await s.converge("levada resume");
       if (flags.plant === "old-sequence") await c.sql(`select setval('trace_id_seq', ${kept})`), await sleep(1000);
-      return `${Date.now() - restores.at(-1).resumed} ms from the resume until all were current; ${errors.match(/error: .*/g)?.join("; ") ?? "no errors"}`;
+      return `${Date.now() - restores.at(-1).resumed} ms from the resume until all were current; ${errorsOf(errors)}`;
     };
     await s.strike("database tables database-without-nodes tables-without-tailer", {
       database: () => restore(true),

@@ -1,0 +1,21 @@
+// What the scenes that restore dumps share. They need pg_dump: set CHECK_PG=17.
+import { execFile } from "node:child_process";
+import { promisify } from "node:util";
+
+export const pgProgram = (name, ...args) => promisify(execFile)(`${process.env.PG_BIN}/${name}`, args);
+/** Runs one of Postgres's programs on the primary, as its administrator. */
+export const pgTool = (c, name, ...args) => pgProgram(name, "--dbname", c.url("postgres", c.pg.primary.port), ...args);
+export const errorsOf = (output) => output.match(/error: .*/gi)?.join("; ") ?? "no errors";
+
+/** A restore fires no row trigger. Rows of these tables are only ever inserted, so one commit tells the history which of them are lost. */
+export const tellHistory = (c, tables) => c.sql(tables.map((table) => `insert into oracle.change (tbl, old) select '${table}', r from (
+  select new r from oracle.change where tbl = '${table}' and new is not null
+  except select old from oracle.change where tbl = '${table}'
+  except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";"));
+
+/** No dump has the history, and Levada would count its tables as some that the dump lacks. So they are made anew, with all their rows. */
+export async function renewHistory(c) {
+  const file = `${c.dir}/history.dump`;
+  await pgTool(c, "pg_dump", "-Fc", "-f", file, "--table=oracle.*");
+  await pgTool(c, "pg_restore", "--clean", "--single-transaction", file);
+}
