@@ -329,6 +329,18 @@ func TestResumeRefusesWhatIsPlainlyWrong(t *testing.T) {
 	}
 }
 
+func TestResumeTakesAFileThatLacksAFormerTable(t *testing.T) {
+	t.Parallel()
+	for _, migrated := range []bool{false, true} {
+		t.Run(fmt.Sprint("migrated ", migrated), func(t *testing.T) {
+			f := followSealed(t, true)
+			f.exec(replaceItem, "drop table rate")
+			f.db = newFixture(t, f.url, sealedTables()[:2]).db
+			f.wantResumed(Resumption{Migrated: migrated}, !migrated)
+		})
+	}
+}
+
 func TestResumeTellsClientsOfARestoreOfRowsIfAskedTo(t *testing.T) {
 	f := followSealed(t, true)
 	f.exec("drop table event_1; create table event_1 partition of event for values in (1)")

@@ -41,10 +41,11 @@ end $$;
 -- The tables that a tailer has seen clients write. No rule says which those are for a mutator.
 create table if not exists levada.written (name text primary key);
 
--- The row that seals a relation as the table that a configuration wants.
+-- The row that seals a relation as the table that a configuration wants. A table that has left the configuration keeps
+-- its note until the next epoch, and its row has no name.
 create or replace function levada.seal_of(wanted jsonb, relation oid) returns levada.sealed
 language sql stable set search_path = pg_catalog, pg_temp set quote_all_identifiers = off
-return row(wanted->>'name', format('%I.%I', (wanted->>'namespace')::name, (wanted->>'relation')::name), relation, exists (
+return row(wanted->>'name', quote_ident((wanted->>'namespace')::name) || '.' || quote_ident((wanted->>'relation')::name), relation, exists (
   select from unnest('{write,insert,update,delete}'::text[]) verb, jsonb_extract_path(wanted, 'rules', verb) rule
   where case when jsonb_typeof(rule) = 'object' then rule - 'columns' <> '{}' else rule not in ('false', 'null') end),
   false, false)::levada.sealed;
