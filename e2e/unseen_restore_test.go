@@ -41,6 +41,14 @@ func TestAQueuedWriteReachesNoRowOfARunThatNoNodeSaw(t *testing.T) {
 	}
 }
 
+func TestResumeAfterARestoreOfFilesKeepsLostIDsInDoubt(t *testing.T) {
+	t.Parallel()
+	remove := func(u *user) *client.Write { return u.write(client.Delete("book", client.Values{"id": 1})) }
+	if err := queueAcrossRestore(t, remove, func(w *world) { w.resume("--wait=0") }); codeOf(err) != protocol.MissingID {
+		t.Errorf("the delete of a lost row ended with %v", err)
+	}
+}
+
 func TestAQueuedMutatorStoresNoLostIDWithoutAForeignKey(t *testing.T) {
 	t.Parallel()
 	wish := func(u *user) *client.Write { return u.runSQL("INSERT INTO loan (wish) VALUES ($1)", 1) }
