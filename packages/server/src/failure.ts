@@ -48,9 +48,14 @@ function isPostgresError(error: unknown): error is PostgresError {
 /** The statement failed only because an earlier one had. */
 export const followsFailure = (error: unknown) => isPostgresError(error) && error.code === "25P02";
 
-/** The error arose in one of Levada's functions, such as the ledger's trigger, which runs among the app's deferred ones. */
+/**
+ * One of Levada's functions has failed, such as the ledger's trigger, which runs among the app's deferred ones. That trigger
+ * also has one verdict on the write, which is no failure: that it uses the id of a row that a restore has lost.
+ */
 export const isOfLevada = (error: unknown) =>
-  isPostgresError(error) && /(^|\n)[^"'\n]* levada\.\w+\([^"'\n]*$/.test(error.where ?? "");
+  isPostgresError(error) &&
+  error.constraint !== "levada_row_lost_in_restore" &&
+  /(^|\n)[^"'\n]* levada\.\w+\([^"'\n]*$/.test(error.where ?? "");
 
 /** Running the transaction again at once is likely to work. */
 export function isConflict(error: unknown): boolean {
