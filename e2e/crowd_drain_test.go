@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,25 +22,30 @@ INSERT INTO entry SELECT n, n % 100 FROM generate_series(1, 45000) n;`,
 
 const bookEntriesSince = `{"from": "entry", "where": ["id", ">", {"param": "since"}], "aggregate": ["sum", "amount"]}`
 
-// A drain gives up when nobody has left for 5 s, unless another node has a line. That line is one socket here, which
-// never gives the content that it is asked for.
-func TestADrainHearsOfAnotherNodesLine(t *testing.T) {
+// The balancer sends every new socket to the draining node for 10 s more, as one does whose health check takes that long.
+func TestADrainOutwaitsABalancersHealthCheck(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2})
 	staying, leaving := w.Nodes[0], w.Nodes[1]
-	u := w.connect(1, client.Options{Addrs: []string{leaving.Addr}})
-	u.complete(richest, u.team())
-	w.dial().send(hello(2, `, "held": {"digest": 1}`))
-	w.until("the other node has a line", func() bool { return w.stat("clients_waiting", staying) == 1 })
-	time.Sleep(4 * time.Second) // two rounds of reports
+	var target atomic.Pointer[devcluster.Process]
+	target.Store(leaving)
+	u := w.connect(1, client.Options{Addrs: []string{leaving.Addr}, Dial: func(_ context.Context, network, _ string) (net.Conn, error) {
+		return net.Dial(network, target.Load().Addr)
+	}})
+	notes := u.complete(teamNotes, u.team())
 
 	stopped := make(chan error)
 	go func() { stopped <- leaving.Stop() }()
-	if time.Sleep(7 * time.Second); u.closed() != "[]" {
-		t.Errorf("the drain did not wait: %s", u.closed())
+	w.until("the node drains", func() bool { return status(leaving.Addr, "/ready") == 503 })
+	if time.Sleep(10 * time.Second); u.closed() != "[]" {
+		t.Fatalf("the drain did not wait: %s", u.closed())
 	}
-	u.Close()
+	u.save(client.Insert("note", note(1001, 1, "amid the drain")))
+	target.Store(staying)
 	w.must(<-stopped)
+	if u.agree(notes, notesOfTeam, 1); u.closed() != "[]" {
+		t.Errorf("the client was disconnected: %s", u.closed())
+	}
 }
 
 // A node is drained while the other is still loading earlier arrivals, as in a rolling restart. That line is through

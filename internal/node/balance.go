@@ -129,7 +129,7 @@ func (b *balancer) look(now time.Time, round bool) {
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
 		Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
-		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready, Handshakes: int(stats["handshakes_waiting"]),
+		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready,
 	}
 	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
 		!b.options.NoBalance
@@ -158,7 +158,6 @@ func (b *balancer) look(now time.Time, round bool) {
 	destinations := b.peers.Destinations(past, now)
 	b.gateway.SendTo(func() string { return destinations.Pick(rand.Float64()) })
 	b.copyAwaited.Store(b.peers.AwaitingCopy() > mine.Clients-mine.Waiting)
-	b.othersBusy.Store(b.peers.AnyIsBusy())
 	if round && (mine.HasCopy && !b.options.NoBalance || !mine.HasCopy && now.Sub(b.noneHadCopy) > checkpointTime) {
 		b.peers.SendSurplus(mine, now, b.gateway.SendOn)
 	}

@@ -91,7 +91,6 @@ type Node struct {
 	// The balancer sets these.
 	outageUntil atomic.Pointer[time.Time] // how long inOutage holds without another report; nil if it does not
 	copyAwaited atomic.Bool               // more clients wait at nodes without a copy than this one serves
-	othersBusy  atomic.Bool               // a client that wants to move to another node may have to wait for it
 	closers     []func()
 	lag         *admin.Lag
 	messages    admin.Messages
@@ -291,7 +290,7 @@ func (n *Node) openGateway() error {
 			return n.writer.JudgeSession(ctx, write.Socket(w), claims)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, PeersBusy: n.othersBusy.Load, Outage: n.inOutage,
+		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, Outage: n.inOutage,
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
 		History: n.follower.History, KnowsRun: n.follower.KnowsRun, ConfirmEpoch: n.db.ConfirmEpoch, ResendFrom: n.writer.ResendFrom,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },

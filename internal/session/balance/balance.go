@@ -42,8 +42,6 @@ type Load struct {
 	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
 	HasCopy  bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
 	Open     bool   `json:"open"`               // it is ready, fresh and not draining
-
-	Handshakes int `json:"handshakes,omitempty"` // the connections that wait for TLS, and are not yet among its clients
 }
 
 // room returns how many more clients the node may be sent.

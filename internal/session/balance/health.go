@@ -66,7 +66,7 @@ type Verdict struct {
 // nodes are when Postgres or the log stalls, and moving clients then only adds to the trouble. So a node in trouble
 // asks others how they are, and is unfit once they show that the trouble is its own:
 //
-//   - It is stale while another is fresh. If it is busy, or has a gap to cross, it first gets a bounded time to catch up.
+//   - It is stale while another is fresh. If it is busy, or has a gap to cross, it keeps its clients for a bounded time.
 //   - It does not reach Postgres while at least half of the others do.
 //   - It reaches nothing at all.
 //
@@ -77,7 +77,8 @@ type Fitness struct {
 	busyAt                    time.Time     // when it last was; it stays behind for a while after that
 	calmPeerAt                time.Time     // when another node was last found to have time to spare
 	repairLag                 time.Duration // how far behind a repair has left it; zero once it is fresh
-	outrun                    time.Time     // since when another node has been fresh, and this one not
+	gapEnd                    uint64        // of the last gap that another node has told of
+	outrun                    time.Time     // when another node was first found fresh past that gap; zero once this one is
 	answers                   []answer      // the latest of each node, if that is no older than verdictLasts
 
 	verdict       Verdict
@@ -116,13 +117,16 @@ func (f *Fitness) Observe(mine Vitals, now time.Time) {
 
 // allowForGap keeps repairLag. Another node may tell of a gap before this one has met it.
 func (f *Fitness) allowForGap(now time.Time) {
-	hasGap, outrun := f.mine.Repairing, false
 	for _, a := range f.answers {
-		hasGap, outrun = hasGap || a.GapEnd > f.mine.Version, outrun || a.FreshFor >= settledAfter
+		if a.GapEnd > f.gapEnd {
+			f.gapEnd, f.outrun = a.GapEnd, time.Time{}
+		}
 	}
-	if f.mine.Behind < freshWithin || !outrun {
-		f.outrun = time.Time{}
-	} else if f.outrun.IsZero() {
+	hasGap := f.mine.Repairing || slices.ContainsFunc(f.answers, func(a answer) bool { return a.GapEnd > f.mine.Version })
+	outrun := f.anotherIsFresh()
+	if f.mine.Behind < freshWithin {
+		f.gapEnd, f.outrun = 0, time.Time{}
+	} else if outrun && f.outrun.IsZero() {
 		f.outrun = now
 	}
 	switch {
@@ -133,6 +137,10 @@ func (f *Fitness) allowForGap(now time.Time) {
 	default:
 		f.repairLag = min(f.repairLag, f.mine.Behind)
 	}
+}
+
+func (f *Fitness) anotherIsFresh() bool {
+	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.FreshFor >= settledAfter })
 }
 
 // othersReachPostgres is false if most nodes share the trouble. An overloaded Postgres still answers a few in time, and
@@ -226,5 +234,10 @@ func (f *Fitness) NobodyAnswered(now time.Time) {
 	}
 }
 
-// Verdict returns what the node should do about its clients now.
-func (f *Fitness) Verdict() Verdict { return f.verdict }
+// Verdict returns what the node should do about its clients now. A gap lets it keep them, but not take more.
+func (f *Fitness) Verdict() Verdict {
+	if f.verdict.Reason == "" && f.mine.Serving && f.mine.stale() && f.repairLag > 0 && f.anotherIsFresh() {
+		return Verdict{Reason: fmt.Sprintf("it is %v behind after a lost slot, while another node is fresh", f.mine.Behind.Round(time.Second))}
+	}
+	return f.verdict
+}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestTheLagOfARepairIsNotUnfitness(t *testing.T) {
+func TestANodeThatLagsForARepairIsNotReadyButKeepsItsClients(t *testing.T) {
 	const s = time.Second
 	repair := Vitals{Behind: 9 * s, Repairing: true}
 	for name, c := range map[string]struct {
@@ -27,7 +27,7 @@ func TestTheLagOfARepairIsNotUnfitness(t *testing.T) {
 			f.Observe(mine, now)
 			f.Compare(Health{FreshFor: time.Minute, WritableFor: time.Minute, CalmFor: time.Minute}, now)
 		}
-		if got := f.Verdict(); got.HandOver != c.handOver || (got.Reason != "") != c.handOver {
+		if got := f.Verdict(); got.HandOver != c.handOver || got.Reason == "" {
 			t.Errorf("%s: the verdict is %+v", name, got)
 		}
 	}
@@ -42,6 +42,30 @@ func TestAGapExcusesANodeBeforeItHasMetItButNotForEver(t *testing.T) {
 		}, crossed)
 		if stale := first - troubleStarts; stale < repairPatience || stale > 25*time.Second {
 			t.Errorf("a node that %s the gap handed over when it was %v behind", name, stale)
+		}
+	}
+}
+
+func TestALateRepairIsTimedFromWhenAnotherNodeCrossedThatGap(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		nextGapEnd uint64
+		want       time.Duration
+	}{"the other stumbles": {2, 25 * s}, "the slot is lost again": {3, 40 * s}} {
+		var f Fitness
+		for at := 3 * s; at <= c.want; at += s {
+			other := Health{GapEnd: 2}
+			if at >= 20*s {
+				other.GapEnd = c.nextGapEnd
+			}
+			if at >= 5*s && at < 15*s || at >= 20*s {
+				other.FreshFor = settledAfter
+			}
+			f.Observe(Vitals{Serving: true, Stuck: true, Repairing: true, Behind: at}, start.Add(at))
+			f.Compare(other, start.Add(at))
+			if got := f.Verdict(); got.HandOver != (at == c.want) || (got.Reason != "") != (other.FreshFor > 0) {
+				t.Fatalf("%s: after %v the verdict is %+v", name, at, got)
+			}
 		}
 	}
 }

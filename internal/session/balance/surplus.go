@@ -66,13 +66,3 @@ func (p *Peers) AwaitingCopy() (clients int) {
 	}
 	return clients
 }
-
-// AnyIsBusy reports whether a client that wants to move to another node may have to wait for it.
-func (p *Peers) AnyIsBusy() bool {
-	for _, r := range p.heard {
-		if !r.Leaving && (r.Waiting > 0 || r.Handshakes > 0 || r.Strained || !r.HasCopy) {
-			return true
-		}
-	}
-	return false
-}

@@ -125,15 +125,3 @@ func TestAFewClientsDoNotWaitForACopyThatAnotherNodeHas(t *testing.T) {
 		t.Errorf("they were served after %v", took)
 	}
 }
-
-func TestADrainKnowsWhetherItsClientsMayHaveToWait(t *testing.T) {
-	for load, want := range map[Load]bool{
-		{HasCopy: true}: false, {Leaving: true, Waiting: 1}: false, {}: true,
-		{HasCopy: true, Waiting: 1}: true, {HasCopy: true, Handshakes: 1}: true, {HasCopy: true, Strained: true}: true,
-	} {
-		peers := New()
-		if peers.Hear(load, start); peers.AnyIsBusy() != want {
-			t.Errorf("%+v counts as busy: %v", load, !want)
-		}
-	}
-}

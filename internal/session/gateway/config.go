@@ -63,8 +63,6 @@ type Config struct {
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.
 	HasPeers func() bool
-	// PeersBusy, if set, reports that a client which moves may have to wait for its next node. A drain waits with it.
-	PeersBusy func() bool
 	// Outage, if set, reports that all nodes lost their copies together. One that has none keeps returning clients waiting.
 	Outage func() bool
 
@@ -142,15 +140,13 @@ type patience struct {
 	held            time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger          time.Duration // for a client to read the last message and hang up
 	drain           time.Duration // over which a draining node sends its clients away, at most
-	move            time.Duration // for any of its clients to move, after which it closes the sockets of the rest
-	moveToBusy      time.Duration // the same, while other nodes are busy
 }
 
 var defaultPatience = patience{
 	hello: 10 * time.Second, unauthenticated: time.Second, message: 30 * time.Second, version: 3 * time.Second,
 	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
 	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second, held: 2 * time.Second,
-	move: 5 * time.Second, moveToBusy: 25 * time.Second, signature: 8 * time.Second,
+	signature: 8 * time.Second,
 }
 
 const (

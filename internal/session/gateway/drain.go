@@ -29,8 +29,8 @@ var errDraining = protocol.Errorf(protocol.Draining, "this node is handing its c
 // Drain turns new clients away, and sends the present ones to other nodes one by one, so that those can take them at
 // their pace. It returns when all have left or ctx ends, and hurries to be done before ctx's deadline.
 //
-// If there are other nodes, each client is asked to move, and is served until it has. The sockets of those that do not
-// move are closed in the end, as all are on a node that is alone.
+// While there are other nodes, each client is asked to move, and is served until it has. The sockets that are left are
+// closed when nine tenths of the time have passed, or the node is alone.
 func (s *Server) Drain(ctx context.Context) {
 	span := min(s.cfg.patience.drain, time.Duration(len(s.sessions.startDraining()))*longestDrainGap)
 	asking, stopAsking := context.WithCancel(ctx)
@@ -41,7 +41,8 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 	if s.awaitPeer(asking) {
 		go s.evacuate(asking, span)
-		s.awaitDepartures(asking, time.Now().Add(span))
+		for s.sessions.size() > 0 && s.awaitPeer(asking) && pause(asking, 10*time.Millisecond) {
+		}
 		stopAsking()
 		span = 0
 	}
@@ -67,26 +68,6 @@ func (s *Server) awaitPeer(ctx context.Context) bool {
 // firstReportTime is how soon a node that is ready has told the others of itself.
 const firstReportTime = 2 * time.Second
 
-// awaitDepartures returns when every client has left, or the rest seem unable to, because none has for a while since all
-// were asked. That while is longer if another node may be keeping them waiting.
-func (s *Server) awaitDepartures(ctx context.Context, allAsked time.Time) {
-	left, progress, excused := s.sessions.size(), allAsked, allAsked
-	for left > 0 && pause(ctx, 10*time.Millisecond) {
-		before, now := left, time.Now()
-		switch left = s.sessions.size(); {
-		case now.Before(allAsked):
-		case left < before:
-			progress, excused = now, now
-		case now.Sub(progress) >= s.cfg.patience.moveToBusy:
-			return
-		case s.cfg.PeersBusy != nil && s.cfg.PeersBusy():
-			excused = now
-		case now.Sub(excused) >= s.cfg.patience.move:
-			return
-		}
-	}
-}
-
 // forEachSession visits the present sessions in a random order, spread over a span of time. It hurries once ctx ends.
 func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit func(*session)) {
 	all := s.sessions.appendAll(nil)
@@ -101,6 +82,8 @@ func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit f
 // evacuate asks every client to move, for the first time within span, and again and again until ctx ends. Those that
 // wait in line are sent on, or they would be loaded only to move.
 func (s *Server) evacuate(ctx context.Context, span time.Duration) {
+	s.evacuations.Add(1)
+	defer s.evacuations.Add(-1)
 	for reminder := firstReminder; ctx.Err() == nil; reminder = min(2*reminder, slowestReminder) {
 		s.SendOn(math.MaxInt)
 		s.forEachSession(ctx, span, func(c *session) {
@@ -113,7 +96,8 @@ func (s *Server) evacuate(ctx context.Context, span time.Duration) {
 	}
 }
 
-// askToMove passes over a client that is still arriving, which has no replica to keep current meanwhile.
+// askToMove passes over a client that is still arriving, which has no replica to keep current meanwhile. During an
+// evacuation, such a client is asked as it joins.
 func (s *Server) askToMove(c *session) {
 	if c.joined.Load() {
 		c.askedAt.Store(int64(uptime()))

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -60,44 +59,48 @@ func TestADrainingNodeServesItsClientsUntilTheyHaveMoved(t *testing.T) {
 		if n := r.Stats()["closed_draining"]; n != 0 {
 			t.Errorf("%d sockets were closed", n)
 		}
-	}, withPeers, func(cfg *Config) { cfg.patience.move = time.Hour })
-}
-
-func TestADrainEndsTheSocketsOfThoseWhoDoNotMove(t *testing.T) {
-	simulated(t, func(t *testing.T, r *rig) {
-		p, _ := r.connect(helloOf(1))
-		var draining sync.WaitGroup
-		defer draining.Wait()
-		draining.Go(func() { r.Drain(context.Background()) })
-		if took := elapsed(func() { p.expectError(protocol.Draining) }); took.Round(time.Second) != 5*time.Second {
-			t.Errorf("it was given %v", took)
-		}
 	}, withPeers)
 }
 
-func TestADrainOutwaitsALineElsewhere(t *testing.T) {
-	// A client that cannot move is given its 5 s once the line is gone, and 25 s at most.
-	for line, want := range map[time.Duration]time.Duration{13 * time.Second: 18 * time.Second, time.Hour: 25 * time.Second} {
+// The node cannot tell why a client stays. Its balancer may not have noticed yet, or its next node may have a line.
+func TestADrainServesAClientThatStaysUntilItsTimeIsNearlyUp(t *testing.T) {
+	for _, allowed := range []time.Duration{10 * time.Second, time.Minute, 10 * time.Minute} {
 		simulated(t, func(t *testing.T, r *rig) {
-			lineEnds := time.Now().Add(line)
-			r.cfg.PeersBusy = func() bool { return time.Now().Before(lineEnds) }
-			p, _ := r.connect(helloOf(1))
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			var draining sync.WaitGroup
-			defer draining.Wait()
-			draining.Go(func() { r.Drain(ctx) })
-			if took := elapsed(func() { p.expectError(protocol.Draining) }); took.Round(time.Second) != want {
-				t.Errorf("beside a line of %v it was given %v", line, took)
+			if took := r.drainOneThatStays(allowed); took != allowed*9/10 {
+				t.Errorf("of %v it was given %v", allowed, took)
 			}
 		}, withPeers)
 	}
 }
 
+func TestADrainEndsOnceNoOtherNodeIsLeft(t *testing.T) {
+	for absence, want := range map[time.Duration]time.Duration{time.Second: 54 * time.Second, time.Hour: 12 * time.Second} {
+		var gone atomic.Bool
+		simulated(t, func(t *testing.T, r *rig) {
+			time.AfterFunc(10*time.Second, func() { gone.Store(true) })
+			defer time.AfterFunc(10*time.Second+absence, func() { gone.Store(false) }).Stop()
+			if took := r.drainOneThatStays(time.Minute); took != want {
+				t.Errorf("with the others away for %v, it was given %v", absence, took)
+			}
+		}, func(cfg *Config) { cfg.HasPeers = func() bool { return !gone.Load() } })
+	}
+}
+
+// drainOneThatStays returns after how many seconds a drain closes the socket of a client that does not move.
+func (r *rig) drainOneThatStays(allowed time.Duration) time.Duration {
+	p, _ := r.connect(helloOf(1))
+	must(r.t, p.SetDeadline(time.Now().Add(2*allowed)))
+	ctx, cancel := context.WithTimeout(r.t.Context(), allowed)
+	defer cancel()
+	var draining sync.WaitGroup
+	defer draining.Wait()
+	draining.Go(func() { r.Drain(ctx) })
+	return elapsed(func() { p.expectError(protocol.Draining) }).Round(time.Second)
+}
+
 func TestADrainGoesOnWhileClientsLeaveUntilItsTimeIsNearlyUp(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		peers, _ := r.connectMany(20)
-		synctest.Wait() // until the last no longer counts as arriving
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var draining sync.WaitGroup
@@ -125,7 +128,6 @@ func (r *rig) dialSpare() error {
 func TestSheddingAsksThatManyAndClosesNone(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connectMany(10)
-		synctest.Wait() // until the last no longer counts as arriving
 		r.Shed(4)
 		r.await("moves_asked", 4)
 		asked := 0
@@ -171,7 +173,6 @@ func TestANodeThatIsOnlyBusyAsksNobodyToMove(t *testing.T) {
 func TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connectMany(20)
-		synctest.Wait() // until the last no longer counts as arriving
 		r.change(func(s *State) { s.Overloaded = true })
 		r.SetUnfit("it is busy", true)
 		time.Sleep(2 * time.Second)
@@ -179,6 +180,20 @@ func TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds(t *testing.T) {
 			if c.askedAt.Load() == 0 {
 				t.Fatalf("a client has not been asked: %v", r.Stats())
 			}
+		}
+	})
+}
+
+func TestAClientThatWasStillArrivingIsAskedToMoveAsItJoins(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, _ := r.prepared(helloOf(1))
+		r.SetUnfit("it is behind", true)
+		time.Sleep(7 * time.Second) // reminders are far apart by then
+		p.send(helloOf(1))
+		receive(t, r.joins).Loaded()
+		expect[*protocol.Welcome](p)
+		if took := elapsed(func() { expect[*protocol.Move](p) }); took >= firstReminder {
+			t.Errorf("it was asked after %v", took)
 		}
 	})
 }

@@ -65,6 +65,7 @@ type Server struct {
 	punctuality    punctuality
 	unfit          atomic.Pointer[string]
 	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit; nil unless clients are being handed over
+	evacuations    atomic.Int32       // how many calls of evacuate are under way
 
 	pools                             pools
 	unauthenticatedBytes, clientBytes budget

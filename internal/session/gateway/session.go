@@ -54,7 +54,9 @@ func (c *session) arrive(serial uint64, hello protocol.EarlyHello) error {
 		return err
 	}
 	c.group, c.verification, c.signedOut = a.group, a.verification, c.credentials.who.SignedOut
-	c.joined.Store(true)
+	if c.joined.Store(true); c.server.evacuations.Load() > 0 {
+		c.server.askToMove(c)
+	}
 	for _, m := range early {
 		if err := c.handle(m.text, m.heard); err != nil {
 			return err
