@@ -22,6 +22,13 @@ INSERT INTO entry SELECT n, n % 100 FROM generate_series(1, 45000) n;`,
 
 const bookEntriesSince = `{"from": "entry", "where": ["id", ">", {"param": "since"}], "aggregate": ["sum", "amount"]}`
 
+// drainBriefly is for a test with a client that cannot move, beside which each drain takes nearly all its time.
+func drainBriefly(p *devcluster.Process) {
+	if p.Role == devcluster.Node {
+		p.Args = append(p.Args, "--drain=6s")
+	}
+}
+
 // The balancer sends every new socket to the draining node for 10 s more, as one does whose health check takes that long.
 func TestADrainOutwaitsABalancersHealthCheck(t *testing.T) {
 	t.Parallel()

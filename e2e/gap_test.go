@@ -132,6 +132,7 @@ func TestTransactionsThatSpanALostSlotReachClientsWhoWereAway(t *testing.T) {
 	t.Parallel()
 	options := twoNodesAndATailer()
 	options.Postgres.Settings = map[string]string{"max_prepared_transactions": "1"}
+	options.Tune = drainBriefly
 	w := start(t, bank, options)
 	var online atomic.Bool
 	stayer, leaver, epoch := w.connect(1, client.Options{}), w.connectWhile(1, &online), w.value(theEpoch)

@@ -51,9 +51,11 @@ func TestAClientCannotWriteAValueThatExpands(t *testing.T) {
 }
 
 // peakMemory returns the most memory that a process has had, in MiB, or 0 where /proc does not say.
-func peakMemory(p *devcluster.Process) int {
+func peakMemory(p *devcluster.Process) int { return memory(p, "VmHWM") }
+
+func memory(p *devcluster.Process, kind string) int {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
-	for _, kib := range find(string(status), `VmHWM:\s+(\d+)`) {
+	for _, kib := range find(string(status), kind+`:\s+(\d+)`) {
 		n, _ := strconv.Atoi(kib)
 		return n >> 10
 	}
@@ -162,4 +164,14 @@ func TestASmallUpdateOfManyLargeRowsArrivesWhole(t *testing.T) {
 	changed := u.complete(`{"from": "t", "where": ["n", "in", [1, 33, 34, 35, 80]]}`, nil)
 	w.exec("UPDATE t SET n = id")
 	u.agree(changed, "SELECT * FROM t WHERE n IN (1, 33, 34, 35, 80) ORDER BY id")
+}
+
+func TestAStatusThatCannotLearnWhatBackfillsWaitForSaysSo(t *testing.T) {
+	t.Parallel()
+	w := start(t, boxes, devcluster.Options{})
+	w.untilStatus(w.Nodes[0], "All is well")
+	unlock := w.begin("LOCK levada.fill")
+	w.untilStatus(w.Nodes[0], "did not say in time whether a backfill is stuck")
+	unlock()
+	w.untilStatus(w.Nodes[0], "All is well")
 }

@@ -35,7 +35,7 @@ func TestResumeAfterARestartResendsNoUnchangedRow(t *testing.T) {
 
 func TestResumeOnAnotherNodeWhateverBecameOfTheRecord(t *testing.T) {
 	t.Parallel()
-	w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 2, SeparateRecords: true})
+	w := start(t, bank, devcluster.Options{LogServers: 1, Nodes: 2, SeparateRecords: true, Tune: drainBriefly})
 	records := func(sql string) { w.must(w.RecordPostgres.Exec(w.ctx(), "records", sql)) }
 	var stored atomic.Int64
 	var reachable atomic.Pointer[devcluster.Process]
@@ -54,15 +54,10 @@ func TestResumeOnAnotherNodeWhateverBecameOfTheRecord(t *testing.T) {
 		}},
 	})
 	notes := u.complete(teamNotes, u.team())
-	other := w.connect(2, client.Options{Addrs: w.Addrs()[1:]})
-	other.complete(teamNotes, other.team())
 	w.until("a record is stored", func() bool { return stored.Load() == 1 })
 	records("CREATE TABLE old AS TABLE levada.record")
 	w.exec("DELETE FROM note WHERE id > 160")
 	w.until("another is stored", func() bool { return stored.Load() == 2 })
-	// A node waits only half a second for a record, in which a busy Postgres may not open a connection.
-	w.until("the next node has reached the records", func() bool { return w.stat("records_written", w.Nodes[1]) > 0 })
-	other.Close()
 
 	for i, c := range []struct {
 		record, way string

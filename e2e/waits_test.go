@@ -58,9 +58,6 @@ func TestAnOperatorSeesTheIndexesThatANodeHasBuilt(t *testing.T) {
 		u.complete(firstByBody(limit+1), nil)
 	}
 	w.untilStatus(node, "note (team, body", " ready ").want(0, "BUILT IN", "iB")
-	w.until("queries use the index, which follows its being ready", func() bool {
-		return !strings.Contains(w.levada("explain", "--admin", node.Admin, firstByBody(1)).text, "It would read less")
-	})
 	w.levada("explain", "--admin", node.Admin, firstByBody(1)).
 		want(0, "This node has built the index note (team, body", "No index is missing")
 	if other := w.levada("explain", "--admin", node.Admin, myTally); strings.Contains(other.text, "note (") {

@@ -101,22 +101,30 @@ func passing(t *testing.T, line string) *report.Report {
 var scanOfPages = regexp.MustCompile(`^copy \(select case when age\(t\.xmin\) [^"]+\sthen record_send\(row\([^()]+\)\) end, [^()]+ ` +
 	`from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
 
+// copyOfPages is a first copy's statement, and vacuumLock a lock that only such a copy takes.
+var (
+	copyOfPages = regexp.MustCompile(`^copy \(select [^()]+ from only \S+ t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+	vacuumLock  = regexp.MustCompile(`^lock table only \S+ in share update exclusive mode nowait$`)
+)
+
 // scansLock reads no row.
 var scansLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in access share mode$`)
 
-// checkReads allows only one thing: that each node scans each table once, for each slot that a fault has lost.
+// checkReads allows each node to scan each table once for each slot that a fault has lost, and one copy in all for a new epoch.
 // The tests' tables are so small that one statement scans each.
 func checkReads(t *testing.T, r *report.Report) {
 	t.Helper()
-	var allowed int64
+	var allowed, epochs int64
 	for i := 0; r.Failure != nil && i < len(r.Failure.Windows); i++ {
 		if name := r.Failure.Windows[i].Name; name == "drop the slot" || name == "fail over" {
 			allowed += int64(r.Nodes)
+		} else if name == "end the epoch" {
+			epochs++
 		}
 	}
 	copies := map[string]int64{}
 	for sql, n := range r.UpstreamReadsBySQL {
-		if allowed > 0 && scansLock.MatchString(sql) {
+		if allowed+epochs > 0 && scansLock.MatchString(sql) || n <= epochs && (copyOfPages.MatchString(sql) || vacuumLock.MatchString(sql)) {
 			continue
 		}
 		match := scanOfPages.FindStringSubmatch(sql)
@@ -272,6 +280,13 @@ func TestQuaydeskThroughFaultsOfTheLogBesideHostileClients(t *testing.T) {
 	if len(r.Failure.Windows) != 6 || r.MissesByKind["refused query"] != 0 ||
 		r.Events["a hostile hello was refused"] == 0 || r.Events["a prying query was answered"] == 0 {
 		t.Error("want six injuries, both kinds of hostile client, and no healthy client's query refused")
+	}
+}
+
+func TestTallyboardThroughANewEpoch(t *testing.T) {
+	r := short(t, "--workload "+tallyboard+" --scale 0.001 --clients 60 --commits 20 --seconds 1 --fault new-epoch")
+	if r.Events[load.NewEpoch] == 0 || r.MissesByKind["full resync"] != 0 {
+		t.Error("want a new epoch, in which every client keeps its replica")
 	}
 }
 

@@ -160,13 +160,17 @@ func (n *node) state() seen {
 	return n.seen
 }
 
-// awaitCount waits until the node shows at least so many rows.
+// awaitCount waits until the node shows at least so many rows. Each piece of a large commit renews its patience.
 func (n *node) awaitCount(count int64) seen {
 	n.t.Helper()
-	await(n.t, "a node to be current", func() bool {
-		s := n.state()
-		return s.running && !s.inside && s.count >= count
-	})
+	for current := false; !current; {
+		before := n.state()
+		await(n.t, "a node to be current", func() bool {
+			s := n.state()
+			current = s.running && !s.inside && s.count >= count
+			return current || s.pieces > before.pieces && len(s.ends) == len(before.ends)
+		})
+	}
 	return n.state()
 }
 

@@ -6,19 +6,33 @@ import (
 	"os"
 	"strconv"
 
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/store"
 )
 
 func (n *Node) startAdmin(s *workerGroup) {
 	server := admin.New(admin.Config{
 		Name: n.name(), Settings: n.options.Config.Digest(), Token: n.options.AdminToken, Stats: n.Stats, Phase: n.phase,
-		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, CutOff: n.health.cutOff, Indexes: n.follower.IndexStatus,
+		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, CutOff: n.health.cutOff, Indexes: n.indexes,
 		Lag: n.lag, Messages: &n.messages, Engine: n.engine, Upstream: n.db, Log: n.log,
 	})
 	s.start(server.Watch)
 	if n.admin != nil {
 		s.start(func(ctx context.Context) error { return server.Serve(ctx, n.admin) })
 	}
+}
+
+// indexes calls an index ready only once queries can use it, which is from the tick after it was built.
+func (n *Node) indexes() []store.IndexStatus {
+	statuses := n.follower.IndexStatus()
+	n.engine.Borrow(func(_ *query.Compiler, served store.Snapshot, _ ivm.Env) {
+		for i := range statuses {
+			statuses[i] = statuses[i].In(served)
+		}
+	})
+	return statuses
 }
 
 // name tells this node from the others, also from those on its machine.

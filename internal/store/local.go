@@ -87,6 +87,23 @@ type IndexStatus struct {
 	Err       error // why it failed
 }
 
+// In returns the status for the readers of a snapshot, to whom an index that was finished later is still building.
+func (status IndexStatus) In(of Snapshot) IndexStatus {
+	s, ok := of.(*snapshot)
+	if !ok || status.State != IndexReady {
+		return status
+	}
+	l := s.layout
+	if local, ok := defineLocal(status.Spec, l.schema); ok {
+		t := &l.tables[local.Index.Table.ID]
+		if i := slices.IndexFunc(t.locals, local.same); i >= 0 && t.ready(t.locals[i]) {
+			return status
+		}
+	}
+	status.State = IndexBuilding
+	return status
+}
+
 // Want replaces the set of local indexes that the node wants, which must be given with the most valuable first.
 //
 // The store drops the local indexes that are not in the set, and builds the missing ones in the background while ticks

@@ -50,8 +50,13 @@ func TestATriggerThatTruncatesCannotMoveARowPastItsRule(t *testing.T) {
 		`{"insert": "doc", "row": {"id": 3, "title": "by default in team 2"}}`,
 		`{"insert": "doc", "row": {"id": 3, "team": 2, "title": "not mine"}}`,
 	} {
-		if got := f.outcomeOf(w, uint64(i+1), op); got.Code == "" {
-			t.Errorf("%s was saved", op)
+		if got := f.outcomeOf(w, uint64(i+1), op); got.Code != protocol.Constraint {
+			t.Errorf("%s: got %v", op, got)
 		}
+	}
+	f.want("SELECT count(*) FROM doc WHERE id = 3 OR title = 'move'", "0")
+	f.want("SELECT (count(*) > 0)::text FROM member", "true")
+	if retried := w.retried.Load(); retried > 0 {
+		t.Errorf("%d attempts were put off", retried)
 	}
 }

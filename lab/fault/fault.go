@@ -22,9 +22,10 @@ import (
 const recovery = 30 * time.Second
 
 const (
-	mixedName   = "mixed"
-	migrateName = "migrate"
-	wipeAllName = "wipe-all-nodes"
+	mixedName    = "mixed"
+	migrateName  = "migrate"
+	newEpochName = "new-epoch"
+	wipeAllName  = "wipe-all-nodes"
 )
 
 var faults = map[string]fault{
@@ -52,6 +53,7 @@ var faults = map[string]fault{
 	"restart-postgres":  {inject: restartPostgres, touches: postgres, least: 12},
 	"failover-postgres": {inject: failOverPostgres, touches: postgres, needs: standby, least: 12},
 	"lose-slot":         {inject: loseSlot, touches: postgres, least: 8},
+	newEpochName:        {inject: endEpoch, touches: postgres, least: 8},
 	migrateName:         {inject: migrate, touches: schema, least: 60},
 	"slow-clients":      {inject: slowClients, needs: slowReaders, least: 20, proof: onlyTheSlowWaited},
 	"bad-links":         {inject: badLinks, touches: nodes, needs: apart | wires, least: 16},
@@ -132,8 +134,7 @@ func (s *Script) leastSeconds() (seconds int) {
 	return seconds
 }
 
-// inTurn gives each fault the time that it needs, and an equal part of what is left over. One that is judged as if
-// it were alone begins only once the nodes have recovered from the last. Judge bounds how long that may take.
+// inTurn gives each fault the time that it needs, and an equal part of what is left over.
 func (s *Script) inTurn(ctx context.Context, stage *Stage) error {
 	spare := (stage.length - time.Duration(s.leastSeconds())*time.Second) / time.Duration(len(s.faults))
 	for i, f := range s.faults {
@@ -144,9 +145,6 @@ func (s *Script) inTurn(ctx context.Context, stage *Stage) error {
 		}
 		if err := turn.At(ctx, 1); err != nil {
 			return err
-		}
-		if !s.laps {
-			s.ledger.watchers.Wait()
 		}
 	}
 	return nil

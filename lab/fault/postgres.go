@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -11,13 +12,15 @@ import (
 	"github.com/levada-sync/levada/lab/check"
 )
 
-const slotDropped, failover = "drop the slot", "fail over"
+const slotDropped, failover, epochEnded = "drop the slot", "fail over", "end the epoch"
 
 // slotLosers names the injuries after which the epoch goes on with another slot.
 var slotLosers = []string{slotDropped, failover}
 
-// EndedEpoch says that an epoch has ended for a reason that excuseEpoch allows.
-func (s *Script) EndedEpoch() bool { return s.rig.excusedEpoch.Load() }
+// EndedEpoch says that an epoch has ended on purpose, or for a reason that excuseEpoch allows.
+func (s *Script) EndedEpoch() bool {
+	return s.rig.excusedEpoch.Load() || slices.ContainsFunc(s.ledger.injuries, func(i *injury) bool { return i.Name == epochEnded })
+}
 
 // query runs a statement on a connection of its own, and scans its row if it is given where to.
 func query(ctx context.Context, url, sql string, into ...any) error {
@@ -43,6 +46,21 @@ func (s *Stage) epoch(ctx context.Context, not string) (id string, err error) {
 	return id, err
 }
 
+// endEpoch does what an operator may. Every node must copy the tables again, and every client resume in the next epoch.
+func endEpoch(ctx context.Context, s *Stage) error {
+	before, err := s.epoch(ctx, "")
+	if err != nil {
+		return err
+	}
+	return s.Injure(ctx, 0.2, epochEnded, droppedClients, func() error {
+		err := query(ctx, s.url, "INSERT INTO levada.ended (reason) VALUES ('a fault of the lab')")
+		if err == nil {
+			_, err = s.epoch(ctx, before)
+		}
+		return err
+	})
+}
+
 // restartPostgres shuts Postgres down cleanly, and later crashes it. The epoch must outlast both.
 func restartPostgres(ctx context.Context, s *Stage) error {
 	before, err := s.epoch(ctx, "")
@@ -57,7 +75,10 @@ func restartPostgres(ctx context.Context, s *Stage) error {
 				return errors.New("it still answers")
 			}
 			s.Hold(ctx, 0.05, 1)
-			return s.primary.Restart(ctx)
+			if err := s.primary.Restart(ctx); err != nil || !s.alone {
+				return err
+			}
+			return query(ctx, s.url, "SELECT (checkpoint_lsn - '0/0')::int8 FROM pg_control_checkpoint()", &s.runBegan)
 		})
 	}
 	if err := errors.Join(err, s.At(ctx, 1)); err != nil {
@@ -91,6 +112,10 @@ func (s *Stage) loseSlotBy(ctx context.Context, name string, harm func() error) 
 	if err := until(ctx, "there was an epoch", func() bool {
 		return query(ctx, s.url, slotSQL, &epochs[0], &starts[0], &made) == nil && made
 	}); err != nil {
+		return err
+	}
+	// A copy without a commit of this run of Postgres may not be repaired, since a restart looks like a restored disk.
+	if err := errors.Join(s.At(ctx, 0.2), s.awaitVersion(ctx, s.runBegan)); err != nil {
 		return err
 	}
 	repairs := stat(ctx, "copy_repairs", s.Nodes...)

@@ -54,6 +54,7 @@ type rig struct {
 	upsets           atomic.Int64 // likewise, of those that stop Postgres
 	cues             atomic.Int64 // counts the moves of a migration that have begun
 	excusedEpoch     atomic.Bool  // for a reason that excuseEpoch allows
+	runBegan         int64        // where the WAL stood when a lone fault last started Postgres
 	recordedTurn     int64        // when clients were last given the time to get records; only for faults of those
 
 	postgresWires         map[*devcluster.Process]*wire

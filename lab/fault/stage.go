@@ -156,7 +156,8 @@ func (s *Stage) Injure(ctx context.Context, at float64, name string, proof proof
 		s.awaitCue(ctx)
 	}
 	slog.Info("fault", "name", name)
-	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: name == allWiped}, proof}
+	afresh := name == allWiped || name == epochEnded
+	done := &injury{part.Fault{Name: name, From: s.clock.Now(), Migration: s.migrating, CopiesAfresh: afresh}, proof}
 	if err := do(); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -190,8 +191,12 @@ func (s *Stage) awaitCurrent(ctx context.Context) error {
 	err := until(ctx, "Postgres answered", func() bool {
 		return query(ctx, s.url, "SELECT (pg_current_wal_lsn() - '0/0')::int8", &now) == nil
 	})
+	return errors.Join(err, s.awaitVersion(ctx, now))
+}
+
+func (s *Stage) awaitVersion(ctx context.Context, version int64) (err error) {
 	for _, node := range s.Nodes {
-		current := func() bool { return !node.Running() || stat(ctx, "version", node) >= now }
+		current := func() bool { return version == 0 || !node.Running() || stat(ctx, "version", node) >= version }
 		err = errors.Join(err, until(ctx, node.Name+" was current", current))
 	}
 	return err

@@ -283,9 +283,15 @@ func TestAUserWhoseViewsOutrunTheNodeIsServedOrRefusedByTheDeadline(t *testing.T
 
 // The user's views need three times the time between ticks to be repaired, so they keep skipping ticks.
 func TestViewsThatCannotKeepUpStillMeetAtSomeTicks(t *testing.T) {
-	const between = 100 * time.Millisecond
 	n := newNode(t, slowReads(15_000))
-	d := n.scan(1, 5)
+	atMost(t, "the longest without a patch", n.longestSilence(5), 3*time.Second)
+	n.expect("refusals, and whether ticks were skipped", []any{n.Stats.Refusals, n.stats.Merges > 100}, []any{0, true})
+}
+
+// longestSilence changes a client's costly views ten times a second for a minute, and returns its longest time without a patch.
+func (n *node) longestSilence(views int) time.Duration {
+	const between = 100 * time.Millisecond
+	d := n.scan(1, views)
 	d.open(notice, 0)
 	n.notices(10)
 	n.wait(time.Minute)
@@ -296,8 +302,7 @@ func TestViewsThatCannotKeepUpStillMeetAtSomeTicks(t *testing.T) {
 		n.runFor(began + time.Duration(tick+1)*between - n.now())
 		silence = max(silence, n.now()-heard)
 	}
-	atMost(t, "the longest without a patch", silence, 3*time.Second)
-	n.expect("refusals, and whether ticks were skipped", []any{n.Stats.Refusals, n.stats.Merges > 100}, []any{0, true})
+	return silence
 }
 
 // A user has been let into a project, and their client gets no patch until the board's new view is ready.

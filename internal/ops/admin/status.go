@@ -128,6 +128,7 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	var asking sync.WaitGroup
 	asking.Go(func() { status.Stream, logErr = s.stream.get() })
 	var obstacles []upstream.Obstacle
+	var obstaclesLate bool
 	var tablesErr error
 	asking.Go(func() { // one question at a time, since each takes a connection, and Postgres may have few to spare
 		if status.Slot, postgresErr = s.slot.get(); postgresErr != nil {
@@ -135,12 +136,13 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*askPatience)
 		defer cancel()
-		status.Needs, _ = s.config.Upstream.Needs(ctx) // the slot's error says as much as those that are ignored
+		obstacles, _ = s.config.Upstream.Obstacles(ctx) // the slot's error says as much as those that are ignored
+		obstaclesLate = ctx.Err() != nil
+		status.Needs, _ = s.config.Upstream.Needs(ctx)
 		if standbys, err := s.config.Upstream.Standbys(ctx, nil); err == nil {
 			status.Standbys = standbys
 		}
 		tablesErr = s.config.Upstream.CheckTables(ctx)
-		obstacles, _ = s.config.Upstream.Obstacles(ctx)
 	})
 	var cutOff []string
 	if s.config.Log.Shared() {
@@ -151,6 +153,9 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	status.Nodes = append(status.Nodes, s.own())
 	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
 	status.judgeSources(postgresErr, logErr)
+	if obstaclesLate {
+		status.problem("Postgres did not say in time whether a backfill is stuck, so problems may be missing here; ask again")
+	}
 	for _, obstacle := range obstacles {
 		status.problem("%v", obstacle)
 	}

@@ -317,10 +317,6 @@ func (f *fixture) verify() {
 		}) || slices.ContainsFunc(slices.Collect(maps.Values(f.schema.Lacks)), unready) {
 			return false
 		}
-		if ask[bool](f, `select exists (select from levada.synced, jsonb_array_elements(nullif(note->'shape'->'leaves', 'null')) leaf
-			where note->'shape'->'leaves'->1 is not null and (leaf->>'file')::oid <> pg_relation_filenode((leaf->>'oid')::oid))`) {
-			return false // a partition's new file has yet to be noted
-		}
 		copied, schema, _, err := f.snapshot()
 		want, refused = copied, err
 		if !errors.Is(err, errMigrating) {

@@ -66,3 +66,23 @@ func TestARowThatIsTooLongCostsOnlyItsTable(t *testing.T) {
 		t.Fatalf("%d rows are served", len(f.copy))
 	}
 }
+
+// Printing a row of a gigabyte takes Postgres seconds. Here each value only claims to be long.
+func TestABackfillPrintsARowThatIsTooLongOnlyOnce(t *testing.T) {
+	t.Parallel()
+	const width = 30
+	ddl := "create sequence prints; create table broad (id int primary key"
+	for i := range width {
+		ddl += fmt.Sprintf(", c%d jsonb default '1'", i)
+	}
+	f := follow(t, pgtest.Database(t, ddl+"); insert into broad values (1)"), tables("broad"))
+	epoch, broad := f.tail.Epoch().ID, f.schema.Table("broad")
+	f.tail.Close()
+	f.exec(`create or replace function levada.printed_bytes(value anyelement) returns bigint
+		language plpgsql stable strict as $$ begin perform nextval('public.prints'); return 30 << 20; end $$`)
+	obstacle := ask[*Obstacle](f, "select obstacle from levada.fill_next($1, 1, 'broad', 'broad'::regclass, $2, '{id}', 1, $3, null)",
+		epoch, selectList(broad), oversizeSQL(broad))
+	if prints := ask[int](f, "select last_value from prints"); obstacle == nil || obstacle.Column != "" || prints > width+1 {
+		t.Errorf("after %d values were printed, the obstacle is %v", prints, obstacle)
+	}
+}

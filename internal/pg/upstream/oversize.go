@@ -70,7 +70,7 @@ var errRowTooLong = stream.ErrRowTooLong
 // oversizeSQL returns an expression for the name of the first column of the row t whose value is too long. If there is
 // none, it gives the empty text for a row that is too long as a whole, and otherwise NULL.
 func oversizeSQL(table *row.Table) string {
-	sizes, total := "(null::text, 0::int8)", "0::int8"
+	named, sizes := "(null::text, 0::int8)", []string{}
 	for _, c := range table.Columns {
 		var size string
 		value := "t." + pgx.Identifier{c.Name}.Sanitize()
@@ -85,14 +85,18 @@ func oversizeSQL(table *row.Table) string {
 		default:
 			continue
 		}
-		sizes += fmt.Sprintf(", (E'%s', %s)", strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name), size)
-		total += " operator(pg_catalog.+) coalesce(" + size + ", 0)"
+		named += fmt.Sprintf(", (E'%s', %s)", strings.NewReplacer(`\`, `\\`, `'`, `''`).Replace(c.Name), size)
+		sizes = append(sizes, size)
 	}
-	// The subquery costs more than reading the row, so it is only for a row that is long enough to need it.
-	return fmt.Sprintf(`(case when (%s) operator(pg_catalog.>) %[2]d then (
-		select coalesce((pg_catalog.array_agg(v.name) filter (where v.bytes operator(pg_catalog.>) %[2]d))[1],
+	// The subquery prints the row again, so it is only for a row that may need it. The first long value shows that.
+	suspect := "false"
+	for _, size := range sizes {
+		suspect += fmt.Sprintf(" or %s operator(pg_catalog.>) %d", size, min(maxValueBytes, (maxRowBytes-rowOverhead)/len(sizes)))
+	}
+	return fmt.Sprintf(`(case when %s then (
+		select coalesce((pg_catalog.array_agg(v.name) filter (where v.bytes operator(pg_catalog.>) %d))[1],
 		case when pg_catalog.sum(v.bytes) operator(pg_catalog.>) %d then '' end) from (values %s) v(name, bytes)) end)`,
-		total, maxValueBytes, maxRowBytes-rowOverhead, sizes)
+		suspect, maxValueBytes, maxRowBytes-rowOverhead, named)
 }
 
 // unprintable reports whether Postgres failed because a value would take over 1 GB as text, which is its own limit.

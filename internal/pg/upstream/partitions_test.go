@@ -25,6 +25,21 @@ func (f *fixture) wantSameKeys(table string) {
 	}
 }
 
+const twoPartitions = `create table m (id int, part int, primary key (id, part)) partition by list (part);
+	create table a partition of m for values in (1); create table b partition of m for values in (2);
+	insert into m values (1, 1), (1, 2)`
+
+func TestAMigrationMayFollowATruncationThatIsNotYetNoted(t *testing.T) {
+	eachMode(t, func(t *testing.T, triggered bool) {
+		f := followOwnServer(t, triggered, twoPartitions, tables("m"))
+		f.tail.Close()
+		f.exec("truncate a", "insert into m values (2, 1)", "alter table m add v int")
+		f.retail(TailOptions{})
+		f.verify()
+		f.wantSameKeys("m")
+	})
+}
+
 func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -63,6 +78,12 @@ func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
 				if f.verify(); (f.schema.Table("m").Birth != birth) != backfilled || (prunes == 0) != backfilled {
 					t.Fatalf("after %q, there were %d prunes, and the table's birth went from %d to %d", ddl, prunes, birth, f.schema.Table("m").Birth)
 				}
+				// The next step may refill the partition, which counts as a reload until its new file has been noted.
+				f.await("each partition's file is noted", func() bool {
+					f.catchUp()
+					return ask[bool](f, `select bool_and((leaf->>'file')::oid = pg_relation_filenode((leaf->>'oid')::oid))
+						from levada.synced, jsonb_array_elements(note->'shape'->'leaves') leaf where name = 'm'`)
+				})
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package upstream
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -55,19 +56,44 @@ func TestAPartitionThatComesWithEventTriggersOffAndGoesBeforeALookIsMissed(t *te
 	}
 }
 
-// The standby serves only to catch the migration's process between its commit's record and its becoming visible. That
-// process then gets no time, as on a starved machine, and no standby is waited for any more.
+// stallMigration catches a migration's process between its commit's record and its becoming visible, for which alone the
+// standby serves. After meanwhile, that process gets no time, as on a starved machine, and no standby is waited for any more.
+func stallMigration(t *testing.T, triggered bool, meanwhile func(*fixture)) (_ *fixture, goOn func()) {
+	f, release := commitUnseen(t, triggered, migratedTables, "alter table m alter n type int using n + 1")
+	meanwhile(f)
+	pid := ask[int](f, "select pid from pg_stat_activity where wait_event = 'SyncRep' and query like '%alter table m %'")
+	f.must(syscall.Kill(pid, syscall.SIGSTOP))
+	resume := sync.OnceFunc(func() { f.must(syscall.Kill(pid, syscall.SIGCONT)) })
+	t.Cleanup(resume)
+	pgtest.Exec(t, strings.Replace(f.url, "app@", "postgres@", 1),
+		"alter system reset synchronous_standby_names", "select pg_reload_conf()")
+	f.awaitSQL("current_setting('synchronous_standby_names') = ''")
+	return f, func() { resume(); release() }
+}
+
+func TestPollingKeepsCommitsBehindAStalledMigrationThatItHasSeenCommit(t *testing.T) {
+	t.Parallel()
+	f, goOn := stallMigration(t, false, func(f *fixture) {
+		f.heartbeat()
+		f.await("the tailer waits for the migration", func() bool {
+			f.keepFollowing(func(row.Transaction) {})
+			return ask[bool](f, `select exists (select from pg_stat_activity where wait_event = 'PgSleep'
+				and query like '%levada.vouch%' and query_start < now() - interval '1 s')`)
+		})
+	})
+	f.exec("update t set v = 'later'")
+	f.keepFollowing(func(tx row.Transaction) {
+		if len(tx.Ops) > 0 {
+			t.Error("a commit has passed the migration")
+		}
+	})
+	goOn()
+	f.verify()
+}
+
 func TestOnlyTheTriggersKeepCommitsBehindAMigrationThatStallsInItsCommit(t *testing.T) {
 	eachMode(t, func(t *testing.T, triggered bool) {
-		f, release := commitUnseen(t, triggered, migratedTables, "alter table m alter n type int using n + 1")
-		pid := ask[int](f, "select pid from pg_stat_activity where wait_event = 'SyncRep' and query like '%alter table m %'")
-		f.must(syscall.Kill(pid, syscall.SIGSTOP))
-		resume := func() { f.must(syscall.Kill(pid, syscall.SIGCONT)) }
-		defer resume()
-		pgtest.Exec(t, strings.Replace(f.url, "app@", "postgres@", 1),
-			"alter system reset synchronous_standby_names", "select pg_reload_conf()")
-		f.awaitSQL("current_setting('synchronous_standby_names') = ''")
-
+		f, goOn := stallMigration(t, triggered, func(*fixture) {})
 		if !triggered { // a tailer that has seen the migration wait for the standby goes on waiting for it
 			f.tail.Close()
 			f.retail(TailOptions{})
@@ -80,8 +106,7 @@ func TestOnlyTheTriggersKeepCommitsBehindAMigrationThatStallsInItsCommit(t *test
 		} else if f.keepFollowing(look); passed {
 			t.Error("a version is after the migration's commit, and has the old values")
 		}
-		resume()
-		release()
+		goOn()
 		f.verify()
 	})
 }

@@ -1,8 +1,10 @@
 package upstream
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -99,6 +101,29 @@ func TestARewriteIsNotTakenForUpkeep(t *testing.T) {
 	})
 }
 
+// catchUpPromptly allows as long as Postgres takes for a thousand short statements. That is under 5 s on an idle machine, and
+// grows with the load on a busy one.
+func (f *fixture) catchUpPromptly() {
+	f.Helper()
+	conn := pgtest.Connect(f, f.url)
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	counting.Go(func() {
+		defer cancel()
+		for i := 0; i < 1000 && ctx.Err() == nil; i++ {
+			_, _ = conn.Exec(context.WithoutCancel(ctx), "select pg_sleep(0.004)") // a failure only shortens the time
+		}
+	})
+	defer func(whole context.Context) { f.ctx = whole }(f.ctx)
+	tail := f.tail
+	f.ctx = ctx
+	if f.catchUp(); f.tail != tail {
+		f.Fatal("the tailer had to start again")
+	}
+}
+
 func TestAHiddenMigrationBesideAnOpenOneHoldsUpNoOtherTable(t *testing.T) {
 	t.Parallel()
 	for _, ending := range []string{"commit", "rollback"} {
@@ -108,7 +133,7 @@ func TestAHiddenMigrationBesideAnOpenOneHoldsUpNoOtherTable(t *testing.T) {
 			second, open := f.second(), f.open("create index on m (n, v)")
 			f.exec("set local event_triggers = off; " + relabel("sad", "blue"))
 			for _, reader := range []*fixture{f, second} {
-				if reader.catchUp(); reader.schema.Table("m") != nil || reader.schema.Table("t") == nil {
+				if reader.catchUpPromptly(); reader.schema.Table("m") != nil || reader.schema.Table("t") == nil {
 					t.Fatalf("the schema is %s", reader.schema.Text())
 				}
 			}

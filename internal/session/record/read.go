@@ -94,6 +94,16 @@ func (s *Store) fetch(ctx context.Context, client string) storedValue {
 	return storedValue{}
 }
 
+// keepConnected keeps the readers' connection open. Reads are rare until a node dies, and connecting to a busy database can
+// take all of readPatience.
+func (s *Store) keepConnected(ctx context.Context) {
+	for gap := time.Duration(0); pause(ctx, gap); gap = collectGap {
+		ctx, cancel := context.WithTimeout(ctx, statementTimeout)
+		_ = s.readers.Ping(ctx) // the collector tells of a database that fails
+		cancel()
+	}
+}
+
 // answerReads makes one statement of all the reads that came during the one before.
 func (s *Store) answerReads(ctx context.Context) {
 	for {
@@ -117,7 +127,7 @@ func (s *Store) answer(ctx context.Context, batch []*read) {
 	}
 	values := make(map[string]storedValue, len(batch))
 	_ = s.attempt(ctx, statementTimeout, func(ctx context.Context) error { // after a failure, the records are missing
-		rows, err := s.pool.Query(ctx, readSQL, clients)
+		rows, err := s.readers.Query(ctx, readSQL, clients)
 		if err != nil {
 			return err
 		}

@@ -39,11 +39,12 @@ func NextFence(seen Fence, now time.Time) Fence { return max(seen+1, Fence(now.U
 
 // Store is the table of records, and the queues in front of it.
 type Store struct {
-	pool   *pgxpool.Pool
-	log    *slog.Logger
-	queue  queue
-	reads  chan *read
-	values []byte // of the batch being written
+	pool    *pgxpool.Pool // to write and to collect
+	readers *pgxpool.Pool
+	log     *slog.Logger
+	queue   queue
+	reads   chan *read
+	values  []byte // of the batch being written
 
 	mayInstall func(context.Context) error // as in Config
 
@@ -64,15 +65,17 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings.MaxConns = 3 // to write, to read and to collect
+	reading := settings.Copy()
+	settings.MaxConns, reading.MaxConns = 2, 1
 	ctx, stop := context.WithCancel(context.Background())
 	pool, err := pgxpool.NewWithConfig(ctx, settings)
-	if err != nil {
+	readers, readersErr := pgxpool.NewWithConfig(ctx, reading)
+	if err := cmp.Or(err, readersErr); err != nil {
 		stop()
 		return nil, fmt.Errorf("the record database: %w", err)
 	}
 	s := &Store{
-		pool: pool, log: cmp.Or(cfg.Log, slog.Default()), stop: stop, mayInstall: cfg.MayInstall,
+		pool: pool, readers: readers, log: cmp.Or(cfg.Log, slog.Default()), stop: stop, mayInstall: cfg.MayInstall,
 		queue:   queue{byClient: map[string]*entry{}, filled: make(chan struct{}, 1)},
 		reads:   make(chan *read, maxWaitingReads),
 		closing: make(chan struct{}), flushed: make(chan struct{}),
@@ -82,6 +85,7 @@ func Open(cfg Config) (*Store, error) {
 	s.running.Go(func() {
 		retention := cmp.Or(cfg.Retention, 7*24*time.Hour)
 		s.probeUntil(ctx, cfg.CollectAfter, min(retention, collectGap))
+		s.running.Go(func() { s.keepConnected(ctx) })
 		s.collect(ctx, retention, cmp.Or(cfg.MostBytes, 4<<30))
 	})
 	return s, nil
@@ -98,6 +102,7 @@ func (s *Store) Close(ctx context.Context) {
 	s.running.Wait()
 	// The driver spends up to 15 s taking leave of a database that does not answer.
 	go s.pool.Close()
+	go s.readers.Close()
 }
 
 // Stats returns the Store's counters.

@@ -279,3 +279,14 @@ func TestALongRecordIsNotKeptWhileItsClientWaits(t *testing.T) {
 		return got != nil && sameRecord(got, typical("c", 10))
 	})
 }
+
+// A node's first read comes when another node has died, and has no time to connect.
+func TestTheFirstReadFindsAConnectionOpen(t *testing.T) {
+	s := open(t, Config{URL: pgtest.Database(t)})
+	until(t, "the reader had connected", func() bool { return s.readers.Stat().IdleConns() == 1 })
+	put(t, s, typical("c", 10), 1)
+	expect(t, s, typical("c", 10), 1)
+	if made := s.readers.Stat().NewConnsCount(); made != 1 {
+		t.Errorf("it connected %d times", made)
+	}
+}

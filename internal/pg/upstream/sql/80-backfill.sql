@@ -8,14 +8,11 @@ exception when program_limit_exceeded or internal_error or character_not_in_repe
   return 1 << 30;
 end $$;
 
--- Ends a fill's statement at a row that has a value which is too long, if a column is named.
+-- Ends a fill's statement at a row that has a value which is too long, if a column is named. Otherwise it gives null.
 create or replace function levada.passable(oversized text, key text[], made xid) returns boolean
-language plpgsql set search_path = pg_catalog, pg_temp as $$
+language plpgsql strict set search_path = pg_catalog, pg_temp as $$
 begin
-  if oversized is not null then
-    raise using errcode = 'LV002', message = jsonb_build_object('column', oversized, 'key', key, 'xmin', made::text);
-  end if;
-  return true;
+  raise using errcode = 'LV002', message = jsonb_build_object('column', oversized, 'key', key, 'xmin', made::text);
 end $$;
 
 -- SQL for each column of a key: its value in the row t, the same from the texts in $1, and its operators. These name their
@@ -84,7 +81,7 @@ begin
     string_agg(own || equals || 'k.k' || place, ' and '), string_agg('k.k' || place, ', ' order by place),
     string_agg('k.k' || place || '::text', ', ' order by place)
   into texts, is_given, is_chosen, chosen, chosen_texts from levada.key_parts(root, key_columns);
-  source := format('select case when %1$s is null or levada.passable(%1$s, array[%2$s], t.xmin) then record_send(row(%3$s)) end r
+  source := format('select case when levada.passable(%1$s, array[%2$s], t.xmin) is null then record_send(row(%3$s)) end r
     from %4$s t',
     oversize, texts, select_list, root::regclass);
   select 0, 0, false into taken, bytes, at_end;
