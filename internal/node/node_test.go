@@ -25,7 +25,7 @@ func TestNodeRunsInProcessAndLetsGoOfEverything(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	settings, err := config.Parse("test", []byte(`{"auth": {"secret": "s"}, "tables": {"t": {}},
+	settings, err := config.Parse("test", []byte(`{"auth": {"secret": "s"}, "tables": {"t": {"columns": ["id"]}},
 		"rules": {"t": {"read": true, "insert": {"columns": "all"}, "update": {"columns": "all"}, "write": true}}}`), os.LookupEnv)
 	must(err)
 	token, err := auth.Sign(settings.Auth, query.Values{"sub": []byte("1")}, time.Now().Add(time.Hour))
