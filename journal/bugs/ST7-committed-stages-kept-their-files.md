@@ -8,6 +8,6 @@
 
 **Fix.** Those files went with the streaming of open transactions, which was taken out for PG1. In the tester's case, open files then went from 372 to 374.
 
-**Test.** None of its own, since the code is gone.
+**Test.** `TestLargeCommitsLeaveNoFilesOpen`.
 
 **Cost.** None beyond that of PG1's fix.

@@ -121,8 +121,12 @@ func (g *biographer) appQueries() {
 		case n < 80:
 			q["where"] = a.inLists(t)
 		}
-		if child := pick(g, g.c.Tables...); g.chance(50) {
-			q["related"] = object{"x": pick(g, g.mine(t), g.mine(t), a.query(child, t, 0, true))}
+		related, child := object{}, pick(g, g.c.Tables...)
+		if g.chance(50) {
+			related["x"], q["related"] = pick(g, g.mine(t), g.mine(t), a.query(child, t, 0, true)), related
+		}
+		if !g.tracker && g.chance(60) { // several rows share one, and may be given another
+			related["owner"], q["related"] = object{"from": child.Name, "on": object{"id": "u"}, "limit": number(2)}, related
 		}
 		g.c.Queries, g.params = append(g.c.Queries, q), append(g.params, a.drawn)
 	}
@@ -220,6 +224,9 @@ func (g *biographer) newLife() life {
 	}
 	if l.columns = some(g, 2, l.columns); len(l.columns) < 2 || g.chance(20) {
 		l.columns = append(l.columns, pick(g, l.table.Columns...).Name)
+	}
+	if fields(q["related"])["owner"] != nil && !slices.Contains(l.columns, "u") {
+		l.columns[0] = "u"
 	}
 	l.other = object{}
 	for _, name := range l.columns {
