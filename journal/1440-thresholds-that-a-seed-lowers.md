@@ -27,7 +27,7 @@ Five mutants take out the fixes of VW1 and 1293. Each was caught on three ranges
 
 - **1293 blamed small tables.** Twenty rows are enough. What it takes is a hidden row that leaves a list's routes by one column, moves by another, and comes back the same way. With random edits, 100 cases never met an outdated entry. Rules like an app's gave 3 in 150 cases. Changing a row's columns in turn gave 4. Few tagged rows, and more changes of the columns that a list tests and sorts by, gave 30.
 - **The first mutant of VW1 survived,** and rightly: since [1350](1350-nothing-is-freed-under-a-turn.md) the step holds the mentions too. The mutants take out both holds.
-- **The swap of a window's parent survived** 400 cases, until lists had a relation by a column that their rows change.
+- **The swap of a window's parent survived** 400 cases, until lists had a relation by a column that their rows change. It then still survived one range of three, so the invariants now check each window's join value.
 
 ## The other mutants
 

@@ -24,6 +24,7 @@ func (r *run) check() {
 		return rowVersion{of.Table(), of.Version(), string(of.Cells())}
 	}
 	for i := range r.lists {
+		r.checkJoinValues(r.plan.Lists[i])
 		if totals := r.lists[i].totals; totals != nil {
 			r.checkTotals(&r.lists[i], func(of rows.Row) { counts[name(of)]++ })
 			for token := range totals.mentions {
@@ -53,6 +54,18 @@ func (r *run) check() {
 		panic("ivm: a row or a mention is shown, but missing from the result")
 	}
 	r.checkHolds()
+}
+
+func (r *run) checkJoinValues(n *Node) {
+	if n.Parent == nil {
+		return
+	}
+	var room [64]byte
+	for _, w := range r.lists[n.number].windows {
+		if key, joins := n.appendJoin(room[:0], w.parent.Cells(), true); !joins || r.env.Hasher.Key(0, key) != w.hash {
+			panic("ivm: a window's parent has another join value than the window was opened for")
+		}
+	}
 }
 
 func (v *View) checkHolds() {

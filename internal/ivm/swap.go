@@ -120,7 +120,7 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	out.Rows, out.RowsChanged = env.Rows.Apply(last.Rows, deltas)
 	sets[0], grown = out.Rows, grown+out.Rows.Bytes()-last.Rows.Bytes()
 	if last.Rows.Release(); invariants.Enabled {
-		thawed := &run{View: &View{plan: plan}}
+		thawed := &run{View: &View{plan: plan}, env: env}
 		f.read(thawed.View, out.Result)
 		thawed.check()
 	}
