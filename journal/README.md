@@ -718,3 +718,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1420](1420-a-backup-knows-its-ids.md) A backup knows its ids
 - [1430](1430-what-a-go-program-has-seen.md) A Go write names the types that its program has seen
 - [1400](1400-every-stored-write-has-its-origin.md) Every stored write has its origin
+- [1440](1440-thresholds-that-a-seed-lowers.md) Thresholds that a seed lowers
