@@ -19,7 +19,7 @@
 - **`TestWholeNodeUnderLoad`** runs six such cases on a real node in the test's process, with Postgres, sockets, at least four workers and 120 clients. It checks every patch, and fails unless views start over. It takes under ten seconds.
 - **`make soak-engine`**, which `make soak` ends with, runs both on new seeds.
 
-Five mutants take out the fixes of VW1 and 1293. Each was caught on three ranges of seeds, one of them nearly CI's.
+Five mutants take out the fixes of VW1 and 1293. Each was caught on nearly CI's seeds, and on two other ranges; the swap of a window's parent on only one other.
 
 **Not covered.** The pager, and the clients' thresholds. Of that tester's runs: the TypeScript client, declared queries, a paused process, and tables of real size. `make soak` has those, but only with the example apps' queries.
 
