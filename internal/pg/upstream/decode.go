@@ -107,6 +107,7 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	case 'T':
 		err = d.truncate(w)
 	case 'Y', 'O': // a type's name; a transaction's origin
+	case 'A': // Postgres 18 can report the abort of a subtransaction of which it has sent nothing
 	default:
 		err = errMalformed
 	}

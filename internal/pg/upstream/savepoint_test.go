@@ -68,3 +68,14 @@ func TestAnEarlierReleaseNeitherTakesTheSlotNorDeliversAsTheSecond(t *testing.T)
 	_, err := f.db.Tail(f.ctx, TailOptions{})
 	wantRefusal(err)
 }
+
+// Postgres 18 discards a transaction that outgrows its memory and has already aborted, and then says so of each savepoint.
+func TestALargeJobWithSavepointsThatRollsBackDoesNotBreakTheStream(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "18", spillSoon, jobTables), tables("part"))
+	f.tail.Close()
+	const mostOfTheMemory = "insert into scrap select repeat('x', 200) from generate_series(1, 500)"
+	f.begin(mostOfTheMemory, "savepoint attempt", mostOfTheMemory, "rollback")
+	f.exec("insert into part values (2)")
+	f.wantSameEpoch()
+}
