@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var slugged = app{
+	ddl: `
+CREATE TABLE post (id int PRIMARY KEY, slug text NOT NULL) PARTITION BY RANGE (id);
+CREATE TABLE post_1 PARTITION OF post FOR VALUES FROM (0) TO (100);
+CREATE FUNCTION slug() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.slug := NEW.id; RETURN NEW; END';
+CREATE TRIGGER slug BEFORE INSERT ON post FOR EACH ROW EXECUTE FUNCTION slug();
+CREATE TABLE indexed (n int); CREATE INDEX ON indexed (n);
+CREATE TABLE bare (n int);`,
+	config: `{"tables": {"post": {"columns": ["id", "slug"]}}, "queries": {"posts": {"from": "post"}}, "rules": {"post": ` + anybody + `}}`,
+}
+
+const inPlaceByPsql = `pg_restore --clean --if-exists -f - dump | psql "$APP"`
+
+// stoppedRestore is one that a reader of another table stops while every synced table still has its key.
+type stoppedRestore struct {
+	dump, restore, read string
+	triggered           bool
+	post                client.Values // which a client inserts meanwhile
+}
+
+func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
+	bin := postgresWithPgDump(t)
+	w := startInDatabase(t, slugged, bin, "", c.triggered)
+	run, u := w.postgresPrograms(bin), w.connect(1, client.Options{})
+	u.save(client.Insert("post", client.Values{"id": 1}))
+	if !run(`pg_dump -Fc -f dump "$APP" ` + c.dump) {
+		t.FailNow()
+	}
+	reader := pgtest.Connect(t, w.Upstream)
+	_, err := reader.Exec(w.ctx(), "BEGIN; TABLE "+c.read)
+	w.must(err)
+	ended := make(chan bool, 1)
+	go func() { ended <- run(c.restore) }() // it reports that it cannot drop a partition's key
+	w.until("the restore waits for the reader", func() bool {
+		return w.value("SELECT count(*) FROM pg_stat_activity WHERE $1 = ANY (pg_blocking_pids(pid))", reader.PgConn().PID()) != "0"
+	})
+	write := u.write(client.Insert("post", c.post))
+	w.untilTried(write)
+	w.must(reader.Close(w.ctx()))
+	<-ended
+	w.resume()
+	w.must(write.Wait(w.ctx()))
+	if slug := w.value("SELECT slug FROM post WHERE id = 2"); slug != "2" {
+		t.Errorf("the slug is %q", slug)
+	}
+}
+
+func TestWritesWaitFromTheFirstStepOfARestore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]stoppedRestore{
+		"that needs a trigger":             {"-n public", inPlace, "indexed", true, client.Values{"id": 2}},
+		"that needs a trigger, polled":     {"-n public", inPlace, "indexed", false, client.Values{"id": 2}},
+		"that needs a trigger, by psql":    {"-n public", inPlaceByPsql, "indexed", true, client.Values{"id": 2}},
+		"that would escape a trigger":      {"-n public", inPlace, "indexed", true, client.Values{"id": 2, "slug": "own"}},
+		"that needs its partition":         {"-t post_1 -t bare", inPlace, "bare", true, client.Values{"id": 2}},
+		"that needs its partition, polled": {"-t post_1 -t bare", inPlace, "bare", false, client.Values{"id": 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.wantSavedAfterwards(t)
+		})
+	}
+}
+
+func TestASessionThatRestoresNoWrittenTableHoldsUpNoGoodWrite(t *testing.T) {
+	t.Parallel()
+	const header = "SET check_function_bodies = false; SET row_security = off; "
+	w := startInDatabase(t, slugged, postgresWithPgDump(t), "", true)
+	u, id := w.connect(1, client.Options{}), 0
+	stayAfter := func(sql string) {
+		_, err := pgtest.Connect(t, w.Upstream).Exec(w.ctx(), sql)
+		w.must(err)
+		id++
+		u.save(client.Insert("post", client.Values{"id": id, "slug": "own"}))
+	}
+	wantRejected := func(write *client.Write) {
+		if err := write.Wait(w.ctx()); codeOf(err) != protocol.Constraint {
+			t.Fatalf("its outcome is %v", err)
+		}
+	}
+	homeless := client.Insert("post", client.Values{"id": 100, "slug": "own"})
+	for _, migration := range []string{
+		"DROP TRIGGER slug ON post",
+		header + "CREATE TABLE post_2 PARTITION OF post DEFAULT; DROP TABLE post_2", // as after a baseline from pg_dump
+	} {
+		stayAfter(migration)
+		wantRejected(u.write(homeless))
+	}
+	stayAfter(header + "DROP TABLE indexed")
+	doubted := u.write(homeless)
+	w.untilTried(doubted)
+	w.resume()
+	wantRejected(doubted)
+}

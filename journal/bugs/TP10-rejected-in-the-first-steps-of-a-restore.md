@@ -1,0 +1,15 @@
+# TP10. Valid writes were rejected in the first steps of a restore (partly fixed)
+
+**Found by.** An independent tester of restores.
+
+**How it showed.** `pg_restore --clean` of one schema waited for a reader, after it had dropped a trigger that fills a `NOT NULL` column. 31 of 42 writes were rejected. So were writes between the `DROP` and the `ATTACH` of a restored partition. A write that did not need the trigger was saved without it.
+
+**Cause.** [OP7's fix](OP7-rejected-by-a-half-restored-table.md) took a missing key for the first sign of a restore. Foreign keys, triggers and indexes go sooner, and a partition's restore leaves its table's key alone.
+
+**Fix.** Until the seal breaks, writes wait for the restore's session ([1460](../1460-the-first-steps-of-a-restore.md)).
+
+**Tests.** `TestWritesWaitFromTheFirstStepOfARestore`, and for the opposite `TestASessionThatRestoresNoWrittenTableHoldsUpNoGoodWrite`.
+
+**Cost.** Each claim of a write tries one more advisory lock, and so does each mutator's commit. During a restore of tables that are not synced, a refused write holds up its client.
+
+**What is left.** Without the event triggers, only rejections wait, and only for `pg_restore`. `TestWithoutEventTriggersWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
