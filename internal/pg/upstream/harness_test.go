@@ -237,6 +237,12 @@ func (f *fixture) step() (row.Transaction, error) {
 	if err != nil || tx.Version <= f.version {
 		return row.Transaction{}, err
 	}
+	f.apply(tx)
+	return tx, nil
+}
+
+func (f *fixture) apply(tx row.Transaction) {
+	f.Helper()
 	for _, op := range tx.Ops {
 		if op.Kind == row.Migrate {
 			f.migrate(op.Row)
@@ -247,7 +253,6 @@ func (f *fixture) step() (row.Transaction, error) {
 	if !tx.More {
 		f.version = tx.Version
 	}
-	return tx, nil
 }
 
 func (f *fixture) migrate(text []byte) {

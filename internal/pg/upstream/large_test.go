@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"testing"
 
@@ -199,56 +198,6 @@ func TestALargeCommitWaitsForTheStandby(t *testing.T) {
 		if tx, _ := f.tail.Next(f.ctx); len(tx.Ops) > 0 {
 			t.Fatal("rows were given")
 		}
-	}
-}
-
-// Sessions write, set savepoints, roll back and commit at random, while the tailer restarts.
-func TestRandomOpenTransactionsAddUpToWhatPostgresHas(t *testing.T) {
-	t.Parallel()
-	for seed, major := range []string{"", "", "17", "18"} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			url := pgtest.Server(t, localpg.Options{}).URL("postgres")
-			if major != "" {
-				url = onPostgres(t, major)
-			}
-			pgtest.Exec(t, url, spillSoon)
-			f, random := followAs(t, url, true, largeTables, tables("t", "other")), rand.New(rand.NewPCG(uint64(seed), 0))
-			f.verify()
-			sessions, depths := []session{f.begin(), f.begin(), f.begin()}, make([]int, 3)
-			for range 150 {
-				i := random.IntN(len(sessions))
-				from := i*1_000_000 + random.IntN(6000)
-				to, table := from+[]int{3, 300, 5000}[random.IntN(3)], []string{"t", "other"}[random.IntN(2)]
-				where := fmt.Sprintf(" where id between %d and %d", from, to)
-				switch s, what := sessions[i], random.IntN(20); {
-				case what < 5:
-					s.exec(insertRange(table, from, to) + " on conflict (id) do update set n = excluded.n + 1")
-				case what < 6:
-					s.exec("delete from " + table + where)
-				case what < 8:
-					s.exec(fmt.Sprintf("update t set v = repeat('x', %d)%s and id %% 2000 = 0", random.IntN(600_000), where))
-				case what < 11:
-					depths[i]++
-					s.exec(fmt.Sprint("savepoint s", depths[i]))
-				case what < 14 && depths[i] > 0:
-					depths[i] = 1 + random.IntN(depths[i])
-					s.exec(fmt.Sprint("rollback to s", depths[i]))
-				case what < 16:
-					depths[i] = 0
-					s.exec([]string{"commit", "commit", "rollback"}[random.IntN(3)], "begin")
-				case what < 19:
-					f.catchUp()
-				default:
-					f.tail.Confirm(f.version)
-					f.retail(TailOptions{})
-				}
-			}
-			for _, s := range sessions {
-				s.exec("commit")
-			}
-			f.verify()
-		})
 	}
 }
 

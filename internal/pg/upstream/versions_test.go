@@ -14,12 +14,16 @@ import (
 )
 
 // onPostgres returns the URL of a server of a major version, whose binaries are installed in the checkout if need be.
-func onPostgres(t *testing.T, major string, statements ...string) string {
+func postgresBin(t *testing.T, major string) string {
 	bin, err := exec.Command("../../../scripts/postgres.sh", major).Output()
 	if err != nil {
 		t.Skipf("no Postgres %s: %v", major, err)
 	}
-	url := pgtest.Server(t, localpg.Options{Bin: strings.TrimSpace(string(bin))}).URL("postgres")
+	return strings.TrimSpace(string(bin))
+}
+
+func onPostgres(t *testing.T, major string, statements ...string) string {
+	url := pgtest.Server(t, localpg.Options{Bin: postgresBin(t, major)}).URL("postgres")
 	pgtest.Exec(t, url, statements...)
 	return url
 }
