@@ -75,6 +75,12 @@ const RUNS = [
   ["--scene edits --seconds 35"],
   ["--scene search --seconds 30"],
   ["--scene guards --seconds 35"],
+  ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover-without-backend"],
+  ["--seconds 35 --calm 3 --clients 12 --standby async --both-hosts --faults failover-from-hung-primary"],
+  ["--seconds 80 --calm 3 --clients 12 --equal --in-order --faults split-equals,long-isolate-equal,long-strand-equal"],
+  ["--scene lacking --seconds 45 --trigger yes", "17"],
+  ["--scene lacking --seconds 45 --trigger no", "17"],
+  ["--scene copies --seconds 20"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = [
@@ -181,12 +187,12 @@ const COVERS = {
   "only-readable-rows": "17 24 61 74 D11 D12",
   aggregates: "79",
   pages: "60",
-  "real-ids": "75 D4 D5",
+  "real-ids": "75 86 D4 D5",
   "catch-up": "76",
   "hands-over": "34",
   "caught-up-first": "B15 D22",
-  convergence: "22 26 41 65 84 D14 D16 D17 D18 D21 D73",
-  "says-so": "34 44",
+  convergence: "22 26 41 65 84 D14 D16 D17 D18 D21 D43 D73",
+  "says-so": "34 44 D46",
   "majority-goes-on": "41",
   "whole-or-nothing": "3 31",
   "upsert-takes-effect": "3 21",
