@@ -32,10 +32,11 @@ await stage({
     }
     await s.converge("the start");
 
+    /** Half of the sleepers update another device's card, since a client may know by itself that its own is lost. */
     const fallAsleep = (d) => {
-      const card = d.lastCard, right = (w) => hasCause(w) || (["missing_id", "not_found"].includes(w.code) && w.lost);
+      const card = (d.id % 2 ? d : s.devices[d.id + 3]).lastCard, right = (w) => hasCause(w) || (["missing_id", "not_found"].includes(w.code) && w.lost);
       d.client.setOffline((d.asleep = true));
-      return d.rows("edit", (rows) => rows.update("card", { id: card.id, meant: `${card.device} ${card.tag}` }), { right, of: card.tag });
+      return d.rows("edit", (rows) => rows.update("card", { id: card.id, meant: `${card.device} ${card.tag}` }), { right, of: [card.device, card.tag] });
     };
     const configure = (withCards) => { for (const [part, entry] of [["tables", {}], ["rules", CARD_RULES]]) c.more[part].card = withCards ? entry : undefined; };
     const release = async () => {
@@ -62,7 +63,7 @@ await stage({
       await renewHistory(c);
       await beforeResume?.();
       await tellHistory(c, ["trace"]);
-      for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.device}, ${edit.of})`)).length === 0;
+      for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
       c.writeConfig(config, c.applied);
       await c.command("resume", "--config", config);
       s.writers.signal("SIGCONT");
@@ -86,7 +87,8 @@ await stage({
       await c.sql("drop table card");
       await takeDump("--exclude-schema=oracle");
       await release();
-      await sleep(2000);
+      const from = Date.now();
+      await s.within(30000, "convergence", "the first cards", () => s.devices.every((d) => !(d.lastCard?.t < from)));
       await withdraw();
       return restore({ beforeResume: () => (configure(false), c.sql("drop table card")), afterResume: release });
     };
