@@ -108,7 +108,7 @@ func TestAnOperationThatATriggerSkipsIsSavedOnlyIfItsRowShowsIt(t *testing.T) {
 		left  string
 	}{
 		{client.Insert, "merged", client.Values{"id": 2, "n": 100}, protocol.Forbidden, untouched},
-		{client.Insert, "merged", client.Values{"id": 2, "owner": 1, "n": 100}, protocol.Forbidden, untouched},
+		{client.Insert, "merged", client.Values{"id": 2, "owner": 1, "n": 100}, codeOf(client.ErrSkipped), untouched},
 		{client.Insert, "merged", client.Values{"id": 1, "owner": 1, "n": 100}, "", "(1,1,101)(2,2,1)"},
 		{client.Insert, "refused", client.Values{"id": 3, "owner": 1, "n": 5}, protocol.Constraint, untouched},
 		{client.Insert, "refused", client.Values{"id": 1, "owner": 1, "n": 5}, protocol.Constraint, untouched},

@@ -109,7 +109,7 @@ func isSavedAs(user, saved string) bool {
 
 // forgetGroup leaves what belongs to this process. No write may be pending.
 func (ws *writes) forgetGroup() {
-	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef}
+	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, seen: ws.seen}
 }
 
 func anothersToken(user, own string) *protocol.Error {

@@ -3,6 +3,8 @@ package core
 import (
 	"bytes"
 	"testing"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 func TestAUserIsTheSameHoweverItsTokenEscapesIt(t *testing.T) {
@@ -39,6 +41,8 @@ func TestAnotherUsersTokenTakesTheSavedRowsAndGroupAway(t *testing.T) {
 		t.Errorf("it has the id %s", hello.Client)
 	}
 	h.shows(id, "partial")
+	h.patch(protocol.Patch{First: true, Reset: true, Queries: complete(1)}, nil)
+	h.shows(id, "complete")
 }
 
 func TestRowsThatWereSavedUnderAnotherNameAreNotShown(t *testing.T) {

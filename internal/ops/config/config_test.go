@@ -60,7 +60,7 @@ func TestGoodFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := fmt.Sprint(c.Auth.Secret, " ", c.UpstreamTables(), " ", c.Grace())
-	if want := fmt.Sprint("from SET [{t [] [] false [] false false [[{a false} {b true}]] [] map[]}] ", 30*time.Second); got != want {
+	if want := fmt.Sprint("from SET [{t [] [] true false [] false false [[{a false} {b true}]] [] map[]}] ", 30*time.Second); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
