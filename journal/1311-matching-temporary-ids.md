@@ -17,6 +17,5 @@ Rows that the device cannot tell apart are interchangeable. After a read, the te
 **Other backends.** `levada.vet_ids` believes the order of a backend that does not match only if the counts agree, and the table has one row or the device had read nothing.
 A write that an earlier release stored takes its guess from its first replay. One from an earlier client is still matched by position.
 
-**Copied values.** A payment that copied another bill's amount passed for the one that the device had shown. So the backend also looks at what it has read: a row without text from the arguments must agree in each number or time that it shares with a read row.
-That does not hold for its parent's values, such as a price, or for a column that the mutator changes, such as a counter. This only ever takes a match away.
-A computed value stays open (packages/server/test/n20.known.ts), since `bill.amount + 1` makes another row and `last.number + 1` the same one, by the same reads and writes.
+**Copied values: built and undone.** A payment that copies another bill's amount passes for the one that the device has shown. We had the backend demand agreement in each number or time that equals one in a row that it has read.
+That [guessed a copy from equal values](bugs/FH5-an-equal-number-passed-for-a-copy.md), and was wrong both ways. Nor can reads and writes tell a computed value: `bill.amount + 1` makes another row, and `last.number + 1` the same one.

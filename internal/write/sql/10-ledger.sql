@@ -236,7 +236,9 @@ DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, 
 DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int, int, bigint);
 CREATE OR REPLACE FUNCTION levada.advance_from(origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb,
   whose text, most_rows int, more int = 0, last_number bigint = 0, runs text = '')
-RETURNS text LANGUAGE plpgsql AS $$
+RETURNS text LANGUAGE plpgsql
+SET enable_seqscan = off SET jit = off -- under SERIALIZABLE, a scan of a small ledger would conflict with every other write
+AS $$
 DECLARE
   maker   CONSTANT text := split_part(origin, '.', 1);
   number  CONSTANT bigint := nullif(split_part(origin, '.', 2), '');

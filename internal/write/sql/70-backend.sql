@@ -83,7 +83,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION levada.report(ticket text, result text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   parts text[];
 BEGIN

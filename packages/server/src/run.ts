@@ -119,9 +119,7 @@ export async function runMutator<S extends Schema>(
   const { made, value } = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options), conduct);
   if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
   const result =
-    value === undefined && made.length === 0
-      ? undefined
-      : JSON.stringify({ ...reportIds(call, made, tx.reads), value });
+    value === undefined && made.length === 0 ? undefined : JSON.stringify({ ...reportIds(call.guessed, made), value });
   return { result, leftRunning: tx.leftRunning };
 }
 

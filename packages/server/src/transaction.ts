@@ -6,7 +6,7 @@ import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import { Helpers, noteUserOfTx, now, pause } from "./helpers.ts";
 import type { Locks } from "./locks.ts";
-import { describeRow, Reads } from "./made.ts";
+import { describeRow } from "./made.ts";
 import { Operation } from "./operation.ts";
 import type { PassedRows } from "./passed.ts";
 import { Held, Precedence, type Intent } from "./precedence.ts";
@@ -61,7 +61,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly isolation: Isolation;
   /** Some work that the mutator did not await has outlasted the wait for it. */
   leftRunning = false;
-  readonly reads: Reads;
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #passed: PassedRows | undefined;
@@ -104,7 +103,6 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#locks = locks;
     this.#settings = new Settings(session);
     this.#precedence = new Precedence(session);
-    this.reads = new Reads(schema);
     this.#passed = passed;
     this.#schema = schema;
     this.#session = session;
@@ -120,7 +118,6 @@ export class PostgresTransaction implements Transaction<Schema> {
       const before = sources.some((source) => source.styled) && (await this.#setStyles(nodeStyles));
       const { rows } = await this.#generated(statement, sources);
       if (before) await this.#setStyles(before);
-      this.reads.noteAnswer(ast, rows[0]!.answer as string);
       try {
         return readAnswer(this.#schema, ast, JSON.parse(rows[0]!.answer as string)) as Data;
       } catch (error) {
@@ -179,7 +176,6 @@ export class PostgresTransaction implements Transaction<Schema> {
     const target = new Source(this.#schema, table);
     this.#expect([target.using(writtenFields(target.table, verb, row).map(([field]) => field))]);
     const { make } = change(this.#schema, verb, table, row, this.#passed);
-    if (verb === "update" || verb === "upsert") this.reads.noteChange(table, row);
     this.#trace.conduct?.written.push({ table: target.qualified, deletes: verb === "delete" });
     return this.#start([{ kind: "other", changes: verb !== "insert" || undefined }], undefined, async (origin) => {
       this.#savepoints.ran(origin);
