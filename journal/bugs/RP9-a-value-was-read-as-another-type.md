@@ -27,3 +27,5 @@ Writes that the last release queued get the types of the device's stored schema 
 **Cost.** A write is longer by a label for each column that it gives a string. A program that stores a document inside a JSON string must give a `json.RawMessage`.
 
 **What is left.** A program that first connects after the migration, for a string that spells a JSON scalar, and for times. Its bytes are the same as those of an updated program.
+
+**FH7.** An independent tester of this fix showed that a connected program's dates are misread too, once it has seen the new type. Keeping the former label would bring back FD2, so that case stays open under RP9.

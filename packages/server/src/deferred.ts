@@ -8,7 +8,7 @@ import type { Session } from "./session.ts";
 
 /** The counts may include the connection's earlier transactions. So at the first look, $1, the locks tell what this one wrote. */
 const triggers = `
-  SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, conname AS bare,
+  SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, conname AS bare, bool_or(condeferred) AS defers,
     has_schema_privilege(connamespace, 'USAGE') AND every(contype = 't' AND condeferred) AS usable,
     sum(pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) + pg_stat_get_xact_tuples_deleted(conrelid))
       FILTER (WHERE current_setting('track_counts')::bool)::text AS count,
@@ -25,12 +25,17 @@ const immediate = `SELECT format('%s.%I', connamespace::regnamespace, conname) A
   WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE') AND NOT pg_is_other_temp_schema(connamespace)
   GROUP BY connamespace, conname HAVING NOT bool_or(condeferred)`;
 
-type Row = { name: string; bare: string; usable: boolean; count: string | null; untouched: boolean };
+type Row = { name: string; bare: string; defers: boolean; usable: boolean; count: string | null; untouched: boolean };
+
+/** A function can defer a trigger unseen, so any writer may have rows waiting. `deferring` has those that are known to. */
+type Writers = Record<"writers" | "deferring", Set<object | undefined>>;
+
+const mentions = (words: string, { bare }: Row) => `${words} `.includes(` ${bare} `);
 
 export class DeferredTriggers {
   readonly #session: Session;
   /** By name, as of the last look. A writer is a transaction, or `undefined` for the mutator itself. */
-  #triggers: Map<string, Row & { writers: Set<object | undefined> }> | undefined;
+  #triggers: Map<string, Row & Writers> | undefined;
   readonly #numbers = new Map<object | undefined, number>([[undefined, 0]]);
   #marks = 0;
   /** Those who have used SET CONSTRAINTS, and have not ended. */
@@ -47,9 +52,13 @@ export class DeferredTriggers {
     const { rows } = await this.#session.query(triggers, [!before]);
     this.#triggers = new Map();
     for (const row of rows as Row[]) {
-      const { count = "0", writers = new Set<object | undefined>() } = before?.get(row.name) ?? {};
-      if (writer !== "undone" && !row.untouched && (row.count === null || row.count !== count)) writers.add(writer);
-      this.#triggers.set(row.name, { ...row, writers });
+      const last = before?.get(row.name);
+      const { writers, deferring }: Writers = last ?? { writers: new Set(), deferring: new Set() };
+      if (writer !== "undone" && !row.untouched && (row.count === null || row.count !== (last?.count ?? "0"))) {
+        writers.add(writer);
+        if (row.defers || this.#withModes.size > 0) deferring.add(writer);
+      }
+      this.#triggers.set(row.name, { ...row, writers, deferring });
     }
   }
 
@@ -71,7 +80,11 @@ export class DeferredTriggers {
   }
 
   /** A writer has used SET CONSTRAINTS. That may have run the marks, so it needs a new one. */
-  async noteModes(writer: object | undefined): Promise<void> {
+  async noteModes(writer: object | undefined, words: string): Promise<void> {
+    await this.note(writer);
+    for (const trigger of this.#triggers!.values())
+      if (words === "set constraints all immediate" || (words.endsWith(" immediate") && mentions(words, trigger)))
+        trigger.deferring.clear();
     this.#withModes.add(writer);
     await this.beginTurn(writer);
   }
@@ -79,9 +92,11 @@ export class DeferredTriggers {
   /** Throws if another writer has rows waiting for a trigger that these words name. */
   async expectOwn(writer: object | undefined, words: string): Promise<void> {
     await this.note(writer);
-    for (const { bare, writers } of this.#triggers!.values())
-      if (`${words} `.includes(` ${bare} `) && [...writers].some((other) => other !== writer))
-        throw new TypeError(`${bare} waits for rows that were written under other settings: use SET CONSTRAINTS ALL`);
+    for (const trigger of this.#triggers!.values())
+      if (mentions(words, trigger) && [...trigger.deferring].some((other) => other !== writer))
+        throw new TypeError(
+          `${trigger.bare} waits for rows that were written under other settings: use SET CONSTRAINTS ALL`,
+        );
   }
 
   /** Ends what a transaction has done by SET CONSTRAINTS. While others have modes of their own, every check may wait. */
@@ -105,7 +120,10 @@ export class DeferredTriggers {
     if (names.length === 0) return false;
     await this.#session.forApp(`SET CONSTRAINTS ${names.join()} IMMEDIATE; SET CONSTRAINTS ${names.join()} DEFERRED`);
     await this.note(transaction);
-    for (const name of names) this.#triggers!.get(name)?.writers.clear();
+    for (const { writers, deferring } of all().filter(({ name }) => names.includes(name))) {
+      writers.clear();
+      deferring.clear();
+    }
     return done();
   }
 }

@@ -30,6 +30,10 @@ export class Precedence {
     return (this.#first ??= { transaction, step: newStep() }).step;
   }
 
+  isFirst(transaction: object): boolean {
+    return this.#first?.transaction === transaction;
+  }
+
   /** Says whether an operation may run now, must wait, or is to be run by `tryOut`. */
   judge(owner: object | undefined, after: number, intents: readonly Intent[]): "run" | "wait" | "try" {
     if (!this.#first || this.#first.transaction === owner) return "run";

@@ -117,7 +117,7 @@ export class Settings {
       await this.#set(own, "first");
       await this.#set(changes, "last");
     }
-    await this.#deferred.noteModes(this.#holder);
+    await this.#deferred.noteModes(this.#holder, words);
     return result;
   }
 

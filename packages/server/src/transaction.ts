@@ -231,7 +231,7 @@ export class PostgresTransaction implements Transaction<Schema> {
       const send = () => this.#forApp(command, unnamed, values, origin.owner ?? this.#bare);
       await this.#finishRollback();
       origin.owner = borrower?.transaction;
-      if (origin.owner && command.locks)
+      if (origin.owner && (command.locks || this.#precedence.isFirst(origin.owner)))
         origin.after = Math.max(origin.after, this.#precedence.lock(origin.owner, this.#savepoints.step));
       try {
         results.push((await this.#nests(command, borrower)) ? noResult : await this.#send(command, origin, send));

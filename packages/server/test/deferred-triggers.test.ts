@@ -70,3 +70,12 @@ test("SET CONSTRAINTS ends with its transaction, and gives no trigger another's 
   expect(await run(`BEGIN; SET CONSTRAINTS ALL DEFERRED; ${twice}; COMMIT`)).toBe("done");
   expect(await run("BEGIN; SET CONSTRAINTS ALL DEFERRED; COMMIT", twice)).toBe("rejected");
 });
+
+test("a transaction may name a trigger that has run for all earlier rows", async () => {
+  const { run } = await startScripted(`${audited}; CREATE TABLE draft (id int);
+    CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER checked AFTER INSERT ON draft DEFERRABLE FOR EACH ROW EXECUTE FUNCTION pass()`);
+  const insert = "INSERT INTO draft VALUES (1)";
+  const helper = `BEGIN; SET LOCAL app.who = 1; SET CONSTRAINTS checked DEFERRED; ${insert}; SET CONSTRAINTS checked IMMEDIATE; COMMIT`;
+  expect([await run(helper, helper), await run(insert, helper)]).toEqual(["done", "done"]);
+});

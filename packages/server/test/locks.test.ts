@@ -111,6 +111,16 @@ test("whatever changes a row waits for a transaction that has locked", async () 
   }
 });
 
+test("a transaction that awaits its lock together with a read can then await an update outside itself", async () => {
+  const { post } = await startBackend(ddl, async (tx) => {
+    await drizzle(poolOf(tx)).transaction(async (own) => {
+      await Promise.all([own.execute("SELECT FROM doctor FOR UPDATE"), own.execute("TABLE ward")]);
+      await sql(tx, "UPDATE ward SET id = id + 1");
+    });
+  });
+  expect(await post()).toBe("done");
+});
+
 test("a mutator that frees its advisory lock of the session leaves none on its connection", async () => {
   const { pool, post } = await startBackend(ddl, async (tx) => {
     await sql(tx, "SELECT pg_try_advisory_lock(42)");
