@@ -20,3 +20,5 @@ where it was 25 s. The same run then disconnected nobody, and its longest drain 
 
 **The attack.** No test in CI showed that a real node tells its drain of the others' lines; `TestADrainHearsOfAnotherNodesLine` now does. The `docker run` in docs/deploying.md still killed a node after 35 s, and now waits 70.
 That page also names Kubernetes's 30 s. `levada dev` ends its node with SIGINT, and so does not drain.
+
+**Later.** [D15](D15-a-drain-gave-up-after-five-seconds.md) replaced this fix and most of its tests.

@@ -15,3 +15,5 @@ Less work for each arrival would, as would a smaller allowance, which honest arr
 **Once more, after the fix of P62.** That fix holds back only a user who has much memory, and was not meant for this. In one run on five cores of a busy machine, two honest waits were over a second, the longest 2.3 s, and no honest query was refused. We changed nothing for it.
 
 **With one controller for arrivals,** the longest honest waits in two runs were 1.4 and 2.0 s. See [1053](../1053-overload-attacks-and-upgrades.md).
+
+**A search for a needless wait.** We read these traces again beside the rules for admission. The core is busy all through the wait, with work that each account may ask for. Only smaller allowances would change that, so we changed nothing, and made no new run.

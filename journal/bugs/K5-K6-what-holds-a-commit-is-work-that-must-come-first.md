@@ -10,3 +10,5 @@ That takes half a millisecond for one client of `TestAChangeOfRulesHoldsNoClient
 **K6.** Postgres streams transactions in the order of their commits, so a later commit comes only after all of a large one. For a million narrow rows, the later commit took 8.3 to 9.1 s on five cores of a busy machine.
 Postgres alone took 2.8 s there to decode them for a slot that did nothing else, which is already over the bound of a second. The engine's workers took 0.2 ms. The rest is in the tailer, the log and the copy.
 Streaming a transaction before it commits would move much of that earlier, but needs a log and a copy that can hold several unfinished transactions.
+
+**A search for a needless wait.** We ran both tests again: K5 took 2.9 simulated seconds, and K6 8.7 s on three busy cores. The arguments above still hold, and streaming has since been built and [taken out](../1300-reading-only-committed-transactions.md). We changed nothing.

@@ -16,3 +16,5 @@ On a simulated link it then takes under 600 ms at any load, against a floor of 3
 **Why it is open.** Only a run at full size on separate machines shows the miss, or could show that it is gone, and none has been made since `1d4d339`.
 
 **Test.** `lab/known/k7.sh` runs 5,000 clients for a core on one machine. It has never shown the bug: the row reached 15,002 clients of four cores in 221 ms. So its passing does not close the bug.
+
+**A search for a needless wait.** We read the [later run of the target](../1292-the-target-once-more.md), where the row once took 10.9 s. Its engines counted one long wait in all, so the time went outside them, most likely on the link. We cannot show a wrong decision on one machine, and changed nothing.

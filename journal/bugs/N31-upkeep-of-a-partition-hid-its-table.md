@@ -13,3 +13,4 @@
 **Cost.** None that we know of.
 
 **What is left.** A partition with no TOAST table that is truncated and filled again before the tailer looks still has its table backfilled. So does dropping a hash or default partition.
+A migration of the table within 5 s of such a truncation, with or after the refill, has the same effect.

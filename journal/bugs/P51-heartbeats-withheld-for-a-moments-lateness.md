@@ -32,3 +32,5 @@ One withheld round and the load's 470 ms add up to the 2.07 s that the soak saw.
 We did not prove that, and changed nothing in the clients. `lab/known/p51.sh` stays, and shows this only by chance.
 
 **Narrowed again.** The Go client no longer leaves a node whose frames it has yet to read (`TestAClientDoesNotTakeItsOwnPauseForItsNodesSilence`). [1053](../1053-overload-attacks-and-upgrades.md) has the runs, which still fail.
+
+**A search for a wrong decision.** We read the rule for withholding again. It applies only to a socket that has gone unserved for 1.2 s on a node that is not at work, whose client should leave. In two rolling restarts and a cut, with 1,000 clients on three cores of a busy machine, none took its node for silent. We changed nothing.

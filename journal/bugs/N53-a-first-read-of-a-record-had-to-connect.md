@@ -1,0 +1,15 @@
+# N53. A node's first read of a record had to connect
+
+**Found by.** `TestRandomBulkJobs…`, by chance ([1201](../1201-room-for-tests-with-timeouts.md)). The test was then given three chances.
+
+**How it showed.** A returning device was asked for its keys although it had a record.
+
+**Cause,** by reading. A read waits 0.5 s, which had to cover a new connection whenever the pool had no idle one. Reads are rare until another node dies, so that was the usual case when it mattered.
+
+**Fix** (internal/session/record). One of the three connections belongs to reads, and is kept open from the start.
+
+**Tests.** `TestTheFirstReadFindsAConnectionOpen`, which looks at the new pool and so cannot run on the old code. The two tests that had been changed are as they were.
+
+**Cost.** An idle node holds one more connection. Its most is unchanged.
+
+**What is left.** A database that stands still for 0.5 s during that one read would still fail those two tests.
