@@ -18,7 +18,7 @@ behind after its repair, hands over at once.
 **What failed.** The first fix covered only a try that was under way. A node still handed over before it had met the gap, or
 between two tries, and one whose try never ended kept its clients for ever.
 
-**Ready while 25 s behind.** That was seen once after the fix. The allowance also kept the node ready, so it took new clients. Its 20 s begin only when another node has repaired and then been fresh for 2 s, which makes about 25.
+**Ready while 25 s behind.** That was seen once after the fix; the cause is from reading. The allowance also kept the node ready, so it took new clients. Its 20 s begin only when another node has repaired and then been fresh for 2 s, which makes about 25.
 They also began anew whenever that node lost its freshness for a moment.
 
 The node is now not ready from the moment that another is found fresh, and only keeps its clients. The 20 s begin anew only for a new gap (`TestALateRepairIsTimedFromWhenAnotherNodeCrossedThatGap`).
