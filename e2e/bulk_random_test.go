@@ -77,7 +77,14 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	auditors := []*auditor{
 		w.audit(1, client.Options{Addrs: w.Addrs()[:1]}), w.audit(2, client.Options{Addrs: w.Addrs()[1:]}), w.audit(3, client.Options{}),
 	}
-	visit := w.absentDevice()
+	// A node does without a record that takes half a second to read, as any may on a starved machine. So there are three.
+	devices := []func(){w.absentDevice(5), w.absentDevice(6), w.absentDevice(7)}
+	visit := func() {
+		for _, visit := range devices {
+			visit()
+		}
+	}
+	visit()
 	writer := w.connect(4, client.Options{})
 	config := w.db.Config()
 	config.MaxConns = 8
@@ -122,7 +129,7 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 
 // absentDevice returns a function that has a device come back, agree with SQL, and leave. The device has a record, so it
 // resumes by the versions of its rows.
-func (w *world) absentDevice() (visit func()) {
+func (w *world) absentDevice(person int) (visit func()) {
 	var recorded, away atomic.Bool
 	var socket atomic.Pointer[net.Conn]
 	options := client.Options{Dial: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -138,9 +145,9 @@ func (w *world) absentDevice() (visit func()) {
 	options.Observer.Received = func(frame []byte, binary bool) {
 		recorded.CompareAndSwap(false, !binary && bytes.Contains(frame, []byte(`"stored"`)))
 	}
-	u := w.connect(5, options)
+	u := w.connect(person, options)
 	q := u.open(`{"from": "plain", "where": ["id", "<", 10500], "select": ["id", "v"]}`, nil)
-	visit = func() {
+	return func() {
 		away.Store(false)
 		u.Resume()
 		w.must(u.CatchUp(w.ctx()))
@@ -149,8 +156,6 @@ func (w *world) absentDevice() (visit func()) {
 		away.Store(true)
 		(*socket.Load()).Close()
 	}
-	visit()
-	return visit
 }
 
 func (w *world) hitOneProcess(r *rand.Rand) {

@@ -8,8 +8,9 @@
 
 **Fix** (internal/session/record). One of the three connections belongs to reads, and is kept open from the start.
 
-**Tests.** `TestTheFirstReadFindsAConnectionOpen`, which looks at the new pool and so cannot run on the old code. The two tests that had been changed are as they were.
+**Tests.** `TestTheFirstReadFindsAConnectionOpen`, which looks at the new pool and so cannot run on the old code. `TestResumeOnAnotherNodeWhateverBecameOfTheRecord` demands a first read again.
 
 **Cost.** An idle node holds one more connection. Its most is unchanged.
 
-**What is left.** A database that stands still for 0.5 s during that one read would still fail those two tests.
+**What failed.** We also gave `TestRandomBulkJobs…` its single device back. One of six runs failed as before, on three cores that about twenty tests shared. So connecting was not the only cause.
+A starved read may take over 0.5 s on an open connection too, but we have not shown that. The test has its three devices again.
