@@ -108,6 +108,7 @@ class Device {
       reason &&
       !this.closed &&
       !mayWait.includes(reason.code) &&
+      !(this.stage.tablesGone && /no synced table is called/.test(reason.message)) &&
       this.wrong("no-needless-refusal", `${name} is refused: ${reason.code}: ${reason.message}`);
     const stop = live.subscribe(() => (judge(live.current), listener(live.current)));
     judge(live.current);
@@ -192,6 +193,8 @@ class Stage {
   loops = [];
   /** The errors that a scene has given cause for. */
   expected = new Set();
+  /** A scene sets this from when it drops tables until their queries are answered again. */
+  tablesGone = false;
 
   wrong(promise, text) {
     get(this.broken, promise, () => []).push(text);

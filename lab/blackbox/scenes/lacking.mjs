@@ -59,6 +59,7 @@ await stage({
       s.expected.add(apart ? "client_expired" : "ledger_behind");
       const record = { apart, began: Date.now(), ended: Infinity };
       restores.push(record);
+      s.tablesGone = true;
       const { stderr } = await pgTool(c, "psql", "--no-psqlrc", "--quiet", "--file", script);
       await renewHistory(c);
       await beforeResume?.();
@@ -68,7 +69,8 @@ await stage({
       await c.command("resume", "--config", config);
       s.writers.signal("SIGCONT");
       const resumed = Date.now();
-      await s.within(30000, "convergence", "levada resume", () => s.devices.every((d) => d.asleep || d.closed || d.writes.some((w) => w.t > resumed && w.status)));
+      await s.within(30000, "convergence", "levada resume", () => s.devices.every((d) => d.asleep || d.closed || (d.news > resumed && d.writes.some((w) => w.t > resumed && w.status))));
+      s.tablesGone = false;
       await afterResume?.();
       await sleep(5000); // for new cards to take the ids of lost ones, if they can
       for (const d of sleepers) d.client.setOffline((d.asleep = false));
