@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { startWithLostPage } from "./lost-page.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 const book = "CREATE TABLE book (id int PRIMARY KEY, title text)";
@@ -24,22 +25,18 @@ test("a mutator that was under way when its table was replaced is saved only aft
 });
 
 test("a queued mutator that would change a new row by a lost one's id is rejected, and the next is saved", async () => {
-  const page = "CREATE TABLE page (id serial PRIMARY KEY, title text)";
-  const { rig, connect } = await startWorldWithBackend(page, ["page"], {
-    add: async (tx, row) => void (await tx.insert("page", row)),
-    edit: async (tx, row) => void (await tx.update("page", row)),
-  });
-  const client = connect({ mutators: { add() {}, edit() {} } });
-  expect(await client.mutate.add({ title: "lost" }).outcome).toMatchObject({ status: "saved" });
-  client.setOffline(true);
+  const { rig, client, restore } = await startWithLostPage();
   const edit = client.mutate.edit({ id: 1, title: "edited" });
   const next = client.mutate.add({ title: "next" });
-
-  await rig.sql(`DROP TABLE page; ${page}`);
-  await rig.ask({ do: "levada resume" });
-  await rig.sql("INSERT INTO page VALUES (1, 'new'); SELECT nextval('page_id_seq')");
-  client.setOffline(false);
+  await restore();
   expect(await edit.outcome).toMatchObject({ status: "rejected", code: "missing_id" });
   expect(await next.outcome).toMatchObject({ status: "saved" });
   expect(await rig.saved("SELECT title FROM page ORDER BY id")).toEqual(["new", "next"]);
+});
+
+test("a queued mutator is saved while another changes a row of a table that it leaves alone", async () => {
+  const { client, restore } = await startWithLostPage();
+  const write = client.mutate.count({ table: "tally", words: 1 });
+  await restore();
+  expect(await write.outcome).toMatchObject({ status: "saved" });
 });

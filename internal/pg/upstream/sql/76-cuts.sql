@@ -400,6 +400,7 @@ begin
     'suspects', suspects, 'searches', levada.searches(suspects))::text, true);
 end $$;
 
+-- Other transactions change a row's trace too. This one can have only if it has more than a reader's lock on the row's table.
 create or replace function levada.expect_suspects_unused(watch jsonb) returns void
 language plpgsql strict set search_path = pg_catalog, pg_temp as $$
 declare
@@ -407,8 +408,11 @@ declare
   cuts constant bigint[] := watch->>'cuts';
   numbers constant bigint[] := watch->>'numbers';
   now constant jsonb := levada.suspects(cuts, numbers);
-  used constant boolean := searched
-    or exists (select from jsonb_each(watch->'suspects') where value->'trace' is distinct from now->key->'trace');
+  used constant boolean := searched or exists (
+    with recursive changed(id) as (
+      select (value->>'relation')::oid from jsonb_each(watch->'suspects') where value->'trace' is distinct from now->key->'trace'
+      union select inhrelid from changed join pg_inherits on inhparent = id)
+    select from changed join pg_locks on relation = id where pid = pg_backend_pid() and mode not in ('AccessShareLock', 'SIReadLock'));
   reused constant bigint[] := array(select split_part(key, ' ', 3) from jsonb_each(watch->'suspects')
     where (value->'twice')::boolean and value->'trace' <> 'null');
 begin

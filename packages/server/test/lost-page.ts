@@ -1,0 +1,30 @@
+import { expect } from "vitest";
+import { startWorldWithBackend } from "./world-backend.ts";
+
+const page = "CREATE TABLE page (id serial PRIMARY KEY, title text)";
+
+/**
+ * Gives an offline client that has saved page 1. `restore` loses that page, gives its id to a new one, and lets the client
+ * connect. While `count` runs, another transaction changes every page.
+ */
+export async function startWithLostPage() {
+  const ddl = `${page}; CREATE TABLE tally (title text PRIMARY KEY)`;
+  const { rig, connect } = await startWorldWithBackend(ddl, ["page", "tally"], {
+    add: async (tx, row) => void (await tx.insert("page", row)),
+    edit: async (tx, row) => void (await tx.update("page", row)),
+    async count(tx, { table, words }): Promise<void> {
+      await tx.insert(table, { title: `${words} word` });
+      await rig.sql("UPDATE page SET title = 'changed'");
+    },
+  });
+  const client = connect({ mutators: { add() {}, edit() {}, count() {} } });
+  expect(await client.mutate.add({ title: "lost" }).outcome).toMatchObject({ status: "saved" });
+  client.setOffline(true);
+  async function restore() {
+    await rig.sql(`DROP TABLE page; ${page}`);
+    await rig.ask({ do: "levada resume" });
+    await rig.sql("INSERT INTO page VALUES (1, 'new'); SELECT nextval('page_id_seq')");
+    client.setOffline(false);
+  }
+  return { rig, client, restore };
+}
