@@ -50,3 +50,14 @@ func TestDefaultsAreJudgedWhereAnInsertCannotReturnThem(t *testing.T) {
 		})
 	}
 }
+
+func TestADrawnKeyIsRoundedAsItsColumnRoundsIt(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE page (id numeric(4, 1) PRIMARY KEY DEFAULT 1.26 + 0 * random(), name text);
+		CREATE RULE ignore AS ON INSERT TO page WHERE NEW.name = '' DO INSTEAD NOTHING`)
+	schema := row.NewSchema([]*row.Table{row.Ledger(), table("page", 1, "id numeric", "name text")})
+	schema.Rules = []byte(`{"page": {` + allColumns + `, "read": true, "write": true}}`)
+	if _, ledger := f.send(f.node(Config{}), schema, ops(1, `{"insert": "page", "row": {"name": "a"}}`)); told(ledger, 1) != "saved" {
+		t.Errorf("the insert was %s", told(ledger, 1))
+	}
+	f.want("SELECT id::text FROM page", "1.3")
+}

@@ -43,8 +43,9 @@ RETURN (SELECT coalesce(levada.default_text(adbin, adrelid), levada.default_text
   WHERE attrelid = target AND attname = name);
 
 CREATE OR REPLACE FUNCTION levada.draw_default_sql(target regclass, name text) RETURNS text LANGUAGE sql STABLE
-RETURN (SELECT format('SELECT levada.text_of((%s)::%s)', levada.default_of(target, name), format_type(atttypid, -1))
-  FROM pg_attribute WHERE attrelid = target AND attname = name);
+RETURN (SELECT format('SELECT levada.text_of((%s)::%s)', levada.default_of(target, name),
+    format_type(atttypid, CASE WHEN typcategory IN ('N', 'D', 'T') THEN atttypmod ELSE -1 END)) -- a cast would cut a long text
+  FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = target AND attname = name);
 
 -- rounded returns a value as a column would store it, or as it is if it does not fit: an error would tell a stranger
 -- that no hidden row has ended the check before.

@@ -66,6 +66,7 @@ export async function inSession<T>(
     const session = await Promise.race([opening, late]);
     started = true;
     const result = await Promise.race([work(session, () => (restart(), session.restartClock())), late]);
+    if (session.skippedStatement) await Promise.race([session.query("SELECT pg_advisory_unlock_all()"), late]);
     clean = true;
     return result;
   } catch (error) {

@@ -63,6 +63,8 @@ export class Session {
   doubtsTypes = false;
   /** An upsert has failed in a way that it might not in a new transaction. */
   mayHaveRaced = false;
+  /** A statement of the app's came after the transaction had failed. It may have been meant to free a lock of the session. */
+  skippedStatement = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
   /** That of the present transaction. */
@@ -128,6 +130,7 @@ export class Session {
       return result;
     } catch (error) {
       this.lastError ??= error;
+      this.skippedStatement ||= !own && followsFailure(error);
       if (own ? !followsFailure(error) : isOfLevada(error)) this.fail(error);
       if (this.#readOnly && writesInReadOnly(error)) throw error;
       this.doubtsTypes ||= mayBeStaleType(error);

@@ -130,6 +130,17 @@ test("a mutator that frees its advisory lock of the session leaves none on its c
   expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 42")).rowCount).toBe(0);
 });
 
+test("nor does one whose unlock has followed a conflict", async () => {
+  let bumped = false;
+  const { pool, post } = await startBackend(ddl, async (tx): Promise<void> => {
+    await sql(tx, "SELECT pg_try_advisory_lock(43)");
+    if (!bumped) bumped = Boolean(await pool.query("UPDATE ward SET id = id + 10"));
+    await sql(tx, "UPDATE ward SET id = id + 1").finally(() => sql(tx, "SELECT pg_advisory_unlock(43)"));
+  });
+  expect(await post()).toBe("done");
+  expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 43")).rowCount).toBe(0);
+});
+
 test("a mutator that has locked one row loses no update of another", async () => {
   let bumped = false;
   const { pool, post } = await startBackend(ddl, async (tx): Promise<void> => {
