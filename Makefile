@@ -144,7 +144,9 @@ mutants: build postgres
 	$(IN_SCRATCH) go run ./lab/mutants $(MUTANTS)
 
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
+# First comes the random test of transactions and migrations, with 60 seeds from SEED on.
 soak: build postgres node_modules
+	$(IN_SCRATCH) go test ./internal/pg/upstream -count 1 -timeout 1h -run TestRandomTransactions -random-seed $(SEED) -random-seeds 60 -random-rounds 4
 	scripts/soak.sh $(SOAK)
 	@$(MAKE) --no-print-directory soak-engine
 

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -88,6 +90,10 @@ func startRandomRun(t *testing.T, seed uint64, major string, triggered bool) *ra
 	r := &randomRun{server: pgtest.Server(t, options)}
 	pgtest.Exec(t, r.server.URL("postgres"), spillSoon, "create database app")
 	r.fixture = followAs(t, r.server.URL("app"), triggered, randomDDL(), tables(randomTables...))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*randomRounds)*2*patience)
+	t.Cleanup(cancel)
+	r.ctx = ctx
+	r.restartTailer()
 	r.load = randomLoad{Rand: rand.New(rand.NewPCG(seed, 0)), ctx: r.ctx, ending: r.record}
 	r.connect()
 	t.Cleanup(func() {

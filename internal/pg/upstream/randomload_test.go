@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -153,6 +154,8 @@ func (l *randomLoad) run(s *randomSession, sql string) error {
 
 func (l *randomLoad) step() error {
 	switch s, what := pick(l.Rand, l.sessions...), l.IntN(100); {
+	case what < 2:
+		return l.retryBesideMigration()
 	case !s.open() && what < 25:
 		return l.ending(func() error { return l.run(s, l.migration()) })
 	case !s.open() && what < 28:
@@ -175,6 +178,22 @@ func (l *randomLoad) step() error {
 	default:
 		return l.run(s, l.migration())
 	}
+}
+
+// retryBesideMigration has a job undo work in whose midst another session migrated, and then use what that session made.
+// Single steps fall into this order too seldom.
+func (l *randomLoad) retryBesideMigration() error {
+	job, other := l.sessions[0], l.sessions[1]
+	b := blanks{table: "parted", day: l.IntN(randomDays - 1), to: 5, number: l.IntN(1000)}
+	work := blanks{table: "unsynced", to: randomRows, day: -1}.fill("delete from TABLE; INSERT")
+	migrate := func(sql string) error { return l.ending(func() error { return l.run(other, b.fill(sql)) }) }
+	err := errors.Join(l.endAll(), migrate("truncate unsynced"), // so that Postgres must look it up again to decode its rows
+		migrate("drop table if exists LEAF; delete from parted where day = DAY; create table LEAF (like parted including all)"),
+		l.run(job, "begin; savepoint s1"))
+	job.depth = 1
+	return errors.Join(err, l.run(job, "insert into unsynced values (0, 0)"),
+		migrate(pick(l.Rand, "alter table parted attach partition LEAF BOUNDS", pick(l.Rand, randomUpkeep...))),
+		l.run(job, work+"; rollback to s1"), l.run(job, b.fill("INSERT on conflict do nothing")), l.end(job))
 }
 
 func (l *randomLoad) end(s *randomSession) (err error) {
