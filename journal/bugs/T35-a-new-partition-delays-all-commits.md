@@ -1,14 +1,15 @@
-# T35. Without the event trigger, a new partition of a large table delays all commits
+# T35. Without the event trigger, a new partition of a large table delays all commits (partly fixed)
 
-This bug is open.
+**Found by.** A tester of the core.
 
-**How it shows.** A table has 1,000 partitions, and gets one more, which takes Postgres under 50 ms. Commits to another table then take 2.3 to 3.6 s at p99, against 0.07 s before, which breaks promise 7.
-Those are three runs on a machine with more work than cores. Its test took 1.6 and 3.0 s there. We have no figure from a quiet one.
+**How it showed.** A table has 1,000 partitions, and gets one more, which takes Postgres under 50 ms. Commits to another table then took 2.3 to 3.6 s at p99, against 0.07 s before.
 
-**Found by.** A tester of the core. The developer who wrote the test repeated it.
+**Cause.** Every delivery waits while `levada.vouch` notes the migration. That read each partition's shape three times, and rebuilt the list of shapes eight times, only to learn that the table had been migrated.
 
-**Cause.** The delay shows in the tailer alone, with no node or client. Every delivery waits while `levada.vouch` notes the migration, and that reads the shape of the whole table, with each partition, several times. We have not profiled it.
+**Fix.** `levada.repartitioned` learns that from the partitions' OIDs. The shapes are read once, for the note. The look took 0.33 s in place of 2.3 s, in one run each on a shared machine, which was busier for the slower run.
 
-**Why it is open.** No fix was built. To read the shape once, or only for the partitions that changed, alters the installed SQL that decides which commits may be delivered.
+**Tests.** `TestALookReadsThePartitionsOnceToNoteANewOne`. It counts, and replaces a test that allowed a commit one second, and that passed after the fix.
 
-**Test.** `TestANewPartitionOfALargeTableHoldsUpNoOtherTable`, which is expected to fail.
+**Cost.** Each look at a partitioned table reads the list of its partitions once more.
+
+**What is left.** As in [PG8](PG8-adding-many-partitions.md), a note has every partition, so the delay grows with their number. `TestALookReadsOnlyTheNewPartition` is expected to fail.

@@ -200,3 +200,27 @@ func (f *fixture) callsForANewPartition(function string) (calls int) {
 	f.must(migration.QueryRow(f.ctx, "select pg_stat_get_xact_function_calls($1::text::regproc)", function).Scan(&calls))
 	return calls
 }
+
+// Every delivery waits for that look.
+func TestALookReadsThePartitionsOnceToNoteANewOne(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, false, partitioned, partitionedColumns)
+	if calls := f.callsToNoteANewPartition("levada.leaves"); calls != 1 {
+		t.Errorf("it read them %d times", calls)
+	}
+	f.wantSameEpoch()
+}
+
+// callsToNoteANewPartition counts the same for a tailer's look at the catalog, where there are no event triggers.
+func (f *fixture) callsToNoteANewPartition(function string) (calls int) {
+	f.verify()
+	f.tail.Close()
+	f.awaitSQL("count(*) = 1 from pg_stat_activity where usename = current_user")
+	look := pgtest.Connect(f, f.url+"&user=postgres")
+	f.goOn(look, "select levada.note()") // so that it has no other table to read
+	f.exec("create table t3 partition of t for values in (3)")
+	f.goOn(look, "begin; set local track_functions = 'pl'; select levada.note()")
+	f.must(look.QueryRow(f.ctx, "select pg_stat_get_xact_function_calls($1::text::regproc)", function).Scan(&calls))
+	f.goOn(look, "commit")
+	return calls
+}

@@ -16,6 +16,19 @@ return coalesce(not was->'ghosts' @> (now->'ghosts'), false)
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.trace') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.trace')
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.missing') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.missing'));
 
+-- Whether a table has gained or lost a partition since it had this shape. That implies levada.migrated, and is far quicker to see.
+create or replace function levada.repartitioned(shape jsonb) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  if shape->>'kind' is distinct from 'p' then
+    return false;
+  end if;
+  return jsonb_path_query_array(shape, '$.leaves[*].oid') <> (
+    with recursive tree(oid) as (
+      select (shape->>'oid')::oid union select inhrelid from pg_inherits join tree on inhparent = tree.oid where not inhdetachpending)
+    select coalesce(jsonb_agg(oid::bigint order by oid), '[]') from pg_class where oid = any (array(table tree)) and relkind <> 'p');
+end $$;
+
 -- Follows a new row in levada.late, which is of no use unless it is known how far commits have been delivered.
 create or replace function levada.check_vouched() returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -67,7 +80,8 @@ begin
   select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
   -- A trigger's note, which we may be about to wait for, could take in a change that came before its own migration.
   late := since is not null and (
-    select levada.migrated(note->'shape', levada.table_shape(note->'wanted')) from levada.synced where name = of_name);
+    select levada.repartitioned(note->'shape') or levada.migrated(note->'shape', levada.table_shape(note->'wanted'))
+    from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
   with seen as (delete from levada.unnoted where name = of_name)
@@ -138,11 +152,12 @@ declare
   t record;
 begin
   for t in
-    select name, seen, note->'number' number, now <> note->'shape' changed,
-      now <> note->'shape' and levada.migrated(note->'shape', now) and not exists (
+    select name, seen, note->'number' number, evident or now <> note->'shape' changed,
+      evident or now <> note->'shape' and levada.migrated(note->'shape', now) and not exists (
       select from levada.unnoted u where u.name = s.name and not levada.migrated(u.shape, now) and u.shape is not null) urgent
     from levada.restamped() join levada.synced s using (name), lateral (
-      select case when (alike->>name = seen) is not true then levada.table_shape(note->'wanted') end offset 0) shape(now)
+      select levada.repartitioned(note->'shape') and not exists (select from levada.unnoted u where u.name = s.name) offset 0) e(evident),
+      lateral (select case when not evident and (alike->>name = seen) is not true then levada.table_shape(note->'wanted') end offset 0) shape(now)
     order by name
   loop
     if t.changed is not true then
