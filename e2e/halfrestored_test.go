@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -49,7 +50,11 @@ func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
 	w.must(reader.Close(w.ctx()))
 	<-ended
 	w.resume()
-	w.must(write.Wait(w.ctx()))
+	// Without event triggers, it can be committed between a partition's return and the tailer's next look.
+	mayBeUnknown := !c.triggered && c.read == "bare"
+	if err := write.Wait(w.ctx()); !mayBeUnknown || !errors.Is(err, client.ErrUnknown) {
+		w.must(err)
+	}
 	if slug := w.value("SELECT slug FROM post WHERE id = 2"); slug != "2" {
 		t.Errorf("the slug is %q", slug)
 	}

@@ -13,3 +13,5 @@
 **Cost.** Each claim of a write tries one more advisory lock, and so does each mutator's commit. During a restore of tables that are not synced, a refused write holds up its client.
 
 **What is left.** Without the event triggers, only rejections wait, and only for `pg_restore`. `TestWithoutEventTriggersWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
+
+Without them, a restored partition also breaks the seal only at the tailer's next look. A write that is committed before then can end as `unknown`, which the test allows. The test of that case failed once in 29 runs before it allowed this. The output was not kept, so that cause is our reading of the code. Another could be a rejection that is recorded just after `pg_restore` has left.
