@@ -6,10 +6,10 @@
 
 **Cause.** [Each such number is a suspect](../1320-a-write-carries-its-basis.md). The commit failed if a suspect's row had another place or another `xmax` than at the start, whoever had changed or locked it.
 
-**Fix, in part.** That counts only if the mutator has more than a reader's lock on the row's table, without which it cannot have changed or locked a row there.
+**Fix, in part.** That no longer counts if the mutator's locks and Postgres's counts of rows show that it has only read the row's table, or only inserted there. The locks alone were not enough: at seed 1470131 a mutator that inserts a note was rejected, likely for this cause.
 
-**Still open.** A mutator that writes to the same table, or refers to one of its rows, is still rejected. SQL does not show whether an `xmax` is a transaction or a group of them, so it cannot tell whose the lock is. To run the mutator again in doubt would never end for one that does use the row. Neither was built.
+**Still open.** A mutator that updates, deletes, locks or refers to another row of the same table is still rejected. SQL does not show whether an `xmax` is a transaction or a group of them, so it cannot tell whose the lock is. To run the mutator again in doubt would never end for one that does use the row. Neither was built.
 
-**Tests.** "a queued mutator is saved while another changes a row of a table that it leaves alone" in packages/server/test/restores.test.ts. packages/server/test/ck4.known.ts shows the rest.
+**Tests.** "a queued mutator that adds to … is saved while another changes a new page" in packages/server/test/restores.test.ts. packages/server/test/ck4.known.ts shows the rest.
 
 **Cost.** One look at `pg_locks`, only for a mutator from before a restore.

@@ -12,7 +12,8 @@ export async function startWithLostPage() {
   const { rig, connect } = await startWorldWithBackend(ddl, ["page", "tally"], {
     add: async (tx, row) => void (await tx.insert("page", row)),
     edit: async (tx, row) => void (await tx.update("page", row)),
-    async count(tx, { table, words }): Promise<void> {
+    async count(tx, { table, words, upserts }): Promise<void> {
+      if (upserts) for (const title of ["draft", "final"]) await tx.upsert("page", { id: 0, title });
       await tx.insert(table, { title: `${words} word` });
       await rig.sql("UPDATE page SET title = 'changed'");
     },

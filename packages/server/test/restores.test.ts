@@ -34,9 +34,12 @@ test("a queued mutator that would change a new row by a lost one's id is rejecte
   expect(await rig.saved("SELECT title FROM page ORDER BY id")).toEqual(["new", "next"]);
 });
 
-test("a queued mutator is saved while another changes a row of a table that it leaves alone", async () => {
-  const { client, restore } = await startWithLostPage();
-  const write = client.mutate.count({ table: "tally", words: 1 });
-  await restore();
-  expect(await write.outcome).toMatchObject({ status: "saved" });
-});
+test.each(["tally", "page"])(
+  "a queued mutator that adds to %s is saved while another changes a new page",
+  async (table) => {
+    const { client, restore } = await startWithLostPage();
+    const write = client.mutate.count({ table, words: 1 });
+    await restore();
+    expect(await write.outcome).toMatchObject({ status: "saved" });
+  },
+);

@@ -331,6 +331,14 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   from (table tables union select indexrelid from tables join pg_index on indrelid = id) searched
 $$;
 
+-- The tables that hold the suspects' rows, each with how many rows the connection has updated or deleted there.
+create or replace function levada.altered(suspects jsonb) returns jsonb
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  with recursive tables(id) as (
+    select (value->>'relation')::oid from jsonb_each(suspects) union select inhrelid from tables join pg_inherits on inhparent = id)
+  select jsonb_object_agg(id, pg_stat_get_xact_tuples_updated(id) + pg_stat_get_xact_tuples_deleted(id)) from tables
+$$;
+
 -- Whether a row that this transaction sees was written by it, or by one of its subtransactions.
 create or replace function levada.is_own(writer xid) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -397,10 +405,10 @@ declare
   suspects constant jsonb := levada.suspects(cuts, numbers);
 begin
   perform set_config('levada.watch', jsonb_build_object('cuts', cuts::text, 'numbers', numbers::text, 'joins', coalesce(joins, '[]'),
-    'suspects', suspects, 'searches', levada.searches(suspects))::text, true);
+    'suspects', suspects, 'searches', levada.searches(suspects), 'altered', levada.altered(suspects))::text, true);
 end $$;
 
--- Other transactions change a row's trace too. This one can have only if it has more than a reader's lock on the row's table.
+-- Other transactions change a row's trace too. This one has not, if it has only read that row's table, or only added other rows.
 create or replace function levada.expect_suspects_unused(watch jsonb) returns void
 language plpgsql strict set search_path = pg_catalog, pg_temp as $$
 declare
@@ -409,10 +417,10 @@ declare
   numbers constant bigint[] := watch->>'numbers';
   now constant jsonb := levada.suspects(cuts, numbers);
   used constant boolean := searched or exists (
-    with recursive changed(id) as (
-      select (value->>'relation')::oid from jsonb_each(watch->'suspects') where value->'trace' is distinct from now->key->'trace'
-      union select inhrelid from changed join pg_inherits on inhparent = id)
-    select from changed join pg_locks on relation = id where pid = pg_backend_pid() and mode not in ('AccessShareLock', 'SIReadLock'));
+    select from jsonb_each(watch->'suspects'), jsonb_each(levada.altered(jsonb_build_object(key, value))) tables(id, altered)
+    join pg_locks on (relation, pid) = (id::oid, pg_backend_pid()) and mode not in ('AccessShareLock', 'SIReadLock')
+    where value->'trace' is distinct from now->key->'trace' and (mode <> 'RowExclusiveLock' or value->'trace' = 'null'
+      or altered is distinct from watch->'altered'->id or not current_setting('track_counts')::boolean));
   reused constant bigint[] := array(select split_part(key, ' ', 3) from jsonb_each(watch->'suspects')
     where (value->'twice')::boolean and value->'trace' <> 'null');
 begin
