@@ -11,7 +11,7 @@ import {
   type Write,
 } from "./api.ts";
 import { fieldOf, mapValues, own } from "./query/ast.ts";
-import { assumedBy } from "./write/assumed.ts";
+import { assumedBy, type Saved } from "./write/assumed.ts";
 import { hintsFor, objectsIn } from "./write/hints.ts";
 import { groups, joinGroup, type Group } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
@@ -165,7 +165,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
     const [ops, block] = [[] as Op[], newBlock()];
-    const saved: [string, object][] = [];
+    const saved: Saved[] = [];
     let over = false;
     const { replica } = group.screen;
     const rows = rowWriter(schema, replica, idsOf({ block }), (make, row) => {
@@ -175,9 +175,10 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       }
       const op = replica.shown(make);
       ops.push(op);
-      const table = op.update ?? op.upsert;
+      const table = op.update ?? op.upsert ?? op.insert;
       // A copy, since the app may use one object for several operations.
-      if (table) saved.push([table, mapValues(own(schema, table)?.columns ?? {}, (_, name) => fieldOf(row, name))]);
+      if (table)
+        saved.push([table, mapValues(own(schema, table)?.columns ?? {}, (_, name) => fieldOf(row, name)), !op.update]);
       return insertedId(schema, op);
     });
     try {
@@ -228,7 +229,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         replica.table(table).defaulted.size > 0
           ? objectsIn(args)
               .filter((object) => Object.hasOwn(object, schema[table]!.key[0]!))
-              .map((object) => [table, decodeArgs(object) as object] as const)
+              .map((object) => [table, decodeArgs(object) as object, true] as const)
           : [],
       );
       const body = {

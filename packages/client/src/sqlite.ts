@@ -1,6 +1,6 @@
 /** Storage in SQLite, for React Native and Node. It needs one function from your driver, so it works with any. */
 import type { StorageDriver, StorageTransaction, TransactionMode } from "./storage/driver.ts";
-import { dropDamaged, isMalformed, salvage } from "./storage/salvage.ts";
+import { dropDamaged, ifSound, isMalformed, salvage, setAside } from "./storage/salvage.ts";
 
 /** Runs one statement, always on the same connection, and gives its rows as objects. */
 export type Execute = (sql: string, params: (string | number)[]) => readonly unknown[] | Promise<readonly unknown[]>;
@@ -103,11 +103,12 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     await run(overwriteReserve).catch(() => run(dropReserve));
   }
 
-  /** Gives the file's format, or 0 if it has no number. A later format is refused before anything is changed. */
+  /** Gives the file's format, or 0 if it has no number that can be read. A later format is refused before anything is changed. */
   async function readFormat(): Promise<number> {
     const [table] = await execute("SELECT 1 FROM sqlite_master WHERE name = 'levada_format'", []);
-    const [row] = table ? await execute("SELECT version FROM levada_format", []) : [];
-    const version = Number((row as { version: unknown } | undefined)?.version ?? 0);
+    const rows = table ? await ifSound<{ version: unknown }>(execute, "SELECT version FROM levada_format") : [];
+    if (!rows) await (async () => execute(setAside("levada_format"), []))().catch(() => {}); // each start tries again
+    const version = Number(rows?.[0]?.version ?? 0);
     if (version <= FORMAT) return version;
     const message = `the SQLite file has format ${version}, and this client reads up to ${FORMAT}: update the app`;
     throw Object.assign(new Error(message), { name: "VersionError" });
@@ -144,7 +145,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       await inTurn(readFormat);
       await run(setUp);
       await inTurn(async () => execute("DELETE FROM levada WHERE name = ?", [name]));
-      await inTurn(() => dropDamaged(execute));
+      await inTurn(() => dropDamaged(execute, true));
       // Deleted rows would otherwise stay readable in free pages, and in the journal or a write-ahead log.
       await run([
         "DROP TABLE IF EXISTS levada_reserve",

@@ -132,3 +132,32 @@ test("a pending time with no offset is filtered as that time in UTC", async () =
   client.insert("todo", { id: 2, due: "2150-05-01" });
   expect(client.watch(q.todo.where("due", ">", "2150-04-29T00:00:00Z")).current.data).toEqual([{ id: 1 }, { id: 2 }]);
 });
+
+test.for(["private", "public"])("a copy of a pending row has no former default: it is now %s", async (now) => {
+  const sql = `CREATE TABLE post (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), title text,
+      audience text NOT NULL DEFAULT 'public', at timestamptz DEFAULT now());
+    INSERT INTO post VALUES (DEFAULT, 'old', 'friends')`;
+  const { rig, q, connect } = await startWorld(sql, ["post"]);
+  const client = connect();
+  const [old] = await client.fetch(q.post);
+  client.setOffline(true);
+  const ids = Array.from({ length: 4 }, () => crypto.randomUUID());
+  await client.insert("post", { id: ids[0], title: "new" }).queued;
+  const { id: _, ...row } = client.watch(q.post.where("id", "=", ids[0]).one()).current.data;
+  const copies = [
+    client.insert("post", row),
+    client.insert("post", { ...row, id: ids[1] }),
+    client.upsert("post", { ...row, id: ids[1] }),
+    client.upsert("post", { ...row, id: ids[2] }),
+  ];
+  const chosen = [
+    client.insert("post", { id: ids[3], audience: "public" }),
+    client.upsert("post", { ...old, audience: "public" }),
+  ];
+  await rig.sql(`ALTER TABLE post ALTER audience SET DEFAULT '${now}'`);
+  client.setOffline(false);
+  const codes = (writes: any[]) => Promise.all(writes.map(async ({ outcome }) => (await outcome).code ?? "saved"));
+  expect(await codes(copies)).toEqual(copies.map(() => (now === "public" ? "saved" : "default_changed")));
+  expect(await codes(chosen)).toEqual(["saved", "saved"]);
+  expect(await rig.saved("SELECT DISTINCT audience FROM post WHERE title = 'new'")).toEqual([now]);
+});

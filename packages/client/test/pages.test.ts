@@ -1,4 +1,5 @@
 import { expect, onTestFinished, test, vi } from "vitest";
+import { max } from "../src/aggregates.ts";
 import { Replica } from "../src/replica/replica.ts";
 import { startWorld } from "./world.ts";
 
@@ -85,4 +86,21 @@ test("a list at its end does not take back all pending writes at each new one", 
   onTestFinished(() => reads.mockRestore());
   for (let rank = 2; rank < 20; rank++) client.update("task", { id: 1, rank });
   expect(reads).toHaveBeenCalledTimes(1);
+});
+
+test("a list grows while a pending write leaves an aggregate of its rows in doubt", async () => {
+  const chats = `CREATE TABLE chat (id int PRIMARY KEY); CREATE TABLE message (id int PRIMARY KEY, chat_id int REFERENCES chat);
+    INSERT INTO chat SELECT generate_series(1, 9); INSERT INTO message SELECT generate_series(1, 20), 1`;
+  const { q, connect } = await startWorld(chats, ["chat", "message"]);
+  const client = connect();
+  const all = q.chat.related("messages", (messages: any) => (max as any)(messages, "id"));
+  const list = client.pages(all.limit(3));
+  list.subscribe(() => {});
+  await Promise.all([all, q.message.where("id", "=", 20)].map((query) => client.preload(query).complete));
+  await expect.poll(() => list.current.status).toBe("complete");
+  client.setOffline(true);
+  await client.delete("message", { id: 20 }).queued;
+  expect(list.current.status).toBe("partial");
+  list.loadMore();
+  expect(list.current.data).toHaveLength(6);
 });

@@ -116,6 +116,10 @@ export class Table {
 
   /** For each row that a pending write inserts: that write's mark, and by column the defaults that no write has replaced. */
   readonly defaulted = new Map<Sortable, Defaulted>();
+  /** By column, the latest default that a pending row has shown, and that row's id. It counts while `defaulted` has the id. */
+  readonly latestDefaults = new Map<number, readonly [literal: Json, id: Sortable]>();
+  /** The columns that any new pending row has been without. */
+  readonly everAbsent = new Set<number>();
   /** The sets of columns in which the app has been given rows. */
   readonly selections = new Map<string, readonly number[]>();
 
@@ -180,6 +184,12 @@ export class Table {
     const { key, columns } = this.layout;
     const cellAt = (at: number) => cell(parseLiteral(this.types[at]!, toLiteral(fieldOf(row, columns[at]!.name))));
     return this.idOfKey(key.map(cellAt).join(""));
+  }
+
+  noteDefaults(id: Sortable, row: Row, shown: Defaulted): void {
+    this.defaulted.set(id, shown);
+    row.absent?.forEach((at) => this.everAbsent.add(at));
+    shown.defaults.forEach((literal, at) => this.latestDefaults.set(at, [literal, id]));
   }
 
   valueOf(row: Row): object {

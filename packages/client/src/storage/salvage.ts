@@ -8,13 +8,26 @@ type Place = { rowid: number; name: string; store: string; key: string | number 
 
 export const isMalformed = (error: unknown) => /disk image is malformed/.test(String(error));
 
+/** Gives a table a name by which `dropDamaged` finds it. One that is `kept` has records that only a recovery tool can reach. */
+export const setAside = (table: string, kept = false) =>
+  `ALTER TABLE ${table} RENAME TO levada_damaged_${kept ? "kept_" : ""}${Date.now()}_${table}`;
+
 /** Gives nothing if the statement meets a malformed page. */
-async function ifSound<T>(execute: Execute, sql: string, ...params: (string | number)[]) {
+export async function ifSound<T>(execute: Execute, sql: string, ...params: (string | number)[]) {
   try {
     return (await execute(sql, params)) as readonly T[];
   } catch (error) {
     if (isMalformed(error)) return undefined;
     throw error;
+  }
+}
+
+async function tryVacuum(execute: Execute): Promise<boolean> {
+  try {
+    await execute("VACUUM", []);
+    return true;
+  } catch {
+    return false;
   }
 }
 
@@ -27,18 +40,21 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
   const places = (await list("NOT INDEXED")) ?? (await list("INDEXED BY sqlite_autoindex_levada_1"));
   if (!places) return false;
   const records: (string | number)[][] = [];
+  let unread = false;
   for (const { rowid, name, store, key } of places) {
     const [row] = (await ifSound<{ value: string }>(execute, "SELECT value FROM levada WHERE rowid = ?", rowid)) ?? [];
+    unread ||= !row;
     records.push([name, store, key, row?.value ?? "null"]); // the client reports a write that is null
   }
   try {
-    for (const sql of ["BEGIN IMMEDIATE", `ALTER TABLE levada RENAME TO levada_damaged_${Date.now()}`, createTable])
-      await execute(sql, []);
+    for (const sql of ["BEGIN IMMEDIATE", setAside("levada", unread), createTable]) await execute(sql, []);
     if ((await version()) !== before) throw new Error("another connection has written meanwhile");
     for (const record of records) await execute("REPLACE INTO levada VALUES (?, ?, ?, ?)", record);
     await execute("COMMIT", []);
   } catch (error) {
     await (async () => execute("ROLLBACK", []))().catch(() => {});
+    // A new table takes a page from the list of free ones. If that list is what is malformed, a copy of the file mends it.
+    if (isMalformed(error) && !unread && (await tryVacuum(execute))) return true;
     if (!records.some(([, store, , value]) => store === "writes" && String(value)[0] === '"')) return false;
     // Under its own name, the error would say that no queue is left to be overtaken.
     throw new Error("the SQLite file is damaged, and its queue cannot be saved yet", { cause: error });
@@ -47,9 +63,12 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
   return true;
 }
 
-/** SQLite cannot drop a malformed table. It can forget one, and then copy all others to new pages. */
-export async function dropDamaged(execute: Execute): Promise<void> {
-  const damaged = "FROM sqlite_master WHERE tbl_name GLOB 'levada_damaged_[0-9]*'";
+/**
+ * SQLite cannot drop a malformed table. It can forget one, and then copy all others to new pages. That erases its sound
+ * pages too, so only a logout does it `evenIfKept`.
+ */
+export async function dropDamaged(execute: Execute, evenIfKept = false): Promise<void> {
+  const damaged = `FROM sqlite_master WHERE tbl_name GLOB 'levada_damaged_${evenIfKept ? "" : "[0-9]"}*'`;
   const tables = (await execute(`SELECT name ${damaged} AND type = 'table'`, [])) as readonly { name: string }[];
   if (tables.length === 0) return;
   await execute("PRAGMA writable_schema = ON", []);

@@ -2,16 +2,20 @@
  * A list that grows by cursor. Each page but the last is fixed to the rows between two cursors, with no limit. Pages that
  * each kept a limit would, as rows move, push rows into a gap between them or show one twice.
  */
-import type { Live, PagedResult, Pages, Result } from "../api.ts";
+import type { PagedResult, Pages, Result } from "../api.ts";
 import { totalOrder, type QueryAst } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import { QueryBuilder } from "../query/query.ts";
 import type { Schema } from "../query/schema.ts";
 import { cursorAt } from "./cursor.ts";
 import { sameItems } from "./view.ts";
-import type { Watches } from "./watches.ts";
+import type { Watched, Watches } from "./watches.ts";
 
-type Page = Live<Result<readonly object[]>>;
+type Page = Watched<readonly object[]>;
+
+/** A page's result, with the status of its rows alone: where it ends does not depend on its aggregates. */
+const rowsOf = ({ current, hasAllRows }: Page): Result<readonly object[]> =>
+  hasAllRows ? { data: current.data, status: "complete" } : current;
 
 /** `grow` is `loadMore` for a caller that may have the first page from elsewhere. */
 export type PagedList<R> = Pages<R> & { grow(firstIsFull?: boolean): void };
@@ -50,7 +54,7 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
   function tell(): void {
     // A migration may have changed a cursor's type, or removed its label.
     if (accepted && pages[1] && list.current.reason?.code === "bad_query") setPages([watch((lastQuery = ast))]);
-    accepted ||= list.current.status === "complete";
+    accepted ||= pages.every((page) => rowsOf(page).status === "complete");
     if (moreWanted) list.grow();
     announce();
   }
@@ -82,7 +86,7 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
         parts.find((part) => part.status === "partial") ??
         parts[0]!;
       const data = sameItems(rows, result.data) ? result.data : rows;
-      return (result = { ...worst, data, hasMore: isFull(parts.at(-1)!) });
+      return (result = { ...worst, data, hasMore: isFull(rowsOf(pages.at(-1)!)) });
     },
 
     subscribe(listener: (value: PagedResult<object>) => void) {
@@ -101,7 +105,7 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
      * row could be any that the device holds, far past the true one.
      */
     grow(firstIsFull?: boolean): void {
-      const { data, status } = pages.at(-1)!.current;
+      const { data, status } = rowsOf(pages.at(-1)!);
       moreWanted = status === "partial" && (moreWanted || data.length === size || (!!firstIsFull && !pages[1]));
       if (status === "partial") return;
       const confirmed = status === "complete" ? watches.confirmed(lastQuery) : [];

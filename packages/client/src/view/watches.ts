@@ -27,7 +27,12 @@ export interface Shown {
   readonly ended?: boolean;
 }
 
-interface Watch extends Live<Result<unknown>> {
+export interface Watched<T> extends Live<Result<T>> {
+  /** The node has sent all its rows. It may still be `partial`, if a pending write leaves an aggregate in doubt. */
+  hasAllRows?: boolean;
+}
+
+interface Watch extends Watched<unknown> {
   readonly key: string;
   readonly ast: QueryAst;
   wire(): WireQuery;
@@ -117,7 +122,9 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       const known = verdict === true && !(aggregates && watch.view && viewExtensions.isInDoubt!(watch.view.root.level));
       const status = refused ? "refused" : known ? "complete" : ast.local ? "local" : "partial";
       const data = watch.view && !refused ? watch.view.answer : noAnswer(ast);
-      if (data === was.data && status === was.status && reason?.message === was.reason?.message) return false;
+      const same = status === was.status && !watch.hasAllRows === (verdict !== true);
+      watch.hasAllRows = verdict === true;
+      if (same && data === was.data && reason?.message === was.reason?.message) return false;
       result = reason ? { data, status, reason } : { data, status };
       if (was.status === "complete" && data !== was.data) changes++;
       if (status === "complete") waitedMs ??= started - madeAt;

@@ -1,7 +1,7 @@
 /**
  * A pending row shows the defaults that the device knows, and Postgres may have others by now. If the app saves such a row
  * whole, nobody can tell whether it has set those values. So the write says which defaults it repeats, and waits for the row's
- * insert. It is rejected if one of them is out of date, and would change the row.
+ * insert. It is rejected if one of them is out of date, and would change the row. So it is for a copy of such a row.
  */
 import { attempt } from "../attempt.ts";
 import { fieldOf, own, toLiteral } from "../query/ast.ts";
@@ -37,33 +37,50 @@ function printOf({ types }: Table, at: number, literal: Json): number | undefine
   return attempt(() => fingerprint(appValue(types[at]!, parseLiteral(types[at]!, literal))));
 }
 
-/** `saved` has the objects that a write may save, each with its table. `queue` has the pending writes. */
+/** An object that a write may save. */
+export type Saved = readonly [table: string, row: object, mayInsert: boolean];
+
+/** The defaults that a new row may have copied from any pending row, each with the mark of a write that inserts one. */
+function copiable({ latestDefaults, defaulted }: Table) {
+  return [...latestDefaults].flatMap(([at, [literal, id]]) =>
+    defaulted.has(id) ? [[at, literal, defaulted.get(id)!.by] as const] : [],
+  );
+}
+
+/** `queue` has the pending writes. */
 export function assumedBy(
   schema: Schema,
   replica: Replica,
-  saved: readonly (readonly [table: string, row: object])[],
+  saved: readonly Saved[],
   queue: readonly Queued[],
 ): Assumed | undefined {
   const makers = new Set<string>();
-  const rows = saved.flatMap(([name, object]) => {
+  const rows = saved.flatMap(([name, object, mayInsert]) => {
     const table = replica.has(name) ? replica.table(name) : undefined;
-    const id = table?.defaulted.size ? attempt(() => table.idIn(object)) : undefined;
-    const shown = table?.defaulted.get(id!);
-    if (!table || !shown) return [];
+    if (!table?.defaulted.size) return [];
+    const id = attempt(() => table.idIn(object));
+    const shown = table.defaulted.get(id!);
+    const mayBeCopy = mayInsert && !replica.confirmedIn(table)(id!);
     const { columns, key } = table.layout;
     const valueAt = (at: number) => fieldOf(object, columns[at]!.name);
     const lacks = (at: number) =>
       own(own(schema, name)?.columns, columns[at]!.name) &&
       valueAt(at) === undefined &&
-      !table.rows.get(id!)?.absent?.includes(at);
+      !table.rows.get(id!)?.absent?.includes(at) &&
+      !(mayBeCopy && (key.includes(at) || table.everAbsent.has(at)));
     // An object that has less than any query gives is not a row that was read, so the app has chosen its fields.
     const read = [...table.selections.values()].filter((selection) => !selection.some(lacks)).flat();
-    const defaults = [...shown.defaults]
-      .filter(([at, literal]) => read.includes(at) && printOf(table, at, literal) === fingerprint(valueAt(at)))
-      .map(([at, literal]) => [columns[at]!.name, literal]);
+    const defaults = [...(shown?.defaults ?? [])]
+      .map(([at, literal]) => [at, literal, shown!.by] as const)
+      .concat(mayBeCopy ? copiable(table).filter(([at]) => !shown?.defaults.has(at)) : [])
+      .filter(([at, literal]) => read.includes(at) && printOf(table, at, literal) === fingerprint(valueAt(at)));
     if (defaults.length === 0) return [];
-    makers.add(shown.by);
-    return [{ name, defaults, key: key.map((at) => [columns[at]!.name, toLiteral(valueAt(at))]) }];
+    for (const [, , by] of defaults) makers.add(by);
+    return {
+      name,
+      defaults: defaults.map(([at, literal]) => [columns[at]!.name, literal]),
+      key: shown ? key.map((at) => [columns[at]!.name, toLiteral(valueAt(at))]) : [],
+    };
   });
   if (rows.length === 0) return undefined;
   const texts = rows.map(({ name, defaults, key }) =>

@@ -171,7 +171,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   const table = replica.table(name);
   const shown = inserted.get(op);
   if (shown?.[0] === table && !table.forGuess(shown[1])) {
-    table.defaulted.set(shown[1], shown[3]);
+    table.noteDefaults(shown[1], shown[2]!, shown[3]);
     return replica.guess(table, shown[1], shown[2]);
   }
   const { key, columns } = table.layout;
@@ -228,7 +228,8 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   });
   if (asGiven.length > 0) unconverted.set(row, asGiven);
   const defaulted = { by: earlier?.by ?? markOf(write), defaults };
-  if (earlier || !old) table.defaulted.set(id, defaulted);
+  if (earlier) table.defaulted.set(id, defaulted);
+  if (!old) table.noteDefaults(id, row, defaulted);
   if (op.insert) inserted.set(op, [table, id, row, defaulted]);
   replica.guess(table, id, row);
 }
