@@ -175,6 +175,11 @@ func (a *audit) overLimit(at registry.Stamp) bool {
 		closed := len(g.queries.closed)
 		if err := g.user.makeRoom(g, more, culprit); len(g.queries.closed) < closed {
 			return true
+		} else if ready, unknown := g.newQueries(at.Tick); err != nil && more-g.user.left(g.hub) <= min(ready, unknown.weight) {
+			// The refusal of a query that is not ready may yet make room. Until that is known, the others get no answer.
+			g.user.setBytes(g, g.usage.counted-ready)
+			g.usage.overSince = 0
+			return false
 		} else if err != nil {
 			culprit.refuse(err)
 			return true

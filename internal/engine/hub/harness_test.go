@@ -214,8 +214,8 @@ func (n *node) advance(ops ...row.Op) {
 	n.apply(row.Transaction{Version: n.version, Ops: ops})
 }
 
-func (n *node) apply(t row.Transaction) {
-	tick, err := n.store.Apply([]row.Transaction{t})
+func (n *node) apply(transactions ...row.Transaction) {
+	tick, err := n.store.Apply(transactions)
 	n.must(err)
 	tick.Snapshot = watchedCopy{tick.Snapshot, n}
 	n.Advance(tick)

@@ -156,7 +156,6 @@ func (p *patcher) startPatch() sched.Step {
 	g.charge(sched.Upkeep, time.Duration(len(p.slots.ids))*sched.CheckPrice)
 	switch at, ok := (audit{group: g}).passes(p.cut); {
 	case ok && !p.awaitsOtherSockets():
-		g.usage.countsUnanswered = false // the patch answers them
 		defer p.refusePassedOver()
 		return p.patchAt(at)
 	case g.state == live && len(p.news.endings) > 0, !ok && p.last.hasRows():
@@ -264,13 +263,15 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 	p.hub.waits.endPatchWait(p.group)
 	step := p.newPatchStep(p.group.schema.Client, at.Version)
 	step.tables = p.tables
+	most := p.group.mostToAnswer(at.Tick)
 	for i := 0; p.group.queries.mayAnswer() && i < len(p.group.queries.all); i++ {
-		if s := p.group.queries.all[i]; s.answerable(at.Tick) {
+		if s := p.group.queries.all[i]; s.answerable(at.Tick) && s.bytes <= most {
 			s.setComplete(true)
 			p.slots.assign(s)
 			step.patch.Queries = append(step.patch.Queries, protocol.QueryState{ID: s.id, State: protocol.Complete})
 		}
 	}
+	p.group.usage.countsUnanswered = p.group.queries.mayAnswer()
 	more := p.slots.takeAt(p.hub.views, at.Tick, &step.sets)
 	p.last.put(registry.Stamp{}, nil)
 	step.ledger, p.last = p.news.takeLedger(at.Tick), nil

@@ -1,11 +1,9 @@
-//go:build knownbugs
-
 package oracle
 
 import "testing"
 
 // Only one of the two queries fits the user's budget. A hidden row that matches the first takes that off its common view, so
-// the second is answered sooner.
+// the second is ready sooner.
 func TestAHiddenRowDoesNotDecideWhichQueryIsOverTheUsersBudget(t *testing.T) {
 	c, err := ParseCase([]byte(`{
 		"tables": [{"name":"articles","columns":[{"name":"id","type":"int2"},{"name":"u","type":"int2"},{"name":"x","type":"int8"}],"key":["id"]}],
