@@ -72,12 +72,26 @@ func (c *compactor) loop(ctx context.Context, retryNow <-chan struct{}, next fun
 			e.fail(err)
 		case err != nil && !errors.Is(err, errOvertaken) && ctx.Err() == nil:
 			slog.Warn(work.warning+"; make room on its disk", "dir", e.folder.path, "err", err)
-			select {
-			case <-ctx.Done():
-			case <-retryNow:
-			case <-time.After(retry): // soon at first: a file that was just deleted has room until its last reader lets go
-			}
+			c.awaitRetry(ctx, retryNow, retry) // soon at first: a file that was just deleted has room until its last reader lets go
 			retry = min(2*retry, diskRetry)
+		}
+	}
+}
+
+// awaitRetry waits for some time, or until a look at a short disk finds a merge that fits and frees room.
+func (c *compactor) awaitRetry(ctx context.Context, short <-chan struct{}, most time.Duration) {
+	for due := time.After(most); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-due:
+			return
+		case <-short:
+		}
+		c.engine.mu.Lock()
+		freesRoom := c.nextMerge(true) != nil && c.roomLeft.Load() > 0 // or else it has let the ticks go on
+		if c.engine.mu.Unlock(); freesRoom {
+			return
 		}
 	}
 }

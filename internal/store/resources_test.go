@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -142,5 +143,34 @@ func TestOnAShortDiskATickWaitsForTheMergesThatFit(t *testing.T) {
 		if commit(t, s); (s.Stats()["copy_bytes"] < before) != merges {
 			t.Errorf("with room for %d bytes, merging is %v", room, !merges)
 		}
+	}
+}
+
+// Each look at a short disk wakes the large merges, in case one of them now fits.
+func TestAMergeThatDoesNotFitIsNotTriedAgainAtEachLookAtTheDisk(t *testing.T) {
+	const looks = 200
+	tune := testTuning()
+	tune.smallMerge = 1
+	s, loader := loadTables(t, tune, 1, 1000)
+	must(t, loader.Commit(t.Context()))
+	var room, asked atomic.Int64
+	room.Store(100_000)
+	s.engine.folder.free = func() (int64, error) { asked.Add(1); return room.Load(), nil }
+	before := s.Stats()["copy_bytes"]
+	changeAll(t, s, 0, 500, 1, func(id int) row.Op { return row.Op{Kind: row.Delete, Table: 1, Key: plainKey(id)} })
+	look := func() {
+		s.engine.compactor.reviewRoom()
+		commit(t, s) // which waits for the merges
+	}
+	asked.Store(0)
+	for range looks {
+		look()
+	}
+	if tries := asked.Load() - looks; tries > looks/4 {
+		t.Errorf("the merge was tried %d times", tries)
+	}
+	room.Store(2_000_000)
+	if look(); s.Stats()["copy_bytes"] >= before {
+		t.Error("the merge was not made as soon as it fitted")
 	}
 }
