@@ -42,6 +42,8 @@ type ticker struct {
 	needsRollback bool              // the copy is inside a transaction, or failed to apply one
 	stored        []byte            // the configuration of the copy's schema, as row.Schema.Stored
 	needsSave     bool              // the copy on the disk may have an earlier one
+	overgrown     []*row.Table      // as in the last tick
+	askedToHide   time.Time         // those tables
 	compared      time.Time
 	unheardAt     uint64 // how far the slot was confirmed when watchStall last heard no tailer; only that uses it
 }
@@ -124,6 +126,9 @@ func (t *ticker) readLog(ctx context.Context) ([]row.Transaction, error) {
 
 // next waits for transactions and applies them. It also returns when it began to apply them.
 func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
+	if err := t.hideOvergrown(ctx); err != nil {
+		return store.Tick{}, time.Now(), err
+	}
 	transactions, err := t.read(ctx)
 	began := time.Now()
 	if err != nil {
@@ -137,11 +142,33 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName})
 	tick, err := t.apply(transactions)
 	t.applied.Add(1)
-	t.needsRollback = err != nil || tick.More
+	t.needsRollback, t.overgrown = err != nil || tick.More, tick.Overgrown
 	if err == nil {
 		t.saveConfiguration(tick)
 	}
 	return tick, began, err
+}
+
+// hideOvergrown asks Postgres for the migration without which the copy cannot reach another version. It asks again for as long
+// as that has not come, since a failover may lose it.
+func (t *ticker) hideOvergrown(ctx context.Context) error {
+	if len(t.overgrown) == 0 || time.Since(t.askedToHide) < progressEvery {
+		return nil
+	}
+	for _, table := range t.overgrown {
+		err := t.retry(ctx, func(ctx context.Context) error {
+			err := upstream.HideOvergrown(ctx, t.config.Upstream, t.epoch, table)
+			if errors.Is(err, upstream.ErrEpochEnded) {
+				return nil // the log will say so
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	t.askedToHide = time.Now()
+	return nil
 }
 
 func (t *ticker) apply(transactions []row.Transaction) (store.Tick, error) {

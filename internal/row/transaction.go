@@ -20,6 +20,9 @@ type Transaction struct {
 	NoHeartbeat bool
 }
 
+// MaxBytes bounds a row that can be synced.
+const MaxBytes = 256 << 20
+
 // OpKind is what an Op does.
 type OpKind uint8
 

@@ -28,6 +28,8 @@ type coalescer struct {
 	truncated []*row.Table
 	key       []byte
 	read      int // bytes of the old rows in edits
+
+	overgrown overgrown
 }
 
 // coalesce returns the tick without its snapshot, and leaves the edits in c.edits. The version is the last whole one
@@ -44,7 +46,8 @@ func (c *coalescer) coalesce(before *reader, version uint64, all []row.Transacti
 	if len(all) == 0 {
 		return Tick{}, nil, errors.New("a tick needs a transaction")
 	}
-	prefetched, transactions, rest := 0, all, []row.Transaction(nil)
+	c.overgrown.follow(c.schema)
+	prefetched, whole, transactions, rest := 0, 0, all, []row.Transaction(nil)
 taking:
 	for number, t := range all {
 		if !t.More && t.Version <= version {
@@ -68,11 +71,18 @@ taking:
 		if !t.More {
 			version = t.Version
 		}
+		if len(c.overgrown.tables) == 0 {
+			whole++
+		}
+	}
+	if len(c.overgrown.tables) > 0 {
+		transactions = asPieces(transactions, whole)
 	}
 	last := transactions[len(transactions)-1]
 	return Tick{
 		Version: last.Version, Time: last.Time, Oldest: transactions[0].Time, More: last.More,
 		Changes: c.changes(), Truncated: slices.DeleteFunc(slices.Clone(c.truncated), hidden), Rest: rest,
+		Overgrown: slices.Clone(c.overgrown.tables),
 	}, transactions, nil
 }
 
@@ -83,6 +93,9 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 	t := c.schema.Tables[op.Table]
 	if !wellFormed(t, op) {
 		return damaged("a change does not fit the columns of %s", t.Name)
+	}
+	if slices.Contains(c.overgrown.tables, t) {
+		return nil
 	}
 	if op.Kind == row.Truncate {
 		c.truncate(t)
@@ -99,7 +112,9 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 			return damaged("it lacks a row of %s that Postgres changed", t.Name)
 		}
 		if len(op.Kept) > 0 && op.Kind == row.Update {
-			next = fillKept(next, edit.New.Row, op.Kept)
+			if next = fillKept(next, edit.New.Row, op.Kept); !c.overgrown.admits(t, next) {
+				return nil
+			}
 		}
 		edit.noteDetour()
 		edit.New = Stored{}

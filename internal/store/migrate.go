@@ -190,7 +190,9 @@ func (c *coalescer) addHidden(t *row.Table, op *row.Op, version uint64) {
 			if edit.New.Row == nil {
 				return
 			}
-			next = fillKept(next, edit.New.Row, op.Kept)
+			if next = fillKept(next, edit.New.Row, op.Kept); !c.overgrown.admits(t, next) {
+				return
+			}
 		}
 		edit.New = Stored{}
 	}

@@ -118,6 +118,10 @@ type Tick struct {
 	Truncated []*row.Table // anything in these may have changed
 	Snapshot  Snapshot     // the receiver releases it
 
+	// Overgrown has the tables that the copy has given up, because a row would take over row.MaxBytes. Every tick has More until
+	// they have left the schema, which the caller must bring about.
+	Overgrown []*row.Table
+
 	// Rest is what Apply left for its next call, because the tick had changed as many bytes of rows as one may.
 	Rest []row.Transaction
 }

@@ -1,13 +1,15 @@
 # LB2. A row grows past its limit unnoticed
 
-**Open.**
-
 **Found by.** An independent tester of a node's storage, as a lead.
 
 **How it showed.** Nine updates each gave one column of a row 31 MiB. The manual says that a row of over 256 MiB hides its table. The node said nothing, went on syncing, and took 1,748 MiB.
 
-**Cause.** The tailer measures a row as it is in the stream, where Postgres leaves out long values that an update has not changed. Only a node sees the whole row, in `fillKept` (internal/store/coalesce.go), and a node cannot hide a table.
+**Cause.** The tailer measures a row as it is in the stream, where Postgres leaves out long values that an update has not changed. Only a node sees the whole row, in `fillKept` (internal/store/coalesce.go), which did not measure it.
 
-**What was considered.** A node could call its copy damaged, so that the next copy finds the row. Every node would then drop its clients at once, which is worse than the bug. The tailer could ask Postgres for the length after each such update, at the cost of a query for most updates of long rows. We built neither.
+**Fix.** The copy takes neither such a row nor any later change of its table (internal/store/overgrown.go). It treats all that follows as one unfinished transaction, so nothing of that is shown or saved, and after a crash it meets the row again. The node asks Postgres to hide the table, as a first copy does. That migration comes through the log and ends the transaction. The backfill then names the row, and waits at it.
 
-**Test.** `TestARowThatGrowsTooLongOneValueAtATimeIsNamed`, which is expected to fail.
+**Cost.** A node's clients get no updates from that row's commit until the migration has come, for which the node must reach Postgres. If the row was too long only for a moment, the table is still backfilled once. A row just within the limit takes as much memory as before.
+
+**What was considered.** A node could call its copy damaged, but every node would then drop its clients at once. The tailer could ask Postgres for the length, at the cost of a query for most updates of long rows. A node could ask for the table to be hidden and go on taking the row meanwhile, but one transaction or a backlog could then grow it without bound.
+
+**Tests.** `TestARowThatIsTooLongOnlyWithItsUnchangedValuesIsNamedAndAwaited`, `TestACopyThatHasLeftOutARowIsNeverSaved` and `TestACopyThatHasLeftOutARowGoesOnOnceThatTableIsGivenUp`.

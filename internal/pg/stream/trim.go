@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 	// MaxTextBytes is more than the text of any such value can take, with its escapes or its hex digits.
 	MaxTextBytes = 4 * MaxValueBytes
 	// MaxRowBytes bounds what is read of one row.
-	MaxRowBytes = 2 * MaxTextBytes
+	MaxRowBytes = row.MaxBytes
 )
 
 // ErrRowTooLong is the error for a row of over MaxRowBytes.

@@ -160,5 +160,5 @@ func (c *copier) hideTable(ctx context.Context, t *row.Table, cause error) error
 		return nil
 	}
 	c.db.log.Warn("a table cannot be read, and is hidden from clients until it can", "table", t.Name, "error", cause)
-	return WithConn(ctx, c.db, func(conn *pgx.Conn) error { return c.spoil(ctx, conn, t, t.Columns[t.Key[0]].Name) })
+	return WithConn(ctx, c.db, func(conn *pgx.Conn) error { return c.state.spoil(ctx, conn, t, t.Columns[t.Key[0]].Name) })
 }

@@ -183,19 +183,39 @@ func (c *copier) hideOversized(ctx context.Context, p part, cause error) error {
 	}
 	if column == "" {
 		column = p.table.Columns[p.table.Key[0]].Name
-		c.db.log.Warn("a table is hidden from clients for now, because "+errRowTooLong.Error(), "table", p.table.Name)
+		warnLongRow(c.db, p.table.Name)
 	} else {
 		c.db.warnOversized(p.table.Name, column)
 	}
-	return c.spoil(ctx, conn, p.table, column)
+	return c.state.spoil(ctx, conn, p.table, column)
+}
+
+// HideOvergrown has a table hidden in which a node has found a row too long, unless its rows have been given up since. The
+// backfill then names that row, and waits at it.
+func HideOvergrown(ctx context.Context, db *DB, epoch string, t *row.Table) error {
+	return WithConn(ctx, db, func(conn *pgx.Conn) error {
+		s, err := latestState(ctx, conn, epoch)
+		if err != nil {
+			return err
+		}
+		if t = s.schema.Heir(t); t == nil {
+			return nil
+		}
+		warnLongRow(db, t.Name)
+		return s.spoil(ctx, conn, t, t.Columns[t.Key[0]].Name)
+	})
 }
 
 // spoil has a column hidden until it has been backfilled anew.
-func (c *copier) spoil(ctx context.Context, conn *pgx.Conn, t *row.Table, column string) error {
+func (s *state) spoil(ctx context.Context, conn *pgx.Conn, t *row.Table, column string) error {
 	_, err := conn.Exec(ctx, `select levada.renote(name, jsonb_build_object('spoiled',
 		coalesce(note->'spoiled', '{}') || jsonb_build_object($2::int, note->'number')), false)
-		from levada.synced where name = $1`, t.Name, c.state.Entries[t.Name].Note.Shape.named(column).Number)
+		from levada.synced where name = $1`, t.Name, s.Entries[t.Name].Note.Shape.named(column).Number)
 	return err
+}
+
+func warnLongRow(db *DB, table string) {
+	db.log.Warn("a table is hidden from clients for now, because "+errRowTooLong.Error(), "table", table)
 }
 
 const oversizeRemedy = `shorten the value, delete its row, or name the column under "exclude" in the configuration`

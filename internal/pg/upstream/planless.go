@@ -65,7 +65,7 @@ func (p part) copyPlanless(ctx context.Context, conn *pgx.Conn, sink func(*row.T
 func (c *copier) hideGenerated(ctx context.Context, conn *pgx.Conn, t *row.Table, cause planless.Relation) (err error) {
 	for _, column := range t.Columns {
 		if column.Generated && err == nil {
-			err = c.spoil(ctx, conn, t, column.Name)
+			err = c.state.spoil(ctx, conn, t, column.Name)
 		}
 	}
 	return errors.Join(errors.New(cannotCopy(cause).String()), err)

@@ -38,7 +38,7 @@ type note struct {
 	Filled     uint32   // the birth of a hidden table that has all its rows
 	// Wrong is all that some rows of levada.late have. It is the number of a note under which the table must be hidden.
 	Wrong uint64 `json:",omitempty"`
-	// Spoiled changes for a column, by its number, when a first copy cannot read it.
+	// Spoiled changes for a column, by its number, when a first copy cannot read it, or a node cannot hold a row.
 	Spoiled map[int]uint64 `json:",omitempty"`
 	admission
 }
