@@ -34,7 +34,8 @@ type life struct {
 // biographer draws a long case.
 type biographer struct {
 	*generator
-	gone []Op // bring back the rows of the last bulk delete
+	gone   []Op // bring back the rows of the last bulk delete
+	script []Op // each is one of the next commits
 }
 
 // generateLong draws a case with at least so many users.
@@ -163,12 +164,17 @@ func (g *biographer) longSteps() {
 		if g.chance(noise) || g.c.Knobs.Starve > 0 {
 			step.Noise, step.Pace = 1+g.Uint32N(1<<20), min(g.c.Knobs.Starve, 1)*(1+g.IntN(300))
 		}
+		if len(g.script) == 0 && g.chance(3) {
+			g.script = g.handOver()
+		}
 		switch n := g.IntN(100); {
 		case n < 12:
 			step.Do, step.Client = g.action(), g.IntN(len(g.c.Users))
 			step = g.fill(step)
 		case n < 15:
 			step.Ops = g.bulk()
+		case len(g.script) > 0:
+			step.Ops, g.script = g.script[:1:1], g.script[1:]
 		default:
 			for range 1 + g.IntN(together) {
 				step.Ops = append(step.Ops, g.live(&lives[g.IntN(len(lives))]))
@@ -194,6 +200,35 @@ func (g *biographer) bulk() (ops []Op) {
 			op.Put[column.Name] = g.values.cell(column)
 		}
 		ops = append(ops, op)
+	}
+	return ops
+}
+
+// handOver has a shown row be the first with some owner, leave that owner to a second row, and then be edited until its view is
+// frozen. The relation's window outlives the version of the row that opened it. Few lives come to that by chance.
+func (g *biographer) handOver() (ops []Op) {
+	opened := g.c.Steps[1+g.IntN(len(g.c.Users))]
+	q, t := g.c.Queries[opened.N], g.listed()
+	if fields(q["related"])["owner"] == nil || slices.Contains(t.Key, "u") {
+		return nil
+	}
+	shown := newReference(g.c, g.db, binding{opened.Values, g.c.Users[opened.Client]}).results(q, nil)
+	owners := slices.Clone(g.values.domain(integers))
+	for _, r := range shown {
+		owners = slices.DeleteFunc(owners, func(owner any) bool { return owner == r.values["u"] })
+	}
+	if len(shown) < 2 || len(owners) == 0 {
+		return nil
+	}
+	set := func(values object, column string, value any) {
+		op := Op{Table: t.Name, Delete: keyOf(t, values), Put: maps.Clone(values)}
+		op.Put[column], ops = value, append(ops, op)
+	}
+	pair, owner := some(g, 2, shown), pick(g, owners...)
+	set(pair[0].values, "u", owner)
+	set(pair[1].values, "u", owner)
+	for range 5 {
+		set(pair[0].values, "note", pick(g, notes.values...)) // the first of these gives it its former owner again
 	}
 	return ops
 }

@@ -51,12 +51,16 @@ func TestWholeNode(t *testing.T) {
 
 // TestWholeNodeUnderLoad runs long cases on such a node, with 120 clients and several workers. Commits do not wait for the clients,
 // and the node keeps hardly any ticks, so views start over all the time. That is where workers race to free and reuse memory.
+// Whether a view falls that far behind depends on time. So a round in which none did is checked, but does not count.
 func TestWholeNodeUnderLoad(t *testing.T) {
-	const casesAtOnce, users, leastWorkers = 6, 20, 4
+	const casesAtOnce, users, leastWorkers, mostInVain = 6, 20, 4, 12
 	const restarts = "views that start over"
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastWorkers)))
-	for round := range *loadRounds {
-		first := *firstSeed + round*casesAtOnce
+	left, inVain := *loadRounds, 0
+	for first := *firstSeed; left > 0 && !t.Failed(); first += casesAtOnce {
+		if inVain++; inVain > mostInVain {
+			t.Fatalf("no view started over in %d rounds", mostInVain)
+		}
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			lowered := first
 			for !threshold.Lowers(lowered, "changes in kept ticks") {
@@ -74,8 +78,8 @@ func TestWholeNodeUnderLoad(t *testing.T) {
 			total, taken := Counts{}, pathsFromNow()
 			runOnNode(t, cases, total)
 			total[restarts] = taken()[restarts]
-			if logCounts(t, total); total[restarts] == 0 && invariants.Enabled {
-				t.Error("no view started over")
+			if logCounts(t, total); total[restarts] > 0 || !invariants.Enabled {
+				left, inVain = left-1, 0
 			}
 		})
 	}

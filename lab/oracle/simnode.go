@@ -181,6 +181,15 @@ func (n *simNode) tick(most int) bool {
 	return true
 }
 
+// stepSize is what an event counts for against endless work. Knobs.Large cuts the matching of a tick into far smaller steps.
+func (n *simNode) stepSize() float64 {
+	const usualLarge = 1024
+	if n.Knobs.Large > 0 && n.hub.Views().IsMatching() {
+		return float64(n.Knobs.Large) / usualLarge
+	}
+	return 1
+}
+
 // tickStep is what a node does next with the tick that it has staged.
 type tickStep uint8
 

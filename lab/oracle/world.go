@@ -296,9 +296,9 @@ func (w *world) work(happened func()) (worked bool) {
 	}
 	for _, n := range w.nodes {
 		n.poll()
-		for steps := 0; n.tick(1) || n.endSlice() || n.runSlice() || n.takeTask(); steps++ {
+		for steps := 0.0; n.tick(1) || n.endSlice() || n.runSlice() || n.takeTask(); steps += n.stepSize() {
 			worked = true
-			if steps == endless {
+			if steps >= endless {
 				fail("stuck", "node %d never runs out of work", n.number)
 			}
 			happened()
