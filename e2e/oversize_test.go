@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -145,22 +144,20 @@ func TestARowThatIsTooLongIsNamedAndAwaited(t *testing.T) {
 // Postgres leaves an update's unchanged long values out of the stream, so only a node can tell how long such a row is.
 func TestARowThatIsTooLongOnlyWithItsUnchangedValuesIsNamedAndAwaited(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		name             string
-		values, together int
-	}{{"a commit for each", 9, 1}, {"in one commit", 20, 20}} {
-		t.Run(c.name, func(t *testing.T) { // in turn, since each takes gigabytes
+	const fitting = 8
+	for _, more := range []int{1, 4} {
+		t.Run(fmt.Sprint(more, " too many in one commit"), func(t *testing.T) { // in turn, since each takes gigabytes
 			ddl := "CREATE TABLE other (id int PRIMARY KEY); CREATE TABLE broad (id int PRIMARY KEY); INSERT INTO broad VALUES (1), (2);"
 			var updates []string
-			for i := range c.values {
+			for i := range fitting + more {
 				ddl += fmt.Sprintf("ALTER TABLE broad ADD c%d text;", i)
 				updates = append(updates, fmt.Sprintf("UPDATE broad SET c%d = repeat('x', 31 << 20) WHERE id = 1; INSERT INTO other VALUES (%[1]d);", i))
 			}
 			w := start(t, openTables(ddl, "other", "broad"), devcluster.Options{})
 			node, u := w.Nodes[0], w.connect(1, client.Options{})
 			others, short := u.complete(`{"from": "other"}`, nil), u.complete(`{"from": "broad", "where": ["id", "=", 2]}`, nil)
-			for some := range slices.Chunk(updates, c.together) {
-				w.exec(strings.Join(some, "") + "UPDATE broad SET c0 = concat(c0, 'x') WHERE id = 2")
+			for _, commit := range append(updates[:fitting:fitting], strings.Join(updates[fitting:], "")) {
+				w.exec(commit + "UPDATE broad SET c0 = concat(c0, 'x') WHERE id = 2")
 				u.agree(others, "SELECT * FROM other ORDER BY id")
 			}
 			w.untilStatus(node, "copying broad", "key (1)", "shorten or delete that row")

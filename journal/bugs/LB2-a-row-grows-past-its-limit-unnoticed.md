@@ -8,7 +8,9 @@
 
 **Fix.** The copy takes neither such a row nor any later change of its table (internal/store/overgrown.go). It treats all that follows as one unfinished transaction, so nothing of that is shown or saved, and after a crash it meets the row again. The node asks Postgres to hide the table, as a first copy does. That migration comes through the log and ends the transaction. The backfill then names the row, and waits at it.
 
-**Cost.** A node's clients get no updates from that row's commit until the migration has come, for which the node must reach Postgres. If the row was too long only for a moment, the table is still backfilled once. A row just within the limit takes as much memory as before.
+**Cost.** A node's clients get no updates from that row's commit until the migration has come, for which the node must reach Postgres. If the row was too long only for a moment, the table is still backfilled once.
+
+**What is left.** Twenty such updates in one transaction took a node 21,320 MiB, and now take 6,445. Most of that is for the updates within the limit, which is [LB5](LB5-updates-of-one-long-row-take-gigabytes.md).
 
 **What was considered.** A node could call its copy damaged, but every node would then drop its clients at once. The tailer could ask Postgres for the length, at the cost of a query for most updates of long rows. A node could ask for the table to be hidden and go on taking the row meanwhile, but one transaction or a backlog could then grow it without bound.
 
