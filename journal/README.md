@@ -719,6 +719,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1430](1430-what-a-go-program-has-seen.md) A Go write names the types that its program has seen
 - [1400](1400-every-stored-write-has-its-origin.md) Every stored write has its origin
 - [1440](1440-thresholds-that-a-seed-lowers.md) Thresholds that a seed lowers
+- [1441](1441-the-first-soak-of-the-engine.md) The first soak of the engine
 - [1450](1450-loosened-tests-made-strict-again.md) Loosened tests made strict again
 - [1460](1460-the-first-steps-of-a-restore.md) The first steps of a restore
 - [1461](1461-judging-every-version-of-a-random-load.md) Judging every version of a random load

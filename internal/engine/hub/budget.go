@@ -175,7 +175,7 @@ func (a *audit) overLimit(at registry.Stamp) bool {
 		closed := len(g.queries.closed)
 		if err := g.user.makeRoom(g, more, culprit); len(g.queries.closed) < closed {
 			return true
-		} else if ready, unknown := g.newQueries(at.Tick); err != nil && more-g.user.left(g.hub) <= min(ready, unknown.weight) {
+		} else if ready, unknown := g.queries.unanswered(at.Tick); err != nil && more-g.user.left(g.hub) <= min(ready, unknown.weight) {
 			// The refusal of a query that is not ready may yet make room. Until that is known, the others get no answer.
 			g.user.setBytes(g, g.usage.counted-ready)
 			g.usage.overSince = 0

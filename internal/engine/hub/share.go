@@ -7,11 +7,12 @@ import "math"
 
 // mostToAnswer returns the bytes up to which a new query is answered at a tick, for which the group has just passed an audit.
 // Such a query would fit even if each query that is not ready were as large, and a larger query is refused before it.
-func (g *Group) mostToAnswer(tick int64) int {
+func (a audit) mostToAnswer(tick int64) int {
+	g := a.group
 	if !g.queries.mayAnswer() || g.usage.estimated || g.usage.waived {
 		return math.MaxInt
 	}
-	_, unknown := g.newQueries(tick)
+	_, unknown := g.queries.unanswered(tick)
 	if unknown.count == 0 {
 		return math.MaxInt
 	}
@@ -23,9 +24,9 @@ func (g *Group) mostToAnswer(tick int64) int {
 // unknownQueries are those of a group's new queries whose rows cannot be counted yet.
 type unknownQueries struct{ count, weight int }
 
-// newQueries returns the bytes of the rows of the queries that could be answered at a tick, and what is known of the other new ones.
-func (g *Group) newQueries(tick int64) (ready int, unknown unknownQueries) {
-	for _, s := range g.queries.all {
+// unanswered returns the bytes of the rows of the queries that could be answered at a tick, and what is known of the other new ones.
+func (t *queryTable) unanswered(tick int64) (ready int, unknown unknownQueries) {
+	for _, s := range t.all {
 		if s.answerable(tick) {
 			ready += s.bytes
 		} else if !s.complete && s.state != dormant {
