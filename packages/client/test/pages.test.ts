@@ -26,11 +26,12 @@ test.each([
 
 async function scrollToEnd(list: any) {
   list.subscribe(() => {});
-  for (;;) {
+  for (let page = 0; page < 100; page++) {
     await expect.poll(() => list.current.status).not.toBe("partial");
     if (!list.current.hasMore || list.current.reason) return list.current.reason ?? list.current.data.length;
     list.loadMore();
   }
+  throw new Error(`the list is stuck at ${list.current.data.length} rows`);
 }
 
 test("a list reads on past values that are too long for a cursor", async () => {
