@@ -551,3 +551,7 @@ That points to a starved process of clients, and the run still counts as broken.
 ## Seed 980108 at `2b0d9d47`: all 40 runs held
 
 This came after the mends of [1293](1293-an-entry-that-nobody-kept-current.md), on a machine that ran nothing else. It had `CHECK_JOBS=7`, one run fewer at a time than the default.
+
+## Seed 1470100, from `e828c9a7` on: 30 of 40 runs held
+
+These ran on five shared cores, and found four bugs. [1470](1470-faults-that-the-check-lacked.md) has each run that failed, and the first runs of five new faults.

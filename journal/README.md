@@ -724,3 +724,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1460](1460-the-first-steps-of-a-restore.md) The first steps of a restore
 - [1461](1461-judging-every-version-of-a-random-load.md) Judging every version of a random load
 - [1490](1490-the-forty-contradictions.md) The forty contradictions
+- [1470](1470-faults-that-the-check-lacked.md) Faults that the black-box check lacked
