@@ -55,4 +55,5 @@ It still has no whole result. These ran on the same cores, on Tallyboard.
 |---|--:|--:|---|
 | `migrate` | 281 | 379 | **Failed** beside other tests: one recovery took 31.5 s, and one client lost its socket, as in P51. It was not run with room, so the cause is not shown. |
 | `mixed` | 585 | 886 | No answer was wrong. It missed its targets: a recovery took 50.5 s, and it counted 479 updates that never arrived and 40 clients that never loaded. |
-| `guests:kill-node` | 56 | 40 | **Failed,** unchecked: just after the kill, a tab's write was not stored, though no tab was frozen. We have not traced that to the client or to the harness. |
+| `guests:kill-node` | 56 | 40 | **Failed** beside a build and other tests, and ended unchecked. A tab gave up its storage, since "another tab holds the database", as in [1251](1251-the-soak-on-the-flat-engine.md). |
+| … on five idle cores | 113 | 330 | No answer was wrong. It missed only the targets for memory and for clients a core. |
