@@ -15,3 +15,6 @@ In any other column, also as a text or within an array or JSON, the number is re
 Neither refusal happens if the sequences are moved on before the app inserts.
 
 **Turned down.** Refusing a number in an undeclared column because a row may get it later. If every data folder is lost too, that is every number above the backup's highest id, and nothing tells it from an amount.
+
+**What is left.** That case, and row operations, whose numbers are judged only in keys, foreign keys and declared joins. The write that stores the lost id 1 and the write that stores the amount 1 are the same bytes, so a refusal
+of the first refuses the second. `TestAQueuedWriteStoresNoLostIDInAnUndeclaredColumn` shows both, and is expected to fail.

@@ -1,0 +1,14 @@
+# RS1. A queued write reached a new row by a lost row's scrambled key
+
+**Found by.** The project's own review of [1420](../1420-a-backup-knows-its-ids.md).
+
+**How it showed.** A key's default was `nextval('s') * 829348951 % 2147483647`. After a restore of files, the app's first insert got a lost row's key, and a queued delete removed that new row.
+
+**Cause.** `levada.names_lost_row` takes an existing row whose id is above its sequence for one that the app numbered itself. The backup records only a highest id, which says nothing of such keys.
+
+**What failed.** We refused such a row if it was younger than the cut. That also refused a write to a row of the backup that had been updated since, which is [TP1](TP1-an-update-made-kept-rows-count-as-lost.md) again.
+It would do so for every id above its sequence, as those are that are made from the time and never repeat. So we undid it, and the bug is open.
+
+An exact answer needs the key of each value that the sequence has given since the cut. A trigger can compute the key, so Levada cannot work those out.
+
+**Tests.** `TestAQueuedWriteReachesNoNewRowByALostRowsScrambledKey`, which is expected to fail.
