@@ -23,7 +23,7 @@ func (w *world) untilWitnessed(table string, id int) {
 func TestABackupKnowsItsIDsWhateverHappensToItsRows(t *testing.T) {
 	t.Parallel()
 	const insert = "INSERT INTO task DEFAULT VALUES"
-	for name, c := range map[string]struct{ key, spelling, second, before, after string }{
+	for name, c := range map[string]struct{ key, ddl, spelling, second, before, after string }{
 		"updated":          {after: "UPDATE task SET body = 'touched'"},
 		"rewritten":        {after: "ALTER TABLE task ADD x uuid DEFAULT gen_random_uuid()"},
 		"indexed":          {after: "CREATE UNIQUE INDEX ON task (body)"},
@@ -31,13 +31,16 @@ func TestABackupKnowsItsIDsWhateverHappensToItsRows(t *testing.T) {
 		"imported":         {second: "INSERT INTO task VALUES (2)", before: "SELECT setval('task_id_seq', 2)"},
 		"numeric key":      {key: "numeric(18) DEFAULT nextval('s')"},
 		"text key":         {key: "text DEFAULT 'T-' || nextval('s')", spelling: "T-%d"},
+		"year first":       {key: "text DEFAULT 'T-3-' || nextval('s')", spelling: "T-3-%d", after: "UPDATE task SET body = 'touched'"},
+		"year last":        {key: "text DEFAULT nextval('s') || '/3'", spelling: "%d/3"},
+		"two sequences":    {ddl: "ALTER TABLE task ALTER id SET DEFAULT nextval('s'); "},
 	} {
 		for _, backup := range []string{"files", "dump"} {
 			t.Run(name+" "+backup, func(t *testing.T) {
 				t.Parallel()
 				bin := postgresWithPgDump(t)
 				w := start(t, app{
-					ddl: "CREATE SEQUENCE s; CREATE TABLE task (id " + cmp.Or(c.key, "serial") + " PRIMARY KEY, body text); " + insert,
+					ddl: "CREATE SEQUENCE s; CREATE TABLE task (id " + cmp.Or(c.key, "serial") + " PRIMARY KEY, body text); " + c.ddl + insert,
 					config: `{"tables": {"task": {"columns": ["id", "body"]}}, "queries": {"tasks": {"from": "task"}},
 						"rules": {"task": ` + anybody + `}}`,
 				}, devcluster.Options{Postgres: localpg.Options{Bin: bin}})

@@ -12,7 +12,7 @@ import (
 
 func TestAQueuedWriteReachesNoNewRowByALostRowsScrambledKey(t *testing.T) {
 	w := start(t, app{
-		ddl:    "CREATE SEQUENCE s; CREATE TABLE task (id int PRIMARY KEY DEFAULT nextval('s') * 829348951 % 2147483647, body text)",
+		ddl:    "CREATE SEQUENCE s; CREATE TABLE task (id int8 PRIMARY KEY DEFAULT nextval('s') * 829348951234567 % 999999999999989, body text)",
 		config: `{"tables": {"task": {"columns": ["id", "body"]}}, "queries": {"tasks": {"from": "task"}}, "rules": {"task": ` + anybody + `}}`,
 	}, devcluster.Options{})
 	insert := func(body string) (id string) {

@@ -20,6 +20,7 @@ func TestAnInsertAfterARestoreOfRowsDoesNotCountAsTheBackups(t *testing.T) {
 	u.agree(shown, "SELECT * FROM book ORDER BY id")
 	online.Store(false)
 	w.Nodes[0].Kill()
+	u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live }) // a write that was sent would end as unknown
 	kept, lost := u.write(client.Delete("book", client.Values{"id": 1})), u.write(client.Delete("book", client.Values{"id": 2}))
 	run(`psql "$APP" -v ON_ERROR_STOP=1 -c 'TRUNCATE book CASCADE' -f dump`)
 	w.exec("INSERT INTO book (title) VALUES ('new')")

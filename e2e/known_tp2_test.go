@@ -19,6 +19,7 @@ func TestAnInsertDuringTheRestoreOfOneSchemaDoesNotCountAsTheDumps(t *testing.T)
 	u.agree(shown, "SELECT * FROM book")
 	online.Store(false)
 	w.Nodes[0].Kill()
+	u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live }) // a write that was sent would end as unknown
 	write := u.write(client.Delete("book", client.Values{"id": 1}))
 	run(freeSlots + afresh + `psql "$APP" -c 'DROP SCHEMA public'; pg_restore -d "$APP" --section pre-data --section data dump;
 		psql "$APP" -c 'INSERT INTO book DEFAULT VALUES'; pg_restore -d "$APP" --section post-data dump || true`)

@@ -18,6 +18,8 @@ type namedRow struct {
 	Table  string `json:"name"`
 	Column string `json:"attname"`
 	ID     int64  `json:"id"`
+	// Spelling is the text that has this number among others, of which only some may be ids.
+	Spelling string `json:"spelling,omitempty"`
 	// Own says that it picks rows by this column. Otherwise it names only what the column's foreign keys refer to.
 	Own bool `json:"own"`
 	// MayBeNew says that the write may itself make a row with that key.
@@ -33,11 +35,12 @@ func rowsNamedBy(ops []protocol.Op, schema *row.Schema, joins declare.Joins) []n
 		}
 		for place, c := range t.Columns {
 			inKey := slices.Contains(t.Key, place)
-			for _, id := range idsIn(op.Row[c.Name], &c.Type) {
+			ids, spelling := idsIn(op.Row[c.Name], &c.Type)
+			for _, id := range ids {
 				made[id] = made[id] || inKey && op.Insert+op.Upsert != ""
-				names[namedRow{t.Name, c.Name, id, inKey && op.Insert == "", made[id]}] = true
+				names[namedRow{t.Name, c.Name, id, spelling, inKey && op.Insert == "", made[id]}] = true
 				for _, other := range joins[declare.Column{Table: t.Name, Name: c.Name}] {
-					names[namedRow{other.Table, other.Name, id, true, made[id]}] = true
+					names[namedRow{other.Table, other.Name, id, spelling, true, made[id]}] = true
 				}
 			}
 		}
@@ -48,10 +51,10 @@ func rowsNamedBy(ops []protocol.Op, schema *row.Schema, joins declare.Joins) []n
 // longestKey is the most bytes that Postgres puts in an index's entry.
 const longestKey = 2704
 
-// idsIn returns the values that a sequence may have given to a literal.
-func idsIn(literal json.RawMessage, t *row.Type) (ids []int64) {
+// idsIn returns the values that a sequence may have given to a literal, and their namedRow.Spelling.
+func idsIn(literal json.RawMessage, t *row.Type) (ids []int64, spelling string) {
 	if t.Kind != row.Int && t.Kind != row.Numeric && t.Kind != row.Text || literal == nil || len(literal) > longestKey {
-		return nil
+		return nil, ""
 	}
 	cell, err := t.ParseJSON(literal)
 	id, ok := int64(0), false
@@ -59,19 +62,25 @@ func idsIn(literal json.RawMessage, t *row.Type) (ids []int64) {
 		id, ok = t.Number(cell)
 	}
 	if !ok {
-		return nil
+		return nil, ""
 	} else if t.Kind != row.Text {
-		return []int64{id}
+		return []int64{id}, ""
 	}
 	for _, match := range integer.FindAllStringSubmatch(t.Text(cell), -1) {
 		if id, err := strconv.ParseInt(match[1], 10, 64); err == nil {
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	if len(ids) > 1 {
+		spelling = unprintable.ReplaceAllString(t.Text(cell), "?")
+	}
+	return ids, spelling
 }
 
 var integer = regexp.MustCompile(`-?(\d+)`)
+
+// unprintable is what the database's encoding may lack. levada.numbers_in overlooks it too.
+var unprintable = regexp.MustCompile(`[^ -~]+`)
 
 // numbersIn returns every integer in a mutator's arguments, also within a string or a name. A dash may be a sign or not.
 func numbersIn(args json.RawMessage) []string {

@@ -232,7 +232,7 @@ func (d *decoder) addOp(t *target) error {
 			return err
 		}
 	}
-	if op.Kind == row.Insert || op.Kind == row.Update && op.Key != nil {
+	if mayBringID(t.table, &op) {
 		d.ids.note(t.table, op.Row)
 	}
 	return d.spool.add(op)

@@ -15,8 +15,11 @@ import (
 // witnessGap bounds how often levada.reached is written while rows keep coming.
 const witnessGap = 20 * time.Millisecond
 
+// sampleGap is how far the record of an unsynced table may lag behind what is delivered.
+const sampleGap = time.Second
+
 // witnessAllSQL follows the making of a slot, since copies will have rows that no tailer has delivered.
-const witnessAllSQL = "select levada.witness(null)"
+const witnessAllSQL = "select levada.witness(null, true)"
 
 // span is the lowest and the highest of a column's ids.
 type span struct {
@@ -46,21 +49,40 @@ func (n newIDs) note(t *row.Table, r row.Row) {
 	}
 }
 
+// mayBringID reports whether an operation can put a new value of a sequence into its table.
+func mayBringID(t *row.Table, op *row.Op) bool {
+	if op.Kind != row.Update {
+		return op.Kind == row.Insert
+	}
+	for i := range t.Columns {
+		if c := &t.Columns[i]; (c.Serial || c.Numbered) && !slices.Contains(t.Key, i) {
+			return true
+		}
+	}
+	return op.Key != nil
+}
+
 // witness has the ids that a Tail has delivered and has yet to record in levada.reached. See sql/76-cuts.sql.
 type witness struct {
 	mu      sync.Mutex
 	pending map[string]map[string]span // by table and column
+	sample  bool                       // the unsynced tables are due too
 	grew    chan struct{}
+	sampled time.Time // only take uses it
 }
 
-// take empties ids.
+// take empties ids. It follows each delivery, so nothing is sampled while a standby that is awaited is away.
 func (w *witness) take(ids newIDs) {
-	if len(ids) == 0 {
+	due := time.Since(w.sampled) >= sampleGap
+	if len(ids) == 0 && !due {
 		return
 	}
 	defer clear(ids)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if due {
+		w.sample, w.sampled = true, time.Now()
+	}
 	for t, spans := range ids {
 		if w.pending[t.Name] == nil {
 			w.pending[t.Name] = map[string]span{}
@@ -99,11 +121,11 @@ func (g *guard) recordIDs(ctx context.Context) error {
 
 func (w *witness) record(ctx context.Context, conn *pgx.Conn) error {
 	w.mu.Lock()
-	ids := w.pending
-	w.pending = map[string]map[string]span{}
-	if w.mu.Unlock(); len(ids) == 0 {
+	ids, sample := w.pending, w.sample
+	w.pending, w.sample = map[string]map[string]span{}, false
+	if w.mu.Unlock(); len(ids) == 0 && !sample {
 		return nil
 	}
-	_, err := conn.Exec(ctx, "select levada.witness($1)", ids)
+	_, err := conn.Exec(ctx, "select levada.witness($1, $2)", ids, sample)
 	return err
 }

@@ -9,6 +9,7 @@ $$;
 
 -- The columns of some tables that take their values from a sequence. That is null for a key which the app's code may fill
 -- from a loose one. "way" is -1 if it counts down, and such ids are negated wherever they are called higher or highest.
+-- Each column comes once: one that owns a sequence may have another in its default, which then counts.
 create or replace function levada.numbered_in(names text[], relations oid[]) returns table (
   name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean)
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
@@ -21,11 +22,13 @@ begin
   from unnest(names, relations) given(name, relation) join pg_attribute on attrelid = relation and attnum > 0
   join pg_type t on t.oid = atttypid
   left join lateral (
-    select * from pg_sequence where seqrelid = any (array(
-      select objid from pg_depend
-      where (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass)
-      union all select refobjid from pg_attrdef d join pg_depend on (classid, objid) = ('pg_attrdef'::regclass, d.oid)
-      where atthasdef and (adrelid, adnum, refclassid) = (attrelid, attnum, 'pg_class'::regclass))) offset 0) used on true
+    select * from pg_sequence where seqrelid = (
+      select id from (
+        select refobjid, false from pg_attrdef d join pg_depend on (classid, objid) = ('pg_attrdef'::regclass, d.oid)
+        where atthasdef and (adrelid, adnum, refclassid) = (attrelid, attnum, 'pg_class'::regclass)
+        union all select objid, true from pg_depend
+        where (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass)) tied(id, owned)
+      where exists (select from pg_sequence s where s.seqrelid = id offset 0) order by owned, id limit 1) offset 0) used on true
   where case when seqrelid is not null then true
     when typinput in ('int2in'::regproc, 'int4in'::regproc, 'int8in'::regproc) and exists (select from levada.loose_sequences())
     then exists (select from pg_index where indrelid = relation and indisprimary and indnkeyatts = 1 and indkey[0] = attnum)
@@ -67,6 +70,18 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
       levada.first_value(seqrelid)::numeric - sign(seqincrement)::int, -9223372036854775807), 9223372036854775807)) end)
   from pg_sequence where seqrelid = any (case when sequence is null then array(select levada.loose_sequences()) else array[sequence] end::oid[])
 $$;
+
+-- Whether a sequence has certainly given a value since it was made or set. setval leaves none logged in advance, and nextval up to 32.
+create or replace function levada.is_drawn_from(sequence regclass) returns boolean
+language plpgsql strict set search_path = pg_catalog, pg_temp as $$
+declare
+  drawn boolean;
+begin
+  execute format('select log_cnt > 0 from %s', sequence) into drawn;
+  return drawn;
+exception when insufficient_privilege then
+  return false;
+end $$;
 
 -- Moves a sequence past a value, and returns false if this role may not. The app may be drawing from the
 -- sequence meanwhile, and setval could then put it back. So a short way is drawn, and only a long one is jumped.

@@ -40,22 +40,27 @@ language sql set search_path = pg_catalog, pg_temp as $$
 $$;
 
 -- Takes what a tailer has delivered, as {table: {column: {Low, High}}}, or null for all that the synced tables have.
--- No tailer sees the rows of an unsynced table that those refer to, so its record is only a lower bound.
-create or replace function levada.witness(ids jsonb) returns void
+-- No tailer sees the rows of an unsynced table that those refer to, so its record is a sample of its sequence, and only a lower bound.
+-- "sample" asks for that of all such tables, and not only of those that the delivered rows may refer to.
+create or replace function levada.witness(ids jsonb, sample boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = 0 set jit = off as $$
 declare
   n record;
   was levada.reached;
   drawn numeric;
   seen numeric;
+  anew boolean;
 begin
   delete from levada.reached where ids is null;
   for n in
-    with synced as (select name, relation from levada.sealed where ids is null or ids ? name),
+    with recursive referred(id) as (
+      select relation from levada.sealed where sample or ids ? name
+      union select confrelid from referred join pg_constraint on (conrelid, contype, conparentid) = (id, 'f', 0)
+      where confrelid not in (select relation from levada.sealed)),
     tables as (
-      table synced union select confrelid::regclass::text, confrelid from synced
-      join pg_constraint on (conrelid, contype, conparentid) = (relation, 'f', 0) where confrelid not in (select relation from levada.sealed))
-    select numbered.*, numbered.relation in (select relation from synced) synced
+      select coalesce(name, id::regclass::text) name, id relation from referred left join levada.sealed on relation = id
+      where (ids ? name) is not false)
+    select numbered.*, numbered.relation in (select relation from levada.sealed) synced
     from (select array_agg(name) names, array_agg(relation) relations from tables) listed, levada.numbered_in(names, relations) numbered
     where identifies and not cycles
   loop
@@ -64,13 +69,12 @@ begin
     begin
       set local lock_timeout = '20ms';
       drawn := levada.drawn(n.sequence);
-      if ids is null and n.synced and not levada.is_text(n.relation, n.attname)
-        and exists (select from pg_index where indrelid = n.relation and indisunique and indkey[0] = n.attnum)
-      then
+      anew := (drawn >= was.highest) is not true; -- there is no record, or the sequence has been set back
+      if anew and n.synced and levada.has_ordered_ids(n) then
         seen := coalesce(n.way * levada.ask_table(n.relation, format('select pg_catalog.%s(%I) from %s',
           case n.way when 1 then 'max' else 'min' end, n.attname, n.relation::regclass))::numeric, '-infinity');
-      elsif seen is null and has_sequence_privilege(n.sequence, 'select, usage') then
-        seen := drawn;
+      elsif (anew or seen is null) and has_sequence_privilege(n.sequence, 'select, usage') then
+        seen := greatest(seen, drawn);
       end if;
       set local lock_timeout = 0;
     exception when others then -- a migration has the table, or has just changed it
@@ -169,23 +173,60 @@ language sql stable set search_path = pg_catalog, pg_temp as $$
   select typcategory = 'S' from pg_attribute a join pg_type t on t.oid = atttypid where (attrelid, a.attname) = ($1, $2::name)
 $$;
 
--- The highest id that a sequence may have given to such a row, or null. "n" is a row of levada.numbered.
-create or replace function levada.highest_before(n record, horizon xid) returns numeric
+-- Whether an index finds a column's highest id. "n" is a row of levada.numbered.
+create or replace function levada.has_ordered_ids(n record) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return not levada.is_text(n.relation, n.attname)
+    and exists (select from pg_index where indrelid = n.relation and indisunique and indkey[0] = n.attnum);
+end $$;
+
+-- The numbers in a text. Two have the same place if they stand alike in texts that differ only in their numbers.
+create or replace function levada.numbers_in(spelling text) returns table (number numeric, place text) language sql immutable
+begin atomic
+  select digits[1]::numeric, nth::text || ' ' || regexp_replace(regexp_replace(spelling collate "C", '[0-9]+', '0', 'g'), '[^ -~]+', '?', 'g')
+  from regexp_matches(spelling collate "C", '[0-9]+', 'g') with ordinality found(digits, nth);
+end;
+
+-- A query for the numbers in a text that may be a column's ids. A sequence gives each row another, so one that varies less
+-- among the column's rows, as a year does, is no id. That holds for any sample of the rows.
+create or replace function levada.ids_in_sql(relation oid, attname text, spelling_sql text) returns text
+language sql set search_path = pg_catalog, pg_temp as $$
+  select format('select levada_found.number from levada.numbers_in(%s::pg_catalog.text) levada_found where levada_found.place <> all (%L)',
+    spelling_sql, levada.ask_table(relation, format($sql$ select array(select place from (
+        select place, pg_catalog.rank() over (
+          partition by pg_catalog.substring(place, ' .*') order by pg_catalog.count(distinct number) desc)
+        from (select %I::pg_catalog.text collate pg_catalog."C" from %s limit 200) sample(spelling), levada.numbers_in(spelling)
+        group by place) ranked where rank > 1) $sql$, attname, relation::regclass)))
+$$;
+
+-- The highest id that a sequence may have given to a row from before a transaction, or null if none is above "known".
+drop function if exists levada.highest_before(record, xid);
+create or replace function levada.highest_before(n record, horizon xid, known numeric) returns numeric
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   if levada.is_text(n.relation, n.attname) then
-    return levada.ask_table(n.relation, format($sql$ select pg_catalog.max(levada_id) from %s, cast(pg_catalog.substring(
-        %I::pg_catalog.text collate pg_catalog."C", '([0-9]+)[^0-9]*$') as numeric) as levada_number(levada_id) where levada_id <= %s and %s $sql$,
-      n.relation::regclass, n.attname, levada.drawn(n.sequence), levada.older_sql(horizon)))::numeric;
+    return levada.ask_table(n.relation, format('select pg_catalog.max(levada_id) from %s t, lateral (%s) levada_ids(levada_id) where levada_id <= %s and %s',
+      n.relation::regclass, levada.ids_in_sql(n.relation, n.attname, format('t.%I', n.attname)),
+      levada.drawn(n.sequence), levada.older_sql(horizon)))::numeric;
   end if;
   return n.way * levada.ask_table(n.relation, format('select %I from %s where %1$I %3$s and %4$s order by 1 %5$s limit 1',
     n.attname, n.relation::regclass,
     case when n.cycles then 'is not null' else concat(case n.way when 1 then '<= ' else '>= ' end, n.way * levada.drawn(n.sequence)) end,
-    levada.older_sql(horizon), case n.way when 1 then 'desc' end))::numeric;
+    concat_ws(' and ', levada.older_sql(horizon), case when known > '-infinity' then
+      format('%I %s %s', n.attname, case n.way when 1 then '>' else '<' end, n.way * known) end),
+    case n.way when 1 then 'desc' end))::numeric;
+end $$;
+
+create or replace function levada.may_search(n record) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return levada.has_ordered_ids(n) or exists (select from levada.sealed where (name, relation) = (n.name, n.relation));
 end $$;
 
 -- Only where levada.reached had no exact record is the answer taken from the rows' age. A row that has been updated since
--- the cut then counts as lost.
+-- the cut then counts as lost. Nodes and writes wait for this, so they scan no unsynced table and parse no column of text:
+-- there the record stands, or else the sequence.
 create or replace function levada.highest_kept(of_cut bigint, n record) returns numeric
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
@@ -202,9 +243,11 @@ begin
   elsif levada.drawn(n.sequence) < k.highest then -- it has been set back, perhaps before the cut
     k.highest := '-infinity';
   end if;
-  if k.perhaps > k.highest then
-    k.highest := greatest(k.highest, least(k.perhaps,
-      coalesce(levada.highest_before(n, coalesce(k.horizon, (select horizon from levada.cut where at = of_cut))), '-infinity')));
+  if k.perhaps > k.highest and levada.may_search(n) and (k.horizon is not null or not levada.is_text(n.relation, n.attname)) then
+    k.highest := greatest(k.highest, least(k.perhaps, coalesce(
+      levada.highest_before(n, coalesce(k.horizon, (select horizon from levada.cut where at = of_cut)), k.highest), '-infinity')));
+  elsif k.highest = '-infinity' then
+    k.highest := least(k.perhaps, levada.drawn(n.sequence));
   end if;
   insert into levada.kept values (of_cut, n.name, n.attname, n.relation, n.attnum, k.highest, k.horizon)
   on conflict (cut, name, attname) do update set (relation, attnum, highest, perhaps) = (n.relation, n.attnum, k.highest, null)
@@ -229,7 +272,8 @@ begin
 end $$;
 
 -- The cut of a dump's restore, which has replaced all but some tables, or only their rows. "whole" says that the dump had
--- the schema levada. A dump makes a table's first key after its rows, so any later row is the app's.
+-- the schema levada. A dump makes a table's first key after its rows, so any later row is the app's. If no row is older, the
+-- table was either empty or made beforehand, as by migrations. That matters only if the app has drawn ids since the restore.
 -- A dump has no positions, so this cut stands for the end of the run in which it was made.
 drop function if exists levada.cut_by_dump(bigint, oid[]);
 create or replace function levada.cut_by_dump(now bigint, stayed oid[], whole boolean, replaced boolean) returns void
@@ -238,6 +282,7 @@ declare
   made constant bigint := levada.add_cut(null);
   n record;
   keyed xid;
+  r levada.reached;
 begin
   update levada.cut set upto = x'7fffffffffffffff'::bigint where history <> now and upto is null;
   for n in select * from levada.numbered() where identifies loop
@@ -245,24 +290,29 @@ begin
       select levada.next_xid(first) from unnest(n.relation || array(select p.relation from levada.parts(n.relation) p)) part,
         lateral (select xmin from pg_index where indrelid = part and indisunique order by age(xmin) desc limit 1) key(first)
       where n.relation <> all (stayed) order by age(first) limit 1);
-    if keyed is not null and (replaced or levada.highest_before(n, keyed) is not null) then
+    select * into r from levada.reached where whole and (name, attname) = (n.name, n.attname);
+    if keyed is not null and (replaced and (found or levada.is_drawn_from(n.sequence))
+      or levada.may_search(n) and levada.highest_before(n, keyed, '-infinity') is not null)
+    then
       insert into levada.kept
-      select made, n.name, n.attname, n.relation, n.attnum, coalesce(highest, '-infinity'), keyed, coalesce(perhaps, 'infinity')
-      from (select) one left join levada.reached r on whole and (r.name, r.attname) = (n.name, n.attname);
+      values (made, n.name, n.attname, n.relation, n.attnum, coalesce(r.highest, '-infinity'), keyed, coalesce(r.perhaps, 'infinity'));
       perform levada.highest_kept(made, n);
     else
       insert into levada.kept values (made, n.name, n.attname, n.relation, n.attnum, coalesce(
-        case when n.sequence is null or n.cycles then levada.highest_before(n, null) else levada.drawn(n.sequence) end, '-infinity'));
+        case when (n.sequence is null or n.cycles) and levada.may_search(n) then levada.highest_before(n, null, '-infinity')
+        else levada.drawn(n.sequence) end, '-infinity'));
     end if;
   end loop;
   delete from levada.reached; -- until the next epoch's slot is made
 end $$;
 
--- A test of whether a column has an id. A text has each number that is spelled in it.
+-- A test of whether a column of the table "t" has an id.
 create or replace function levada.has_id_sql(relation oid, attname text, id bigint) returns text
-language sql stable set search_path = pg_catalog, pg_temp as $$
-  select format(case when levada.is_text(relation, attname)
-    then $sql$ %I::pg_catalog.text collate pg_catalog."C" ~ '(^|[^0-9])0*%s([^0-9]|$)' $sql$ else '%I = %s' end, attname, id)
+language sql set search_path = pg_catalog, pg_temp as $$
+  select case when levada.is_text(relation, attname)
+    then format($sql$ pg_catalog.strpos(%I::pg_catalog.text collate pg_catalog."C", '%s') > 0 and %2$s in (%s) $sql$,
+      attname, id, levada.ids_in_sql(relation, attname, format('t.%I', attname)))
+    else format('%I = %s', attname, id) end
 $$;
 
 -- Those of some ids that may not have come through some cuts. Once a sequence has gone round, only a row's age can tell.
@@ -277,7 +327,7 @@ begin
     from levada.cut c left join levada.kept k on (k.cut, k.relation, k.attnum) = (at, n.relation, n.attnum) where at = any (cuts);
   end if;
   return query select id from unnest(ids) id where n.way * id::numeric > highest or case when older is not null then
-    levada.ask_table(n.relation, format('select 1 from %s where %s and %s',
+    levada.ask_table(n.relation, format('select 1 from %s t where %s and %s',
       n.relation::regclass, levada.has_id_sql(n.relation, n.attname, id), older)) is null end;
 end $$;
 
@@ -285,23 +335,25 @@ end $$;
 create or replace function levada.trace_rows(relation oid, attname text, id bigint) returns text
 language sql set search_path = pg_catalog, pg_temp
 return levada.ask_table(relation, format(
-  'select pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), '' '' order by tableoid, ctid) from %s where %s',
+  'select pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), '' '' order by tableoid, ctid) from %s t where %s',
   relation::regclass, levada.has_id_sql(relation, attname, id)));
 
 -- Whether row operations may name a lost row, by its own column or through foreign keys. write.namedRow describes each name.
 create or replace function levada.names_lost_row(cuts bigint[], names jsonb) returns boolean
 language sql set search_path = pg_catalog, pg_temp set jit = off as $$
-  with recursive named(relation, attnum, id, own, may_be_new) as (
-    select relation, attnum, id, own, may_be_new
-    from jsonb_to_recordset(names) given(name text, attname name, id bigint, own boolean, may_be_new boolean)
+  with recursive named(relation, attnum, id, spelling, own, may_be_new) as (
+    select relation, attnum, id, spelling, own, may_be_new
+    from jsonb_to_recordset(names) given(name text, attname name, id bigint, spelling text, own boolean, may_be_new boolean)
     join levada.sealed using (name) join pg_attribute a on (attrelid, a.attname) = (relation, given.attname)
-    union select confrelid, confkey[array_position(conkey, attnum)], id, true, may_be_new
+    union select confrelid, confkey[array_position(conkey, attnum)], id, spelling, true, may_be_new
     from named join pg_constraint on (conrelid, contype) = (relation, 'f') and attnum = any (conkey)),
   numbers as materialized (
-    select n.*, id, may_be_new from named join levada.numbered() n using (relation, attnum) where own and identifies)
+    select n.*, id, spelling, may_be_new from named join levada.numbered() n using (relation, attnum) where own and identifies)
   select exists (select from numbers n, levada.doubt_ids(cuts, n, array[id]) doubted
-    where cycles or way * doubted::numeric <= levada.drawn(sequence)
-      or not may_be_new and doubted < 2 ^ 40 and levada.trace_rows(relation, attname, doubted) is null)
+    where case when spelling is not null and levada.is_text(relation, attname) and levada.ask_table(relation,
+        format('select 1 where %s in (%s)', doubted, levada.ids_in_sql(relation, attname, quote_literal(spelling)))) is null then false
+      else cycles or way * doubted::numeric <= levada.drawn(sequence)
+        or not may_be_new and doubted < 2 ^ 40 and levada.trace_rows(relation, attname, doubted) is null end)
 $$;
 
 -- Nothing says which of a mutator's numbers are ids. These are the ones that could be a lost row's.
