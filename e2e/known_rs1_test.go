@@ -11,8 +11,18 @@ import (
 )
 
 func TestAQueuedWriteReachesNoNewRowByALostRowsScrambledKey(t *testing.T) {
+	deleteByALostKey(t, "int8 DEFAULT nextval('s') * 829348951234567 % 999999999999989")
+}
+
+func TestAQueuedWriteReachesNoNewRowByALostRowsComputedText(t *testing.T) {
+	t.Run("run together", func(t *testing.T) { deleteByALostKey(t, "text DEFAULT 'INV2027' || lpad(nextval('s')::text, 5, '0')") })
+	t.Run("function", func(t *testing.T) { deleteByALostKey(t, "text DEFAULT next_number()") })
+}
+
+func deleteByALostKey(t *testing.T, key string) {
 	w := start(t, app{
-		ddl:    "CREATE SEQUENCE s; CREATE TABLE task (id int8 PRIMARY KEY DEFAULT nextval('s') * 829348951234567 % 999999999999989, body text)",
+		ddl: `CREATE SEQUENCE s; CREATE FUNCTION next_number() RETURNS text LANGUAGE sql AS $$ SELECT 'INV-' || nextval('public.s') $$;
+			CREATE TABLE task (id ` + key + ` PRIMARY KEY, body text)`,
 		config: `{"tables": {"task": {"columns": ["id", "body"]}}, "queries": {"tasks": {"from": "task"}}, "rules": {"task": ` + anybody + `}}`,
 	}, devcluster.Options{})
 	insert := func(body string) (id string) {

@@ -2,7 +2,8 @@
 
 **Found by.** The project's own review of [1420](../1420-a-backup-knows-its-ids.md).
 
-**How it showed.** A key's default was `nextval('s') * 829348951 % 2147483647`. After a restore of files, the app's first insert got a lost row's key, and a queued delete removed that new row.
+**How it showed.** A key's default was `nextval('s') * 829348951234567 % 999999999999989`. After a restore of files, the app's first insert got a lost row's key, and a queued delete removed that new row.
+With keys of 31 bits, the node took one for the sequence's value and moved the sequence there. The delete of a row of the backup was then rejected.
 
 **Cause.** `levada.names_lost_row` takes an existing row whose id is above its sequence for one that the app numbered itself. The backup records only a highest id, which says nothing of such keys.
 

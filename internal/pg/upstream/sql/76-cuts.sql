@@ -69,7 +69,8 @@ begin
     begin
       set local lock_timeout = '20ms';
       drawn := levada.drawn(n.sequence);
-      anew := (drawn >= was.highest) is not true; -- there is no record, or the sequence has been set back
+      -- A delivered id may be an old row's, so it only raises a record that is exact and whose sequence has not been set back.
+      anew := (drawn >= was.highest and was.perhaps < 'infinity') is not true;
       if anew and n.synced and levada.has_ordered_ids(n) then
         seen := coalesce(n.way * levada.ask_table(n.relation, format('select pg_catalog.%s(%I) from %s',
           case n.way when 1 then 'max' else 'min' end, n.attname, n.relation::regclass))::numeric, '-infinity');
