@@ -98,8 +98,8 @@ func TestAQueuedWriteRefersToARowOfTheBackupThatNoInsertShowed(t *testing.T) {
 	}
 }
 
-// A node notes the kept ids before each copy, and has only so long for that.
-func TestNotingTheKeptIDsScansNoUnsyncedTable(t *testing.T) {
+// A node notes the kept ids before each copy, and has only so long for that. So has a write that is judged.
+func TestJudgingIDsScansNoUnsyncedTable(t *testing.T) {
 	t.Parallel()
 	w := start(t, tasksFor("no text PRIMARY KEY DEFAULT 'C-' || nextval('s'), shop int, n serial, UNIQUE (shop, n)", "text", ""), devcluster.Options{})
 	w.Nodes[0].Kill()
@@ -114,6 +114,18 @@ func TestNotingTheKeptIDsScansNoUnsyncedTable(t *testing.T) {
 	_, err = tx.Exec(w.ctx(), "SELECT levada.begin_run(1), levada.note_kept()")
 	if w.must(err); scans() != before {
 		t.Errorf("the table was scanned %d times", scans()-before)
+	}
+
+	const rows = 10_000
+	_, err = tx.Exec(w.ctx(), "INSERT INTO customer SELECT 'C-20270109-' || nextval('s') FROM generate_series(1, $1)", rows)
+	w.must(err)
+	names := fmt.Sprintf(`[{"name": "task", "attname": "customer", "id": 20270109, "spelling": "%x", "own": false, "may_be_new": false}]`, "C-20270109-5")
+	var lost bool
+	var read int
+	w.must(tx.QueryRow(w.ctx(), "SELECT levada.names_lost_row(array(SELECT at FROM levada.cut WHERE upto IS NOT NULL), $1)", names).Scan(&lost))
+	w.must(tx.QueryRow(w.ctx(), "SELECT seq_tup_read FROM pg_stat_xact_user_tables WHERE relname = 'customer'").Scan(&read))
+	if lost || read >= rows {
+		t.Errorf("a key's date is a lost id: %v, after %d rows were read", lost, read)
 	}
 }
 

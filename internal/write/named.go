@@ -2,6 +2,7 @@ package write
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"maps"
 	"regexp"
@@ -18,7 +19,7 @@ type namedRow struct {
 	Table  string `json:"name"`
 	Column string `json:"attname"`
 	ID     int64  `json:"id"`
-	// Spelling is the text that has this number among others, of which only some may be ids.
+	// Spelling is the text that has this number, if any. It is UTF-8 in hex, since the database's encoding may lack its letters.
 	Spelling string `json:"spelling,omitempty"`
 	// Own says that it picks rows by this column. Otherwise it names only what the column's foreign keys refer to.
 	Own bool `json:"own"`
@@ -71,16 +72,10 @@ func idsIn(literal json.RawMessage, t *row.Type) (ids []int64, spelling string) 
 			ids = append(ids, id)
 		}
 	}
-	if len(ids) > 1 {
-		spelling = unprintable.ReplaceAllString(t.Text(cell), "?")
-	}
-	return ids, spelling
+	return ids, hex.EncodeToString([]byte(t.Text(cell)))
 }
 
 var integer = regexp.MustCompile(`-?(\d+)`)
-
-// unprintable is what the database's encoding may lack. levada.numbers_in overlooks it too.
-var unprintable = regexp.MustCompile(`[^ -~]+`)
 
 // numbersIn returns every integer in a mutator's arguments, also within a string or a name. A dash may be a sign or not.
 func numbersIn(args json.RawMessage) []string {

@@ -8,6 +8,6 @@
 
 **Fix.** An unsynced table is read only through an index, and only above its record. A column of text is parsed only by `levada resume`, and only if it is synced. Elsewhere the record stands, or without one the sequence.
 
-**Tests.** `TestNotingTheKeptIDsScansNoUnsyncedTable`.
+**Tests.** `TestJudgingIDsScansNoUnsyncedTable`.
 
 **Cost.** If such a column has no record, as in an earlier release's files, an id that the app draws before Levada runs counts as the backup's.

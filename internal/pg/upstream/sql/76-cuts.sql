@@ -185,7 +185,7 @@ end $$;
 -- The numbers in a text. Two have the same place if they stand alike in texts that differ only in their numbers.
 create or replace function levada.numbers_in(spelling text) returns table (number numeric, place text) language sql immutable
 begin atomic
-  select digits[1]::numeric, nth::text || ' ' || regexp_replace(regexp_replace(spelling collate "C", '[0-9]+', '0', 'g'), '[^ -~]+', '?', 'g')
+  select digits[1]::numeric, nth::text || ' ' || regexp_replace(spelling collate "C", '[0-9]+', '0', 'g')
   from regexp_matches(spelling collate "C", '[0-9]+', 'g') with ordinality found(digits, nth);
 end;
 
@@ -339,6 +339,20 @@ return levada.ask_table(relation, format(
   'select pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), '' '' order by tableoid, ctid) from %s t where %s',
   relation::regclass, levada.has_id_sql(relation, attname, id)));
 
+-- The verdict of levada.names_lost_row on a text with a doubted number. It seeks the whole text, which the key's index can find.
+create or replace function levada.spells_lost_row(n record, doubted bigint) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  literal text;
+begin
+  literal := quote_literal(convert_from(decode(n.spelling, 'hex'), 'UTF8'));
+  return levada.ask_table(n.relation, format('select 1 where %s in (%s)', doubted, levada.ids_in_sql(n.relation, n.attname, literal))) is not null
+    and (n.cycles or n.way * doubted::numeric <= levada.drawn(n.sequence) or not n.may_be_new and doubted < 2 ^ 40
+      and levada.ask_table(n.relation, format('select 1 from %s where %I = %s limit 1', n.relation::regclass, n.attname, literal)) is null);
+exception when untranslatable_character then -- so no row has that text
+  return false;
+end $$;
+
 -- Whether row operations may name a lost row, by its own column or through foreign keys. write.namedRow describes each name.
 create or replace function levada.names_lost_row(cuts bigint[], names jsonb) returns boolean
 language sql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -351,8 +365,7 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   numbers as materialized (
     select n.*, id, spelling, may_be_new from named join levada.numbered() n using (relation, attnum) where own and identifies)
   select exists (select from numbers n, levada.doubt_ids(cuts, n, array[id]) doubted
-    where case when spelling is not null and levada.is_text(relation, attname) and levada.ask_table(relation,
-        format('select 1 where %s in (%s)', doubted, levada.ids_in_sql(relation, attname, quote_literal(spelling)))) is null then false
+    where case when spelling is not null and levada.is_text(relation, attname) then levada.spells_lost_row(n, doubted)
       else cycles or way * doubted::numeric <= levada.drawn(sequence)
         or not may_be_new and doubted < 2 ^ 40 and levada.trace_rows(relation, attname, doubted) is null end)
 $$;
