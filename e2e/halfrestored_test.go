@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -19,8 +20,6 @@ CREATE TABLE indexed (n int); CREATE INDEX ON indexed (n);
 CREATE TABLE bare (n int);`,
 	config: `{"tables": {"post": {"columns": ["id", "slug"]}}, "queries": {"posts": {"from": "post"}}, "rules": {"post": ` + anybody + `}}`,
 }
-
-const inPlaceByPsql = `pg_restore --clean --if-exists -f - dump | psql "$APP"`
 
 // stoppedRestore is one that a reader of another table stops while every synced table still has its key.
 type stoppedRestore struct {
@@ -65,8 +64,6 @@ func TestWritesWaitFromTheFirstStepOfARestore(t *testing.T) {
 	for name, c := range map[string]stoppedRestore{
 		"that needs a trigger":             {"-n public", inPlace, "indexed", true, client.Values{"id": 2}},
 		"that needs a trigger, polled":     {"-n public", inPlace, "indexed", false, client.Values{"id": 2}},
-		"that needs a trigger, by psql":    {"-n public", inPlaceByPsql, "indexed", true, client.Values{"id": 2}},
-		"that would escape a trigger":      {"-n public", inPlace, "indexed", true, client.Values{"id": 2, "slug": "own"}},
 		"that needs its partition":         {"-t post_1 -t bare", inPlace, "bare", true, client.Values{"id": 2}},
 		"that needs its partition, polled": {"-t post_1 -t bare", inPlace, "bare", false, client.Values{"id": 2}},
 	} {
@@ -77,33 +74,14 @@ func TestWritesWaitFromTheFirstStepOfARestore(t *testing.T) {
 	}
 }
 
-func TestASessionThatRestoresNoWrittenTableHoldsUpNoGoodWrite(t *testing.T) {
+func TestAMigrationThatLooksLikeADumpHoldsUpNoWrite(t *testing.T) {
 	t.Parallel()
-	const header = "SET check_function_bodies = false; SET row_security = off; "
-	w := startInDatabase(t, slugged, postgresWithPgDump(t), "", true)
-	u, id := w.connect(1, client.Options{}), 0
-	stayAfter := func(sql string) {
-		_, err := pgtest.Connect(t, w.Upstream).Exec(w.ctx(), sql)
-		w.must(err)
-		id++
-		u.save(client.Insert("post", client.Values{"id": id, "slug": "own"}))
+	w := start(t, slugged, devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	_, err := pgtest.Connect(t, w.Upstream).Exec(w.ctx(), "SET check_function_bodies = false; SET row_security = off; DROP TRIGGER slug ON post")
+	w.must(err)
+	u.save(client.Insert("post", client.Values{"id": 1, "slug": "own"}))
+	if err := u.write(client.Insert("post", client.Values{"id": 2})).Wait(w.ctx()); codeOf(err) != protocol.Constraint {
+		t.Errorf("a post without a slug has the outcome %v", err)
 	}
-	wantRejected := func(write *client.Write) {
-		if err := write.Wait(w.ctx()); codeOf(err) != protocol.Constraint {
-			t.Fatalf("its outcome is %v", err)
-		}
-	}
-	homeless := client.Insert("post", client.Values{"id": 100, "slug": "own"})
-	for _, migration := range []string{
-		"DROP TRIGGER slug ON post",
-		header + "CREATE TABLE post_2 PARTITION OF post DEFAULT; DROP TABLE post_2", // as after a baseline from pg_dump
-	} {
-		stayAfter(migration)
-		wantRejected(u.write(homeless))
-	}
-	stayAfter(header + "DROP TABLE indexed")
-	doubted := u.write(homeless)
-	w.untilTried(doubted)
-	w.resume()
-	wantRejected(doubted)
 }

@@ -16,3 +16,5 @@ No rule on the catalog can mend that. After `DROP TRIGGER`, a restore and a migr
 - *Waiting until the catalog has been quiet for a while.* A restore can pause for longer.
 - *Waiting while the session that dropped something is connected.* A migration's connection can stay in a pool for days.
 - *Without the event triggers, saving nothing while `pg_restore` is connected.* Loading an unrelated table would stop all writes.
+
+**Undone in part.** The judgement by a session's settings [stopped writes without cause](bugs/FI1-a-session-was-taken-for-a-restore.md), and is gone. Only the wait for `pg_restore` stays, now also with the event triggers.

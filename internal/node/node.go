@@ -290,7 +290,8 @@ func (n *Node) openGateway() error {
 			return n.writer.JudgeSession(ctx, write.Socket(w), claims)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		Alone: !n.log.Shared(), HasPeers: n.health.hasPeers, Outage: n.inOutage,
+		Alone: !n.log.Shared(), Outage: n.inOutage,
+		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
 		History: n.follower.History, KnowsRun: n.follower.KnowsRun, ConfirmEpoch: n.db.ConfirmEpoch, ResendFrom: n.writer.ResendFrom,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },

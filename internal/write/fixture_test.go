@@ -24,7 +24,7 @@ const testDDL = `
 CREATE SCHEMA levada;
 CREATE TABLE levada.meta AS SELECT 1 AS version, '' AS applied;
 CREATE FUNCTION levada.expect_tables(may_be_gone boolean) RETURNS boolean RETURN true;
-CREATE FUNCTION levada.expect_no_restorer(to_reject boolean) RETURNS boolean RETURN true;
+CREATE FUNCTION levada.expect_no_restorer() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_sealed(regclass) RETURNS boolean RETURN true;
 CREATE FUNCTION levada.is_sealed(regclass) RETURNS boolean IMMUTABLE RETURN true;
 CREATE FUNCTION levada.gone_tables() RETURNS text RETURN '';

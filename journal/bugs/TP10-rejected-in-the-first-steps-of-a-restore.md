@@ -6,12 +6,12 @@
 
 **Cause.** [OP7's fix](OP7-rejected-by-a-half-restored-table.md) took a missing key for the first sign of a restore. Foreign keys, triggers and indexes go sooner, and a partition's restore leaves its table's key alone.
 
-**Fix.** Until the seal breaks, writes wait for the restore's session ([1460](../1460-the-first-steps-of-a-restore.md)).
+**Fix.** No write is rejected while `pg_restore` is connected ([1460](../1460-the-first-steps-of-a-restore.md)).
 
-**Tests.** `TestWritesWaitFromTheFirstStepOfARestore`, and for the opposite `TestASessionThatRestoresNoWrittenTableHoldsUpNoGoodWrite`.
+**Tests.** `TestWritesWaitFromTheFirstStepOfARestore`, and for the opposite `TestAMigrationThatLooksLikeADumpHoldsUpNoWrite`.
 
-**Cost.** Each claim of a write tries one more advisory lock, and so does each mutator's commit. During a restore of tables that are not synced, a refused write holds up its client.
+**Cost.** Each rejection reads the list of sessions. During a restore of tables that are not synced, a refused write holds up its client.
 
-**What is left.** Without the event triggers, only rejections wait, and only for `pg_restore`. `TestWithoutEventTriggersWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
+**What is left.** Only rejections wait, and only for `pg_restore`, which is known by its name. `TestWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
 
-Without them, a restored partition also breaks the seal only at the tailer's next look. A write that is committed before then can end as `unknown`, which the test allows. The test of that case failed once in 29 runs before it allowed this. The output was not kept, so that cause is our reading of the code. Another could be a rejection that is recorded just after `pg_restore` has left.
+Without the event triggers, a restored partition also breaks the seal only at the tailer's next look. A write that is committed before then can end as `unknown`, which the test allows. The test of that case failed once in 29 runs before it allowed this. The output was not kept, so that cause is our reading of the code. Another could be a rejection that is recorded just after `pg_restore` has left.

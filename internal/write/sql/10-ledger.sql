@@ -261,7 +261,7 @@ BEGIN
   END IF;
   verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows, runs);
   IF verdict = 'ok' AND rejection IS NOT NULL THEN
-    PERFORM levada.expect_no_restorer(to_reject => true), levada.expect_tables(may_be_gone => true);
+    PERFORM levada.expect_no_restorer(), levada.expect_tables(may_be_gone => true);
   END IF;
   IF verdict = 'ok' AND (id + more) % {{forget_ids_every}} <= more THEN
     PERFORM levada.forget_ids(who, number IS NOT NULL);

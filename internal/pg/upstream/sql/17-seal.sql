@@ -204,7 +204,6 @@ begin
   if not levada.in_place() or (select min(name) from levada.sealed where replaced) is not null then
     perform levada.wait_for_operator();
   end if;
-  perform levada.expect_no_restorer(to_reject => false);
 end $$;
 
 -- A note can come late, so a write also looks at the catalog. A row operation does so for each table that it has locked.
@@ -212,7 +211,7 @@ end $$;
 create or replace function levada.is_sealed(locked regclass) returns boolean
 language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
 begin
-  perform levada.expect_key(locked), levada.expect_no_restorer(to_reject => false);
+  perform levada.expect_key(locked);
   return exists (select from levada.sealed where relation = locked and to_regclass(qualified) = locked);
 end $$;
 
@@ -227,7 +226,6 @@ end $$;
 create or replace function levada.expect_tables(may_be_gone boolean) returns void language plpgsql as $$
 begin
   perform levada.wait_for_operator() from levada.unsealed() where replaced or not may_be_gone;
-  perform levada.expect_no_restorer(to_reject => false);
 end $$;
 
 -- For a write that the app has refused. It fails unless every table that is there is whole, and names those that are gone.

@@ -461,9 +461,6 @@ language plpgsql stable security definer set search_path = pg_catalog, pg_temp s
 declare
   names text[];
 begin
-  if not current_setting('check_function_bodies')::boolean and not current_setting('row_security')::boolean then
-    perform levada.watch_restorer(event, tag);
-  end if;
   perform levada.report_command(event, tag, pg_current_snapshot());
   names := levada.take_event(event, tag);
   begin
