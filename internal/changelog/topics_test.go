@@ -7,7 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 )
 
-func TestTopicsLeaveAServerThatIsCutOffFromTheTailers(t *testing.T) {
+func TestTopicsAreHeardAcrossServersThatAreCutOffFromEachOther(t *testing.T) {
 	t.Parallel()
 	joined := startServer(t, ServerConfig{Listen: porttest.Addr(t)})
 	cutOff := startServer(t, ServerConfig{Listen: porttest.Addr(t)})
@@ -27,6 +27,7 @@ func TestTopicsLeaveAServerThatIsCutOffFromTheTailers(t *testing.T) {
 		open(connect(t, Config{URLs: joined.URL() + "," + cutOff.URL()})).Subscribe("a", func([]byte) { mine.Store(true) })
 	}
 	startScript(t, tailer, "e", 1, 0).send(commit(2, 1))
+	startScript(t, connect(t, Config{URLs: cutOff.URL()}), "e", 1, 0).send(commit(2, 1)) // as a second tailer would
 	speaker := open(tailer)
 	for _, node := range heard {
 		await(t, "a message from the tailer's side", func() bool {

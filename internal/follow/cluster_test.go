@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -251,9 +252,13 @@ func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	w := newWorld(t, 1)
 	w.grow(50_000)
 	source := w.current()
-	source.checkpointServer.limiter.SetLimit(1000)
+	const debt = 1 << 50 // in bytes, which no rate pays off, so the transfer cannot end by itself
+	giver, began := source.checkpointServer, make(chan struct{})
+	giver.idle = sync.OnceValue(func() bool { close(began); return false })
+	giver.limiter.SetBurst(debt)
+	giver.limiter.ReserveN(time.Now(), debt)
 	n := w.node()
-	await(t, "a transfer", func() bool { return source.checkpointServer.limiter.Tokens() < 0 })
+	<-began
 	source.stop()
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)

@@ -17,6 +17,6 @@
 **If no tailer knows the later version,** as when the log is lost too, the node's copy must show it. Each new slot records the versions that lie between the last delivery and its start.
 A copy at one of those ends the epoch (`TestACopyWithACommitThatNoTailerRemembersIsNotRepaired`). A copy beyond them is replaced.
 
-That first took the position of a copy's own snapshot for such a version, which three tests showed. A snapshot now counts as a delivery.
+That first took the position of a copy's own snapshot for such a version, which three tests showed. The epoch now records those positions ([FJ4](FJ4-a-copy-hid-a-restore.md)).
 
 **What is left.** By reasoning, a node is still repaired if it stays away until the restored Postgres has delivered past its version, and has then lost another slot.

@@ -1,4 +1,4 @@
-# RD4. Rooms stayed split while a log server was cut off
+# RD4 and FJ2. Rooms stayed split while a log server was cut off
 
 **Found by.** An independent tester of a cluster under faults.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Rooms had a connection of their own, which stayed with any server that answered pings.
 
-**Fix.** That connection follows the server that brings the node its live batches.
+**Fix.** A node sends through one server, and listens to all three.
 
-**Test.** `TestTopicsLeaveAServerThatIsCutOffFromTheTailers`.
+**Test.** `TestTopicsAreHeardAcrossServersThatAreCutOffFromEachOther`.
 
-**Cost.** A change of server can lose a report, which the next one makes up for.
+**Cost.** Two more connections, and a node decodes each report three times. That was not measured.
 
-**What was rejected.** Subscribing on all three servers, which would have every node decode each report three times.
+**What failed.** To spare that cost, we first had the connection follow the server that brings the live batches. An independent tester of the fix showed that the two tailers can each speak on one side of the cut, so that nobody moves (FJ2).

@@ -163,9 +163,8 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if e, err = c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
-	// A node will hold this position, so a later slot must not count it as skipped. An earlier run's record is left alone.
-	const noteSQL = "select levada.note_delivery() from levada.mark where history = " + HistorySQL + " limit 1"
-	if _, err := control.conn.Exec(ctx, noteSQL); err != nil {
+	const noteSQL = "update levada.epoch set snapshots = snapshots || $1::int8 where id = $2"
+	if _, err := control.conn.Exec(ctx, noteSQL, int64(position), c.epoch); err != nil {
 		return 0, err
 	}
 	if base := c.options.Base; base != nil && base.History != e.history {

@@ -99,6 +99,8 @@ func (w *copyWorker) read(ctx context.Context, p part) error {
 	return nil
 }
 
+var errRewritten = errors.New("truncated or rewritten during the copy: try again")
+
 var errLeafGone = fmt.Errorf("it was dropped or renamed during the copy, so %w", errMigrating)
 
 // lock takes a part's leaf, and checks that it is still what the snapshot has. TRUNCATE and rewrites give a leaf a new file,
@@ -130,7 +132,7 @@ func (w *copyWorker) giveUpFile(ctx context.Context, p part) error {
 		w.adrift.Store(true)
 		w.postpone(part{source: p.source, to: pastLastPage, anew: true})
 	case w.options.Vanished == nil:
-		return fmt.Errorf("%s was truncated or rewritten during the copy: try again", p.leaf.Name)
+		return fmt.Errorf("%s was %w", p.leaf.Name, errRewritten)
 	default:
 		now, err := w.db.Now(ctx)
 		if err != nil {

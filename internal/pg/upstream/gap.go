@@ -219,7 +219,8 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 	var revisions [][]byte
 	// Once Postgres is known to have the copy's version, the marks of its earlier runs hold for the copy too.
 	err = conn.QueryRow(ctx, `select `+revisionsSQL+`,
-			coalesce(bool_or(history = $2 and number = -1 and position < $1), false) or (select skipped @> $1::int8 from levada.epoch),
+			coalesce(bool_or(history = $2 and number = -1 and position < $1), false)
+				or (select skipped @> $1::int8 and $1 <> all (snapshots) from levada.epoch),
 			coalesce(bool_or(history = $2 and position >= $1), false),
 			coalesce(max(horizon::text::int8) filter (where position <= $1
 				and horizon::text::int8 > `+oldestHorizonSQL+`), 0)

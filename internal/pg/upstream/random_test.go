@@ -238,7 +238,7 @@ func (r *randomRun) recover() {
 	}
 	r.await("there is a new copy", func() bool {
 		var err error
-		if r.copy, r.schema, r.version, err = r.snapshot(); !errors.Is(err, errMigrating) {
+		if r.copy, r.schema, r.version, err = r.snapshot(); !errors.Is(err, errMigrating) && !errors.Is(err, errRewritten) {
 			r.must(err)
 		}
 		return err == nil

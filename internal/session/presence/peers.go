@@ -91,7 +91,7 @@ func (p *peers) hear(text []byte) {
 		other = new(peer)
 		p.others[in.From] = other
 	}
-	if r.rooms.byName[r.name] != r || in.Step <= other.step { // it came late, by way of a server that was paused
+	if r.rooms.byName[r.name] != r || in.Step <= other.step { // it has come by another server too
 		return
 	}
 	*other = peer{step: in.Step, heard: time.Now(), current: in.All || other.current && in.Step == other.step+1}

@@ -27,7 +27,7 @@ const (
 	sweepGap, leastSleep = 500 * time.Millisecond, 4 * time.Millisecond
 )
 
-// Bus carries a room's texts between nodes. It may lose any, but keeps the order of each node's.
+// Bus carries a room's texts between nodes. It may lose or repeat any.
 type Bus interface {
 	Publish(room string, text []byte)
 	// Subscribe passes on what other nodes publish.
