@@ -30,7 +30,6 @@ func deleteByALostKey(t *testing.T, key string) {
 		return w.value("SELECT id FROM task WHERE body = '" + body + "'")
 	}
 	keptID := insert("kept")
-	w.untilWitnessed("task", 1)
 	restore := w.snapshotDisks()
 	var online atomic.Bool
 	u := w.connectWhile(1, &online)

@@ -6,7 +6,7 @@
 
 **Cause.** In the first, the only number is far above the sequence, as in [RS1](RS1-a-scrambled-key-was-given-again.md). In the second, the catalog ties no sequence to the column, and only an integer key is presumed to use a loose one.
 
-**What failed.** For the first, see RS1. For the second, we presumed a loose sequence for text keys too. That refused the lost key. But in any database with a loose sequence, it also took the digits of random keys
-for ids, and refused a write to a row of the backup. So we undid it, and the bug is open.
+**Why it is open.** For the first, see the attempt in RS1. The second could presume a loose sequence for text keys too. By the code, that would take the digits of random keys for ids
+in any database with a loose sequence, and refuse writes to rows of the backup. That attempt has yet to be run to its end.
 
 **Tests.** `TestAQueuedWriteReachesNoNewRowByALostRowsComputedText`, which is expected to fail.
