@@ -20,7 +20,7 @@ func TestAQueuedWriteStoresNoLostIDInAnUndeclaredColumn(t *testing.T) {
 	u.agree(shown, "SELECT * FROM book")
 	online.Store(false)
 	w.Nodes[0].Kill()
-	op := u.write(client.Insert("loan", client.Values{"id": 77, "title": "1"}))
+	op := u.write(client.Insert("loan", client.Values{"title": "1"}))
 	mutator := u.runSQL("INSERT INTO remark (about) VALUES ($1)", 1)
 	restore()
 	w.must(os.RemoveAll(w.Nodes[0].Data))
