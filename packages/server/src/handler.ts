@@ -13,12 +13,10 @@ import {
   isTimeout,
   judgesWrite,
   mayBeStalePlan,
-  mayMeetMigration,
 } from "./failure.ts";
 import { LockedLate, RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
 import { asBackend } from "./identity.ts";
 import { Locks } from "./locks.ts";
-import { expectNoLostName, noteNames } from "./names.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
@@ -87,7 +85,6 @@ export function createMutatorHandler<S extends Schema>(
       inSession(options, async (session, restart) => {
         used = session;
         if (again) await expectFresh(options.pool, session);
-        await noteNames(options.pool, session);
         const verdict = await decide(options, call, session, restart, { budget, reputations }, deadline);
         if (verdict.outcome === "rejected" && session.doubtsTypes) await expectFresh(options.pool, session);
         return verdict;
@@ -295,7 +292,6 @@ async function attempt<S extends Schema>(
     const reason = isRefusal(error) ? error : (session.lastError ?? error);
     await rewrites.rollBackAndCheck(claimed, committing ? error : undefined);
     await session.fit.confirm(options.schema, reason);
-    if (mayMeetMigration(reason)) await expectNoLostName(options.pool, session, reason);
     return { outcome: "rejected", message: explain(reason), error, refused: judgesWrite(reason) };
   }
 }

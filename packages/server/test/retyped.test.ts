@@ -43,21 +43,13 @@ test("the app's own SQL waits for a column that a migration has dropped, and is 
   expect(await run("SELECT legacy FROM book")).toBe(503);
 });
 
-test("so it does for a name that is not synced", async () => {
-  const ddl =
-    "CREATE TABLE book (id int PRIMARY KEY); CREATE TABLE job (legacy text, old text); CREATE TABLE outbox ()";
+test("an older app's field for a dropped column that was not synced blocks no later write", async () => {
+  const ddl = "CREATE TABLE book (id int PRIMARY KEY); CREATE TABLE prefs (theme text, legacy text)";
   const { rig, mutate } = await startHandler(ddl, ["book"]);
-  const run = async (text: string) => (await mutate((tx) => sql(tx, text))).outcome;
-  expect(await run("SELECT")).toBe("done");
-  await rig.sql("ALTER TABLE job DROP legacy; ALTER TABLE job RENAME old TO new; ALTER TABLE outbox RENAME TO mail");
-  for (const text of [
-    "SELECT legacy FROM job",
-    "SELECT j.old FROM job j",
-    "INSERT INTO job (old) VALUES ('')",
-    "TABLE public.outbox",
-  ])
-    expect(await run(text), text).toBe(503);
-  for (const text of ["SELECT typo FROM job", "TABLE legacy"]) expect(await run(text), text).toBe("rejected");
+  const set = async (field: string) => (await mutate((tx) => sql(tx, `UPDATE prefs SET ${field} = ''`))).outcome;
+  expect(await set("theme")).toBe("done");
+  await rig.sql("ALTER TABLE prefs DROP legacy");
+  expect([await set("legacy"), await set("theme")]).toEqual(["rejected", "done"]);
 });
 
 test("a statement that has worked for one tenant is rejected for one that is gone, even beside a migration", async () => {
