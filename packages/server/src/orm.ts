@@ -5,6 +5,14 @@ import pg from "pg";
 import type { QueryConfig } from "./session.ts";
 import { onBackend, type Borrower } from "./transaction.ts";
 
+/** A library that takes the pool for `pg`'s options calls this in place of connecting, as the option `Client` or `stream`. */
+function refuseToConnect(): never {
+  throw new TypeError(
+    "a library took poolOf(tx) for connection options, as Prisma does if your app has two copies of pg: " +
+      "run `npm ls pg`, and install the version that the library uses",
+  );
+}
+
 /**
  * Returns a pool that runs every statement in this mutator's transaction, and none after the mutator has returned.
  * It opens no connection, and need not be ended.
@@ -22,5 +30,5 @@ export function poolOf(tx: Pick<Transaction<Schema>, "location">): pg.Pool {
   };
   const connect = async () => Object.assign(new EventEmitter(), { query: queryOf({}), release() {} });
   // Drizzle and Prisma tell a pool from their other options by its class.
-  return Object.assign(new pg.Pool(), { query: queryOf(), connect });
+  return Object.assign(new pg.Pool(), { query: queryOf(), connect, Client: refuseToConnect, stream: refuseToConnect });
 }
