@@ -6,11 +6,13 @@
 
 **Cause.** The handler told the app's work by file names, and its own promises by a class name. An open transaction ended the wait at once, and its later failure had no listener.
 
-**Fix.** A package's work is waited for like the app's. The class is compared by the name that it has at run time.
+**Fix.** A package's work counts until it has once been waited for in vain, and always if the package has used `tx`. The class is compared by the name that it has at run time.
 An open transaction is waited for like any helper, and the helpers of a failed mutator are followed until its time is up.
 
 **Tests.** packages/server/test/installed.test.ts.
 
-**Cost.** Each write in which a library leaves work running waits for that, for up to 2 s. Drizzle, Kysely, Prisma and `pg` leave none in the tests.
+**Cost.** The first write in which a library leaves work running waits for that, for up to 2 s.
 
-**What failed.** The first fix excused a package whose work had once left `tx` alone. A helper that writes only sometimes then lost its write.
+**What failed.** Always waiting for a package's work [held every write of an ordinary app for 2 s](FK4-a-library-held-every-commit.md), and has been undone.
+
+**What stays open.** If a package has never used `tx`, and its work has once been waited for in vain, its first unawaited use of `tx` comes after the commit: packages/server/test/tc1.known.ts. Until then it looks just like a library that flushes a queue.

@@ -2,8 +2,8 @@
  * Finds the work that a mutator has begun and not awaited, from the promises and timers that it makes.
  *
  * Such a helper's promise is one on which nothing else waits. Only the stack tells who made one, and how. A library may keep
- * promises and timers for as long as it likes, but the app's own code may be installed as a package too. So a package's work is
- * waited for like the app's. It can only fail a write for not ending if that package has ever used `tx`.
+ * promises and timers for as long as it likes, but the app's own code may be installed as a package too. So a package's work counts
+ * until it has been waited for in vain, and always if that package has ever used `tx`.
  */
 import { Operation } from "./operation.ts";
 
@@ -49,6 +49,8 @@ const ownerOf = (file: string) =>
     : (/^.*node_modules[\\/]((?:@[^\\/]+[\\/])?[^\\/]+)/.exec(file)?.[1]?.concat("/") ?? "app");
 
 const usersOfTx = new Set(["app"]);
+/** The packages whose work has been waited for, and has left `tx` alone. */
+const excused = new Set<string>();
 
 /** Notes whose code has called this package. */
 export function noteUserOfTx(): void {
@@ -103,6 +105,8 @@ export class Helpers {
   readonly #raced = new Set<number | undefined>();
   /** With their owners. */
   readonly #timers = new Map<Timer, string>();
+  /** The owners of the work that has been found running. */
+  readonly #waitedFor = new Set<string>();
   /** The latest promise, if an `await` made it, and what that took out of `#loose`. */
   #awaited: { id: number; taken: Owned | undefined } | undefined;
   /** The latest outermost `new Promise`, unless it is Node's. It stands for what its executor begins, if anything. */
@@ -155,6 +159,12 @@ export class Helpers {
       else owners.push(owner);
     }
     if (owners.some((owner) => usersOfTx.has(owner))) return "app";
-    return owners.length > 0 ? "library" : undefined;
+    for (const owner of owners) this.#waitedFor.add(owner);
+    return owners.some((owner) => !excused.has(owner)) ? "library" : undefined;
+  }
+
+  /** The wait has ended, and nothing has used `tx` during it. */
+  excuseLibraries(): void {
+    for (const owner of this.#waitedFor) excused.add(owner);
   }
 }

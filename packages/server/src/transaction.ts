@@ -395,7 +395,8 @@ export class PostgresTransaction implements Transaction<Schema> {
     try {
       this.#expectProgress();
       const value = await returning;
-      for (this.#quietSince = now(); ; await pause()) {
+      const returnedAt = now();
+      for (this.#quietSince = returnedAt; ; await pause()) {
         do {
           await this.#queue;
           await nextTurn(); // a library may begin a statement a little after its call
@@ -407,10 +408,11 @@ export class PostgresTransaction implements Transaction<Schema> {
         if (careless.has(this.#mutator!) && busy !== "library") {
           if (quiet > end - now()) throw new TypeError("a helper of the mutator has not ended: an await is missing");
         } else if (quiet > Math.min(timeoutMs / 10, end - now())) {
-          this.leftRunning = true;
+          this.leftRunning = busy !== "library";
           break;
         }
       }
+      if (this.#quietSince === returnedAt) helpers?.excuseLibraries();
       const unheard = this.#failures.find(({ attention }) => !attention.handled);
       if (unheard) throw unheard.error;
       if (this.#trace.unhandled.size > 0) throw this.#trace.unhandled.values().next().value;

@@ -1,22 +1,11 @@
 /** The commit waits for unawaited work wherever its code lies: in a package, in a library's transaction, or in a bundle. */
-import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { createRequire } from "node:module";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { drizzle } from "drizzle-orm/node-postgres";
 import { build } from "esbuild";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, test } from "vitest";
 import { poolOf } from "../src/orm.ts";
 import { startBackend } from "./backend.ts";
-
-function install(name: string, code: string) {
-  const root = mkdtempSync(join(tmpdir(), "levada-"));
-  onTestFinished(() => rmSync(root, { recursive: true }));
-  mkdirSync(join(root, "node_modules", name), { recursive: true });
-  writeFileSync(join(root, "node_modules", name, "index.js"), `module.exports = ${code}`);
-  return createRequire(join(root, "app.js"))(name);
-}
+import { install } from "./install.ts";
 
 const ddl = "CREATE TABLE part (id int PRIMARY KEY)";
 const schema = { part: { key: ["id"], columns: { id: { kind: "int", name: "int4" } } } };
@@ -31,15 +20,13 @@ test("the write has the inserts that an installed mutator does not await", async
   expect((await pool.query("TABLE part")).rowCount).toBe(2);
 });
 
-test("an installed helper is waited for although it left tx alone in an earlier write", async () => {
-  const add = install(
-    "sometimes",
-    `(tx, id) => [id].forEach(async () => { await require("node:timers/promises").setTimeout(50); if (id) await tx.insert("part", { id }); })`,
-  );
-  let id = 0;
-  const { pool, post } = await startBackend(ddl, (tx) => add(tx, id), { schema, timeoutMs: 600_000 });
-  for (id of [0, 1]) expect(await post(crypto.randomUUID())).toBe("done");
-  expect((await pool.query("TABLE part")).rowCount).toBe(1);
+test("a library whose work has once left tx alone is no longer waited for", async () => {
+  const track = install("statistics", `(sent) => void (async () => { await sent(); })()`);
+  const waits = [200, 6_000_000];
+  const { post } = await startBackend(ddl, () => track(() => sleep(waits.shift(), 0, { ref: false })), {
+    timeoutMs: 6_000_000,
+  });
+  expect([await post(), await post(crypto.randomUUID())]).toEqual(["done", "done"]);
 });
 
 test("the write has a transaction that its mutator does not await", async () => {
