@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { encodeArgs } from "../src/write/mutators.ts";
 import { startWorld } from "./world.ts";
 
 const sql = "CREATE TABLE doc (id int PRIMARY KEY, meta jsonb); INSERT INTO doc VALUES (1, '{\"price\": 1}');";
@@ -38,6 +39,11 @@ test("no row operation and no mutator's arguments lose a value that JSON cannot 
   const bytes = Uint8Array.of(1);
   for (const row of [{ meta: bytes }, { meta: { bytes } }, { parts: [bytes] }, { unknown: { bytes } }])
     expect(() => client.update("doc", { id: 1, ...row })).toThrow("bytes are not JSON");
+  for (const numbers of [Float32Array.of(7), Uint8ClampedArray.of(7), BigInt64Array.of(7n)]) {
+    for (const row of [{ meta: numbers }, { meta: { numbers } }, { parts: [numbers] }, { unknown: { numbers } }])
+      expect(() => client.update("doc", { id: 1, ...row })).toThrow("Array is not JSON");
+    expect(() => encodeArgs({ numbers })).toThrow("Array is not JSON");
+  }
 
   const twice = { left: undefined };
   await client.update("doc", { id: 1, meta: [twice, twice, Object.create(null), new Date(0), Object(1), 2n] }).outcome;

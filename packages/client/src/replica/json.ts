@@ -87,11 +87,13 @@ export function parseJson(text: string): Json {
 export const inside = (tagged: Json | undefined, name: string) =>
   own<Json>(Object(tagged), Array.isArray(tagged) ? name : `s${name}`);
 
-/** Throws for a value that `JSON.stringify` would turn into `null` or `{}`. It does not look inside the value. */
+/** Throws for a value that `JSON.stringify` would turn into `null`, `{}` or an object of indexes, but not for bytes. It does not look inside the value. */
 export function checkJson(value: unknown): void {
   const kind = {}.toString.call(value).slice(8, -1);
   if (/^(Number|Date)$/.test(kind) && !Number.isFinite(Number(value)))
     throw new TypeError(`${value} is not JSON: give it as a string`);
+  if (ArrayBuffer.isView(value) && !(value instanceof Uint8Array) && !("toJSON" in value))
+    throw new TypeError(`a ${kind} is not JSON: give it as a list`);
   const hollow =
     typeof value === "object" && value && !("toJSON" in value) && !/Object|Array$|Number|String|Boolean/.test(kind);
   if (hollow && Object.keys(value).length === 0) throw new TypeError(`a ${kind} is not JSON`);
