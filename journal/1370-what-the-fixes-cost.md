@@ -15,10 +15,19 @@ Plain mutators lost about a tenth. Row writes did not move beyond the noise. Tha
 
 Mutators that use an ORM, and one client's long queue on a table with `DEFAULT now()`, should have lost most, and were not measured. Nor were the slice and the crash.
 
+After the second batch of fixes, the same command gave this, again in three alternating runs on a quiet machine:
+
+| writes a second | ba107268 | c81d9800 |
+|---|---|---|
+| row writes | 16,073; 16,994; 15,988 | 15,873; 14,614; 16,098 |
+| with `-mutators -queue 500` | 4,091; 4,799; 4,723 | 4,061; 3,602; 3,465 |
+
+By the medians, plain mutators have now lost about a quarter. Postgres takes about a tenth more time for each row write.
+
 ## Elsewhere
 
 - Other clients wait for seconds behind a large transaction ([1300](1300-reading-only-committed-transactions.md)).
-- The client's bundle grew from under 52,000 bytes to 55,910, and its bound with it.
+- The client's bundle grew from under 52,000 bytes to 55,910 and then to about 59,000, and its bound with it.
 
 ## Checks at d6f69cd2
 
