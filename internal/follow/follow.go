@@ -145,6 +145,8 @@ type History struct {
 	Ledger uint32
 	// Line is the upstream.Line of the copy, as clients are told it.
 	Line string
+	// LastCut was the latest once the epoch had begun. The Line's may be from before that.
+	LastCut uint64
 }
 
 // KnowsRun reports whether a History.ID is known to be of the database that the node follows.

@@ -15,10 +15,11 @@ const askTimeout = 5 * time.Second
 
 // postgresState is what Postgres says that a copy should be of.
 type postgresState struct {
-	origin store.Origin
-	secret []byte
-	ledger uint32
-	cut    uint64
+	origin  store.Origin
+	secret  []byte
+	ledger  uint32
+	cut     uint64
+	lastCut uint64 // as History.LastCut
 }
 
 // retry asks Postgres until it answers.
@@ -79,6 +80,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			return identify(ctx) // a restore may have come during the wait for an epoch
 		})
 		if err != nil || identity.Ledger == before.Ledger && bytes.Equal(identity.Secret, before.Secret) {
+			current.lastCut = identity.Cut
 			f.runs.Clear()
 			for _, run := range identity.Runs {
 				f.runs.Store(run, nil)

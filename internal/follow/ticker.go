@@ -139,7 +139,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 		t.line, t.lineName = line, line.String()
 		t.runs.Store(t.known, nil)
 	}
-	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName})
+	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName, LastCut: t.current.lastCut})
 	tick, err := t.apply(transactions)
 	t.applied.Add(1)
 	t.needsRollback, t.overgrown = err != nil || tick.More, tick.Overgrown

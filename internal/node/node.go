@@ -293,7 +293,8 @@ func (n *Node) openGateway() error {
 		Alone: !n.log.Shared(), Outage: n.inOutage,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
-		History: n.follower.History, KnowsRun: n.follower.KnowsRun, ConfirmEpoch: n.db.ConfirmEpoch, ResendFrom: n.writer.ResendFrom,
+		History: n.follower.History, KnowsRun: n.follower.KnowsRun, ResendFrom: n.writer.ResendFrom,
+		ConfirmEpoch: n.db.ConfirmEpoch, ConfirmPrimary: n.db.ConfirmPrimary,
 		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})

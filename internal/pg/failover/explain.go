@@ -116,8 +116,12 @@ func (s *Standbys) Obstacle() string {
 
 // Missing names the synchronous standbys that have followed this primary, are away, and may have been promoted. Commits
 // need not wait for them. It also gives the command that forgets them.
-func (s *Standbys) Missing() (names, command string) {
-	isMissing := func(r Replica) bool { return r.missing }
+func (s *Standbys) Missing() (names, command string) { return s.MissingAt(0) }
+
+// MissingAt also names those that are seen to lack the WAL up to a position. Postgres goes on listing a connection that
+// has been cut in silence.
+func (s *Standbys) MissingAt(position uint64) (names, command string) {
+	isMissing := func(r Replica) bool { return r.missing || r.heir && 0 < r.slowest && r.slowest < position }
 	return s.join(", ", func(r Replica) (string, bool) { return r.String(), isMissing(r) }), s.forget(isMissing)
 }
 

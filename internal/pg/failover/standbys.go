@@ -27,9 +27,11 @@ type Replica struct {
 	Flushed    uint64 `json:"flushed"`   // how far all have the WAL; 0 if one is away, or this role may not see that
 	Behind     uint64 `json:"behind_bytes"`
 
-	atOnce  int  // as in sighting
-	missing bool // as for Standbys.Missing
-	asked   bool // for a word that a restore may have lost
+	atOnce  int    // as in sighting
+	missing bool   // as for Standbys.Missing
+	asked   bool   // for a word that a restore may have lost
+	heir    bool   // it is synchronous, has followed this primary, and may be promoted
+	slowest uint64 // as Flushed, of those that are Present
 }
 
 // Standbys says what a commit waits for before it is delivered.
@@ -75,7 +77,8 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		r.asked = l.WordsLost && !mayLose && !synchronous
 		asks := asks || r.asked
 		r.measure(senders[id], l.End)
-		r.missing = synchronous && r.Word != Never && r.Servers > 0 && r.Present == 0 && !l.isBackOtherwise(id, name)
+		r.heir = synchronous && r.Word != Never && r.Servers > 0
+		r.missing = r.heir && r.Present == 0 && !l.isBackOtherwise(id, name)
 		r.Awaited = listed || r.Servers > 0 && (r.Word == MayPromote && !mayLose || r.Word == Unsaid && asks)
 		r.NeedsWord = r.Awaited && !listed && r.Servers > words[id] || asks && r.Word == Unsaid && r.CatchingUp
 		s.List = append(s.List, r)
@@ -113,9 +116,11 @@ func (r *Replica) measure(senders []sender, end uint64) {
 	}
 	slices.Sort(positions) // any connection too many is one that a server has left behind
 	positions = positions[max(0, len(positions)-max(r.Servers, 1)):]
-	r.Present = len(positions)
+	if r.Present = len(positions); r.Present > 0 {
+		r.slowest = positions[0]
+	}
 	if r.Connected = r.Present >= max(r.Servers, 1); r.Connected {
-		r.Flushed = positions[0]
+		r.Flushed = r.slowest
 	}
 	if r.Flushed > 0 {
 		r.Behind = end - min(end, r.Flushed)

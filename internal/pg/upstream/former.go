@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func (db *DB) doubtPrimary(ctx context.Context, conn *pgx.Conn) ([]Need, error) 
 		"at it, and stop this server. Otherwise bring it back, or forget it"}}, nil
 }
 
-// ErrStandbyAway is ConfirmEpoch's error if all is well, but for a synchronous standby that may have been promoted.
+// ErrStandbyAway is ConfirmPrimary's error if all is well, but for a synchronous standby that may have been promoted.
 var ErrStandbyAway = errors.New("this may be a former primary, since a synchronous standby is away")
 
 // ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
@@ -50,6 +51,16 @@ var ErrStandbyAway = errors.New("this may be a former primary, since a synchrono
 // A client is taken back on that word, so it must not be a former primary's. It is given only once a tailer has followed
 // this run of Postgres, and the awaited standbys have a commit that was made after the call.
 func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, err error) {
+	return confirmEpoch(ctx, db, epoch, func(context.Context, *DB, *pgx.Conn, uint64) error { return nil })
+}
+
+// ConfirmPrimary is ConfirmEpoch, but every synchronous standby must have that commit, whatever the quorum. One that has
+// been promoted never gets it.
+func (db *DB) ConfirmPrimary(ctx context.Context, epoch string) (walEnd uint64, err error) {
+	return confirmEpoch(ctx, db, epoch, awaitEverySynchronous)
+}
+
+func confirmEpoch(ctx context.Context, db *DB, epoch string, awaitMore func(context.Context, *DB, *pgx.Conn, uint64) error) (uint64, error) {
 	control, err := db.connector.connectCommitter(ctx, "control")
 	if err != nil {
 		return 0, err
@@ -72,11 +83,26 @@ func (db *DB) ConfirmEpoch(ctx context.Context, epoch string) (walEnd uint64, er
 	if err := awaitUnlessMoved(ctx, db, control.conn, e.history, position); err != nil {
 		return 0, err
 	}
-	standbys, err := failover.Read(ctx, control.conn, db.FailoverMayLoseWrites)
-	if missing, command := standbys.Missing(); missing != "" {
-		err = fmt.Errorf("%w (%s): if that was promoted, stop this server; otherwise bring it back, or run %s", ErrStandbyAway, missing, command)
+	return e.walEnd, awaitMore(ctx, db, control.conn, position)
+}
+
+// awaitEverySynchronous does not wait for a standby that is not even connected.
+func awaitEverySynchronous(ctx context.Context, db *DB, conn *pgx.Conn, position uint64) (away error) {
+	const pause = 20 * time.Millisecond
+	for ; ; time.Sleep(pause) {
+		standbys, err := failover.Read(ctx, conn, db.FailoverMayLoseWrites)
+		if err != nil {
+			return cmp.Or(away, err)
+		}
+		missing, command := standbys.MissingAt(position)
+		if missing == "" {
+			return nil
+		}
+		away = fmt.Errorf("%w (%s): if that was promoted, stop this server; otherwise bring it back, or run %s", ErrStandbyAway, missing, command)
+		if gone, _ := standbys.Missing(); gone != "" {
+			return away
+		}
 	}
-	return e.walEnd, err
 }
 
 // dropLeftSlots keeps dropping the slot that a former primary still has as a standby, wherever the URL leads to one. That

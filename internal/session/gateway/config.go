@@ -40,6 +40,8 @@ type Config struct {
 	KnowsRun func(id uint64) bool
 	// ConfirmEpoch fails unless Postgres says that this is its current epoch. No commit so far is past walEnd.
 	ConfirmEpoch func(ctx context.Context, id string) (walEnd uint64, err error)
+	// ConfirmPrimary also fails if a standby may have been promoted. If it is nil, ConfirmEpoch stands in.
+	ConfirmPrimary func(ctx context.Context, id string) (walEnd uint64, err error)
 
 	// IssueTime, if set, dates new client ids in place of the clock.
 	IssueTime func(context.Context) time.Time

@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	timerate "golang.org/x/time/rate"
+
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
@@ -26,6 +30,27 @@ func newEpochCheck(cfg Config) *epochCheck {
 	return &epochCheck{
 		ask: cfg.ConfirmEpoch, patience: cfg.patience.epoch, warnings: timerate.Sometimes{Interval: time.Minute}, lock: semaphore.NewWeighted(1),
 	}
+}
+
+func newPrimaryCheck(cfg Config) *epochCheck {
+	check := newEpochCheck(cfg)
+	if cfg.ConfirmPrimary != nil {
+		check.ask = cfg.ConfirmPrimary
+	}
+	return check
+}
+
+// isForeign reports whether a client may have followed a promoted standby of this node's Postgres, since it names a run
+// that is not in this one's past.
+func (s *Server) isForeign(node *standing, at protocol.Position, line string) bool {
+	seen := upstream.ParseLine(cmp.Or(line, at.History))
+	if seen.History == 0 || seen.History == node.history.ID || s.cfg.KnowsRun == nil || s.cfg.KnowsRun(seen.History) {
+		return false
+	}
+	// A restore takes runs out of that past too, and adds a cut. A standby inherits the cuts, which only rise, so no epoch
+	// that began on it has a line with an earlier one.
+	restored := line != "" && at.Epoch != node.Epoch.ID && seen.Cut < node.history.LastCut
+	return !restored
 }
 
 func (e *epochCheck) confirm(ctx context.Context, id string) (walEnd uint64, err error) {

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"context"
+	"strconv"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -17,10 +20,42 @@ func TestAClientOfAnotherServerWaitsWhileAStandbyMayHaveBeenPromoted(t *testing.
 			receive(t, r.confirms) <- answer
 			return p
 		}
-		const past, promoted = 1001, 1002
+		const promoted = 1002
 		greet("", promoted, upstream.ErrStandbyAway).expectError(protocol.Unavailable)
 		greet("next", promoted, upstream.ErrStandbyAway).expectError(protocol.Unavailable)
-		expect[*protocol.Welcome](greet("earlier", past, upstream.ErrStandbyAway))
 		expect[*protocol.Welcome](greet("lost", promoted, nil))
 	}, func(cfg *Config) { cfg.KnowsRun = func(id uint64) bool { return id == 1001 } })
+}
+
+const pastRun, unknownRun, latestCut = 1001, 1002, 2000
+
+// besideAnAbsentStandby runs a test on a node whose Postgres confirms its epoch, but not that it is still the primary.
+func besideAnAbsentStandby(t *testing.T, test func(greet func(epoch string, run, cut uint64) *peer)) {
+	simulated(t, func(_ *testing.T, r *rig) {
+		r.history.Store(&follow.History{ID: 1, LastCut: latestCut})
+		test(func(epoch string, run, cut uint64) *peer {
+			hello := resuming("", "", "", "")
+			hello.Position.Epoch += epoch
+			if hello.Position.History = strconv.FormatUint(run, 36); cut != 0 {
+				hello.Line = upstream.Line{History: run, Cut: cut}.String()
+			}
+			return r.greet(hello)
+		})
+	}, func(cfg *Config) {
+		cfg.KnowsRun = func(id uint64) bool { return id == pastRun }
+		cfg.ConfirmEpoch = func(context.Context, string) (uint64, error) { return 0, nil }
+		cfg.ConfirmPrimary = func(context.Context, string) (uint64, error) { return 0, upstream.ErrStandbyAway }
+	})
+}
+
+func TestAClientFromBeforeARestoreDoesNotWaitForAnAbsentStandby(t *testing.T) {
+	besideAnAbsentStandby(t, func(greet func(epoch string, run, cut uint64) *peer) {
+		expect[*protocol.Welcome](greet("earlier", pastRun, latestCut))
+		expect[*protocol.Welcome](greet("lost", unknownRun, latestCut-1))
+		// Each of these may come from that standby.
+		greet("next", unknownRun, latestCut).expectError(protocol.Unavailable)
+		greet("next", unknownRun, latestCut+1).expectError(protocol.Unavailable)
+		greet("next", unknownRun, 0).expectError(protocol.Unavailable)
+		greet("", unknownRun, latestCut-1).expectError(protocol.Unavailable)
+	})
 }

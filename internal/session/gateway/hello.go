@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -191,27 +190,28 @@ func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 		if at.Epoch == node.Epoch.ID {
 			node.rewinds = rewinds
 		}
-		// A run of Postgres that is not in this one's past may be a promoted standby's.
-		run := upstream.ParseLine(cmp.Or(line, at.History)).History
-		foreign := run != 0 && run != node.history.ID && cfg.KnowsRun != nil && !cfg.KnowsRun(run)
+		foreign, check := c.server.isForeign(node, at, line), c.server.epochs
+		if foreign {
+			check = c.server.primary
+		}
 		switch {
 		case !node.Ready:
 			return nil, errNotReady
 		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version && !foreign:
 			return node, nil
 		case at.Epoch != node.Epoch.ID || at.Version <= node.Version:
-			_, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID)
-			if away := errors.Is(err, upstream.ErrStandbyAway); away && foreign {
-				c.server.epochs.warnings.Do(func() { cfg.Log.Warn("clients that have followed another Postgres server wait", "reason", err) })
+			_, err := check.confirm(c.socket.ctx, node.Epoch.ID)
+			if errors.Is(err, upstream.ErrStandbyAway) {
+				check.warnings.Do(func() { cfg.Log.Warn("clients that have followed another Postgres server wait", "reason", err) })
 				return nil, unavailable("the client has followed another Postgres server, and this node's may be a former primary")
-			} else if err != nil && !away {
+			} else if err != nil {
 				cfg.Log.Debug("cannot confirm the epoch", "error", err)
 				return nil, unavailable("the client is from another epoch, and this node's may be the older")
 			}
 			return node, nil
 		case time.Now().After(deadline):
 			// A version beyond the end of the WAL was lost in a restore that Levada's own disks went back with.
-			end, err := c.server.epochs.confirm(c.socket.ctx, node.Epoch.ID)
+			end, err := c.server.primary.confirm(c.socket.ctx, node.Epoch.ID)
 			if node.rewound = err == nil && node.Version <= end && end < at.Version; node.rewound {
 				node.rewinds++
 				return node, nil

@@ -50,6 +50,7 @@ type Server struct {
 	looking     *semaphore.Weighted // held by the one client that looks whether the node has a copy yet
 	waitingList waitingList
 	epochs      *epochCheck
+	primary     *epochCheck
 	outbox      *egress.Outbox
 	heartbeats  heartbeatPlan
 	cpu         cpuMonitor
@@ -92,6 +93,7 @@ func New(cfg Config) *Server {
 		connLimiter: admit.NewConns(cfg.Limits.Connections, cfg.patience.unauthenticated),
 		sessions:    newSessionTable(cfg.Limits),
 		epochs:      newEpochCheck(cfg),
+		primary:     newPrimaryCheck(cfg),
 		looking:     semaphore.NewWeighted(1),
 	}
 	writes := float64(cfg.Limits.WritesPerSecond)

@@ -1,0 +1,27 @@
+//go:build knownbugs
+
+package upstream
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+func TestASilentStandbyThatTheRoleCannotMeasureLeavesThePrimaryInDoubt(t *testing.T) {
+	primary := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, primary.URL("postgres"), "create role app login replication", "create database app owner app")
+	url := strings.Replace(primary.URL("app"), "postgres@", "app@", 1)
+	pgtest.Exec(t, url, "create table t (id int primary key)", "insert into t values (1)")
+	f := follow(t, url, tables("t"))
+	defer silenceOneOfAQuorum(t, f, primary, localpg.Options{Settings: map[string]string{"primary_slot_name": ""}})()
+	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+	defer cancel()
+	if _, err := f.db.ConfirmPrimary(ctx, f.tail.Epoch().ID); err == nil {
+		t.Fatal("the primary is believed on the word of one standby")
+	}
+}
