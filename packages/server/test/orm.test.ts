@@ -290,9 +290,9 @@ test.each<[string, (options: object) => Promise<unknown>]>([
   ["Prisma", (options) => orms.prisma!(options as pg.Pool).execute(add("a"))],
   ["Prisma's transaction", (options) => orms.prisma!(options as pg.Pool).transaction((execute) => execute(add("a")))],
   ["a pg.Client", (options) => new pg.Client(options).connect()],
-])("%s opens no connection if it takes the pool for options, and the log says why", async (_, use) => {
+])("%s opens no connection if it takes the pool for options, and the log says why", async (_, open) => {
   // A copy is no `pg.Pool`, just as the pool is none to another copy of `pg`.
-  const it: Mutator<Schema> = async (tx) => void (await use({ ...poolOf(tx), connectionString: rig.upstream }));
+  const it: Mutator<Schema> = async (tx) => void (await open({ ...poolOf(tx), connectionString: rig.upstream }));
   const { call, errors } = connect({ it });
   expect([await call(), await outbox()]).toEqual([bug, []]);
   expect(inspect(errors)).toContain("two copies of pg");
