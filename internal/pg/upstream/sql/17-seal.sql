@@ -262,6 +262,10 @@ begin
   if current_setting('levada.early')::boolean then
     set constraints levada.sealed deferred;
     perform levada.fire_check(probe => false);
+  elsif current_setting('levada.watch', true) <> ''
+    and (tg_table_name <> 'committing' or current_setting('levada.behind', true) is distinct from 'on')
+  then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait.
+    perform set_config('levada.behind', 'on', true), levada.fire_check(probe => false);
   else
     perform levada.expect_tables(may_be_gone => true),
       levada.expect_suspects_unused(nullif(current_setting('levada.watch', true), '')::jsonb);
