@@ -6,9 +6,9 @@ An independent reader of the manual listed 40 places where it contradicted the b
 |---|---|
 | The product was mended | 6 ([N29](bugs/N29-a-patchs-length-told-a-secret.md)), 7 ([N12](bugs/N12-a-new-database-sent-a-column-that-waits.md)), 9, 10, 15, 16 ([N24](bugs/N24-a-search-kept-case-in-rare-scripts.md)), 18, 21, 23, 26, 29 (the rows' identity) and 40 |
 | It was mended, but for a remainder among the known issues | 12 (restores) and 22 (N11) |
-| It is an open bug, with a test | 2 and 14 (K4 to K7, N17), 5 ([PD5](bugs/PD5-a-many-to-many-relation-ignores-its-limit.md)) and 25 (K4, N45) |
+| It is an open bug, with a test | 2 and 14 (K4 to K7, N17), 5 ([PD5](bugs/PD5-a-many-to-many-relation-ignores-its-limit.md)), 25 (K4, N45) and 31 ([PD31](bugs/PD31-a-crash-around-a-polled-migration.md)) |
 | A page was out of date | 1, 11, 13, 17, 20, 24, 27, 32, 33, 34, 35, 36, 37, 38 and 39 |
 | No fix is possible, and the page says why | 3 (a disk that takes no write can note nothing), 4 and 19 (polling), and 28 (a browser's own files) |
 | Both statements hold | 8 (the configuration chooses the order of text) and 30 (a slot that is lost across a restart may hide a fork) |
 
-**Not settled.** In 31, a migration that polling has not noticed when Postgres crashes still starts an epoch, which costs time and no data. In 29, queries outside a preview still wait for the replica to load. Neither has had an attempt.
+**Not settled.** In 29, queries outside a preview still wait for the replica to load. That has had no attempt.

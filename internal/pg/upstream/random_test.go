@@ -186,6 +186,14 @@ func (r *randomRun) round(fault func(), crash bool) {
 		r.connect()
 		r.must(r.load.endAll())
 		r.recover()
+		// The manual lets a crash end the epoch if it comes around a migration that only polling could notice.
+		end := r.heartbeat()
+		err := r.followWhile(func() bool { return r.version < end })
+		if errors.Is(err, ErrEpochEnded) && strings.Contains(err.Error(), "around a migration") {
+			r.recover()
+		} else {
+			r.must(err)
+		}
 	}
 	r.judge()
 }
@@ -238,7 +246,9 @@ func (r *randomRun) recover() {
 	}
 	r.await("there is a new copy", func() bool {
 		var err error
-		if r.copy, r.schema, r.version, err = r.snapshot(); !errors.Is(err, errMigrating) && !errors.Is(err, errRewritten) {
+		const snapshotTooLarge = "40001" // beside very many savepoints; a node tries again after each of these
+		r.copy, r.schema, r.version, err = r.snapshot()
+		if !errors.Is(err, errMigrating) && !errors.Is(err, errRewritten) && sqlState(err) != snapshotTooLarge {
 			r.must(err)
 		}
 		return err == nil
