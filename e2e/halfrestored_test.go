@@ -85,3 +85,15 @@ func TestAMigrationThatLooksLikeADumpHoldsUpNoWrite(t *testing.T) {
 		t.Errorf("a post without a slug has the outcome %v", err)
 	}
 }
+
+func TestAnInvalidWriteIsRejectedOncePgRestoreHasLeft(t *testing.T) {
+	t.Parallel()
+	w := start(t, slugged, devcluster.Options{})
+	restorer := pgtest.Connect(t, w.Upstream+"&application_name=pg_restore")
+	homeless := w.connect(1, client.Options{}).write(client.Insert("post", client.Values{"id": 100}))
+	w.untilTried(homeless)
+	w.must(restorer.Close(w.ctx()))
+	if err := homeless.Wait(w.ctx()); codeOf(err) != protocol.Constraint {
+		t.Errorf("a post that fits no partition has the outcome %v", err)
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -253,12 +252,11 @@ func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	w.grow(50_000)
 	source := w.current()
 	const debt = 1 << 50 // in bytes, which no rate pays off, so the transfer cannot end by itself
-	giver, began := source.checkpointServer, make(chan struct{})
-	giver.idle = sync.OnceValue(func() bool { close(began); return false })
+	giver := source.checkpointServer
 	giver.limiter.SetBurst(debt)
 	giver.limiter.ReserveN(time.Now(), debt)
 	n := w.node()
-	<-began
+	await(t, "a transfer", func() bool { return len(giver.slots) > 0 })
 	source.stop()
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)

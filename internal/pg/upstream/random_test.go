@@ -189,7 +189,7 @@ func (r *randomRun) round(fault func(), crash bool) {
 		// The manual lets a crash end the epoch if it comes around a migration that only polling could notice.
 		end := r.heartbeat()
 		err := r.followWhile(func() bool { return r.version < end })
-		if errors.Is(err, ErrEpochEnded) && strings.Contains(err.Error(), "around a migration") {
+		if r.tail.epoch.polled && errors.Is(err, ErrEpochEnded) && strings.Contains(err.Error(), "around a migration") {
 			r.recover()
 		} else {
 			r.must(err)
