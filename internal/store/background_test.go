@@ -63,14 +63,8 @@ func settle(t *testing.T, s *Store) {
 	must(t, s.Sync())
 	e := s.engine
 	e.mu.Lock()
-	for busy := true; busy; {
-		busy = len(e.beingCopied) > 0
-		for _, table := range e.current.layout.tables {
-			busy = busy || e.compactor.pick(table.runs, false) != nil || e.compactor.pick(table.runs, true) != nil
-		}
-		if busy {
-			e.changed.Wait()
-		}
+	for len(e.beingCopied) > 0 || e.compactor.nextMerge(false) != nil || e.compactor.nextMerge(true) != nil {
+		e.changed.Wait()
 	}
 	e.mu.Unlock()
 	must(t, s.Sync())

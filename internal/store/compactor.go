@@ -26,8 +26,7 @@ type compactor struct {
 	engine *engine
 	merges atomic.Int64 // counted for Stats
 
-	limit      int64 // the runLimit, as of the last look for a merge; the engine's mu guards it
-	unreviewed int   // bytes that ticks have added since they last looked at the disk; likewise
+	unreviewed int // bytes that ticks have added since they last looked at the disk; the engine's mu guards it
 
 	roomLeft atomic.Int64  // on the disk while that is short, and otherwise 0 (room.go)
 	short    chan struct{} // says that it is, to a large merge that waits to be tried again
@@ -134,7 +133,7 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 	e := c.engine
 	var size int64
 	e.mu.Lock()
-	limit := c.limit
+	limit := e.runLimit(e.current.layout.liveBytes())
 	for _, r := range inputs {
 		size += liveBytes(r)
 	}

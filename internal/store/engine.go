@@ -125,7 +125,7 @@ func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.indexer = newIndexer(ctx, e, wanted)
-	e.compactor = &compactor{engine: e, limit: e.largestRun, short: make(chan struct{}, 1)}
+	e.compactor = &compactor{engine: e, short: make(chan struct{}, 1)}
 	e.compactor.reviewRoom()
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flusher.loop(ctx) })

@@ -30,12 +30,12 @@ func (l *layout) liveBytes() (size int64) {
 func (c *compactor) nextMerge(large bool) *compaction {
 	var inputs []*runFile
 	l := c.engine.current.layout
-	c.limit = c.engine.runLimit(l.liveBytes())
+	limit := c.engine.runLimit(l.liveBytes())
 	for _, t := range l.tables {
 		if t.direct == nil { // runs of different layouts cannot be merged
 			t.runs = l.upToDate(t.runs)
 		}
-		if picked := c.pick(t.runs, large); len(picked) > len(inputs) {
+		if picked := c.pick(t.runs, limit, large); len(picked) > len(inputs) {
 			inputs = picked
 		}
 	}
@@ -59,19 +59,19 @@ func (c *compactor) nextMerge(large bool) *compaction {
 // pick returns the runs of a table that are worth merging now, or nil. They are its smallest runs, up to the last one
 // that is pruned, a third dead, or not much larger than all the smaller ones together. Sizes therefore grow
 // geometrically, and a table has few runs besides those that are full. No merge has more bytes alive than the limit.
-func (c *compactor) pick(runs []*runFile, large bool) []*runFile {
+func (c *compactor) pick(runs []*runFile, limit int64, large bool) []*runFile {
 	e := c.engine
 	runs = slices.DeleteFunc(slices.Clone(runs), func(r *runFile) bool {
-		return e.beingCopied[r.Run] != nil || isFull(r, c.limit) && !isWasteful(r)
+		return e.beingCopied[r.Run] != nil || isFull(r, limit) && !isWasteful(r)
 	})
 	var picked []*runFile
 	var smaller int64
 	for i, r := range runs {
 		worthIt := i > 0 && r.Seal.Size <= e.mergeRatio*max(smaller, e.smallRun) || isWasteful(r)
 		switch smaller += liveBytes(r); {
-		case smaller <= c.limit && worthIt && large == (smaller > min(e.smallMerge, c.limit/4)):
+		case smaller <= limit && worthIt && large == (smaller > min(e.smallMerge, limit/4)):
 			picked = runs[:i+1]
-		case smaller > c.limit && picked == nil && large && isWasteful(r):
+		case smaller > limit && picked == nil && large && isWasteful(r):
 			return runs[i : i+1]
 		}
 	}

@@ -1,0 +1,16 @@
+# CI1. A test waited for a merge that was not due
+
+**Found by** CI, where the tests of `internal/store` hung for 30 minutes. The same commit had passed before.
+
+**How it showed.** CI kept only the last stacks, which show idle compactors. With sixteen copies of nine tests side by side, `TestUpdatesKeepACopyWithinTwiceItsSize` hung in the same way in 14 of 123 runs.
+
+**Cause.** The compactor kept the limit on a run's size in a field, which only its own look for a merge renewed. The tests' `settle` used that field to ask whether a merge was due.
+If it woke first, it saw a merge under the old limit and waited. The compactor then saw none under the new one, and so woke nobody. No user was affected.
+
+**Fix.** The field is gone, and the limit is computed where it is used. `settle` asks the same function as the compactor.
+
+**Tests.** The same nine tests then passed 185 of 185 runs.
+
+**Cost.** One more pass over the runs for each merge.
+
+**What failed.** Three full runs of CI in a row had not shown it. A test has to be repeated beside copies of itself, so that its goroutines wake in other orders.
