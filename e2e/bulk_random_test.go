@@ -77,13 +77,7 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	auditors := []*auditor{
 		w.audit(1, client.Options{Addrs: w.Addrs()[:1]}), w.audit(2, client.Options{Addrs: w.Addrs()[1:]}), w.audit(3, client.Options{}),
 	}
-	// A node does without a record that takes half a second to read, as any may on a starved machine. So there are three.
-	devices := []func(){w.absentDevice(5), w.absentDevice(6), w.absentDevice(7)}
-	visit := func() {
-		for _, visit := range devices {
-			visit()
-		}
-	}
+	visit := w.absentDevice()
 	visit()
 	writer := w.connect(4, client.Options{})
 	config := w.db.Config()
@@ -92,6 +86,10 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	w.must(err)
 	defer sessions.Close()
 	(&job{w: w, sessions: sessions}).transact(slices.Repeat([]string{"UPDATE plain SET v = v + 1"}, 4)...)
+	// No key has changed yet. Once many have, the device rightly sends its rows' hashes in place of those keys.
+	if visit(); w.stat("resumed_by_record") == 0 {
+		w.Error("the resume was not by a record")
+	}
 	for round := range *bulkRounds {
 		var all sync.WaitGroup
 		begin := func(work func(*job)) {
@@ -119,8 +117,8 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 			a.awaitWhole()
 		}
 		visit()
-		if round == 1 && w.stat("resumed_by_record") == 0 {
-			w.Error("no resume was by a record")
+		if round == 1 && w.stat("resumed_by_asking") > 0 {
+			w.Error("a device relied on its record, and the node did not use it")
 		}
 	}
 	w.Logf("%s commits; one client's answers were judged %d times",
@@ -129,7 +127,7 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 
 // absentDevice returns a function that has a device come back, agree with SQL, and leave. The device has a record, so it
 // resumes by the versions of its rows.
-func (w *world) absentDevice(person int) (visit func()) {
+func (w *world) absentDevice() (visit func()) {
 	var recorded, away atomic.Bool
 	var socket atomic.Pointer[net.Conn]
 	options := client.Options{Dial: func(_ context.Context, network, address string) (net.Conn, error) {
@@ -145,7 +143,7 @@ func (w *world) absentDevice(person int) (visit func()) {
 	options.Observer.Received = func(frame []byte, binary bool) {
 		recorded.CompareAndSwap(false, !binary && bytes.Contains(frame, []byte(`"stored"`)))
 	}
-	u := w.connect(person, options)
+	u := w.connect(5, options)
 	q := u.open(`{"from": "plain", "where": ["id", "<", 10500], "select": ["id", "v"]}`, nil)
 	return func() {
 		away.Store(false)

@@ -7,7 +7,7 @@ Compare each test with its text before the commit in the second column. The mend
 | test | loosened by | now | the product |
 |---|---|---|---|
 | `TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds`, `TestSheddingAsksThatManyAndClosesNone`, `TestADrainGoesOnWhileClientsLeaveUntilItsTimeIsNearlyUp` | `40f3ce2c` | Reverted; 300 runs each. | [mended](bugs/N51-an-arriving-client-was-asked-late.md) |
-| `TestRandomBulkJobs…`: one device must resume by its record | `a1b261a4` | **Not restored.** With one device, 1 of 6 runs failed on starved cores, even after the mend below. It keeps three. | |
+| `TestRandomBulkJobs…`: one device must resume by its record | `a1b261a4` | One device again, with one chance, at a point where that is certain. | [right](bugs/N53-a-first-read-of-a-record-had-to-connect.md) |
 | `TestResumeOnAnotherNodeWhateverBecameOfTheRecord` | `a1b261a4` | Reverted: a node's first read must succeed. | [mended](bugs/N53-a-first-read-of-a-record-had-to-connect.md) |
 | `TestRandomBulkJobs…`: a random transaction must be staged | `7c028d2d` | Not restored, as nothing is staged [any more](1300-reading-only-committed-transactions.md). | |
 | `TestAnOperatorSeesTheIndexesThatANodeHasBuilt` | `aafc98e8` | Reverted. | [mended](bugs/N57-an-index-was-ready-before-queries-had-it.md) |

@@ -13,4 +13,7 @@
 **Cost.** An idle node holds one more connection. Its most is unchanged.
 
 **What failed.** We also gave `TestRandomBulkJobs…` its single device back. One of six runs failed as before, on three cores that about twenty tests shared. So connecting was not the only cause.
-A starved read may take over 0.5 s on an open connection too, but we have not shown that. The test has its three devices again.
+We then blamed a slow read, which was wrong too. Counting showed that no record was missed in 72 resumes, and that half of them offered none.
+Once random jobs have changed most of its keys, a device rightly sends its rows' hashes, which is shorter. How many change depends on how the sessions interleave, and three devices with one query all choose alike.
+
+So the test has one device again. It must resume by its record after the first large transaction, which changes no key. In the two rounds without a fault, no node may ask it for its keys. That passed 21 of 21 runs on an overloaded machine.
