@@ -33,12 +33,10 @@ ifndef PREPARED
 	$(COMPILE_TESTS) ./... >/dev/null
 endif
 HAS_CC = command -v "$$(go env CC)"
-# The NATS server has a race of its own, so the detector sees only how that library synchronizes. See journal/bugs/CI2.
-RACE = -race -gcflags 'github.com/nats-io/nats-server/...=-race=false -d=ssa/intrinsics/off'
 prepare-race:
 	@$(HAS_CC) >/dev/null || { echo "make race needs a C compiler, such as gcc"; exit 1; }
-	CGO_ENABLED=1 go build $(RACE) -tags invariants -o bin/race/ ./cmd/levada
-	CGO_ENABLED=1 $(COMPILE_TESTS) $(RACE) ./cmd/levada-lab $(UPSTREAM) $$($(CONCURRENT)) >/dev/null
+	CGO_ENABLED=1 go build -race -tags invariants -o bin/race/ ./cmd/levada
+	CGO_ENABLED=1 $(COMPILE_TESTS) -race ./cmd/levada-lab $(UPSTREAM) $$($(CONCURRENT)) >/dev/null
 
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
@@ -105,21 +103,23 @@ RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENAB
 race: prepare prepare-race
 	@$(SIDE_BY_SIDE) $(RACE_STAGES)
 race-busy:
-	$(RACE_ENV) $(GO_TEST) $(RACE) $$($(CONCURRENT) | grep -E '$(BUSY)')
+	$(RACE_ENV) $(GO_TEST) -race $$($(CONCURRENT) | grep -E '$(BUSY)')
 race-go:
-	$(RACE_ENV) $(GO_TEST) $(RACE) -p $(call at_least,2,$(CORES) / 2) $$($(CONCURRENT) | grep -Ev '$(TIMED)|$(BUSY)')
+	$(RACE_ENV) $(GO_TEST) -race -p $(call at_least,2,$(CORES) / 2) $$($(CONCURRENT) | grep -Ev '$(TIMED)|$(BUSY)')
+# Damaged disks lead the NATS server into a race of its own, so that test runs only in test-timed. See journal/bugs/CI2.
 race-timed:
-	$(RACE_ENV) $(GO_TEST) $(RACE) $(TIMED_AT_ONCE) ./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -Ev '/internal/(write|follow)$$')
+	$(RACE_ENV) $(GO_TEST) -race $(TIMED_AT_ONCE) -skip '^TestLogHealsAfterItsDisksLoseWrites$$' \
+		./internal/session/gateway $$($(CONCURRENT) | grep -E '$(TIMED)' | grep -Ev '/internal/(write|follow)$$')
 # These bound the time to replace a connection and write again, which other packages on the same cores would use up.
 race-write:
-	$(RACE_ENV) $(GO_TEST) $(RACE) ./internal/write
+	$(RACE_ENV) $(GO_TEST) -race ./internal/write
 # These apply transactions of up to a million rows, side by side.
 race-follow:
-	$(RACE_ENV) $(GO_TEST) $(RACE) ./internal/follow
+	$(RACE_ENV) $(GO_TEST) -race ./internal/follow
 race-upstream:
-	$(RACE_ENV) $(SHARDED) $(GO_TEST) $(RACE) $(ROOMY) $(UPSTREAM)
+	$(RACE_ENV) $(SHARDED) $(GO_TEST) -race $(ROOMY) $(UPSTREAM)
 race-lab:
-	$(RACE_ENV) $(GO_TEST) $(RACE) -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
+	$(RACE_ENV) $(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 
 # The tests of the open bugs, which are expected to fail. KNOWN chooses some, by ID or by area: make known KNOWN='E3 U'.
 # If a tool cannot be fetched, only the tests that need it fail, "for another reason".

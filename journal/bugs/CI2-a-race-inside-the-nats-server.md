@@ -5,10 +5,8 @@
 **Cause.** In nats-server 2.15.3, `processClusterCreateStream` clears a group's node without the lock under which `monitorStream` reads it. That needs a stream with two assignments, which the test's damaged disks produce.
 Both accesses are the library's own. Its next release needs a later Go.
 
-**Fix.** The race detector no longer watches that library's memory (`RACE` in the Makefile). It still sees the library's locks, channels and atomic operations, and so judges Levada's own code as before. The test is unchanged.
+**Fix.** CI runs that test, unchanged, only without the race detector. The library's race remains.
 
-**Tests.** The built test has no calls of the detector in `monitorStream`, and has them in our `Server.launch`.
+**Cost.** The detector no longer watches Levada's own code in that test. It does in the package's others.
 
-**Cost.** A race that needs an access inside that library is no longer reported.
-
-**Turned down.** Skipping the test under the detector would have stopped watching our own code in it too.
+**What failed.** Compiling only that library without the detector, and without intrinsics so that its atomic operations were still seen. All 42 runs panicked, since Go's constant-time comparison needs an intrinsic.
