@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -21,9 +22,9 @@ type tableShape struct {
 	Indexes   []indexShape
 	Defaults  map[string]string // by column, a hash of its default; nil in a note from before version 27
 	Triggered bool              // an insert fires a trigger or a rule
-	Leaves    []leafShape
-	Leaving   []uint32 `json:",omitempty"` // former partitions, whose rows may yet come in the stream
-	Ghosts    []string `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
+	Leaves    []leafShape       // in the order of their OIDs
+	Leaving   []uint32          `json:",omitempty"` // former partitions, whose rows may yet come in the stream
+	Ghosts    []string          `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
 }
 
 func (t *tableShape) column(match func(columnShape) bool) (columnShape, bool) {
@@ -42,8 +43,12 @@ func (t *tableShape) numbered(number int) (columnShape, bool) {
 	return t.column(func(c columnShape) bool { return c.Number == number })
 }
 
+func (t *tableShape) placeOf(leaf uint32) (place int, found bool) {
+	return slices.BinarySearchFunc(t.Leaves, leaf, func(l leafShape, oid uint32) int { return cmp.Compare(l.OID, oid) })
+}
+
 func (t *tableShape) leaf(oid uint32) *leafShape {
-	if i := slices.IndexFunc(t.Leaves, func(l leafShape) bool { return l.OID == oid }); i >= 0 {
+	if i, found := t.placeOf(oid); found {
 		return &t.Leaves[i]
 	}
 	return nil

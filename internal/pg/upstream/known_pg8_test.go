@@ -4,9 +4,9 @@ package upstream
 
 import "testing"
 
-func TestATriggerReadsOnlyTheNewPartition(t *testing.T) {
+func TestATriggerReadsNoOtherPartitionWhenOneIsDropped(t *testing.T) {
 	f := followOwnServer(t, true, partitioned, partitionedColumns)
-	if calls := f.callsForANewPartition("levada.cells"); calls > 1 {
-		t.Errorf("for one new partition, the trigger read %d", calls)
+	if calls := f.callsFor("drop table t1", "levada.cells"); calls > 0 {
+		t.Errorf("for one dropped partition, the trigger read %d", calls)
 	}
 }

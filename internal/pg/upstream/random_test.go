@@ -9,6 +9,7 @@ import (
 	"hash/maphash"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -101,6 +102,9 @@ func startRandomRun(t *testing.T, seed uint64, major string, triggered bool) *ra
 			if t.Failed() {
 				t.Logf("%d %.300s", step+1, line)
 			}
+		}
+		if log, _ := os.ReadFile(r.server.LogFile()); t.Failed() {
+			t.Logf("Postgres's log ends:\n%s", log[max(0, len(log)-4000):])
 		}
 	})
 	return r

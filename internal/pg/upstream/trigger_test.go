@@ -36,7 +36,7 @@ func TestTheTriggersLookAtTheTablesThatADDLChangesAndAtNoOthers(t *testing.T) {
 		defer hangUp(conn)
 		const numbers = "select sum((note->>'number')::int) from levada.synced"
 		before := ask[int](f, numbers)
-		_, err := conn.Exec(f.ctx, "begin; set local track_functions = 'all'; "+ddl)
+		_, err := conn.Exec(f.ctx, "begin; set local track_functions = 'all'; "+ddl+"; set constraints all immediate")
 		f.must(err)
 		f.must(conn.QueryRow(f.ctx, "select coalesce(pg_stat_get_xact_function_calls('levada.table_shape'::regproc), 0)").
 			Scan(&looks))

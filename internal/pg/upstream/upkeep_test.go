@@ -189,14 +189,15 @@ func TestLevadaDoesNotQueueForATableThatALongTransactionUses(t *testing.T) {
 func TestATriggerReadsThePartitionsOnceForEachStatement(t *testing.T) {
 	t.Parallel()
 	f := followOwnServer(t, true, partitioned, partitionedColumns)
-	if calls := f.callsForANewPartition("levada.leaves"); calls != 1 {
+	if calls := f.callsFor("drop table t1", "levada.leaves"); calls != 1 {
 		t.Errorf("it read them %d times", calls)
 	}
 }
 
-// callsForANewPartition counts how often the event triggers call a function when the table t gets one.
-func (f *fixture) callsForANewPartition(function string) (calls int) {
-	migration := f.open("set local track_functions = 'pl'; create table t3 partition of t for values in (3)")
+// callsFor counts how often the event triggers call a function for a migration.
+func (f *fixture) callsFor(ddl, function string) (calls int) {
+	migration := f.open("set local track_functions = 'pl'; " + ddl + "; set constraints all immediate")
+	defer f.goOn(migration, "commit")
 	f.must(migration.QueryRow(f.ctx, "select pg_stat_get_xact_function_calls($1::text::regproc)", function).Scan(&calls))
 	return calls
 }

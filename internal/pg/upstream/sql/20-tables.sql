@@ -10,7 +10,7 @@ end $$;
 
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
-drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note,
+drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note, levada.leaves,
   levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen;
 
 create table levada.epoch (
@@ -107,7 +107,7 @@ create table if not exists levada.unnoted (
 alter table levada.unnoted add if not exists shape jsonb;
 
 -- What a command has touched, if its trigger may not have seen the latest notes. The table is published, and each row is
--- deleted at once: it is a message to the tailers that no other role can forge.
+-- deleted at once: it is a message to the tailers that no other role can forge. levada.add_partition sends its own here too.
 create table if not exists levada.touched (
   id      uuid primary key default gen_random_uuid(),
   command jsonb not null

@@ -13,18 +13,18 @@ begin
           and (select collisdeterministic from pg_collation where oid = partcollation[0]))), '{}');
 end $$;
 
--- The relations that hold a table's rows: itself, or its partitions.
+-- The relations that hold a table's rows: itself, or its partitions. A path, if given, has the only partitions to visit.
 --
 -- A partition can be written unseen while it is detached or unlogged, and that can be undone before anybody looks. But
 -- it leaves a trace: a new row in pg_inherits, or a new file. An event trigger that fires notes SET UNLOGGED by itself.
-create or replace function levada.leaves(root oid) returns jsonb
+create or replace function levada.leaves(root oid, path oid[] default null) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return (
     with recursive tree(oid, links, bounds) as (
       select root, null::text, '[]'::jsonb
       union select inhrelid, concat(links, i.xmin, ' '), bounds || levada.bound(inhrelid, inhparent)
-      from pg_inherits i join tree on inhparent = tree.oid where not inhdetachpending)
+      from pg_inherits i join tree on inhparent = tree.oid where not inhdetachpending and (path is null or inhrelid = any (path)))
     select coalesce(jsonb_agg(jsonb_build_object(
       'oid', c.oid::bigint,
       'name', format('%I.%I', n.nspname, c.relname),

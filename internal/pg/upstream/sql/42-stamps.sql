@@ -43,6 +43,14 @@ begin
   group by owner;
 end $$;
 
+-- What a new partition and its indexes add to their table's stamp: their own, and their parents' rows in pg_inherits.
+create or replace function levada.added_stamp(relations oid[]) returns numeric
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  return (select sum(stamp) from levada.stamps(relations))
+    + (select sum(hashtextextended(concat(xmin, ctid), 0)) from pg_inherits where inhrelid = any (relations));
+end $$;
+
 -- What all shapes depend on. Postgres can come back from a restart with other libraries for its collations.
 create or replace function levada.common_stamp() returns bigint
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = on as $$

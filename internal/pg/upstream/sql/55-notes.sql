@@ -59,6 +59,15 @@ exception when others then
   return fate;
 end $$;
 
+-- The fields that each note has anew.
+create or replace function levada.heading(of_name text, was jsonb, shape jsonb) returns jsonb
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  return jsonb_build_object(
+    'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
+    'writer', pg_current_xact_id()::text::bigint, 'held', levada.hold(of_name, was->'wanted', (shape->>'oid')::oid));
+end $$;
+
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -83,6 +92,10 @@ begin
     select levada.repartitioned(note->'shape') or levada.migrated(note->'shape', levada.table_shape(note->'wanted'))
     from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
+  if last->'shape'->>'kind' = 'p' then
+    last := jsonb_set(last, '{shape}', levada.with_additions(of_name, last->'shape'));
+    perform levada.take_additions(of_name);
+  end if;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
   with seen as (delete from levada.unnoted where name = of_name)
   select now, late or since is not null and levada.migrated(last->'shape', levada.table_shape(last->'wanted')),
@@ -104,9 +117,8 @@ begin
   if was->'wanted' = 'null' and last->'wanted' <> 'null' and last ? 'admitted' then
     insert into levada.shelved values (of_name, last) on conflict (name) do update set note = excluded.note;
   end if;
-  update levada.synced set stamp = stamped, note = was || levada.admit(last, was->'wanted', shape) || fates || jsonb_build_object(
-    'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'writer', pg_current_xact_id()::text::bigint, 'held', levada.hold(of_name, was->'wanted', (shape->>'oid')::oid),
+  update levada.synced set stamp = stamped, note = was || levada.admit(last, was->'wanted', shape) || fates
+    || levada.heading(of_name, was, shape) || jsonb_build_object(
     'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,

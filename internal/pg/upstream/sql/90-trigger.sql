@@ -62,7 +62,7 @@ language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $
 begin
   return (select case
       when s.stamp = levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(note->'shape'))) then false
-      else levada.migrated(note->'shape', levada.table_shape(note->'wanted')) end
+      else levada.migrated(levada.with_additions(name, note->'shape'), levada.table_shape(note->'wanted')) end
     from levada.synced s where name = of_name) is not false or exists (
       with before as (select made::text::oid, replaced::text::oid from levada.catalog_rows(relations))
       select from cast(pg_snapshot_xmax(pg_current_snapshot())::text as bigint) next,
@@ -189,9 +189,9 @@ create or replace function levada.tables_changed(names text[]) returns text[]
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
   return array(
-    select name from levada.synced where name = any (names) and case
-      when levada.relations((note->'shape'->>'oid')::oid) <> note->'shape'->'relations' then true -- which is far quicker to see
-      else levada.table_shape(note->'wanted') <> note->'shape' end
+    select name from levada.synced, levada.with_additions(name, note->'shape') shape where name = any (names) and case
+      when levada.relations((shape->>'oid')::oid) <> shape->'relations' then true -- which is far quicker to see
+      else levada.table_shape(note->'wanted') <> shape end
     order by name);
 end $$;
 
@@ -397,12 +397,21 @@ end $$;
 
 -- DETACH PARTITION ... CONCURRENTLY takes effect in a first transaction, at whose end no event trigger fires. So the
 -- command's start puts a row here, and that row's deferred trigger makes the note just before that transaction commits.
+-- levada.add_partition asks for its note in the same way.
 create unlogged table if not exists levada.detaching ();
+
+create or replace function levada.may_be_detaching() returns boolean
+language sql set search_path = pg_catalog, pg_temp
+return current_query() ~* 'detach.*concurrently';
 
 create or replace function levada.on_detach() returns void
 language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
 begin
   delete from levada.detaching;
+  perform levada.note_additions();
+  if not levada.may_be_detaching() then
+    return;
+  end if;
   perform levada.report_command('detach', null, pg_current_snapshot());
   perform levada.note_tables(levada.tables_near(array(select inhparent from pg_inherits where inhdetachpending)));
 exception when serialization_failure then
@@ -434,7 +443,7 @@ begin
   elsif tag like '% PUBLICATION' and not exists (select from levada.epoch) then
     return '{}'; -- a mint makes its own notes, for a fifth of the work
   elsif event = 'ddl_command_start' then
-    insert into levada.detaching select where tag = 'ALTER TABLE' and current_query() ~* 'detach.*concurrently';
+    insert into levada.detaching select where tag = 'ALTER TABLE' and levada.may_be_detaching();
     return '{}';
   elsif event = 'table_rewrite' then
     perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
@@ -464,6 +473,9 @@ begin
   perform levada.report_command(event, tag, pg_current_snapshot());
   names := levada.take_event(event, tag);
   begin
+    if event = 'ddl_command_end' and names <> '{}' then
+      names := case when not levada.add_partition(names) then names end;
+    end if;
     perform levada.hide_concealed(event, tag, names), levada.note_tables(names) where names <> '{}';
   exception when others then
     if levada.reads_afresh() then

@@ -1,0 +1,85 @@
+package upstream
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestATriggerReadsOnlyTheNewPartition(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, partitioned, partitionedColumns)
+	for _, ddl := range []string{
+		"create table t3 partition of t for values in (3)",
+		"create table t4 (like t); alter table t attach partition t4 for values in (4)",
+	} {
+		if calls := f.callsFor(ddl, "levada.cells"); calls != 1 {
+			t.Errorf("%s: the trigger read %d partitions", ddl, calls)
+		}
+		if ask[bool](f, "select exists (select from levada.restamped() where name = 't')") {
+			t.Errorf("%s: a tailer would read them all", ddl)
+		}
+	}
+}
+
+func TestANewPartitionMayBeUsedBeforeItsTransactionHasNotedIt(t *testing.T) {
+	t.Parallel()
+	const ddl = twoPartitions + "; alter table m add v text, add twice int generated always as (2 * id) stored"
+	for name, start := range map[string]func(*testing.T) *fixture{
+		"triggers": func(t *testing.T) *fixture { return followOwnServer(t, true, ddl, tables("m")) },
+		"both":     func(t *testing.T) *fixture { return follow(t, onPostgres(t, "17", ddl), tables("m")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t)
+			for i, migration := range []string{
+				"ADD1; FILL1; ADD2; FILL2",
+				"set constraints all immediate; ADD1; FILL1; ADD2; FILL2",
+				"set local session_replication_role = replica; ADD1; FILL1",
+				"set transaction isolation level serializable; ADD1; FILL1",
+				"ADD1; savepoint s; ADD2; FILL2; set constraints all immediate; rollback to s; FILL1",
+				"ADD1; FILL1; ADD2; FILL2; drop table LEAF1",
+				"ADD1; FILL1; truncate LEAF1",
+				"ADD1; FILL1; alter table m detach partition LEAF1",
+				"ADD1; FILL1; alter table m add n int default 7; ADD2; FILL2",
+				"ADD1; FILL1; create index on LEAF1 (v); ADD2; FILL2",
+				"create table LEAF1 (like m including all); ADD2; alter table m attach partition LEAF1 BOUND1; FILL1; FILL2",
+			} {
+				sql := migration
+				for n := 1; n <= 2; n++ {
+					for word, text := range map[string]string{
+						"ADD": "create table m%d partition of m for values in (%[1]d)", "FILL": "insert into m values (5, %d)",
+						"LEAF": "m%d", "BOUND": "for values in (%d)",
+					} {
+						sql = strings.ReplaceAll(sql, fmt.Sprint(word, n), fmt.Sprintf(text, 10+2*i+n))
+					}
+				}
+				f.wantUndisturbed("m", migration, func() {
+					f.tail.Close()
+					f.goOn(f.open(sql), "commit")
+					if ask[bool](f, `select note->'shape' <> levada.table_shape(note->'wanted') or exists (select from levada.touched)
+						or levada.depended_on(note->'shape') <> array(select relation from levada.watched where name = 'm' order by 1)
+						from levada.synced where name = 'm'`) {
+						t.Errorf("%s: the note is behind", migration)
+					}
+					f.retail(TailOptions{})
+				})
+				f.wantSameKeys("m")
+			}
+		})
+	}
+}
+
+func TestANewPartitionCoversUpNoMigrationThatHadEventTriggersOff(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", twoPartitions+"; alter table m add n int default 1"), tables("m"))
+	const hidden = "set local event_triggers = off; alter table m alter n type int using n + 1; set local event_triggers = on;"
+	const add = "create table m%d partition of m for values in (%[1]d);"
+	for i, migration := range []string{hidden + add, add + hidden, "begin;" + hidden + "commit;" + add} {
+		f.tail.Confirm(f.version)
+		f.tail.Close()
+		f.exec(fmt.Sprintf(migration, 3+i))
+		f.wantHidden("m", "n")
+		f.verify()
+	}
+}
