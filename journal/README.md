@@ -725,3 +725,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1461](1461-judging-every-version-of-a-random-load.md) Judging every version of a random load
 - [1490](1490-the-forty-contradictions.md) The forty contradictions
 - [1470](1470-faults-that-the-check-lacked.md) Faults that the black-box check lacked
+- [1510](1510-run-a-doubted-write-again.md) Run a doubted write again, and look at what it wrote

@@ -118,6 +118,8 @@ type Write struct {
 	// Basis names the rows that the device had when the write was made. Original is needed only if Postgres may have lost those.
 	Basis    string    `json:"basis,omitempty"`
 	Original *Original `json:"original,omitempty"`
+	// Doubt is the Name of the Doubt under which the write is sent again.
+	Doubt string `json:"doubt,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in
 	// which its mutator can make ids.
 	Block  int64    `json:"block,omitempty"`

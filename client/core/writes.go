@@ -97,6 +97,8 @@ type pendingWrite struct {
 	// Resolved is what a state that was saved without Needs has in its place. See inferNeeds.
 	Resolved bool `json:"resolved,omitempty"`
 
+	// Doubt is as in protocol.Write.
+	Doubt string `json:"doubt,omitempty"`
 	// Origin lets Postgres know a stored write again, if this state or a copy of it sends the write under another id.
 	Origin string `json:"origin,omitempty"`
 	// Traced says that it is never sent without its Origin, as an earlier release's write may have been.
@@ -220,7 +222,7 @@ func (ws *writes) send() {
 		}
 		ws.driver.send(&protocol.Write{
 			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
-			Basis: w.Basis, Original: ws.originalToSend(w),
+			Basis: w.Basis, Original: ws.originalToSend(w), Doubt: w.Doubt,
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
@@ -258,8 +260,10 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 			result, rejection = ledger.Outcome(ws.settled)
 		}
 		switch {
-		case rejection != nil && rejection.Code == protocol.Restored:
+		case rejection != nil && (rejection.Code == protocol.Restored || rejection.Code == protocol.ClientExpired):
 			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, rejection)
+		case w.Doomed && w.Doubt != "":
+			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, ErrMissingID.Error())
 		case w.Doomed && (rejection != nil || !w.Recalled):
 			outcome.Err = ErrMissingID
 		case rejection != nil:
@@ -298,6 +302,9 @@ func (c *Core) newGroup(reason *protocol.Error) {
 		if reason.ResendFrom > ws.settled {
 			ws.sentEver = int(min(uint64(ws.sentEver), reason.ResendFrom-ws.settled-1))
 		}
+		if reason.Doubt != nil {
+			ws.doubt(*reason.Doubt)
+		}
 		c.writes.finish(c.client, ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 	}
 	ws.noteLostRows(reason.LostFrom)
@@ -306,6 +313,13 @@ func (c *Core) newGroup(reason *protocol.Error) {
 		return reason.LostFrom > 0 && (former != "" || write < reason.LostFrom)
 	})
 	c.renumber()
+}
+
+// doubt marks the sent writes that the ledger lacks, and takes them out of sentEver. A write has room for only one doubt.
+func (ws *writes) doubt(d protocol.Doubt) {
+	for ; ws.sentEver > 0 && ws.settled+uint64(ws.sentEver) >= d.From && ws.pending[ws.sentEver-1].Doubt == ""; ws.sentEver-- {
+		ws.pending[ws.sentEver-1].Doubt = d.Name
+	}
 }
 
 // renumber gives up the client's id, and leaves all the pending writes to the next.

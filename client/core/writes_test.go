@@ -179,6 +179,23 @@ func TestExpiredClientNeverResendsWhatItSent(t *testing.T) {
 	h.shows(1, "complete 1:a")
 }
 
+func TestADoubtedWriteKeepsItsMarkAndIsGivenUpInASecondDoubt(t *testing.T) {
+	h := liveHarness(t)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.write(`{"delete": "note", "row": {"id": 2}}`)
+	for i, doubt := range []protocol.Doubt{{From: 2, Name: "aa"}, {From: 1, Name: "bb"}} {
+		expired := protocol.Errorf(protocol.ClientExpired, "restored")
+		expired.Doubt = &doubt
+		if settled := h.say(expired).Settled; len(settled) != 1 || settled[0].Ref != uint64(i+1) || !errors.Is(settled[0].Err, ErrUnknown) {
+			t.Fatal(settled)
+		}
+		h.crash()
+		h.client = doubt.Name
+		h.connect()
+		h.patch(first(ledger(0)), nil)
+	}
+}
+
 func TestLedgerAheadOfAnOldBackupSavesNothing(t *testing.T) {
 	h := liveHarness(t)
 	h.reconnect()

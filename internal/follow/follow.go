@@ -45,8 +45,8 @@ type Config struct {
 	// Pace, if set, takes when a whole tick was begun, and returns when the next is wanted.
 	Pace func(began time.Time)
 
-	// Identified, if set, is told the installation's secret before each run of ticks. A restore can bring another.
-	Identified func(secret []byte)
+	// Identified, if set, is told the installation's secrets before each run of ticks. A restore can bring others.
+	Identified func(upstream.Identity)
 
 	Logger *slog.Logger
 }

@@ -58,7 +58,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			return nil, err
 		}
 		if f.config.Identified != nil {
-			f.config.Identified(identity.Secret)
+			f.config.Identified(identity)
 		}
 		before := identity
 		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger, cut: before.Cut}

@@ -49,7 +49,7 @@ func (n *Node) phase() admin.Phase {
 	switch {
 	case n.draining.Load():
 		return admin.Draining
-	case n.secret.Load() == nil:
+	case n.identity.Load() == nil:
 		return admin.AwaitingPostgres
 	case !n.engine.State().Ready:
 		return admin.Copying

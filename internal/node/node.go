@@ -84,8 +84,8 @@ type Options struct {
 // Node is one sync node.
 type Node struct {
 	options   Options
-	secret    atomic.Pointer[[]byte] // nil until Postgres has been reached
-	installed chan struct{}          // closed once the database has proved to be this node's
+	identity  atomic.Pointer[upstream.Identity] // nil until Postgres has been reached
+	installed chan struct{}                     // closed once the database has proved to be this node's
 	draining  atomic.Bool
 
 	// The balancer sets these.
@@ -186,7 +186,7 @@ func (n *Node) openCopy() (err error) {
 		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
-		Identified: func(secret []byte) { n.secret.Store(&secret) },
+		Identified: func(id upstream.Identity) { n.identity.Store(&id) },
 		Pace:       func(began time.Time) { n.engine.Pace(began) },
 		Strain:     n.strain,
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
@@ -293,10 +293,11 @@ func (n *Node) openGateway() error {
 		Alone: !n.log.Shared(), Outage: n.inOutage,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
-		History: n.follower.History, KnowsRun: n.follower.KnowsRun, ResendFrom: n.writer.ResendFrom,
+		History: n.follower.History, KnowsRun: n.follower.KnowsRun, Expiry: n.writer.Expiry,
 		ConfirmEpoch: n.db.ConfirmEpoch, ConfirmPrimary: n.db.ConfirmPrimary,
-		Secret: func() []byte { return *cmp.Or(n.secret.Load(), new([]byte)) },
-		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
+		Secret:        func() []byte { return cmp.Or(n.identity.Load(), new(upstream.Identity)).Secret },
+		EarlierSecret: func() []byte { return n.identity.Load().EarlierSecret }, // asked only once there is a secret
+		Writes:        func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
 	return nil
 }

@@ -41,7 +41,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.outageUntil.Store(new(time.Now().Add(checkpointTime)))
 	feed.start(func(context.Context) error {
 		// Without the secret it could only refuse a returning client, which would then upload its hello again.
-		for end := time.Now().Add(secretPatience); n.secret.Load() == nil && time.Now().Before(end); {
+		for end := time.Now().Add(secretPatience); n.identity.Load() == nil && time.Now().Before(end); {
 			time.Sleep(secretPatience / 100)
 		}
 		return n.gateway.Serve(n.listener)
@@ -93,7 +93,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	}
 	_ = checked.WriteFile(lastStart, n.db.Installation.LastStart) // without it, Postgres's note counts
 	close(n.installed)
-	n.secret.Store(&identity.Secret)
+	n.identity.Store(&identity)
 	if !o.NoTailer {
 		tailer := o.tailerConfig(n.log, n.db)
 		tailer.SpoolDir = o.Data

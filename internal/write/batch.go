@@ -95,7 +95,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	if err != nil || !isOrdinary(first.write) || b.bytes > mostBatchBytes || mutates && w.backend == nil {
 		return 0
 	}
-	if slices.ContainsFunc(b.writes, func(p pending) bool { return !p.pasts.isSound(p.write) }) {
+	if slices.ContainsFunc(b.writes, func(p pending) bool { return p.write.Doubt != "" || !p.pasts.isSound(p.write) }) {
 		return 0
 	}
 	began := time.Now()

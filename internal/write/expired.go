@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"strconv"
 	"time"
@@ -10,27 +11,32 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// ResendFrom is for a client whose id the node's secret has not signed. If levada resume has expired that id, the ledger
-// still knows which of its writes were never applied, and none can be any more. It returns the first of those, or 0 if
-// nothing is known. Issued returns when the id was issued, if a secret has signed it.
-func (w *Writer) ResendFrom(
-	ctx context.Context, user, client string, issued func(secret []byte) (time.Time, error),
-) (uint64, *protocol.Error) {
+// Expiry completes the answer to a client whose id the node's secret has not signed, or returns another. If levada resume has
+// expired that id, the ledger knows the first of its writes that it lacks, and none can be applied any more. Issued returns when
+// the id was issued, if a secret has signed it.
+func (w *Writer) Expiry(
+	ctx context.Context, answer protocol.Error, user, client string, issued func(secret []byte) (time.Time, error),
+) *protocol.Error {
 	unsure := protocol.Errorf(protocol.Unavailable, "this node cannot confirm that the client's id has expired")
 	r := w.pool.run(ctx, attempt{user: user, statements: []statement{{
-		sql: `SELECT json_agg(encode(s, 'base64') ORDER BY age)
-			FROM levada.meta, levada.seal, unnest(secret || former) WITH ORDINALITY secrets (s, age)`,
+		sql: `SELECT (SELECT jsonb_agg(jsonb_build_object('secret', encode(s, 'base64')) ORDER BY age)
+				FROM unnest(secret || former) WITH ORDINALITY secrets (s, age)) || coalesce(doubt - 'tables', '[]')
+			FROM levada.meta, levada.seal`,
 	}}})
-	var secrets [][]byte
-	if r.err != nil || json.Unmarshal([]byte(r.verdict), &secrets) != nil {
-		return 0, unsure
+	var secrets []struct {
+		Secret []byte
+		Name   string // of its doubt, if it has one
+		InStep bool   `json:"in_step"`
 	}
-	for i, secret := range secrets {
-		at, err := issued(secret)
+	if r.err != nil || json.Unmarshal([]byte(r.verdict), &secrets) != nil {
+		return unsure
+	}
+	for i, s := range secrets {
+		at, err := issued(s.Secret)
 		if err != nil {
 			continue
 		} else if i == 0 { // it is the node's secret that is out of date
-			return 0, unsure
+			return unsure
 		}
 		r = w.pool.run(ctx, attempt{user: user, statements: []statement{{
 			sql: `SELECT coalesce((SELECT last + 1 FROM levada.ledger WHERE client = $1 AND NOT retired), CASE
@@ -39,9 +45,41 @@ func (w *Writer) ResendFrom(
 		}}})
 		from, err := strconv.ParseUint(r.verdict, 10, 64)
 		if r.err != nil || err != nil {
-			return 0, unsure
+			return unsure
 		}
-		return from, nil
+		if s.Name == "" {
+			answer.ResendFrom = from
+		} else if from > 0 {
+			answer.Doubt = &protocol.Doubt{From: from, Name: s.Name}
+		}
+		if s.InStep {
+			answer.LostFrom = from
+		}
+		return &answer
 	}
-	return 0, nil
+	return &answer
+}
+
+// errMayBeApplied settles a write that has a doubt and is not saved. Whatever stopped it may be its own earlier effect.
+var errMayBeApplied = protocol.Errorf(protocol.ClientExpired, "it was sent before a restore, and a table that the backup lacks may have it")
+
+// toSpare returns what Ticket.Spares is to be.
+func (w *Writer) toSpare(ctx context.Context, p pending, patient bool) (string, outcome) {
+	if p.write.Doubt == "" {
+		return "", outcome{}
+	} else if _, err := hex.DecodeString(p.write.Doubt); err != nil {
+		return "", outcome{rejection: errMayBeApplied}
+	}
+	mutates := p.write.Mutator != "" || p.write.Unresolved != nil && p.write.Unresolved.Mutator != ""
+	r := w.pool.run(ctx, attempt{user: p.user(), patient: patient, statements: []statement{w.history.expectLedger(), {
+		sql:  "SELECT coalesce(cardinality(levada.doubted_tables($1, $2))::text, 'all')",
+		args: [][]byte{[]byte(p.write.Doubt), strconv.AppendBool(nil, mutates)},
+	}}})
+	switch {
+	case r.err != nil || r.verdict == "0":
+		return "", outcome{retry: r.err}
+	case r.verdict == "all":
+		return "", outcome{rejection: errMayBeApplied}
+	}
+	return p.write.Doubt, outcome{}
 }

@@ -176,9 +176,12 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		var o outcome
 		p.write, o.retry = w.resolve(ctx, t.Owner, p, patient)
 		t = w.renew(t, p.write, schema)
+		if failed.verdict == nil && o.retry == nil {
+			t.Spares, o = w.toSpare(ctx, p, patient)
+		}
 		if failed.verdict != nil {
 			o = outcome{rejection: failed.verdict}
-		} else if o.retry == nil {
+		} else if o == (outcome{}) {
 			o, p.answer = w.try(ctx, t, p, schema, patient), nil
 		}
 		if o.retry == errNoSession {
@@ -196,6 +199,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.shown
+		if t.Spares != "" && o.rejection != nil && o.rejection != unclaimed {
+			o.rejection = errMayBeApplied
+		}
 		if o.rejection != nil {
 			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {

@@ -6,7 +6,10 @@
 
 **Cause.** The fix of [OP3](OP3-a-table-that-outlived-the-ledger.md). A mutator may have written any table that the restore leaves, so every client id expires, and nothing that was sent is sent again.
 
-**Fix.** None: this is open, and nothing was built. To count only synced tables would apply a mutator twice to an unsynced one. To send row operations again would repeat what their triggers did there.
-A write that was first sent after the seal broke cannot have been applied, but neither a client nor the restored database knows which those are. That needs a change of the protocol.
+**Fix** ([1510](../1510-run-a-doubted-write-again.md)). Clients send those writes again, marked as doubted. Postgres rolls one back at its commit if it has written to a table that the restore left.
 
-**Tests.** e2e/known_ck3_test.go. The scene now makes the history's tables anew after each restore, so that it still judges the restore of a whole dump by its former verdicts.
+**Tests.** `TestAWriteOutwaitsTheRestoreOfADumpWithoutAnUnsyncedTable`, `TestWritesOutwaitTheRestoreOfADumpThatLacksOtherTables`, and one in restored-table.test.ts.
+The scenes `dumps` and `lacking` no longer make the history's tables anew, so their clients hear `client_expired` where they heard `ledger_behind`.
+
+**Cost.** Two optional fields in the protocol. A doubted write shares no transaction, and takes another round trip. Other writes cost what they did.
+It takes the new client: an earlier one still ends its sent writes as `unknown`.

@@ -10,4 +10,7 @@
 
 **Tests.** `TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks`.
 
-**Cost.** If the restore leaves that schema in place, as with an earlier release's dump, such a table is not noticed when it really has stayed: e2e/known_fb1_test.go.
+**The fix's own bug.** If the restore left that schema in place, as with an earlier release's dump, such a table was not noticed when it really had stayed, and a mutator was applied twice.
+In a schema that has stayed, the table now counts unless it has indexes and all are newer than `levada.claim`, since a dump makes indexes last. See `TestAWriteToAFunctionsTableThatTheDumpLacksIsNotAppliedAgain`.
+
+**Cost.** In such a restore, an early table without any index counts as lacking. Since [CK3's fix](CK3-a-dump-without-an-unsynced-table-drops-writes.md), that costs only the sent writes to that table.

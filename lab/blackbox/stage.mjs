@@ -108,7 +108,7 @@ class Device {
       reason &&
       !this.closed &&
       !mayWait.includes(reason.code) &&
-      !(this.stage.tablesGone && /no synced table is called/.test(reason.message)) &&
+      !this.stage.tablesGone.some((table) => reason.message.includes(`no synced table is called "${table}"`)) &&
       this.wrong("no-needless-refusal", `${name} is refused: ${reason.code}: ${reason.message}`);
     const stop = live.subscribe(() => (judge(live.current), listener(live.current)));
     judge(live.current);
@@ -193,8 +193,8 @@ class Stage {
   loops = [];
   /** The errors that a scene has given cause for. */
   expected = new Set();
-  /** A scene sets this from when it drops tables until their queries are answered again. */
-  tablesGone = false;
+  /** The tables that a scene has dropped, until their queries are answered again. */
+  tablesGone = [];
 
   wrong(promise, text) {
     get(this.broken, promise, () => []).push(text);

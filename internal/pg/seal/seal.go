@@ -142,7 +142,8 @@ const (
 	InStep Misfit = iota
 	// LedgerAhead says that the ledger has writes that the tables lack. It still knows which were never applied.
 	LedgerAhead
-	// TablesAhead says that a table may have writes that the ledger lacks. Nothing knows which.
+	// TablesAhead says that a table may have writes that the ledger lacks. Nothing knows which, so a write that is sent
+	// again must leave such tables alone.
 	TablesAhead
 )
 
@@ -166,14 +167,20 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // Expire ends every client id, unless ledger and tables are in step. A client with one of the former secrets is told which of its
-// writes to send again.
-func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn) error {
+// writes to send again. Stayed is as State.Stayed returned it.
+func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn, stayed []uint32) error {
 	if m == InStep {
 		return nil
 	}
 	_, err := conn.Exec(ctx, `with former as (
-			update levada.seal set former = case when $1 then secret || former[:15] else '{}' end from levada.meta)
-		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`, m == LedgerAhead)
+			update levada.seal set former = case when $1 then secret || former[:15] else '{}' end,
+				doubt = case when $1 then doubt - 'in_step' else jsonb_build_object(
+					'name', left(gen_random_uuid()::text, 8), 'secret', encode(secret, 'base64'),
+					'in_step', not exists (select from unnest($2::oid[]) id, levada.sealed
+						where relation = coalesce(pg_partition_root(id), id)),
+					'tables', (select jsonb_object_agg(id, id::regclass::text) from unnest($2::oid[]) id)) end
+			from levada.meta)
+		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`, m == LedgerAhead, stayed)
 	return err
 }
 

@@ -94,6 +94,9 @@ type Identity struct {
 	Cut      uint64   // the latest in levada.cut
 	Runs     []uint64 // of Postgres, as HistorySQL, in which this database has been followed
 
+	// EarlierSecret, unless it is nil, signed ids that have expired, though the ledger still says which of their writes the synced tables have.
+	EarlierSecret []byte
+
 	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
 	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
 	// Newer says that to apply this process's would undo no levada apply.

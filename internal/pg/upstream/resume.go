@@ -106,7 +106,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		}
 		misfit, err := r.misfit(ctx, conn, found, now, stayed)
 		if expired = misfit != seal.InStep; err == nil {
-			err = misfit.Expire(ctx, conn)
+			err = misfit.Expire(ctx, conn, stayed)
 		}
 		if err == nil && found.Kept() { // these may be restored files, or a former primary's
 			_, err = conn.Exec(ctx, BeginRunSQL)

@@ -56,9 +56,11 @@ type Config struct {
 	JudgeSession func(ctx context.Context, w Writer, claims query.Values) *protocol.Error
 	// LastWrites returns the id of the last write that the Engine's copy has of each client, or nil if there is no copy.
 	LastWrites func(clients []string) map[string]uint64
-	// ResendFrom, if set, gives protocol.Error.ResendFrom for an id that Secret has not signed, or another thing to tell
-	// the client. It is given the check of that id against a secret.
-	ResendFrom func(ctx context.Context, user, client string, issued func([]byte) (time.Time, error)) (uint64, *protocol.Error)
+	// Expiry, if set, returns what to tell a client whose id Secret has not signed, in place of the plain answer. It is given
+	// the check of that id against a secret.
+	Expiry func(ctx context.Context, plain protocol.Error, user, client string, issued func([]byte) (time.Time, error)) *protocol.Error
+	// EarlierSecret, if set, returns upstream.Identity.EarlierSecret.
+	EarlierSecret func() []byte
 	// SampleParts, if set, looks at some rows of the Engine's copy, since only rows have the type of a part of a jsonb value.
 	SampleParts func(*query.Rules) query.PartSample
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.

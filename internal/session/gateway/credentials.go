@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -127,7 +126,11 @@ func (c *credentials) verify(ctx context.Context, token string) (auth.Identity, 
 func (c *credentials) lastWrites(former []string) (map[string]uint64, error) {
 	var own []string
 	for _, client := range former[:min(len(former), protocol.MaxFormer)] {
-		if _, err := auth.CheckClient(c.server.cfg.Secret(), c.who.User, client); err == nil {
+		_, err := auth.CheckClient(c.server.cfg.Secret(), c.who.User, client)
+		if earlier := c.server.cfg.EarlierSecret; err != nil && earlier != nil && earlier() != nil {
+			_, err = auth.CheckClient(earlier(), c.who.User, client)
+		}
+		if err == nil {
 			own = append(own, client)
 		}
 	}
@@ -169,10 +172,9 @@ func (s *Server) issueTime(ctx context.Context) time.Time {
 // answerForeign answers an id that the node's secret has not signed.
 func (c *credentials) answerForeign(ctx context.Context) *protocol.Error {
 	answer := protocol.Errorf(protocol.ClientExpired, "%v", auth.ErrForeignClient)
-	var unsure *protocol.Error
-	if ask := c.server.cfg.ResendFrom; ask != nil && !c.who.SignedOut {
-		answer.ResendFrom, unsure = ask(ctx, c.who.User, c.client,
-			func(secret []byte) (time.Time, error) { return auth.CheckClient(secret, c.who.User, c.client) })
+	if c.server.cfg.Expiry == nil || c.who.SignedOut {
+		return answer
 	}
-	return cmp.Or(unsure, answer)
+	return c.server.cfg.Expiry(ctx, *answer, c.who.User, c.client,
+		func(secret []byte) (time.Time, error) { return auth.CheckClient(secret, c.who.User, c.client) })
 }

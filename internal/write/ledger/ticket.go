@@ -32,6 +32,7 @@ type Ticket struct {
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 	Session     []byte // the argument of levada.has_session, or nil
 	Doubts      []byte // the arguments of levada.watch_suspects with a space between them, or nil
+	Spares      string // the doubt whose tables the write must leave alone, or ""
 
 	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.
 	Run, RunBefore string
@@ -90,7 +91,7 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
-	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x", t.FirstIDs, t.Session, t.Doubts), "~")
+	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x~%x", t.FirstIDs, t.Session, t.Doubts, t.Spares), "~")
 	if t.History == 0 {
 		return text
 	}
@@ -185,6 +186,12 @@ func Together(tickets []Ticket, sessions, guarded []string) string {
 
 // Claim opens the transaction of a write, and ends it if the id is not the client's next.
 func (t Ticket) Claim() Statement {
+	if t.Spares != "" {
+		return Statement{
+			SQL:  "SELECT levada.expect(" + advanceSQL + ") FROM levada.spare_doubted($14, mutator => false)",
+			Args: append(t.arguments(nil), []byte(t.Spares)),
+		}
+	}
 	return Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}
 }
 

@@ -1,6 +1,6 @@
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin, client and runs.
 -- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session,
--- and after a third the numbers that may be ids of lost rows.
+-- after a third the numbers that may be ids of lost rows, and after a fourth the doubt under which it is sent again.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
@@ -78,6 +78,9 @@ BEGIN
     PERFORM levada.watch_suspects(split_part(doubts, ' ', 1)::bigint[], split_part(doubts, ' ', 2)::bigint[],
       substring(doubts, '[[].*')::jsonb)
     FROM convert_from(decode(split_part(ticket, '~', 4), 'hex'), 'UTF8') doubts;
+  END IF;
+  IF split_part(ticket, '~', 5) <> '' THEN
+    PERFORM levada.spare_doubted(convert_from(decode(split_part(ticket, '~', 5), 'hex'), 'UTF8'), mutator => true);
   END IF;
   RETURN true;
 END $$;

@@ -2,7 +2,7 @@
 // Some devices sleep through each restore, with a queued update of a row that it loses.
 import { readFileSync, writeFileSync } from "node:fs";
 import { sleep } from "../app.mjs";
-import { errorsOf, pgProgram, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
+import { errorsOf, pgProgram, pgTool, tellHistory } from "../dumping.mjs";
 import { stage } from "../stage.mjs";
 
 const RELEASE = "create table card (id bigserial primary key, device int not null, tag int not null, meant text); call oracle.record('card');";
@@ -56,12 +56,11 @@ await stage({
       writeFileSync(script, readFileSync(script, "utf8").replace(/^DROP TRIGGER IF EXISTS copy .*/gm, "").replace(/^(ALTER TABLE .* DROP DEFAULT|DROP TABLE)/m, `select pg_sleep(${pauseS});\n$&`));
       await sleep(3000);
       s.writers.signal("SIGSTOP");
-      s.expected.add(apart ? "client_expired" : "ledger_behind");
+      s.expected.add("client_expired"); // no dump has the history's tables
       const record = { apart, began: Date.now(), ended: Infinity };
       restores.push(record);
-      s.tablesGone = true;
+      s.tablesGone = [...readFileSync(script, "utf8").matchAll(/^DROP TABLE IF EXISTS public\.(\w+)/gm)].map(([, name]) => name);
       const { stderr } = await pgTool(c, "psql", "--no-psqlrc", "--quiet", "--file", script);
-      await renewHistory(c);
       await beforeResume?.();
       await tellHistory(c, ["trace"]);
       for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
@@ -70,7 +69,7 @@ await stage({
       s.writers.signal("SIGCONT");
       const resumed = Date.now();
       await s.within(30000, "convergence", "levada resume", () => s.devices.every((d) => d.asleep || d.closed || (d.news > resumed && d.writes.some((w) => w.t > resumed && w.status))));
-      s.tablesGone = false;
+      s.tablesGone = [];
       await afterResume?.();
       await sleep(5000); // for new cards to take the ids of lost ones, if they can
       for (const d of sleepers) d.client.setOffline((d.asleep = false));

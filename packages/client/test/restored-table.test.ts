@@ -3,6 +3,12 @@ import { startWorld } from "./world.ts";
 
 const memo = "CREATE TABLE memo (id int PRIMARY KEY, name text)";
 
+async function retriesOf(admin: string): Promise<number> {
+  const [login, host] = admin.split("@");
+  const metrics = await fetch(`http://${host}/metrics`, { headers: { authorization: `Basic ${btoa(login!)}` } });
+  return Number(/write_retries\S* (\d+)/.exec(await metrics.text())?.[1] ?? 0);
+}
+
 test("a query of a table that was dropped for a restore is served again", async () => {
   const { rig, q, connect } = await startWorld(memo, ["memo"]);
   const client = connect();
@@ -23,9 +29,7 @@ test("a write that was sent during a restore is saved under the client's next id
   const client = connect();
   const told: string[] = [];
   client.status.subscribe(({ error }: any) => told.push(error?.code));
-  const [login, host] = rig.admin.split("@");
-  const metrics = () => fetch(`http://${host}/metrics`, { headers: { authorization: `Basic ${btoa(login!)}` } });
-  const retries = async () => Number(/write_retries\S* (\d+)/.exec(await (await metrics()).text())?.[1] ?? 0);
+  const retries = () => retriesOf(rig.admin);
   for (const id of [1, 2]) {
     await client.insert("memo", { id, name: "lost" }).outcome;
     const before = await retries();
@@ -36,6 +40,27 @@ test("a write that was sent during a restore is saved under the client's next id
     expect(await waiting.outcome).toMatchObject({ status: "saved" });
     expect(told.splice(0)).toContain("client_expired");
   }
+});
+
+test("after a restore that leaves a table, only the sent writes to that table are given up", async () => {
+  const { rig, connect } = await startWorld(`${memo}; CREATE TABLE other (id int PRIMARY KEY)`, ["memo", "other"]);
+  const client = connect();
+  await client.insert("memo", { id: 1 }).outcome;
+  const before = await retriesOf(rig.admin);
+  await rig.sql(`DROP TABLE memo; ${memo}; UPDATE levada.seal SET ledger = 0`);
+  const writes = [
+    client.insert("memo", { id: 2 }),
+    client.insert("other", { id: 1 }),
+    client.insert("memo", { id: 3 }),
+  ];
+  await expect.poll(() => retriesOf(rig.admin)).toBeGreaterThan(before);
+  await rig.ask({ do: "levada resume" });
+  expect(await Promise.all(writes.map(({ outcome }) => outcome))).toMatchObject([
+    { status: "saved" },
+    { status: "unknown", code: "client_expired" },
+    { status: "saved" },
+  ]);
+  expect(await client.insert("other", { id: 1 }).outcome).toMatchObject({ status: "saved" });
 });
 
 test.each([

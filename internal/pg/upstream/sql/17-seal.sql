@@ -21,6 +21,10 @@ create table if not exists levada.seal (
   blind  boolean not null default false, -- it was installed over a backup, and levada resume has yet to close the tables without a list
   moved  boolean not null default true   -- a node has moved the sequences on since the last levada resume
 );
+-- Set by the last restore that took the ledger back and left some tables as they were. It has a random "name", the "secret" of
+-- the client ids whose lost writes those tables may have, and the "tables" themselves, as names by OID.
+-- While "in_step" is true, every synced table has just the writes that the ledger has under those ids.
+alter table levada.seal add if not exists doubt jsonb;
 
 create table if not exists levada.sealed (
   name      text primary key,
@@ -247,6 +251,35 @@ begin
   delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
 end $$;
 
+-- The tables that may already have a write which a client sends again under a doubt. For row operations, only synced tables count.
+-- It is null for a doubt that this database does not know, which leaves every table in doubt.
+create or replace function levada.doubted_tables(of_doubt text, mutator boolean) returns oid[]
+language sql stable set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off as $$
+  select array(
+    select oid from pg_class where relkind in ('r', 'p')
+      and (doubt->'tables' ? oid::text or oid::regclass::text in (select value from jsonb_each_text(doubt->'tables')))
+      and (mutator or coalesce(pg_partition_root(oid), oid) in (select relation from levada.sealed)))
+  from levada.seal where doubt->>'name' = of_doubt
+$$;
+
+-- Has the transaction fail at its commit if it has written to one of those.
+create or replace function levada.spare_doubted(of_doubt text, mutator boolean) returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform set_config('levada.spared', levada.doubted_tables(of_doubt, mutator)::text, true), levada.fire_check(probe => false);
+end $$;
+
+-- Backends take the constraint's name for a verdict on the write, and any other error of Levada's for a passing one.
+create or replace function levada.expect_spared(tables oid[]) returns void language plpgsql strict as $$
+begin
+  if exists (select from pg_locks where pid = pg_backend_pid() and relation = any (tables)
+    and mode not in ('AccessShareLock', 'RowShareLock', 'SIReadLock'))
+  then
+    raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
+      message = 'the write was sent before a restore, and writes to a table that may have it already';
+  end if;
+end $$;
+
 -- A mutator is checked at its commit, when it has all its locks. SET CONSTRAINTS can fire this trigger sooner. Only then
 -- does a probe fire it at once too, and the check is put off again.
 create or replace function levada.check_mutator() returns trigger
@@ -262,12 +295,13 @@ begin
   if current_setting('levada.early')::boolean then
     set constraints levada.sealed deferred;
     perform levada.fire_check(probe => false);
-  elsif current_setting('levada.watch', true) <> ''
+  elsif concat(current_setting('levada.watch', true), current_setting('levada.spared', true)) <> ''
     and (tg_table_name <> 'committing' or current_setting('levada.behind', true) is distinct from 'on')
   then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait.
     perform set_config('levada.behind', 'on', true), levada.fire_check(probe => false);
   else
     perform levada.expect_tables(may_be_gone => true),
+      levada.expect_spared(nullif(current_setting('levada.spared', true), '')::oid[]),
       levada.expect_suspects_unused(nullif(current_setting('levada.watch', true), '')::jsonb);
   end if;
   return null;

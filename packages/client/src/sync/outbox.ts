@@ -25,6 +25,7 @@ import type { Schema } from "../query/schema.ts";
 import type { PendingWrite } from "../view/screen.ts";
 import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
 import { addId, namesLostRow, type Insert } from "./lost.ts";
+import type { NodeError } from "./messages.ts";
 import type { Ledger } from "./patch.ts";
 import { authorOf, runOfName } from "./runs.ts";
 import { addMakers, formerIds, inferMakers, keepRealIds, pruneMakers } from "./survivors.ts";
@@ -184,6 +185,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   function outcomeOf(number: number, entry: Problem): Settlement {
     if (entry.code === "saved") return takeResult(number, entry.message);
     if (entry.code === "restored") return { status: "unknown", ...(entry.message ? entry : restored) };
+    if (entry.code === "client_expired") return { status: "unknown", ...entry };
     // A damaged write has lost its origin, so Postgres cannot say whether it was saved under another id.
     if (!writeAt(number)?.json && (!entry.message || entry.message.includes(DAMAGED)))
       return { status: "unknown", ...damaged };
@@ -300,7 +302,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const origin = name && writes.onDevice ? `"origin":${JSON.stringify(name)},` : "";
         const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
         const earlier = !basis && number <= (state.earlier?.[0] ?? 0) ? `"basis":"${state.earlier![1]}",` : "";
-        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}`;
+        const doubt = number <= (state.doubted?.[0] ?? 0) ? `"doubt":${JSON.stringify(state.doubted![1])},` : "";
+        const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}${doubt}`;
         const outdated = body && assumed && attempt(() => writes.misassumes(JSON.parse(body).assumed.ops));
         const tail = (outdated ? standIn(FORMER_DEFAULT) : body || standIn(LACKS_ID)).slice(1);
         // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
@@ -368,6 +371,18 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const next = writes.pending().find(({ number }) => number! > state.settled);
       const deleted = next ? next.number! - 1 : writes.last();
       if (deleted > state.settled) state.offset = state.sent = state.settled = deleted;
+    },
+
+    /** Gives up the sent writes that a `client_expired` does not ask for again. A queue has room for only one doubt. */
+    expire(error: Problem & Partial<NodeError>): void {
+      const { sent, settled, offset, doubted } = state;
+      const { resend_from = 0, doubt } = error;
+      let from = offset + resend_from > settled ? resend_from : Infinity;
+      if (doubt && (doubted?.[0] ?? 0) <= settled) {
+        state.doubted = [Math.min(sent, writes.last()), doubt.name];
+        from = doubt.from;
+      }
+      abandon(Math.min(sent, offset + from - 1), error);
     },
 
     /** Gives up the client's id. The writes that are still pending go to the next one. */

@@ -265,7 +265,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (outbox.hear(welcome.former) || named) touch();
   }
 
-  function receiveError({ code, message, action, retry_ms, try: suggested, lost_from, resend_from }: NodeError): void {
+  function receiveError(received: NodeError): void {
+    const { code, message, action, retry_ms, try: suggested, lost_from } = received;
     const error = { code, message };
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
@@ -280,7 +281,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (++refusals <= 2 || refusals % REFUSALS_PER_TOKEN === 0) tokens.discard();
     } else if (code === "token_expired") tokens.discard();
     else if (code === "ledger_behind") newGroup();
-    else if (code === "client_expired") newGroup(error, resend_from);
+    else if (code === "client_expired") newGroup(received);
     else if (action === "resync") held = undefined;
     else if (action === "stop") stopped = true;
     else elsewhere = code !== "slow" && code !== "write_gap";
@@ -299,10 +300,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   /** With a reason, the writes that may have been applied are given up. */
-  function newGroup(reason?: Problem, resendFrom = 0): void {
-    const { sent, settled, offset } = state;
-    const unsure = offset + resendFrom > settled ? Math.min(sent, offset + resendFrom - 1) : sent;
-    if (reason) outbox.abandon(unsure, reason);
+  function newGroup(reason?: Problem & Partial<NodeError>): void {
+    if (reason) outbox.expire(reason);
     outbox.renumber();
     held?.forget(state.position.step);
     touch();

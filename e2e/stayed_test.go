@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func TestAWriteOutwaitsTheRestoreOfADumpWithoutAnUnsyncedTable(t *testing.T) {
+	t.Parallel()
+	w, run := startLibrary(t)
+	u := w.connect(1, client.Options{})
+	insert, temporary := client.InsertNew("book", "id", nil)
+	u.save(insert)
+	w.exec("CREATE TABLE audit (n int)")
+	run(`pg_dump -Fc -f dump "$APP" -T audit`)
+	run(inPlace)
+
+	writes := []*client.Write{
+		u.runSQL("INSERT INTO shelf DEFAULT VALUES", 0),
+		u.write(client.Update("book", client.Values{"id": temporary, "title": "edited"})),
+	}
+	w.untilTried(writes...)
+	w.resume()
+	for _, write := range writes {
+		if err := write.Wait(w.ctx()); err != nil {
+			t.Errorf("a write that had only waited was dropped: %v", err)
+		}
+	}
+}
+
+func TestWritesOutwaitTheRestoreOfADumpThatLacksOtherTables(t *testing.T) {
+	t.Parallel()
+	w, run := startLibrary(t)
+	u := w.connect(1, client.Options{})
+	w.exec(`CREATE TABLE audit (n int PRIMARY KEY); INSERT INTO audit VALUES (1); CREATE TABLE late (n int);
+		CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM audit; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+		CREATE FUNCTION shelve() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO shelf DEFAULT VALUES; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER shelve AFTER INSERT ON loan INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION shelve()`)
+	insert := func(table, title string) *client.Write {
+		op, _ := client.InsertNew(table, "id", client.Values{"title": title})
+		return u.write(op)
+	}
+	w.must(insert("book", "100").Wait(w.ctx()))
+	run(`pg_dump -Fc -f dump "$APP" -T audit -T 'shelf*'`)
+	w.must(insert("book", "101").Wait(w.ctx()))
+	run(inPlace)
+
+	cases := []struct {
+		name  string
+		write *client.Write
+		want  error
+	}{
+		{"a mutator", u.runSQL("INSERT INTO book (title) VALUES (102)", 0), nil},
+		{"a mutator that writes such a table", u.runSQL("INSERT INTO book (title) VALUES (0); INSERT INTO audit VALUES (2)", 0), client.ErrUnknown},
+		{"a mutator that only reads it", u.runSQL("INSERT INTO book (title) SELECT 102 + n FROM audit FOR SHARE", 0), nil},
+		{"a mutator that may have met its own row", u.runSQL("INSERT INTO audit VALUES (1)", 0), client.ErrUnknown},
+		{"a mutator whose deferred trigger writes it", u.runSQL("INSERT INTO late VALUES (1)", 0), client.ErrUnknown},
+		{"a mutator that checks early", u.runSQL("SET CONSTRAINTS ALL IMMEDIATE; TRUNCATE audit", 0), client.ErrUnknown},
+		{"an insert", insert("book", "104"), nil},
+		{"an insert into such a table", insert("shelf", "1"), client.ErrUnknown},
+		{"an insert whose deferred trigger writes it", insert("loan", "1"), client.ErrUnknown},
+		{"a later insert", insert("book", "105"), nil},
+	}
+	w.untilTried(cases[0].write)
+	w.resume()
+	for _, c := range cases {
+		if err := c.write.Wait(w.ctx()); !errors.Is(err, c.want) {
+			t.Errorf("%s has the outcome %v", c.name, err)
+		}
+	}
+	const rows = "SELECT concat(array(SELECT title FROM book ORDER BY 1), array(TABLE audit), array(SELECT id FROM shelf))"
+	if got := w.value(rows); got != "{100,102,103,104,105}{1}{}" {
+		t.Errorf("the tables have %s", got)
+	}
+	w.must(u.runSQL("INSERT INTO audit VALUES (2)", 0).Wait(w.ctx()))
+	w.must(insert("shelf", "1").Wait(w.ctx()))
+}
+
+func TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks(t *testing.T) {
+	t.Parallel()
+	w, run := startLibrary(t)
+	w.exec(`CREATE TABLE report (n int); CREATE TABLE line (n int); CREATE VIEW lines AS TABLE line; CREATE SCHEMA api;
+		CREATE FUNCTION api.list(lines) RETURNS SETOF report LANGUAGE sql AS 'TABLE public.report'`)
+	run(`pg_dump -Fc -f dump "$APP"`)
+	run(inPlace)
+	said := w.levada("resume", "--upstream", w.Upstream)
+	if said.want(0); strings.Contains(said.text, string(protocol.ClientExpired)) {
+		t.Error(said.text)
+	}
+}
+
+func TestAWriteToATableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) {
+	t.Parallel()
+	restoreWithoutAWrittenTable(t, "shelf", inPlace)
+}
+
+// The later table keeps the schema levada in place, as a later release's tables do.
+func TestAWriteToAFunctionsTableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) {
+	t.Parallel()
+	restoreWithoutAWrittenTable(t, "report", `psql "$APP" -c "CREATE TABLE levada.later (); CREATE SCHEMA api;
+		CREATE FUNCTION api.list() RETURNS SETOF report LANGUAGE sql AS 'TABLE public.report'"; `+inPlace+" || true")
+}
+
+func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
+	w, run := startLibrary(t)
+	var online atomic.Bool
+	u := w.connectWhile(1, &online)
+	u.complete(books, nil)
+	run(`pg_dump -Fc -f dump "$APP" -T '` + table + "*'")
+	w.exec("CREATE TABLE IF NOT EXISTS " + table + " (n int)")
+
+	// The write commits only once its node is dead, so its client does not hear of that.
+	w.exec(`CREATE SCHEMA slow; CREATE FUNCTION slow.down() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+			AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER slow AFTER INSERT ON levada.ledger INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION slow.down()`)
+	gate, err := w.db.Begin(w.ctx())
+	w.must(err)
+	_, err = gate.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(7)")
+	w.must(err)
+	write := u.runSQL("INSERT INTO "+table+" DEFAULT VALUES", 0)
+	w.until("the write is at its commit", func() bool {
+		return w.value("SELECT count(*) FROM pg_locks WHERE (locktype, objid, granted) = ('advisory', 7, false)") == "1"
+	})
+	w.Nodes[0].Pause()
+	w.must(gate.Rollback(w.ctx()))
+	w.until("it has committed", func() bool { return w.value("SELECT count(*) FROM "+table) == "1" })
+	w.Nodes[0].Kill()
+
+	run(restore)
+	w.resume("--wait=0")
+	w.restart(w.Nodes[0])
+	if err := write.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) || w.value("SELECT count(*) FROM "+table) != "1" {
+		t.Errorf("its outcome is %v, and there are %s rows", err, w.value("SELECT count(*) FROM "+table))
+	}
+}
