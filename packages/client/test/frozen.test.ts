@@ -70,6 +70,31 @@ test("a leader that is frozen inside a transaction holds up no tab, and stores i
   expect(await applied()).toEqual(["1", "2", "3"]);
 });
 
+test("a tab keeps its storage while a leader that still runs takes very long over a transaction", async () => {
+  const [leader, inView] = [await open(), await open()];
+  await leader.evaluate(
+    () =>
+      new Promise<void>((inside) => {
+        const { put } = IDBObjectStore.prototype;
+        IDBObjectStore.prototype.put = function (...args) {
+          IDBObjectStore.prototype.put = put;
+          const until = Date.now() + 20_000;
+          const stayOpen = () => void (Date.now() < until && (this.get(0).onsuccess = stayOpen));
+          stayOpen();
+          inside();
+          return put.apply(this, args);
+        };
+        void tab.comment(3, 100, "slow");
+      }),
+  );
+  expect(await inView.evaluate(() => tab.comment(2, 100, "patient"))).toBe(true);
+  for (const page of [leader, inView]) {
+    await expect.poll(() => outcomes(page)).toEqual(["saved"]);
+    const { storage, storageError } = await status(page);
+    expect([storage, storageError]).toEqual(["device", undefined]);
+  }
+});
+
 test("a logout does not wait for a frozen tab, which is logged out when it wakes", async () => {
   const [leader, inView] = [await open(), await open()];
   const wake = await freeze(leader);

@@ -6,7 +6,7 @@ import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMod
 const FORMAT = 1;
 const STORES = ["meta", "log", "writes"];
 const OPEN_PATIENCE_MS = 10_000;
-/** How long a transaction waits for its turn. A tab that is stopped inside one, as in a debugger, holds up all others. */
+/** How long a transaction waits behind a silent one. A tab that is stopped inside one, as in a debugger, holds up all others. */
 const TURN_PATIENCE_S = 15;
 
 const heldUp = new Error("another tab holds the database, and does not answer");
@@ -154,7 +154,12 @@ function markHeld(db: IDBDatabase): void {
 async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) => T | Promise<T>) {
   let late: Error | undefined;
   let waited = 0; // in ticks, so that the time for which this tab itself was stopped does not count
+  let hasTurn = false;
+  // A slow transaction says each second that its tab still runs, so that those behind it go on waiting.
+  let channel: BroadcastChannel | undefined;
   const timer = setInterval(() => {
+    attempt(() => ((channel ??= new BroadcastChannel(`${tx.db.name} turn`)).onmessage = () => (waited = 0)));
+    if (hasTurn) return channel?.postMessage(0);
     if (++waited < TURN_PATIENCE_S) return;
     clearInterval(timer);
     if (!abort(tx)) return;
@@ -165,12 +170,15 @@ async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) =>
     tx.oncomplete = () => resolve(true);
     tx.onabort = () => resolve(false);
   });
+  void committed.then(() => {
+    clearInterval(timer);
+    channel?.close();
+  });
   let value: T;
   try {
-    tx.objectStore("meta").get("last").onsuccess = () => clearInterval(timer);
+    tx.objectStore("meta").get("last").onsuccess = () => (hasTurn = true);
     value = await work(operations(tx));
   } catch (error) {
-    clearInterval(timer);
     abort(tx);
     throw late ?? tx.error ?? error;
   }
