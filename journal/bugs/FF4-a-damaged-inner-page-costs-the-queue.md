@@ -6,10 +6,12 @@
 
 **Cause.** Every read of a record passes through the root. Salvage then forgot the old table and ran `VACUUM`.
 
-**Fix.** In part. A table with a record that could not be read stays in the file until a logout, for a recovery tool.
+**Fix.** A partial index has each queued write and each group's state again, with its value. SQLite keeps it in the same transaction, also under an earlier release. Salvage reads from it what it cannot read from the table, so no single page costs a write.
+If both copies are damaged, the table stays in the file until a logout, for a recovery tool.
 
-**Tests.** packages/client/test/salvage.test.ts, and ff4.known.ts for what is left.
+**Tests.** packages/client/test/salvage.test.ts damages the table's root, the copy's, and both.
 
-**Cost.** That table's rows stay too, also revoked ones, and `VACUUM` fails meanwhile. A logout must erase its user's rows, so it removes the table for all users of the file.
+**Cost.** A queued write takes twice its room in SQLite, and a commit writes a few more pages. An existing file gets the index at its next start with room for it.
+A table that stays has revoked rows too, and `VACUUM` fails meanwhile. A logout removes it for all users of the file.
 
-**What is left.** The writes are not sent. The driver has only SQL, which reaches those pages only through `sqlite_dbpage`, an option of SQLite's build. We have not tried that, nor a second copy of each write.
+**Not chosen.** To read the sound pages through `sqlite_dbpage`, which is an option of SQLite's build.

@@ -1,6 +1,6 @@
 /** Storage in SQLite, for React Native and Node. It needs one function from your driver, so it works with any. */
 import type { StorageDriver, StorageTransaction, TransactionMode } from "./storage/driver.ts";
-import { dropDamaged, ifSound, isMalformed, salvage, setAside } from "./storage/salvage.ts";
+import { dropDamaged, ifSound, isMalformed, keepCopy, salvage, setAside } from "./storage/salvage.ts";
 
 /** Runs one statement, always on the same connection, and gives its rows as objects. */
 export type Execute = (sql: string, params: (string | number)[]) => readonly unknown[] | Promise<readonly unknown[]>;
@@ -127,6 +127,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       await run(setUp).catch(rethrow);
       if (!format) await run(addFormat).catch(() => {});
       await inTurn(() => dropDamaged(execute)).catch(() => {});
+      await inTurn(() => keepCopy(execute)).catch(() => {}); // on a full disk, the next start tries again
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
       open.add(name);
       return {

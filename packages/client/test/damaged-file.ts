@@ -9,10 +9,10 @@ const PAGE = 4096;
 /** Where a file's header has the number of the first page of its free list. */
 const FREE_LIST_AT = 32;
 
-export const rootOf = (name: string) => `SELECT rootpage AS pageno FROM sqlite_master WHERE name = '${name}'`;
+export const rootOf = (name: string) => `SELECT rootpage AS pageno FROM sqlite_master WHERE name GLOB '${name}'`;
 
-/** Makes a file with a queued update of an issue. Overwrites a page that `findPages` gives, or else that of the free list. */
-export async function damagedFile(id: number, findPages?: string): Promise<string> {
+/** Makes a file with a queued update of an issue. Overwrites a page that each query gives, or else that of the free list. */
+export async function damagedFile(id: number, ...damages: (string | undefined)[]): Promise<string> {
   const file = `${rig.files}/${id}.db`;
   const db = new DatabaseSync(file);
   const first = load(newDevice(db)());
@@ -22,16 +22,18 @@ export async function damagedFile(id: number, findPages?: string): Promise<strin
   await first.close();
   db.exec("PRAGMA journal_mode = DELETE"); // so that all is in the one file
   const bytes = readFileSync(file);
-  const numbers: number[] = findPages
-    ? db
-        .prepare(findPages)
-        .all()
-        .map(({ pageno }: any) => pageno)
-    : [bytes.readUInt32BE(FREE_LIST_AT)];
-  const pages = numbers.map((number) => bytes.subarray((number - 1) * PAGE, number * PAGE));
-  expect(pages[0]).toHaveLength(PAGE);
+  for (const findPages of damages) {
+    const numbers: number[] = findPages
+      ? db
+          .prepare(findPages)
+          .all()
+          .map(({ pageno }: any) => pageno)
+      : [bytes.readUInt32BE(FREE_LIST_AT)];
+    const pages = numbers.map((number) => bytes.subarray((number - 1) * PAGE, number * PAGE));
+    expect(pages[0]).toHaveLength(PAGE);
+    (pages.find((page) => page.includes("issue 7")) ?? pages[0]!).fill(255);
+  }
   db.close();
-  (pages.find((page) => page.includes("issue 7")) ?? pages[0]!).fill(255);
   writeFileSync(file, bytes);
   return file;
 }

@@ -12,6 +12,8 @@ test.for([
   ["the index", 102, rootOf("sqlite_autoindex_levada_1")],
   ["the format's number", 103, rootOf("levada_format")],
   ["the free list", 104, undefined],
+  ["the table's root", 106, rootOf("levada")],
+  ["the queue's copy", 107, rootOf("levada_copy_*")],
 ] as const)("a queue is sent, and in order, though a page of %s is malformed", async ([, id, findPages]) => {
   const file = await damagedFile(id, findPages);
   const db = new DatabaseSync(file);
@@ -26,7 +28,7 @@ test.for([
 });
 
 test("a write that SQL cannot reach stays in the file for a recovery tool, until a logout", async () => {
-  const file = await damagedFile(105, rootOf("levada"));
+  const file = await damagedFile(105, rootOf("levada"), rootOf("levada_copy_*"));
   const db = new DatabaseSync(file);
   db.enableDefensive(false);
   const inFile = () => ["queued", "issue 7"].map((text) => readFileSync(file).includes(text));

@@ -22,6 +22,30 @@ export async function ifSound<T>(execute: Execute, sql: string, ...params: (stri
   }
 }
 
+/** Selects the queues and what numbers them. The `+` keeps ordinary reads from using the copy. */
+const PRECIOUS = "(+store = 'writes' OR typeof(key) = 'text')";
+
+async function nameOfCopy(execute: Execute): Promise<string | undefined> {
+  const sql = "SELECT name FROM sqlite_master WHERE tbl_name = 'levada' AND name GLOB 'levada_copy_*'";
+  return ((await execute(sql, [])) as readonly { name: string }[])[0]?.name;
+}
+
+/**
+ * Every read of the table passes through its root page. An index has the queues again in pages of its own, and SQLite keeps
+ * it up whichever release writes. Its name is new each time, since a table that is set aside keeps its own.
+ */
+export async function keepCopy(execute: Execute): Promise<void> {
+  if (await nameOfCopy(execute)) return;
+  await execute(`CREATE INDEX levada_copy_${Date.now()} ON levada (name, store, key, value) WHERE ${PRECIOUS}`, []);
+}
+
+async function readValue(execute: Execute, copy: string | undefined, { rowid, name, store, key }: Place) {
+  const read = async (how: string, ...params: (string | number)[]) =>
+    (await ifSound<{ value: string }>(execute, `SELECT value FROM levada ${how}`, ...params))?.[0]?.value;
+  const inCopy = `INDEXED BY ${copy} WHERE ${PRECIOUS} AND name = ? AND store = ? AND key = ?`;
+  return (await read("WHERE rowid = ?", rowid)) ?? (copy && read(inCopy, name, store, key));
+}
+
 async function tryVacuum(execute: Execute): Promise<boolean> {
   try {
     await execute("VACUUM", []);
@@ -36,15 +60,19 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
   const version = async () => JSON.stringify(await ifSound(execute, "PRAGMA data_version"));
   const before = await version();
   const list = (how: string) =>
-    ifSound<Place>(execute, `SELECT rowid, name, store, key FROM levada ${how} WHERE store <> 'log'`);
-  const places = (await list("NOT INDEXED")) ?? (await list("INDEXED BY sqlite_autoindex_levada_1"));
+    ifSound<Place>(execute, `SELECT rowid, name, store, key FROM levada ${how} WHERE ${PRECIOUS}`);
+  const copy = await nameOfCopy(execute);
+  const places =
+    (await list("NOT INDEXED")) ??
+    (await list("INDEXED BY sqlite_autoindex_levada_1")) ??
+    (copy && (await list(`INDEXED BY ${copy}`)));
   if (!places) return false;
   const records: (string | number)[][] = [];
   let unread = false;
-  for (const { rowid, name, store, key } of places) {
-    const [row] = (await ifSound<{ value: string }>(execute, "SELECT value FROM levada WHERE rowid = ?", rowid)) ?? [];
-    unread ||= !row;
-    records.push([name, store, key, row?.value ?? "null"]); // the client reports a write that is null
+  for (const place of places) {
+    const value = await readValue(execute, copy, place);
+    unread ||= value === undefined;
+    records.push([place.name, place.store, place.key, value ?? "null"]); // the client reports a write that is null
   }
   try {
     for (const sql of ["BEGIN IMMEDIATE", setAside("levada", unread), createTable]) await execute(sql, []);
@@ -60,6 +88,7 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
     throw new Error("the SQLite file is damaged, and its queue cannot be saved yet", { cause: error });
   }
   await dropDamaged(execute).catch(() => {}); // each start and each logout tries again
+  await keepCopy(execute).catch(() => {});
   return true;
 }
 
