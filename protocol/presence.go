@@ -26,6 +26,8 @@ type Enter struct {
 	Table string                     `json:"table"`
 	Key   map[string]json.RawMessage `json:"key"`
 	State json.RawMessage            `json:"state"`
+	// Others has the ids of the members that the seat still shows, as after a hand-over, with a space between them.
+	Others string `json:"others,omitempty"`
 }
 
 // Here keeps a seat. It brings a new state, or answers a RollCall, or both.

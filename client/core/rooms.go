@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/client/link"
@@ -88,12 +89,22 @@ func (r *rooms) send(welcome *protocol.Welcome) {
 			if s.enter.Seq++; s.entered {
 				r.driver.send(&protocol.Here{ID: s.enter.ID, Seq: s.enter.Seq, State: s.enter.State})
 			} else {
-				r.driver.send(new(s.enter))
+				r.driver.send(s.entry())
 			}
 			s.entered, s.unsent = true, false
 			s.quietUntil = r.driver.now.Add(max(stateGap, time.Duration(len(s.enter.State))*gapPerStateByte))
 		}
 	}
+}
+
+func (s *Seat) entry() *protocol.Enter {
+	var others []string
+	for _, m := range s.Presence.Others {
+		others = append(others, m.ID)
+	}
+	enter := s.enter
+	enter.Others = strings.Join(others, " ")
+	return &enter
 }
 
 // next returns when a seat next has something to send, or zero.

@@ -77,10 +77,10 @@ type tab struct {
 	sawLeave      bool
 }
 
-func (n *node) enter(user, room string, seq uint64) *tab {
+func (n *node) enter(user, room string, seq uint64, others ...string) *tab {
 	c := &tab{t: n.cluster.T, seat: user, members: map[string]protocol.Member{}}
 	c.Visitor = n.Visit(strings.Split(user, "/")[0], c, c)
-	c.Enter(&protocol.Enter{ID: user, Seq: seq, Table: room, State: []byte("{}")})
+	c.Enter(&protocol.Enter{ID: user, Seq: seq, Table: room, State: []byte("{}"), Others: strings.Join(others, " ")})
 
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type room struct {
 	seats     int                // inside, or waiting for space
 	listeners map[*Visitor]*listener
 	peers     peers
+	opened    time.Time
 
 	step       uint64
 	changed    map[string]struct{} // the ids of those who have come, changed or left since that step
@@ -43,7 +45,19 @@ type member struct {
 // listener is a socket that has seats inside the room.
 type listener struct {
 	seats   int
-	current bool // it has been sent every step since it was last sent the whole room
+	current bool   // it has been sent every step since it was last sent the whole room
+	awaited string // the ids of the members that it shows from another node, until it is sent the whole room
+}
+
+// isEarlyFor reports whether a client shows a member whose node may not yet have answered this one. The whole room would
+// tell it that this member has left.
+func (r *room) isEarlyFor(l *listener, now time.Time) bool {
+	for id := range strings.FieldsSeq(l.awaited) {
+		if r.members[id] == nil {
+			return now.Sub(r.opened) < linger
+		}
+	}
+	return false
 }
 
 func (rs *Rooms) open(name string) *room {
@@ -51,7 +65,7 @@ func (rs *Rooms) open(name string) *room {
 	if r == nil {
 		r = &room{
 			rooms: rs, name: name, members: map[string]*member{}, listeners: map[*Visitor]*listener{},
-			changed: map[string]struct{}{},
+			changed: map[string]struct{}{}, opened: time.Now(),
 		}
 		rs.byName[name] = r
 		r.peers.join(r)
@@ -151,11 +165,11 @@ func (r *room) tell(now time.Time) (cost time.Duration) {
 		switch {
 		case l.current && changes == nil:
 			continue
-		case v.lags():
+		case v.lags(), r.isEarlyFor(l, now):
 			l.current = false
 			continue
 		case !l.current:
-			text, l.current = whole(), true
+			text, l.current, l.awaited = whole(), true, ""
 		}
 		v.sendNews(text, now)
 		cost += price(text)

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/levada-sync/levada/protocol"
@@ -13,6 +14,7 @@ type seat struct {
 	visitor *Visitor
 	id      string
 	member  member
+	others  string // as in protocol.Enter, until the seat has its first answer
 	heard   time.Time
 	release chan func() // gets that of its gate, once
 
@@ -81,8 +83,9 @@ func (s *seat) tryToEnter(now time.Time) {
 	if r.listeners[v] == nil {
 		r.listeners[v] = new(listener)
 	}
-	r.listeners[v].seats++
-	s.inside, s.refusal = true, nil
+	l := r.listeners[v]
+	l.seats, l.awaited = l.seats+1, cmp.Or(s.others, l.awaited)
+	s.inside, s.refusal, s.others = true, nil, ""
 	s.repeatAnswer()
 }
 
@@ -125,7 +128,7 @@ func (s *seat) stepOut() {
 
 func (s *seat) keepOut(why *protocol.Error) {
 	if s.stepOut(); s.refusal == nil || *s.refusal != *why {
-		s.refusal, s.refused = why, time.Now()
+		s.refusal, s.refused, s.others = why, time.Now(), ""
 		s.repeatAnswer()
 	}
 }

@@ -13,6 +13,9 @@ import (
 // window is how many bytes of news may be on their way to a client, and so ahead of a patch on a slow network.
 const window = 16 << 10
 
+// maxOthersBytes is enough for the ids of a full room.
+const maxOthersBytes = protocol.MaxMembers * 20
+
 // Socket is the way to a client. Neither method blocks.
 type Socket interface {
 	// Busy reports that earlier frames have not left yet.
@@ -87,6 +90,9 @@ func (v *Visitor) addSeat(m *protocol.Enter) *seat {
 		return nil
 	}
 	s := &seat{visitor: v, id: m.ID, heard: time.Now(), release: make(chan func(), 1)}
+	if len(m.Others) <= maxOthersBytes {
+		s.others = m.Others
+	}
 	// With the user in it, nobody can take the place of another user's member.
 	s.member = member{Member: protocol.Member{ID: digest(v.user + digest(m.ID)), User: v.user, State: m.State}, Seq: m.Seq, seat: s}
 	if len(v.seats) == 0 {

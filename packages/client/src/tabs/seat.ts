@@ -54,7 +54,7 @@ const oldNode = { code: "unavailable", message: "this node is of a release witho
 /** The seat enters at the first `set`. */
 export function takeSeat<State>(group: Group, row: { table: string; key: object }): Room<State> {
   const shown = newRoster<State>((reason) => group.config.report(`a room of ${row.table} was refused`, reason));
-  const out = newSender(group, row);
+  const out = newSender(group, () => ({ ...row, others: shown.current.others.map(({ id }) => id).join(" ") }));
   let silence: ReturnType<typeof setTimeout> | undefined;
   let left = false;
 
@@ -126,8 +126,8 @@ export function takeSeat<State>(group: Group, row: { table: string; key: object 
   };
 }
 
-/** What a seat tells the node. */
-function newSender({ lead }: Group, row: object) {
+/** What a seat tells the node. `entry` gives the fields that only an `enter` has. */
+function newSender({ lead }: Group, entry: () => object) {
   const id = Math.random().toString(36).slice(2);
   let seq = 0;
   /** The node is thought to have the seat. */
@@ -138,7 +138,7 @@ function newSender({ lead }: Group, row: object) {
   function flush(): void {
     if (pause || !unsent || !sender.state) return;
     const state: unknown = JSON.parse(sender.state);
-    lead.forSeat({ type: known ? "here" : "enter", id, seq: ++seq, ...(!known && row), state });
+    lead.forSeat({ type: known ? "here" : "enter", id, seq: ++seq, ...(!known && entry()), state });
     known = true;
     unsent = false;
     const gapMs = Math.max(STATE_GAP_MS, sender.state.length / STATE_BYTES_PER_MS);
