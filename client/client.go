@@ -73,7 +73,7 @@ type Observer struct {
 	Sent     func(frame []byte)
 	Received func(frame []byte, binary bool)
 
-	// Applied sees each patch. Those that have come while the client was at work are stored and shown together.
+	// Applied sees each patch. Those that come while the client is at work, or drains a long queue, are stored and shown together.
 	Applied func(patch *protocol.Patch, to protocol.Position)
 	// Stepwise is for tests that check a snapshot after each patch. Each is then stored by itself, which is slow for a large replica.
 	Stepwise bool
@@ -163,7 +163,7 @@ func load(options Options) (*core.Core, error) {
 	config := core.Config{
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryRefused: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
-		User: options.User,
+		User: options.User, Stepwise: options.Observer.Stepwise,
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

@@ -28,6 +28,8 @@ type Config struct {
 	EarlyHello bool
 	// Stored says that the caller keeps what Save returns, so that it may come back from a backup.
 	Stored bool
+	// Stepwise has every patch in the next Effects. Otherwise some are gathered while a long queue of writes drains.
+	Stepwise bool
 	// User, if set, is the "sub" that every token must have.
 	User string
 }
@@ -88,6 +90,8 @@ type Core struct {
 	queries queries
 	writes  writes
 	rooms   rooms
+
+	gathering gathering
 }
 
 type schema struct {
@@ -114,18 +118,30 @@ func New(config Config, now time.Time) *Core {
 // Take returns the effects of all inputs since the last call.
 func (c *Core) Take() Effects {
 	c.runTimers()
-	c.writes.showAll()
+	gathers := c.gathers()
+	if !gathers {
+		c.writes.showAll()
+	}
 	if c.welcome != nil {
 		c.token.send()
 	}
 	if c.driver.live() {
 		c.queries.send()
-		c.writes.send()
+		c.writes.send(gathers)
 	}
 	c.rooms.send(c.welcome)
-	c.queries.refreshAnswers()
+	var held Effects
+	if out := &c.driver.out; gathers {
+		held.Applied, held.Settled, out.Applied, out.Settled = out.Applied, out.Settled, nil, nil
+	} else {
+		if !c.config.Stepwise {
+			c.writes.markAhead()
+		}
+		c.queries.refreshAnswers()
+		c.gathering.shown, out.Save = c.Status(), out.Save || len(out.Applied) > 0
+	}
 	out := c.driver.out
-	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, Effects{}
+	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, held
 	return out
 }
 
@@ -134,7 +150,8 @@ func (c *Core) Tick(now time.Time) { c.driver.now = now }
 
 // Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
 func (c *Core) Deadline() time.Time {
-	return link.Earliest(c.token.refreshAt, c.queries.nextRetry(), c.rooms.next(c.welcome), c.driver.link.Deadline(c.mayDial()))
+	return link.Earliest(c.token.refreshAt, c.queries.nextRetry(), c.rooms.next(c.welcome), c.gathering.until,
+		c.driver.link.Deadline(c.mayDial()))
 }
 
 func (c *Core) runTimers() {
@@ -164,6 +181,9 @@ type Status struct {
 
 // Status returns how the client stands.
 func (c *Core) Status() Status {
+	if !c.gathering.until.IsZero() {
+		return c.gathering.shown
+	}
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,

@@ -144,6 +144,14 @@ func (ws *writes) resolve(w *pendingWrite) {
 	})
 }
 
+// resolveAt resolves a pending write. If the saved state has it as sent, only the ledger can tell that it was doomed.
+func (ws *writes) resolveAt(place int) {
+	if w := &ws.pending[place]; !w.Doomed {
+		ws.resolve(w)
+		w.Recalled = w.Doomed && place < max(ws.sentEver, ws.marked)
+	}
+}
+
 // waits reports whether the pending write at a place uses a temporary id of an earlier one.
 func (ws *writes) waits(place int) (waits bool) {
 	ws.pending[place].rewrite(func(id []byte) []byte {
@@ -193,7 +201,7 @@ func (c *Core) Refuse(ops []protocol.Op) {
 			c.driver.out.Save = true
 		}
 	}
-	ws.forgetOldIDs()
+	ws.passOnIDs()
 }
 
 // retry forgets that the temporary ids of a new write stood for no row, if an earlier try was refused or rejected.
@@ -223,13 +231,10 @@ func (ws *writes) remember(id madeID) {
 
 // passOnIDs resolves the pending writes, which then no longer need the oldest ids to be remembered.
 func (ws *writes) passOnIDs() {
-	for i := range ws.pending {
-		ws.resolve(&ws.pending[i])
+	for i := 0; ws.unresolved && i < len(ws.pending); i++ {
+		ws.resolveAt(i)
 	}
-	ws.forgetOldIDs()
-}
-
-func (ws *writes) forgetOldIDs() {
+	ws.unresolved = false
 	for len(ws.madeIDs) > maxRememberedIDs {
 		delete(ws.realIDs, ws.madeIDs[0].Temporary)
 		ws.forgotten = ws.forgotten.with(ws.madeIDs[0].Temporary)

@@ -12,7 +12,7 @@ import (
 // ErrBadPatch is wrapped by the reason for a Hangup when a patch could not be applied. The client then resyncs.
 var ErrBadPatch = errors.New("bad patch")
 
-// Receive takes a frame. A binary one must stay unchanged while the Effects that follow are in use.
+// Receive takes a frame. A binary one must stay unchanged until the Effects that have its patch are no longer in use.
 func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) {
 	c.driver.now = now
 	defer c.followLink()
@@ -133,6 +133,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	if p.First || p.Claims || c.held.replica != rows {
 		c.queries.recompile()
 		c.writes.seen.see(c.held.replica)
+		c.driver.out.Save = true // so it is not gathered
 	}
 	c.queries.receiveStates(p)
 	if p.Ledger != nil && c.writes.settle(c.client, p.Ledger) {
@@ -140,7 +141,7 @@ func (c *Core) receivePatch(frame []byte) error {
 		c.driver.link.Reconnect(c.driver.now, errCopied)
 	}
 	c.writes.unshown = true
-	c.driver.out.Save, c.driver.out.Applied = true, append(c.driver.out.Applied, Applied{p, c.position})
+	c.driver.out.Applied = append(c.driver.out.Applied, Applied{p, c.position})
 	return nil
 }
 

@@ -78,7 +78,7 @@ func (c *Core) Save() []byte { return c.SaveUntold(nil) }
 func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	s := saved{
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
-		Claims: c.held.claims, Settled: c.writes.settled, Sent: c.writes.sentEver, LastRef: c.writes.lastRef,
+		Claims: c.held.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
 		Lost: c.writes.lost, Line: c.writes.line, Labelled: true,
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -57,6 +56,10 @@ type writes struct {
 	restored int  // so many of pending came from storage, which may be a backup from before they were sent
 	unshown  bool // a patch has taken their guesses off the replica
 	sentHere int  // so many were sent on the present socket
+
+	marked       int    // so many are saved as sent, though they may not be; see gather.go
+	acknowledged uint64 // settled, as it was last saved
+	unresolved   bool   // some may use temporary ids that have since been settled
 
 	lastID  int64             // the last temporary id that a guess was given
 	madeIDs []madeID          // of settled writes, oldest first
@@ -200,6 +203,7 @@ func (ws *writes) showAll() {
 }
 
 func (ws *writes) replay() {
+	ws.passOnIDs()
 	ws.unshown = false
 	if ws.held.replica != nil {
 		ws.held.replica.Rewind()
@@ -209,11 +213,24 @@ func (ws *writes) replay() {
 	}
 }
 
-func (ws *writes) send() {
-	for ; ws.sentHere < min(len(ws.pending), protocol.MaxPendingWrites) && !ws.waits(ws.sentHere); ws.sentHere++ {
-		if w := &ws.pending[ws.sentHere]; w.Guessed == nil && ws.mutators[w.Mutator] != nil && w.Temporary == nil {
-			w.Guessed = noRows // the backend will not hear of rows that a later run shows
+// fixGuessed comes before a write may be sent. The backend will not hear of rows that a later run shows.
+func (ws *writes) fixGuessed(w *pendingWrite) {
+	if w.Guessed == nil && ws.mutators[w.Mutator] != nil && w.Temporary == nil {
+		w.Guessed = noRows
+	}
+}
+
+// send is told whether the client goes on without saving its state.
+func (ws *writes) send(unsaved bool) {
+	window := ws.marked
+	if !unsaved {
+		window, ws.acknowledged = min(len(ws.pending), protocol.MaxPendingWrites), ws.settled
+	}
+	for ; ws.sentHere < window && !ws.waits(ws.sentHere); ws.sentHere++ {
+		if ws.unresolved {
+			ws.resolveAt(ws.sentHere)
 		}
+		ws.fixGuessed(&ws.pending[ws.sentHere])
 		w := ws.pending[ws.sentHere]
 		if w.Recalled { // an operation on no table is rejected, so the ledger tells it from the write itself
 			w = pendingWrite{Ops: []protocol.Op{{}}, Origin: w.Origin}
@@ -221,13 +238,13 @@ func (ws *writes) send() {
 			w = pendingWrite{Barrier: true, Origin: w.Origin}
 		}
 		ws.driver.send(&protocol.Write{
-			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.settled, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
+			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.acknowledged, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
 			Basis: w.Basis, Original: ws.originalToSend(w), Doubt: w.Doubt,
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
 		})
 	}
 	if ws.sentHere > ws.sentEver {
-		ws.sentEver, ws.driver.out.Save = ws.sentHere, true
+		ws.sentEver, ws.driver.out.Save = ws.sentHere, !unsaved
 	}
 }
 
@@ -250,8 +267,11 @@ func (ws *writes) originalToSend(w pendingWrite) *protocol.Original {
 
 // finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.
 func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown error) {
-	remembered := len(ws.madeIDs)
-	for _, w := range ws.pending[:n] {
+	for i := range n {
+		if ws.unresolved {
+			ws.resolveAt(i)
+		}
+		w := ws.pending[i]
 		ws.settled++
 		outcome := Outcome{Ref: w.Ref, Client: client, ID: ws.settled, Err: unknown}
 		var result protocol.Result
@@ -272,13 +292,12 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 			outcome.Err = ErrSkipped
 		}
 		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
+		ws.unresolved = ws.unresolved || len(w.Temporary) > 0
 		ws.driver.out.Settled = append(ws.driver.out.Settled, outcome)
 	}
-	ws.pending = slices.Delete(ws.pending, 0, n)
+	clear(ws.pending[:n])
+	ws.pending, ws.marked = ws.pending[n:], max(ws.marked-n, 0)
 	ws.sentEver, ws.sentHere, ws.restored = max(ws.sentEver-n, 0), max(ws.sentHere-n, 0), max(ws.restored-n, 0)
-	if len(ws.madeIDs) > remembered {
-		ws.passOnIDs()
-	}
 }
 
 // rejectOwnerless rejects the writes that were made before the app first said who its user is, when there is none.
@@ -307,6 +326,7 @@ func (c *Core) newGroup(reason *protocol.Error) {
 		}
 		c.writes.finish(c.client, ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
 	}
+	ws.passOnIDs()
 	ws.noteLostRows(reason.LostFrom)
 	ws.keepRealIDs(func(former string, write uint64) bool {
 		// Without LostFrom the ledger vouches for nothing. With it, the next welcome speaks for the former ids.
@@ -325,11 +345,13 @@ func (ws *writes) doubt(d protocol.Doubt) {
 // renumber gives up the client's id, and leaves all the pending writes to the next.
 func (c *Core) renumber() {
 	ws := &c.writes
+	ws.passOnIDs()
 	ws.giveUp(c.client)
 	for i := range ws.pending {
 		ws.pending[i].Recalled = false
 		c.writes.doomIfRowLost(&ws.pending[i])
 	}
 	c.writes.replay()
-	c.client, ws.settled, ws.sentEver, c.held.tracker.recorded, c.driver.out.Save = "", 0, 0, false, true
+	ws.settled, ws.sentEver, ws.marked = 0, 0, 0
+	c.client, c.held.tracker.recorded, c.driver.out.Save = "", false, true
 }

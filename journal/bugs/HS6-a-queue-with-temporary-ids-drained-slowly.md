@@ -18,5 +18,20 @@ So each patch was stored by itself, and all pending writes were replayed after e
 
 **Cost.** While such a queue is long, outcomes and rows are shown up to half a second late, as for any other long queue. Each id still costs a round trip.
 
-**What is left.** The Go client replays its whole queue after each patch, and with storage it saves its whole state. With 3,000 pending writes those took 17 ms and 13 ms, so such a queue still takes quadratic time there.
-It marks a write as sent in that state before it sends it, so it cannot gather patches as the TypeScript client does. `TestAQueueThatWaitsForIDsIsNotReplayedOnceForEach` shows it, and is expected to fail.
+## The Go client
+
+**Cause.** After each patch it replayed its whole queue, put the new id into all of it, and saved its whole state.
+
+**Fix** (client/core/gather.go). With over 64 writes pending, it saves the next 256 as sent ahead of time. It then sends each as its id comes, and saves and shows the patches together. It acknowledges only saved outcomes, so the ledger still has the others after a crash.
+A marked write whose row was rejected is sent as an operation that fails, since a barrier would look like the saved write after a crash.
+
+| rows, each with one edit; storage in memory, on two cores | before | after |
+|---|--:|--:|
+| 500 | 7.1 s, 1,154 saves | 3.4 s, 86 saves |
+| 1,500 | 47.7 s, 3,372 saves | 11.4 s, 132 saves |
+
+"Before" is the same build with `Observer.Stepwise`, which gathers nothing. With the client closed and restored every 90 ms, every outcome and row was right.
+
+**Tests.** client/core/gather_test.go.
+
+**Cost.** As in TypeScript, outcomes and rows are up to half a second late while such a queue drains. If the program ends meanwhile and its ledger then expires, up to 256 writes end as unknown, though some were never sent.

@@ -1,0 +1,61 @@
+package core
+
+import (
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// A queue whose writes wait for each other's ids gets a patch for each id, and to show or save a patch costs as much as the
+// queue is long. So a long one marks writes as sent ahead of time, and then sends them while it gathers patches.
+//
+// Invariant: while patches are gathered, the client sends no write beyond the saved mark, and acknowledges no outcome beyond
+// the saved ones. So after a crash the ledger still has all that was gathered.
+
+const (
+	longQueue = 64
+	// The wait grows with the queue, so that showing takes a fixed share of the time.
+	gatherPerWrite, longestGather = time.Millisecond, 500 * time.Millisecond
+)
+
+// gathering holds back the effects of patches.
+type gathering struct {
+	until time.Time // zero unless some are held back
+	shown Status    // as of the last effects that were not
+}
+
+// gathers decides whether the patches so far can wait for more.
+func (c *Core) gathers() bool {
+	ws, g, out := &c.writes, &c.gathering, &c.driver.out
+	if ws.marked <= ws.sentHere || len(out.Settled) == 0 || out.Save || !c.driver.live() || c.driver.due(g.until) || c.queries.anyChanged() {
+		g.until = time.Time{}
+		return false
+	}
+	if g.until.IsZero() {
+		g.until = c.driver.now.Add(min(time.Duration(len(ws.pending))*gatherPerWrite, longestGather))
+	}
+	return true
+}
+
+func (qs *queries) anyChanged() bool {
+	for _, q := range qs.open {
+		if q.changed {
+			return true
+		}
+	}
+	return false
+}
+
+// markAhead moves the mark. Without a node it takes it back, since a marked write ends as unknown if the ledger expires.
+func (ws *writes) markAhead() {
+	marked := 0
+	if window := min(len(ws.pending), protocol.MaxPendingWrites); ws.driver.live() && window > max(ws.sentHere, longQueue) {
+		marked = window
+	}
+	for i := ws.marked; i < marked; i++ {
+		ws.fixGuessed(&ws.pending[i])
+	}
+	if marked != ws.marked {
+		ws.marked, ws.driver.out.Save = marked, true
+	}
+}
