@@ -12,4 +12,9 @@
 
 **Cost.** A new row that the app spelled out in full is equal to a copy. So it too waits a round trip behind a pending row that shows the same default, and is rejected if that default has changed or is now computed.
 
-**What is left.** Values that the app copies into a row that Postgres already has, or into a mutator's argument without a key, count as its own choice.
+**A mutator's argument without a key** was passed over. Every object in the arguments now counts as a possible new row. The test is "a mutator's argument without a key brings back no former default".
+
+**What is left.** A value that the app copies into a row that Postgres already has, or without the rest of its row, counts as its own choice. packages/client/test/ff5.known.ts shows it.
+
+A string or a number does not say where it was read. So `{...pending, id: old.id}` can equal `{...old, audience: "public"}`, field for field, and the second is an edit that the user chose.
+To reject the first we would have to reject the second, which an existing test forbids. A symbol on each pending row would follow a spread, but neither a clone nor a single field, and symbols have broken serializers before ([Q70](Q70-a-snapshot-could-not-be-serialized.md)).

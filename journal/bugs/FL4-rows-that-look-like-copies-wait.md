@@ -6,6 +6,9 @@
 
 **Cause.** [FF5's fix](FF5-a-copy-saved-a-former-default.md) cannot tell such a row from a copy.
 
-**Decision.** We keep that fix at this cost, which the manual now states. The queue still drains in time proportional to its length, as one with temporary ids does, and the fix keeps a row that should be private from being saved as public.
+**Fix** (packages/client/src/sync/outbox.ts). A write's outcome comes with the defaults of a time after it was sent. That vouches for every write that had been made by then: if its defaults still hold, it goes at once.
+A write that repeats another default still waits for its row, and a new socket asks anew. The tester's case now takes 1.2 s.
 
-**What could lower it.** Only the first such write needs to wait, since the device then knows the present defaults. That was not built.
+**Test.** "of many rows that look like copies only the first waits" in packages/client/test/changed-defaults.test.ts. It counted 51 round trips before, and 2 now.
+
+**Cost.** If a default changes in the middle of a connected device's queue, the writes on their way are not rejected. They save the value that was the default when the user made them, as they would have on a faster network.

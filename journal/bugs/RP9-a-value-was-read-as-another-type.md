@@ -29,3 +29,12 @@ Writes that the last release queued get the types of the device's stored schema 
 **What is left.** A program that first connects after the migration, for a string that spells a JSON scalar, and for times. Its bytes are the same as those of an updated program.
 
 **FH7.** An independent tester of this fix showed that a connected program's dates are misread too, once it has seen the new type. Keeping the former label would bring back FD2, so that case stays open under RP9.
+
+## Why what is left has no fix
+
+Take two Go programs that start after `note` has changed from `text` to `jsonb`. One was written before the migration, and gives `"42"` for the number. The other was written after it, and gives `"42"` for the string, as the manual says.
+They can be the same source, with the same storage and the same messages from the node. So whatever Levada does with one it does with the other: it stores a wrong value for one, or rejects the valid write of the second.
+
+So it is with a `time.Time` at midnight in UTC, which is both a date and an instant. Under FH7 the second program is one that has run the migration itself.
+
+Only the program can say which it means. To make every program declare its types would break those that follow the manual today.

@@ -227,9 +227,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       const hints = hintsFor(schema, replica, args);
       const rows = Object.keys(schema).flatMap((table) =>
         replica.table(table).defaulted.size > 0
-          ? objectsIn(args)
-              .filter((object) => Object.hasOwn(object, schema[table]!.key[0]!))
-              .map((object) => [table, decodeArgs(object) as object, true] as const)
+          ? objectsIn(args).map((object) => [table, decodeArgs(object) as object, true] as const)
           : [],
       );
       const body = {

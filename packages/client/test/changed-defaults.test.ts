@@ -1,5 +1,6 @@
 /** An old tab's generated schema knows nothing of later migrations, so a pending row follows what the node says of its table. */
 import { expect, test } from "vitest";
+import { WebSocket } from "ws";
 import { queries } from "../src/index.ts";
 import { startWorld } from "./world.ts";
 
@@ -160,4 +161,58 @@ test.for(["private", "public"])("a copy of a pending row has no former default: 
   expect(await codes(copies)).toEqual(copies.map(() => (now === "public" ? "saved" : "default_changed")));
   expect(await codes(chosen)).toEqual(["saved", "saved"]);
   expect(await rig.saved("SELECT DISTINCT audience FROM post WHERE title = 'new'")).toEqual([now]);
+});
+
+test("a mutator's argument without a key brings back no former default", async () => {
+  const sql = "CREATE TABLE post (id serial PRIMARY KEY, title text, audience text NOT NULL DEFAULT 'public')";
+  const { rig, q, connect } = await startWorld(sql, ["post"]);
+  const client = connect({ mutators: { add: (tx: any, { post }: any) => tx.insert("post", post) } });
+  await client.fetch(q.post);
+  client.setOffline(true);
+  await client.insert("post", { title: "new" }).queued;
+  const { id: _, ...post } = client.watch(q.post.one()).current.data;
+  const writes = [{ post }, { post: { audience: "public" }, n: 1n, bytes: new Uint8Array(1) }].map(client.mutate.add);
+  await rig.sql("ALTER TABLE post ALTER audience SET DEFAULT 'private'");
+  client.setOffline(false);
+  const codes = await Promise.all(writes.map(async ({ outcome }: any) => (await outcome).code));
+  expect(codes).toEqual(["default_changed", "bad_write"]); // the second has reached the node, which has no backend
+});
+
+test("of many rows that look like copies only the first waits, and a later copy waits again", async () => {
+  const sql = "CREATE TABLE todo (id int PRIMARY KEY, done bool NOT NULL DEFAULT false)";
+  const { rig, q, connect } = await startWorld(sql, ["todo"]);
+  let frames = 0;
+  /** How many frames had come when each write was sent. */
+  const rounds = new Set<number>();
+  class Counting extends WebSocket {
+    constructor(...args: ConstructorParameters<typeof WebSocket>) {
+      super(...args);
+      this.addEventListener("message", () => frames++);
+    }
+    override send(text: string) {
+      if (text.startsWith('{"type":"write"')) rounds.add(frames);
+      super.send(text);
+    }
+  }
+  const client = connect({ WebSocket: Counting });
+  await client.preload(q.todo).complete;
+  await client.insert("todo", { id: -1 }).outcome;
+  await client.fetch(q.todo);
+  client.setOffline(true);
+  rounds.clear();
+  const writes = [];
+  for (let id = 0; id < 100; id++) {
+    writes.push(client.insert("todo", id % 2 ? { id, done: false } : { id }));
+    await writes[id].queued;
+  }
+  client.setOffline(false);
+  for (const { outcome } of writes) expect(await outcome).toEqual({ status: "saved" });
+  expect(rounds.size).toBe(2);
+
+  client.setOffline(true);
+  await client.insert("todo", { id: 100 }).queued;
+  const copy = client.insert("todo", { id: 101, done: false });
+  await rig.sql("ALTER TABLE todo ALTER done SET DEFAULT true");
+  client.setOffline(false);
+  expect((await copy.outcome).code).toBe("default_changed");
 });
