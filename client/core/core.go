@@ -118,7 +118,7 @@ func New(config Config, now time.Time) *Core {
 // Take returns the effects of all inputs since the last call.
 func (c *Core) Take() Effects {
 	c.runTimers()
-	gathers := c.gathers()
+	gathers := c.gathering.goesOn(&c.writes, &c.queries)
 	if !gathers {
 		c.writes.showAll()
 	}

@@ -24,15 +24,15 @@ type gathering struct {
 	shown Status    // as of the last effects that were not
 }
 
-// gathers decides whether the patches so far can wait for more.
-func (c *Core) gathers() bool {
-	ws, g, out := &c.writes, &c.gathering, &c.driver.out
-	if ws.marked <= ws.sentHere || len(out.Settled) == 0 || out.Save || !c.driver.live() || c.driver.due(g.until) || c.queries.anyChanged() {
+// goesOn decides whether the patches so far can wait for more.
+func (g *gathering) goesOn(ws *writes, qs *queries) bool {
+	d, out := ws.driver, &ws.driver.out
+	if ws.marked <= ws.sentHere || len(out.Settled) == 0 || out.Save || !d.live() || d.due(g.until) || qs.anyChanged() {
 		g.until = time.Time{}
 		return false
 	}
 	if g.until.IsZero() {
-		g.until = c.driver.now.Add(min(time.Duration(len(ws.pending))*gatherPerWrite, longestGather))
+		g.until = d.now.Add(min(time.Duration(len(ws.pending))*gatherPerWrite, longestGather))
 	}
 	return true
 }
