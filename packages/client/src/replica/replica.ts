@@ -80,8 +80,8 @@ export class Replica {
     }
   }
 
-  has(name: string): boolean {
-    return this.#byNameOrId.has(name);
+  find(name: string): Table | undefined {
+    return this.#byNameOrId.get(name);
   }
 
   table(nameOrId: string | number): Table {

@@ -169,8 +169,7 @@ async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) =>
   const committed = new Promise<boolean>((resolve) => {
     tx.oncomplete = () => resolve(true);
     tx.onabort = () => resolve(false);
-  });
-  void committed.then(() => {
+  }).finally(() => {
     clearInterval(timer);
     channel?.close();
   });

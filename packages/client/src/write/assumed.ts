@@ -56,7 +56,7 @@ export function assumedBy(
 ): Assumed | undefined {
   const makers = new Set<string>();
   const rows = saved.flatMap(([name, object, mayInsert]) => {
-    const table = replica.has(name) ? replica.table(name) : undefined;
+    const table = replica.find(name);
     if (!table?.defaulted.size) return [];
     const id = attempt(() => table.idIn(object));
     const shown = table.defaulted.get(id!);
@@ -92,8 +92,8 @@ export function assumedBy(
 
 /** Whether an assumed value is neither its column's default nor, for all that the device knows, the row's own. */
 export function isOutdated(replica: Replica, { update, row }: Op): boolean {
-  if (!replica.has(update!)) return false;
-  const table = replica.table(update!);
+  const table = replica.find(update!);
+  if (!table) return false;
   const confirmed = attempt(() => replica.confirmedIn(table)(table.idIn(row)));
   return table.layout.columns.some(({ name, type, default: now }, at) => {
     if (!now || own(row, name) === undefined || table.layout.key.includes(at)) return false;

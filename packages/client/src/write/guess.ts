@@ -1,5 +1,6 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "../api.ts";
+import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
 import { markOf, type Assumed } from "./assumed.ts";
 import type { Hints } from "./hints.ts";
@@ -21,7 +22,7 @@ import type { Defaulted } from "../replica/table.ts";
 import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
-import { holdsJson, originOf, type Stored } from "../replica/stored.ts";
+import { holdsJson, originOf } from "../replica/stored.ts";
 import { View } from "../view/view.ts";
 
 export interface WriteBody {
@@ -84,27 +85,6 @@ export interface Scene {
   readonly keepGuessed?: (rows: GuessedRow[]) => void;
 }
 
-/** The type of a column that is newer than the app's schema. Its rows have it all the same, and `{...row}` writes it. */
-function addedType(replica: Replica, name: string, column: string): ColumnType | undefined {
-  try {
-    const table = replica.table(name);
-    return table.types[table.column(column)];
-  } catch {
-    return undefined;
-  }
-}
-
-/** A column of JSON as the device last had it, in the row that has the same key as the given one. */
-function storedBefore(replica: Replica, name: string, row: object, column: string): Stored | undefined {
-  try {
-    const table = replica.table(name);
-    const at = table.column(column);
-    return storedIn(table.types[at]!, table.lastKnown(table.idIn(row), at));
-  } catch {
-    return undefined; // the row has no key yet, or does not fit the replica; a node will say if that is wrong
-  }
-}
-
 /** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
 export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
   const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
@@ -128,19 +108,22 @@ export function rowWriter<Returns>(
     run(() => {
       const columns = own(schema, table)?.columns;
       const given = writtenFields(own(schema, table), name, row);
-      const held = replica.has(table) ? replica.table(table) : undefined;
+      const held = replica.find(table);
       let keep: string[] | undefined;
       const labels: [string, string][] = [];
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
+          const at = attempt(() => held!.column(column))!;
+          // A column may be newer than the app's schema. Its rows have it all the same, and `{...row}` writes it.
+          const heldType = held?.types[at];
           const type =
-            markedType(row, column, value) ??
-            held?.readAs(row, column, value) ??
-            own(columns, column) ??
-            addedType(replica, table, column);
+            markedType(row, column, value) ?? held?.readAs(row, column, value) ?? own(columns, column) ?? heldType;
           if (type) labels.push([column, labelOf(type)]);
           const json = holdsJson(type);
-          const before = originOf(row, column) ?? (json ? storedBefore(replica, table, row, column) : undefined);
+          // The row may have no key yet, or not fit the replica. A node will say if that is wrong.
+          const before =
+            originOf(row, column) ??
+            (json ? attempt(() => storedIn(heldType!, held!.lastKnown(held!.idIn(row), at))) : undefined);
           if (json && !before && name !== "insert") (keep ??= []).push(column);
           return [column, writtenLiteral(type, value, before)];
         }),
@@ -167,8 +150,8 @@ const inserted = new WeakMap<Op, [...Parameters<Replica["guess"]>, Defaulted]>()
  */
 function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = op.types): void {
   const name = tableOf(op);
-  if (!replica.has(name)) return; // a tab with a later version of the app may have made the write
-  const table = replica.table(name);
+  const table = replica.find(name);
+  if (!table) return; // a tab with a later version of the app may have made the write
   const shown = inserted.get(op);
   if (shown?.[0] === table && !table.forGuess(shown[1])) {
     table.noteDefaults(shown[1], shown[2]!, shown[3]);
