@@ -114,8 +114,8 @@ func (g *guard) beat(ctx context.Context) error {
 	})
 }
 
-// watch follows the standbys, and the epoch's footing. It lends its connection to also.
-func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error) error {
+// watch follows the standbys, and the epoch's footing. It lends its connection to also and to spills.
+func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error, spills *spillWatch) error {
 	recorded := g.epoch.awaited
 	return repeat(ctx, watchInterval, func() error {
 		g.watching.Lock()
@@ -124,7 +124,7 @@ func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn)
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(g.followStandbys(ctx), g.mark(ctx), also(ctx, g.watcher)); err != nil {
+		if err := cmp.Or(g.followStandbys(ctx), g.mark(ctx), also(ctx, g.watcher), spills.look(ctx, g.watcher)); err != nil {
 			return err
 		}
 		if awaited := g.standbys.Load().Awaited(); awaited != recorded && !g.second {

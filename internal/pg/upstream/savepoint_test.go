@@ -1,10 +1,12 @@
 package upstream
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 const jobTables = `create table part (id int primary key) partition by range (id);
@@ -44,6 +46,42 @@ func TestASavepointForEachRowIsDecodedInPostgresOwnMemory(t *testing.T) {
 	f.awaitSQL("total_bytes > 1e6 from pg_stat_replication_slots where slot_name = " + slotNameSQL)
 	if n := ask[int](f, "select spill_count + stream_count from pg_stat_replication_slots where slot_name = "+slotNameSQL); n > 0 {
 		t.Errorf("Postgres made room %d times", n)
+	}
+}
+
+func TestAJobWhoseSavepointsOutgrowTheDecodingMemoryGetsMoreForAWhile(t *testing.T) {
+	t.Parallel()
+	for _, major := range []string{"default", "17"} {
+		t.Run(major, func(t *testing.T) {
+			t.Parallel()
+			options := localpg.Options{Settings: map[string]string{"logical_decoding_work_mem": "8MB"}}
+			if major != "default" {
+				options.Bin = postgresBin(t, major)
+			}
+			server := pgtest.Server(t, options)
+			pgtest.Exec(t, server.URL("postgres"), "create database app")
+			f := followAs(t, server.URL("app"), false, jobTables, tables("part"))
+			raised := func() bool {
+				f.catchUp()
+				f.tail.Confirm(f.version)
+				return f.tail.spills.had != nil
+			}
+			const rows = `do $$ begin for i in 1..%d loop
+				begin insert into scrap values (i); exception when unique_violation then end; end loop; end $$`
+			f.catchUp()
+			job := f.open(fmt.Sprintf(rows, 70000))
+			f.await("the stream has more memory", func() bool { f.goOn(job, fmt.Sprintf(rows, 1000)); return raised() })
+			f.goOn(job, "insert into part values (1); commit")
+			f.await("the stream has given it back", func() bool {
+				pgtest.Exec(t, server.URL("app"), "checkpoint") // at which the slot can move on
+				return !raised()
+			})
+			f.exec("insert into scrap select generate_series(1, 200000)") // which is rightly spilled
+			f.verify()
+			if f.db.past.workMem.Load() != nil {
+				t.Error("a job without savepoints got more memory")
+			}
+		})
 	}
 }
 

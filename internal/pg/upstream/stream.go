@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg/stream"
@@ -35,6 +36,10 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 		options.Pause = secondPause
 	}
 	session := settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": holderTimeout}
+	t.spills = spillWatch{raised: &t.db.past.workMem, had: t.db.past.workMem.Load()}
+	if t.spills.had != nil {
+		session["logical_decoding_work_mem"] = strconv.FormatUint(t.spills.had.kilobytes, 10)
+	}
 	config := t.db.connector.configureReplication("tailer", session)
 	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return watchIO(r, w) })
 	if err != nil {
@@ -50,5 +55,6 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 		hangUp(s.Postgres)
 		return nil, explainSlot(err)
 	}
+	t.spills.pid = s.PID
 	return s, nil
 }

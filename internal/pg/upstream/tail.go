@@ -49,6 +49,7 @@ type Tail struct {
 	options TailOptions
 	second  bool
 	stream  *stream.Conn
+	spills  spillWatch
 	guard   *guard
 	poller  *ddlPoller // nil if no migration can avoid the event triggers
 	ending  uint64     // where the latest commit that has begun to arrive starts; only receive uses it
@@ -204,7 +205,7 @@ func (t *Tail) run() {
 	if t.second { // which is the likeliest to get the slot after a restore
 		also = func(ctx context.Context, _ *pgx.Conn) error { t.db.keepBackendsAside(ctx); return nil }
 	}
-	group.Go(func() { t.fail(t.guard.watch(t.running, also)) })
+	group.Go(func() { t.fail(t.guard.watch(t.running, also, &t.spills)) })
 	group.Go(func() { t.fail(t.guard.watchAddress(t.running)) })
 	group.Go(func() {
 		t.fail(t.report())

@@ -161,6 +161,7 @@ type pastTails struct {
 	backends    atomic.Pointer[backends] // see keepBackends
 	lookedAside rate.Sometimes
 	publication atomic.Uint32 // the OID of the last Tail's
+	workMem     atomic.Pointer[raisedWorkMem]
 	// metText is set once a binary stream has ended with errNeedsText.
 	metText atomic.Bool
 	// unsent counts the streams that Postgres has failed after furthest, and undecoded those that the decoder has, by xid.
