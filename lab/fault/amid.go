@@ -74,15 +74,14 @@ func pastDeadlocks(do func() error) error {
 
 var epochReason = regexp.MustCompile(`starting a new epoch, once .* reason="([^"]*)"`)
 
-// excuseEpoch allows an epoch to end only amid other faults, and for two reasons, which docs/postgres.md gives: a crash came
-// amid a migration that no event trigger noted, or the slot was lost and more with it. Tailers must have given no other.
+// excuseEpoch allows an epoch to end only amid other faults, and for one reason, which docs/postgres.md gives: the slot
+// was lost and more with it. Tailers must have given no other.
 func (s *Stage) excuseEpoch() bool {
-	crashed := s.needs&noTrigger != 0 && s.cues.Load() > 0 && s.upsets.Load() > 0
 	lost := !s.alone && s.slotTurns.Load() > 0
 	excused := false
 	for _, p := range slices.Concat(s.Tailers, s.Nodes) {
 		for _, found := range epochReason.FindAllStringSubmatch(p.Output(), -1) {
-			if crashed && strings.Contains(found[1], "around a migration") || lost && strings.HasPrefix(found[1], "the slot is lost") {
+			if lost && strings.HasPrefix(found[1], "the slot is lost") {
 				excused = true
 			} else if found[1] != "there is none yet" {
 				return false

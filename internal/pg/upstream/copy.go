@@ -154,10 +154,14 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	// The snapshot can show commits that are still waiting for a standby, and the epoch may outlive a failover that loses them.
-	if _, err := control.commit(ctx, barrierPrefix); err != nil {
-		return 0, err
+	awaitStandbys := func() error {
+		end, err := control.commit(ctx, barrierPrefix)
+		if err != nil {
+			return err
+		}
+		return awaitUnlessMoved(ctx, c.db, control.conn, e.history, end)
 	}
-	if err := awaitUnlessMoved(ctx, c.db, control.conn, e.history, uint64(position)); err != nil {
+	if err := awaitStandbys(); err != nil {
 		return 0, err
 	}
 	if e, err = c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
@@ -178,6 +182,11 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	}
 	if err := c.findState(ctx, control.conn, e.polled, uint64(position)); err != nil {
 		return 0, err
+	}
+	if e.polled { // so that they know how far findState has vouched
+		if err := awaitStandbys(); err != nil {
+			return 0, err
+		}
 	}
 	allowed, err := room.Ask(ctx, control.conn.PgConn())
 	if err == nil {

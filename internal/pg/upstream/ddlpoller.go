@@ -29,6 +29,7 @@ type ddlPoller struct {
 	conn     *pgx.Conn
 	gathered chan *segment // has room for one, to which gather goes on adding until it is taken
 	messages row.Row       // that have been vouched for
+	recorded uint64        // a standby that has the WAL up to here knows of the last look
 	restEnds time.Time
 	guard    *guard // whose connection for barriers is conn
 
@@ -123,8 +124,8 @@ func (p *ddlPoller) vouch(ctx context.Context, s *segment, late *[]lateNote) err
 	var all []lateNote
 	began := time.Now()
 	for again := true; again; again = p.stamp == 0 {
-		err := p.conn.QueryRow(ctx, "select * from levada.vouch($1, $2, $3, $4)", s.position, s.xids, p.stamp, p.watched).
-			Scan(&p.stamp, &p.watched, &all)
+		err := p.conn.QueryRow(ctx, "select *, pg_current_wal_insert_lsn() - '0/0' from levada.vouch($1, $2, $3, $4)",
+			s.position, s.xids, p.stamp, p.watched).Scan(&p.stamp, &p.watched, &all, &p.recorded)
 		if err != nil {
 			return err
 		}

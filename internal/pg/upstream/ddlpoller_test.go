@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -145,34 +146,57 @@ func TestALockedTableHoldsUpNoOtherCommit(t *testing.T) {
 	})
 }
 
-// A crash takes with it how far commits have been delivered.
-func TestWithoutTheTriggerOnlyAMigrationRightAfterACrashEndsTheEpoch(t *testing.T) {
+// The next tailer must know how far commits were delivered, or it would join some of those to the migration's version.
+func TestACrashAroundAPolledMigrationKeepsTheEpoch(t *testing.T) {
 	t.Parallel()
-	server := pgtest.Server(t, localpg.Options{})
+	server := pgtest.Server(t, localpg.Options{Settings: map[string]string{"wal_writer_delay": "10s"}})
 	pgtest.Exec(t, server.URL("postgres"), "create database app")
 	f := followUntriggered(t, server.URL("app"))
 	crash := func() {
 		server.Kill()
-		_, _ = f.untilFailure()
+		f.tail.Close()
 		f.must(server.Restart(f.ctx))
 	}
-	f.exec("update m set v = 1")
-	f.catchUp()
-	crash()
-	f.wantSameEpoch()
-	f.exec(nextStep)
-	f.stepsUpTo(0, f.heartbeat())
-	f.wantSameEpoch()
-
-	crash()
-	f.exec(nextStep)
-	f.retail(TailOptions{})
-	ops, err := f.untilFailure()
-	f.wantError(err, ErrEpochEnded, "crashed")
-	if len(ops) > 0 {
-		t.Fatalf("delivered %+v", ops)
+	migrate := func() { f.exec("update m set v = v + 1", nextStep, "update m set v = v + 1") }
+	for _, steps := range [][]func(){{crash, migrate}, {func() { f.tail.Close() }, migrate, crash}, {crash, migrate, crash, migrate}} {
+		f.exec("update m set id = id + 100")
+		f.catchUp()
+		for _, step := range steps {
+			step()
+		}
+		f.wantStepsInTheSameEpoch()
 	}
-	f.wantNewEpoch(TailOptions{})
+}
+
+func TestAFailoverAroundAPolledMigrationKeepsTheEpoch(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.Server(t, localpg.Options{Bin: postgresBin(t, "17")})
+	f := followAs(t, primary.URL("postgres"), true, stepped, tables("m", "step"))
+	standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: map[string]string{"sync_replication_slots": "on"}})
+	f.say(failover.MayPromote, "second")
+	f.awaitSQL("synchronous from levada.epoch")
+	f.awaitSlotOn(standby)
+	f.exec("update m set id = id + 100")
+	f.catchUp()
+	standby.Kill()
+	primary.Kill()
+	f.tail.Close()
+	f.must(standby.Restart(f.ctx))
+	f.must(standby.Promote(f.ctx))
+	f.url = standby.URL("postgres")
+	f.db = newFixture(t, f.url, tables("m", "step")).db
+	f.exec("set local event_triggers = off; "+nextStep, "update m set v = v + 1")
+	f.wantStepsInTheSameEpoch()
+}
+
+func (f *fixture) wantStepsInTheSameEpoch() {
+	f.Helper()
+	epoch := f.tail.Epoch().ID
+	if f.retail(TailOptions{SeenEpoch: epoch, SeenVersion: f.version}); f.tail.Epoch().ID != epoch {
+		f.Fatal("the epoch has ended")
+	}
+	f.stepsUpTo(0, f.heartbeat())
+	f.verify()
 }
 
 // The migration's own commit is in the stream, and no snapshot shows it, for as long as it waits for a standby.
@@ -215,7 +239,7 @@ func TestALookThatIsCutOffVouchesForNoCommitAfterAMigration(t *testing.T) {
 }
 
 // The lock holds the look up after it has seen the catalog, as a busy machine could.
-func TestTheFirstLookAfterACrashVouchesForNothingThatCameDuringIt(t *testing.T) {
+func TestALookVouchesForNothingThatCameDuringIt(t *testing.T) {
 	t.Parallel()
 	f := followUntriggered(t, pgtest.Database(t))
 	f.exec("update step set n = n")
@@ -223,7 +247,6 @@ func TestTheFirstLookAfterACrashVouchesForNothingThatCameDuringIt(t *testing.T) 
 	f.tail.Close()
 	f.awaitSQL("not exists (select from pg_stat_activity where datname = current_database() " +
 		"and application_name like 'levada-%')")
-	f.exec("select setval('levada.vouched', 0)")
 	locker := pgtest.Connect(t, f.url)
 	_, err := locker.Exec(f.ctx, "begin; lock table levada.late")
 	f.must(err)

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
@@ -36,9 +37,12 @@ func TestAnOpenMigrationAfterANewFileHoldsUpNoDelivery(t *testing.T) {
 
 func TestACrashAfterANewFileStartsNoEpoch(t *testing.T) {
 	t.Parallel()
-	f := follow(t, onPostgres(t, "17", migrated), tables("m"))
+	server := pgtest.Server(t, localpg.Options{Bin: postgresBin(t, "17")})
+	f := followAs(t, server.URL("postgres"), true, migrated, migratedTables)
 	f.tail.Close()
-	f.exec("vacuum full m", "truncate m", "select setval('levada.vouched', 0)") // which is what a crash does to it
+	f.exec("vacuum full m", "truncate m", "truncate t1")
+	server.Kill()
+	f.must(server.Restart(f.ctx))
 	f.wantSameEpoch()
 }
 

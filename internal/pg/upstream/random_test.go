@@ -91,7 +91,7 @@ func startRandomRun(t *testing.T, seed uint64, major string, triggered bool) *ra
 	r := &randomRun{server: pgtest.Server(t, options)}
 	pgtest.Exec(t, r.server.URL("postgres"), spillSoon, "create database app")
 	r.fixture = followAs(t, r.server.URL("app"), triggered, randomDDL(), tables(randomTables...))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*randomRounds)*2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(*randomRounds)*patience)
 	t.Cleanup(cancel)
 	r.ctx = ctx
 	r.restartTailer()
@@ -190,14 +190,6 @@ func (r *randomRun) round(fault func(), crash bool) {
 		r.connect()
 		r.must(r.load.endAll())
 		r.recover()
-		// The manual lets a crash end the epoch if it comes around a migration that only polling could notice.
-		end := r.heartbeat()
-		err := r.followWhile(func() bool { return r.version < end })
-		if r.tail.epoch.polled && errors.Is(err, ErrEpochEnded) && strings.Contains(err.Error(), "around a migration") {
-			r.recover()
-		} else {
-			r.must(err)
-		}
 	}
 	r.judge()
 }

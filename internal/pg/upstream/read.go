@@ -82,7 +82,11 @@ func (r *slotReader) endEpoch(cause error) error {
 }
 
 func (r *slotReader) deliver(c commit) error {
-	err := r.guard.awaitStandbys(r.running, c.version)
+	needed := c.version
+	if r.poller != nil {
+		needed = max(needed, r.poller.recorded)
+	}
+	err := r.guard.awaitStandbys(r.running, needed)
 	if err == nil && r.poller == nil {
 		err = r.guard.checkTriggers(r.running, r.decoder.xid)
 	}

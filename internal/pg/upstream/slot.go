@@ -437,7 +437,7 @@ func (c *slotClaim) publishFirst(ctx context.Context) ([]note, error) {
 func (c *slotClaim) freshNotes(ctx context.Context) ([]note, error) {
 	_, err := c.conn.Exec(ctx, `delete from levada.revision; delete from levada.fill; delete from levada.missed;
 		delete from levada.late; delete from levada.mark; select levada.lock_vouched();
-		select levada.set_vouched((pg_current_wal_insert_lsn() - '0/0')::bigint);
+		select setval('levada.vouched', (pg_current_wal_insert_lsn() - '0/0')::bigint);
 		delete from levada.synced where note->'wanted' = 'null';
 		update levada.synced set note = note || jsonb_build_object('appliedAt', 1, 'appliedIn', levada.place())
 		where name = 'levada.ledger' and not note ? 'appliedAt'; -- an earlier release stored it

@@ -11,7 +11,7 @@ end $$;
 -- An epoch was made by the functions that this file replaces.
 drop table if exists levada.epoch cascade;
 drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note, levada.leaves,
-  levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen;
+  levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen, levada.set_vouched, levada.check_vouched;
 
 create table levada.epoch (
   one         boolean primary key default true check (one),
@@ -49,8 +49,14 @@ create table if not exists levada.watched (
 );
 
 -- Where levada.polled: no commit past this position has been delivered, and every migration before it is noted.
--- A sequence leaves no dead rows, and an unlogged one needs no flush. A crash puts it back to 0.
-create unlogged sequence if not exists levada.vouched minvalue 0;
+-- A sequence leaves no dead rows. Each move is on the disk, and on the awaited standbys, before the delivery that it allows.
+do $$
+begin
+  if (select relpersistence from pg_class where oid = to_regclass('levada.vouched')) = 'u' then -- as before installation 30
+    drop sequence levada.vouched;
+  end if;
+end $$;
+create sequence if not exists levada.vouched minvalue 0;
 
 -- No tailer has confirmed the slot past this position. If the slot is further on, somebody else has moved it.
 create sequence if not exists levada.confirmed minvalue 0;

@@ -6,14 +6,3 @@ begin
   return coalesce((select last_value from levada.vouched), 0);
 end $$;
 
--- Needs that lock. On a promoted standby an unlogged sequence can be a page of zeros, which Postgres will not set.
-create or replace function levada.set_vouched(upto bigint) returns void
-language plpgsql set search_path = pg_catalog, pg_temp as $$
-begin
-  if not exists (select from levada.vouched) then
-    drop sequence levada.vouched;
-    create unlogged sequence levada.vouched minvalue 0;
-  end if;
-  perform setval('levada.vouched', upto);
-end $$;
-

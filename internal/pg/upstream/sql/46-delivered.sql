@@ -1,7 +1,8 @@
 -- No commit that ends past this position has been delivered in this run of Postgres.
 create unlogged sequence if not exists levada.delivered minvalue 0;
 
--- Comes before the delivery of any commit made so far. It mends its sequence as levada.set_vouched does.
+-- Comes before the delivery of any commit made so far. On a promoted standby an unlogged sequence can be a page of zeros,
+-- which Postgres will not set.
 create or replace function levada.note_delivery() returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin

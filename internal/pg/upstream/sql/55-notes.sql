@@ -29,14 +29,6 @@ begin
     select coalesce(jsonb_agg(oid::bigint order by oid), '[]') from pg_class where oid = any (array(table tree)) and relkind <> 'p');
 end $$;
 
--- Follows a new row in levada.late, which is of no use unless it is known how far commits have been delivered.
-create or replace function levada.check_vouched() returns void
-language plpgsql set search_path = pg_catalog, pg_temp as $$
-begin
-  insert into levada.ended (reason)
-  select 'Postgres crashed or failed over around a migration that no event trigger had noted' where levada.lock_vouched() = 0;
-end $$;
-
 -- What has become of a leaf that has had a new file since a snapshot with this xmin: 'emptied', 'unaltered' or null.
 -- ALTER TABLE writes every row anew, while VACUUM FULL and CLUSTER keep each row's xmin. So one older row proves that no
 -- ALTER TABLE has changed the values, or made the leaf unlogged for a while.
@@ -139,7 +131,6 @@ begin
   end if;
   insert into levada.late
   select pg_current_wal_insert_lsn() - '0/0', since, name, note from levada.synced where name = of_name and late;
-  perform levada.check_vouched() where late;
 end $$;
 
 -- Has the tailers hide a table whose note lacks a migration, from the last commit vouched for until its next note. An open
@@ -150,7 +141,6 @@ begin
   insert into levada.late
   select pg_current_wal_insert_lsn() - '0/0', levada.lock_vouched(), of_name, jsonb_build_object('wrong', number)
   from levada.epoch e where levada.polled(e) and not exists (select from levada.late where name = of_name and note->'wrong' = number);
-  perform levada.check_vouched() where found;
 end $$;
 
 -- Notes every table whose catalog has changed, in whatever transaction. A new stamp with the same shape, as after a

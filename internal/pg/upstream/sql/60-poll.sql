@@ -60,9 +60,6 @@ begin
     perform pg_sleep(0.001);
   end loop;
   reached := levada.lock_vouched();
-  if reached = 0 then -- anything so far may have been delivered before the crash; what follows has yet to be looked at
-    upto := pg_current_wal_insert_lsn() - '0/0';
-  end if;
   if levada.stamp(watched) is distinct from stamp then
     with recursive tree(oid) as (
       select relation from levada.watched join pg_class c on c.oid = relation and relkind not in ('i', 'I')
@@ -75,6 +72,7 @@ begin
     end if;
     select coalesce(jsonb_agg(l order by noted), '[]') into late from levada.late l;
   end if;
-  perform levada.set_vouched(greatest(reached, upto)), levada.note_delivery();
+  perform set_config('synchronous_commit', 'local', true); -- the caller waits for the standbys, without the lock
+  perform setval('levada.vouched', greatest(reached, upto)), levada.note_delivery();
 end $$;
 
