@@ -145,6 +145,16 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect([await connect(using(both)).call(), await outbox()]).toEqual([saved, ["abcd"]]);
   });
 
+  test("its transactions that update one row at once take turns", async () => {
+    await rig.sql(add(""));
+    const twice = (text: string) => async (execute: Execute) => {
+      for (const part of [text, text]) await execute(`UPDATE outbox SET message = message || '${part}'`);
+    };
+    const all = (orm: Orm) => Promise.all(["a", "b", "c"].map((text) => orm.transaction(twice(text))));
+    expect(await connect(using(all)).call()).toEqual(saved);
+    expect((await outbox())[0]).toMatch(/^(aa|bb|cc){3}$/);
+  });
+
   test("two of its transactions at once are both saved", async () => {
     const both = (orm: Orm) => Promise.all(["a", "b"].map((text) => orm.transaction((execute) => execute(add(text)))));
     expect(await connect(using(both)).call()).toEqual(saved);
