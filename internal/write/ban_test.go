@@ -16,8 +16,10 @@ import (
 
 const banOfPersonOne = "INSERT INTO notice (id, author) VALUES (9, 1)"
 
-// commitAfterBan claims a mutator, bans its user, and commits. It returns the claim's statements too.
-func commitAfterBan(t *testing.T, f *fixture, isolation string) (string, error) {
+var isolationLevels = []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}
+
+// claimUnlessBanned returns the statements that begin a client's first mutator, under a rule that looks for a ban.
+func claimUnlessBanned(t *testing.T, f *fixture, isolation, client string) string {
 	banning := testSchema.With(testSchema.Tables, json.RawMessage(
 		strings.Replace(testRules, `"notice": {`, `"notice": {"session": {"unless": ["author", "=", {"auth": "sub"}]}, `, 1)))
 	f.exec("DELETE FROM notice")
@@ -25,25 +27,43 @@ func commitAfterBan(t *testing.T, f *fixture, isolation string) (string, error) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	claim := fmt.Sprintf("BEGIN ISOLATION LEVEL %s; SELECT levada.claim('%s');", isolation,
-		ticket{Client: "a", Issued: time.Now(), ID: 1, Session: call})
-	backend := pgtest.Connect(t, f.url)
-	if _, err := backend.Exec(t.Context(), claim); err != nil {
-		t.Fatal(err)
-	}
-	f.exec(banOfPersonOne)
-	_, err = backend.Exec(t.Context(), "COMMIT")
-	return claim, err
+	return fmt.Sprintf("BEGIN ISOLATION LEVEL %s; SELECT levada.claim('%s');", isolation,
+		ticket{Client: client, Issued: time.Now(), ID: 1, Session: call})
 }
 
 func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
 	f := newFixture(t)
-	claim, err := commitAfterBan(t, f, "READ COMMITTED")
-	if err == nil || !strings.Contains(err.Error(), "has ended") {
-		t.Errorf("a commit after the ban gives %v", err)
+	backend := pgtest.Connect(t, f.url)
+	for _, isolation := range isolationLevels {
+		claim := claimUnlessBanned(t, f, isolation, "a")
+		for _, work := range []string{
+			"", "SET CONSTRAINTS ALL IMMEDIATE", "SET LOCAL session_replication_role = replica", "SET LOCAL ROLE pg_monitor",
+			"SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
+			"INSERT INTO notice (id, author) VALUES (8, 2)", "INSERT INTO notice (id, author) VALUES (8, 1)",
+		} {
+			for _, meanwhile := range []string{banOfPersonOne, ""} {
+				f.exec("DELETE FROM notice; DELETE FROM levada.ledger")
+				if _, err := backend.Exec(t.Context(), claim+work); err != nil {
+					t.Fatal(err)
+				}
+				f.exec(meanwhile)
+				_, err := backend.Exec(t.Context(), "COMMIT")
+				if meanwhile == "" && err != nil || meanwhile != "" && !strings.Contains(fmt.Sprint(err), "has ended") {
+					t.Errorf("at %s, after %q and beside %q, the commit gives %v", isolation, work, meanwhile, err)
+				}
+			}
+			f.want("SELECT last FROM levada.ledger", "1")
+		}
 	}
-	f.exec("DELETE FROM notice; " + claim + banOfPersonOne + "; COMMIT")
-	f.want("SELECT last FROM levada.ledger", "1")
+}
+
+func TestTheLookForABanMakesNoSerializableMutatorsConflict(t *testing.T) {
+	f := newFixture(t)
+	f.exec("VACUUM ANALYZE levada.look")
+	f.exec(claimUnlessBanned(t, f, "SERIALIZABLE", "a") + "SET CONSTRAINTS ALL IMMEDIATE")
+	f.want("SELECT count(*) FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'SIReadLock' AND "+
+		"relation IN ('levada.look'::regclass, 'levada.look_id_key'::regclass)", "0")
+	f.exec("COMMIT")
 }
 
 func TestAMutatorIsClaimedOnlyUnderTheConfigurationThatItsNodeKnows(t *testing.T) {

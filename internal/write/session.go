@@ -36,8 +36,9 @@ func (w *Writer) sessionCall(ctx context.Context, p pending, doubt bool) ([]byte
 		w.history.expectLedger(),
 		{sql: "SELECT levada.keep_session_test($1, $2, $3)", args: [][]byte{[]byte(test.Name), []byte(test.Text), test.Tables}},
 		{
-			sql:  "SELECT levada.keep_session_test($1 || '.again', $2, $3), levada.keep_session_test($1 || '.tables', $4, NULL) WHERE $2 <> ''",
-			args: [][]byte{[]byte(test.Name), []byte(test.Again), test.Tables, []byte(test.Read)},
+			sql: `SELECT levada.keep_session_test($1 || '.again', $2, $3), levada.keep_session_test($1 || '.tables', $4, NULL),
+				levada.keep_session_test($1 || '.others', $5, $3) WHERE $2 <> ''`,
+			args: [][]byte{[]byte(test.Name), []byte(test.Again), test.Tables, []byte(test.Read), []byte(test.Others)},
 		},
 		{sql: "SELECT levada.has_session($1)", args: [][]byte{test.Call}},
 	}})

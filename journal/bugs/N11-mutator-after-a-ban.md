@@ -6,14 +6,14 @@
 
 **Cause.** There is no row to lock, and the mutator's snapshot hides the new one.
 
-**Fix.** Such a rule is tested again before the commit. At `READ COMMITTED`, a deferred trigger of the ledger does that for any backend, unless the mutator has itself written the rule's tables.
-`@levada/server` asks on another connection. If it gets none in 2 s, it runs the mutator again with those tables locked. A backend in another language at a stronger level must ask likewise.
+**Fix.** A deferred trigger tests such a rule again at the commit, for any backend and at any isolation level. Under a snapshot it reads the latest rows from inside a cascade ([1521](../1521-reading-past-a-snapshot.md)).
+It queues itself again after a `SET CONSTRAINTS`. A mutator may end its own session, but another's row in a plain table of bans stops that one too.
 
-**Tests.** packages/server/test/sessions.test.ts, internal/write/ban_test.go.
+**Tests.** internal/write/ban_test.go, packages/server/test/sessions.test.ts.
 
-**Cost.** One more query for each mutator under such a rule, and up to two more connections for each backend.
+**Cost.** Each mutator under such a rule runs it twice more, and makes up to four rows of an unlogged table. One that commits as a `replica` waits unless Levada's role may change that setting.
+If the rule has a subquery of its own, or is a `while` that does not name the user, nothing says whose work has ended the session. A mutator then passes if it has ended that itself too, or at `READ COMMITTED` if it has written the rule's tables.
 
 **Turned down.** Always locking the tables would make every sign-in and sign-out wait for all mutators. A trigger on the app's table needs its owner's rights.
 
-**What stays open.** A backend in another language that runs under a snapshot and does not ask: internal/write/known_n11_test.go. No query of such a transaction can see the ban.
-A lock in `levada.claim` comes after the snapshot, so it would miss a ban in between. Refusing a commit that has no proof of a second look would stop every mutator of the released `@levada/server` under such a rule.
+**What failed.** At first `@levada/server` asked on a second connection. That left other backends unprotected, and [starved behind a pooler](FB5-bans-behind-a-pooler.md). It is deleted.

@@ -30,9 +30,21 @@ BEGIN
   RETURN holds IS TRUE;
 END $$;
 
--- still_has_session is the same test without its locks.
-CREATE OR REPLACE FUNCTION levada.still_has_session(call text[]) RETURNS boolean LANGUAGE sql SET lock_timeout = '2s'
-RETURN levada.has_session(array_prepend(call[1] || '.again', call[2:]));
+-- still_has_session runs a form of the test that has no locks. It is stable, and so reads in its caller's snapshot.
+DROP FUNCTION IF EXISTS levada.still_has_session(text[]);
+CREATE OR REPLACE FUNCTION levada.still_has_session(call text[], form text) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET lock_timeout = '2s' AS $$
+DECLARE
+  question text;
+  holds    boolean;
+BEGIN
+  SELECT format(test, VARIADIC call), set_config('search_path', path, true) INTO question
+  FROM levada.session_test WHERE name = call[1] || form;
+  IF FOUND THEN
+    EXECUTE question INTO holds;
+  END IF;
+  RETURN holds IS TRUE;
+END $$;
 
 -- Backends take this error for a passing one. The node then asks has_session itself.
 CREATE OR REPLACE FUNCTION levada.wait_for_session() RETURNS void LANGUAGE plpgsql AS $$
@@ -40,39 +52,94 @@ BEGIN
   RAISE lock_not_available USING MESSAGE = 'the session of this write''s user has ended, so the write waits on its device';
 END $$;
 
--- No lock holds off a ban that is a new row, so such a rule is tested again before the commit. The ledger's trigger does that
--- at READ COMMITTED. A snapshot hides the new row, so at other levels the backend claims the ticket in the setting
--- levada.second_look on another connection. That has the rule's tables too.
+-- No lock holds off a ban that is a new row, so such a rule is tested again at the commit. A row of levada.look that has a call
+-- queues that test. No row outlives its statement.
+CREATE UNLOGGED TABLE IF NOT EXISTS levada.look (id xid8 UNIQUE, call text[], tested_at timestamptz);
+
+-- A mutator's own snapshot hides the ban. But Postgres runs a cascade in the latest snapshot, and a stable trigger reads in that.
+-- So to delete a row of levada.look that has an id runs look_anew. This table stays empty, and so makes no serializable run fail.
+CREATE UNLOGGED TABLE IF NOT EXISTS levada.look_cascade (id xid8 REFERENCES levada.look (id) ON DELETE CASCADE);
+
+CREATE OR REPLACE FUNCTION levada.queue_look(call text[], tested_at timestamptz) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+  place tid;
+BEGIN
+  SET CONSTRAINTS levada.look_due DEFERRED;
+  INSERT INTO levada.look VALUES (NULL, queue_look.call, queue_look.tested_at) RETURNING ctid INTO place;
+  DELETE FROM levada.look WHERE ctid = place;
+END $$;
+
 CREATE OR REPLACE FUNCTION levada.expect_session(call text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
 BEGIN
   IF NOT levada.has_session(call) THEN
     PERFORM levada.wait_for_session();
   END IF;
-  PERFORM set_config('levada.second_look', jsonb_build_object('ticket', '?' || call::text, 'tables', test::jsonb)::text, true)
-  FROM levada.session_test WHERE name = call[1] || '.tables';
+  PERFORM levada.queue_look(call, NULL) FROM levada.session_test WHERE name = call[1] || '.tables';
 END $$;
 
--- A mutator that has written the rule's tables may have ended its own session, as one that signs out does.
+-- standing is 'holds', 'banned' by another transaction's row, or 'ended' in a way that this one may have brought about.
+CREATE OR REPLACE FUNCTION levada.standing(call text[]) RETURNS text LANGUAGE sql STABLE
+RETURN CASE WHEN levada.still_has_session(call, '.again') THEN 'holds'
+  WHEN levada.still_has_session(call, '.others') THEN 'ended' ELSE 'banned' END;
+
+-- look_anew replaces the call in the setting levada.look with its standing.
+CREATE OR REPLACE FUNCTION levada.look_anew() RETURNS trigger LANGUAGE plpgsql STABLE SET enable_seqscan = on AS $$
+BEGIN
+  PERFORM set_config('levada.look', levada.standing(current_setting('levada.look')::text[]), true);
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION levada.latest_standing(call text[]) RETURNS text
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  replica CONSTANT boolean := current_setting('session_replication_role') = 'replica'; -- which switches cascades off
+  place   tid;
+BEGIN
+  PERFORM set_config('levada.look', call::text, true);
+  PERFORM set_config('session_replication_role', 'origin', true) WHERE replica;
+  INSERT INTO levada.look VALUES (pg_current_xact_id()) RETURNING ctid INTO place;
+  DELETE FROM levada.look WHERE ctid = place;
+  PERFORM set_config('session_replication_role', 'replica', true) WHERE replica;
+  RETURN current_setting('levada.look');
+END $$;
+
+-- A mutator may end its own session, as one that signs out does. Under a snapshot, only then does it see that end itself.
+-- Without one, that can be so if it has written the rule's tables.
 CREATE OR REPLACE FUNCTION levada.retest_session() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  look CONSTANT jsonb := nullif(current_setting('levada.second_look', true), '');
+  blind    CONSTANT boolean := current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+  standing text;
+  passes   boolean;
 BEGIN
-  IF look IS NULL OR levada.still_has_session(substr(look->>'ticket', 2)::text[]) THEN
-    RETURN NULL;
+  IF TG_TABLE_NAME = 'ledger' THEN
+    RETURN NULL; -- to drop an earlier release's trigger there would make all writes wait behind a pg_dump
   END IF;
-  PERFORM levada.wait_for_session() WHERE NOT EXISTS (
-    SELECT FROM pg_locks, jsonb_array_elements_text(look->'tables') name
-    WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(name));
+  standing := CASE WHEN blind THEN levada.latest_standing(NEW.call) ELSE levada.standing(NEW.call) END;
+  passes := standing = 'holds';
+  IF standing = 'ended' AND blind THEN
+    passes := NOT levada.still_has_session(NEW.call, '.again');
+  ELSIF standing = 'ended' THEN
+    passes := EXISTS (
+      SELECT FROM pg_locks, jsonb_array_elements_text((SELECT test::jsonb FROM levada.session_test WHERE name = NEW.call[1] || '.tables')) t
+      WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(t));
+  END IF;
+  IF NOT passes THEN
+    PERFORM levada.wait_for_session();
+  ELSIF NEW.tested_at IS DISTINCT FROM statement_timestamp() THEN
+    -- This may be a SET CONSTRAINTS, with more work to come. Only a commit runs in the same statement what is queued now.
+    PERFORM levada.queue_look(NEW.call, statement_timestamp());
+  END IF;
   RETURN NULL;
 END $$;
 
 DO $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = ('levada.ledger'::regclass, 'session')) THEN
-    CREATE CONSTRAINT TRIGGER session AFTER INSERT OR UPDATE OF last ON levada.ledger INITIALLY DEFERRED FOR EACH ROW
-      WHEN (current_setting('levada.mutating', true) = 'on' AND current_setting('transaction_isolation') = 'read committed')
-      EXECUTE FUNCTION levada.retest_session();
-    ALTER TABLE levada.ledger ENABLE ALWAYS TRIGGER session;
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = ('levada.look'::regclass, 'look_due')) THEN
+    CREATE CONSTRAINT TRIGGER look_due AFTER INSERT ON levada.look INITIALLY DEFERRED
+      FOR EACH ROW WHEN (NEW.call IS NOT NULL) EXECUTE FUNCTION levada.retest_session();
+    ALTER TABLE levada.look ENABLE ALWAYS TRIGGER look_due;
+    CREATE OR REPLACE TRIGGER anew BEFORE DELETE ON levada.look_cascade EXECUTE FUNCTION levada.look_anew();
   END IF;
 END $$;

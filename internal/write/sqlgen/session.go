@@ -69,7 +69,8 @@ type SessionTest struct {
 	Call   []byte // an array of the Name and the arguments
 
 	// If no lock holds off a ban, Again is the Text without its locks, and Read lists its tables in JSON.
-	Again, Read string
+	// Others fails only for a ban that is another transaction's row.
+	Again, Read, Others string
 }
 
 // SessionTest returns nil if a token needs no test, and fails if its writes must wait for a later schema.
@@ -102,6 +103,13 @@ func (p *Policy) SessionTest(claims query.Values) (*SessionTest, error) {
 		}
 		read, _ := json.Marshal(names) // cannot fail
 		test.Again, test.Read = patternEscapes.Replace(start+string(b.text[end:])), string(read)
+		end, b.othersOnly = len(b.text), true
+		if rule.Op == query.NotExists && !hasSubquery(rule.Query.Where) {
+			b.cond(rule, subject{})
+		} else { // the transaction may have removed a row, and so made a ban of another's
+			b.add("true")
+		}
+		test.Others = patternEscapes.Replace(start + string(b.text[end:]))
 	}
 	test.Name = fmt.Sprintf("%.12x", sha256.Sum256(b.text))
 	call := []row.Cell{row.Cell(test.Name)}

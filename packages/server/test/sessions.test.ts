@@ -76,29 +76,11 @@ test("a ban that is a new row stops a mutator that is under way, but not one tha
   expect(await rig.sql("SELECT count(*) FROM entry")).toEqual(["0"]);
 });
 
-test("with no second connection to look for such a ban, a mutator holds it off", async () => {
-  const locks = "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'";
+test("to look for such a ban takes no second connection, and holds off no ban", async () => {
+  const it = (tx: any) => sql(tx, "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'");
   const opaque = (pool: any) => ({ connect: () => withOneConnection(pool).connect() });
-  const { connect } = await startWorldWithBackend(
-    banDdl,
-    ["ban", "entry"],
-    { it: (tx) => sql(tx, locks) },
-    banRules,
-    opaque,
-  );
-  const outcome = await connect({ mutators: { it() {} } }).mutate.it().outcome;
-  expect(outcome).toEqual({ status: "saved", value: [{ mode: "ShareLock" }] });
-});
-
-test("mutators that could take all connections leave one to look for such a ban", async () => {
-  const locks = "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'";
-  const it = (tx: any) => sql(tx, `SELECT pg_sleep(0.05); ${locks}`);
-  const pooler = (pool: any) => ((pool.options.max = 2), { connect: () => pool.connect() });
-  const { connect } = await startWorldWithBackend(banDdl, ["ban", "entry"], { it }, banRules, pooler);
-  const clients = [1, 2, 3, 4].map((user) => connect({ mutators: { it() {} }, user, token: tokenFor(user) }));
-  for (const client of clients) await client.mutate.it().outcome;
-  const burst = () => Promise.all(clients.map((client) => client.mutate.it().outcome));
-  await expect.poll(burst).toEqual(clients.map(() => ({ status: "saved", value: [] })));
+  const { connect } = await startWorldWithBackend(banDdl, ["ban", "entry"], { it }, banRules, opaque);
+  expect(await connect({ mutators: { it() {} } }).mutate.it().outcome).toEqual({ status: "saved", value: [] });
 });
 
 test("a device whose fresh token has no session forgets its rows, and gets them back with the session", async () => {
