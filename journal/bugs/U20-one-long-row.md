@@ -41,4 +41,21 @@ Measuring the cells would settle it, but the whole message would have to wait on
 
 So a fix is possible, with a publication for each table beside the common one. The error names no table, so a tailer would search for it by reading the commit again, and record the outcome for tailers of the other form.
 Every place that changes the publication, the event trigger among them, would have to keep those in step. That was not built. The failure loses nothing and gives no wrong answer, and a mistake in that change could do both.
-`TestOneLongRowStopsNoOtherTable` still shows it.
+Since copies are [repaired in place](../1080-repairing-a-copy-in-place.md), it costs the slot and a pause, but not the epoch, as `TestOneLongRowStopsNoOtherTable` requires.
+
+## Text that is no UTF-8
+
+**Found by.** An independent reader of the manual, which admitted it.
+
+**How it showed.** Half a character in an unsynced column of a `SQL_ASCII` database lost the slot, and so stopped every client until a repair. `initdb` makes such a database under the locale C, and there `left(name, 10)` can cut a character.
+
+**Cause.** The stream asked for UTF-8, so Postgres checked every column, and failed at the commit.
+
+**Fix** (internal/pg/upstream/encoding.go). In such a database the stream takes the bytes as they are. The decoder checks the cells that it keeps, and hides a column as it does for a value that is too long.
+
+**Test.** `TestBytesThatAreNoUTF8DoNotEndTheStreamOfADatabaseWithoutAnEncoding`, for both forms of the stream, with a key, an array, JSON and a generated column.
+
+**Cost.** The check moves from Postgres to the tailer, in those databases only.
+
+**What is left.** The value of over 1 GB, and a byte that a real encoding leaves undefined. For the second, the tailer would need Postgres's own conversion of each encoding, or else a streamed row could differ from a copied one. That was not built.
+`TestAnUnsyncedTextThatCannotBeConvertedKeepsTheSlot` shows it, and is expected to fail.

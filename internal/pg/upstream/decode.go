@@ -64,6 +64,7 @@ type tuple struct {
 	values    [][]byte
 	printed   []bool // the value is text, and not binary
 	unchanged []bool // the value is TOASTed and the update left it alone, so it is not here
+	unchecked bool   // its text may be no UTF-8; see encoding.go
 }
 
 // commit ends a transaction, whose ops are in the spool.
@@ -282,15 +283,19 @@ func (d *decoder) readRow(t *target, hasOld bool) (err error) {
 }
 
 // appendCell adds to a row the cell for the value at a place.
-func (t *tuple) appendCell(dst row.Row, of *row.Type, place int) (row.Row, error) {
+func (t *tuple) appendCell(dst row.Row, of *row.Type, place int) (longer row.Row, err error) {
 	switch value := t.values[place]; {
 	case t.printed[place]:
-		return appendText(dst, of, value)
+		longer, err = appendText(dst, of, value)
 	case value != nil && needsText(of):
 		return dst, errNeedsText
 	default:
-		return appendValue(dst, of, value)
+		longer, err = appendValue(dst, of, value)
 	}
+	if t.unchecked && err == nil && !isUTF8(of, longer[len(dst):].Cell(0)) {
+		return dst, errTooLarge // as for any text that is unconvertible
+	}
+	return longer, err
 }
 
 // read reports whether the next tuple is well formed.

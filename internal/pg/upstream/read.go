@@ -23,6 +23,8 @@ func (t *Tail) read() error {
 	}
 	defer r.decoder.spool.reset()
 	r.decoder.oversized = t.db.warnOversized
+	unchecked := sendsAnyBytes(t.stream.Postgres)
+	r.decoder.old.unchecked, r.decoder.new.unchecked = unchecked, unchecked
 	for t.running.Err() == nil {
 		message, err := r.next()
 		if err == nil {

@@ -48,6 +48,9 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 	if t.second {
 		slot, err = copySlot(ctx, s.Postgres)
 	}
+	if err == nil && sendsAnyBytes(s.Postgres) {
+		err = takeAnyBytes(ctx, s.Postgres)
+	}
 	if err == nil {
 		err = s.Start(ctx, slot)
 	}

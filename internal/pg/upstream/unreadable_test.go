@@ -22,18 +22,20 @@ func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.
 			f := followAs(t, server.URL("app"), true, "create table t (id int primary key, n int, v text)", tables("t"))
 			f.exec("insert into t values (7, 1, " + value + ")")
 			var err error
-			for err == nil {
-				_, err = f.next()
+			if encoding != "SQL_ASCII" { // which needs no conversion, so its stream goes on
+				for err == nil {
+					_, err = f.next()
+				}
+				f.wantError(err, ErrRestart, "UTF-8")
+				epoch := f.tail.Epoch().ID
+				if f.retail(TailOptions{}); f.tail.Epoch().ID != epoch || f.tail.Start() <= f.version {
+					t.Fatal("the epoch did not go on after a gap")
+				}
+				f.await("a copy succeeds", func() bool {
+					f.copy, f.schema, f.version, err = f.snapshot()
+					return err == nil
+				})
 			}
-			f.wantError(err, ErrRestart, "UTF-8")
-			epoch := f.tail.Epoch().ID
-			if f.retail(TailOptions{}); f.tail.Epoch().ID != epoch || f.tail.Start() <= f.version {
-				t.Fatal("the epoch did not go on after a gap")
-			}
-			f.await("a copy succeeds", func() bool {
-				f.copy, f.schema, f.version, err = f.snapshot()
-				return err == nil
-			})
 			var obstacles []Obstacle
 			f.await("the backfill has met the row", func() bool {
 				f.catchUp()
@@ -47,6 +49,35 @@ func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.
 			}
 			f.exec("update t set v = 'mended'")
 			f.verify()
+		})
+	}
+}
+
+// followEncoded follows a table whose column u is not synced, in a database of some encoding.
+func followEncoded(t *testing.T, encoding, columns string) *fixture {
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"), "create database app template template0 locale_provider libc locale 'C' encoding "+encoding)
+	synced := tables("t")
+	synced[0].Exclude = []string{"u"}
+	return followAs(t, server.URL("app"), true, "create table t (id text primary key, u text"+columns+")", synced)
+}
+
+func TestBytesThatAreNoUTF8DoNotEndTheStreamOfADatabaseWithoutAnEncoding(t *testing.T) {
+	t.Parallel()
+	for form, more := range map[string]string{"binary": "", "text": ", p point"} {
+		t.Run(form, func(t *testing.T) {
+			t.Parallel()
+			f := followEncoded(t, "SQL_ASCII", ", v varchar, a text[], j jsonb, b bytea, g text generated always as (case when b is null then u end) stored"+more)
+			f.exec(`insert into t values ('é', left('é', 1), 'é', '{é,null}', '"é"', '\xff')`)
+			f.verify()
+			for column, change := range map[string]string{"v": "v = u", "a": "a = array['x', u]", "j": "j = to_jsonb(u)", "id": "id = u", "g": "b = null"} {
+				f.exec("update t set " + change)
+				if f.catchUp(); f.schema.Table("t") != nil && strings.Contains(columnsOf(f.schema.Table("t")), column) {
+					t.Fatalf("%s is served with half a character", column)
+				}
+				f.exec("update t set id = 'é', v = null, a = null, j = null, b = ''")
+				f.verify()
+			}
 		})
 	}
 }
