@@ -11,4 +11,5 @@ An independent reader of the manual listed 40 places where it contradicted the b
 | No fix is possible, and the page says why | 3 (a disk that takes no write can note nothing), 4 and 19 (polling), and 28 (a browser's own files) |
 | Both statements hold | 8 (the configuration chooses the order of text) and 30 (a slot that is lost across a restart may hide a fork) |
 
-**Not settled.** In 29, queries outside a preview still wait for the replica to load. That has had no attempt.
+**The other half of 29 has no fix.** Queries outside a preview have no rows until the replica is loaded. `watch` returns in the app's own task, and IndexedDB answers only in a later one, so no design can give stored rows at once after a start.
+A larger preview, or reading by table, would only shorten the wait. Promise 13 holds as it is worded: the query is answered at once, as `partial`, from the rows in memory, and `status.storage` says `loading` meanwhile. docs/client.md now says why.
