@@ -64,6 +64,8 @@ var (
 
 // Follower owns a data folder.
 type Follower struct {
+	Lines *Lines
+
 	config           Config
 	logger           *slog.Logger
 	copy             *store.Store
@@ -98,6 +100,7 @@ func Open(config Config) (*Follower, error) {
 		f.copy.Close()
 		return nil, err
 	}
+	f.Lines = openLines(filepath.Clean(config.Dir) + ".lines")
 	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
 		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
 	} else if config.PeerListen != "" {
@@ -145,8 +148,8 @@ type History struct {
 	Ledger uint32
 	// Line is the upstream.Line of the copy, as clients are told it.
 	Line string
-	// LastCut was the latest once the epoch had begun. The Line's may be from before that.
-	LastCut uint64
+	// Era is as it was once the epoch had begun. The Line's cut may be from before that.
+	Era upstream.Era
 }
 
 // KnowsRun reports whether a History.ID is known to be of the database that the node follows.

@@ -15,11 +15,11 @@ const askTimeout = 5 * time.Second
 
 // postgresState is what Postgres says that a copy should be of.
 type postgresState struct {
-	origin  store.Origin
-	secret  []byte
-	ledger  uint32
-	cut     uint64
-	lastCut uint64 // as History.LastCut
+	origin store.Origin
+	secret []byte
+	ledger uint32
+	cut    uint64
+	era    upstream.Era
 }
 
 // retry asks Postgres until it answers.
@@ -80,7 +80,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			return identify(ctx) // a restore may have come during the wait for an epoch
 		})
 		if err != nil || identity.Ledger == before.Ledger && bytes.Equal(identity.Secret, before.Secret) {
-			current.lastCut = identity.Cut
+			current.era = identity.Era
 			f.runs.Clear()
 			for _, run := range identity.Runs {
 				f.runs.Store(run, nil)
@@ -98,7 +98,7 @@ func (f *Follower) Database() string { return f.copy.Origin().Database }
 
 // Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
 func (f *Follower) Check(ctx context.Context, database string) error {
-	if ours := f.Database(); ours != "" && ours != database && !f.config.Upstream.Installation.Renamed(ctx) {
+	if ours := f.Database(); ours != "" && ours != database && !f.config.Upstream.Installation.Renamed(ctx, f.copy.Committed()) {
 		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
 	}
 	if f.logOf == database { // asking again would wait for JetStream, which no copy needs

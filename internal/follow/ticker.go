@@ -138,8 +138,9 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	if line := (upstream.Line{History: t.known, Cut: t.current.cut}); line != t.line {
 		t.line, t.lineName = line, line.String()
 		t.runs.Store(t.known, nil)
+		t.Lines.note(t.epoch, line)
 	}
-	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName, LastCut: t.current.lastCut})
+	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName, Era: t.current.era})
 	tick, err := t.apply(transactions)
 	t.applied.Add(1)
 	t.needsRollback, t.overgrown = err != nil || tick.More, tick.Overgrown

@@ -293,7 +293,7 @@ func (n *Node) openGateway() error {
 		Alone: !n.log.Shared(), Outage: n.inOutage,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
-		History: n.follower.History, KnowsRun: n.follower.KnowsRun, Expiry: n.writer.Expiry,
+		History: n.follower.History, KnowsRun: n.follower.KnowsRun, LineOf: n.follower.Lines.Of, Expiry: n.writer.Expiry,
 		ConfirmEpoch: n.db.ConfirmEpoch, ConfirmPrimary: n.db.ConfirmPrimary,
 		Secret:        func() []byte { return cmp.Or(n.identity.Load(), new(upstream.Identity)).Secret },
 		EarlierSecret: func() []byte { return n.identity.Load().EarlierSecret }, // asked only once there is a secret

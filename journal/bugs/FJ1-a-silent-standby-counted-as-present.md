@@ -13,4 +13,5 @@ That took the write out of its query, and reported its next write saved.
 
 **Cost.** Such a client waits for the slowest synchronous standby, and tries again if that takes over 5 s.
 
-**What is left.** A role without `pg_read_all_stats` cannot see how far a standby without a slot has come. That one still counts while Postgres lists it.
+**Without `pg_read_all_stats`** a role cannot see how far a standby without a slot has come, and that one still counted while Postgres listed it. Such a client now waits for the grant, which the log and `levada status` ask for.
+A sole synchronous standby needs no grant, since every commit waits for it. See `TestASilentStandbyThatTheRoleCannotMeasureLeavesThePrimaryInDoubt`.

@@ -10,6 +10,13 @@
 
 **Tests.** `TestAClientFromBeforeARestoreDoesNotWaitForAnAbsentStandby`.
 
-**Cost.** By reasoning, an old primary that begins a new epoch after the failover, as with `levada resume`, can take the new primary's clients back.
+**The fix's own bug.** `levada resume` adds a cut and begins an epoch, also on an old primary. That then took the new primary's clients back: on the real programs, a saved row left a query and the next write was saved on the old primary.
+Only a restart or a new ledger can take runs away. So the database now records its `Era`: the latest cut at the last of those, and the epochs since. A client counts as restored only if it is from before the era
+(`TestAnEraOutlastsAnEpochButNotARestart`).
 
-**What is left.** A client of an earlier release sends no line. Its run alone does not tell a restore from a failover, so it still waits.
+**A client of an earlier release** sends no line. Each node now keeps the line of each epoch and run that it has followed, and uses that in its place (`follow.Lines`).
+
+**Cost.** One small file in the data folder. If restored files carry an epoch on for a moment before their loss shows, that epoch's clients can wait for an absent standby.
+To restore a dump on an old primary and resume there counts as the operator's choice of that server.
+
+**What is left.** If no node remembers that line, the client's run alone does not tell a restore from a failover, so it still waits. Its hello is the same in both cases.

@@ -11,3 +11,6 @@
 **Tests.** `TestANodeWithItsFolderJoinsThoseThatStartedEmptyAfterARestore`.
 
 **Cost.** None.
+
+**The fix's own bug.** That record held for ever. So a staging database that was made from such a dump took over production's folder, if production's address came to lead there.
+No moment is known at which all folders have come back, so the record cannot be cleared. It now has the time of the new name, and a folder with a later commit is refused (`TestARenamedDatabaseDoesNotTakeOverAFolderThatFollowedAnotherSince`).

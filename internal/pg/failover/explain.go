@@ -125,6 +125,14 @@ func (s *Standbys) MissingAt(position uint64) (names, command string) {
 	return s.join(", ", func(r Replica) (string, bool) { return r.String(), isMissing(r) }), s.forget(isMissing)
 }
 
+// Hidden names the synchronous standbys that may be promoted, and of which this role sees only that Postgres lists them.
+// It leaves out one that is alone, since no commit is confirmed without it.
+func (s *Standbys) Hidden() string {
+	return s.join(", ", func(r Replica) (string, bool) {
+		return r.String(), s.Blind && s.synchronousSenders > 1 && r.heir && r.Present > 0 && r.slowest == 0
+	})
+}
+
 func (s *Standbys) forget(which func(Replica) bool) (command string) {
 	return "levada standbys " + s.join(" ", func(r Replica) (string, bool) { return "--forget " + r.argument(1), which(r) })
 }

@@ -43,6 +43,8 @@ type Standbys struct {
 
 	end     uint64 // of the WAL
 	guesser string // the role, if it is Blind and must yet decide which connections are standbys
+
+	synchronousSenders int // connections whose names let them confirm a commit
 }
 
 func (l *look) standbys(mayLose bool) *Standbys {
@@ -62,6 +64,11 @@ func (l *look) standbys(mayLose bool) *Standbys {
 	}
 	for _, name := range l.Synchronized {
 		ids[ID{name, true}] = true
+	}
+	for _, sender := range l.Senders {
+		if Names(l.Synchronous, sender.Name) {
+			s.synchronousSenders++
+		}
 	}
 	asks := !s.Synchronous && len(l.Synchronized) == 0 && !mayLose
 	for id, listed := range ids {
@@ -84,7 +91,7 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		s.List = append(s.List, r)
 	}
 	slices.SortFunc(s.List, func(a, b Replica) int { return cmp.Compare(a.String(), b.String()) })
-	if l.Blind && (asks && len(senders)+len(seen) > 0 || slices.ContainsFunc(s.List, Replica.unmeasured)) {
+	if l.Blind && (asks && len(senders)+len(seen) > 0 || slices.ContainsFunc(s.List, Replica.unmeasured) || s.Hidden() != "") {
 		s.guesser = l.Role
 	}
 	return s

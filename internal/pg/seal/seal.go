@@ -153,7 +153,7 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
 		insert into levada.ended (reason) values ('levada resume was run');
 		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
-		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
+		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false, restorers = '{}';
 		`+TurnSQL+`;
 		`+unmarkSQL+`;
 		update levada.synced set note = note - 'held'
@@ -201,7 +201,7 @@ func Adopt(ctx context.Context, conn *pgx.Conn, here string, known func(context.
 		here = known(ctx)
 	}
 	_, err := conn.Exec(ctx, `with unnamed as (update levada.seal set named = true where not named returning one),
-		renamed as (update levada.applied set renamed = $1 = '' and $2 from unnamed)
+		renamed as (update levada.applied set renamed_at = case when $1 = '' and $2 then now() end from unnamed)
 		update levada.meta set database = $1 from unnamed where $1 <> ''`, here, resumed)
 	return err
 }

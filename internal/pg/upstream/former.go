@@ -95,7 +95,10 @@ func awaitEverySynchronous(ctx context.Context, db *DB, conn *pgx.Conn, position
 			return cmp.Or(away, err)
 		}
 		missing, command := standbys.MissingAt(position)
-		if missing == "" {
+		if hidden := standbys.Hidden(); missing == "" && hidden != "" {
+			_, grant, _ := standbys.Grant()
+			return fmt.Errorf("%w, or cannot be seen to follow it (%s): have Postgres's administrator run %s", ErrStandbyAway, hidden, grant)
+		} else if missing == "" {
 			return nil
 		}
 		away = fmt.Errorf("%w (%s): if that was promoted, stop this server; otherwise bring it back, or run %s", ErrStandbyAway, missing, command)

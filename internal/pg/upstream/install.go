@@ -93,6 +93,7 @@ type Identity struct {
 	Ledger   uint32   // as LedgerSQL, so a dump's restore does change this
 	Cut      uint64   // the latest in levada.cut
 	Runs     []uint64 // of Postgres, as HistorySQL, in which this database has been followed
+	Era      Era
 
 	// EarlierSecret, unless it is nil, signed ids that have expired, though the ledger still says which of their writes the synced tables have.
 	EarlierSecret []byte

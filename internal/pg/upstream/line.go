@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -24,6 +25,23 @@ const (
 	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))
 		where at = (select max(at) from levada.cut where upto is not null) and not ($1 and pg_last_wal_replay_lsn() is not null)`
 )
+
+// Era is the time since Postgres last started or was restored. Only a restore takes runs out of the database's past. A standby
+// that was promoted within the era has inherited its first cut, and may have carried on any of its epochs.
+type Era struct {
+	Cut    uint64 // the latest when it began
+	Epochs string // the ids of its latest, with spaces between
+}
+
+// Had reports whether an epoch is one of the era's.
+func (e Era) Had(epoch string) bool { return slices.Contains(strings.Fields(e.Epochs), epoch) }
+
+// enterEraSQL takes the epoch that is about to be streamed.
+const enterEraSQL = `update levada.applied set era = case
+		when era->>'of' = now then era || jsonb_build_object('epochs', left($1 || ' ' || (era->>'epochs'), 2000))
+		else jsonb_build_object('of', now, 'cut', (select max(at) from levada.cut), 'epochs', $1::text) end
+	from concat(` + HistorySQL + `, ' ', 'levada.ledger'::regclass::oid) now, set_config('synchronous_commit', 'local', true)
+	where (era->>'of' = now and starts_with(era->>'epochs', $1)) is not true`
 
 // Line names the commits that a node delivers, so that Postgres can later tell whether it has them. See sql/76-cuts.sql.
 type Line struct {

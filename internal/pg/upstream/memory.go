@@ -25,8 +25,9 @@ func (db *DB) Address() string {
 func (in *Installation) Remember(database string) { in.remembered.Store(&database) }
 
 // Renamed reports whether the database has taken the place of the one that this address had, by a restore that lost its name.
-func (in *Installation) Renamed(ctx context.Context) bool {
-	return in.remembered.Load() != nil && in.connector.says(ctx, "select renamed from levada.applied")
+// It has not if that one was still followed afterwards, as the time of a copy's last commit shows.
+func (in *Installation) Renamed(ctx context.Context, followed time.Time) bool {
+	return in.remembered.Load() != nil && in.connector.says(ctx, "select (renamed_at > $1) is true from levada.applied", followed)
 }
 
 // checkMayInstall fails if only levada resume may install or upgrade: the schema levada is from a dump, or is missing
@@ -56,8 +57,8 @@ func (in *Installation) identify(ctx context.Context, conn *pgx.Conn) (Identity,
 	if err == nil {
 		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+", (select coalesce(max(at), 0) from levada.cut), "+
 			"array(select history from levada.cut where history is not null), "+
-			"(select decode(doubt->>'secret', 'base64') from levada.seal where doubt->'in_step' = 'true') from levada.meta").
-			Scan(&id.Secret, &id.Ledger, &id.Cut, &id.Runs, &id.EarlierSecret)
+			"(select decode(doubt->>'secret', 'base64') from levada.seal where doubt->'in_step' = 'true'), era from levada.meta, levada.applied").
+			Scan(&id.Secret, &id.Ledger, &id.Cut, &id.Runs, &id.EarlierSecret, &id.Era)
 	}
 	return id, err
 }

@@ -154,6 +154,9 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 			if _, err := c.conn.Exec(ctx, KeptRunSQL, c.options.seen(e.ID)); err != nil {
 				return nil, err
 			}
+			if _, err := c.conn.Exec(ctx, enterEraSQL, e.ID); err != nil {
+				return nil, err
+			}
 			return c.db.checkEpoch(ctx, c.conn, e.ID)
 		}
 	}
@@ -170,10 +173,13 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	if err == nil && (justPromoted || reason == reasonRestarted || reason == reasonGoneBack || strings.Contains(reason, reasonForked)) {
 		err = failover.AskAgain(ctx, c.conn)
 	}
+	id := newID()
+	if err == nil {
+		_, err = c.conn.Exec(ctx, enterEraSQL, id)
+	}
 	if err != nil {
 		return nil, err
 	}
-	id := newID()
 	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason,
 		"open", openTransactions(ctx, c.conn))
 	forked := justPromoted && e.ended == "" && (reason == reasonUnawaited || reason == reasonForked)

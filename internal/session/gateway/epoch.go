@@ -47,9 +47,13 @@ func (s *Server) isForeign(node *standing, at protocol.Position, line string) bo
 	if seen.History == 0 || seen.History == node.history.ID || s.cfg.KnowsRun == nil || s.cfg.KnowsRun(seen.History) {
 		return false
 	}
-	// A restore takes runs out of that past too, and adds a cut. A standby inherits the cuts, which only rise, so no epoch
-	// that began on it has a line with an earlier one.
-	restored := line != "" && at.Epoch != node.Epoch.ID && seen.Cut < node.history.LastCut
+	if line == "" && s.cfg.LineOf != nil {
+		line = s.cfg.LineOf(at.Epoch, seen.History)
+	}
+	// A restore takes runs out of that past too, and begins an era. Cuts only rise, so no epoch that began on a standby of that
+	// era has a line with an earlier one.
+	era := node.history.Era
+	restored := line != "" && at.Epoch != node.Epoch.ID && !era.Had(at.Epoch) && upstream.ParseLine(line).Cut < era.Cut
 	return !restored
 }
 

@@ -10,6 +10,6 @@ import (
 
 func TestAnEarlierReleasesClientFromBeforeARestoreDoesNotWait(t *testing.T) {
 	besideAnAbsentStandby(t, func(greet func(epoch string, run, cut uint64) *peer) {
-		expect[*protocol.Welcome](greet("lost", unknownRun, 0))
+		expect[*protocol.Welcome](greet("forgotten", unknownRun, 0))
 	})
 }

@@ -450,6 +450,7 @@ begin
       pg_relation_filenode(pg_event_trigger_table_rewrite_oid())), true);
     return '{}';
   end if;
+  perform levada.note_restorer(tag) where event = 'sql_drop';
   names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
   if names is null then
     insert into levada.ended (reason)

@@ -1,9 +1,8 @@
-//go:build knownbugs
-
 package upstream
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 )
 
 func TestASilentStandbyThatTheRoleCannotMeasureLeavesThePrimaryInDoubt(t *testing.T) {
+	t.Parallel()
 	primary := pgtest.Server(t, localpg.Options{})
 	pgtest.Exec(t, primary.URL("postgres"), "create role app login replication", "create database app owner app")
 	url := strings.Replace(primary.URL("app"), "postgres@", "app@", 1)
@@ -21,7 +21,7 @@ func TestASilentStandbyThatTheRoleCannotMeasureLeavesThePrimaryInDoubt(t *testin
 	defer silenceOneOfAQuorum(t, f, primary, localpg.Options{Settings: map[string]string{"primary_slot_name": ""}})()
 	ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 	defer cancel()
-	if _, err := f.db.ConfirmPrimary(ctx, f.tail.Epoch().ID); err == nil {
-		t.Fatal("the primary is believed on the word of one standby")
+	if _, err := f.db.ConfirmPrimary(ctx, f.tail.Epoch().ID); !errors.Is(err, ErrStandbyAway) || !strings.Contains(err.Error(), "GRANT") {
+		t.Fatalf("the primary is believed on the word of one standby: %v", err)
 	}
 }
