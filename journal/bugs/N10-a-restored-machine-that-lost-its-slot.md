@@ -20,3 +20,6 @@ A copy at one of those ends the epoch (`TestACopyWithACommitThatNoTailerRemember
 That first took the position of a copy's own snapshot for such a version, which three tests showed. The epoch now records those positions ([FJ4](FJ4-a-copy-hid-a-restore.md)).
 
 **What is left.** By reasoning, a node is still repaired if it stays away until the restored Postgres has delivered past its version, and has then lost another slot.
+
+Two fixes were weighed, and neither was built. Marks could have times, to compare with the copy's last commit, but the machine's clock can go back with it.
+A node could be refused a repair after any tailer's start that it has not followed. That is exact, but a tailer often starts again just before its slot is lost, so ordinary repairs would become whole copies.
