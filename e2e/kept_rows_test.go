@@ -119,13 +119,13 @@ func TestJudgingIDsScansNoUnsyncedTable(t *testing.T) {
 	const rows = 10_000
 	_, err = tx.Exec(w.ctx(), "INSERT INTO customer SELECT 'C-20270109-' || nextval('s') FROM generate_series(1, $1)", rows)
 	w.must(err)
-	names := fmt.Sprintf(`[{"name": "task", "attname": "customer", "id": 20270109, "spelling": "%x", "own": false, "may_be_new": false}]`, "C-20270109-5")
+	names := fmt.Sprintf(`[{"name": "task", "attname": "customer", "key": "%x", "own": false, "may_be_new": false, "makes": false}]`, "C-20270109-5")
 	var lost bool
 	var read int
-	w.must(tx.QueryRow(w.ctx(), "SELECT levada.names_lost_row(array(SELECT at FROM levada.cut WHERE upto IS NOT NULL), $1)", names).Scan(&lost))
+	w.must(tx.QueryRow(w.ctx(), "SELECT levada.names_lost_row(array(SELECT at FROM levada.cut WHERE upto IS NOT NULL), $1, '')", names).Scan(&lost))
 	w.must(tx.QueryRow(w.ctx(), "SELECT seq_tup_read FROM pg_stat_xact_user_tables WHERE relname = 'customer'").Scan(&read))
-	if lost || read >= rows {
-		t.Errorf("a key's date is a lost id: %v, after %d rows were read", lost, read)
+	if !lost || read >= rows {
+		t.Errorf("a key from after the cut is lost: %v, after %d rows were read", lost, read)
 	}
 }
 
@@ -135,7 +135,7 @@ func TestAQueuedMutatorReachesNoNewRowByAKeyOfSeveralNumbers(t *testing.T) {
 	const add = "INSERT INTO bill DEFAULT VALUES; "
 	w.exec(`CREATE SEQUENCE bills; CREATE TABLE bill (number text PRIMARY KEY DEFAULT 'B-9-' || nextval('bills'), place text);
 		ALTER TABLE loan ADD bill text REFERENCES bill; SELECT setval('bills', 6); ` + add + add + "INSERT INTO loan DEFAULT VALUES")
-	w.untilReached("number", "8")
+	w.untilKeyed("B-9-8")
 	run(`pg_dump -Fc -f dump "$APP"`)
 	var online atomic.Bool
 	u := w.connectWhile(1, &online)
@@ -149,5 +149,26 @@ func TestAQueuedMutatorReachesNoNewRowByAKeyOfSeveralNumbers(t *testing.T) {
 	w.restart(w.Nodes[0])
 	if online.Store(true); codeOf(lost.Wait(w.ctx())) != protocol.MissingID {
 		t.Errorf("the payment of a lost bill ended with %v", lost.Wait(w.ctx()))
+	}
+}
+
+func TestRecordingAnIDDoesNotVisitEveryUnsyncedTable(t *testing.T) {
+	t.Parallel()
+	w := start(t, openTables(`CREATE TABLE t0 (id serial PRIMARY KEY);
+		DO $$ BEGIN FOR i IN 1..100 LOOP
+			EXECUTE format('CREATE TABLE t%s (id serial PRIMARY KEY, parent int REFERENCES t%s)', i, i - 1);
+		END LOOP; END $$;
+		CREATE TABLE task (id serial PRIMARY KEY, parent int REFERENCES t100)`, "task"), devcluster.Options{})
+	w.Nodes[0].Kill()
+	tx, err := w.db.Begin(w.ctx())
+	w.must(err)
+	defer func() { _ = tx.Rollback(w.ctx()) }()
+	const searches = "SELECT seq_scan + idx_scan FROM pg_stat_xact_user_tables WHERE relname = 'reached'"
+	var before, after int
+	w.must(tx.QueryRow(w.ctx(), searches).Scan(&before))
+	_, err = tx.Exec(w.ctx(), `SELECT levada.witness('{"task": {"id": {"Low": 1, "High": 1}}}', false), levada.sample('{task}')`)
+	w.must(err)
+	if w.must(tx.QueryRow(w.ctx(), searches).Scan(&after)); after-before >= 100 {
+		t.Errorf("one id cost %d searches of the record", after-before)
 	}
 }

@@ -51,19 +51,23 @@ func addToLibrary(title string) string {
 		INSERT INTO card (title) VALUES ('@')`, "@", title)
 }
 
-// startLibrary has a backend whose mutators are named by their SQL. It also returns w.postgresPrograms.
 func startLibrary(t *testing.T) (w *world, run func(script string)) {
+	return startWithSQLMutators(t, lending)
+}
+
+// startWithSQLMutators has a backend whose mutators are named by their SQL. It also returns w.postgresPrograms.
+func startWithSQLMutators(t *testing.T, a app) (w *world, run func(script string)) {
 	backend := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		var call struct {
 			Ticket, Mutator string
-			Args            int
+			Args            json.RawMessage
 		}
 		err := errors.Join(json.NewDecoder(r.Body).Decode(&call), pgx.BeginFunc(r.Context(), w.db, func(tx pgx.Tx) error {
 			var claimed bool
 			if err := tx.QueryRow(r.Context(), "SELECT levada.claim($1)", call.Ticket).Scan(&claimed); !claimed {
 				return err
 			}
-			_, err := tx.Exec(r.Context(), strings.ReplaceAll(call.Mutator, "$1", fmt.Sprint(call.Args)))
+			_, err := tx.Exec(r.Context(), strings.ReplaceAll(call.Mutator, "$1", strings.Trim(string(call.Args), `"`)))
 			return err
 		}))
 		answer := map[string]any{"outcome": "done"}
@@ -76,7 +80,7 @@ func startLibrary(t *testing.T) (w *world, run func(script string)) {
 	}))
 	t.Cleanup(backend.Close)
 	bin := postgresWithPgDump(t)
-	w = start(t, lending.with("mutators", fmt.Sprintf(`{"url": %q, "secret": "s"}`, backend.URL)),
+	w = start(t, a.with("mutators", fmt.Sprintf(`{"url": %q, "secret": "s"}`, backend.URL)),
 		devcluster.Options{Postgres: localpg.Options{Bin: bin}})
 	try := w.postgresPrograms(bin)
 	return w, func(script string) {

@@ -10,11 +10,12 @@ import (
 
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // A write says which rows its device had seen. If Postgres has lost those, an id in the write may now be another row's.
-// The judgement is Postgres's: see upstream's sql/76-cuts.sql.
+// The judgement is Postgres's: see upstream's sql/78-doubts.sql.
 
 var errLostRow = protocol.Errorf(protocol.MissingID, "it was made before a restore, and uses the id of a row that may have been lost")
 
@@ -81,23 +82,24 @@ func (s *pasts) judge(ctx context.Context, p pending, patient bool) (doubts []by
 	if err != nil || len(between) == 0 {
 		return nil, outcome{retry: err}
 	}
-	cuts, made := sqlList(between), p.write.AsMade()
+	cuts, made, who := sqlList(between), p.write.AsMade(), []byte(ledger.OwnerOf(p.user()))
 	policy, err := s.writer.policyFor(p.schema())
 	if err != nil {
 		return nil, outcome{retry: err}
 	}
 	if p.write.Mutator != "" {
-		numbers, err := s.ask(ctx, p, patient, "SELECT levada.doubt_numbers($1, $2)", cuts, sqlList(numbersIn(made.Args)))
-		if err != nil || numbers == "{}" {
+		doubts, err := s.ask(ctx, p, patient, "SELECT coalesce(levada.doubt_arguments($1, $2, $3, $4, $5), '{}')",
+			cuts, sqlList(numbersIn(made.Args)), sqlList(textsIn(made.Args)), who, joinsText(policy.Joins()))
+		if err != nil || doubts == "{}" {
 			return nil, outcome{retry: err}
 		}
-		return fmt.Appendf(nil, "%s %s %s", cuts, numbers, joinsText(policy.Joins())), outcome{}
+		return []byte(doubts), outcome{}
 	}
 	if err := policy.Awaits(made.Ops); err != nil {
 		return nil, outcome{retry: err}
 	}
-	names, _ := json.Marshal(rowsNamedBy(made.Ops, policy.Schema, policy.Joins())) // cannot fail
-	lost, err := s.ask(ctx, p, patient, "SELECT levada.names_lost_row($1, $2)", cuts, names)
+	names, _ := json.Marshal(rowsNamedBy(p.write, policy.Schema, policy.Joins())) // cannot fail
+	lost, err := s.ask(ctx, p, patient, "SELECT levada.names_lost_row($1, $2, $3)", cuts, names, who)
 	if err == nil && lost == "t" {
 		return nil, outcome{rejection: errLostRow}
 	}
@@ -113,7 +115,7 @@ func (s *pasts) ask(ctx context.Context, p pending, patient bool, sql string, ar
 
 func sqlList(numbers []string) []byte { return []byte("{" + strings.Join(numbers, ",") + "}") }
 
-// joinsText is what levada.joins_lost_row takes.
+// joinsText is what levada.stores_lost_id takes.
 func joinsText(joins declare.Joins) []byte {
 	list := [][4]string{}
 	for from, others := range joins {

@@ -1,78 +1,110 @@
 package write
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// namedRow is an integer of a row operation, and a column in which it may be an id.
+// namedRow is a value of a row operation, and a column in which it may be an id.
 type namedRow struct {
 	Table  string `json:"name"`
 	Column string `json:"attname"`
-	ID     int64  `json:"id"`
-	// Spelling is the text that has this number, if any. It is UTF-8 in hex, since the database's encoding may lack its letters.
-	Spelling string `json:"spelling,omitempty"`
+	ID     string `json:"id,omitempty"` // the value as an integer, if it is one
+	// Key is the value as a text, unless it has a temporary id. It is UTF-8 in hex, since the database's encoding may lack its letters.
+	Key string `json:"key,omitempty"`
 	// Own says that it picks rows by this column. Otherwise it names only what the column's foreign keys refer to.
 	Own bool `json:"own"`
 	// MayBeNew says that the write may itself make a row with that key.
 	MayBeNew bool `json:"may_be_new"`
+	// Makes says that this very operation does, if no row has it.
+	Makes bool `json:"makes"`
 }
 
-func rowsNamedBy(ops []protocol.Op, schema *row.Schema, joins declare.Joins) []namedRow {
-	names, made := map[namedRow]bool{}, map[int64]bool{}
-	for _, op := range ops {
+func rowsNamedBy(write *protocol.Write, schema *row.Schema, joins declare.Joins) []namedRow {
+	names, made, temporary := map[namedRow]bool{}, map[string]bool{}, map[string]bool{}
+	for i, op := range write.AsMade().Ops {
 		t := schema.Table(cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete))
 		if t == nil {
 			continue
 		}
 		for place, c := range t.Columns {
+			id, key := idIn(op.Row[c.Name], &c.Type)
+			if temporary[key] = temporary[key] || c.Name == op.Serial; temporary[key] || !isSentAs(write, i, &c, key) {
+				key = ""
+			}
+			if id == "" && key == "" {
+				continue
+			}
 			inKey := slices.Contains(t.Key, place)
-			ids, spelling := idsIn(op.Row[c.Name], &c.Type)
-			for _, id := range ids {
-				made[id] = made[id] || inKey && op.Insert+op.Upsert != ""
-				names[namedRow{t.Name, c.Name, id, spelling, inKey && op.Insert == "", made[id]}] = true
-				for _, other := range joins[declare.Column{Table: t.Name, Name: c.Name}] {
-					names[namedRow{other.Table, other.Name, id, spelling, true, made[id]}] = true
-				}
+			makes := op.Insert != "" || op.Upsert != "" || !inKey
+			made[id] = made[id] || inKey && makes
+			names[namedRow{t.Name, c.Name, id, key, inKey && op.Insert == "", made[id], makes}] = true
+			for _, other := range joins[declare.Column{Table: t.Name, Name: c.Name}] {
+				names[namedRow{other.Table, other.Name, id, key, true, made[id], false}] = true
 			}
 		}
 	}
 	return slices.AppendSeq([]namedRow{}, maps.Keys(names))
 }
 
+// isSentAs reports whether an operation still has a key, and no real id has taken a temporary one's place in it.
+func isSentAs(write *protocol.Write, op int, c *row.Column, key string) bool {
+	if write.Original == nil || op >= len(write.Ops) {
+		return true
+	}
+	_, sent := idIn(write.Ops[op].Row[c.Name], &c.Type)
+	return sent == key
+}
+
 // longestKey is the most bytes that Postgres puts in an index's entry.
 const longestKey = 2704
 
-// idsIn returns the values that a sequence may have given to a literal, and their namedRow.Spelling.
-func idsIn(literal json.RawMessage, t *row.Type) (ids []int64, spelling string) {
+// idIn returns a literal's namedRow.ID and namedRow.Key.
+func idIn(literal json.RawMessage, t *row.Type) (id, key string) {
 	if t.Kind != row.Int && t.Kind != row.Numeric && t.Kind != row.Text || literal == nil || len(literal) > longestKey {
-		return nil, ""
+		return "", ""
 	}
 	cell, err := t.ParseJSON(literal)
-	id, ok := int64(0), false
-	if err == nil {
-		id, ok = t.Number(cell)
+	if err != nil || cell == nil {
+		return "", ""
 	}
-	if !ok {
-		return nil, ""
-	} else if t.Kind != row.Text {
-		return []int64{id}, ""
+	text := t.Text(cell)
+	whole, _, _ := strings.Cut(text, ".")
+	if n, err := strconv.ParseInt(whole, 10, 64); err == nil {
+		id = strconv.FormatInt(n, 10)
 	}
-	for _, match := range integer.FindAllStringSubmatch(t.Text(cell), -1) {
-		if id, err := strconv.ParseInt(match[1], 10, 64); err == nil {
-			ids = append(ids, id)
+	return id, hex.EncodeToString([]byte(text))
+}
+
+// longestArgument bounds the texts that are taken for keys, since a ticket carries them.
+const longestArgument = 255
+
+// textsIn returns the strings, names and numbers of a mutator's arguments, each as a namedRow.Key.
+func textsIn(args json.RawMessage) []string {
+	texts := map[string]bool{}
+	decoder := json.NewDecoder(bytes.NewReader(args))
+	decoder.UseNumber()
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		switch token.(type) {
+		case string, json.Number:
+			if text := fmt.Sprint(token); text != "" && len(text) <= longestArgument {
+				texts[hex.EncodeToString([]byte(text))] = true
+			}
 		}
 	}
-	return ids, hex.EncodeToString([]byte(t.Text(cell)))
+	return slices.Sorted(maps.Keys(texts))
 }
 
 var integer = regexp.MustCompile(`-?(\d+)`)

@@ -22,10 +22,12 @@ type decoder struct {
 	// oversized is told of a column that is given up because one of its values is too long.
 	oversized func(table, column string)
 	// written has the names of the tables that clients have written, in all the transactions so far.
-	written map[string]bool
-	ids     newIDs // of the transactions that have yet to be delivered
-	chunks  uint64 // how many of backfills have come
-	fenced  bool   // a fence has come; see fencePrefix
+	written  map[string]bool
+	ids      newIDs  // of the transactions that have yet to be delivered
+	keys     newKeys // likewise
+	computed func(*row.Table) []computedColumn
+	chunks   uint64 // how many of backfills have come
+	fenced   bool   // a fence has come; see fencePrefix
 
 	// Of migrations that no event trigger has noted.
 	late    []lateNote        // that have yet to be looked at, in order
@@ -80,6 +82,7 @@ func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.T
 		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
 		missed: missed, oversized: func(string, string) {}, written: map[string]bool{},
 		emptied: emptiedLeaves{}, wrong: map[string]uint64{}, ids: newIDs{},
+		keys: newKeys{}, computed: func(*row.Table) []computedColumn { return nil },
 	}
 }
 
@@ -236,6 +239,7 @@ func (d *decoder) addOp(t *target) error {
 	if mayBringID(t.table, &op) {
 		d.ids.note(t.table, op.Row)
 	}
+	d.keys.note(d.computed(t.table), t.table, &op)
 	return d.spool.add(op)
 }
 

@@ -51,12 +51,11 @@ type guard struct {
 
 func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *guard, err error) {
 	g := &guard{db: db, epoch: epoch, second: second}
-	g.witness.pending, g.witness.grew = map[string]map[string]span{}, make(chan struct{}, 1)
 	if g.watcher, err = db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err != nil {
 		return nil, err
 	}
 	g.conns = append(g.conns, g.watcher)
-	if err := g.followStandbys(ctx); err != nil {
+	if err := cmp.Or(g.followStandbys(ctx), g.witness.open(ctx, g.watcher, !second)); err != nil {
 		g.close()
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (t *Tail) read() error {
 		previous: t.start, seen: t.options.seen(t.epoch.ID),
 	}
 	defer r.decoder.spool.reset()
-	r.decoder.oversized = t.db.warnOversized
+	r.decoder.oversized, r.decoder.computed = t.db.warnOversized, t.guard.witness.streamedOf
 	unchecked := sendsAnyBytes(t.stream.Postgres)
 	r.decoder.old.unchecked, r.decoder.new.unchecked = unchecked, unchecked
 	for t.running.Err() == nil {
@@ -95,7 +95,7 @@ func (r *slotReader) deliver(c commit) error {
 	if err != nil {
 		return err
 	}
-	r.guard.witness.take(r.decoder.ids)
+	r.guard.witness.take(r.decoder.ids, r.decoder.keys)
 	return r.decoder.spool.drain(func(ops []row.Op, more bool) error {
 		return r.enqueue(row.Transaction{
 			Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat,

@@ -15,7 +15,7 @@ import (
 //go:embed released.txt
 var released string
 
-var declaration = regexp.MustCompile(`\b(function|table|sequence)(?: if not exists)? levada\.(\w+)(\(\s*\w*)?`)
+var declaration = regexp.MustCompile(`\b(function|procedure|table|sequence)(?: if not exists)? levada\.(\w+)(\(\s*\w*)?`)
 
 // ownObjectsSQL lists the objects in the schema levada that are Levada's: those of any release, which a backup can bring
 // back beside this one's. Where functions share a name, a declared one is known by its first word of arguments.

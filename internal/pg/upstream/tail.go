@@ -194,6 +194,7 @@ func (t *Tail) run() {
 	if !t.second {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
 		group.Go(func() { t.fail(t.guard.recordIDs(t.running)) })
+		group.Go(func() { t.fail(t.guard.readKeys(t.running)) })
 		group.Go(func() { t.fail(t.reconcile()) })
 		group.Go(func() { t.fail(t.dropLeftSlots()) })
 	}
@@ -238,6 +239,9 @@ func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	if confirmed <= max(t.start, t.recorded.Load()) {
 		return nil
 	}
+	if err := t.guard.witness.record(ctx, conn); err != nil {
+		return err
+	}
 	_, err := conn.Exec(ctx, "select setval('levada.confirmed', greatest(last_value, $1)) from levada.confirmed", confirmed)
 	if err == nil {
 		t.recorded.Store(confirmed)
@@ -251,6 +255,8 @@ func (t *Tail) recordLast() {
 	defer cancel()
 	if conn, err := t.db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err == nil {
 		defer hangUp(conn)
+		t.guard.watching.Lock()
+		defer t.guard.watching.Unlock()
 		_ = t.guard.witness.record(ctx, conn)
 		_ = t.recordConfirmed(ctx, conn)
 	}

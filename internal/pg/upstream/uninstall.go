@@ -56,7 +56,7 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, er
 			'drop publication if exists levada', -- first, or Postgres would refuse updates of the tables without an identity
 			(select 'select ' || identity from own where identity = 'levada.reset_identities()'),
 			(select 'drop function ' || string_agg(identity, ', ') || ' cascade' from own where fired),
-			(select 'drop function ' || string_agg(identity, ', ') from own where not fired),
+			(select 'drop routine ' || string_agg(identity, ', ') from own where not fired),
 			(select 'drop table ' || string_agg(identity, ', ') from own where type = 'table'),
 			(select 'drop sequence if exists ' || string_agg(identity, ', ') from own where type = 'sequence'),
 			'drop schema if exists levada')`, ownObjectsArgs(script)...).Scan(&sql)

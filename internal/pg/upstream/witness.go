@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -18,8 +19,14 @@ const witnessGap = 20 * time.Millisecond
 // sampleGap is how far the record of an unsynced table may lag behind what is delivered.
 const sampleGap = time.Second
 
+// A survey looks for new columns with ids. It takes about one part in surveyShare of the time, unless longestSurveyGap ends the wait.
+const (
+	surveyShare      = 50
+	longestSurveyGap = 10 * time.Second
+)
+
 // witnessAllSQL follows the making of a slot, since copies will have rows that no tailer has delivered.
-const witnessAllSQL = "select levada.witness(null, true)"
+const witnessAllSQL = "select levada.witness(null, true), levada.doubt_record_of_keys()"
 
 // span is the lowest and the highest of a column's ids.
 type span struct {
@@ -62,19 +69,48 @@ func mayBringID(t *row.Table, op *row.Op) bool {
 	return op.Key != nil
 }
 
-// witness has the ids that a Tail has delivered and has yet to record in levada.reached. See sql/76-cuts.sql.
+// witness has the ids and keys that a Tail has delivered and has yet to record. See sql/76-cuts.sql.
 type witness struct {
 	mu      sync.Mutex
 	pending map[string]map[string]span // by table and column
-	sample  bool                       // the unsynced tables are due too
+	keys    newKeys
+	sample  bool // the unsynced tables are due too
 	grew    chan struct{}
 	sampled time.Time // only take uses it
+
+	streamed   atomic.Pointer[streamedColumns]
+	unread     chan []computedColumn // takes a survey only while none is being read
+	nextSurvey time.Time             // only recordIDs uses it
 }
 
-// take empties ids. It follows each delivery, so nothing is sampled while a standby that is awaited is away.
-func (w *witness) take(ids newIDs) {
+// open comes before the stream is read, or the keys that it begins with would be missed.
+func (w *witness) open(ctx context.Context, conn *pgx.Conn, records bool) (err error) {
+	w.pending, w.keys = map[string]map[string]span{}, newKeys{}
+	w.grew, w.unread = make(chan struct{}, 1), make(chan []computedColumn)
+	var columns []computedColumn
+	if records {
+		columns, err = listComputed(ctx, conn, knownKeysSQL)
+	}
+	w.follow(columns)
+	return err
+}
+
+func (w *witness) follow(columns []computedColumn) {
+	streamed := streamedColumns{}
+	for _, c := range columns {
+		if c.Streamed {
+			streamed[c.Table] = append(streamed[c.Table], c)
+		}
+	}
+	w.streamed.Store(&streamed)
+}
+
+func (w *witness) streamedOf(t *row.Table) []computedColumn { return (*w.streamed.Load())[t.Name] }
+
+// take empties ids and keys. It follows each delivery, so nothing is sampled while a standby that is awaited is away.
+func (w *witness) take(ids newIDs, keys newKeys) {
 	due := time.Since(w.sampled) >= sampleGap
-	if len(ids) == 0 && !due {
+	if len(ids) == 0 && len(keys) == 0 && !due {
 		return
 	}
 	defer clear(ids)
@@ -83,6 +119,7 @@ func (w *witness) take(ids newIDs) {
 	if due {
 		w.sample, w.sampled = true, time.Now()
 	}
+	w.keys.take(keys)
 	for t, spans := range ids {
 		if w.pending[t.Name] == nil {
 			w.pending[t.Name] = map[string]span{}
@@ -113,19 +150,59 @@ func (g *guard) recordIDs(ctx context.Context) error {
 		}
 		g.watching.Lock()
 		err := w.record(ctx, g.watcher)
+		if err == nil {
+			err = w.sampleUnsynced(ctx, g.watcher)
+		}
 		if g.watching.Unlock(); err != nil {
 			return err
 		}
 	}
 }
 
+// record needs guard.watching. Keys that it fails to write stay pending, so that the slot is not confirmed past them.
 func (w *witness) record(ctx context.Context, conn *pgx.Conn) error {
 	w.mu.Lock()
-	ids, sample := w.pending, w.sample
-	w.pending, w.sample = map[string]map[string]span{}, false
-	if w.mu.Unlock(); len(ids) == 0 && !sample {
+	ids, keys := w.pending, w.keys
+	w.pending, w.keys = map[string]map[string]span{}, newKeys{}
+	if w.mu.Unlock(); len(ids) == 0 && len(keys) == 0 {
 		return nil
 	}
-	_, err := conn.Exec(ctx, "select levada.witness($1, $2)", ids, sample)
+	_, err := conn.Exec(ctx, `select levada.witness($1, false), levada.sample(array(select jsonb_object_keys($1))),
+		(select count(levada.witness_keys(key::int, value)) from jsonb_each($2))`, ids, keys)
+	if err != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		keys.take(w.keys)
+		w.keys = keys
+	}
 	return err
+}
+
+func (w *witness) sampleUnsynced(ctx context.Context, conn *pgx.Conn) error {
+	w.mu.Lock()
+	due := w.sample
+	w.sample = false
+	if w.mu.Unlock(); !due {
+		return nil
+	}
+	if _, err := conn.Exec(ctx, "select levada.sample(null)"); err != nil || time.Now().Before(w.nextSurvey) {
+		return err
+	}
+	began := time.Now()
+	if _, err := conn.Exec(ctx, "select levada.witness('{}', true)"); err != nil {
+		return err
+	}
+	columns, err := listComputed(ctx, conn, surveyKeysSQL)
+	if err != nil {
+		return err
+	}
+	w.nextSurvey = began.Add(min(surveyShare*time.Since(began), longestSurveyGap))
+	w.follow(columns) // first, so that a read finds whatever the stream's reader has passed over
+	if slices.ContainsFunc(columns, func(c computedColumn) bool { return c.Unread != nil }) {
+		select {
+		case w.unread <- columns:
+		default:
+		}
+	}
+	return nil
 }

@@ -31,7 +31,7 @@ type Ticket struct {
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 	Session     []byte // the argument of levada.has_session, or nil
-	Doubts      []byte // the arguments of levada.watch_suspects with a space between them, or nil
+	Doubts      []byte // the argument of levada.watch_suspects, or nil
 	Spares      string // the doubt whose tables the write must leave alone, or ""
 
 	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.

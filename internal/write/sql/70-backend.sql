@@ -72,9 +72,7 @@ BEGIN
     PERFORM levada.expect_session(convert_from(decode(split_part(ticket, '~', 3), 'hex'), 'UTF8')::text[]);
   END IF;
   IF split_part(ticket, '~', 4) <> '' THEN
-    PERFORM levada.watch_suspects(split_part(doubts, ' ', 1)::bigint[], split_part(doubts, ' ', 2)::bigint[],
-      substring(doubts, '[[].*')::jsonb)
-    FROM convert_from(decode(split_part(ticket, '~', 4), 'hex'), 'UTF8') doubts;
+    PERFORM levada.watch_suspects(convert_from(decode(split_part(ticket, '~', 4), 'hex'), 'UTF8')::jsonb);
   END IF;
   IF split_part(ticket, '~', 5) <> '' THEN
     PERFORM levada.spare_doubted(convert_from(decode(split_part(ticket, '~', 5), 'hex'), 'UTF8'), mutator => true);

@@ -1,24 +1,26 @@
--- The sequences that no column owns or has in its default. A trigger or a function may draw ids from any of them.
-create or replace function levada.loose_sequences() returns setof regclass
-language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
-  select oid from pg_sequence join pg_class on oid = seqrelid
-  where seqincrement > 0 and relpersistence <> 't' and relnamespace <> 'levada'::regnamespace
-    and not exists (select from pg_depend where (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, 'pg_class'::regclass))
-    and not exists (select from pg_depend where (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid))
+drop function if exists levada.loose_sequences, levada.numbered_in, levada.numbered;
+
+-- The functions that an expression calls, but for Postgres's own casts.
+create or replace function levada.calls(expression text) returns setof oid
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  select id[1]::oid from regexp_matches(expression, ':(?:op)?funcid ([0-9]+) ', 'g') id
+  where id[1]::oid = 'nextval'::regproc or not exists (select from pg_cast where castfunc = id[1]::oid and oid < 16384)
 $$;
 
--- The columns of some tables that take their values from a sequence. That is null for a key which the app's code may fill
--- from a loose one. "way" is -1 if it counts down, and such ids are negated wherever they are called higher or highest.
+-- The columns of some tables whose values come from the database's state, so that a restore can have them given again.
+-- One that "identifies" is in a unique index, and has a sequence's very values. One that is "computed" is any other such key:
+-- it is made from a sequence, or by the app's own function or trigger, which may count in any way.
+-- "way" is -1 if the sequence counts down, and such ids are negated wherever they are called higher or highest.
 -- Each column comes once: one that owns a sequence may have another in its default, which then counts.
-create or replace function levada.numbered_in(names text[], relations oid[]) returns table (
-  name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean)
+create function levada.numbered_in(names text[], relations oid[]) returns table (
+  name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean, computed boolean)
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
   set enable_seqscan = off as $$
 #variable_conflict use_column
 begin
   return query
   select name, relation, attnum, attname::text collate "default", seqrelid::regclass, coalesce(sign(seqincrement), 1)::int, seqcycle is true,
-    typcategory in ('N', 'S') and exists (select from pg_index where indrelid = relation and indisunique and attnum = any (indkey))
+    is_computed is false, is_computed is true
   from unnest(names, relations) given(name, relation) join pg_attribute on attrelid = relation and attnum > 0
   join pg_type t on t.oid = atttypid
   left join lateral (
@@ -29,16 +31,26 @@ begin
         union all select objid, true from pg_depend
         where (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass)) tied(id, owned)
       where exists (select from pg_sequence s where s.seqrelid = id offset 0) order by owned, id limit 1) offset 0) used on true
-  where case when seqrelid is not null then true
-    when typinput in ('int2in'::regproc, 'int4in'::regproc, 'int8in'::regproc) and exists (select from levada.loose_sequences())
-    then exists (select from pg_index where indrelid = relation and indisprimary and indnkeyatts = 1 and indkey[0] = attnum)
-      and not exists (select from pg_constraint where (conrelid, contype) = (relation, 'f') and attnum = any (conkey))
-      and (atthasdef or exists (select from pg_trigger where tgrelid = relation and tgtype & 7 = 7)) end; -- before each inserted row
+  left join lateral (
+    select case
+      when seqrelid is not null then typcategory = 'S' or attidentity = '' and case when expression is null then triggered
+        else array(select levada.calls(expression)) <> array['nextval'::regproc::oid] end
+      when not alone or exists (select from pg_constraint where (conrelid, contype) = (relation, 'f') and attnum = any (conkey)) then null
+      when is_primary and triggered or attgenerated <> '' or exists (
+        select from levada.calls(expression) id join pg_proc p on p.oid = id join pg_language l on l.oid = prolang
+        where id = 'nextval'::regproc or id >= 16384 and lanname not in ('c', 'internal')) then true end
+    from (
+      select bool_or(indnkeyatts = 1) alone, bool_or(indnkeyatts = 1 and indisprimary) is_primary,
+        coalesce((select adbin from pg_attrdef where (adrelid, adnum) = (attrelid, attnum)), typdefaultbin)::text expression,
+        exists (select from pg_trigger g where tgrelid = relation and tgtype & 7 = 7 and levada.fills_in(g.oid)) triggered -- before each row
+      from pg_index where indrelid = relation and indisunique and attnum = any (indkey) and typcategory in ('N', 'S')
+      having count(*) > 0) keyed offset 0) key(is_computed) on true
+  where seqrelid is not null or is_computed;
 end $$;
 
 -- Those of the synced tables, and of the others that their foreign keys lead to, if this role may read them.
-create or replace function levada.numbered() returns table (
-  name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean)
+create function levada.numbered() returns table (
+  name text, relation oid, attnum smallint, attname text, sequence regclass, way int, cycles boolean, identifies boolean, computed boolean)
 language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
   with recursive referred(id) as (
     select relation from levada.sealed
@@ -61,14 +73,14 @@ exception when insufficient_privilege then
   return (select seqstart from pg_sequence where seqrelid = sequence);
 end $$;
 
--- The highest value that a sequence may have given out, or for null any loose one.
+-- The highest value that a sequence may have given out.
 create or replace function levada.drawn(sequence regclass) returns numeric
 language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   select max(sign(seqincrement)::int * case
     when not has_sequence_privilege(seqrelid, 'select, usage') then case when seqincrement > 0 then seqmax else seqmin end
     else coalesce(pg_sequence_last_value(seqrelid), least(greatest(
       levada.first_value(seqrelid)::numeric - sign(seqincrement)::int, -9223372036854775807), 9223372036854775807)) end)
-  from pg_sequence where seqrelid = any (case when sequence is null then array(select levada.loose_sequences()) else array[sequence] end::oid[])
+  from pg_sequence where seqrelid = sequence
 $$;
 
 -- Whether a sequence has certainly given a value since it was made or set. setval leaves none logged in advance, and nextval up to 32.
