@@ -716,6 +716,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1370](1370-what-the-fixes-cost.md) What the fixes cost
 - [1410](1410-a-lock-that-comes-after-the-snapshot.md) A lock that comes after the snapshot
 - [1420](1420-a-backup-knows-its-ids.md) A backup knows its ids
+- [1500](1500-a-backup-lists-its-computed-keys.md) A backup lists its computed keys
 - [1430](1430-what-a-go-program-has-seen.md) A Go write names the types that its program has seen
 - [1400](1400-every-stored-write-has-its-origin.md) Every stored write has its origin
 - [1440](1440-thresholds-that-a-seed-lowers.md) Thresholds that a seed lowers

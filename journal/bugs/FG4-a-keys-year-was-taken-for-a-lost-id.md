@@ -11,3 +11,5 @@
 **Tests.** The cases "year first" and "year last" of `TestABackupKnowsItsIDsWhateverHappensToItsRows`. `TestAQueuedMutatorReachesNoNewRowByAKeyOfSeveralNumbers` shows that a lost key is still refused.
 
 **Cost.** If those keys have fewer than two of the write's form, all its numbers still count.
+
+**Since.** Text keys are no longer parsed: see [1500](../1500-a-backup-lists-its-computed-keys.md).

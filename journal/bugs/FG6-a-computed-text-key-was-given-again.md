@@ -6,7 +6,6 @@
 
 **Cause.** In the first, the only number is far above the sequence, as in [RS1](RS1-a-scrambled-key-was-given-again.md). In the second, the catalog ties no sequence to the column, and only an integer key is presumed to use a loose one.
 
-**Why it is open.** For the first, see the attempt in RS1. The second could presume a loose sequence for text keys too. By the code, that would take the digits of random keys for ids
-in any database with a loose sequence, and refuse writes to rows of the backup. That attempt has yet to be run to its end.
+**Fix.** The backup lists such keys, and a write is judged by that list. [1500](../1500-a-backup-lists-its-computed-keys.md) has the design and its cost.
 
-**Tests.** `TestAQueuedWriteReachesNoNewRowByALostRowsComputedText`, which is expected to fail.
+**Tests.** The cases "run together", "by a function" and "by a trigger" of `TestAQueuedWriteReachesOnlyTheBackupsRowsByAComputedKey`.

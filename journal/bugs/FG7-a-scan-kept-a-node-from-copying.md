@@ -11,3 +11,5 @@
 **Tests.** `TestJudgingIDsScansNoUnsyncedTable`.
 
 **Cost.** If such a column has no record, as in an earlier release's files, an id that the app draws before Levada runs counts as the backup's.
+
+**Since.** Text keys are no longer parsed: see [1500](../1500-a-backup-lists-its-computed-keys.md).

@@ -11,3 +11,5 @@
 **Tests.** `TestJudgingIDsScansNoUnsyncedTable`.
 
 **Cost.** A mutator's number has no such key. If it lies between the backup's highest id and the sequence, the column is still scanned, now for a substring before any pattern.
+
+**Since.** Text keys are no longer parsed: see [1500](../1500-a-backup-lists-its-computed-keys.md).

@@ -6,6 +6,6 @@
 
 **Cause.** A regression from the fix of [FG4](FG4-a-keys-year-was-taken-for-a-lost-id.md). `levada.ids_in_sql` drops each place that varies less than another among 200 rows. That is right only if the sequence never restarts and keeps its place.
 
-**Why it is open.** No repair was tried. Counting every number again would bring back FG4 and refuse writes to the backup's rows. The place would have to come from the column's default.
+**Fix.** The backup lists such keys, and a write is judged by that list. [1500](../1500-a-backup-lists-its-computed-keys.md) has the design and its cost. The sampling is deleted.
 
-**Tests.** `TestAQueuedWriteReachesNoNewRowByAKeyWhoseNumberHasMoved`, which is expected to fail.
+**Tests.** The case "its form is another" of `TestAQueuedWriteReachesOnlyTheBackupsRowsByAComputedKey`.

@@ -6,6 +6,6 @@
 
 **Cause.** A regression from the fix of [FG7](FG7-a-scan-kept-a-node-from-copying.md). `levada.reached` lacks the column until an insert, so `levada.highest_kept` takes the sequence's present value, which counts the new row as the backup's.
 
-**Why it is open.** No repair was tried. Parsing the column would bring back FG7 for a large synced table. The record would have to be made at the migration.
+**Fix.** The backup lists such keys, and a write is judged by that list. [1500](../1500-a-backup-lists-its-computed-keys.md) has the design and its cost. A column is read in the background once it has become computed. Until then a row's age decides, and never the sequence.
 
-**Tests.** `TestAQueuedWriteReachesNoNewRowByATextKeyThatHasJustGotItsSequence`, which is expected to fail.
+**Tests.** `TestAComputedKeyThatIsNotOnRecordIsJudgedByItsRowsAge`.

@@ -6,6 +6,11 @@
 
 **Cause.** A regression from the fixes of [FG3](FG3-an-unsynced-tables-record-lagged.md) and [FG5](FG5-a-number-given-by-an-update.md). `levada.witness` visits each of those tables once a second, and again for each batch of ids.
 
-**Why it is open.** No repair was tried. Sampling less often would let the record lag, as in FG3.
+**Fix.** The record names each unsynced table's sequence, so `levada.sample` compares them all in one statement, once a second. A batch of ids samples only the tables that it refers to directly.
+The search of the catalog for such tables then waits fifty times as long as it took, and at most 10 s.
 
-**Tests.** `TestRecordingAnIDDoesNotVisitEveryUnsyncedTable`, which is expected to fail. It counts one batch's searches, and not processor time.
+**Tests.** `TestRecordingAnIDDoesNotVisitEveryUnsyncedTable`. It counts one batch's searches, and not processor time.
+
+**Cost.** In a large schema, a new unsynced table can lack a record for 10 s. Its rows' age decides meanwhile.
+
+With 500 tables, one run gave 4% of a core when idle and 24% under updates.

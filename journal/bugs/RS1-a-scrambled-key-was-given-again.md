@@ -8,8 +8,8 @@ With keys of 31 bits, the node took one for the sequence's value and moved the s
 **Cause.** `levada.names_lost_row` takes an existing row whose id is above its sequence for one that the app numbered itself. The backup records only a highest id, which says nothing of such keys.
 
 **What failed.** We refused such a row if it was younger than the cut. That also refused a write to a row of the backup that had been updated since, which is [TP1](TP1-an-update-made-kept-rows-count-as-lost.md) again.
-It would do so for every id above its sequence, as those are that are made from the time and never repeat. So we undid it, and the bug is open.
+It would do so for every id above its sequence, as those are that are made from the time and never repeat. So we undid it.
 
-An exact answer needs the key of each value that the sequence has given since the cut. A trigger can compute the key, so Levada cannot work those out.
+**Fix.** The backup lists such keys, and a write is judged by that list. [1500](../1500-a-backup-lists-its-computed-keys.md) has the design and its cost.
 
-**Tests.** `TestAQueuedWriteReachesNoNewRowByALostRowsScrambledKey`, which is expected to fail.
+**Tests.** The case "scrambled" of `TestAQueuedWriteReachesOnlyTheBackupsRowsByAComputedKey`.

@@ -142,7 +142,7 @@ func readColumns(ctx context.Context, conn *pgx.Conn, columns []computedColumn) 
 }
 
 // readRestoredKeys follows the cut of a dump. Until it has ended, only their age may show that rows are the dump's.
-func (db *DB) readRestoredKeys(ctx context.Context) error {
+func readRestoredKeys(ctx context.Context, db *DB) error {
 	conn, err := db.connector.connect(ctx, "control", keyReaderSettings)
 	if err != nil {
 		return err

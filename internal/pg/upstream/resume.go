@@ -121,7 +121,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		return err
 	})
 	if err == nil && !r.Migrated {
-		err = db.readRestoredKeys(ctx)
+		err = readRestoredKeys(ctx, db)
 	}
 	if err == nil && r.Migrated && r.StandbyPatience > 0 {
 		err = awaitStandbys(ctx, conn, db.FailoverMayLoseWrites, r.StandbyPatience)

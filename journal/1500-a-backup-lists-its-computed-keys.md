@@ -1,0 +1,29 @@
+# 1500. A backup lists its computed keys
+
+**The problem.** [A backup knows its highest ids](1420-a-backup-knows-its-ids.md). For a key such as `INV-2027-15`, Levada looked for the sequence's value among the digits, and sampled 200 rows to tell it from a year.
+Each repair of that guess broke another form of key ([FG4](bugs/FG4-a-keys-year-was-taken-for-a-lost-id.md), [FG6](bugs/FG6-a-computed-text-key-was-given-again.md), [FL2](bugs/FL2-old-keys-hid-the-place-of-the-id.md), [RS1](bugs/RS1-a-scrambled-key-was-given-again.md)).
+
+**The decision.** `levada.computed_key` has every such key, with the latest cut at the time when it was noted. A write from beyond a cut may name only a key from before it.
+
+- The catalog says which columns are computed: a default that is more than `nextval` and casts, a function of the app, or a trigger before inserts. So a counter table is covered too, and the list of loose sequences is gone.
+- The tailer notes the primary keys that it delivers, before it confirms them to the slot. A killed tailer therefore leaves no hole.
+- A column is read in the background when it is new, after a new slot or a `TRUNCATE`, and after more than 20,000 keys at once. A plain restart reads nothing.
+- No stream shows an unsynced table, or the old value of a column outside the key. Those are read again when Postgres's counts or their sequence move, after a pause of a hundred times the last scan.
+- Where the list was not exact at a cut, a row that is older than the cut passes too.
+- A queue's own insert notes its key for that user, so its later writes reach the row.
+- A mutator's texts and numbers are all taken for keys. A new row whose key has one of its numbers, or is part of one of its texts, is watched too. That looks at spelling, but can only refuse a mutator that has changed or locked such a row.
+
+**Turned down.** None of these was built.
+
+| option | why not |
+|---|---|
+| List the keys only once a cut has lost something | A base backup has no slot. If the app runs before Levada, nothing then tells its updates from its inserts, which is [TP1](bugs/TP1-an-update-made-kept-rows-count-as-lost.md). |
+| Judge unsynced tables by age alone | A table of users is updated at each sign-in, just before the queue arrives. |
+| Fill the list in one transaction | For millions of rows, it holds the slot back by gigabytes. |
+| Store hashes | A mutator that builds `INV-15` from 15 could not be watched. |
+
+**Cost.** About 120 bytes for each key, and a write for each insert and delete. A deleted key stays for a week. Random keys pay that too if the app's own function or trigger may make them. The tailer takes one more connection.
+
+**What it does not see.** A trigger that changes a plain `serial`, or fills a column other than a one-column primary key, and a function in the default of part of a key. A mutator that transforms its argument into a key, or has it in a text of over 255 bytes.
+
+**Refused in doubt.** A later write to a row that a queued mutator made under a key that was none of its arguments, or was a number of up to 12 digits.
