@@ -15,4 +15,7 @@
 **Later.** An independent tester of the project's records counted that rejection as a bug, since the write works in SQL. After that error the write now runs again with its rule in a statement before the change, whose `RETURNING` only makes sure that the written row has the values that were judged (internal/write/sqlgen/apart.go).
 If a default or a trigger sets one of those values, the write is still rejected at once, as internal/write/known_triggers_test.go shows. The tests in internal/write/apart_test.go replace the Go test above. Such a write costs one more run.
 
-**Defaults.** Those are now drawn before the rule is judged, as for [G301](G301-a-postgres-rule-has-writes-rejected.md), whose test and cost this shares. Generated columns, and those that a trigger sets, are left.
+**Defaults.** Those are now drawn before the rule is judged, as for [G301](G301-a-postgres-rule-has-writes-rejected.md), whose test and cost this shares. Generated columns, and those that a trigger sets, are foreseen as they are there.
+
+**What stays open.** A value that differs in each run, such as a sequence's. It is known only inside the real statement, where to name the rule's table makes the `TRUNCATE` fail.
+A function in the `RETURNING` could read that table unnamed. But a `BEFORE` trigger may have emptied it by then, and a ban that was truncated looks like none.

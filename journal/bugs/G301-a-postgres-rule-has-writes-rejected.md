@@ -29,4 +29,9 @@ By the code, it is still rejected if the column does not own its sequence, or th
 
 **Any default.** Such an insert now draws the defaults of its whole key, and of each column that its rule reads, and is then checked and run as if it had given them (internal/write/sqlgen/drawn.go).
 That replaces the special case for serial ids, and costs two more statements. `TestDefaultsAreJudgedWhereAnInsertCannotReturnThem` shows it, and that a default which counts is drawn once.
-A column that is generated or set by a trigger cannot be given, so that case is open. To judge the stored row afterwards would let the row, or what its triggers insert, vouch for itself.
+
+**Values that a trigger makes, and generated ones.** Those cannot be given. To judge the stored row afterwards would let the row, or what its triggers insert, vouch for itself.
+So such a write runs again, makes its row in a try that is undone, and judges that (internal/write/sqlgen/foreseen.go). The stored row must then have the same values. internal/write/foreseen_test.go shows that. It costs a temporary table and a few runs of the triggers for each operation.
+
+**What stays open.** A key that a trigger makes or Postgres generates, and a value that differs in each run: internal/write/known_triggers_test.go.
+Postgres reports only `INSERT 0 1`, whether the trigger has drawn a row that meets the rule or one that does not. Only a scan of the whole table for the transaction's rows could find it, and a differing value could be judged only afterwards.

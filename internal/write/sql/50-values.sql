@@ -92,11 +92,32 @@ BEGIN
   RAISE no_data_found USING MESSAGE = packed, CONSTRAINT = 'levada row';
 END $$;
 
--- real_row returns the wanted columns of a new row as the table's own defaults and BEFORE triggers make it, or NULL if Postgres
--- refuses it otherwise than for a unique index. ON CONFLICT shows a duplicate, but only of one index. So this tries them all,
--- whichever has the duplicate, and undoes each try.
-CREATE OR REPLACE FUNCTION levada.real_row(target regclass, packed jsonb, wanted text[], apps_path text) RETURNS jsonb
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- making_way returns the SQL that deletes the rows with which the row $2 clashes where ON CONFLICT cannot tell, or NULL.
+-- It deletes none if the app's code would run for each, and so count them.
+CREATE OR REPLACE FUNCTION levada.making_way(target regclass) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH family AS (SELECT relid::oid FROM pg_partition_tree(target) UNION SELECT target)
+  SELECT format('DELETE FROM %s WHERE (%s) AND ctid OPERATOR(pg_catalog.=) ANY(ARRAY(SELECT ctid FROM %1$s WHERE %2$s LIMIT 1000))',
+    target, string_agg(DISTINCT concat_ws(' AND ', clash, '(' || levada.default_text(indpred, indrelid) || ')'), ' OR '))
+  FROM pg_index LEFT JOIN pg_constraint ON (conindid, contype) = (indexrelid, 'x'), LATERAL (
+    SELECT string_agg(format('(%s) %s (SELECT %1$s FROM pg_catalog.unnest(ARRAY[$2::%3$s]))', pg_get_indexdef(indexrelid, place, false),
+      coalesce('OPERATOR(' || oprnamespace::regnamespace || '.' || oprname || ')', '='), target), ' AND ') AS clash
+    FROM generate_series(1, indnkeyatts) place LEFT JOIN pg_operator o ON o.oid = conexclop[place]) keys
+  WHERE indrelid IN (TABLE family)
+    AND (indisexclusion OR indisunique AND (EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target)
+      OR indrelid <> target AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid)))
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE family) AND tgtype & 9 = 9
+      AND (tgtype & 2 = 2 OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type = '3')))
+    AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type = '4')
+  HAVING count(*) > 0
+$$;
+
+-- real_row returns the wanted columns of a new row as the table's own defaults and BEFORE triggers make it, or NULL if that cannot
+-- be seen. ON CONFLICT shows a duplicate, but only of one unique index. So this tries them all, whichever has the duplicate, and
+-- undoes each try. The last makes way for the row that is expected, whose text is given. It ends before any AFTER trigger runs.
+-- A row that breaks a CHECK or a NOT NULL meets no other row, so for that the guess will do.
+DROP FUNCTION IF EXISTS levada.real_row(regclass, jsonb, text[], text);
+CREATE OR REPLACE FUNCTION levada.real_row(target regclass, packed jsonb, wanted text[], apps_path text, expected text, guess jsonb)
+RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   command text;
   thrown  text;
@@ -108,16 +129,25 @@ BEGIN
       (SELECT string_agg('(' || pg_get_indexdef(indexrelid, place, false) || ')', ', ') FROM generate_series(1, indnkeyatts) place),
       'WHERE ' || levada.default_text(indpred, indrelid), (SELECT min(name) FROM jsonb_object_keys(packed) name),
       levada.packing('excluded', wanted), levada.packing('r', wanted))
-    FROM pg_index, levada.unpacking(target, packed) WHERE indrelid = target AND indisunique AND indimmediate)
+    FROM pg_index, levada.unpacking(target, packed) WHERE indrelid = target AND indisunique AND indimmediate
+    UNION ALL
+    SELECT format('%s INSERT INTO %s AS r (%s) OVERRIDING SYSTEM VALUE SELECT %s %s RETURNING levada.throw_row(%s)',
+      CASE WHEN ruled THEN way || ';' ELSE 'WITH gone AS (' || way || ' RETURNING 1)' END, target, names, given,
+      CASE WHEN NOT ruled AND way IS NOT NULL THEN 'FROM (SELECT pg_catalog.count(*) FROM gone) g (n) WHERE n IS NOT NULL' END,
+      levada.packing('r', wanted))
+    FROM levada.unpacking(target, packed), levada.making_way(target) way,
+      (SELECT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = target AND ev_type = '3')) r (ruled)) -- which allows no WITH
   LOOP
     BEGIN
       PERFORM set_config('search_path', apps_path, true);
-      EXECUTE command USING packed;
+      EXECUTE command USING packed, expected;
       RAISE no_data_found; -- a trigger has skipped the row
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       GET STACKED DIAGNOSTICS thrown = CONSTRAINT_NAME;
       IF thrown = 'levada row' THEN
         seen := SQLERRM;
+      ELSIF SQLSTATE IN ('23502', '23514') THEN
+        seen := coalesce(seen, guess);
       END IF;
     END;
   END LOOP;
@@ -128,10 +158,13 @@ END $$;
 -- ones, in an insert or else in an update of the stored row. Postgres does not show a row that it refuses, so this writes to
 -- a stand-in that has no constraints, and undoes all that. It returns no row if there is no trigger, if that fails, or if a
 -- trigger could tell the stand-in from the table. An update that moves a row to another partition also inserts it.
--- No search of a trigger's source finds every way to tell them apart, so the row on the real table counts, if that can be seen.
+-- No search of a trigger's source finds every way to tell them apart, so of an insert only the row on the real table counts.
+-- A caller that compares the written row afterwards may ask for a guess, and then gets whichever row can be made.
 -- If it fails with the SQLSTATE in the setting levada.failure, it raises that error, which owes nothing to the table's rows.
-DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass);
-CREATE OR REPLACE FUNCTION levada.with_triggers(target regclass, packed jsonb, wanted text[], apps_path text, stored text = NULL)
+DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass),
+  levada.with_triggers(regclass, jsonb, text[], text, text);
+CREATE OR REPLACE FUNCTION levada.with_triggers(
+  target regclass, packed jsonb, wanted text[], apps_path text, stored text = NULL, guess boolean = false)
 RETURNS SETOF jsonb LANGUAGE plpgsql ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   inserts  CONSTANT boolean := stored IS NULL;
@@ -139,18 +172,16 @@ DECLARE
   kind     text := 'TEMPORARY';
   command  text;
   made     jsonb;
+  whole    text;
   seen     jsonb;
 BEGIN
-  IF NOT EXISTS (SELECT FROM levada.before_row(target, inserts)) OR EXISTS (
+  IF NOT guess AND (NOT EXISTS (SELECT FROM levada.before_row(target, inserts)) OR EXISTS (
     SELECT FROM levada.before_row(target, inserts) t
     WHERE source ~* E'(tg_|td\\W+)(relid|table_schema)'
       OR t.tgrelid <> target AND (t.tgparentid = 0 OR source ~* E'(tg_|td\\W+)(relname|table_name)'))
-    OR NOT inserts AND EXISTS (SELECT FROM levada.before_row(target, true) t WHERE t.tgrelid <> target)
+    OR NOT inserts AND EXISTS (SELECT FROM levada.before_row(target, true) t WHERE t.tgrelid <> target))
   THEN
     RETURN;
-  END IF;
-  IF inserts THEN
-    seen := levada.real_row(target, packed, wanted, apps_path);
   END IF;
   -- Under the table's own name, a temporary table would hide the real one from the triggers. No path has this schema.
   IF NOT has_database_privilege(current_database(), 'TEMPORARY') OR EXISTS (
@@ -176,14 +207,17 @@ BEGIN
   END LOOP;
 
   SELECT format(CASE WHEN inserts THEN 'INSERT INTO %s AS r (%s) SELECT %s' ELSE 'UPDATE %s r SET (%s) = ROW(%s)' END, stand_in, names, given)
-    || ' RETURNING ' || levada.packing('r', wanted)
+    || ' RETURNING ' || levada.packing('r', wanted) || ', levada.text_of(r.*)'
   INTO command FROM levada.unpacking(target, packed);
   PERFORM set_config('search_path', apps_path, true);
-  EXECUTE command INTO made USING packed;
+  EXECUTE command INTO made, whole USING packed;
   RAISE no_data_found;
 EXCEPTION WHEN OTHERS OR assert_failure THEN
-  IF made IS NOT NULL THEN
-    RETURN NEXT coalesce(seen, made);
+  seen := CASE WHEN inserts THEN levada.real_row(target, packed, wanted, apps_path, whole, made) ELSE made END;
+  IF guess THEN
+    RETURN QUERY SELECT coalesce(seen, made) WHERE coalesce(seen, made) IS NOT NULL;
+  ELSIF made IS NOT NULL THEN
+    RETURN QUERY SELECT seen WHERE seen IS NOT NULL;
   ELSIF SQLSTATE = current_setting('levada.failure', true) THEN
     RAISE;
   END IF;

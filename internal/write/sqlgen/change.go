@@ -50,7 +50,7 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	if o.mayTrespass() {
 		steps = append(steps, (*changeBuilder).checkTrespass)
 	} else if len(steps) > 1 && (!o.inert || o.verb == upsert) {
-		steps = append(steps, (*changeBuilder).checkSkipped)
+		steps = append(steps, (*changeBuilder).checkUnreturned)
 	}
 	if o.readsOwnTable() {
 		steps = append(steps, (*changeBuilder).checkAfter)
@@ -74,8 +74,17 @@ func (o *operation) statement(step func(*changeBuilder)) Statement {
 	}
 }
 
+// checkUnreturned judges a mute insert in place of its RETURNING. Its refusal must lead to as many runs as a duplicate does.
+func (b *changeBuilder) checkUnreturned() {
+	if b.mute() && b.verb != update && b.mayInsert() {
+		b.inserts = b.operation
+	}
+	b.checkSkipped()
+}
+
 func (b *changeBuilder) returning(rule *query.Cond) {
 	if b.mute() {
+		b.partial = true // until checkUnreturned
 		return
 	}
 	b.add(" RETURNING ")

@@ -74,6 +74,7 @@ func (b *checkBuilder) skippedVerdict() {
 		b.add(" WHEN ", rowHidden, " THEN ", sqlBlind)
 	}
 	b.add(" WHEN ", notedRow, eq, rowWritten, " THEN ", sqlOK)
+	b.whenStoredAsJudged()
 	b.add(" WHEN ", notedRow, eq, "ANY(ARRAY[", rowUnchecked, ", ", freshUnchecked, "]) THEN ", sqlBlind)
 	if b.verb == upsert {
 		b.add(" WHEN ", notedRow, eq, "'' THEN ")
