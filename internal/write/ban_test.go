@@ -57,6 +57,14 @@ func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
 	}
 }
 
+func TestTheLedgersTriggerOfAnEarlierReleaseStopsNoMutator(t *testing.T) {
+	f := newFixture(t)
+	f.exec(`CREATE CONSTRAINT TRIGGER session AFTER INSERT OR UPDATE OF last ON levada.ledger INITIALLY DEFERRED
+		FOR EACH ROW EXECUTE FUNCTION levada.retest_session()`)
+	f.exec(claimUnlessBanned(t, f, "READ COMMITTED", "a") + "COMMIT")
+	f.want("SELECT last FROM levada.ledger", "1")
+}
+
 func TestTheLookForABanMakesNoSerializableMutatorsConflict(t *testing.T) {
 	f := newFixture(t)
 	f.exec("VACUUM ANALYZE levada.look")

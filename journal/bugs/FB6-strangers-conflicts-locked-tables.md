@@ -14,3 +14,6 @@
 
 **Turned down.** Going back to `repeatable read` would bring back WR5's wrong answers.
 [1410](../1410-a-lock-that-comes-after-the-snapshot.md) has the other designs, and why each fails.
+
+**Why it stays open.** The conflicts are what stands in for knowing that a lock's last holder committed after the snapshot. [WR5](WR5-lock-after-the-snapshot.md) has two histories that show why the handler cannot know that.
+Postgres's error names neither the other transaction nor its locks, so a false conflict cannot be told from a true one, and the failed transaction could not go on anyway.

@@ -23,3 +23,11 @@ A name that a function or a `DO` block computes, and that no definition spells, 
 - `RESET ALL`, which has no `LOCAL` form. What the pool or the mutator had set would have to be put back by name, and what was missed would stay lost on the pooled connection.
 
 Refusing each transaction that may reach a function which computes a name was turned down. It would refuse those whose policies spell the name, which work.
+
+**Two histories.** Let `enter(key)` set `'app.' || key` to 7, and let the reader compute that name too.
+
+1. The pool has set `app.who` on connecting. The transaction calls `enter(key)`, with the key `'other'` from a row.
+2. The pool has set nothing. That row has `'who'`.
+
+The handler sends the same statements, and every question that does not spell `app.who` gets the same answer. Afterwards the first must read 7, and the second nothing. `RESET ALL` breaks the first, and to leave it out breaks the second.
+A `set_config` of our own, earlier in the search path, would hear the name. But not from a `RETURN` body, a function with its own path, or `EXECUTE 'SET …'`.

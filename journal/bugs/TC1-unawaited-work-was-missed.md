@@ -16,3 +16,11 @@ An open transaction is waited for like any helper, and the helpers of a failed m
 **What failed.** Always waiting for a package's work [held every write of an ordinary app for 2 s](FK4-a-library-held-every-commit.md), and has been undone.
 
 **What stays open.** If a package has never used `tx`, and its work has once been waited for in vain, its first unawaited use of `tx` comes after the commit: packages/server/test/tc1.known.ts. Until then it looks just like a library that flushes a queue.
+
+**Two histories.** A mutator returns, and a package that has never used `tx` has a timer of 1 s pending, as it had in earlier writes.
+
+1. When that rings, the package sends its statistics.
+2. When that rings, it calls `tx.insert`.
+
+Until it rings, the handler has seen the same promises, timers and stacks. The first must commit at once, or each write holds its locks for that time. The second must not commit yet, and a commit cannot be taken back.
+Whether the package can still reach `tx` does not tell them apart, since any closure of the mutator's may hold it ([W62](W62-a-helper-was-left-out-of-its-write.md)).

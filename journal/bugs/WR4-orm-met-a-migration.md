@@ -16,3 +16,11 @@
 A lost name does not show that a release is still to come, so a device could wait for good. Postgres keeps no name of a dropped column, and putting unsynced names in the generated schema would send them to every browser.
 
 **What stays open.** A name that is not synced: packages/server/test/wr4.known.ts.
+
+**Two histories.** The column `legacy` has been dropped, and the same statement, which worked before, now fails for it.
+
+1. The backend's code names it, and a release that does not is on its way.
+2. The backend is final. It passes on the fields that it is given, and an older app has given `legacy`.
+
+The statement, the error and the catalogue are the same, and so can the arguments be. They differ only in a release that has yet to happen. The first must wait for as long as that takes. The second must be rejected, or its device never saves another write.
+A bounded wait would only choose a time after which the first is wrong, and hold up the second until then.

@@ -21,3 +21,16 @@ test("a row lock that is shared with a writer that is no mutator guards other ro
   await outcome;
   expect((await pool.query("TABLE booking")).rowCount, "the last seat was booked twice").toBe(1);
 });
+
+test("it does so too if that writer commits before the mutator asks for it", async () => {
+  const ddl = "CREATE TABLE show (id int); INSERT INTO show VALUES (1); CREATE TABLE booking ()";
+  const [lock, book] = ["SELECT FROM show FOR UPDATE", "INSERT INTO booking SELECT WHERE NOT EXISTS (TABLE booking)"];
+  const { pool, post } = await startBackend(ddl, async (tx): Promise<void> => {
+    await pool.query(`${lock}; ${book}`);
+    await sql(tx, `${lock}; ${book}`);
+  });
+  await post(crypto.randomUUID());
+  await pool.query("DELETE FROM booking");
+  await post();
+  expect((await pool.query("TABLE booking")).rowCount, "the last seat was booked twice").toBe(1);
+});
