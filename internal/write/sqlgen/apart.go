@@ -84,5 +84,5 @@ func (b *changeBuilder) sameAsJudged(rule *query.Cond) {
 		return
 	}
 	b.add(" ELSE ", b.refusal(RejectOp(b.number, protocol.Constraint,
-			"a trigger truncates or alters a table that the write rule reads, so the rule cannot judge a value that Postgres makes")), " END")
+		"a trigger truncates or alters a table that the write rule reads, so the rule cannot judge a value that Postgres makes")), " END")
 }
