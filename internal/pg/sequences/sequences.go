@@ -8,12 +8,16 @@
 package sequences
 
 import (
+	"bytes"
 	"context"
 	"math"
+	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Line names a stretch of Postgres's life within which no commit was lost.
@@ -47,6 +51,9 @@ type Marks struct {
 
 	schema  *row.Schema
 	serials map[uint32][]int // that schema's columns that have a sequence, by table
+
+	keys     map[string]*row.Column // of every table that it has met, if a sequence fills that
+	unserved []string               // those of the tables that the schema lacks
 }
 
 // clientMade is where the ids begin that clients make themselves.
@@ -69,6 +76,7 @@ func plausible(value, highest int64, t *row.Type) bool {
 // Note takes transactions before any client is shown them. The schema is the one that holds before them.
 func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err error) {
 	raised := map[column]mark{}
+	m.serialsOf(schema)
 	for _, transaction := range transactions {
 		for _, op := range transaction.Ops {
 			if op.Kind == row.Migrate {
@@ -81,31 +89,78 @@ func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err er
 			}
 			for _, place := range m.serialsOf(schema)[op.Table] {
 				t := schema.Tables[op.Table]
-				c := column{t.Name, t.Columns[place].Name}
-				number, ok := t.Columns[place].Type.Number(op.Row.Cell(place))
-				if !ok {
-					continue
-				}
-				k := m.marks[c]
-				if value := k.along(number); value > k.Highest && plausible(value, k.Highest, &t.Columns[place].Type) {
-					k.column, k.Highest = c, value
-					m.marks[c], raised[c] = k, k
+				if number, ok := t.Columns[place].Type.Number(op.Row.Cell(place)); ok {
+					m.raise(t.Name, &t.Columns[place], number, raised)
 				}
 			}
 		}
 	}
+	m.serialsOf(schema)
+	m.noteResults(transactions, raised)
 	return m.append(raised)
 }
 
-func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
-	if schema != m.schema {
-		m.schema, m.serials = schema, map[uint32][]int{}
-		for _, t := range schema.Tables {
-			for place, c := range t.Columns {
-				if c.Serial || c.Numbered {
-					m.serials[t.ID] = append(m.serials[t.ID], place)
+func (m *Marks) raise(table string, of *row.Column, number int64, raised map[column]mark) {
+	c := column{table, of.Name}
+	k := m.marks[c]
+	if value := k.along(number); value > k.Highest && plausible(value, k.Highest, &of.Type) {
+		k.column, k.Highest = c, value
+		m.marks[c], raised[c] = k, k
+	}
+}
+
+// noteResults takes the ids that clients are told of rows which the node does not get. If a tailer finds a table dropped, the
+// last commits before that come without its rows.
+func (m *Marks) noteResults(transactions []row.Transaction, raised map[column]mark) {
+	for _, table := range m.unserved {
+		for _, transaction := range transactions {
+			for _, op := range transaction.Ops {
+				if op.Table == row.LedgerTable && (op.Kind == row.Insert || op.Kind == row.Update) {
+					for _, id := range idsMade(op.Row.Cell(row.LedgerRejected), table) {
+						m.raise(table, m.keys[table], id, raised)
+					}
 				}
 			}
+		}
+	}
+}
+
+// idsMade returns a table's ids in the entries of a ledger's row.
+func idsMade(entries []byte, table string) (ids []int64) {
+	var ledger protocol.Ledger
+	if !bytes.Contains(entries, []byte(table)) || ledger.AddEntries(entries) != nil {
+		return nil
+	}
+	for _, entry := range ledger.Results {
+		result, _ := ledger.Outcome(entry.ID)
+		for _, made := range result.IDs {
+			if id, err := strconv.ParseInt(made[1], 10, 64); made[0] == table && err == nil {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
+	if schema == m.schema {
+		return m.serials
+	}
+	former := m.keys
+	m.schema, m.serials, m.keys, m.unserved = schema, map[uint32][]int{}, map[string]*row.Column{}, nil
+	for _, t := range schema.Tables {
+		for place, c := range t.Columns {
+			if c.Serial || c.Numbered {
+				m.serials[t.ID] = append(m.serials[t.ID], place)
+			}
+			if c.Serial && slices.Contains(t.Key, place) {
+				m.keys[t.Name] = &c
+			}
+		}
+	}
+	for table, key := range former {
+		if m.keys[table] == nil {
+			m.keys[table], m.unserved = key, append(m.unserved, table)
 		}
 	}
 	return m.serials

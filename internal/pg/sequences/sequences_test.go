@@ -1,6 +1,7 @@
 package sequences
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -80,5 +81,22 @@ func TestASequenceIsMovedPastTheIDsThatAKilledNodeHadSeen(t *testing.T) {
 				t.Errorf("the next id is %d, not %d", next, c.next)
 			}
 		})
+	}
+}
+
+func TestAnIDThatOnlyAWritesResultHasIsMarked(t *testing.T) {
+	marks, err := Open(filepath.Join(t.TempDir(), "ids"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer marks.Close()
+	id := row.Column{Name: "id", Type: row.Type{Kind: row.Int, Name: "int8"}, Serial: true}
+	item := &row.Table{ID: 1, Name: "item", Key: []int{0}, Columns: []row.Column{id}}
+	const entries = `[{"id": 1, "code": "saved", "message": "{\"ids\": [[\"other\", \"9\"], [\"item\", \"7\"]]}"}]`
+	saved := row.Op{Kind: row.Update, Table: row.LedgerTable, Row: row.Row{}.Append([]byte("c")).Append(row.AppendInt(nil, 1)).Append([]byte(entries))}
+	err = errors.Join(marks.Note(&row.Schema{Tables: []*row.Table{row.Ledger(), item}}, nil),
+		marks.Note(&row.Schema{Tables: []*row.Table{row.Ledger()}}, []row.Transaction{{Ops: []row.Op{saved}}}))
+	if highest := marks.marks[column{"item", "id"}].Highest; err != nil || highest != 7 {
+		t.Error(highest, err)
 	}
 }
