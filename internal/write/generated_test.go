@@ -64,8 +64,8 @@ func TestPostgresMakesIDsThatLaterOperationsUse(t *testing.T) {
 		{"inside a text", newThread + `, {"update": "thread", "row": {"id": $A, "title": "see #$A"}}`, "not an integer"},
 		{"one id twice", newThread + "," + newThread, "another for each row"},
 		{"a small id", `{"insert": "thread", "serial": "id", "row": {"id": 1, "author": 1}}`, "2^40"},
-		{"no sequence", `{"insert": "notice", "serial": "id", "row": {"id": $A}}`, "serial or identity"},
-		{"no such column", `{"insert": "thread", "serial": "x", "row": {"id": $A}}`, "serial or identity"},
+		{"no sequence", `{"insert": "notice", "serial": "id", "row": {"id": $A}}`, "constraint"},
+		{"no such column", `{"insert": "thread", "serial": "x", "row": {"id": $A}}`, "integer column of the key"},
 		{"an upsert", `{"upsert": "thread", "serial": "id", "row": {"id": $A, "author": 1}}`, "only an insert"},
 		{"a row that a trigger drops",
 			`{"insert": "thread", "serial": "id", "row": {"id": $A, "author": 1, "title": "swallowed"}}`,
@@ -81,6 +81,32 @@ func TestPostgresMakesIDsThatLaterOperationsUse(t *testing.T) {
 	}
 	f.want("SELECT string_agg(r::text, '') FROM reply r", "(1,8,edited)")
 	f.want("SELECT count(*) FROM thread", "2")
+}
+
+func TestAQueuedInsertGetsItsIDHoweverPostgresNowMakesThat(t *testing.T) {
+	const byTrigger = `CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := next_id(); RETURN NEW; END';
+		CREATE TRIGGER number BEFORE INSERT ON notice FOR EACH ROW EXECUTE FUNCTION number()`
+	const byDefault = "ALTER TABLE notice ALTER id SET DEFAULT next_id();"
+	for name, c := range map[string]struct{ ddl, read, want, rows string }{
+		"a default":               {byDefault, "false", "[[notice 107]]", "(107,2)"},
+		"a default beside a rule": {byDefault + "CREATE RULE r AS ON INSERT TO notice WHERE false DO INSTEAD NOTHING", "false", "[[notice 107]]", "(107,2)"},
+		"a trigger":               {byTrigger, isAuthor, "[[notice 107]]", "(107,2)"},
+		"a trigger's hidden key":  {byTrigger, "false", "only to a user who may read", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `DELETE FROM notice; CREATE SEQUENCE ids;
+				CREATE FUNCTION next_id() RETURNS int8 LANGUAGE sql AS $$ SELECT nextval('ids') * 100 + 7 $$`, c.ddl)
+			schema := row.NewSchema([]*row.Table{row.Ledger(), table("notice", 1, "id int8", "author int8")})
+			schema.Rules = []byte(`{"notice": {` + allColumns + `, "write": true, "read": ` + c.read + `}}`)
+			_, ledger := f.send(f.node(Config{}), schema, ops(1, `{"insert": "notice", "serial": "id", "row": {"id": 5000000000000001, "author": 1}},
+				{"update": "notice", "row": {"id": 5000000000000001, "author": 2}}`))
+			result, rejection := ledger.Outcome(1)
+			if got := fmt.Sprint(result.IDs, rejection); !strings.Contains(got, c.want) {
+				t.Errorf("got %s, want %s", got, c.want)
+			}
+			f.want("SELECT string_agg(n::text, '') FROM notice n", c.rows)
+		})
+	}
 }
 
 func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {

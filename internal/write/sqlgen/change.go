@@ -55,6 +55,9 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	if o.readsOwnTable() {
 		steps = append(steps, (*changeBuilder).checkAfter)
 	}
+	if o.makesPlainID() {
+		steps = append(steps, (*changeBuilder).checkTold)
+	}
 	for _, step := range steps {
 		statements = append(statements, o.statement(step))
 	}

@@ -68,9 +68,8 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	}
 	column := o.table.Column(generated)
 	place := slices.Index(o.columns, column)
-	if o.verb != insert || place < 0 || !o.isKey(column) || !o.table.Columns[column].Serial ||
-		o.table.Type(column).Kind != row.Int {
-		return bad("only an insert can have Postgres make an id, and only for a serial or identity column of the key")
+	if o.verb != insert || place < 0 || !o.isKey(column) || o.table.Type(column).Kind != row.Int {
+		return bad("only an insert can have Postgres make an id, and only for an integer column of the key")
 	}
 	temporary := string(o.values[place])
 	if id, _ := strconv.ParseInt(temporary, 10, 64); id < LeastClientID || ids.known[temporary] {
@@ -103,6 +102,26 @@ func (b *changeBuilder) noteID() {
 	if g := b.generated; g != nil && !b.mute() {
 		b.add(", levada.note_id(", b.arg(g.temporary), ", ", b.row.column(g.column), ")")
 	}
+}
+
+// makesPlainID reports whether Postgres makes the id with no sequence of the column's, as after a migration that the write has missed.
+func (o *operation) makesPlainID() bool {
+	return o.generated != nil && !o.table.Columns[o.generated.column].Serial
+}
+
+// checkTold follows such an insert. With no default, a trigger has made the id, and may have copied it from a hidden row.
+func (b *changeBuilder) checkTold() {
+	name := b.arg([]byte(b.table.Columns[b.generated.column].Name))
+	b.add("SELECT levada.expect(CASE WHEN levada.default_of(", b.target(), ", ", name, ")", ne, "'NULL'")
+	if !slices.ContainsFunc(b.table.Key, func(column int) bool { return b.lacks(column) && !b.generates(column) }) {
+		b.add(" OR EXISTS (SELECT")
+		b.fromRow()
+		b.add(" AND ")
+		b.cond(b.read, b.row)
+		b.add(")")
+	}
+	b.add(" THEN ", sqlOK, " ELSE ", b.refusal(RejectOp(b.number, protocol.Forbidden,
+		"an id that a trigger makes is told only to a user who may read its row")), " END)")
 }
 
 // result is what levada.keep_results needs to know of a write that has made ids, or whose insert may be skipped.

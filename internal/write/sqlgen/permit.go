@@ -39,6 +39,9 @@ func (p *Policy) permit(o *operation, claims query.Values) *protocol.Error {
 		return RejectOp(o.number, protocol.Forbidden, "no write rule of %s allows it", o.table.Name)
 	}
 	if o.verb == insert {
+		if o.makesPlainID() {
+			o.read = p.rules.Read(o.table, claims)
+		}
 		return o.unwanted
 	}
 	o.read = p.rules.Read(o.table, claims)
