@@ -121,13 +121,16 @@ func (c *Core) Take() Effects {
 	gathers := c.gathering.goesOn(&c.writes, &c.queries)
 	if !gathers {
 		c.writes.showAll()
+		c.writes.acknowledged = c.writes.settled
 	}
 	if c.welcome != nil {
 		c.token.send()
 	}
 	if c.driver.live() {
 		c.queries.send()
-		c.writes.send(gathers)
+		if !c.token.waits() {
+			c.writes.send(gathers)
+		}
 	}
 	c.rooms.send(c.welcome)
 	var held Effects

@@ -68,3 +68,21 @@ func TestATemporaryIDStaysWithItsRowWhenAReplayInsertsInAnotherOrder(t *testing.
 		t.Errorf("the real ids are %v", got)
 	}
 }
+
+func TestARowThatOnlyAReplayShowsGetsNoRealIDAfterAFailedGuess(t *testing.T) {
+	h, failure := liveHarness(t), errBroken
+	h.config.Mutators["create"] = func(tx *Guess, _ json.RawMessage) error {
+		tx.NewID("note")
+		return failure
+	}
+	if _, err := h.Mutate("create", nil); err != nil {
+		t.Fatal(err)
+	}
+	h.take()
+	h.sentText(`"guessed":[]`)
+	failure = nil
+	h.patch(protocol.Patch{}, map[int64]string{1: "replayed"})
+	if got := h.patch(savedWith(1, "note", "3"), nil).Settled[0].IDs; len(got) > 0 {
+		t.Errorf("the real ids are %v", got)
+	}
+}

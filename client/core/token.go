@@ -154,6 +154,9 @@ func (t *token) send() {
 	}
 }
 
+// waits reports whether the node has yet to be offered the latest token. A write would then run under former claims.
+func (t *token) waits() bool { return t.text != "" && t.text != t.offered }
+
 // claimsOf reads a JWT without checking it, which is the node's job. Queries need the claims to be answered here.
 func claimsOf(text string) (claims replica.Values) {
 	if parts := strings.Split(text, "."); len(parts) == 3 {

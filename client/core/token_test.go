@@ -54,3 +54,14 @@ func TestRowsThatWereSavedUnderAnotherNameAreNotShown(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteDoesNotOvertakeTheTokenThatItWasMadeUnder(t *testing.T) {
+	h, switched := liveHarness(t), jwt(`{"sub": 1, "org": 2}`)
+	h.SetToken(h.now, jwt(`{"sub": 1, "org": 1}`))
+	h.take()
+	h.SetToken(h.now, switched)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.sent("")
+	h.patch(protocol.Patch{Claims: true}, nil)
+	h.sent(`{"type":"token","token":"` + switched + `"}; write 1 settled 0`)
+}

@@ -215,7 +215,7 @@ func (ws *writes) replay() {
 
 // fixGuessed comes before a write may be sent. The backend will not hear of rows that a later run shows.
 func (ws *writes) fixGuessed(w *pendingWrite) {
-	if w.Guessed == nil && ws.mutators[w.Mutator] != nil && w.Temporary == nil {
+	if w.Guessed == nil && ws.mutators[w.Mutator] != nil {
 		w.Guessed = noRows
 	}
 }
@@ -224,7 +224,7 @@ func (ws *writes) fixGuessed(w *pendingWrite) {
 func (ws *writes) send(unsaved bool) {
 	window := ws.marked
 	if !unsaved {
-		window, ws.acknowledged = min(len(ws.pending), protocol.MaxPendingWrites), ws.settled
+		window = min(len(ws.pending), protocol.MaxPendingWrites)
 	}
 	for ; ws.sentHere < window && !ws.waits(ws.sentHere); ws.sentHere++ {
 		if ws.unresolved {

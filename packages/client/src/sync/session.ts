@@ -195,7 +195,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       else if (token !== offered.latest) send({ type: "token", token: (offered.latest = token), extend: true });
     }
     if (!link.live) return;
-    for (const message of [...queries.flush(), ...outbox.flush(stored)]) link.send(message);
+    // A write that overtook the latest token would run under former claims.
+    for (const message of [...queries.flush(), ...(token === offered.token ? outbox.flush(stored) : [])])
+      link.send(message);
   }
 
   function ended(reason: Problem | undefined): void {
