@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -143,34 +144,36 @@ func (g *Guess) Apply(op protocol.Op) error {
 }
 
 func (g *Guess) describe(at int, op protocol.Op) {
-	row, passed, naming := &g.rows[at], []string{}, []string{}
+	guess, passed, naming := &g.rows[at], []string{}, []string{}
 	for _, column := range slices.Sorted(maps.Keys(op.Row)) {
 		if column == op.Serial {
 			continue
 		}
 		literal := op.Row[column]
 		text := brief(literal)
-		g.made[at].values[column], row.Values[column] = text, text
+		g.made[at].values[column], guess.Values[column] = text, text
 		// Another write's temporary id is replaced by the real one. The write must not come to wait for one that it has only read.
 		protocol.ReplaceIDs(literal, func(id []byte) []byte {
 			if parent, own := g.byID[text]; own {
-				row.Values[column] = float64(parent)
+				guess.Values[column] = float64(parent)
 			} else if string(id) != text || !bytes.Contains(g.write.Args, id) {
-				delete(row.Values, column)
-				row.Distinct = true
+				delete(guess.Values, column)
+				guess.Distinct = true
 			}
 			return id
 		})
-		if g.tx.HoldsText(op.Insert, column) {
-			if naming = append(naming, column); text != "" && text != "null" && bytes.Contains(g.write.Args, literal) {
-				passed = append(passed, column)
-			}
+		c := g.tx.Column(op.Insert, column)
+		if c.Type.Kind == row.Text && text != "" && text != "null" && bytes.Contains(g.write.Args, literal) {
+			passed = append(passed, column)
+		}
+		if c.Type.Kind == row.Text || c.Type.Kind == row.Enum || c.Refers {
+			naming = append(naming, column)
 		}
 	}
-	// What was read may have decided which row this is. Its text from the arguments names it, or else all its text does.
+	// What was read may have decided which row this is. Its text from the arguments names it, or else all its text and parents do.
 	if g.hasRead && len(passed) > 0 {
-		row.Firm = passed
+		guess.Firm = passed
 	} else if g.hasRead {
-		row.Firm = naming
+		guess.Firm = naming
 	}
 }

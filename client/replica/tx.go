@@ -35,10 +35,12 @@ func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
 	return write(&Tx{replica: r, claims: claims})
 }
 
-// HoldsText reports whether the replica has such a column, of a type of text.
-func (tx *Tx) HoldsText(table, column string) bool {
-	t := tx.replica.whole.Table(table)
-	return t != nil && slices.ContainsFunc(t.Columns, func(c row.Column) bool { return c.Name == column && c.Type.Kind == row.Text })
+// Column returns a column as the replica has it, or else the zero value.
+func (tx *Tx) Column(table, column string) row.Column {
+	if t := tx.replica.whole.Table(table); t != nil && t.Column(column) >= 0 {
+		return t.Columns[t.Column(column)]
+	}
+	return row.Column{}
 }
 
 // Query answers a query from the rows shown, this write's own changes included.

@@ -101,6 +101,8 @@ type Column struct {
 	// a column of the key, and if such an insert fails.
 	Default json.RawMessage `json:"default,omitempty"`
 
+	Refers bool `json:"refers,omitempty"` // it is in a foreign key
+
 	// ID stays with the column for as long as its stored cells are good, whatever its name and place become.
 	ID      uint32 `json:"id,omitempty"`
 	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
@@ -306,6 +308,7 @@ func (t *Table) Public() *Table {
 	for _, c := range t.Columns {
 		told := Column{
 			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded, Default: c.publicDefault(),
+			Refers: c.Refers,
 		}
 		for _, source := range c.Sources {
 			if t.Column(source) >= 0 {

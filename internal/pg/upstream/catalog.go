@@ -74,6 +74,7 @@ type columnShape struct {
 	Nullable, Generated bool
 	Virtual             bool // it is generated, and not stored
 	Keyed, Serial       bool // as in row.Column
+	Refers              bool // likewise
 	Always              bool // it is GENERATED ALWAYS AS IDENTITY
 	Sources             []string
 }
@@ -240,7 +241,7 @@ func (r *tableReader) readColumns() {
 			keyed := c.Keyed || slices.ContainsFunc(r.shape.Columns, keysBy)
 			r.table.Columns = append(r.table.Columns, row.Column{
 				Name: c.Name, Type: r.wanted.typeOf(c).resolve(),
-				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial, Default: r.defaultOf(c),
+				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial, Refers: c.Refers, Default: r.defaultOf(c),
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    keyed && !slices.Contains(r.shape.Key, c.Name),
 				Numbered: c.Always && !slices.Contains(r.shape.Key, c.Name),

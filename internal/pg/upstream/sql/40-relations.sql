@@ -138,9 +138,9 @@ drop function if exists levada.keyed, levada.serial;
 create or replace function levada.columns(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan as $$
 declare
-  keyed constant int2[] := array(
-    select unnest(conkey) from pg_constraint where conrelid = root and contype = 'f'
-    union all select unnest(indkey[0:indnkeyatts - 1]) from pg_index where indrelid = root and indisunique and not indisprimary
+  referring constant int2[] := array(select unnest(conkey) from pg_constraint where conrelid = root and contype = 'f');
+  keyed constant int2[] := referring || array(
+    select unnest(indkey[0:indnkeyatts - 1]) from pg_index where indrelid = root and indisunique and not indisprimary
     union all select number[1]::int2 from pg_index, regexp_matches(indexprs::text, ':varattno ([0-9]+) ', 'g') number
     where indrelid = root and indisunique and not indisprimary);
   serial constant int2[] := array(
@@ -155,7 +155,7 @@ begin
       from attributes group by 1, 2, 3)
     select jsonb_agg(jsonb_build_object(
       'name', attname, 'number', attnum, 'oid', atttypid::bigint, 'type', type,
-      'keyed', attnum = any (keyed), 'serial', attidentity <> '' or attnum = any (serial),
+      'keyed', attnum = any (keyed), 'refers', attnum = any (referring), 'serial', attidentity <> '' or attnum = any (serial),
       'always', attidentity = 'a', 'nullable', not attnotnull or levada.nullable(root, attnum, attnotnull),
       'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
       'sources', case when attgenerated <> '' then levada.sources(root, attnum) end) order by attnum)
