@@ -15,17 +15,7 @@ import { assumedBy, type Saved } from "./write/assumed.ts";
 import { hintsFor, objectsIn } from "./write/hints.ts";
 import { groups, joinGroup, type Group } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
-import {
-  blockName,
-  blockOf,
-  idsIn,
-  idsOf,
-  newBlock,
-  readId,
-  serialColumn,
-  wasGiven,
-  withRealIds,
-} from "./write/ids.ts";
+import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
@@ -159,6 +149,11 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
   return write;
 }
 
+/** A real id has the temporary one's type, unless a number would round it, as after its column was widened. */
+function inPlaceOfId(id: number | bigint, real = String(id)): number | bigint {
+  return typeof id === "bigint" || Math.abs(+real) >= 2 ** 53 ? BigInt(real) : Number(real);
+}
+
 /** The methods of a client that make writes. */
 function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
@@ -216,7 +211,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       const { body } = collect((rows) => rows.insert(table, row));
       const id = insertedId(schema, body.ops[0]!);
       const saved: Submission["saved"] = ({ ids }) =>
-        id === undefined ? undefined : { id: readId(schema, table, ids?.[String(id)] ?? id) };
+        id === undefined ? undefined : { id: inPlaceOfId(id, ids?.[String(id)]) };
       return { ...submit(group, schema, { body, saved }), id };
     },
     mutate: mapValues(mutators, (_, mutator) => (given: unknown) => {
@@ -241,10 +236,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         value === undefined ? undefined : { value: decodeArgs(value) };
       return { ...submit(group, schema, { body, saved, guessed }), guess };
     }),
-    realId(id: number | bigint) {
-      const real = withRealIds(String(id), group.screen.state.ids) ?? id;
-      return typeof id === "bigint" ? BigInt(real) : Number(real);
-    },
+    realId: (id: number | bigint) => inPlaceOfId(id, withRealIds(String(id), group.screen.state.ids)),
     async catchUp() {
       const outcome = await submit(group, schema, { body: { ops: [], barrier: true } }).outcome;
       if (outcome.status !== "saved") throw new LevadaError(outcome);
@@ -273,7 +265,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
   const group = startGroup(options as never);
   const { screen } = group;
   const client: Client<Schema, object> = {
-    user: String(options.user ?? ""),
+    user: group.config.user,
     watch: (query) => screen.watches.get(query.ast, true) as never,
     async fetch(query) {
       if (query.ast.local) await group.loaded;
@@ -313,7 +305,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     setOffline: group.lead.setOffline,
     refreshToken: group.lead.refreshToken,
     close: () => group.close({ code: "closed", message: "the client was closed" }),
-    logout: () => group.logout(),
+    logout: group.logout,
   };
   groups.set(client.close, group);
   return client as never;
