@@ -193,6 +193,7 @@ function handOver<T extends Result<unknown>>(
   /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
   const goneLive = answer && (superseded.get(snapshot!) ?? new Set<string>());
   if (goneLive) superseded.set(snapshot!, goneLive);
+  const floor = floors.get(client.status);
   let opened: Live<T> | undefined;
   /**
    * Set while this component has the snapshot's rows on the page, whatever others show. It has them as partial, for a client
@@ -209,7 +210,9 @@ function handOver<T extends Result<unknown>>(
     // Versions of two epochs cannot be compared, but what a node has sent this page is the later.
     const ahead = epoch === position?.epoch ? version - position.version : wasOnline ? 1 : -1;
     const pending = status.pendingWrites > 0;
-    const hasItsOwn = (pending && wasOnline) || (ahead >= 0 && isDisconnected(status) && (pending || !isEmpty(live)));
+    const hasItsOwn =
+      (pending && (wasOnline || floor?.answered())) ||
+      (ahead >= 0 && isDisconnected(status) && (pending || !isEmpty(live)));
     const shutOut = status.connection === "stopped" || status.error?.code === "unauthorized";
     if (live.status !== "partial" || hasItsOwn || (shutOut && (ahead >= 0 || isEmpty(live)))) return undefined;
     return ahead <= 0 ? rendered : live.reason ? undefined : outdated;
@@ -219,7 +222,6 @@ function handOver<T extends Result<unknown>>(
     rendered,
 
     get current(): T {
-      const floor = floors.get(client.status);
       if (!opened && position) floor?.raise(position);
       let live = (opened ??= open()).current;
       if (!goneLive) return live;

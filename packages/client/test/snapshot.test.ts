@@ -158,3 +158,17 @@ test.for(["offline", "a pending write", "the wrong token"])(
     expect(titles).toEqual([how]);
   },
 );
+
+test("a snapshot that comes after the client has gone offline does not hide its pending writes", async () => {
+  const query = q.issue.where("id", "=", 803).one();
+  const client = newClient();
+  await client.preload(query).complete;
+  client.setOffline(true);
+  await rig.sql("UPDATE issue SET title = 'elsewhere' WHERE id = 901");
+  await rig.caughtUp();
+  const snapshot = await snapshotOf(query);
+  await client.update("issue", { id: 803, title: "mine" }).queued;
+  const { titles } = titlesShown({ client, snapshot }, query);
+  await client.update("issue", { id: 803, title: "mine again" }).queued;
+  expect([...new Set(titles)]).toEqual(["mine", "mine again"]);
+});

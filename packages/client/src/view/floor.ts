@@ -43,6 +43,8 @@ export function newFloor(screen: Screen) {
   /** What `admit` last returned. */
   let admitted: Verdicts = {};
   let timer: ReturnType<typeof setTimeout> | undefined;
+  let wasOnline = false;
+  screen.status.subscribe(({ connection }) => (wasOnline ||= connection === "online"));
 
   function isBehind(position: Position | undefined): boolean {
     return isBefore(screen.state.position, position);
@@ -65,6 +67,8 @@ export function newFloor(screen: Screen) {
 
   return {
     isBehind,
+    /** Whether a node has answered this tab, so that its rows are not only those of an earlier visit. */
+    answered: () => wasOnline,
 
     raise(to: Position): void {
       const below = isBehind(floor);
