@@ -1,6 +1,6 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
 import { encodeArgs, type AnyQuery, type Claims, type Json, type Schema, type Transaction } from "@levada/client";
-import { MAX_IDS, readId, serialColumn, writtenFields, type MadeRow } from "@levada/client/internal";
+import { MAX_IDS, serialColumn, writtenFields, type MadeRow } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, LockedLate, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
@@ -19,6 +19,7 @@ import type { QueryConfig, QueryResult, Session } from "./session.ts";
 import { Settings } from "./settings.ts";
 import { Source, type Statement } from "./statement.ts";
 import { afterMicrotasks, nextTurn, Trace } from "./trace.ts";
+import { fromJson } from "./values.ts";
 
 /** From the weakest to the strongest. */
 export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
@@ -165,7 +166,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     const made = serial !== undefined && leftOut(row, serial) && describeRow(this.#schema, table, row);
     return this.#change("insert", table, row, (id) => {
       if (made && this.#ids.length < MAX_IDS) this.#ids.push({ ...made, id: id! });
-      return readId(this.#schema, table, id) as never;
+      return (serial && fromJson(this.#schema[table]!.columns[serial]!, id!)) as never;
     });
   };
   readonly update = this.#operation("update");

@@ -13,7 +13,7 @@ import { tableOf, type Op, type Verb } from "./op.ts";
 import { changesMeaning, converted } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
-import { needsOf, readId, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
+import { needsOf, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { storedIn } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
@@ -138,7 +138,9 @@ export function rowWriter<Returns>(
 
 /** The id of the row that an operation inserts, if it is an insert and its table has a serial column. */
 export function insertedId(schema: Schema, { insert = "", row }: Op): number | bigint | undefined {
-  return readId(schema, insert, row[serialColumn(schema, insert)!]);
+  const column = serialColumn(schema, insert);
+  if (column === undefined) return undefined;
+  return (schema[insert]!.columns[column]!.name === "int8" ? BigInt : Number)(row[column] as string);
 }
 
 /** The row of each insert that has been shown. It depends on no other row, and a long queue is replayed often. */

@@ -180,10 +180,3 @@ export function serialColumn(schema: Schema, table: string): string | undefined 
   const { key, columns } = own(schema, table) ?? {};
   return key?.find((column) => columns![column]?.serial);
 }
-
-/** The id of a row, given as a literal, as the app reads it. It is undefined if the table has no serial column. */
-export function readId(schema: Schema, table: string, literal: unknown): number | bigint | undefined {
-  const column = serialColumn(schema, table);
-  if (column === undefined) return undefined;
-  return schema[table]!.columns[column]!.name === "int8" ? BigInt(literal as string) : Number(literal);
-}
