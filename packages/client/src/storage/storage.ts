@@ -59,7 +59,7 @@ export interface GroupState {
   /** Set after a restore, until the writes that were made on the old rows are settled. */
   lost?: LostRows;
   /** The writes up to this number are sent again under this `doubt` of the protocol. */
-  doubted?: readonly [last: number, doubt: string];
+  doubt?: readonly [last: number, doubt: string];
   /** That of the last patch, if its node named one. */
   line?: string | undefined;
   /**

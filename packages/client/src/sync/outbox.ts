@@ -308,7 +308,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const origin = name && writes.onDevice ? `"origin":${JSON.stringify(name)},` : "";
         const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
         const earlier = !basis && number <= (state.earlier?.[0] ?? 0) ? `"basis":"${state.earlier![1]}",` : "";
-        const doubt = number <= (state.doubted?.[0] ?? 0) ? `"doubt":${JSON.stringify(state.doubted![1])},` : "";
+        const doubt = number <= (state.doubt?.[0] ?? 0) ? `"doubt":${JSON.stringify(state.doubt![1])},` : "";
         const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}${doubt}`;
         const outdated = body && assumed && attempt(() => writes.misassumes(JSON.parse(body).assumed.ops));
         const unsure = assumed && (outdated || number > checked);
@@ -384,11 +384,11 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
     /** Gives up the sent writes that a `client_expired` does not ask for again. A queue has room for only one doubt. */
     expire(error: Problem & Partial<NodeError>): void {
-      const { sent, settled, offset, doubted } = state;
+      const { sent, settled, offset } = state;
       const { resend_from = 0, doubt } = error;
       let from = offset + resend_from > settled ? resend_from : Infinity;
-      if (doubt && (doubted?.[0] ?? 0) <= settled) {
-        state.doubted = [Math.min(sent, writes.last()), doubt.name];
+      if (doubt && (state.doubt?.[0] ?? 0) <= settled) {
+        state.doubt = [Math.min(sent, writes.last()), doubt.name];
         from = doubt.from;
       }
       abandon(Math.min(sent, offset + from - 1), error);
