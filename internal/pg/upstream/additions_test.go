@@ -22,6 +22,20 @@ func TestATriggerReadsOnlyTheNewPartition(t *testing.T) {
 	}
 }
 
+func TestALookReadsOnlyTheNewPartition(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, false, partitioned, partitionedColumns)
+	if calls := f.callsToNoteANewPartition("levada.cells"); calls != 1 {
+		t.Errorf("for one new partition, the look read %d", calls)
+	}
+	if ask[bool](f, "select bool_or(note->'shape' <> levada.table_shape(note->'wanted')) from levada.synced") {
+		t.Error("the note is not as the catalog")
+	}
+	if ask[bool](f, "select exists (select from levada.restamped() where name = 't')") {
+		t.Error("the next look would read them all")
+	}
+}
+
 func TestANewPartitionMayBeUsedBeforeItsTransactionHasNotedIt(t *testing.T) {
 	t.Parallel()
 	const ddl = twoPartitions + "; alter table m add v text, add twice int generated always as (2 * id) stored"

@@ -4,9 +4,11 @@ package upstream
 
 import "testing"
 
-func TestALookReadsOnlyTheNewPartition(t *testing.T) {
+func TestALateNoteHasOnlyTheNewPartition(t *testing.T) {
 	f := followOwnServer(t, false, partitioned, partitionedColumns)
-	if calls := f.callsToNoteANewPartition("levada.cells"); calls > 1 {
-		t.Errorf("for one new partition, the look read %d", calls)
+	f.exec("create table t3 partition of t for values in (3)", "select levada.note()")
+	f.catchUp()
+	if n := ask[int](f, "select max(jsonb_array_length(note->'shape'->'leaves')) from levada.late"); n > 1 {
+		t.Errorf("for one new partition, the look wrote %d", n)
 	}
 }

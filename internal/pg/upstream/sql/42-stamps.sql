@@ -64,7 +64,8 @@ begin
 end $$;
 
 -- The tables whose shapes may not be those of their notes, each with a text that stays the same while its note and its
--- stamp do. No row of the catalog shows a ghost, or stands for a table that is missing, so then the text is null.
+-- stamp do. No row of the catalog shows a ghost, or stands for a table that is missing, so the text is null if the
+-- ghosts are not the note's, or there is no table.
 create or replace function levada.restamped() returns table (name text, seen text)
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set enable_seqscan = on as $$
 declare
@@ -72,9 +73,10 @@ declare
   haunted constant oid[] := array(select partrelid from pg_partitioned_table where not levada.triggered());
 begin
   return query with now as (
-    select w.name, common + sum(stamp) stamp
+    select w.name, common + sum(stamp) stamp, array_agg(relation) filter (where relation = any (haunted)) parents
     from levada.stamps(array(select relation from levada.watched)) join levada.watched w using (relation)
-    group by w.name having not bool_or(relation = any (haunted)))
-  select s.name, s.xmin::text || ' ' || now.stamp from levada.synced s left join now using (name)
+    group by w.name)
+  select s.name, s.xmin::text || ' ' || now.stamp from levada.synced s
+  left join now on now.name = s.name and case when parents is null then true else levada.ghosts(parents) = note->'shape'->'ghosts' end
   where (now.stamp = s.stamp) is not true;
 end $$;

@@ -81,7 +81,7 @@ begin
   select levada.lock_vouched() into since from levada.epoch e where levada.polled(e) and not exact;
   -- A trigger's note, which we may be about to wait for, could take in a change that came before its own migration.
   late := since is not null and (
-    select levada.repartitioned(note->'shape') or levada.migrated(note->'shape', levada.table_shape(note->'wanted'))
+    select levada.repartitioned(note->'shape') or levada.migrated(note->'shape', levada.present_shape(name, note->'wanted'))
     from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
   if last->'shape'->>'kind' = 'p' then
@@ -90,9 +90,11 @@ begin
   end if;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
   with seen as (delete from levada.unnoted where name = of_name)
-  select now, late or since is not null and levada.migrated(last->'shape', levada.table_shape(last->'wanted')),
+  select now, late or since is not null
+      and levada.migrated(last->'shape', case when was->'wanted' = last->'wanted' then now else levada.table_shape(last->'wanted') end),
     levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(now))), pg_snapshot_xmin(pg_current_snapshot())
-  into shape, late, stamped, horizon from levada.table_shape(was->'wanted') now;
+  into shape, late, stamped, horizon from (
+    select case when exact then levada.table_shape(was->'wanted') else levada.present_shape(of_name, was->'wanted') end offset 0) read(now);
   had := array(select jsonb_path_query(last, '$.shape.leaves[*].oid')::text::oid);
   with replaced as materialized (
     select old.file, levada.fate(oid, (last->>'horizon')::xid8)

@@ -2,6 +2,40 @@
 -- that only adds an empty partition describes that alone, in a row of levada.touched. The row stays until the table's next
 -- note, which its transaction makes at the latest as it commits. So no other transaction sees one.
 
+create or replace function levada.with_leaves(shape jsonb, leaves jsonb) returns jsonb
+language sql immutable set search_path = pg_catalog, pg_temp
+return shape || jsonb_build_object('leaves', (
+  select coalesce(jsonb_agg(leaf order by (leaf->>'oid')::oid), '[]') from jsonb_array_elements(shape->'leaves' || leaves) leaf));
+
+-- The same as levada.table_shape. If the stamps show that a table has at most gained partitions since its note, it reads
+-- only those. Every delivery may be waiting for it.
+create or replace function levada.present_shape(of_name text, wanted jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  shape jsonb;
+  noted numeric;
+  root oid;
+  relations jsonb;
+  added oid[];
+  parents oid[];
+begin
+  select note->'shape', stamp into shape, noted from levada.synced where name = of_name and note->'wanted' = wanted;
+  if shape->>'kind' = 'p' then
+    root := shape->>'oid';
+    relations := levada.relations(root);
+    added := array(select jsonb_array_elements_text(relations) except select jsonb_array_elements_text(shape->'relations'));
+    if noted + coalesce(levada.added_stamp(added), 0)
+      = levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(shape) || added))
+    then
+      parents := array(select partrelid from pg_partitioned_table where relations @> to_jsonb(partrelid::bigint));
+      return case when added = '{}' then shape else levada.with_leaves(shape, levada.leaves(root, added || parents)) end
+        || jsonb_build_object('relations', relations, 'triggered', levada.filled_in(root), 'ghosts', levada.ghosts(parents),
+          'leaving', levada.leaving(root));
+    end if;
+  end if;
+  return levada.table_shape(wanted);
+end $$;
+
 -- A table's shape as the stream has it: that of its note, with the partitions that this transaction has added since.
 create or replace function levada.with_additions(of_name text, shape jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -14,9 +48,7 @@ begin
   if added is null then
     return shape;
   end if;
-  return shape || jsonb_build_object(
-    'leaves', (select jsonb_agg(leaf order by (leaf->>'oid')::oid)
-      from jsonb_array_elements(shape->'leaves' || jsonb_path_query_array(added, '$[*].leaf')) leaf),
+  return levada.with_leaves(shape, jsonb_path_query_array(added, '$[*].leaf')) || jsonb_build_object(
     'relations', (select jsonb_agg(relation order by relation)
       from jsonb_array_elements(shape->'relations' || jsonb_path_query_array(added, '$[*].relations[*]')) relation));
 end $$;
