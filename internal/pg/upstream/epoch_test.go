@@ -190,7 +190,7 @@ func TestMintingCanBeAbandonedAndMissesNothingInFlight(t *testing.T) {
 func TestRewritingATableForAnUnsyncedColumnChangesNoSchemaWithoutTheEventTrigger(t *testing.T) {
 	t.Parallel()
 	f := followAs(t, pgtest.Database(t), false, migrated, []Table{{Name: "m", Columns: []string{"id", "v"}}})
-	f.exec("alter table m add unsynced serial", "select levada.note()", "alter table m alter n type text", "select levada.note()")
+	f.exec("alter table m add unsynced serial", "select levada.note()", "alter table m alter mood type text", "select levada.note()")
 	f.verify()
 	if f.schema.Number != 0 {
 		t.Fatalf("it led to the schema %s", f.schema.Text())

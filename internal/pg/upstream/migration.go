@@ -183,7 +183,8 @@ func (m *migration) survives(c columnShape) bool {
 		before, now := was.Cells[old.Name], l.Cells[c.Name]
 		// Between two looks, a generated column's trigger may have been off, or have sent another column under its name.
 		unsent := c.Generated && !m.next.Exact && (before.Trace != now.Trace || !reflect.DeepEqual(was.Emitted, l.Emitted))
-		return unsent || m.next.mayHaveRewritten(was, &l) && m.altered(before, now)
+		spared := slices.Contains(m.next.Unretyped, c.Name) && slices.Contains(m.next.Rewritten, was.File)
+		return unsent || !spared && m.next.mayHaveRewritten(was, &l) && m.altered(before, now)
 	})
 }
 

@@ -35,6 +35,7 @@ type note struct {
 	Rewritten  []uint32 `json:",omitempty"` // the last note's files that an event trigger saw being rewritten
 	Unaltered  []uint32 `json:",omitempty"` // those that have been replaced, and not by ALTER TABLE; see levada.fate
 	Emptied    []uint32 `json:",omitempty"` // those that have been replaced by empty ones
+	Unretyped  []string `json:",omitempty"` // columns whose values the rewrites in Rewritten have surely left alone
 	Filled     uint32   // the birth of a hidden table that has all its rows
 	// Wrong is all that some rows of levada.late have. It is the number of a note under which the table must be hidden.
 	Wrong uint64 `json:",omitempty"`

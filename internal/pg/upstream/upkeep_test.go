@@ -78,6 +78,54 @@ func TestUpkeepThatGivesATableANewFileHidesNothing(t *testing.T) {
 	})
 }
 
+func TestReloadingANarrowPartitionHidesNothing(t *testing.T) {
+	eachWayOfNoting(t, upkept, tables("narrow"), func(f *fixture) {
+		for _, reload := range []string{
+			"truncate narrow1; insert into narrow values (12)", "truncate narrow; insert into narrow values (3), (13); analyze narrow",
+		} {
+			f.wantUndisturbed("narrow", reload, func() {
+				f.tail.Close() // whose records take OIDs too
+				f.exec(reload)
+				f.retail(TailOptions{})
+			})
+		}
+	})
+}
+
+const archived = `create table t (id int primary key, votes int, title text); insert into t values (1, 1, 'a');
+	alter table t add archived bool default false; alter table t alter archived drop default;`
+
+// backfilledBy returns the columns of t whose cells a migration costs.
+func (f *fixture) backfilledBy(migration string) (names []string) {
+	before := f.schema.Table("t")
+	f.exec(migration)
+	f.verify()
+	for i, c := range f.schema.Table("t").Columns {
+		if c.ID != before.Columns[i].ID {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+func TestARewriteForOneColumnHidesNoOther(t *testing.T) {
+	t.Parallel()
+	const both = "alter table t alter votes type bigint, alter archived type bool using not archived"
+	const analyzes = `create function analyzes() returns event_trigger language plpgsql as $$ begin analyze public.t; end $$;
+		create event trigger before_ours on ddl_command_end when tag in ('ALTER TABLE') execute function analyzes();`
+	for _, c := range []struct{ migration, want string }{
+		{"alter table t alter votes type bigint", "votes"},
+		{both, "votes archived"},
+		{analyzes + "alter table t alter archived type bool using not archived", "archived"},
+	} {
+		for _, url := range []string{pgtest.Database(t, archived+"analyze t"), onPostgres(t, "18", archived+"analyze t")} {
+			if got := strings.Join(follow(t, url, tables("t")).backfilledBy(c.migration), " "); got != c.want {
+				t.Errorf("%s: backfilled %q", c.migration, got)
+			}
+		}
+	}
+}
+
 func TestARewriteIsNotTakenForUpkeep(t *testing.T) {
 	eachWayOfNoting(t, upkept, tables("narrow", "wide"), func(f *fixture) {
 		unseen := ""

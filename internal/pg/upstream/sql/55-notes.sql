@@ -29,28 +29,6 @@ begin
     select coalesce(jsonb_agg(oid::bigint order by oid), '[]') from pg_class where oid = any (array(table tree)) and relkind <> 'p');
 end $$;
 
--- What has become of a leaf that has had a new file since a snapshot with this xmin: 'emptied', 'unaltered' or null.
--- ALTER TABLE writes every row anew, while VACUUM FULL and CLUSTER keep each row's xmin. So one older row proves that no
--- ALTER TABLE has changed the values, or made the leaf unlogged for a while.
-create or replace function levada.fate(leaf oid, horizon xid8) returns text
-language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = '20ms' set row_security = off
-  set enable_seqscan = off set enable_tidscan = on set jit = off as $$
-declare
-  fate text;
-begin
-  if pg_relation_size(leaf) = 0 then
-    fate := 'emptied';
-  elsif current_setting('transaction_isolation') = 'read committed'
-    and pg_snapshot_xmax(pg_current_snapshot())::text::bigint - horizon::text::bigint between 0 and 1 << 30
-  then
-    execute format($sql$select 'unaltered' from only %s where ctid < '(16,0)' and age(xmin) > age($1) limit 1$sql$, leaf::regclass)
-    into fate using horizon::xid;
-  end if;
-  raise sqlstate 'LV003'; -- which lets go of the leaf's locks
-exception when others then
-  return fate;
-end $$;
-
 -- The fields that each note has anew.
 create or replace function levada.heading(of_name text, was jsonb, shape jsonb) returns jsonb
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -97,12 +75,15 @@ begin
     select case when exact then levada.table_shape(was->'wanted') else levada.present_shape(of_name, was->'wanted') end offset 0) read(now);
   had := array(select jsonb_path_query(last, '$.shape.leaves[*].oid')::text::oid);
   with replaced as materialized (
-    select old.file, levada.fate(oid, (last->>'horizon')::xid8)
+    select old.file, case
+      when levada.truncated(oid, new.file) then 'unaltered'
+      when oid <> all (array(
+        select relation from pg_locks where (locktype, mode) = ('relation', 'AccessExclusiveLock') and pid is distinct from pg_backend_pid()
+          and database = (select d.oid from pg_database d where datname = current_database())))
+      then levada.fate(oid, (last->>'horizon')::xid8) end fate
     from jsonb_to_recordset(last->'shape'->'leaves') old(oid oid, file bigint)
     join jsonb_to_recordset(shape->'leaves') new(oid oid, file bigint, toast oid) using (oid)
-    where case when old.file <> new.file and toast = 0 then oid <> all (array( -- a TOAST table tells as much by itself
-      select relation from pg_locks where (locktype, mode) = ('relation', 'AccessExclusiveLock') and pid is distinct from pg_backend_pid()
-        and database = (select d.oid from pg_database d where datname = current_database()))) end)
+    where old.file <> new.file and toast = 0) -- a TOAST table tells as much by itself
   select jsonb_build_object('horizon', horizon::text, 'unaltered', jsonb_agg(file) filter (where fate = 'unaltered'),
     'emptied', jsonb_agg(file) filter (where fate = 'emptied')) into fates from replaced;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
@@ -119,6 +100,7 @@ begin
     'rewritten', (
       select jsonb_agg(file) from jsonb_path_query(last, '$.shape.leaves[*].file') file
       where exact and file::text = any (string_to_array(current_setting('levada.rewritten', true), ' '))),
+    'unretyped', case when exact and current_setting('levada.rewritten', true) <> '' then levada.unretyped(had) end,
     'empty', (
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
       where case when exact and (leaf->>'oid')::oid <> all (had)
