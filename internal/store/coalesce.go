@@ -15,6 +15,9 @@ import (
 // delete a row of megabytes, or change one cell of it.
 var maxTickBytes = threshold.New("bytes that a tick reads", 32<<20, 100, 1000)
 
+// veryLongRow is the length in bytes from which each copy of a row counts in a node's memory.
+const veryLongRow = 64 << 20
+
 // coalescer reduces the operations of a tick to one edit for each key. For example, an insert and two updates of a row
 // become one insert, and an insert and a delete become nothing. It does not change the copy, so a tick that fails
 // leaves no trace.
@@ -28,6 +31,8 @@ type coalescer struct {
 	truncated []*row.Table
 	key       []byte
 	read      int // bytes of the old rows in edits
+	// longest is a very long row that the last tick made, if any. Views keep that tick for a while, so the next shares the row.
+	longest row.Row
 
 	overgrown overgrown
 }
@@ -77,6 +82,12 @@ taking:
 	}
 	if len(c.overgrown.tables) > 0 {
 		transactions = asPieces(transactions, whole)
+	}
+	c.longest = nil
+	for i := range c.edits {
+		if made := c.edits[i].New.Row; len(made) > max(veryLongRow, len(c.longest)) {
+			c.longest = made
+		}
 	}
 	last := transactions[len(transactions)-1]
 	return Tick{
@@ -164,7 +175,11 @@ func (c *coalescer) find(t *row.Table, key, whole row.Row) *Change {
 		var old Stored
 		if !slices.Contains(c.truncated, t) {
 			old, _ = c.before.Get(t, c.key[idSize:])
-			old.Row, c.read = bytes.Clone(old.Row), c.read+len(old.Row)
+			if c.read += len(old.Row); c.longest != nil && bytes.Equal(old.Row, c.longest) {
+				old.Row = c.longest
+			} else {
+				old.Row = bytes.Clone(old.Row)
+			}
 		}
 		place = len(c.edits)
 		c.places[string(c.key)] = place

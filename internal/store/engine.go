@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -236,6 +237,9 @@ func (e *engine) close() {
 func (e *engine) apply(given []row.Transaction) (Tick, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if len(e.coalescer.longest) > 0 {
+		e.shedCopies()
+	}
 	if err := e.failed(); err != nil {
 		return Tick{}, err
 	}
@@ -285,6 +289,17 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 	tick.notePruned(pruned)
 	checkTick(tick)
 	return tick, nil
+}
+
+// shedCopies follows a tick with a very long row. An op of a few bytes makes several copies of such a row, so the next
+// waits until those of the flush and the garbage are gone. The collector's own pace would let them double the heap.
+func (e *engine) shedCopies() {
+	for e.flusher.underWay != nil && e.failed() == nil {
+		e.changed.Wait()
+	}
+	e.mu.Unlock()
+	defer e.mu.Lock()
+	runtime.GC()
 }
 
 // makeRoom returns once the active arena has room for the tick, and starts a flush if one is due. It waits only if

@@ -10,7 +10,7 @@
 
 **Cost.** A node's clients get no updates from that row's commit until the migration has come, for which the node must reach Postgres. If the row was too long only for a moment, the table is still backfilled once.
 
-**What is left.** Twenty such updates in one transaction took a node 21,320 MiB, and now take 6,445. Most of that is for the updates within the limit, which is [LB5](LB5-updates-of-one-long-row-take-gigabytes.md).
+**Memory.** Twenty such updates in one transaction took a node 21,320 MiB, and with this fix alone 6,445. Most of that was for the updates within the limit: see [LB5](LB5-updates-of-one-long-row-take-gigabytes.md).
 
 **What was considered.** A node could call its copy damaged, but every node would then drop its clients at once. The tailer could ask Postgres for the length, at the cost of a query for most updates of long rows. A node could ask for the table to be hidden and go on taking the row meanwhile, but one transaction or a backlog could then grow it without bound.
 
