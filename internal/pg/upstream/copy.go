@@ -141,6 +141,9 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	defer hangUp(exporter)
+	if err := prepareForSlot(ctx, exporter); err != nil {
+		return 0, err
+	}
 	if open := openTransactions(ctx, control.conn); open != "" {
 		c.report(Progress{Awaited: "the transactions that are open in Postgres: " + open})
 	}

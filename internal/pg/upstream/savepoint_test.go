@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
@@ -107,13 +109,46 @@ func TestAnEarlierReleaseNeitherTakesTheSlotNorDeliversAsTheSecond(t *testing.T)
 	wantRefusal(err)
 }
 
+const mostOfTheMemory = "insert into scrap select repeat('x', 200) from generate_series(1, 500)"
+
 // Postgres 18 discards a transaction that outgrows its memory and has already aborted, and then says so of each savepoint.
 func TestALargeJobWithSavepointsThatRollsBackDoesNotBreakTheStream(t *testing.T) {
 	t.Parallel()
 	f := follow(t, onPostgres(t, "18", spillSoon, jobTables), tables("part"))
 	f.tail.Close()
-	const mostOfTheMemory = "insert into scrap select repeat('x', 200) from generate_series(1, 500)"
 	f.begin(mostOfTheMemory, "savepoint attempt", mostOfTheMemory, "rollback")
 	f.exec("insert into part values (2)")
 	f.wantSameEpoch()
+}
+
+// A slot waits twice for the transactions that are open, and then decodes what has happened during the second wait.
+func TestMakingASlotBesideSuchAJobDoesNotCrashPostgres(t *testing.T) {
+	t.Parallel()
+	for name, makeSlot := range map[string]func(*fixture, *pgx.Conn) error{
+		"a copy's":     func(f *fixture, _ *pgx.Conn) error { _, _, _, err := f.snapshot(); return err },
+		"the tailer's": func(f *fixture, conn *pgx.Conn) error { return createSlot(f.ctx, conn) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := follow(t, onPostgres(t, "18", spillSoon, jobTables), tables("part"))
+			f.tail.Close()
+			if name == "the tailer's" {
+				f.awaitSQL("not bool_or(active) from pg_replication_slots")
+				f.exec("select pg_drop_replication_slot(" + slotNameSQL + ")")
+			}
+			const line = "insert into report values ('open')"
+			awaited := func(open *pgx.Conn) {
+				f.awaitSQL(fmt.Sprintf("bool_or(%d = any (pg_blocking_pids(pid))) from pg_stat_activity", open.PgConn().PID()))
+			}
+			first, conn, made := f.open(line), pgtest.Connect(t, f.url), make(chan error, 1)
+			go func() { made <- makeSlot(f, conn) }()
+			awaited(first)
+			second := f.open(line)
+			f.goOn(first, "commit")
+			awaited(second)
+			f.begin(mostOfTheMemory, "savepoint attempt", mostOfTheMemory, "rollback")
+			f.goOn(second, "commit")
+			f.must(<-made)
+		})
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/seal"
@@ -102,7 +103,19 @@ func unlockAll(conn *pgx.Conn) {
 	hangUp(conn)
 }
 
+// prepareForSlot comes before a session makes a slot. Postgres 18 crashes, with all its sessions, if it then discards an aborted
+// transaction that has savepoints and has outgrown the decoding memory. Under this setting it spills at once, and discards nothing.
+func prepareForSlot(ctx context.Context, conn *pgconn.PgConn) error {
+	if majorVersionOf(conn) < 18 {
+		return nil
+	}
+	return conn.Exec(ctx, "set debug_logical_replication_streaming = immediate").Close()
+}
+
 func createSlot(ctx context.Context, conn *pgx.Conn) error {
+	if err := prepareForSlot(ctx, conn.PgConn()); err != nil {
+		return err
+	}
 	failover := ""
 	if majorVersion(conn) >= 17 {
 		failover = ", failover => true"
