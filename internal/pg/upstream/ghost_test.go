@@ -95,3 +95,38 @@ func TestAnalyzingATableThatHasLostAPartitionIsNoMigration(t *testing.T) {
 		t.Fatal("the table was backfilled")
 	}
 }
+
+const createPartition = "create table t4 partition of t for values in (4)"
+
+func (f *fixture) wantServedWhileCreating() {
+	f.Helper()
+	birth, migration := f.schema.Table("t").Birth, f.open(createPartition)
+	f.exec("select levada.note()")
+	if f.catchUp(); f.schema.Table("t") == nil || f.schema.Table("t").Birth != birth {
+		f.Fatal("the table is hidden before the migration has committed")
+	}
+	f.goOn(migration, "insert into t values (1, 4); commit")
+	f.verify()
+}
+
+func TestATableIsServedWhileAPartitionIsBeingCreated(t *testing.T) {
+	t.Parallel()
+	followOwnServer(t, false, partitioned, partitionedColumns).wantServedWhileCreating()
+	url := strings.Replace(onPostgres(t, "18", "create database app"), "/postgres?", "/app?", 1)
+	followAs(t, url, false, partitioned, partitionedColumns).wantServedWhileCreating()
+}
+
+func TestAnOpenMigrationConcealsNoPartitionThatHasComeAndGone(t *testing.T) {
+	t.Parallel()
+	for _, migration := range []string{createPartition, "alter table t add n int; create table spare (id int primary key) partition by list (id);" +
+		"create table spare1 partition of spare default"} {
+		f := followOwnServer(t, false, partitioned, partitionedColumns)
+		f.tail.Close()
+		f.exec(attachRow, "drop table t3")
+		f.open(migration)
+		f.retail(TailOptions{})
+		if f.catchUp(); f.schema.Table("t") != nil {
+			t.Errorf("%s: a version lacks the rows of a partition", migration)
+		}
+	}
+}

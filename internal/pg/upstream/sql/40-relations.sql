@@ -77,39 +77,6 @@ begin
     select jsonb_agg(oid::bigint order by oid) from tree where pending);
 end $$;
 
--- The only trace of a partition that has come and gone is a dead row in pg_inherits, which the slot keeps until a tailer
--- is past it. No query can read that row, but Postgres counts the entries of an index that a scan passes. This returns a
--- text for each such row under these tables. An open ATTACH has one too, and may yet commit and be undone without
--- adding another, so the texts also change with the transactions that may be attaching: those that have locked the table
--- for a migration, and another relation exclusively.
-create or replace function levada.ghosts(relations oid[]) returns jsonb
-language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off set plan_cache_mode = force_generic_plan
-  set enable_seqscan = off set enable_bitmapscan = off as $$
-declare
-  parent oid;
-  unseen bigint;
-  ghosts jsonb := '[]';
-begin
-  for parent in select oid from pg_class where oid = any (relations) and relkind = 'p' and not levada.triggered() order by 1 loop
-    for scan in 1..2 loop -- the first strikes out the entries that no slot keeps, which a crash can bring back
-      unseen := -pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass);
-      unseen := unseen - (select count(*) from pg_inherits where inhparent = parent);
-      unseen := unseen + pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass);
-      exit when unseen <= 0;
-    end loop;
-    continue when unseen <= 0;
-    ghosts := ghosts || (
-      select jsonb_agg(concat_ws(' ', parent, n, lockers) order by n) from generate_series(1, unseen) n, (
-        select string_agg(virtualtransaction, ' ' order by virtualtransaction) from (
-          select virtualtransaction from pg_locks
-          where database = (select oid from pg_database where datname = current_database())
-            and granted and pid is distinct from pg_backend_pid() and mode in ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')
-          group by 1 having bool_or(relation = parent) and bool_or(relation <> parent and mode = 'AccessExclusiveLock')) attaching
-      ) l(lockers));
-  end loop;
-  return ghosts;
-end $$;
-
 -- Stands for the predicate of a partial index, which cannot be printed without locking the table.
 create or replace function levada.predicate_hash(predicate text) returns text
 language sql stable strict
