@@ -40,6 +40,7 @@ func eachRole(t *testing.T, test func(f *fixture, triggered bool)) {
 func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 	t.Parallel()
 	eachRole(t, func(f *fixture, triggered bool) {
+		f.exec("analyze t") // see levada.unretyped
 		for _, ddl := range []string{
 			"alter table other add v int default 1", "create temp table scratch (id int)", "create index on other (id)",
 			"alter table t add unsynced serial", "alter table t alter secret type text", "create index on t (secret)",

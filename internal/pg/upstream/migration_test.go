@@ -78,7 +78,7 @@ var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 	t.Parallel()
 	eachRole(t, func(f *fixture, triggered bool) {
-		f.exec("insert into m select i, i, i, 'glad' from generate_series(2, 40) i")
+		f.exec("insert into m select i, i, i, 'glad' from generate_series(2, 40) i", "analyze m, t") // see levada.unretyped
 		for _, m := range migrations {
 			f.Log(m.sql)
 			before := f.schema

@@ -32,6 +32,7 @@ type spillWatch struct {
 
 	looked        bool
 	spills, bytes uint64 // of the slot, at the last look
+	futile        int    // how many looks have found small spills since one found large ones
 }
 
 // look returns ErrRestart if the stream should have more memory, or less.
@@ -51,10 +52,14 @@ func (w *spillWatch) look(ctx context.Context, conn *pgx.Conn) error {
 		now.kilobytes = w.had.kilobytes
 	}
 	small := min(smallSpillBytes, now.kilobytes<<10/manySpills)
-	futile := w.looked && spills > w.spills && (bytes-w.bytes)/(spills-w.spills) < small
+	if w.looked && spills > w.spills {
+		if w.futile++; (bytes-w.bytes)/(spills-w.spills) >= small {
+			w.futile = 0
+		}
+	}
 	w.looked, w.spills, w.bytes = true, spills, bytes
 	switch {
-	case futile:
+	case w.futile > 1: // one look can fall between a large transaction's small subtransactions and itself
 		now.kilobytes *= workMemGrowth
 		w.raised.Store(&now)
 		return fmt.Errorf("%w, with %d kB of decoding memory, for a transaction with very many savepoints", ErrRestart, now.kilobytes)
