@@ -137,7 +137,7 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 			d.ok("the slot is read from %s, and keeps %s of WAL", slot.Holder, kept)
 		case slot.Holder == "":
 			d.warn("nobody reads the slot %s, which is not this database's Levada's, and keeps %s of WAL: "+
-				"if it is left over, run SELECT pg_drop_replication_slot('%[1]s')", slot.Name, kept)
+				"if it is left over, and is not that of a standby which is away, run SELECT pg_drop_replication_slot('%[1]s')", slot.Name, kept)
 		}
 	}
 	if d.postgres.FreeSlots < need {

@@ -94,8 +94,21 @@ func (s *Standbys) Unready() string {
 		". Give levada standbys --forget for one that is now the primary, or gone for good"
 }
 
+// Shortfall is the Obstacle if Postgres itself confirms no commit, and otherwise empty.
+func (s *Standbys) Shortfall() string {
+	away := s.states(func(r Replica) bool { return r.named && r.Servers > 0 && !r.Connected })
+	if away == "" || s.synchronousSenders >= s.quorum {
+		return ""
+	}
+	return "no commit reaches a client while Postgres lacks a synchronous standby (" + away + "): bring it back; " +
+		"if it was promoted, point Levada at it; or if it is gone for good, take it out of synchronous_standby_names"
+}
+
 // Obstacle says why no commit can be delivered for now, and what to do about it. It is empty if commits can be.
 func (s *Standbys) Obstacle() string {
+	if why := s.Shortfall(); why != "" {
+		return why
+	}
 	if i := slices.IndexFunc(s.List, Replica.unmeasured); i >= 0 && s.Blind {
 		return fmt.Sprintf("no commit reaches a client, since this role may not see what %v is or how far it has come: "+
 			"GRANT pg_read_all_stats TO %s; or if that is never promoted, run levada standbys --never %s",

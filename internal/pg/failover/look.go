@@ -54,6 +54,7 @@ type look struct {
 		ID
 		Servers int
 	}
+	Names        []string // of all connections of replication, logical ones included
 	WordsLost    bool     // by a restore, for all that is known
 	Synchronous  string   // synchronous_standby_names
 	Synchronized []string // synchronized_standby_slots

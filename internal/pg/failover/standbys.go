@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,6 +31,7 @@ type Replica struct {
 	atOnce  int    // as in sighting
 	missing bool   // as for Standbys.Missing
 	asked   bool   // for a word that a restore may have lost
+	named   bool   // in synchronous_standby_names
 	heir    bool   // it is synchronous, has followed this primary, and may be promoted
 	slowest uint64 // as Flushed, of those that are Present
 }
@@ -45,10 +47,11 @@ type Standbys struct {
 	guesser string // the role, if it is Blind and must yet decide which connections are standbys
 
 	synchronousSenders int // connections whose names let them confirm a commit
+	quorum             int // how many of those each commit needs
 }
 
 func (l *look) standbys(mayLose bool) *Standbys {
-	s := &Standbys{Synchronous: l.Synchronous != "", MayLose: mayLose, Blind: l.Blind, List: []Replica{}, end: l.End}
+	s := &Standbys{Synchronous: l.Synchronous != "", MayLose: mayLose, Blind: l.Blind, List: []Replica{}, end: l.End, quorum: quorumOf(l.Synchronous)}
 	seen, words, senders := l.sightings(), l.promotable(), l.sendersByID()
 	ids := map[ID]bool{} // whether each is listed
 	for id := range seen {
@@ -65,8 +68,8 @@ func (l *look) standbys(mayLose bool) *Standbys {
 	for _, name := range l.Synchronized {
 		ids[ID{name, true}] = true
 	}
-	for _, sender := range l.Senders {
-		if Names(l.Synchronous, sender.Name) {
+	for _, name := range l.Names {
+		if Names(l.Synchronous, name) {
 			s.synchronousSenders++
 		}
 	}
@@ -84,7 +87,7 @@ func (l *look) standbys(mayLose bool) *Standbys {
 		r.asked = l.WordsLost && !mayLose && !synchronous
 		asks := asks || r.asked
 		r.measure(senders[id], l.End)
-		r.heir = synchronous && r.Word != Never && r.Servers > 0
+		r.named, r.heir = synchronous, synchronous && r.Word != Never && r.Servers > 0
 		r.missing = r.heir && r.Present == 0 && !l.isBackOtherwise(id, name)
 		r.Awaited = listed || r.Servers > 0 && (r.Word == MayPromote && !mayLose || r.Word == Unsaid && asks)
 		r.NeedsWord = r.Awaited && !listed && r.Servers > words[id] || asks && r.Word == Unsaid && r.CatchingUp
@@ -105,6 +108,17 @@ func (l *look) isBackOtherwise(id ID, name string) bool {
 }
 
 var standbyName = regexp.MustCompile(`"((?:[^"]|"")*)"|([^\s(),"]+)`)
+
+var standbyCount = regexp.MustCompile(`(?i)^\s*(?:any|first)?\s*(\d+)\s*\(`)
+
+// quorumOf returns how many standbys a value of synchronous_standby_names has each commit wait for.
+func quorumOf(setting string) int {
+	if match := standbyCount.FindStringSubmatch(setting); match != nil {
+		count, _ := strconv.Atoi(match[1]) // Postgres has accepted it
+		return count
+	}
+	return min(len(setting), 1)
+}
 
 // Names reports whether a value of synchronous_standby_names has an application_name.
 func Names(setting, name string) bool {

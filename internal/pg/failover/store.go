@@ -36,6 +36,7 @@ const (
 		'senders', (select jsonb_agg(s order by connection) from (` + sendersSQL + `) s),
 		'slots', (select jsonb_agg(jsonb_build_object('name', slot_name, 'position', restart_lsn - '0/0', 'feedback', xmin is not null))
 			from pg_replication_slots where slot_type = 'physical' and not temporary),
+		'names', array(select application_name from pg_stat_replication),
 		'synchronous', current_setting('synchronous_standby_names'),
 		'synchronized', array(select (regexp_matches(lower(current_setting('synchronized_standby_slots', true)), '\w+', 'g'))[1]),
 		'end', pg_current_wal_insert_lsn() - '0/0',

@@ -67,3 +67,24 @@ func TestAFormerPrimaryConfirmsNoEpoch(t *testing.T) {
 	f.retail(TailOptions{})
 	wantNoWord("once a tailer had taken its slot")
 }
+
+func TestTheSynchronousStandbysAreNamedOnceTooFewAreLeft(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	a, b := pgtest.Standby(t, primary, "a", localpg.Options{}), pgtest.Standby(t, primary, "b", localpg.Options{})
+	f.set("synchronous_standby_names", "ANY 1 (a, b)")
+	f.awaitSQL("count(*) = 2 from levada.replica where servers > 0")
+	obstacleWithout := func(standby *localpg.Server, name string) string {
+		standby.Kill()
+		f.awaitSQL("count(*) = 0 from pg_stat_replication where application_name = '" + name + "'")
+		standbys, err := f.db.Standbys(f.ctx, nil)
+		f.must(err)
+		return standbys.Obstacle()
+	}
+	if why := obstacleWithout(a, "a"); why != "" {
+		t.Error(why)
+	}
+	if why := obstacleWithout(b, "b"); !strings.Contains(why, "a is away, b is away") {
+		t.Errorf("the obstacle is %q", why)
+	}
+}

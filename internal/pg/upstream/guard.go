@@ -33,11 +33,12 @@ type guard struct {
 	standbys atomic.Pointer[failover.Standbys] // as watch last found them
 	witness  witness
 
-	beats      *committer // only beat uses it
-	watching   sync.Mutex // guards watcher
-	watcher    *pgx.Conn  // watch and recordIDs use it; it never waits for a standby, so it sees why the others do
-	marked     time.Time  // only watch uses it
-	reconciler *pgx.Conn  // only the reconciler uses it; nil in a second Tail
+	beats        *committer // only beat uses it
+	watching     sync.Mutex // guards watcher
+	watcher      *pgx.Conn  // watch and recordIDs use it; it never waits for a standby, so it sees why the others do
+	marked       time.Time  // only watch uses it
+	shortfallDue time.Time  // likewise; when to tell of one
+	reconciler   *pgx.Conn  // only the reconciler uses it; nil in a second Tail
 
 	// Only the stream's reader uses these.
 	barriers    *committer
@@ -126,6 +127,7 @@ func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn)
 		if err := cmp.Or(g.followStandbys(ctx), g.mark(ctx), also(ctx, g.watcher), spills.look(ctx, g.watcher)); err != nil {
 			return err
 		}
+		g.tellOfShortfall()
 		if awaited := g.standbys.Load().Awaited(); awaited != recorded && !g.second {
 			recorded = awaited
 			_, err = g.watcher.Exec(ctx, "update levada.epoch set synchronous = $1 where id = $2", awaited, g.epoch.ID)
@@ -141,6 +143,17 @@ func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn)
 		}
 		return err
 	})
+}
+
+// tellOfShortfall speaks for awaitStandbys, which is then stuck in a commit.
+func (g *guard) tellOfShortfall() {
+	switch why, now := g.standbys.Load().Shortfall(), time.Now(); {
+	case why == "" || g.second || g.shortfallDue.IsZero():
+		g.shortfallDue = now.Add(tellOfWaitAfter)
+	case now.After(g.shortfallDue):
+		g.shortfallDue = now.Add(tellOfWaitEvery)
+		g.db.log.Warn(why)
+	}
 }
 
 func (g *guard) followStandbys(ctx context.Context) error {

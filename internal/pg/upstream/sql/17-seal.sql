@@ -40,6 +40,11 @@ begin
     create index sealed_replaced on levada.sealed (name) where replaced;
     create index sealed_relation on levada.sealed (relation);
   end if;
+  if to_regclass('levada.sealed_pkey') is null then -- a restore over version 29 could not drop it, and so loaded its rows twice
+    alter table levada.sealed replica identity full; -- for a publication of all tables
+    delete from levada.sealed s using levada.sealed later where s.name = later.name and s.ctid < later.ctid;
+    alter table levada.sealed add primary key (name), replica identity default;
+  end if;
 end $$;
 
 -- The tables that a tailer has seen clients write. No rule says which those are for a mutator.
@@ -122,7 +127,9 @@ begin
 end $$;
 
 -- Seals a table's partitions, unless a dropped one has been attached again as another object, which is how a dump brings it back.
-create or replace function levada.seal_parts(sealed levada.sealed) returns boolean
+-- "sealed" is a row of that table. To declare it so would keep an earlier release's dump from dropping the table.
+drop function if exists levada.seal_parts(levada.sealed);
+create or replace function levada.seal_parts(sealed record) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   if (select relkind from pg_class where oid = sealed.relation) <> 'p' then

@@ -1,0 +1,33 @@
+package upstream
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+// A restore in place drops only what its dump has. A table that it cannot drop loses its key, and gets its rows twice.
+func TestNoNewFunctionKeepsAnEarlierReleasesTableFromBeingDropped(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	holding := ask[[]string](f, `select array(select distinct proname || ' holds ' || relname
+		from pg_proc p join pg_depend on (classid, objid) = ('pg_proc'::regclass, p.oid)
+		join pg_class c on refobjid in (c.oid, reltype, (select typarray from pg_type where oid = reltype)),
+			pg_identify_object(classid, objid, 0) holder, pg_identify_object('pg_class'::regclass, c.oid, 0) held
+		where held.type || ' ' || held.identity = any ($1) and holder.type || ' ' || holder.identity <> all ($1))`, strings.Split(released, "\n"))
+	if len(holding) > 0 {
+		t.Error(holding)
+	}
+}
+
+func TestAnUpgradeMendsASealThatARestoreLoadedTwice(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	f.exec("create publication everything for all tables", "alter table levada.sealed drop constraint sealed_pkey",
+		"insert into levada.sealed table levada.sealed", "update levada.meta set version = version - 1")
+	_, err := f.db.Installation.Install(f.ctx)
+	f.must(err)
+	f.exec("delete from levada.sealed")
+}
