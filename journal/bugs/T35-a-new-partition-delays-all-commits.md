@@ -12,4 +12,8 @@
 
 **Cost.** Each look at a partitioned table reads the list of its partitions once more.
 
-**What is left.** As in [PG8](PG8-adding-many-partitions.md), a note has every partition, so the delay grows with their number. `TestALookReadsOnlyTheNewPartition` is expected to fail.
+**A second fix.** If the stamps show that a table has only gained partitions, a look reads only those (`levada.present_shape`). A table whose stamp and ghosts are as noted is not read at all.
+`TestALookReadsOnlyTheNewPartition` shows both. On two cores, a client's slowest commit went from 0.9 s to 0.6 s, in one run each.
+
+**What is left.** A note has every partition, so the delay still grows with their number. It comes at the new partition, and again at the end of the backfill. `TestALateNoteHasOnlyTheNewPartition` is expected to fail.
+To hide the table at once, and note it while deliveries go on, was weighed. The new partition's rows would then come under an unknown relation, which hides other partitioned tables.

@@ -19,6 +19,7 @@ type tableShape struct {
 	Published uint32 // the OID of its membership of the publication, or 0
 	Columns   []columnShape
 	Key       []string
+	Keepers   []uint32 `json:",omitempty"` // see levada.keepers; nil if no migration can avoid the event triggers
 	Indexes   []indexShape
 	Defaults  map[string]string // by column, a hash of its default; nil in a note from before version 27
 	Triggered bool              // an insert fires a trigger or a rule

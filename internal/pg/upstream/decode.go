@@ -272,6 +272,9 @@ func (d *decoder) readRow(t *target, hasOld bool) (err error) {
 		from := &d.new
 		switch {
 		case !d.new.unchanged[place]:
+			if d.new.values[place] == nil && slices.Contains(t.table.Key, column) { // NOT NULL is away, and perhaps no look will see that
+				return d.misfit(t.table, column, errNoKey)
+			}
 		case !slices.Contains(t.table.Key, column):
 			op.Kept = append(op.Kept, column)
 		case hasOld:

@@ -153,3 +153,19 @@ func TestTheTriggerMakesNoSerializableInsertsConflict(t *testing.T) {
 		t.Fatal("the table had to be filled again")
 	}
 }
+
+func TestTheNextOwnerOfATableWithAGeneratedColumnMayAddAPartition(t *testing.T) {
+	eachMode(t, func(t *testing.T, triggered bool) {
+		admin := ownDatabase(t)
+		f := followAs(t, admin, triggered, twoPartitions+"; alter table m add twice int generated always as (2 * id) stored", tables("m"))
+		if triggered {
+			f.tail.Close()
+		}
+		pgtest.Exec(t, admin, "create role heir; grant all on schema public to heir; alter table m owner to heir; grant heir to "+
+			ask[string](f, "select current_user::text"))
+		if !triggered {
+			f.awaitSQL("has_function_privilege('heir', 'levada.emit_generated()', 'execute')")
+		}
+		pgtest.Exec(t, admin, "set local role heir; create table c partition of m for values in (3)")
+	})
+}

@@ -75,6 +75,8 @@ func (s *state) refill(name string) { s.migrate(s.edit(name), s.Entries[name].No
 func sameRows(was, next *note) bool {
 	a, b := &was.Shape, &next.Shape
 	sameKey := slices.EqualFunc(a.Key, b.Key, func(x, y string) bool { return a.named(x).Number == b.named(y).Number })
+	stays := func(keeper uint32) bool { return slices.Contains(b.Keepers, keeper) }
+	sameKey = sameKey && (a.Keepers == nil || next.Exact || slices.ContainsFunc(a.Keepers, stays))
 	gone := func(l leafShape) bool {
 		now := b.leaf(l.OID)
 		return now == nil || now.Trace != l.Trace ||

@@ -69,16 +69,14 @@ func triggerChanges(ctx context.Context, conn *pgx.Conn, notes []note, all bool)
 			}
 			sql := fmt.Sprintf(`create or replace trigger levada_generated after insert or update on %s
 				for each row execute function levada.emit_generated(%s);
-				alter table %[1]s enable always trigger levada_generated`, n.Wanted.quoted(), strings.Join(columns, ", "))
+				alter table %[1]s enable always trigger levada_generated;
+				select levada.grant_emitter()`, n.Wanted.quoted(), strings.Join(columns, ", "))
 			changes = append(changes, tableChange{outwaitSQL(n.Shape.OID, false), sql})
 		}
 	}
-	// Postgres copies the trigger to a new partition only for a role that may run its function.
 	rows, _ := conn.Query(ctx, `select format('select levada.outwait(%s, true); ', tgrelid),
 			format('drop trigger %I on %s', tgname, tgrelid::regclass) from pg_trigger
-		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1) and $2
-		union select '', format('grant execute on function levada.emit_generated to %s', relowner::regrole) from pg_class
-		where oid = any ($1) and not has_function_privilege(relowner, 'levada.emit_generated'::regproc, 'execute')`, needed, all)
+		where tgfoid = 'levada.emit_generated'::regproc and tgparentid = 0 and tgrelid <> all ($1) and $2`, needed, all)
 	first, err := pgx.CollectRows(rows, pgx.RowToStructByPos[tableChange])
 	return append(first, changes...), err
 }

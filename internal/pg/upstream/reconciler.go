@@ -112,6 +112,9 @@ func (r *reconciler) compare(s *state) error {
 	}
 	r.compared = time.Now()
 	_, err := r.conn.Exec(r.running, "select levada.note()")
+	if err == nil {
+		_, err = r.conn.Exec(r.running, "select levada.grant_emitter()")
+	}
 	return cmp.Or(err, r.db.past.keepBackends(r.running, r.conn))
 }
 

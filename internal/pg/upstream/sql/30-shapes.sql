@@ -234,6 +234,25 @@ begin
 end $$;
 revoke all on function levada.emit_generated from public;
 
+-- Postgres copies that trigger to a new partition only for a role that may run its function. A table's owner can change
+-- with no event trigger, so this is called before each command that may add a partition, and regularly by the tailer.
+create or replace function levada.grant_emitter() returns void
+language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan set lock_timeout = '100ms' as $$
+declare
+  owner regrole;
+begin
+  for owner in
+    select distinct (select (select relowner from pg_class where oid = tgrelid) from pg_trigger where oid = objid and tgparentid = 0)
+    from pg_depend where (refclassid, refobjid, classid) = ('pg_proc'::regclass, 'levada.emit_generated'::regproc, 'pg_trigger'::regclass)
+  loop
+    if not has_function_privilege(owner, 'levada.emit_generated'::regproc, 'execute') then
+      execute format('grant execute on function levada.emit_generated to %s', owner);
+    end if;
+  end loop;
+exception when lock_not_available or internal_error then
+  null; -- another session is making the same grant
+end $$;
+
 -- Two functions print values in the app's sessions, and must print money as a tailer's sessions do. No locale would suit
 -- every database, so each tailer gives them its own.
 create or replace function levada.adopt_locale() returns void

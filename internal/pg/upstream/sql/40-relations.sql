@@ -172,6 +172,20 @@ begin
       indnkeyatts, indkey::int2[] limit 1);
 end $$;
 
+-- What keeps a key unique: the OIDs of such indexes, of their constraints and of their files. If two shapes share none, the
+-- key may have had duplicates in between. REINDEX CONCURRENTLY keeps the constraint, and a change of type at most the file.
+create or replace function levada.keepers(root oid, key jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    select jsonb_agg(distinct keeper::bigint) from pg_index, lateral (select * from pg_class where oid = indexrelid offset 0) i,
+      unnest(array[indexrelid, case when indisvalid then relfilenode end,
+        (select oid from pg_constraint where (conrelid, conindid) = (root, indexrelid) and contype in ('p', 'u'))]) keeper
+    where indrelid = root and indisunique and indimmediate and indpred is null and indexprs is null and keeper <> 0
+      and (indisvalid or indisready and relkind = 'i') and not exists (
+        select from pg_attribute where attrelid = root and attnum = any (indkey[0:indnkeyatts - 1]) and not key ? attname));
+end $$;
+
 -- All that syncing a table assumes about the catalog.
 create or replace function levada.table_shape(wanted jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
@@ -185,7 +199,8 @@ begin
         select r.oid::bigint from pg_publication_rel r join pg_publication p on p.oid = prpubid
         where pubname = 'levada' and prrelid = c.oid and prqual is null and prattrs is null),
       'columns', levada.columns(c.oid),
-      'key', levada.key_of(c.oid, wanted->>'name'),
+      'key', key,
+      'keepers', case when levada.avoidable() or not levada.triggered() then levada.keepers(c.oid, key) end,
       'defaults', (select coalesce(jsonb_object_agg(column_name, levada.predicate_hash(expression::text)), '{}')
                    from levada.defaults(c.oid)),
       'triggered', levada.filled_in(c.oid),
@@ -195,7 +210,7 @@ begin
         select jsonb_array_elements_text(levada.relations(c.oid))::oid)) else '[]' end,
       'leaving', case when c.relkind = 'p' then levada.leaving(c.oid) end,
       'leaves', levada.leaves(c.oid))
-    from pg_namespace n join pg_class c on c.relnamespace = n.oid
+    from pg_namespace n join pg_class c on c.relnamespace = n.oid, levada.key_of(c.oid, wanted->>'name') key
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
 end $$;
 

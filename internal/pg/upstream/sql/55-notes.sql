@@ -1,9 +1,15 @@
 -- A shape without its indexes and defaults, and without one field of each leaf. A file is kept if it may hide an unlogged load.
 create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return shape - array['catalog', 'ghosts', 'indexes', 'relations', 'defaults', 'triggered', 'leaving'] || jsonb_build_object('leaves', (
+return shape - array['catalog', 'ghosts', 'indexes', 'keepers', 'relations', 'defaults', 'triggered', 'leaving'] || jsonb_build_object('leaves', (
   select jsonb_agg(case when field = 'file' and (leaf->'unwatched')::bool then leaf else leaf - field end - 'toast' order by place)
   from jsonb_array_elements(shape->'leaves') with ordinality l(leaf, place)));
+
+-- Whether the key may have had duplicates between two shapes. See levada.keepers.
+create or replace function levada.rekeyed(was jsonb, now jsonb) returns boolean
+language sql immutable set search_path = pg_catalog, pg_temp
+return (was->'keepers' <> 'null') is true
+  and not exists (select from jsonb_path_query(was, '$.keepers[*]') keeper where now->'keepers' @> keeper);
 
 -- Whether a change of shape may have changed the table's rows, so that it matters at which commit that was. A new file
 -- alone, as from TRUNCATE or VACUUM FULL, has not. Nor have new rows in pg_attribute alone, as from a GRANT,
@@ -11,6 +17,7 @@ return shape - array['catalog', 'ghosts', 'indexes', 'relations', 'defaults', 't
 create or replace function levada.migrated(was jsonb, now jsonb) returns boolean
 language sql immutable set search_path = pg_catalog, pg_temp
 return coalesce(not was->'ghosts' @> (now->'ghosts'), false)
+  or levada.rekeyed(was, now)
   or was <> now and levada.shape_without(was, 'file') <> levada.shape_without(now, 'file')
   and (levada.shape_without(was, 'cells') <> levada.shape_without(now, 'cells')
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.trace') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.trace')

@@ -25,6 +25,29 @@ exception when insufficient_privilege then
   null; -- another role owns the publication, and the tailer will do it
 end $$;
 
+-- The same for a table that has no note any more, as after a rename, and that the tailer has yet to take out.
+create or replace function levada.unpublish_keyless_strays(tag text) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan as $$
+declare
+  root oid;
+begin
+  for root in
+    select prrelid from pg_publication_rel where prrelid = any (case
+        when tag = 'DROP INDEX' then array(select prrelid from pg_publication_rel) -- that command names no table
+        else array(select unnest(objid || array(select pg_partition_ancestors(objid)::oid))
+          from pg_event_trigger_ddl_commands() where classid = 'pg_class'::regclass) end)
+      and (select true from levada.watched where relation = prrelid limit 1) is null
+      and prpubid = (select oid from pg_publication where pubname = 'levada')
+      and (select relnamespace from pg_class where oid = prrelid) <> 'levada'::regnamespace
+  loop
+    if levada.keyless(jsonb_build_object('leaves', levada.leaves(root))) then
+      execute format('alter publication levada drop table only %s', root::regclass);
+    end if;
+  end loop;
+exception when insufficient_privilege or undefined_object then
+  null; -- the tailer will do it, or has done so since this transaction's snapshot
+end $$;
+
 -- A partition does not inherit a replica identity. A new one gets its own at once if Levada has had to give one to the
 -- others, so that the table is neither unpublished nor hidden. So does a relation whose identity has been outdone.
 -- That fires the event trigger again, which sees to the next.
@@ -156,6 +179,8 @@ declare
   cycle boolean; -- null unless another migration holds the note
 begin
   loop
+    -- This transaction may have written duplicates unseen, and only a tailer's late note comes before those.
+    exit when (select levada.rekeyed(note->'shape', levada.table_shape(note->'wanted')) from levada.synced where name = of_name and covers);
     begin
       late := case when covers then levada.stays_unseen(deadline) else false end;
       covers := late;
@@ -444,6 +469,7 @@ begin
     return '{}'; -- a mint makes its own notes, for a fifth of the work
   elsif event = 'ddl_command_start' then
     insert into levada.detaching select where tag = 'ALTER TABLE' and levada.may_be_detaching();
+    perform levada.grant_emitter() where tag in ('ALTER TABLE', 'CREATE TABLE');
     return '{}';
   elsif event = 'table_rewrite' then
     perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
@@ -451,6 +477,7 @@ begin
     return '{}';
   end if;
   perform levada.note_restorer(tag) where event = 'sql_drop';
+  perform levada.unpublish_keyless_strays(tag) where event = 'ddl_command_end' and tag in ('ALTER TABLE', 'CREATE TABLE', 'DROP INDEX');
   names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
   if names is null then
     insert into levada.ended (reason)
