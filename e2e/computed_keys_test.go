@@ -155,7 +155,9 @@ func TestAQueueFromBeforeARestoreEditsTheRowsThatItMakes(t *testing.T) {
 			b.u.runSQL("INSERT INTO task SELECT count(*) + 10 * $1 FROM bill", 1),
 		}
 		astray := []*client.Write{
-			b.u.runSQL("DELETE FROM bill WHERE id = 'INV-$1'", 1),
+			b.u.runSQL("DELETE FROM bill WHERE id = 'INV-$1'", 1), b.u.runSQL("INSERT INTO task VALUES (3, 'INV-$1')", 1),
+			b.u.runSQL("UPDATE bill SET body = 'paid' WHERE id = 'INV-$1'", 1),
+			b.u.runSQL("INSERT INTO task VALUES (3, 'INV-$1'); SAVEPOINT s; SELECT FROM bill FOR UPDATE", 1), // a group of lockers
 			b.u.runSQL("DELETE FROM bill WHERE id = substr('$1', 8)", "/bills/INV-1"),
 		}
 		restore("")

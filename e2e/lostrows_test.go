@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -245,6 +247,40 @@ func TestAWriteFromBeforeALossyFailoverReachesOnlyTheRowsThatTheStandbyHad(t *te
 	}
 }
 
+func TestAQueuedWriteReachesTheLatestRowOfAnAwaitedStandbyThoughNoNodeRemembersIt(t *testing.T) {
+	t.Parallel()
+	w, moveName := startAtMovableName(t, lending)
+	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
+	w.until("the standby is awaited", func() bool { return w.value("SELECT count(*) FROM levada.replica WHERE servers > 0") == "1" })
+	const lastMark = "SELECT max(position) FROM levada.mark"
+	began := w.value("SELECT pg_current_wal_insert_lsn() - '0/0'")
+	w.until("there is a later mark", func() bool { return w.value("SELECT ("+lastMark+") > "+began) == "true" })
+	marked := w.value(lastMark)
+	var online atomic.Bool
+	u := w.connectWhile(1, &online)
+	shown := u.complete(books, nil)
+	w.exec("INSERT INTO book DEFAULT VALUES")
+	u.agree(shown, "SELECT * FROM book")
+	online.Store(false)
+	all := slices.Concat(w.Logs, w.Nodes)
+	for _, p := range all {
+		p.Kill()
+		w.must(p.Wipe())
+	}
+	u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+	queued := u.write(client.Update("book", client.Values{"id": 1, "title": "edited"}))
+	w.Postgres.Kill()
+	w.must(next.Promote(w.ctx()))
+	w.must(next.Exec(w.ctx(), "app", // as if it had got nothing after the row
+		"UPDATE levada.reached SET highest = 0, perhaps = 0; DELETE FROM levada.mark WHERE position > "+marked))
+	moveName(next)
+	for _, p := range all {
+		w.restart(p)
+	}
+	online.Store(true)
+	w.must(queued.Wait(w.ctx()))
+}
+
 func TestAQueuedWriteReachesTheLatestRowAfterPostgresHasRestarted(t *testing.T) {
 	t.Parallel()
 	editTheLatestRowAcrossRestarts(t, func(w *world) { w.must(w.Nodes[0].Stop()) })
@@ -276,6 +312,18 @@ func editTheLatestRowAcrossRestarts(t *testing.T, endNode func(*world)) {
 		w.restart(w.Nodes[0])
 		online.Store(true)
 		w.must(queued.Wait(w.ctx()))
+	}
+}
+
+func TestAVersionThatIsKeptCorrectsTheCutOfItsOwnRun(t *testing.T) {
+	t.Parallel()
+	w, _ := startLibrary(t)
+	w.Nodes[0].Kill()
+	const version = 1 << 50
+	w.exec("SELECT levada.begin_run(1); SELECT levada.begin_run(2)") // neither gets as far as a mark
+	_, err := w.db.Exec(w.ctx(), upstream.KeptRunSQL, version)
+	if w.must(err); w.value("SELECT array_agg(upto = $1 ORDER BY at)::text FROM levada.cut WHERE history > 0", version) != "{t,f,NULL}" {
+		t.Errorf("the cuts are %s", w.value("SELECT json_agg(cut)::text FROM levada.cut"))
 	}
 }
 

@@ -23,6 +23,7 @@ Each repair of that guess broke another form of key ([FG4](bugs/FG4-a-keys-year-
 | Store hashes | A mutator that builds `INV-15` from 15 could not be watched. |
 
 **Cost.** About 120 bytes for each key, and a write for each insert and delete. A deleted key stays for a week. Random keys pay that too if the app's own function or trigger may make them. The tailer takes one more connection.
+In single runs on a busy machine, a first read of 2 million keys took about 40 s. With 60,000 keys from after the cut, checking a queued mutator took 0.3 s, and 5 s if its argument was the year that 20,000 of them had.
 
 **What it does not see.** A trigger that changes a plain `serial`, or fills a column other than a one-column primary key, and a function in the default of part of a key. A mutator that transforms its argument into a key, or has it in a text of over 255 bytes.
 

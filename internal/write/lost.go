@@ -1,8 +1,10 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -104,6 +106,17 @@ func (s *pasts) judge(ctx context.Context, p pending, patient bool) (doubts []by
 		return nil, outcome{rejection: errLostRow}
 	}
 	return nil, outcome{retry: err}
+}
+
+var errSuspectDeleted = errors.New("a row that its arguments could name was deleted while it ran")
+
+// unlessAnothersDelete has a mutator that was refused run again, if it may have been blamed for a row that has really gone.
+func (s *pasts) unlessAnothersDelete(ctx context.Context, p pending, doubts []byte, patient bool) outcome {
+	remain, err := s.ask(ctx, p, patient, "SELECT levada.present($1) >= ($1->'present')::bigint", doubts)
+	if err == nil && remain == "t" {
+		return outcome{rejection: errLostRow}
+	}
+	return outcome{retry: cmp.Or(err, errSuspectDeleted)}
 }
 
 func (s *pasts) ask(ctx context.Context, p pending, patient bool, sql string, args ...[]byte) (string, error) {

@@ -293,6 +293,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
 		}
+		if o.rejection == errLostRow {
+			o = p.pasts.unlessAnothersDelete(ctx, p, t.Doubts, patient)
+		}
 		return w.unlessHalfRestored(ctx, p, o)
 	}
 	policy, err := w.policyFor(schema)

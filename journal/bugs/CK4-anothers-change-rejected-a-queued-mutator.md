@@ -8,8 +8,11 @@
 
 **Fix, in part.** That no longer counts if the mutator's locks and Postgres's counts of rows show that it has only read the row's table, or only inserted there. The locks alone were not enough: at seed 1470131 a mutator that inserts a note was rejected, likely for this cause.
 
-**Still open.** A mutator that updates, deletes, locks or refers to another row of the same table is still rejected. SQL does not show whether an `xmax` is a transaction or a group of them, so it cannot tell whose the lock is. To run the mutator again in doubt would never end for one that does use the row. Neither was built.
+**The rest.** A changed row now counts only if the mutator may hold it: its `xmin` is the mutator's, or its `xmax` is, read both as a transaction and as a group (`levada.may_hold`).
+A row that has gone shows nothing. So after such a refusal the node looks again. If the row has gone although the mutator was rolled back, another has deleted it, and the mutator runs again.
 
-**Tests.** "a queued mutator that adds to … is saved while another changes a new page" in packages/server/test/restores.test.ts. packages/server/test/ck4.known.ts shows the rest.
+**A wrong test.** The expected failure used the number 1, which a lost page had had, and searched that table. That is refused by design, and the test failed with no other writer too. Its replacement uses an id that no lost row had, and fails without the fix.
 
-**Cost.** One look at `pg_locks`, only for a mutator from before a restore.
+**Tests.** "a queued mutator that adds to …" and "a queued mutator that updates a page is saved while another runs …" in packages/server/test/restores.test.ts. `TestAQueueFromBeforeARestoreEditsTheRowsThatItMakes` has each way of holding a row.
+
+**Cost.** A few looks at `pg_locks`, only for a mutator from before a restore. A lock that another takes within a savepoint, and still has at that very commit, passes for the mutator's.

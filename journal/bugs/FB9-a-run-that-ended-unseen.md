@@ -13,3 +13,6 @@
 **Cost.** One statement when a tailer or a node starts. A version that a killed node had delivered and not yet stored can still count as lost: e2e/known_fb9_test.go.
 
 **What failed.** The log alone was not enough: after a clean stop, its last version was still behind the client's.
+
+**Why the rest is open.** Two histories leave the same tables and the same slot. In one, the last row was delivered before the crash. In the other, a snapshot from before that row was put back, and the app made another in an unseen run.
+Only the commit's exact position differs, and that can agree by chance. The fix would be a flushed commit before each delivery, on the way of every change. It was not built.

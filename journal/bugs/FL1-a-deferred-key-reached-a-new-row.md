@@ -8,8 +8,9 @@
 
 **Fix.** If the mutator has doubted numbers, the trigger queues itself once more at the commit, behind all that waits.
 
-**What stays open.** A check that a deferred trigger queues during the commit still runs later. Repeating the trigger until nothing else writes was not tried, since the marks of `levada.repeat_turn` do that too, and each would keep the other going.
+A deferred trigger can queue further checks during the commit. So the trigger goes round again until no row of the app's was written in between.
+Levada's own tables do not count, so it and the marks of `levada.repeat_turn` cannot keep each other going.
 
-**Tests.** `TestAQueuedMutatorReachesNoNewRowByADeferredForeignKey`. `TestAQueuedMutatorsDeferredTriggerReachesNoNewRowByADeferredForeignKey` is expected to fail.
+**Tests.** `TestAQueuedMutatorReachesNoNewRowByADeferredForeignKey` and `TestAQueuedMutatorsDeferredTriggerReachesNoNewRowByADeferredForeignKey`.
 
-**Cost.** Such a mutator fires one more trigger. A deferred key's search of a suspect's table now gets it refused, as an immediate key's does.
+**Cost.** Such a mutator fires one more trigger, and reads `pg_locks`, for each round. A deferred key's search of a suspect's table now gets it refused, as an immediate key's does. With `track_counts` off there is only one round.

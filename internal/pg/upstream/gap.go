@@ -169,12 +169,12 @@ func (g *guard) mark(ctx context.Context) error {
 	}
 	g.marked = time.Now()
 	_, err := g.watcher.Exec(ctx, `insert into levada.mark values (nextval('levada.mark_number'),
-		pg_current_wal_insert_lsn() - '0/0', pg_snapshot_xmin(pg_current_snapshot()), `+HistorySQL+`) `+replaceMarkSQL)
+		pg_current_wal_insert_lsn() - '0/0', pg_snapshot_xmin(pg_current_snapshot()), `+HistorySQL+`, clock_timestamp()) `+replaceMarkSQL)
 	return err
 }
 
 const replaceMarkSQL = `on conflict (number) do update
-	set position = excluded.position, horizon = excluded.horizon, history = excluded.history`
+	set position = excluded.position, horizon = excluded.horizon, history = excluded.history, made = excluded.made`
 
 // GapAfter reports whether a slot was lost after a version. It fails as CheckVersion does unless the epoch is current.
 func (db *DB) GapAfter(ctx context.Context, epoch string, version uint64) (bool, error) {

@@ -17,13 +17,14 @@ const cutInRunSQL = `select levada.keep_reached(levada.add_cut(null, levada.last
 
 // Postgres may have run unseen between the last recorded run and this one, so what the tailer finds corrects the cut.
 const (
-	// KeptRunSQL takes a version from which the epoch has gone on. That is of the last run if it lies between its marks and this one's.
-	KeptRunSQL = `update levada.cut c set upto = $1 where at = (select max(at) from levada.cut where upto is not null) and upto < $1
+	// KeptRunSQL takes a version from which the epoch has gone on. That is of the run that made the last mark before it.
+	KeptRunSQL = `update levada.cut c set upto = $1 where upto < $1
 		and history = (select history from levada.mark where position <= $1 order by position desc limit 1)`
-	// lostRunSQL is for one that may have lost commits. Only the marks then vouch for that run. If $1 is true, a
-	// promotion in this very run does too.
+	// lostRunSQL is for one that may have lost commits. Only the marks then vouch for that run, and levada.followed.
+	// If $1 is true, any promotion in this very run does too.
 	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))
-		where at = (select max(at) from levada.cut where upto is not null) and not ($1 and pg_last_wal_replay_lsn() is not null)`
+		where at = (select max(at) from levada.cut where upto is not null) and not ($1 and pg_last_wal_replay_lsn() is not null)
+		and upto is distinct from pg_last_wal_replay_lsn() - '0/0'`
 )
 
 // Era is the time since Postgres last started or was restored. Only a restore takes runs out of the database's past. A standby

@@ -31,8 +31,18 @@ test("a queued mutator that would change a new row by a lost one's id is rejecte
   await restore();
   expect(await edit.outcome).toMatchObject({ status: "rejected", code: "missing_id" });
   expect(await next.outcome).toMatchObject({ status: "saved" });
-  expect(await rig.saved("SELECT title FROM page ORDER BY id")).toEqual(["new", "next"]);
+  expect(await rig.saved("SELECT title FROM page ORDER BY id")).toEqual(["new", "newer", "next"]);
 });
+
+test.each(["UPDATE page SET title = 'changed'", "SELECT id FROM page FOR SHARE", "DELETE FROM page"])(
+  "a queued mutator that updates a page is saved while another runs %s",
+  async (meanwhile) => {
+    const { client, restore } = await startWithLostPage(meanwhile);
+    const write = client.mutate.count({ table: "page", words: 2, upserts: true });
+    await restore();
+    expect(await write.outcome).toMatchObject({ status: "saved" });
+  },
+);
 
 test.each(["tally", "page"])(
   "a queued mutator that adds to %s is saved while another changes a new page",

@@ -288,10 +288,20 @@ begin
   end if;
 end $$;
 
+-- A number that rises whenever this transaction writes a row of the app's, which alone can queue one of the app's triggers.
+create or replace function levada.rows_written() returns text
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  select coalesce(sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)), 0)::text
+  from pg_locks join pg_class on oid = relation
+  where pid = pg_backend_pid() and mode = 'RowExclusiveLock' and relnamespace <> 'levada'::regnamespace
+$$;
+
 -- A mutator is checked at its commit, when it has all its locks. SET CONSTRAINTS can fire this trigger sooner. Only then
 -- does a probe fire it at once too, and the check is put off again.
 create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+  written text;
 begin
   if tg_table_name = 'committing' then
     if new.probe then
@@ -300,13 +310,15 @@ begin
     end if;
   end if;
   perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
+  if concat(current_setting('levada.watch', true), current_setting('levada.spared', true)) <> '' then
+    written := levada.rows_written();
+  end if;
   if current_setting('levada.early')::boolean then
     set constraints levada.sealed deferred;
     perform levada.fire_check(probe => false);
-  elsif concat(current_setting('levada.watch', true), current_setting('levada.spared', true)) <> ''
-    and (tg_table_name <> 'committing' or current_setting('levada.behind', true) is distinct from 'on')
-  then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait.
-    perform set_config('levada.behind', 'on', true), levada.fire_check(probe => false);
+  elsif written is not null and (tg_table_name <> 'committing' or current_setting('levada.behind', true) is distinct from written)
+  then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait, until they write no more.
+    perform set_config('levada.behind', written, true), levada.fire_check(probe => false);
   else
     perform levada.expect_tables(may_be_gone => true),
       levada.expect_spared(nullif(current_setting('levada.spared', true), '')::oid[]),

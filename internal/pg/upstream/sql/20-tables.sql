@@ -131,4 +131,5 @@ create table if not exists levada.mark (
   horizon  xid8 not null,
   history  bigint not null
 );
+alter table levada.mark add if not exists made timestamptz;
 create sequence if not exists levada.mark_number maxvalue 3600 cycle;

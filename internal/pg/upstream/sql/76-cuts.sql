@@ -136,6 +136,15 @@ language sql stable set search_path = pg_catalog, pg_temp as $$
   where age(x) > 0 order by age(x) limit 1
 $$;
 
+-- How far this server had followed a run when it was promoted, if it was a standby while that run was still witnessed.
+-- A server that started later may have replayed a run on restored files, and a later timeline may have come between.
+create or replace function levada.followed(run bigint) returns bigint
+language sql set search_path = pg_catalog, pg_temp as $$
+  select (pg_last_wal_replay_lsn() - '0/0')::bigint from levada.epoch
+  where timeline + 1 = ('x' || left(pg_walfile_name(pg_current_wal_insert_lsn()), 8))::bit(32)::int
+    and exists (select from levada.mark where history = run and made > pg_postmaster_start_time())
+$$;
+
 -- Ends the last run's row, and makes this one's. Postgres does not tell whether it has run in between, perhaps on restored
 -- files and with the app inserting. So the last run reaches only as far as Levada has witnessed it.
 create or replace function levada.begin_run(now bigint) returns void
@@ -146,7 +155,7 @@ begin
   end if;
   perform levada.keep_reached(at) from levada.cut where history <> now and upto is null;
   update levada.cut c set
-    upto = greatest(0, (select last_value from levada.delivered), (select max(position) from levada.mark)),
+    upto = greatest(0, (select last_value from levada.delivered), (select max(position) from levada.mark), levada.followed(history)),
     horizon = coalesce(levada.last_witness(horizon), horizon)
   where history <> now and upto is null;
 end $$;

@@ -60,6 +60,31 @@ exception when invalid_parameter_value then -- a frozen row can seem to be from 
   return false;
 end $$;
 
+-- Whether this transaction may have written or locked a row that it sees. SQL does not show whether "locker" is one
+-- transaction or a group, so both are tried. Another's subtransaction that is still open passes for one of its own.
+create or replace function levada.may_hold(writer xid, locker xid) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  lockers xid[] := array[locker];
+begin
+  if age(writer) <= 0 and levada.is_own(writer) then
+    return true;
+  elsif locker = '0' then
+    return false;
+  end if;
+  begin
+    lockers := lockers || array(select xid from pg_get_multixact_members(locker));
+  exception when internal_error or invalid_parameter_value or data_corrupted then
+    null; -- there is no such group
+  end;
+  return exists (select from unnest(lockers) x where case when age(x) <= 0 and levada.is_own(x) then
+    not exists (select from pg_locks where transactionid = x and mode = 'ExclusiveLock' and pid is distinct from pg_backend_pid()) end);
+end $$;
+
+-- An aggregate that changes when its rows are changed or locked, as by a foreign key. It says of each row whether it may be held.
+create or replace function levada.trace_sql() returns text language sql immutable
+return $$ pg_catalog.jsonb_object_agg(pg_catalog.concat(tableoid, ctid, xmax), levada.may_hold(xmin, xmax)) $$;
+
 -- When the first of some cuts was made. A run's cut is made with the next run's row.
 create or replace function levada.end_of(cuts bigint[]) returns bigint
 language sql stable set search_path = pg_catalog, pg_temp as $$
@@ -225,8 +250,8 @@ begin
   where id = of_col;
 end $$;
 
--- The rows that have some keys. A trace is as levada.trace_rows's, and "own" says that this transaction has written the row.
-create or replace function levada.find_keys(of_col int, keys text[]) returns table (key text, since bigint, trace text, own boolean)
+-- The rows that have some keys. "own" says that this transaction has written the row.
+create or replace function levada.find_keys(of_col int, keys text[]) returns table (key text, since bigint, trace jsonb, own boolean)
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   c record;
@@ -244,17 +269,17 @@ begin
     return query select * from json_to_recordset(levada.ask_table(c.relation, format($sql$
       select pg_catalog.json_agg(f) from (
         select levada.as_key(%1$I::pg_catalog.text) collate pg_catalog."C" key, pg_catalog.max(%3$s) since,
-          pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), ' ' order by tableoid, ctid) trace,
-          pg_catalog.bool_and(pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)) own
+          %7$s trace, pg_catalog.bool_and(pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)) own
         from %2$s where %1$I operator(%4$s.=) any (%5$L%6$s) group by 1) f $sql$,
       c.attname, c.relation::regclass, levada.since_sql(of_col), c.operators, keys,
-      case when c.is_integer then '::bigint[]' when not c.is_text then '::numeric[]' end))::json) f(key text, since bigint, trace text, own boolean);
+      case when c.is_integer then '::bigint[]' when not c.is_text then '::numeric[]' end, levada.trace_sql()))::json)
+      f(key text, since bigint, trace jsonb, own boolean);
   end if;
 end $$;
 
 -- Those of some keys that mean a row from after some cuts, or have just done so. A row that only its age vouches for is
 -- put on record, since the write may update it.
-create or replace function levada.doubt_keys(cuts bigint[], of_col int, keys text[], who text) returns table (key text, trace text, own boolean)
+create or replace function levada.doubt_keys(cuts bigint[], of_col int, keys text[], who text) returns table (key text, trace jsonb, own boolean)
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 #variable_conflict use_column
 declare
@@ -272,7 +297,7 @@ begin
     if r.since < ended then
       perform levada.note_key(of_col, r.key, r.since);
     else
-      return query select r.key, coalesce(r.trace, ''), r.own is true;
+      return query select r.key, coalesce(r.trace, '{}'), r.own is true;
     end if;
   end loop;
 end $$;

@@ -20,12 +20,12 @@ begin
     levada.ask_table(n.relation, format('select 1 from %s where %I = %s and %s', n.relation::regclass, n.attname, id, older)) is null end;
 end $$;
 
--- A text that changes when the rows with an id are changed or locked, as by a foreign key. It is null if there are none.
-create or replace function levada.trace_rows(relation oid, attname text, id bigint) returns text
-language sql set search_path = pg_catalog, pg_temp
-return levada.ask_table(relation, format(
-  'select pg_catalog.string_agg(pg_catalog.concat(tableoid, ctid, xmax), '' '' order by tableoid, ctid) from %s where %I = %s',
-  relation::regclass, attname, id));
+-- The trace of the rows with an id, or null if there are none.
+drop function if exists levada.trace_rows;
+create function levada.trace_rows(relation oid, attname text, id bigint) returns jsonb
+language sql set search_path = pg_catalog, pg_temp as $$
+  select levada.ask_table(relation, format('select %s from %s where %I = %s', levada.trace_sql(), relation::regclass, attname, id))::jsonb
+$$;
 
 -- Whether row operations may name a lost row, by its own column or through foreign keys. write.namedRow describes each name.
 create or replace function levada.names_lost_row(cuts bigint[], names jsonb, who text) returns boolean
@@ -58,28 +58,36 @@ begin
 end $$;
 
 -- Nothing says which of a mutator's numbers and texts are ids. This returns those that could be a lost row's, as the
--- argument of levada.watch_suspects, or null. The texts come in hex. "near" has other keys that it could make of them.
+-- argument of levada.watch_suspects, or null. The texts come in hex. For a computed column, any text or integer could.
 create or replace function levada.doubt_arguments(cuts bigint[], numbers bigint[], texts text[], who text, joins jsonb) returns jsonb
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   n record;
   ids bigint[] := '{}';
-  keys text[];
-  near jsonb := '{}';
+  cols int[] := '{}';
+  doubts jsonb;
 begin
   for n in select * from levada.numbered() loop
     if n.identifies then
       ids := array(select unnest(ids) union select id from levada.doubt_ids(cuts, n, numbers) id
         where id < 2 ^ 40 or n.way * id::numeric <= levada.drawn(n.sequence));
-    elsif n.computed then
-      keys := coalesce(keys, array(select key from unnest(texts) hex, levada.from_hex(hex) key where key is not null));
-      near := near || (select jsonb_build_object(id, array(select levada.keys_near(cuts, id, keys))) from levada.computed_id(n) id);
+    elsif n.computed and (texts <> '{}' or numbers <> '{}') then
+      cols := cols || levada.computed_id(n);
     end if;
   end loop;
-  keys := array(select unnest(keys) union select unnest(numbers)::text where keys is not null);
-  return case when ids <> '{}' or keys <> '{}' then
-    jsonb_build_object('cuts', cuts::text, 'numbers', ids::text, 'keys', keys::text, 'near', near, 'who', who, 'joins', joins) end;
+  doubts := jsonb_build_object('cuts', cuts::text, 'numbers', ids::text, 'who', who, 'joins', joins, 'cols', cols,
+    'texts', array(select key from unnest(texts) hex, levada.from_hex(hex) key where key is not null and cols <> '{}'),
+    'integers', case when cols <> '{}' then numbers end);
+  return case when ids <> '{}' or cols <> '{}' then doubts || jsonb_build_object('present', levada.present(doubts)) end;
 end $$;
+
+-- Adds the keys that the arguments are, and by column those that are near them, of which a ticket could not hold all.
+create or replace function levada.with_keys(doubts jsonb) returns jsonb
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  select doubts || jsonb_build_object('keys', array(select distinct unnest(texts || integers))::text,
+    'near', (select coalesce(jsonb_object_agg(col, array(select levada.keys_near(cuts, col, texts))), '{}') from unnest(cols) col))
+  from jsonb_to_record(doubts) d(cuts bigint[], cols int[], texts text[], integers text[])
+$$;
 
 -- The rows that those arguments now mean, each with its trace. "twice" is false if the id is above all that a node saw beyond
 -- the cuts, or the key is only near. The mutator may then read the row's table, which is how most numbers that are no ids get through.
@@ -91,11 +99,23 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
       select from levada.cut where at = any (cuts) and (way * id::numeric > (given->(name || ' ' || attname))::numeric) is not true) twice
     from (select * from levada.numbered() where identifies and numbers <> '{}' offset 0) n, levada.doubt_ids(cuts, n, numbers) id
     where cycles or way * id::numeric <= levada.drawn(sequence)
-    union all select relation, attnum, k.key, min(trace), c.id, bool_and(own), bool_or(whole)
+    union all select relation, attnum, k.key, min(trace::text)::jsonb, c.id, bool_and(own), bool_or(whole)
     from jsonb_each(near) e join levada.computed c on c.id = e.key::int,
       lateral (values (keys, true), (array(select jsonb_array_elements_text(e.value)), false)) lists(list, whole),
       levada.doubt_keys(cuts, c.id, list, who) k
     group by relation, attnum, k.key, c.id) suspect
+$$;
+
+-- How many suspects have a row. If fewer do after a mutator was rolled back, then another has deleted one.
+create or replace function levada.present(doubts jsonb) returns bigint
+language sql set search_path = pg_catalog, pg_temp as $$
+  select count(*) from jsonb_each(levada.suspects(levada.with_keys(doubts))) where value->'trace' not in ('null', '{}')
+$$;
+
+-- Whether this transaction may be why a trace has changed: it holds one of the rows, or one has gone.
+create or replace function levada.may_have_changed(was jsonb, now jsonb) returns boolean
+language sql immutable set search_path = pg_catalog, pg_temp as $$
+  select bool_or(value::boolean) is true or count(*) < (select count(*) from jsonb_each(nullif(was, 'null'))) from jsonb_each(nullif(now, 'null'))
 $$;
 
 -- How often the connection has searched the tables in which a suspect's id may have been given twice.
@@ -171,9 +191,10 @@ $$;
 create or replace function levada.watch_suspects(doubts jsonb) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  suspects constant jsonb := levada.suspects(doubts);
+  watch constant jsonb := levada.with_keys(doubts);
+  suspects constant jsonb := levada.suspects(watch);
 begin
-  perform set_config('levada.watch', (doubts || jsonb_build_object(
+  perform set_config('levada.watch', (watch || jsonb_build_object(
     'suspects', suspects, 'searches', levada.searches(suspects), 'altered', levada.altered(suspects)))::text, true);
 end $$;
 
@@ -186,7 +207,8 @@ declare
   used constant boolean := searched or exists (
     select from jsonb_each(watch->'suspects'), jsonb_each(levada.altered(jsonb_build_object(key, value))) tables(id, altered)
     join pg_locks on (relation, pid) = (id::oid, pg_backend_pid()) and mode not in ('AccessShareLock', 'SIReadLock')
-    where value->'trace' is distinct from now->key->'trace' and (mode <> 'RowExclusiveLock' or value->'trace' = 'null'
+    where value->'trace' is distinct from now->key->'trace' and levada.may_have_changed(value->'trace', now->key->'trace')
+      and (mode <> 'RowExclusiveLock' or value->'trace' = 'null'
       or altered is distinct from watch->'altered'->id or not current_setting('track_counts')::boolean));
   reused constant text[] := array(select value->>'id' from jsonb_each(watch->'suspects')
     where (value->'twice')::boolean and value->'trace' <> 'null');
@@ -194,7 +216,9 @@ begin
   -- A small number may be an amount, which the database has by chance given to the mutator's new row.
   perform levada.note_chosen((value->'col')::int, value->>'id', watch->>'who') from jsonb_each(now)
   where value @> '{"own": true, "twice": true}' and not watch->'suspects' ? key and value->>'id' !~ '^-?[0-9]{1,12}$';
-  if not used and exists (select from jsonb_each(now) where value->'trace' <> 'null' and value->'own' = 'false' and not watch->'suspects' ? key) then
+  if not used and exists (select from jsonb_each(now) where value->'trace' <> 'null' and value->'own' = 'false'
+    and coalesce(watch->'suspects'->key->'trace', 'null') = 'null')
+  then
     raise lock_not_available using message = 'one of the write''s numbers has just become an id, so it is tried again';
   elsif used or levada.stores_lost_id(watch, reused) then
     raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
