@@ -195,7 +195,11 @@ func (t *tailer) identify(ctx context.Context) error {
 
 func (t *tailer) options() upstream.TailOptions {
 	h := t.monitor.get()
-	return upstream.TailOptions{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
+	options := upstream.TailOptions{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
+	if t.Log.Shared() {
+		options.DiskPatience = foreignHolderTimeout
+	}
+	return options
 }
 
 // standBy returns when no holder of the slot has come any further for a while.

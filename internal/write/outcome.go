@@ -94,6 +94,19 @@ func raisedVerdict(err error) string {
 	return ""
 }
 
+// mayMissPartition reports whether a statement may have failed only for lack of a partition. One that waits for ATTACH PARTITION
+// goes on with the partitions from before it, and so misses the rows that were moved there. The next run has them.
+func mayMissPartition(failed sqlgen.Statement, r result) bool {
+	switch protocol.Code(raisedVerdict(r.err)) {
+	case protocol.NotFound:
+		return true
+	case protocol.Forbidden:
+		return failed.Relies
+	}
+	failure, ok := errors.AsType[*pgconn.PgError](r.err)
+	return ok && failure.Routine == "ExecPartitionCheckEmitError" && r.verdict != sqlgen.VerdictUnchecked
+}
+
 // transient reports whether an error may say more about the moment than about the write.
 // packages/server/src/failure.ts judges a mutator's errors in the same way as this function and the next.
 func transient(failure *pgconn.PgError) bool {

@@ -317,7 +317,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 // runOps runs a write's row operations, and again at once if another manner would tell more.
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen.Policy, patient bool) (o outcome, misfit bool) {
 	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
-	collisions := map[int]int{} // by operation
+	collisions, misses := map[int]int{}, map[int]bool{} // by operation
 	if p.lockouts >= lockoutsBeforeLingering && w.pool.mayLinger() {
 		defer w.pool.lingering.release()
 		p.manner.LockWait = time.Second << min(p.lockouts-lockoutsBeforeLingering, 3)
@@ -381,6 +381,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.AtCommit = true
 		case failed.Op > 0 && p.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
 			p.manner.FailedOp = failed.Op
+		case failed.Op > 0 && !misses[failed.Op] && mayMissPartition(failed, r):
+			misses[failed.Op] = true
 		default:
 			o.mayLackTable = o.rejection != nil && missesName(r.err)
 			return o, refused && p.manner.FailedOp > 0 || o.rejection != nil && misfits(r.err)

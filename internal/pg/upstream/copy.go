@@ -309,33 +309,3 @@ func (c *copier) report(more Progress) {
 		c.options.Progress(c.progress)
 	}
 }
-
-// TryLockCopy takes the lock that lets one node copy at a time, or returns ErrCopyBusy at once. It only spares
-// Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
-func (db *DB) TryLockCopy(ctx context.Context) (unlock func(), err error) {
-	conn, err := db.connector.connect(ctx, "copy", settings{"idle_session_timeout": "10s"})
-	if err != nil {
-		return nil, err
-	}
-	var locked bool
-	if err := conn.QueryRow(ctx, "select pg_try_advisory_lock($1)", copyLock).Scan(&locked); !locked {
-		hangUp(conn)
-		return nil, cmp.Or(err, ErrCopyBusy)
-	}
-	stop, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		defer unlockAll(conn)
-		for {
-			select {
-			case <-stop:
-				return
-			case <-time.After(time.Second):
-				ctx, cancel := context.WithTimeout(context.Background(), silenceTimeout)
-				_ = conn.Ping(ctx) // if it fails, the lock is gone
-				cancel()
-			}
-		}
-	}()
-	return sync.OnceFunc(func() { close(stop); <-stopped }), nil
-}

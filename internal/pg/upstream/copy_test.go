@@ -159,15 +159,3 @@ func TestCopyNoticesAMigrationBetweenSnapshotAndLock(t *testing.T) {
 		}
 	}
 }
-
-func TestOneNodeCopiesAtATime(t *testing.T) {
-	f := newFixture(t, pgtest.Database(t), nil)
-	unlock, err := f.db.TryLockCopy(f.ctx)
-	f.must(err)
-	_, err = f.db.TryLockCopy(f.ctx)
-	f.wantError(err, ErrCopyBusy)
-	unlock()
-	unlock, err = f.db.TryLockCopy(f.ctx)
-	f.must(err)
-	unlock()
-}

@@ -18,7 +18,7 @@ type slotReader struct {
 func (t *Tail) read() error {
 	r := &slotReader{
 		Tail:     t,
-		decoder:  newDecoder(t.epoch.ID, t.state.Load(), &spool{dir: t.options.SpoolDir}, t.missed),
+		decoder:  newDecoder(t.epoch.ID, t.state.Load(), &spool{dir: t.options.SpoolDir, patience: t.options.DiskPatience}, t.missed),
 		previous: t.start, seen: t.options.seen(t.epoch.ID),
 	}
 	defer r.decoder.spool.reset()

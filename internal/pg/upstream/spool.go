@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"math"
 	"os"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/scratch"
@@ -23,6 +26,8 @@ type spool struct {
 	ops   int     // in last
 	file  *os.File
 	filed []filedPiece
+
+	patience time.Duration // with one read or write of the file, or 0 for no limit
 }
 
 type filedPiece struct {
@@ -30,7 +35,10 @@ type filedPiece struct {
 	checksum   uint32
 }
 
-var errSpoolDamaged = errors.New("a large transaction was damaged on this disk while it was kept there")
+var (
+	errSpoolDamaged = errors.New("a large transaction was damaged on this disk while it was kept there")
+	errDiskHangs    = errors.New("the disk does not answer")
+)
 
 func (s *spool) empty() bool { return s.ops == 0 }
 
@@ -53,23 +61,46 @@ func (s *spool) add(op row.Op) error {
 
 func (s *spool) spill() (err error) {
 	if s.file == nil {
-		if s.file, err = scratch.File(s.dir); err != nil {
+		if s.file, err = within(s.patience, scratch.File, s.dir); err != nil {
 			return err
 		}
 	}
-	_, err = s.file.Write(s.last)
+	if _, err = within(s.patience, s.file.Write, []byte(s.last)); err != nil {
+		s.last = nil // which the write may yet read
+		return err
+	}
 	s.filed = append(s.filed, filedPiece{len(s.last), s.ops, crc32.ChecksumIEEE(s.last)})
 	s.last, s.ops = s.last[:0], 0
-	return err
+	return nil
+}
+
+// within abandons a call that outlasts the patience, since no call on a file can be interrupted.
+func within[Argument, Result any](patience time.Duration, call func(Argument) (Result, error), argument Argument) (none Result, _ error) {
+	if patience == 0 {
+		return call(argument)
+	}
+	var result Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call(argument)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-time.After(patience):
+		return none, errDiskHangs
+	}
 }
 
 // drain hands over each piece, of which there is at least one, and empties the spool.
 func (s *spool) drain(take func(ops []row.Op, more bool) error) error {
 	defer s.reset()
-	var offset int64
+	file := io.NewSectionReader(s.file, 0, math.MaxInt64)
 	for _, filed := range s.filed {
 		piece := make([]byte, filed.bytes)
-		if _, err := s.file.ReadAt(piece, offset); err != nil {
+		if _, err := within(s.patience, file.Read, piece); err != nil {
 			return fmt.Errorf("reading a large transaction back from disk: %w", err)
 		}
 		if crc32.ChecksumIEEE(piece) != filed.checksum {
@@ -78,7 +109,6 @@ func (s *spool) drain(take func(ops []row.Op, more bool) error) error {
 		if err := take(splitOps(piece, filed.ops), true); err != nil {
 			return err
 		}
-		offset += int64(filed.bytes)
 	}
 	return take(splitOps(bytes.Clone(s.last), s.ops), false)
 }

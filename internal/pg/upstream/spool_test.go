@@ -1,7 +1,10 @@
 package upstream
 
 import (
+	"errors"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -26,5 +29,22 @@ func TestSpoolHandsOverNoDamagedPiece(t *testing.T) {
 		if (err != nil) != damaged || taken != want {
 			t.Fatalf("damaged %t: took %d ops, with the error %v", damaged, taken, err)
 		}
+	}
+}
+
+// A pipe that nobody reads stands in for the disk.
+func TestSpoolGivesUpOnADiskThatHangs(t *testing.T) {
+	unread, file, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unread.Close()
+	s := spool{file: file, patience: time.Millisecond}
+	defer s.reset()
+	for err == nil {
+		err = s.add(row.Op{Row: make(row.Row, pieceBytes)})
+	}
+	if !errors.Is(err, errDiskHangs) {
+		t.Fatal(err)
 	}
 }

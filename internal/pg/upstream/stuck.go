@@ -56,10 +56,21 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 		return errors.Join(errNeedsText, err)
 	case reason != "":
 		return t.giveUpSlot(ctx, reason, err)
-	case (failedToDecode(err) || errors.Is(err, errMalformed)) && past.unsent.repeats(past.furthest.Load()):
+	case (failedToDecode(err) || errors.Is(err, errMalformed)) && past.unsent.repeats(past.furthest.Load()) && !t.diskFull(ctx):
 		return t.giveUpSlot(ctx, reasonUndecodable, err)
 	}
 	return err
+}
+
+// diskFull reports whether Postgres has no room even for a new slot. Then no commit is to blame, and no slot could take this one's
+// place. A commit that has filled the disk by itself has given that room back by now.
+func (t *Tail) diskFull(ctx context.Context) bool {
+	const noSpace = "53100"
+	return noSpace == sqlState(WithConn(ctx, t.db, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, `select pg_drop_replication_slot(slot_name)
+			from pg_create_physical_replication_slot('levada_probe_' || pg_backend_pid(), temporary => true)`)
+		return err
+	}))
 }
 
 // giveUpSlot has the next Tail make another slot, and returns the error with which this one must end. The DDL poller may

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/levada-sync/levada/internal/dev/localpg"
 )
 
@@ -48,6 +50,20 @@ func TestACommitThatNeverDecodesLeavesAGap(t *testing.T) {
 			f.untilGivenUp()
 			f.wantGap(TailOptions{})
 		})
+	}
+}
+
+// A function that fails stands in for the disk.
+func TestASlotIsKeptWhilePostgresHasNoRoomForAnother(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.exec("alter function pg_create_physical_replication_slot rename to unused",
+		`create function pg_catalog.pg_create_physical_replication_slot(name, temporary boolean, out slot_name name)
+		language plpgsql as 'begin raise disk_full; end'`)
+	for range 2 * mostAttempts {
+		if err := f.tail.streamFailed(f.ctx, &pgconn.PgError{Code: "53100"}); errors.Is(err, ErrRestart) {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -23,6 +24,8 @@ const (
 
 // TailOptions are the choices for a Tail.
 type TailOptions struct {
+	// DiskPatience, unless it is 0, ends a Tail whose SpoolDir hangs for so long, so that another process can have the slot.
+	DiskPatience time.Duration
 	// SeenEpoch and SeenVersion name the last commit known to have been delivered by any Tail, if there is one.
 	// If Postgres turns out not to have that commit, its history has forked, and the epoch ends.
 	SeenEpoch   string
@@ -296,7 +299,6 @@ func (t *Tail) History() uint64 { return t.epoch.history }
 func (t *Tail) Start() uint64 { return t.start }
 
 // Next returns the next commit, or the next piece of a large one, for the caller to keep. A heartbeat has no ops.
-// Between commits it may also return the pieces of stages, as row.Transaction describes them.
 // Any error but the context's is final, and can come between two pieces; the slot has then been let go.
 func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
 	select {

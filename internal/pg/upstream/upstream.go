@@ -176,7 +176,8 @@ const (
 
 // Keys of advisory locks. Their high bytes spell "levada". The next is levada.lock_vouched's.
 const (
-	installLock int64 = 0x6c6576616461_0001 + iota
+	slowCopyLock int64 = 0x6c6576616461_0000 + iota
+	installLock
 	slotLock
 	copyLock
 )

@@ -73,7 +73,7 @@ func (o *operation) statement(step func(*changeBuilder)) Statement {
 	b.returnText(spare)
 	return Statement{
 		SQL: sql, Args: b.args, Op: o.number, refusals: b.refusals, Upserts: b.upserts, inserts: b.inserts,
-		Table: o.table, Partial: b.partial,
+		Table: o.table, Partial: b.partial, Relies: len(o.relies.relied) > 0,
 	}
 }
 

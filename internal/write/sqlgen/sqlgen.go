@@ -60,6 +60,7 @@ type Statement struct {
 	Early   bool       // it runs the deferred triggers before the commit
 	Enters  bool       // it comes from operation.enter
 	Guards  bool       // it is part of the test of a session, so its failure says nothing of the write
+	Relies  bool       // a rule of the write has read other rows by now
 	Upserts bool       // it is an upsert's change
 	Table   *row.Table // the operation's, if it is its check, its change or a look at that
 	Partial bool       // the change goes on in the next statement, so the check's verdict stands
