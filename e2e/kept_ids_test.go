@@ -46,10 +46,10 @@ func TestABackupKnowsItsIDsWhateverHappensToItsRows(t *testing.T) {
 				}, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
 				w.exec(cmp.Or(c.second, insert))
 				if c.spelling == "" {
-				w.untilWitnessed("task", 2)
-			} else {
-				w.untilKeyed(fmt.Sprintf(c.spelling, 2))
-			}
+					w.untilWitnessed("task", 2)
+				} else {
+					w.untilKeyed(fmt.Sprintf(c.spelling, 2))
+				}
 				w.exec(cmp.Or(c.before, "SELECT"))
 				try := w.postgresPrograms(bin)
 				run := func(script string) {
