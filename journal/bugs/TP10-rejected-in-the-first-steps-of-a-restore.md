@@ -17,4 +17,7 @@ Unlike [the first attempt](FI1-a-session-was-taken-for-a-restore.md), that count
 
 **What is left.** Without the event triggers, Postgres does not show which session has dropped what. Only rejections wait, and only for `pg_restore`. `TestWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
 
-Without the event triggers, a restored partition also breaks the seal only at the tailer's next look. A write that is committed before then can end as `unknown`, which the test allows. The test of that case failed once in 29 runs before it allowed this. The output was not kept, so that cause is our reading of the code. Another could be a rejection that is recorded just after `pg_restore` has left.
+Without the event triggers, a restored partition also breaks the seal only at the tailer's next look. A write that is committed before then can end as `unknown`, which the test allows. The test of that case failed once in 29 runs before it allowed this. The output was not kept, so that cause is our reading of the code.
+
+A rejection could also be recorded just after `pg_restore` had left, which showed once in 20 runs. Without the event triggers, each rejection now looks for a restored partition itself,
+in the tables that have lost one (`TestNoWriteIsRejectedBetweenAPartitionsRestoreAndTheNextLook`).

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
@@ -30,4 +32,20 @@ func TestAnUpgradeMendsASealThatARestoreLoadedTwice(t *testing.T) {
 	_, err := f.db.Installation.Install(f.ctx)
 	f.must(err)
 	f.exec("delete from levada.sealed")
+}
+
+func TestNoWriteIsRejectedBetweenAPartitionsRestoreAndTheNextLook(t *testing.T) {
+	t.Parallel()
+	f := followAs(t, pgtest.Database(t), false,
+		"create table t (id int primary key) partition by list (id); create table one partition of t for values in (1)", tables("t"))
+	f.tail.Close()
+	f.exec("insert into levada.written values ('t')", "drop table one", "select levada.expect_no_restorer()",
+		"create table one (id int not null)", "alter table t attach partition one for values in (1)")
+	err := WithConn(f.ctx, f.db, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(f.ctx, "select levada.expect_no_restorer()")
+		return err
+	})
+	if sqlState(err) != "55P03" {
+		t.Errorf("a rejection does not wait: %v", err)
+	}
 }

@@ -126,7 +126,17 @@ begin
   from pg_class c where c.oid = any (array(table below)) and relispartition;
 end $$;
 
--- Seals a table's partitions, unless a dropped one has been attached again as another object, which is how a dump brings it back.
+-- Whether a written table's dropped partition has been attached again as another object, which is how a dump brings it back.
+create or replace function levada.has_restored_part(sealed record) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (
+      select from levada.parts(sealed.relation) now join levada.sealed_part was on (was.name, was.place) = (sealed.name, now.place)
+      where attached and now.relation <> was.relation and not levada.is_table(was.relation))
+    and (sealed.writable or exists (select from levada.written where name = sealed.name));
+end $$;
+
+-- Seals a table's partitions, unless it has such a one.
 -- "sealed" is a row of that table. To declare it so would keep an earlier release's dump from dropping the table.
 drop function if exists levada.seal_parts(levada.sealed);
 create or replace function levada.seal_parts(sealed record) returns boolean
@@ -134,11 +144,7 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   if (select relkind from pg_class where oid = sealed.relation) <> 'p' then
     return true;
-  elsif exists (
-      select from levada.parts(sealed.relation) now join levada.sealed_part was on (was.name, was.place) = (sealed.name, now.place)
-      where attached and now.relation <> was.relation and not levada.is_table(was.relation))
-    and (sealed.writable or exists (select from levada.written where name = sealed.name))
-  then
+  elsif levada.has_restored_part(sealed) then
     return false;
   end if;
   insert into levada.sealed_part

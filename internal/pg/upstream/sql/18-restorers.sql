@@ -7,6 +7,9 @@ begin
     and datid = (select oid from pg_database where datname = current_database()))
   then
     raise lock_not_available using message = 'a dump is being restored, so the write waits';
+  elsif not levada.triggered() then -- it may have just left, and no tailer has looked since
+    perform levada.wait_for_operator() from levada.sealed s
+    where case when name in (select name from levada.sealed_part where not levada.is_table(relation)) then levada.has_restored_part(s) end;
   end if;
 end $$;
 
