@@ -13,6 +13,7 @@ import (
 
 func (w *world) untilKeyed(key string) {
 	w.until("the key is on record", func() bool {
+		w.exec("UPDATE levada.computed SET due = now() WHERE due > now()") // the pause grows with the machine's load
 		return w.value(`SELECT count(*) > 0 FROM levada.computed_key JOIN levada.computed ON id = col
 			WHERE key = $1 AND gone IS NULL AND asked = answered`, key) == "true"
 	})
@@ -177,6 +178,99 @@ func TestAQueueFromBeforeARestoreEditsTheRowsThatItMakes(t *testing.T) {
 	})
 }
 
+func TestAQueuedWriteReachesNoRowToWhichItsOwnQueueHadALostKeyGiven(t *testing.T) {
+	t.Parallel()
+	b := startBilling(t, byFunction, "", true)
+	_, restore := b.backUp("files")
+	const next, reissue = "INV-2", "INSERT INTO bill (body) VALUES ('replaces $1'); "
+	astray := []*client.Write{b.u.runSQL(reissue+"DELETE FROM bill WHERE id = '$1'", next), b.u.runSQL(reissue+payBill, next)}
+	sound := []*client.Write{b.u.runSQL(reissue, next)}
+	astray = append(astray, b.edit(next), b.u.runSQL(payBill, next))
+	restore("")
+	b.expect(sound, astray)
+}
+
+func TestAKeyThatNoRestoreCanGiveAgainIsNotDoubted(t *testing.T) {
+	t.Parallel()
+	for name, ddl := range map[string]string{
+		"it is random": `CREATE FUNCTION new_id() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN md5(random()::text); END';
+			ALTER TABLE bill ALTER id SET DEFAULT new_id()`,
+		"the trigger only reads it": `CREATE OR REPLACE FUNCTION number_bill() RETURNS trigger LANGUAGE plpgsql
+			AS 'BEGIN NEW.body := NEW.id; RETURN NEW; END'; ` + byTrigger,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := startBilling(t, "text", ddl, true)
+			b.u = b.connectWhile(1, &b.online)
+			b.u.complete(`{"from": "task"}`, nil)
+			b.online.Store(false)
+			b.Nodes[0].Kill()
+			b.u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+			sound := []*client.Write{b.u.runSQL("INSERT INTO bill VALUES ('day $1')", 7), b.edit("day 7")}
+			b.resume("--wait=0")
+			b.restart(b.Nodes[0])
+			b.online.Store(true)
+			b.expect(sound, nil)
+		})
+	}
+}
+
+func TestATriggerIsTakenToMakeTheKeyUnlessItPlainlyCannot(t *testing.T) {
+	t.Parallel()
+	b := startBilling(t, "text", "", true)
+	for code, sets := range map[string]string{
+		"NEW.id := 'a'":                                         "true",
+		`IF true THEN new."id" = 'a'; END IF`:                   "true",
+		"SELECT 'a', '--' INTO NEW.body, NEW /* x */ . id":      "true",
+		"EXECUTE 'SELECT 1' INTO STRICT NEW.id":                 "true",
+		"NEW := json_populate_record(NEW, '{}')":                "true",
+		"RETURN json_populate_record(NEW, '{}')":                "true",
+		"DECLARE n ALIAS FOR NEW; BEGIN n.id := 'a'; END":       "true",
+		"NEW.id_seen := NEW.id; NEW.body = 'NEW.id := 1'":       "false",
+		"IF NEW.id = 'a' THEN RETURN NULL; END IF":              "false",
+		"SELECT to_json(NEW) INTO NEW.body /* and return it */": "false",
+	} {
+		b.exec("CREATE OR REPLACE FUNCTION number_bill() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN " + code + "; RETURN NEW; END $$")
+		if got := b.value("SELECT levada.may_set('number_bill'::regproc, 'id')"); got != sets {
+			t.Errorf("%s may set the key: %s", code, got)
+		}
+	}
+}
+
+func TestAQueuedWriteReachesARowThatSharedAComputedValueWithADeletedOne(t *testing.T) {
+	t.Parallel()
+	b := startBilling(t, "text DEFAULT 'INV-' || nextval('s')", `ALTER TABLE bill DROP CONSTRAINT bill_pkey CASCADE, ADD PRIMARY KEY (id, body);
+		INSERT INTO bill VALUES ('INV-0', 'draft'), ('INV-0', 'final')`, true)
+	b.untilKeyed("INV-0")
+	b.exec("DELETE FROM bill WHERE body = 'draft'")
+	b.untilKeyed(b.add("later"))
+	_, restore := b.backUp("")
+	sound := b.u.write(client.Delete("bill", client.Values{"id": "INV-0", "body": "final"}))
+	restore("")
+	b.must(sound.Wait(b.ctx()))
+}
+
+func TestAQueuedMutatorSearchesNoKeysOfATableThatItLeavesAlone(t *testing.T) {
+	t.Parallel()
+	b := startBilling(t, "text DEFAULT 'INV-1-' || nextval('s')", "", true)
+	b.exec("INSERT INTO bill SELECT FROM generate_series(1, 1000)")
+	b.untilKeyed("INV-1-1000")
+	tx, err := b.db.Begin(b.ctx())
+	b.must(err)
+	defer func() { _ = tx.Rollback(b.ctx()) }()
+	read := func() (n int) {
+		b.must(tx.QueryRow(b.ctx(), "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'bill'").Scan(&n))
+		return n
+	}
+	before := read()
+	_, err = tx.Exec(b.ctx(), `SELECT levada.watch_suspects(levada.doubt_arguments(
+			array(SELECT min(at) FROM levada.cut), '{1}', array[encode('1', 'hex')], '', '[]'));
+		SELECT levada.expect_suspects_unused(current_setting('levada.watch')::jsonb)`)
+	if b.must(err); read()-before >= 1000 {
+		t.Errorf("%d rows were read", read()-before)
+	}
+}
+
 func TestAComputedKeyThatIsNotOnRecordIsJudgedByItsRowsAge(t *testing.T) {
 	t.Parallel()
 	for name, backup := range map[string]string{"it has just got its sequence": "files", "the dump lacks the record": "-n public"} {
@@ -221,7 +315,7 @@ func TestTheRecordOfKeysFollowsItsTableAndIsPruned(t *testing.T) {
 		b.Nodes[0].Kill()
 		b.restart(b.Nodes[0])
 		b.until("the record follows "+change, func() bool {
-			b.exec("UPDATE levada.computed SET due = now()")
+			b.exec("UPDATE levada.computed SET due = now() WHERE due > now()")
 			return b.value(`SELECT count(*) FROM bill FULL JOIN (SELECT key FROM levada.computed_key WHERE gone IS NULL) k ON key = id
 				WHERE key IS NULL OR id IS NULL`) == "0"
 		})

@@ -5,13 +5,14 @@ Each repair of that guess broke another form of key ([FG4](bugs/FG4-a-keys-year-
 
 **The decision.** `levada.computed_key` has every such key, with the latest cut at the time when it was noted. A write from beyond a cut may name only a key from before it.
 
-- The catalog says which columns are computed: a default that is more than `nextval` and casts, a function of the app, or a trigger before inserts. So a counter table is covered too, and the list of loose sequences is gone.
+- The catalog says which columns are computed: a default that is more than `nextval` and casts, a function of the app, or a trigger that can set the key. So a counter table is covered too, and the list of loose sequences is gone.
 - The tailer notes the primary keys that it delivers, before it confirms them to the slot. A killed tailer therefore leaves no hole.
 - A column is read in the background when it is new, after a new slot or a `TRUNCATE`, and after more than 20,000 keys at once. A plain restart reads nothing.
 - No stream shows an unsynced table, or the old value of a column outside the key. Those are read again when Postgres's counts or their sequence move, after a pause of a hundred times the last scan.
 - Where the list was not exact at a cut, a row that is older than the cut passes too.
-- A queue's own insert notes its key for that user, so its later writes reach the row.
-- A mutator's texts and numbers are all taken for keys. A new row whose key has one of its numbers, or is part of one of its texts, is watched too. That looks at spelling, but can only refuse a mutator that has changed or locked such a row.
+- A queue's own insert notes its key for that user, so its later writes reach the row. For a mutator, its locks must show that Postgres has not computed that key.
+- The first write from beyond a cut tries a function's default twice, and rolls that back. If it uses no table and no sequence, its keys cannot repeat, and none is doubted.
+- A mutator's texts and numbers are all taken for keys. A new row whose key has one of its numbers, or is part of one of its texts, counts too, if the mutator has changed or locked it. That looks at spelling, but only ever adds a refusal.
 
 **Turned down.** None of these was built.
 
@@ -22,9 +23,12 @@ Each repair of that guess broke another form of key ([FG4](bugs/FG4-a-keys-year-
 | Fill the list in one transaction | For millions of rows, it holds the slot back by gigabytes. |
 | Store hashes | A mutator that builds `INV-15` from 15 could not be watched. |
 
-**Cost.** About 120 bytes for each key, and a write for each insert and delete. A deleted key stays for a week. Random keys pay that too if the app's own function or trigger may make them. The tailer takes one more connection.
-In single runs on a busy machine, a first read of 2 million keys took about 40 s. With 60,000 keys from after the cut, checking a queued mutator took 0.3 s, and 5 s if its argument was the year that 20,000 of them had.
+**Cost.** About 120 bytes for each key, and a write for each insert and delete. A deleted key stays for a week. Random keys pay that too if the app's own function makes them. The tailer takes one more connection.
+In single runs on a busy machine, a first read of 2 million keys took about 40 s.
+A queued mutator that changes or locks rows of such a table searches that table's keys from after the cut.
 
 **What it does not see.** A trigger that changes a plain `serial`, or fills a column other than a one-column primary key, and a function in the default of part of a key. A mutator that transforms its argument into a key, or has it in a text of over 255 bytes.
 
-**Refused in doubt.** A later write to a row that a queued mutator made under a key that was none of its arguments, or was a number of up to 12 digits.
+**Refused in doubt.** A later write to a row that a queued mutator made in a table whose keys can repeat, if the key was none of its arguments or Postgres may have computed it. Likewise another user's queued write to a row that a queue has made there.
+
+**Wrong guesses.** The first version watched every near key, took every trigger for a maker of keys, followed parts of keys by the stream, and trusted any key among a mutator's arguments. A tester broke all four ([FM1](bugs/FM1-a-small-number-was-near-thousands-of-keys.md), [FM2](bugs/FM2-a-timestamp-trigger-made-keys-doubted.md), [FM3](bugs/FM3-a-shared-value-counted-as-gone.md), [FM4](bugs/FM4-a-computed-key-passed-for-a-chosen-one.md)).

@@ -7,6 +7,19 @@ language sql stable set search_path = pg_catalog, pg_temp as $$
   where id[1]::oid = 'nextval'::regproc or not exists (select from pg_cast where castfunc = id[1]::oid and oid < 16384)
 $$;
 
+-- Whether a trigger's function may set a column. PL/pgSQL can do so only by making that field or the whole row a target,
+-- or by returning another row. A function in any other language may, unless it is Postgres's own.
+create or replace function levada.may_set(trigger_function oid, attname name) returns boolean
+language sql stable set search_path = pg_catalog, pg_temp set standard_conforming_strings = on as $$
+  select case when lanname <> 'plpgsql' then p.oid >= 16384 else code ~* concat_ws('|',
+    target || '\s*:=', '(;|\m(begin|then|else|loop))\s*' || target || '\s*=', '\m(into|strict|for|foreach)\s+([\w".]+\s*,\s*)*' || target,
+    '\m(call|diagnostics|alias)\M', '\mreturn\M(?!\s+(new|old|null|coalesce\s*\(\s*new\s*,\s*old\s*\))\s*;)') end
+  from pg_proc p join pg_language l on l.oid = prolang,
+    regexp_replace(prosrc collate "C", $x$'[^']*'|--[^\n]*|/\*([^*]|\*+[^*/])*\*+/$x$, ' ', 'g') code, -- without strings and comments
+    concat('"?\mnew"?(\s*\.\s*"?', regexp_replace(attname::text, '([^\w\u0080-\U0010FFFF])', '\\\1', 'g'), '"?)?(?![\w"]|\s*\.)') target
+  where p.oid = trigger_function
+$$;
+
 -- The columns of some tables whose values come from the database's state, so that a restore can have them given again.
 -- One that "identifies" is in a unique index, and has a sequence's very values. One that is "computed" is any other such key:
 -- it is made from a sequence, or by the app's own function or trigger, which may count in any way.
@@ -42,7 +55,8 @@ begin
     from (
       select bool_or(indnkeyatts = 1) alone, bool_or(indnkeyatts = 1 and indisprimary) is_primary,
         coalesce((select adbin from pg_attrdef where (adrelid, adnum) = (attrelid, attnum)), typdefaultbin)::text expression,
-        exists (select from pg_trigger g where tgrelid = relation and tgtype & 7 = 7 and levada.fills_in(g.oid)) triggered -- before each row
+        exists (select from pg_trigger g where tgrelid = relation and case when tgtype & 7 = 7 -- before each inserted row
+          then levada.fills_in(g.oid) and levada.may_set(tgfoid, attname) end) triggered
       from pg_index where indrelid = relation and indisunique and attnum = any (indkey) and typcategory in ('N', 'S')
       having count(*) > 0) keyed offset 0) key(is_computed) on true
   where seqrelid is not null or is_computed;

@@ -14,6 +14,9 @@ create table if not exists levada.computed (
   unique (name, attname)
 );
 
+-- The answer of levada.may_repeat, by the cut and the default for which it holds.
+alter table levada.computed add if not exists repeats jsonb not null default '{}';
+
 create table if not exists levada.computed_key (
   col int, key text collate "C",
   since  bigint not null, -- it came through each cut whose levada.end_of is higher
@@ -98,7 +101,7 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   c levada.computed;
   is_streamed constant boolean := exists (select from levada.sealed join pg_index on indrelid = relation
-    where relation = n.relation and indisprimary and n.attnum = any (indkey));
+    where relation = n.relation and indisprimary and (indnkeyatts, indkey[0]) = (1, n.attnum)); -- rows may share a part of a key
 begin
   select * into c from levada.computed where (name, attname) = (n.name, n.attname) or (relation, attnum) = (n.relation, n.attnum)
     and (name = n.name or (name, relation) not in (select name, relation from levada.sealed))
@@ -250,6 +253,64 @@ begin
   where id = of_col;
 end $$;
 
+create or replace function levada.last_drawn() returns bigint language plpgsql as $$
+begin
+  return pg_catalog.lastval();
+exception when object_not_in_prerequisite_state then
+  return null;
+end $$;
+
+-- Whether a restore can have a column's keys given again. It cannot if only the default makes them, and that uses no table
+-- and no sequence, as a random one does not. To try it may use up two values, so that is done only for a write from beyond a cut.
+create or replace function levada.may_repeat(n record) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  of_col constant int := levada.computed_id(n);
+  draw text;
+  question text;
+  answer boolean;
+  drawn bigint;
+begin
+  if n.sequence is not null or exists (select from pg_attribute where (attrelid, attnum) = (n.relation, n.attnum) and attgenerated <> '')
+    or exists (select from pg_trigger where tgrelid = n.relation and tgtype & 7 = 7 and levada.may_set(tgfoid, n.attname))
+  then
+    return true;
+  end if;
+  draw := levada.draw_default_sql(n.relation, n.attname);
+  question := (select max(at) from levada.cut) || ' ' || draw;
+  answer := (select repeats->question from levada.computed where id = of_col);
+  if answer is null then
+    begin
+      perform set_config('search_path', levada.trusted_path(n.relation), true);
+      execute draw;
+      drawn := levada.last_drawn();
+      execute draw;
+      set local search_path = pg_catalog, pg_temp;
+      answer := drawn is distinct from levada.last_drawn() or exists (select from pg_locks join pg_class on oid = relation
+        where pid = pg_backend_pid() and oid >= 16384 and relkind not in ('S', 'i', 't') and relnamespace <> 'levada'::regnamespace);
+      raise no_data_found; -- which undoes whatever it wrote
+    exception when others then
+      answer := answer is not false;
+    end;
+    update levada.computed set repeats = jsonb_build_object(question, answer) where id = of_col;
+  end if;
+  return answer;
+end $$;
+
+-- Whether this transaction may have had Postgres compute a key. That takes the column's sequence, or without one a sequence
+-- that no column has, a write to another table, or a read of this one.
+create or replace function levada.may_have_computed(of_col int) returns boolean
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  select exists (
+    select from levada.computed k, levada.numbered_in(array[k.name], array[k.relation]) n, pg_locks l join pg_class c on c.oid = l.relation
+    where (k.id, k.attnum, pid) = (of_col, n.attnum, pg_backend_pid()) and c.oid >= 16384 and relnamespace <> 'levada'::regnamespace and case
+      when n.sequence is not null then c.oid = n.sequence
+      when relkind = 'S' then not exists (select from pg_depend where (classid, objid, refclassid) = ('pg_class'::regclass, c.oid, 'pg_class'::regclass))
+      when relkind <> 'r' then false
+      when coalesce(pg_partition_root(c.oid), c.oid) = k.relation then mode = 'AccessShareLock'
+      else mode = 'RowExclusiveLock' end)
+$$;
+
 -- The rows that have some keys. "own" says that this transaction has written the row.
 create or replace function levada.find_keys(of_col int, keys text[]) returns table (key text, since bigint, trace jsonb, own boolean)
 language plpgsql set search_path = pg_catalog, pg_temp as $$
@@ -268,7 +329,7 @@ begin
   if c.relation is not null and keys <> '{}' then
     return query select * from json_to_recordset(levada.ask_table(c.relation, format($sql$
       select pg_catalog.json_agg(f) from (
-        select levada.as_key(%1$I::pg_catalog.text) collate pg_catalog."C" key, pg_catalog.max(%3$s) since,
+        select levada.as_key(%1$I::pg_catalog.text) collate pg_catalog."C" key, pg_catalog.min(%3$s) since,
           %7$s trace, pg_catalog.bool_and(pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)) own
         from %2$s where %1$I operator(%4$s.=) any (%5$L%6$s) group by 1) f $sql$,
       c.attname, c.relation::regclass, levada.since_sql(of_col), c.operators, keys,

@@ -42,7 +42,8 @@ begin
       from named join pg_constraint on (conrelid, contype) = (relation, 'f') and attnum = any (conkey))
     select * from named join levada.numbered() using (relation, attnum) order by makes desc, relation, attnum, key
   loop
-    if n.computed and n.key is not null then
+    if n.computed then
+      continue when n.key is null or not levada.may_repeat(n);
       perform levada.choose_key(levada.computed_id(n), n.key, who) where n.makes;
       if n.own and levada.is_lost_key(cuts, levada.computed_id(n), n.key, who) then
         return true;
@@ -72,6 +73,7 @@ begin
       ids := array(select unnest(ids) union select id from levada.doubt_ids(cuts, n, numbers) id
         where id < 2 ^ 40 or n.way * id::numeric <= levada.drawn(n.sequence));
     elsif n.computed and (texts <> '{}' or numbers <> '{}') then
+      continue when not levada.may_repeat(n);
       cols := cols || levada.computed_id(n);
     end if;
   end loop;
@@ -81,35 +83,30 @@ begin
   return case when ids <> '{}' or cols <> '{}' then doubts || jsonb_build_object('present', levada.present(doubts)) end;
 end $$;
 
--- Adds the keys that the arguments are, and by column those that are near them, of which a ticket could not hold all.
-create or replace function levada.with_keys(doubts jsonb) returns jsonb
-language sql set search_path = pg_catalog, pg_temp set jit = off as $$
-  select doubts || jsonb_build_object('keys', array(select distinct unnest(texts || integers))::text,
-    'near', (select coalesce(jsonb_object_agg(col, array(select levada.keys_near(cuts, col, texts))), '{}') from unnest(cols) col))
-  from jsonb_to_record(doubts) d(cuts bigint[], cols int[], texts text[], integers text[])
+drop function if exists levada.with_keys;
+create or replace function levada.keys_in(doubts jsonb) returns text[]
+language sql immutable set search_path = pg_catalog, pg_temp as $$
+  select array(select distinct unnest(texts || integers) from jsonb_to_record(doubts) d(texts text[], integers text[]))
 $$;
 
 -- The rows that those arguments now mean, each with its trace. "twice" is false if the id is above all that a node saw beyond
--- the cuts, or the key is only near. The mutator may then read the row's table, which is how most numbers that are no ids get through.
+-- the cuts. The mutator may then read the row's table, which is how most numbers that are no ids get through.
 create or replace function levada.suspects(doubts jsonb) returns jsonb
 language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   select coalesce(jsonb_object_agg(concat_ws(' ', relation, attnum, id), to_jsonb(suspect)), '{}')
-  from jsonb_to_record(doubts) d(cuts bigint[], numbers bigint[], keys text[], near jsonb, who text), lateral (
+  from jsonb_to_record(doubts) d(cuts bigint[], numbers bigint[], cols int[], who text), lateral (
     select relation, attnum, id::text, levada.trace_rows(relation, attname, id) trace, null::int col, false own, exists (
       select from levada.cut where at = any (cuts) and (way * id::numeric > (given->(name || ' ' || attname))::numeric) is not true) twice
     from (select * from levada.numbered() where identifies and numbers <> '{}' offset 0) n, levada.doubt_ids(cuts, n, numbers) id
     where cycles or way * id::numeric <= levada.drawn(sequence)
-    union all select relation, attnum, k.key, min(trace::text)::jsonb, c.id, bool_and(own), bool_or(whole)
-    from jsonb_each(near) e join levada.computed c on c.id = e.key::int,
-      lateral (values (keys, true), (array(select jsonb_array_elements_text(e.value)), false)) lists(list, whole),
-      levada.doubt_keys(cuts, c.id, list, who) k
-    group by relation, attnum, k.key, c.id) suspect
+    union all select relation, attnum, key, trace, id, own, true
+    from unnest(cols) col join levada.computed on id = col, levada.doubt_keys(cuts, col, levada.keys_in(doubts), who)) suspect
 $$;
 
 -- How many suspects have a row. If fewer do after a mutator was rolled back, then another has deleted one.
 create or replace function levada.present(doubts jsonb) returns bigint
 language sql set search_path = pg_catalog, pg_temp as $$
-  select count(*) from jsonb_each(levada.suspects(levada.with_keys(doubts))) where value->'trace' not in ('null', '{}')
+  select count(*) from jsonb_each(levada.suspects(doubts)) where value->'trace' not in ('null', '{}')
 $$;
 
 -- Whether this transaction may be why a trace has changed: it holds one of the rows, or one has gone.
@@ -178,7 +175,7 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   with joined as (
     select relation || ' ' || (j->>1) place, j from jsonb_array_elements(doubts->'joins') j join levada.sealed on name = j->>0),
   found as (
-    select id, j from levada.stored((doubts->>'numbers')::text[] || (doubts->>'keys')::text[],
+    select id, j from levada.stored((doubts->>'numbers')::text[] || levada.keys_in(doubts),
       case when reused = '{}' then array(select place from joined) end)
     left join joined on place = relation || ' ' || attname::text collate "default")
   select exists (select from found where j is null and id = any (reused)) or levada.names_lost_row((doubts->>'cuts')::bigint[], (
@@ -187,15 +184,60 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
     from found where j is not null), doubts->>'who')
 $$;
 
+-- How many rows the connection has inserted, updated and deleted in the table of a computed column.
+create or replace function levada.row_counts(of_col int) returns numeric[]
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  with recursive tables(id) as (
+    select relation from levada.computed where id = of_col union select inhrelid from tables join pg_inherits on inhparent = id)
+  select array[sum(pg_stat_get_xact_tuples_inserted(id)), sum(pg_stat_get_xact_tuples_updated(id)), sum(pg_stat_get_xact_tuples_deleted(id))]
+  from tables
+$$;
+
+-- Whether a mutator has used a row from after the cuts that was no suspect when it began: one whose key is only near its
+-- arguments, or one that it has itself inserted, to which Postgres has given a lost key. "made" has those of its arguments that
+-- its own rows have as keys. If it has chosen them, they are noted. A mutator that leaves the table alone costs no search.
+create or replace function levada.uses_later_key(watch jsonb, of_col int, made text[]) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  c constant levada.computed := (select k from levada.computed k where id = of_col);
+  cuts constant bigint[] := watch->>'cuts';
+  did record;
+begin
+  select now[1] - (was->0)::numeric inserted, now[2] > (was->1)::numeric updates, now[3] > (was->2)::numeric deletes into did
+  from levada.row_counts(of_col) now, jsonb_extract_path(watch, 'counts', of_col::text) was;
+  if made <> '{}' and not levada.may_have_computed(of_col) then
+    perform levada.note_chosen(of_col, key, watch->>'who') from unnest(made) key;
+  elsif made <> '{}' and did.updates then
+    return true;
+  end if;
+  if did.deletes and c.asked <> c.answered then
+    raise lock_not_available using message = 'the keys of a table from which the write deletes are still being read, so it is tried again';
+  elsif did.deletes and did.inserted > 0 and levada.may_have_computed(of_col) and did.inserted > levada.ask_table(c.relation,
+    format('select pg_catalog.count(*) from %s where pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)', c.relation::regclass))::numeric
+  then
+    return true;
+  elsif not (did.updates or did.deletes) and current_setting('track_counts')::boolean
+    and not exists (select from pg_locks where (relation, pid, mode) = (c.relation, pg_backend_pid(), 'RowShareLock'))
+  then
+    return false;
+  end if;
+  return exists (
+    with near(key) as materialized (select levada.keys_near(cuts, of_col, array(select jsonb_array_elements_text(watch->'texts'))))
+    select from levada.doubt_keys(cuts, of_col, array(
+      select key from near left join levada.find_keys(of_col, array(table near)) using (key)
+      where case when trace is null then did.deletes or did.updates and c.streamed
+        when own then did.updates or did.inserted = 0 else trace @? '$.* ? (@ == true)' end), watch->>'who'));
+end $$;
+
 -- Begins a mutator that was made beyond some cuts. levada.expect_suspects_unused ends it.
 create or replace function levada.watch_suspects(doubts jsonb) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  watch constant jsonb := levada.with_keys(doubts);
-  suspects constant jsonb := levada.suspects(watch);
+  suspects constant jsonb := levada.suspects(doubts);
 begin
-  perform set_config('levada.watch', (watch || jsonb_build_object(
-    'suspects', suspects, 'searches', levada.searches(suspects), 'altered', levada.altered(suspects)))::text, true);
+  perform set_config('levada.watch', (doubts || jsonb_build_object(
+    'suspects', suspects, 'searches', levada.searches(suspects), 'altered', levada.altered(suspects),
+    'counts', (select jsonb_object_agg(col, levada.row_counts(col::int)) from jsonb_array_elements_text(doubts->'cols') col)))::text, true);
 end $$;
 
 -- Other transactions change a row's trace too. This one has not, if it has only read that row's table, or only added other rows.
@@ -213,14 +255,14 @@ declare
   reused constant text[] := array(select value->>'id' from jsonb_each(watch->'suspects')
     where (value->'twice')::boolean and value->'trace' <> 'null');
 begin
-  -- A small number may be an amount, which the database has by chance given to the mutator's new row.
-  perform levada.note_chosen((value->'col')::int, value->>'id', watch->>'who') from jsonb_each(now)
-  where value @> '{"own": true, "twice": true}' and not watch->'suspects' ? key and value->>'id' !~ '^-?[0-9]{1,12}$';
   if not used and exists (select from jsonb_each(now) where value->'trace' <> 'null' and value->'own' = 'false'
     and coalesce(watch->'suspects'->key->'trace', 'null') = 'null')
   then
     raise lock_not_available using message = 'one of the write''s numbers has just become an id, so it is tried again';
-  elsif used or levada.stores_lost_id(watch, reused) then
+  elsif used or exists (select from jsonb_array_elements(watch->'cols') col where levada.uses_later_key(watch, col::int,
+      array(select value->>'id' from jsonb_each(now) where value @> jsonb_build_object('own', true, 'col', col))))
+    or levada.stores_lost_id(watch, reused)
+  then
     raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
       message = 'the write was made before a restore, and uses an id that may now be another row''s';
   end if;
