@@ -16,7 +16,9 @@ func TestAWriteOutwaitsTheRestoreOfADumpWithoutAnUnsyncedTable(t *testing.T) {
 	u := w.connect(1, client.Options{})
 	insert, temporary := client.InsertNew("book", "id", nil)
 	u.save(insert)
-	w.exec("CREATE TABLE audit (n int)")
+	w.exec(`CREATE TABLE audit (n int PRIMARY KEY); INSERT INTO audit VALUES (1);
+		CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END';
+		CREATE TRIGGER once AFTER INSERT ON loan FOR EACH ROW EXECUTE FUNCTION once()`)
 	run(`pg_dump -Fc -f dump "$APP" -T audit`)
 	run(inPlace)
 
@@ -24,12 +26,17 @@ func TestAWriteOutwaitsTheRestoreOfADumpWithoutAnUnsyncedTable(t *testing.T) {
 		u.runSQL("INSERT INTO shelf DEFAULT VALUES", 0),
 		u.write(client.Update("book", client.Values{"id": temporary, "title": "edited"})),
 	}
+	loan, _ := client.InsertNew("loan", "id", nil)
+	refused := u.write(loan)
 	w.untilTried(writes...)
 	w.resume()
 	for _, write := range writes {
 		if err := write.Wait(w.ctx()); err != nil {
 			t.Errorf("a write that had only waited was dropped: %v", err)
 		}
+	}
+	if err := refused.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("an insert whose trigger may have met its own row has the outcome %v", err)
 	}
 }
 
@@ -58,7 +65,8 @@ func TestWritesOutwaitTheRestoreOfADumpThatLacksOtherTables(t *testing.T) {
 	}{
 		{"a mutator", u.runSQL("INSERT INTO book (title) VALUES (102)", 0), nil},
 		{"a mutator that writes such a table", u.runSQL("INSERT INTO book (title) VALUES (0); INSERT INTO audit VALUES (2)", 0), client.ErrUnknown},
-		{"a mutator that only reads it", u.runSQL("INSERT INTO book (title) SELECT 102 + n FROM audit FOR SHARE", 0), nil},
+		{"a mutator that only reads it", u.runSQL("INSERT INTO book (title) SELECT 102 + n FROM audit", 0), client.ErrUnknown},
+		{"a mutator that resets its settings", u.runSQL("INSERT INTO audit VALUES (3); RESET ALL", 0), client.ErrUnknown},
 		{"a mutator that may have met its own row", u.runSQL("INSERT INTO audit VALUES (1)", 0), client.ErrUnknown},
 		{"a mutator whose deferred trigger writes it", u.runSQL("INSERT INTO late VALUES (1)", 0), client.ErrUnknown},
 		{"a mutator that checks early", u.runSQL("SET CONSTRAINTS ALL IMMEDIATE; TRUNCATE audit", 0), client.ErrUnknown},
@@ -75,7 +83,7 @@ func TestWritesOutwaitTheRestoreOfADumpThatLacksOtherTables(t *testing.T) {
 		}
 	}
 	const rows = "SELECT concat(array(SELECT title FROM book ORDER BY 1), array(TABLE audit), array(SELECT id FROM shelf))"
-	if got := w.value(rows); got != "{100,102,103,104,105}{1}{}" {
+	if got := w.value(rows); got != "{100,102,104,105}{1}{}" {
 		t.Errorf("the tables have %s", got)
 	}
 	w.must(u.runSQL("INSERT INTO audit VALUES (2)", 0).Wait(w.ctx()))

@@ -4,7 +4,7 @@
 ([CK3](bugs/CK3-a-dump-without-an-unsynced-table-drops-writes.md)). Nearly all had only waited.
 
 **The choice.** The restored tables certainly lack the write, so to apply it to them is right whether or not it ran before. The client sends it again with a mark, and a deferred trigger reads the transaction's locks.
-If it has written to a table that stayed, it is rolled back and ends as `unknown`. So does one that fails, since it may have met its own earlier row. Nothing rests on a node's memory, or on timing.
+If it has [read or written](bugs/FM5-a-resent-write-slipped-past-its-check.md) a table that stayed, it is rolled back and ends as `unknown`. So does one that fails, since it may have met its own earlier row. Nothing rests on a node's memory, or on timing.
 
 - The ids still expire, and the error has a new field in place of `resend_from`. So an earlier client, which would send no mark, sends nothing again.
 - If no synced table has stayed, the ledger is in step with all that a client sees. The error then has `lost_from`, and nodes vouch for the expired ids, so temporary ids stay usable.

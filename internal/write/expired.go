@@ -63,6 +63,15 @@ func (w *Writer) Expiry(
 // errMayBeApplied settles a write that has a doubt and is not saved. Whatever stopped it may be its own earlier effect.
 var errMayBeApplied = protocol.Errorf(protocol.ClientExpired, "it was sent before a restore, and a table that the backup lacks may have it")
 
+// mayBeApplied reports whether that stands in for a rejection. Row operations with no table to spare can meet their own effect
+// only through a trigger, which causes neither a lost id nor a malformed write.
+func mayBeApplied(t ticket, write *protocol.Write, why *protocol.Error) bool {
+	if write.Doubt == "" || why == nil || why == unclaimed {
+		return false
+	}
+	return t.Spares != "" || why.Code != protocol.MissingID && why.Code != protocol.BadWrite
+}
+
 // toSpare returns what Ticket.Spares is to be.
 func (w *Writer) toSpare(ctx context.Context, p pending, patient bool) (string, outcome) {
 	if p.write.Doubt == "" {

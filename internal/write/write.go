@@ -199,7 +199,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.shown
-		if t.Spares != "" && o.rejection != nil && o.rejection != unclaimed {
+		if mayBeApplied(t, p.write, o.rejection) {
 			o.rejection = errMayBeApplied
 		}
 		if o.rejection != nil {

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [OP3](OP3-a-table-that-outlived-the-ledger.md). A mutator may have written any table that the restore leaves, so every client id expires, and nothing that was sent is sent again.
 
-**Fix** ([1510](../1510-run-a-doubted-write-again.md)). Clients send those writes again, marked as doubted. Postgres rolls one back at its commit if it has written to a table that the restore left.
+**Fix** ([1510](../1510-run-a-doubted-write-again.md)). Clients send those writes again, marked as doubted. Postgres rolls one back at its commit if it has used a table that the restore left.
 
 **Tests.** `TestAWriteOutwaitsTheRestoreOfADumpWithoutAnUnsyncedTable`, `TestWritesOutwaitTheRestoreOfADumpThatLacksOtherTables`, and one in restored-table.test.ts.
 The scenes `dumps` and `lacking` no longer make the history's tables anew, so their clients hear `client_expired` where they heard `ledger_behind`.

@@ -256,6 +256,8 @@ end $$;
 
 -- A row here fires levada.check_mutator as the ledger's does, and is deleted at once.
 create unlogged table if not exists levada.committing (probe boolean not null);
+-- Keeps the setting through a mutator's RESET ALL.
+alter table levada.committing add if not exists spared text default current_setting('levada.spared', true);
 
 create or replace function levada.fire_check(probe boolean) returns void language plpgsql set enable_seqscan = off as $$
 declare
@@ -276,7 +278,7 @@ language sql stable set search_path = pg_catalog, pg_temp set quote_all_identifi
   from levada.seal where doubt->>'name' = of_doubt
 $$;
 
--- Has the transaction fail at its commit if it has written to one of those.
+-- Has the transaction fail at its commit if it has used one of those. Even a read may have found its own earlier row.
 create or replace function levada.spare_doubted(of_doubt text, mutator boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
@@ -286,11 +288,9 @@ end $$;
 -- Backends take the constraint's name for a verdict on the write, and any other error of Levada's for a passing one.
 create or replace function levada.expect_spared(tables oid[]) returns void language plpgsql strict as $$
 begin
-  if exists (select from pg_locks where pid = pg_backend_pid() and relation = any (tables)
-    and mode not in ('AccessShareLock', 'RowShareLock', 'SIReadLock'))
-  then
+  if exists (select from pg_locks where pid = pg_backend_pid() and relation = any (tables) and mode <> 'SIReadLock') then
     raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
-      message = 'the write was sent before a restore, and writes to a table that may have it already';
+      message = 'the write was sent before a restore, and uses a table that may have it already';
   end if;
 end $$;
 
@@ -313,6 +313,8 @@ begin
     if new.probe then
       perform set_config('levada.early', 'on', true);
       return null;
+    elsif new.spared <> '' then
+      perform set_config('levada.spared', new.spared, true);
     end if;
   end if;
   perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
