@@ -271,6 +271,40 @@ func TestAQueuedMutatorSearchesNoKeysOfATableThatItLeavesAlone(t *testing.T) {
 	}
 }
 
+func TestAQueuedWriteMayJoinToOneOfSeveralTablesWithComputedKeys(t *testing.T) {
+	t.Parallel()
+	b := &billing{t: t}
+	b.world, b.run = startWithSQLMutators(t, app{
+		ddl: `CREATE SEQUENCE s; CREATE TABLE bill (id text PRIMARY KEY DEFAULT 'INV-' || nextval('s'), body text);
+			CREATE TABLE offer (LIKE bill INCLUDING ALL); CREATE TABLE task (id int PRIMARY KEY);
+			CREATE TABLE note (id int PRIMARY KEY, about text);
+			INSERT INTO bill VALUES ('INV-0'); INSERT INTO offer VALUES ('OFF-0'); INSERT INTO note VALUES (0, 'system')`,
+		config: `{"tables": {"task": {"columns": ["id"]}, "bill": {"columns": ["id"]}, "offer": {"columns": ["id"]}, "note": {"columns": ["id", "about"]}},
+			"queries": {"tasks": {"from": "task"}, "notes": {"from": "note", "related": {
+				"bills": {"from": "bill", "on": {"id": "about"}}, "offers": {"from": "offer", "on": {"id": "about"}}}}},
+			"rules": {"task": {"read": true}, "bill": {"read": true}, "offer": {"read": true}, "note": ` + anybody + `}}`,
+	})
+	b.untilKeyed("INV-0")
+	lost, restore := b.backUp("files")
+	note := func(id int, about string) *client.Write {
+		return b.u.write(client.Insert("note", client.Values{"id": id, "about": about}))
+	}
+	const add = "INSERT INTO note SELECT max(id) + 1, '$1' FROM note"
+	sound := []*client.Write{note(1, "INV-0"), note(2, "OFF-0"), note(3, "system"), b.u.runSQL(add, "OFF-0"), b.u.runSQL(add, "system")}
+	astray := []*client.Write{note(10, lost), note(11, "INV-2"), b.u.runSQL(add, lost), b.u.runSQL(add, "INV-2")}
+	restore("")
+	b.expect(sound, astray)
+}
+
+func TestAReadOfKeysThatFailsIsNotBegunAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	b := startBilling(t, "text", "INSERT INTO bill VALUES ('INV-0')", true)
+	b.exec("ALTER TABLE levada.computed_key ADD CHECK (key <> 'INV-0'); ALTER TABLE bill ALTER id SET DEFAULT next_number()")
+	b.until("the next read is put off", func() bool {
+		return b.value("SELECT count(*) FROM levada.computed WHERE isfinite(due) AND answered = 0") == "1"
+	})
+}
+
 func TestAComputedKeyThatIsNotOnRecordIsJudgedByItsRowsAge(t *testing.T) {
 	t.Parallel()
 	for name, backup := range map[string]string{"it has just got its sequence": "files", "the dump lacks the record": "-n public"} {

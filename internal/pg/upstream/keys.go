@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -31,6 +32,8 @@ type computedColumn struct {
 const (
 	surveyKeysSQL = "select * from levada.survey_keys()"
 	knownKeysSQL  = "select id, name, attname, streamed, null::text from levada.computed"
+	// A read that has failed pauses as one does that has not, but an hour is enough to find that its cause has gone.
+	pauseReadSQL = "update levada.computed set due = now() + least(100 * $2::interval, '1 hour') where id = $1"
 )
 
 func listComputed(ctx context.Context, conn *pgx.Conn, sql string) ([]computedColumn, error) {
@@ -133,9 +136,13 @@ func (g *guard) connectKeyReader(ctx context.Context) (*pgx.Conn, error) {
 
 func readColumns(ctx context.Context, conn *pgx.Conn, columns []computedColumn) (failed error) {
 	for _, c := range columns {
-		if c.Unread != nil {
-			_, err := conn.Exec(ctx, "call levada.read_keys($1, $2)", c.ID, c.Unread)
-			failed = errors.Join(failed, err)
+		if c.Unread == nil {
+			continue
+		}
+		began := time.Now()
+		if _, err := conn.Exec(ctx, "call levada.read_keys($1, $2)", c.ID, c.Unread); err != nil {
+			_, paused := conn.Exec(ctx, pauseReadSQL, c.ID, time.Since(began))
+			failed = errors.Join(failed, err, paused)
 		}
 	}
 	return failed
@@ -149,5 +156,8 @@ func readRestoredKeys(ctx context.Context, db *DB) error {
 	}
 	defer hangUp(conn)
 	columns, err := listComputed(ctx, conn, surveyKeysSQL)
-	return errors.Join(err, readColumns(ctx, conn, columns))
+	if err := readColumns(ctx, conn, columns); err != nil {
+		db.log.Warn("could not record the keys that Postgres computes; the tailer will try again", "error", err)
+	}
+	return err
 }

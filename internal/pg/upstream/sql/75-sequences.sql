@@ -49,7 +49,10 @@ begin
       when seqrelid is not null then typcategory = 'S' or attidentity = '' and case when expression is null then triggered
         else array(select levada.calls(expression)) <> array['nextval'::regproc::oid] end
       when not alone or exists (select from pg_constraint where (conrelid, contype) = (relation, 'f') and attnum = any (conkey)) then null
-      when is_primary and triggered or attgenerated <> '' or exists (
+      when attgenerated <> '' then (
+        select true from regexp_matches(expression, ':varattno ([0-9]+) ', 'g') source
+        join pg_attribute a on (a.attrelid, a.attnum) = (relation, source[1]::smallint) where a.atthasdef or a.attidentity <> '' limit 1)
+      when is_primary and triggered or exists (
         select from levada.calls(expression) id join pg_proc p on p.oid = id join pg_language l on l.oid = prolang
         where id = 'nextval'::regproc or id >= 16384 and lanname not in ('c', 'internal')) then true end
     from (

@@ -27,6 +27,20 @@ language sql set search_path = pg_catalog, pg_temp as $$
   select levada.ask_table(relation, format('select %s from %s where %I = %s', levada.trace_sql(), relation::regclass, attname, id))::jsonb
 $$;
 
+-- Whether another's row has a text in one of the columns for which a write names it. A joined column may refer to several
+-- tables, or hold such words as 'system'. A number proves nothing, since each table has its own.
+create or replace function levada.is_in_use(names jsonb, the_key text) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  return the_key !~ '^[-0-9.]+$' and exists (
+    select from (
+      select relation, a.attname from jsonb_to_recordset(names) given(name text, attname name, key text, own boolean)
+      join levada.sealed using (name) join pg_attribute a on (attrelid, a.attname) = (relation, given.attname)
+      join pg_type t on t.oid = atttypid where levada.from_hex(key) = the_key and typcategory = 'S' order by own desc offset 0) named
+    where levada.ask_table(relation, format('select 1 from %s where %I = %L and not (pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)) limit 1',
+      relation::regclass, attname, the_key)) is not null);
+end $$;
+
 -- Whether row operations may name a lost row, by its own column or through foreign keys. write.namedRow describes each name.
 create or replace function levada.names_lost_row(cuts bigint[], names jsonb, who text) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -45,7 +59,9 @@ begin
     if n.computed then
       continue when n.key is null or not levada.may_repeat(n);
       perform levada.choose_key(levada.computed_id(n), n.key, who) where n.makes;
-      if n.own and levada.is_lost_key(cuts, levada.computed_id(n), n.key, who) then
+      if n.own and levada.is_lost_key(cuts, levada.computed_id(n), n.key, who)
+        and (exists (select from levada.doubt_keys(cuts, levada.computed_id(n), array[n.key], who)) or not levada.is_in_use(names, n.key))
+      then
         return true;
       end if;
     elsif n.identifies and n.own and n.id is not null and exists (select from levada.doubt_ids(cuts, n, array[n.id]) doubted
@@ -179,9 +195,9 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
       case when reused = '{}' then array(select place from joined) end)
     left join joined on place = relation || ' ' || attname::text collate "default")
   select exists (select from found where j is null and id = any (reused)) or levada.names_lost_row((doubts->>'cuts')::bigint[], (
-    select jsonb_agg(jsonb_build_object('name', j->2, 'attname', j->3, 'own', true, 'may_be_new', false, 'makes', false,
-      'id', case when id = any ((doubts->>'numbers')::text[]) then id end, 'key', encode(convert_to(id, 'UTF8'), 'hex')))
-    from found where j is not null), doubts->>'who')
+    select jsonb_agg(jsonb_build_object('name', j->side, 'attname', j->(side + 1), 'own', side = 2, 'may_be_new', false, 'makes', false,
+      'id', case when side = 2 and id = any ((doubts->>'numbers')::text[]) then id end, 'key', encode(convert_to(id, 'UTF8'), 'hex')))
+    from found, unnest(array[0, 2]) side where j is not null), doubts->>'who')
 $$;
 
 -- How many rows the connection has inserted, updated and deleted in the table of a computed column.
