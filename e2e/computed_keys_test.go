@@ -115,11 +115,12 @@ const (
 func TestAQueuedWriteReachesOnlyTheBackupsRowsByAComputedKey(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ key, ddl, backup string }{
-		"scrambled":           {key: scrambled, backup: "files"},
-		"run together":        {key: "char(20) DEFAULT 'INV2027' || lpad(nextval('s')::text, 5, '0')"},
-		"a fraction":          {key: "numeric(9,3) DEFAULT nextval('s') / 2.0", backup: "files"},
-		"by a function":       {key: byFunction, backup: "files"},
-		"by a trigger":        {key: "varchar(20)", ddl: byTrigger},
+		"scrambled":     {key: scrambled, backup: "files"},
+		"run together":  {key: "char(20) DEFAULT 'INV2027' || lpad(nextval('s')::text, 5, '0')"},
+		"a fraction":    {key: "numeric(9,3) DEFAULT nextval('s') / 2.0", backup: "files"},
+		"by a function": {key: byFunction, backup: "files"},
+		"by a trigger": {key: "int", ddl: byTrigger + `CREATE OR REPLACE FUNCTION number_bill() RETURNS trigger LANGUAGE plpgsql
+			AS $$ BEGIN NEW.id := nextval('public.s') * 7919 % 10007; RETURN NEW; END $$`},
 		"its form is another": {key: "text DEFAULT 'INV-2027-' || nextval('s')", ddl: "INSERT INTO bill SELECT 'INV-' || nextval('s') || '-2026' FROM generate_series(1, 300)"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -146,7 +147,7 @@ func TestAQueueFromBeforeARestoreEditsTheRowsThatItMakes(t *testing.T) {
 	t.Parallel()
 	t.Run("by keys of its own", func(t *testing.T) {
 		t.Parallel()
-		b := startBilling(t, "text", byTrigger, true)
+		b := startBilling(t, byFunction, "", true)
 		_, restore := b.backUp("files")
 		sound := []*client.Write{
 			b.u.write(client.Insert("bill", client.Values{"id": "a"}), client.Insert("task", client.Values{"id": 1, "bill": "a"})),
@@ -155,14 +156,8 @@ func TestAQueueFromBeforeARestoreEditsTheRowsThatItMakes(t *testing.T) {
 			b.u.runSQL("INSERT INTO bill VALUES ('$1'); "+payBill, "c 1"), b.edit("c 1"), b.u.runSQL(payBill, "c 1"), b.refer(2, "c 1"),
 			b.u.runSQL("INSERT INTO task SELECT count(*) + 10 * $1 FROM bill", 1),
 		}
-		astray := []*client.Write{
-			b.u.runSQL("DELETE FROM bill WHERE id = 'INV-$1'", 1), b.u.runSQL("INSERT INTO task VALUES (3, 'INV-$1')", 1),
-			b.u.runSQL("UPDATE bill SET body = 'paid' WHERE id = 'INV-$1'", 1),
-			b.u.runSQL("INSERT INTO task VALUES (3, 'INV-$1'); SAVEPOINT s; SELECT FROM bill FOR UPDATE", 1), // a group of lockers
-			b.u.runSQL("DELETE FROM bill WHERE id = substr('$1', 8)", "/bills/INV-1"),
-		}
 		restore("")
-		b.expect(sound, astray)
+		b.expect(sound, nil)
 	})
 	t.Run("by temporary ids", func(t *testing.T) {
 		t.Parallel()
@@ -253,7 +248,9 @@ func TestAQueuedWriteReachesARowThatSharedAComputedValueWithADeletedOne(t *testi
 func TestAQueuedMutatorSearchesNoKeysOfATableThatItLeavesAlone(t *testing.T) {
 	t.Parallel()
 	b := startBilling(t, "text DEFAULT 'INV-1-' || nextval('s')", "", true)
+	b.exec("ALTER TABLE bill ADD no text DEFAULT 'N' || currval('s'), ADD UNIQUE (body, no)")
 	b.exec("INSERT INTO bill SELECT FROM generate_series(1, 1000)")
+	b.untilKeyed("N1000")
 	b.untilKeyed("INV-1-1000")
 	tx, err := b.db.Begin(b.ctx())
 	b.must(err)

@@ -13,6 +13,6 @@ A row that has gone shows nothing. So after such a refusal the node looks again.
 
 **A wrong test.** The expected failure used the number 1, which a lost page had had, and searched that table. That is refused by design, and the test failed with no other writer too. Its replacement uses an id that no lost row had, and fails without the fix.
 
-**Tests.** "a queued mutator that adds to …" and "a queued mutator that updates a page is saved while another runs …" in packages/server/test/restores.test.ts. `TestAQueueFromBeforeARestoreEditsTheRowsThatItMakes` has each way of holding a row.
+**Tests.** "a queued mutator that adds to …" and "a queued mutator that updates a page is saved while another runs …" in packages/server/test/restores.test.ts. `TestAQueuedMutatorIsRefusedForEachWayOfHoldingANewRow` has each way of holding a row.
 
 **Cost.** A few looks at `pg_locks`, only for a mutator from before a restore. A lock that another takes within a savepoint, and still has at that very commit, passes for the mutator's.

@@ -8,4 +8,4 @@
 
 **Fix.** The backup lists such keys, and a write is judged by that list. [1500](../1500-a-backup-lists-its-computed-keys.md) has the design and its cost.
 
-**Tests.** The cases "run together", "by a function" and "by a trigger" of `TestAQueuedWriteReachesOnlyTheBackupsRowsByAComputedKey`.
+**Tests.** The cases "run together" and "by a function" of `TestAQueuedWriteReachesOnlyTheBackupsRowsByAComputedKey`.

@@ -6,8 +6,8 @@
 
 **Cause.** A regression. Every new key with that number among its digits was traced before and after the mutator.
 
-**Fix.** Near keys are sought only at the commit, and only in a table whose rows the mutator has changed or locked. Random keys are [not doubted at all](FM2-a-timestamp-trigger-made-keys-doubted.md).
+**Fix.** That matching of digits is deleted. Only whole arguments are taken for keys.
 
 **Tests.** `TestAQueuedMutatorSearchesNoKeysOfATableThatItLeavesAlone`.
 
-**Cost.** A queued mutator that deletes from such a table waits while its keys are being read, since only the list then shows which row has gone.
+**Cost.** [RS3](RS3-a-mutator-builds-a-lost-key.md).

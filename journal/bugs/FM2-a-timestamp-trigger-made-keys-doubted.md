@@ -6,8 +6,8 @@
 
 **Cause.** A regression. Any trigger before inserts was taken to make the key.
 
-**Fix.** `levada.may_set` leaves out a PL/pgSQL trigger that has neither the key nor the whole row as a target, and returns no other row. It errs towards doubt. `levada.may_repeat` does the same for a default that uses no table and no sequence.
+**Fix.** A trigger counts only for an integer key, and only if there is a sequence that no column uses. Even then, `levada.may_set` leaves out a PL/pgSQL trigger that has neither the key nor the whole row as a target, and returns no other row. It errs towards doubt. `levada.may_repeat` does the same for a default that uses no table and no sequence.
 
 **Tests.** `TestAKeyThatNoRestoreCanGiveAgainIsNotDoubted` and `TestATriggerIsTakenToMakeTheKeyUnlessItPlainlyCannot`.
 
-**Cost.** A sequence that a function hides skips two values after a restore. A trigger that sets a random key is still doubted.
+**Cost.** A sequence that a function hides skips two values after a restore. Other keys that a trigger makes are [not covered](RS4-a-key-that-a-trigger-makes.md).

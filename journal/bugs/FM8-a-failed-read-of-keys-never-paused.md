@@ -10,4 +10,4 @@
 
 **Tests.** `TestAReadOfKeysThatFailsIsNotBegunAgainAtOnce`.
 
-**Cost.** While a read keeps failing, the log says so, rows are judged by their age, and a mutator from before a restore that deletes from that table waits.
+**Cost.** While a read keeps failing, the log says so, and rows are judged by their age.

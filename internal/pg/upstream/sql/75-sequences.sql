@@ -1,4 +1,13 @@
-drop function if exists levada.loose_sequences, levada.numbered_in, levada.numbered;
+-- The sequences that no column owns or has in its default. A trigger or a function may draw ids from any of them.
+create or replace function levada.loose_sequences() returns setof regclass
+language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+  select oid from pg_sequence join pg_class on oid = seqrelid
+  where relpersistence <> 't' and relnamespace <> 'levada'::regnamespace
+    and not exists (select from pg_depend where (classid, objid, refclassid) = ('pg_class'::regclass, seqrelid, 'pg_class'::regclass))
+    and not exists (select from pg_depend where (classid, refclassid, refobjid) = ('pg_attrdef'::regclass, 'pg_class'::regclass, seqrelid))
+$$;
+
+drop function if exists levada.numbered_in, levada.numbered;
 
 -- The functions that an expression calls, but for Postgres's own casts.
 create or replace function levada.calls(expression text) returns setof oid
@@ -22,7 +31,7 @@ $$;
 
 -- The columns of some tables whose values come from the database's state, so that a restore can have them given again.
 -- One that "identifies" is in a unique index, and has a sequence's very values. One that is "computed" is any other such key:
--- it is made from a sequence, or by the app's own function or trigger, which may count in any way.
+-- it is made from a sequence, or by the app's own function, which may count in any way, or is an integer that a trigger may draw.
 -- "way" is -1 if the sequence counts down, and such ids are negated wherever they are called higher or highest.
 -- Each column comes once: one that owns a sequence may have another in its default, which then counts.
 create function levada.numbered_in(names text[], relations oid[]) returns table (
@@ -52,7 +61,8 @@ begin
       when attgenerated <> '' then (
         select true from regexp_matches(expression, ':varattno ([0-9]+) ', 'g') source
         join pg_attribute a on (a.attrelid, a.attnum) = (relation, source[1]::smallint) where a.atthasdef or a.attidentity <> '' limit 1)
-      when is_primary and triggered or exists (
+      when is_primary and triggered and typinput in ('int2in'::regproc, 'int4in'::regproc, 'int8in'::regproc)
+        and exists (select from levada.loose_sequences()) or exists (
         select from levada.calls(expression) id join pg_proc p on p.oid = id join pg_language l on l.oid = prolang
         where id = 'nextval'::regproc or id >= 16384 and lanname not in ('c', 'internal')) then true end
     from (

@@ -383,20 +383,3 @@ create or replace function levada.choose_key(of_col int, the_key text, who text)
 language sql set search_path = pg_catalog, pg_temp as $$
   select levada.note_chosen(of_col, the_key, who) where not exists (select from levada.find_keys(of_col, array[the_key]))
 $$;
-
--- The keys from after some cuts that a mutator could take out of one of its texts, or build around one of its numbers.
--- This only widens what is watched.
-create or replace function levada.keys_near(cuts bigint[], of_col int, texts text[]) returns setof text
-language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
-declare
-  c constant levada.computed := (select k from levada.computed k where id = of_col);
-begin
-  return query execute format($sql$
-    select key collate "default" from (select key from levada.computed_key where col = $1 and since >= $2 and gone is null %s offset 0) later
-    where exists (select from unnest($3) whole where strpos(whole, key) > 0)
-      or $4 <> '{}' and regexp_split_to_array(' ' || key, '[^0-9]+0*') && $4 $sql$,
-    case when c.asked <> c.answered then
-      format('union select %I::text collate "C" from %s where %s >= $2', c.attname, c.relation::regclass, levada.since_sql(of_col)) end)
-  using of_col, levada.end_of(cuts), array(select t from unnest(texts) t where t !~ '^[0-9]*$'),
-    array(select ltrim(t, '0') from unnest(texts) t where t ~ '^0*[1-9][0-9]*$');
-end $$;

@@ -99,10 +99,18 @@ begin
   return case when ids <> '{}' or cols <> '{}' then doubts || jsonb_build_object('present', levada.present(doubts)) end;
 end $$;
 
-drop function if exists levada.with_keys;
 create or replace function levada.keys_in(doubts jsonb) returns text[]
 language sql immutable set search_path = pg_catalog, pg_temp as $$
   select array(select distinct unnest(texts || integers) from jsonb_to_record(doubts) d(texts text[], integers text[]))
+$$;
+
+-- Those to look up in a computed column. If no index can find them, and the mutator has not been to its table, the record must do.
+create or replace function levada.keys_to_seek(doubts jsonb, of_col int) returns text[]
+language sql set search_path = pg_catalog, pg_temp set jit = off as $$
+  select case when levada.has_ordered_ids(c) or exists (select from pg_locks where (relation, pid) = (c.relation, pg_backend_pid())) then keys
+    else array(select given from unnest(keys) given
+      where exists (select from levada.computed_key where (col, key) = (of_col, levada.as_key(given)) offset 0)) end
+  from levada.computed c, levada.keys_in(doubts) keys where id = of_col
 $$;
 
 -- The rows that those arguments now mean, each with its trace. "twice" is false if the id is above all that a node saw beyond
@@ -116,7 +124,7 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
     from (select * from levada.numbered() where identifies and numbers <> '{}' offset 0) n, levada.doubt_ids(cuts, n, numbers) id
     where cycles or way * id::numeric <= levada.drawn(sequence)
     union all select relation, attnum, key, trace, id, own, true
-    from unnest(cols) col join levada.computed on id = col, levada.doubt_keys(cuts, col, levada.keys_in(doubts), who)) suspect
+    from unnest(cols) col join levada.computed on id = col, levada.doubt_keys(cuts, col, levada.keys_to_seek(doubts, col), who)) suspect
 $$;
 
 -- How many suspects have a row. If fewer do after a mutator was rolled back, then another has deleted one.
@@ -209,14 +217,12 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   from tables
 $$;
 
--- Whether a mutator has used a row from after the cuts that was no suspect when it began: one whose key is only near its
--- arguments, or one that it has itself inserted, to which Postgres has given a lost key. "made" has those of its arguments that
--- its own rows have as keys. If it has chosen them, they are noted. A mutator that leaves the table alone costs no search.
+-- Whether a mutator may have changed or deleted a row that it has itself inserted, and to which Postgres has given a lost key.
+-- "made" has those of its arguments that its own rows have as keys. If it has chosen them, they are noted.
 create or replace function levada.uses_later_key(watch jsonb, of_col int, made text[]) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   c constant levada.computed := (select k from levada.computed k where id = of_col);
-  cuts constant bigint[] := watch->>'cuts';
   did record;
 begin
   select now[1] - (was->0)::numeric inserted, now[2] > (was->1)::numeric updates, now[3] > (was->2)::numeric deletes into did
@@ -226,23 +232,8 @@ begin
   elsif made <> '{}' and did.updates then
     return true;
   end if;
-  if did.deletes and c.asked <> c.answered then
-    raise lock_not_available using message = 'the keys of a table from which the write deletes are still being read, so it is tried again';
-  elsif did.deletes and did.inserted > 0 and levada.may_have_computed(of_col) and did.inserted > levada.ask_table(c.relation,
-    format('select pg_catalog.count(*) from %s where pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)', c.relation::regclass))::numeric
-  then
-    return true;
-  elsif not (did.updates or did.deletes) and current_setting('track_counts')::boolean
-    and not exists (select from pg_locks where (relation, pid, mode) = (c.relation, pg_backend_pid(), 'RowShareLock'))
-  then
-    return false;
-  end if;
-  return exists (
-    with near(key) as materialized (select levada.keys_near(cuts, of_col, array(select jsonb_array_elements_text(watch->'texts'))))
-    select from levada.doubt_keys(cuts, of_col, array(
-      select key from near left join levada.find_keys(of_col, array(table near)) using (key)
-      where case when trace is null then did.deletes or did.updates and c.streamed
-        when own then did.updates or did.inserted = 0 else trace @? '$.* ? (@ == true)' end), watch->>'who'));
+  return did.deletes and did.inserted > 0 and levada.may_have_computed(of_col) and did.inserted > levada.ask_table(c.relation,
+    format('select pg_catalog.count(*) from %s where pg_catalog.age(xmin) <= 0 and levada.is_own(xmin)', c.relation::regclass))::numeric;
 end $$;
 
 -- Begins a mutator that was made beyond some cuts. levada.expect_suspects_unused ends it.
