@@ -6,9 +6,9 @@
 
 **Cause.** [FF5's fix](FF5-a-copy-saved-a-former-default.md) cannot tell such a row from a copy.
 
-**Fix** (packages/client/src/sync/outbox.ts). A write's outcome comes with the defaults of a time after it was sent. That vouches for every write that had been made by then: if its defaults still hold, it goes at once.
-A write that repeats another default still waits for its row, and a new socket asks anew. The tester's case now takes 1.2 s.
+**What failed.** We let one write's outcome vouch for the defaults of all that were queued with it. The tester's case then took 1.2 s, in 2 round trips for 51.
+But a migration can commit between that outcome and a later insert, and a private row became public ([FN6](FN6-a-shared-wait-saved-a-former-default.md)). One wait for each table would only narrow that window. So we undid it, and the bug is open.
 
-**Test.** "of many rows that look like copies only the first waits" in packages/client/test/changed-defaults.test.ts. It counted 51 round trips before, and 2 now.
+**What could fix it.** The node would have to compare the defaults inside the write's own transaction. That was not built.
 
-**Cost.** If a default changes in the middle of a connected device's queue, the writes on their way are not rejected. They save the value that was the default when the user made them, as they would have on a faster network.
+**Test.** packages/client/test/fl4.known.ts, which is expected to fail.

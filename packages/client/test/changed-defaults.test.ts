@@ -1,6 +1,6 @@
 /** An old tab's generated schema knows nothing of later migrations, so a pending row follows what the node says of its table. */
+import pg from "pg";
 import { expect, test } from "vitest";
-import { WebSocket } from "ws";
 import { queries } from "../src/index.ts";
 import { startWorld } from "./world.ts";
 
@@ -178,41 +178,22 @@ test("a mutator's argument without a key brings back no former default", async (
   expect(codes).toEqual(["default_changed", "bad_write"]); // the second has reached the node, which has no backend
 });
 
-test("of many rows that look like copies only the first waits, and a later copy waits again", async () => {
-  const sql = "CREATE TABLE todo (id int PRIMARY KEY, done bool NOT NULL DEFAULT false)";
-  const { rig, q, connect } = await startWorld(sql, ["todo"]);
-  let frames = 0;
-  /** How many frames had come when each write was sent. */
-  const rounds = new Set<number>();
-  class Counting extends WebSocket {
-    constructor(...args: ConstructorParameters<typeof WebSocket>) {
-      super(...args);
-      this.addEventListener("message", () => frames++);
-    }
-    override send(text: string) {
-      if (text.startsWith('{"type":"write"')) rounds.add(frames);
-      super.send(text);
-    }
-  }
-  const client = connect({ WebSocket: Counting });
-  await client.preload(q.todo).complete;
-  await client.insert("todo", { id: -1 }).outcome;
-  await client.fetch(q.todo);
+test("a whole row brings back no default that changes while its insert waits for the migration", async () => {
+  const sql = `CREATE TABLE other (id int PRIMARY KEY);
+    CREATE TABLE post (id int PRIMARY KEY, audience text NOT NULL DEFAULT 'public')`;
+  const { rig, q, connect } = await startWorld(sql, ["other", "post"]);
+  const client = connect();
+  await client.preload(q.post).complete;
   client.setOffline(true);
-  rounds.clear();
-  const writes = [];
-  for (let id = 0; id < 100; id++) {
-    writes.push(client.insert("todo", id % 2 ? { id, done: false } : { id }));
-    await writes[id].queued;
-  }
+  const earlier = client.insert("other", { id: 1 });
+  await client.insert("post", { id: 1 }).queued;
+  const whole = client.update("post", client.watch(q.post.one()).current.data);
+  const migration = new pg.Client(rig.upstream);
+  await migration.connect();
+  await migration.query("BEGIN; ALTER TABLE post ALTER audience SET DEFAULT 'private'");
   client.setOffline(false);
-  for (const { outcome } of writes) expect(await outcome).toEqual({ status: "saved" });
-  expect(rounds.size).toBe(2);
-
-  client.setOffline(true);
-  await client.insert("todo", { id: 100 }).queued;
-  const copy = client.insert("todo", { id: 101, done: false });
-  await rig.sql("ALTER TABLE todo ALTER done SET DEFAULT true");
-  client.setOffline(false);
-  expect((await copy.outcome).code).toBe("default_changed");
+  await earlier.outcome;
+  await migration.query("COMMIT");
+  await migration.end();
+  expect((await whole.outcome).code).toBe("default_changed");
 });

@@ -113,12 +113,6 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   let sentHere = 0;
   /** `state.ids` as `forgetOldIds` left it. */
   let pruned = state.ids;
-  /** No later write has ever been sent. */
-  let sentEver = state.sent;
-  /** A write on its way, and the last that had been made when it was first sent. Its outcome comes with the defaults of a later time. */
-  let probe: [number: number, last: number] = [0, 0];
-  /** This socket has brought the defaults of a time after the writes up to this one were made. */
-  let checked = 0;
 
   /** Takes the layout of the stored rows. The first patch may replace that, and writes are sent only afterwards. */
   function noteFormerTypes(layout: string | undefined): void {
@@ -283,7 +277,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
     /** A socket has had its first patch. */
     restart(): void {
-      sentHere = checked = probe[1] = 0;
+      sentHere = 0;
       state.lost &&= { upTo: writes.last(), ...state.lost };
     },
 
@@ -292,7 +286,6 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const messages: string[] = [];
       if (stored.client !== state.client) return messages;
       const upTo = Math.min(stored.sent, writes.last());
-      if (!between(0, probe[0])[0]) checked = probe[1];
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const write = writeAt(number);
         const { body: { uses = [], ops = [], block, name, basis, assumed } = {} } = write ?? {};
@@ -301,6 +294,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         // The page that made the write may not yet have read which ids earlier pages gave out.
         const used = [...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)];
         if (awaitsId(number, [...used, ...numbers.map(blockOf)])) break;
+        if (assumed && between(0, number - 1).some((earlier) => markOf(earlier) === assumed.after)) break;
         const { ids, lost } = state;
         const rowLost = number <= (lost?.upTo ?? 0) && ops.some((op) => namesLostRow(schema, op, lost!));
         const body = !rowLost && used.every((other) => other === block || ids?.[other]) && withRealIds(json, ids);
@@ -311,8 +305,6 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const doubt = number <= (state.doubt?.[0] ?? 0) ? `"doubt":${JSON.stringify(state.doubt![1])},` : "";
         const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}${doubt}`;
         const outdated = body && assumed && attempt(() => writes.misassumes(JSON.parse(body).assumed.ops));
-        const unsure = assumed && (outdated || number > checked);
-        if (unsure && between(0, number - 1).some((other) => markOf(other) === assumed.after)) break;
         const tail = (outdated ? standIn(FORMER_DEFAULT) : body || standIn(LACKS_ID)).slice(1);
         // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
         const lacks = [...new Set(used.map(blockName))].filter((n) => namedBlock(n) !== block && !uses.includes(n));
@@ -323,8 +315,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const doubted =
           body && !outdated && body !== json && (earlier || (basis && !basis.startsWith(`${state.line}:`)));
         messages.push(ifFits(doubted && `${head}"original":${json},${tail}`) || message);
-        if (number > sentEver && checked === probe[1]) probe = [number, writes.last()];
-        sentEver = Math.max(sentEver, (sentHere = number));
+        sentHere = number;
       }
       return messages;
     },

@@ -1,7 +1,7 @@
 /**
  * A pending row shows the defaults that the device knows, and Postgres may have others by now. If the app saves such a row
- * whole, nobody can tell whether it has set those values. So the write says which defaults it repeats, and waits until the
- * device has heard the defaults anew. It is rejected if one of them is out of date, and would change the row. So it is for a copy.
+ * whole, nobody can tell whether it has set those values. So the write says which defaults it repeats, and waits for the row's
+ * insert. It is rejected if one of them is out of date, and would change the row. So it is for a copy.
  */
 import { attempt } from "../attempt.ts";
 import { fieldOf, own, toLiteral } from "../query/ast.ts";
