@@ -12,11 +12,8 @@
 
 **Cost.** None that we know of.
 
-**A second fix.** A partition with no TOAST table that was truncated and filled again before the tailer looked still had its table backfilled. `levada.truncated` now knows such a file by its number.
-`TRUNCATE` gives the table and its first index consecutive OIDs as their files' numbers, while a rewrite spends two OIDs in between. `TestReloadingANarrowPartitionHidesNothing` shows it.
+**What is left.** A partition with no TOAST table that is truncated and filled again before the tailer looks still has its table backfilled. So does dropping a hash or default partition.
+A migration of the table within 5 s of such a truncation, with or after the refill, has the same effect.
 
-**Weighed, and not built.** `relpages` shows that a file began empty, but an `ANALYZE` after the load erases that, and a partition that was emptied while unlogged looks the same.
-
-**What is left.** There is no proof if another session takes an OID in that instant. Nor is there one on a server with a further tablespace, since moving a table and its index also takes consecutive numbers.
-`TestReloadingANarrowPartitionBesideATablespaceHidesNothing` is expected to fail. The proof would be false only if, after an unseen rewrite and before the next look, the table and its index left a tablespace together and the last such tablespace was dropped.
-Dropping a hash or default partition still has its table backfilled.
+**What failed.** `TRUNCATE` gives a table and its first index consecutive file numbers, while a rewrite spends two OIDs in between. A fix that took this for proof gave wrong rows ([FO1](FO1-a-move-passed-for-a-truncation.md)), and was undone.
+`relpages` shows that a file began empty, but an `ANALYZE` after the load erases that, and a partition that was emptied while unlogged looks the same.

@@ -8,7 +8,7 @@
 And once the job has filled `logical_decoding_work_mem`, at about 400,000 rows by default, Postgres writes a file for each further row. Postgres 15 also searches all the subtransactions each time.
 
 **Fix.** That of PG5. The tailer asks Postgres whether a silent stream's process is at work, and waits if so. It also watches its slot's statistics (`upstream/spill.go`).
-If Postgres spills only tiny pieces, the stream starts again with four times the memory, as often as that takes. It starts once more, with the usual memory, when its slot has passed the job.
+If Postgres spills only tiny pieces, the stream starts again with four times the memory, up to 16 times the setting ([FO2](FO2-a-bulk-insert-after-savepoints-took-gigabytes.md)). It starts once more, with the usual memory, when its slot has passed the job.
 To spill such pieces saves Postgres nothing, since it reads them all back at once at the commit.
 
 **Tests.** That of PG5, `TestAStreamIsKeptWhilePostgresIsAtWorkOnIt` and `TestAJobWhoseSavepointsOutgrowTheDecodingMemoryGetsMoreForAWhile`.

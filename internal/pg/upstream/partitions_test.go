@@ -72,10 +72,9 @@ func TestAPartitionThatGoesIsPrunedAndHidesNothing(t *testing.T) {
 						prunes++
 					}
 				}
-				// Where a session can avoid the triggers, a reload counts as a rewrite if another test has taken an OID in its midst.
+				// Where a session can avoid the triggers, a new file with new rows may also have been loaded while it was unlogged.
 				backfilled := c.backfilled || strings.HasPrefix(ddl, "truncate a;") &&
-					ask[bool](f, "select levada.avoidable() and reltoastrelid = 0 and not levada.truncated(oid, relfilenode::int8) "+
-						"from pg_class where relname = 'a'")
+					ask[bool](f, "select levada.avoidable() and reltoastrelid = 0 from pg_class where relname = 'a'")
 				if f.verify(); (f.schema.Table("m").Birth != birth) != backfilled || (prunes == 0) != backfilled {
 					t.Fatalf("after %q, there were %d prunes, and the table's birth went from %d to %d", ddl, prunes, birth, f.schema.Table("m").Birth)
 				}

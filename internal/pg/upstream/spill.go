@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -16,53 +17,68 @@ import (
 
 const (
 	// If the largest subtransaction is this small, all are read back whole, and the memory holds very many.
-	smallSpillBytes = 16 << 10
-	manySpills      = 1024
-	workMemGrowth   = 4
+	smallSpillBytes   = 16 << 10
+	manySpills        = 1024
+	workMemGrowth     = 4
+	mostWorkMemGrowth = 16 // so that the operator's setting still bounds Postgres's memory
 )
 
 // raisedWorkMem is a logical_decoding_work_mem for the streams that decode a job, which was open at or before a position.
 type raisedWorkMem struct{ kilobytes, position uint64 }
+
+// spilled is a slot's statistics.
+type spilled struct{ count, bytes uint64 }
 
 // spillWatch follows one stream. One goroutine uses it.
 type spillWatch struct {
 	raised *atomic.Pointer[raisedWorkMem] // for the next stream; nil for Postgres's own setting
 	had    *raisedWorkMem                 // by this one
 	pid    uint32
+	socket *watchedConn
 
-	looked        bool
-	spills, bytes uint64 // of the slot, at the last look
-	futile        int    // how many looks have found small spills since one found large ones
+	judged  *spilled // nil before the first look
+	noticed int64    // when a look first found more than that, in Unix nanoseconds, or 0
+}
+
+// futile takes the statistics, and when the sender was last heard before they were read. A large transaction is spilled after its
+// subtransactions, each of which counts, and the sender is silent throughout. So spills are judged only once it has spoken since.
+func (w *spillWatch) futile(s spilled, heard, now int64, memory uint64) bool {
+	switch {
+	case w.judged == nil || s.count <= w.judged.count:
+		w.judged, w.noticed = &s, 0
+	case w.noticed == 0:
+		w.noticed = now
+	case heard > w.noticed:
+		count, bytes := s.count-w.judged.count, s.bytes-w.judged.bytes
+		w.judged, w.noticed = &s, 0
+		return bytes < memory/2 && bytes/count < min(smallSpillBytes, memory/manySpills)
+	}
+	return false
 }
 
 // look returns ErrRestart if the stream should have more memory, or less.
 func (w *spillWatch) look(ctx context.Context, conn *pgx.Conn) error {
-	var spills, bytes, restart uint64
-	var now raisedWorkMem
+	var s spilled
+	var restart, usual, position uint64
+	heard := w.socket.waitingSince.Load()
 	err := conn.QueryRow(ctx, `select spill_count, spill_bytes, coalesce(restart_lsn - '0/0', 0),
 			pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, pg_current_wal_insert_lsn() - '0/0'
 		from pg_replication_slots join pg_stat_replication_slots using (slot_name) where active_pid = $1`, w.pid).
-		Scan(&spills, &bytes, &restart, &now.kilobytes, &now.position)
+		Scan(&s.count, &s.bytes, &restart, &usual, &position)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil // the stream has ended, and will say why
 	} else if err != nil {
 		return err
 	}
+	kilobytes := usual
 	if w.had != nil {
-		now.kilobytes = w.had.kilobytes
+		kilobytes = w.had.kilobytes
 	}
-	small := min(smallSpillBytes, now.kilobytes<<10/manySpills)
-	if w.looked && spills > w.spills {
-		if w.futile++; (bytes-w.bytes)/(spills-w.spills) >= small {
-			w.futile = 0
-		}
-	}
-	w.looked, w.spills, w.bytes = true, spills, bytes
 	switch {
-	case w.futile > 1: // one look can fall between a large transaction's small subtransactions and itself
-		now.kilobytes *= workMemGrowth
-		w.raised.Store(&now)
-		return fmt.Errorf("%w, with %d kB of decoding memory, for a transaction with very many savepoints", ErrRestart, now.kilobytes)
+	case w.futile(s, heard, time.Now().UnixNano(), kilobytes<<10) && kilobytes < mostWorkMemGrowth*usual:
+		kilobytes *= workMemGrowth
+		w.raised.Store(&raisedWorkMem{kilobytes, position})
+		return fmt.Errorf("%w, with %d kB of decoding memory, for a transaction with very many savepoints", ErrRestart, kilobytes)
 	case w.had != nil && restart > w.had.position:
 		w.raised.Store(nil)
 		return fmt.Errorf("%w, with the usual decoding memory", ErrRestart)

@@ -58,6 +58,6 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 		hangUp(s.Postgres)
 		return nil, explainSlot(err)
 	}
-	t.spills.pid = s.PID
+	t.spills.pid, t.spills.socket = s.PID, watched(s.Socket)
 	return s, nil
 }

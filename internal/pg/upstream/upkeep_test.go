@@ -78,18 +78,17 @@ func TestUpkeepThatGivesATableANewFileHidesNothing(t *testing.T) {
 	})
 }
 
-func TestReloadingANarrowPartitionHidesNothing(t *testing.T) {
-	eachWayOfNoting(t, upkept, tables("narrow"), func(f *fixture) {
-		for _, reload := range []string{
-			"truncate narrow1; insert into narrow values (12)", "truncate narrow; insert into narrow values (3), (13); analyze narrow",
-		} {
-			f.wantUndisturbed("narrow", reload, func() {
-				f.tail.Close() // whose records take OIDs too
-				f.exec(reload)
-				f.retail(TailOptions{})
-			})
-		}
-	})
+// The table and its index then have consecutive files, as after TRUNCATE.
+func TestARewriteInABorrowedTablespaceIsNotTakenForATruncation(t *testing.T) {
+	t.Parallel()
+	f := follow(t, onPostgres(t, "17", upkept, "alter role all set allow_in_place_tablespaces = on"), tables("narrow"))
+	f.tail.Close()
+	const move = "set local event_triggers = off; alter table narrow0 set tablespace %s; alter index narrow0_pkey set tablespace %[1]s"
+	f.exec("create tablespace spare location ''",
+		"set local event_triggers = off; alter table narrow0 set unlogged; update narrow0 set n = 8; alter table narrow0 set logged",
+		fmt.Sprintf(move, "spare"), fmt.Sprintf(move, "pg_default"), "drop tablespace spare")
+	f.retail(TailOptions{})
+	f.verify()
 }
 
 const archived = `create table t (id int primary key, votes int, title text); insert into t values (1, 1, 'a');

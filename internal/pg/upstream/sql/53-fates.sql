@@ -22,19 +22,6 @@ exception when others then
   return fate;
 end $$;
 
--- Whether TRUNCATE made a leaf's file. The stream then has that truncation and all since, as a leaf cannot become logged and
--- keep its file. Files take their numbers from the counter of OIDs. TRUNCATE gives the next to an index, while a rewrite first
--- spends two on its scratch table's types. Only moving both to another tablespace does the same. Each major release must be tried.
-create or replace function levada.truncated(leaf oid, file bigint) returns boolean
-language plpgsql stable set search_path = pg_catalog, pg_temp as $$
-begin
-  return current_setting('server_version_num')::int < 190000
-    and not exists (select from pg_tablespace where spcname not in ('pg_default', 'pg_global'))
-    and exists (
-      select from pg_index join pg_class i on i.oid = indexrelid join pg_class t on t.oid = indrelid
-      where indrelid = leaf and t.relfilenode::bigint = file and i.relfilenode::bigint = file + 1 and i.xmin = t.xmin);
-end $$;
-
 -- The columns of a table that this transaction, which has rewritten it, has not retyped. ALTER COLUMN ... TYPE deletes the
 -- column's statistics in every leaf, and an ANALYZE that brought them back would still have its lock.
 create or replace function levada.unretyped(leaves oid[]) returns jsonb

@@ -82,15 +82,12 @@ begin
     select case when exact then levada.table_shape(was->'wanted') else levada.present_shape(of_name, was->'wanted') end offset 0) read(now);
   had := array(select jsonb_path_query(last, '$.shape.leaves[*].oid')::text::oid);
   with replaced as materialized (
-    select old.file, case
-      when levada.truncated(oid, new.file) then 'unaltered'
-      when oid <> all (array(
-        select relation from pg_locks where (locktype, mode) = ('relation', 'AccessExclusiveLock') and pid is distinct from pg_backend_pid()
-          and database = (select d.oid from pg_database d where datname = current_database())))
-      then levada.fate(oid, (last->>'horizon')::xid8) end fate
+    select old.file, levada.fate(oid, (last->>'horizon')::xid8)
     from jsonb_to_recordset(last->'shape'->'leaves') old(oid oid, file bigint)
     join jsonb_to_recordset(shape->'leaves') new(oid oid, file bigint, toast oid) using (oid)
-    where old.file <> new.file and toast = 0) -- a TOAST table tells as much by itself
+    where case when old.file <> new.file and toast = 0 then oid <> all (array( -- a TOAST table tells as much by itself
+      select relation from pg_locks where (locktype, mode) = ('relation', 'AccessExclusiveLock') and pid is distinct from pg_backend_pid()
+        and database = (select d.oid from pg_database d where datname = current_database()))) end)
   select jsonb_build_object('horizon', horizon::text, 'unaltered', jsonb_agg(file) filter (where fate = 'unaltered'),
     'emptied', jsonb_agg(file) filter (where fate = 'emptied')) into fates from replaced;
   -- Whoever has locked the table may be waiting for the note's row, so to wait for the table could be a deadlock.
