@@ -727,5 +727,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1490](1490-the-forty-contradictions.md) The forty contradictions
 - [1470](1470-faults-that-the-check-lacked.md) Faults that the black-box check lacked
 - [1510](1510-run-a-doubted-write-again.md) Run a doubted write again, and look at what it wrote
-- [1520](1520-parts-of-a-mutator-that-overlap.md) Parts of a mutator that overlap
+- [1520](1520-parts-of-a-mutator-that-overlap.md) Parts of a mutator that overlap (undone)
 - [1521](1521-reading-past-a-snapshot.md) Reading past a snapshot

@@ -14,15 +14,7 @@ Branches that each released a savepoint also ended each other's, which rejected 
 
 **Cost.** While a transaction holds a lock, each statement beside it takes three more round trips, and may run twice.
 
-**Locks that no text shows.** One that a function or an `UPDATE` takes is found from Postgres's counts, and the mutator then runs again with its transactions in turns ([1520](../1520-parts-of-a-mutator-that-overlap.md)). packages/server/test/overlaps.test.ts shows that.
+**What failed.** A lock that a function or an `UPDATE` takes is not noticed, and work that the holder begins without awaiting it passes for its own: packages/server/test/td2.known.ts.
+Making every transaction go first would end the former, but hang any two that wait for each other's results without sharing a row.
 
-**What stays open.** Work that the holder begins outside itself and does not await: packages/server/test/td2.known.ts. Take two transactions that have locked a row:
-
-1. `const p = tx.update(…); await p; await own.update(…)`
-2. `const p = tx.update(…); await request(); await own.update(…)`
-
-In both, the handler gets the same operation from the same code, and then hears nothing. The first ends only if that operation runs now. The second is right only if it waits. A request may take any time, so no wait tells them apart.
-To refuse the second afterwards would take proof that `p` was not awaited, and `await Promise.all([p, request()])` sets off the same code in the same way.
-
-Two more cases are known from the code. A statement in no transaction passes if it updates and deletes nothing, even if a function in it locks and inserts, since Postgres counts the check of a foreign key just so.
-Outside Node, nothing tells whose code is running, so all that is asked for after a `BEGIN` has been answered passes for that transaction's own.
+**Undone.** Telling a transaction's code by its `BEGIN`, and its locks by Postgres's counts, hung ordinary mutators and lost an update in another ([1520](../1520-parts-of-a-mutator-that-overlap.md)).

@@ -27,8 +27,6 @@ export class Locks {
   readonly #session: Session;
   readonly #mutator: object;
   isolation: Isolation;
-  /** The mutator's transactions run one after the other. */
-  inTurns = false;
 
   constructor(session: Session, mutator: object, isolation: Isolation) {
     this.#session = session;
@@ -49,12 +47,6 @@ export class Locks {
     const rises = taken.some(({ allowed }) => !allowed) && this.#rise();
     return rises || taken.some(({ allowed }) => allowed) ? this.#runAgain() : result;
   }
-
-  /** Spoils the run, in which one part of the mutator has passed another's lock. */
-  readonly takeTurns = (): void => {
-    this.inTurns = true;
-    this.#session.fail(new LockedLate("parts of the mutator have overlapped, and will run again in turns"));
-  };
 
   /** Returns false if the run is `serializable` already. */
   #rise(): boolean {

@@ -2,12 +2,10 @@
  * The parts of a mutator share a connection, so no lock keeps one from another. A transaction that has locked goes first instead.
  * What its own code asks for outside any transaction goes ahead too, since it may be awaiting that.
  */
-import { isBeside, type Nested } from "./past.ts";
-import type { Origin } from "./savepoints.ts";
 import type { Command } from "./script.ts";
 import type { Session } from "./session.ts";
 
-/** An operation has had no effect, and must run once a transaction that goes first has ended. */
+/** An operation has had no effect, and must run once the first transaction has ended. */
 export class Held extends Error {}
 
 /** What an operation is about to do. */
@@ -19,34 +17,33 @@ const changedRows = `SELECT sum(pg_stat_get_xact_tuples_updated(oid) + pg_stat_g
 
 export class Precedence {
   readonly #session: Session;
-  /** Each transaction is taken to lock with its first statement, since an earlier run has had an overlap. */
-  readonly #inTurns: boolean;
-  /** The transactions that go first, with whether their own SQL has asked for a lock. None is beside another. */
-  readonly #holders = new Map<Nested, boolean>();
+  /** Its `step` is the `Origin.after` of the code that has waited for its lock. */
+  #first: { readonly transaction: object; readonly step: number } | undefined;
   #waiters: { readonly owner: object | undefined; readonly wake: () => void }[] = [];
 
-  constructor(session: Session, inTurns: boolean) {
+  constructor(session: Session) {
     this.#session = session;
-    this.#inTurns = inTurns;
   }
 
-  /** Notes a statement that a transaction is about to run. */
-  note(transaction: Nested, { kind, locks }: Intent): void {
-    if (locks || (this.#inTurns && kind === "other" && !this.#holders.has(transaction)))
-      this.#holders.set(transaction, Boolean(locks));
+  /** Notes that a transaction asks for a lock, and returns the step that its code has then reached. */
+  lock(transaction: object, newStep: () => number): number {
+    return (this.#first ??= { transaction, step: newStep() }).step;
+  }
+
+  isFirst(transaction: object): boolean {
+    return this.#first?.transaction === transaction;
   }
 
   /** Says whether an operation may run now, must wait, or is to be run by `tryOut`. */
-  judge(origin: Origin, intents: readonly Intent[]): "run" | "wait" | "try" {
-    const [{ owner }, holders] = [origin, [...this.#holders]];
+  judge(owner: object | undefined, after: number, intents: readonly Intent[]): "run" | "wait" | "try" {
+    if (!this.#first || this.#first.transaction === owner) return "run";
     const contends = intents.some(({ locks, changes }) => locks || changes);
-    if (owner && contends && holders.some(([holder, asked]) => asked && holder !== owner)) return "wait";
-    if (!holders.some(([holder]) => isBeside(origin, holder))) return "run";
+    if (after >= this.#first.step) return owner && contends ? "wait" : "run";
     const kinds = new Set(intents.map(({ kind }) => kind));
-    // A savepoint would have the holder's work inside it.
+    // A savepoint would give its code a later step than the lock's.
     if (contends || kinds.has("savepoint") || this.#waiters.some((waiter) => waiter.owner === owner)) return "wait";
     if (!kinds.has("other")) return "run";
-    return kinds.size === 1 && !(owner && this.#inTurns) ? "try" : "wait";
+    return kinds.size === 1 ? "try" : "wait";
   }
 
   /** Undoes the work, and throws `Held`, if it has updated or deleted a row. */
@@ -60,7 +57,7 @@ export class Precedence {
     return result;
   }
 
-  /** Calls `resume` once, with whether a holder has ended in time. */
+  /** Calls `resume` once, with whether the first transaction has ended in time. */
   wait(owner: object | undefined, patienceMs: number, resume: (came: boolean) => void): void {
     const waiter = { owner, wake: () => (clearTimeout(timer), resume(true)) };
     const timer = setTimeout(() => {
@@ -70,8 +67,9 @@ export class Precedence {
     this.#waiters.push(waiter);
   }
 
-  end(transaction: Nested): void {
-    if (!this.#holders.delete(transaction)) return;
+  end(transaction: object | undefined): void {
+    if (this.#first?.transaction !== transaction) return;
+    this.#first = undefined;
     for (const { wake } of this.#waiters.splice(0)) wake();
   }
 }

@@ -4,15 +4,11 @@
  * A library's transaction is a savepoint too.
  * Making the other parts wait instead would hang a mutator that awaits one of them inside the savepoint.
  */
-import type { Nested, Step } from "./past.ts";
 
 /** Who asked for a statement. */
 export interface Origin {
   /** The library's transaction that it is in, if any. */
-  owner: Nested | undefined;
-  /** The transactions whose code has asked for it. */
-  readonly within: readonly Nested[];
-  readonly step: Step;
+  owner: object | undefined;
   /** The number of the latest savepoint that its code had waited for, or 0. It cannot be meant to be inside a later one. */
   after: number;
 }
@@ -51,12 +47,13 @@ export class Savepoints {
     return this.#open.size > 0;
   }
 
-  /** Begins a library's transaction. */
-  async begin(owner: object, ids: number, send: Send): Promise<void> {
-    const name = `levada_transaction_${++this.#transactions}`;
+  /** Begins a library's transaction, and returns what stands for it. */
+  async begin(ids: number, send: Send): Promise<object> {
+    const [owner, name] = [{}, `levada_transaction_${++this.#transactions}`];
     await send(`SAVEPOINT ${name}`);
     this.#stack.push({ name, owner, number: 0, ids, shared: false });
     this.#open.set(owner, this.#made);
+    return owner;
   }
 
   /** RELEASE also ends every later savepoint, so a transaction's stays until none of those is in use. */
@@ -87,6 +84,9 @@ export class Savepoints {
     this.#stack.push({ name, owner: origin.owner, number: ++this.#made, ids, shared: false });
     return this.#made;
   }
+
+  /** Returns a number for `Origin.after` that is later than all so far, and belongs to no savepoint. */
+  readonly step = (): number => ++this.#made;
 
   /** A RELEASE would end the later savepoints of other parts too. It is then left out, which changes no row. */
   mayRelease(name: string, { owner, after }: Origin): boolean {

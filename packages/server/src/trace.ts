@@ -1,24 +1,22 @@
 /**
  * Follows a mutator's code across its awaits, timers and requests. The order of its statements cannot tell two things that
- * decide whether a write is whole: which statements were meant to be inside a savepoint or a transaction, and whether a
- * helper that nobody awaits has failed.
+ * decide whether a write is whole: which statements were meant to be inside a savepoint, and whether a helper that nobody
+ * awaits has failed.
  *
  * Only Node can tell. Nothing of it is imported, so that the handler also loads elsewhere, where it goes by the order alone.
  */
 import type * as AsyncHooks from "node:async_hooks";
 import type { Conduct } from "./conduct.ts";
 import type { Helpers, Timer } from "./helpers.ts";
-import type { Past } from "./past.ts";
 
 /** What is known of the code that made a promise, a timer or a request, and so of the code that runs when that ends. */
 interface Mark {
   readonly trace: Trace;
-  readonly past: Past;
+  /** The number of the latest savepoint that the code has waited for, or 0. */
+  readonly savepoint: number;
   /** It is the handler's own, so it begins no helper. */
   readonly inner?: boolean;
 }
-
-const nothing: Past = { savepoint: 0 };
 
 /** Its constructor returns the given object, so a subclass adds its private fields to that. */
 class Stamp {
@@ -79,7 +77,7 @@ class Watcher {
         const inner = wasInner || trace.inner;
         if (!inner) trace.conduct?.noteResource(type, resource);
         if (servesOthers(type, resource)) return;
-        Marked.set(resource, { trace, past: trace.past, inner });
+        Marked.set(resource, { trace, savepoint: trace.savepoint, inner });
         if (inner) return;
         const parent = trigger === node.executionAsyncId() ? undefined : trigger;
         if (type === "PROMISE") trace.helpers?.notePromise({ id, parent, promise: resource as Promise<unknown> });
@@ -96,7 +94,7 @@ class Watcher {
 
   async follow<T>(trace: Trace, work: () => Promise<T>): Promise<T> {
     const root = new this.#node.AsyncResource("levada.mutator");
-    Marked.set(root, { trace, past: nothing });
+    Marked.set(root, { trace, savepoint: 0 });
     if (this.#running++ === 0) {
       this.#watchIfNeeded();
       this.#stopSettling = process.getBuiltinModule("node:v8").promiseHooks.onSettled(noteSettled);
@@ -153,7 +151,7 @@ function newWatcher(): Watcher | undefined {
 }
 
 /** Copies of this package share one, or each would take the other's listener for the app's. */
-const watcher = ((globalThis as Record<symbol, Watcher | undefined>)[Symbol.for("levada.watcher.2")] ??= newWatcher());
+const watcher = ((globalThis as Record<symbol, Watcher | undefined>)[Symbol.for("levada.watcher.1")] ??= newWatcher());
 
 /** One run of one mutator. */
 export class Trace {
@@ -166,8 +164,8 @@ export class Trace {
   conduct: Conduct | undefined;
   /** The mutator's promises that have failed and have no handler, with their errors. */
   readonly unhandled = new Map<Promise<unknown>, unknown>();
-  /** What the operation that has just ended adds to the past of the code that awaited it, while that runs. */
-  #resumed: Past | undefined;
+  /** The savepoint that the operation which has just ended had waited for, while the code that awaited it runs. */
+  #resumed = 0;
 
   async run<T>(work: () => Promise<T>): Promise<T> {
     this.active++;
@@ -189,26 +187,20 @@ export class Trace {
     }
   }
 
-  /** That of the running code. */
-  get past(): Past {
+  /** The number of the latest savepoint that the running code has waited for, or 0. */
+  get savepoint(): number {
     const mark = watcher?.mark;
-    const [before, resumed] = [mark?.trace === this ? mark.past : nothing, this.#resumed];
-    if (!resumed) return before;
-    const savepoint = Math.max(before.savepoint, resumed.savepoint);
-    return { savepoint, step: resumed.step, within: resumed.within ?? before.within };
+    return Math.max(this.#resumed, mark?.trace === this ? mark.savepoint : 0);
   }
 
-  /** Ends an operation with `settle`, and adds to the past of whatever that sets off. Returns after all of it. */
-  async resume(past: Past, settle: () => void): Promise<void> {
+  /** Ends an operation with `settle`. Whatever that sets off has waited for the operation's savepoint. Returns after all of it. */
+  async resume(savepoint: number, settle: () => void): Promise<void> {
     if (!watcher) {
-      // All code from now on is taken to have waited for it.
-      const { savepoint, within = [] } = this.past;
-      const open = [...new Set([...within, ...(past.within ?? [])])].filter(({ ended }) => !ended);
-      this.#resumed = { savepoint: Math.max(savepoint, past.savepoint), step: past.step, within: open };
+      this.#resumed = Math.max(this.#resumed, savepoint); // all code from now on is taken to have waited for it
       return settle();
     }
-    const drained = new Promise<void>((resolve) => nextTick(() => resolve((this.#resumed = undefined))));
-    this.#resumed = past;
+    const drained = new Promise<void>((resolve) => nextTick(() => resolve(void (this.#resumed = 0))));
+    this.#resumed = savepoint;
     settle();
     await drained;
   }

@@ -3,14 +3,12 @@ import { encodeArgs, type AnyQuery, type Claims, type Json, type Schema, type Tr
 import { MAX_IDS, serialColumn, writtenFields, type MadeRow } from "@levada/client/internal";
 import { change, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
-import { lacksArbiter, LockedLate, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
+import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import { Helpers, noteUserOfTx, now, pause } from "./helpers.ts";
 import type { Locks } from "./locks.ts";
 import { describeRow } from "./made.ts";
 import { Operation } from "./operation.ts";
-import { Overlaps } from "./overlaps.ts";
 import type { PassedRows } from "./passed.ts";
-import type { Nested } from "./past.ts";
 import { Held, Precedence, type Intent } from "./precedence.ts";
 import { Savepoints, type Origin } from "./savepoints.ts";
 import { split, type Command } from "./script.ts";
@@ -32,7 +30,7 @@ const leftOut = (row: object, column: string) => (row as Record<string, unknown>
 /** A connection that a library has taken from `poolOf`. */
 export interface Borrower {
   /** Stands for the library's transaction, from its BEGIN to its end. */
-  transaction?: Nested;
+  transaction?: object;
 }
 
 const undoneByAnother =
@@ -70,7 +68,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #locks: Locks | undefined;
   readonly #savepoints = new Savepoints();
   readonly #precedence: Precedence;
-  readonly #overlaps: Overlaps;
   readonly #settings: Settings;
   /** Stands for a transaction that was begun without a connection of its own. It has settings and a mode, but no savepoint. */
   #bare: object | undefined;
@@ -85,7 +82,6 @@ export class PostgresTransaction implements Transaction<Schema> {
   #rolledBack: string | undefined;
   /** The rows whose ids Postgres has made. */
   readonly #ids: MadeRow[] = [];
-  #steps = 0;
   #mutator: object | undefined;
   /** When its time is up. */
   #end = 0;
@@ -107,8 +103,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   ) {
     this.#locks = locks;
     this.#settings = new Settings(session);
-    this.#precedence = new Precedence(session, locks?.inTurns ?? false);
-    this.#overlaps = new Overlaps(session, locks?.inTurns ? undefined : locks?.takeTurns);
+    this.#precedence = new Precedence(session);
     this.#passed = passed;
     this.#schema = schema;
     this.#session = session;
@@ -237,12 +232,10 @@ export class PostgresTransaction implements Transaction<Schema> {
       const send = () => this.#forApp(command, unnamed, values, origin.owner ?? this.#bare);
       await this.#finishRollback();
       origin.owner = borrower?.transaction;
-      if (origin.owner) this.#precedence.note(origin.owner, command);
-      await this.#overlaps.enter(origin);
+      if (origin.owner && (command.locks || this.#precedence.isFirst(origin.owner)))
+        origin.after = Math.max(origin.after, this.#precedence.lock(origin.owner, this.#savepoints.step));
       try {
-        results.push(
-          (await this.#nests(command, borrower, origin)) ? noResult : await this.#send(command, origin, send),
-        );
+        results.push((await this.#nests(command, borrower)) ? noResult : await this.#send(command, origin, send));
       } catch (error) {
         this.#savepoints.ran(origin); // it may have failed only for another part's error, whose rollback would hide that
         throw error;
@@ -265,7 +258,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   /** Stands in for a statement that would begin or end a transaction, and returns false for any other. */
-  async #nests({ kind, words }: Command, borrower: Borrower | undefined, origin: Origin): Promise<boolean> {
+  async #nests({ kind, words }: Command, borrower: Borrower | undefined): Promise<boolean> {
     const send = (text: string) => this.#session.forApp(text);
     if (kind === "prepare") throw (this.#doom ??= new TypeError("a mutator cannot prepare its transaction"));
     if (kind === "begin" || kind === "configure") {
@@ -276,9 +269,7 @@ export class PostgresTransaction implements Transaction<Schema> {
       }
       if (kind === "begin" && borrower && !borrower.transaction) {
         await this.#settings.enter(undefined);
-        const transaction = { outer: origin.within.filter(({ ended }) => !ended), ended: false };
-        await this.#savepoints.begin(transaction, this.#ids.length, send);
-        borrower.transaction = transaction;
+        borrower.transaction = await this.#savepoints.begin(this.#ids.length, send);
         this.#settings.inherit(borrower.transaction, this.#bare);
       }
       const [readOnly, readWrite] = [words.includes("read only"), words.includes("read write")];
@@ -294,12 +285,9 @@ export class PostgresTransaction implements Transaction<Schema> {
       await this.#settings.commit(borrower?.transaction ?? this.#bare);
       if (borrower?.transaction) await this.#savepoints.commit(borrower.transaction, send);
     }
-    if (borrower?.transaction) {
-      await this.#overlaps.end(borrower.transaction, kind === "rollback");
-      this.#precedence.end(borrower.transaction);
-      borrower.transaction.ended = true;
-      borrower.transaction = undefined;
-    } else this.#bare = undefined;
+    this.#precedence.end(borrower?.transaction);
+    if (borrower?.transaction) borrower.transaction = undefined;
+    else this.#bare = undefined;
     return true;
   }
 
@@ -326,16 +314,12 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   /** Throws `Held` if another part of the mutator must go first. */
-  async #inTurn<T>(intents: Intent[], origin: Origin, work: (origin: Origin) => Promise<T>) {
+  async #inTurn<T>(intents: Intent[], owner: object | undefined, origin: Origin, work: (origin: Origin) => Promise<T>) {
     await this.#finishRollback();
-    // The run is given up, and ends sooner so. Its transactions must still end, since other parts may be waiting.
-    if (this.#session.trouble instanceof LockedLate && intents.every(({ kind }) => kind === "other"))
-      throw this.#session.trouble;
-    const [verdict, ids] = [this.#precedence.judge(origin, intents), this.#ids.length];
+    const [verdict, ids] = [this.#precedence.judge(owner, origin.after, intents), this.#ids.length];
     if (verdict === "wait") throw new Held();
-    await this.#overlaps.enter(origin);
     if (verdict === "run" || this.#session.lastError) return work(origin);
-    await this.#settings.enter(origin.owner ?? this.#bare);
+    await this.#settings.enter(owner ?? this.#bare);
     return this.#precedence
       .tryOut(() => work(origin))
       .catch((error) => ((this.#ids.length = ids), Promise.reject(error)));
@@ -347,26 +331,18 @@ export class PostgresTransaction implements Transaction<Schema> {
       if (this.leftRunning) careless.add(this.#mutator!);
       throw new TypeError("tx was used after its mutator had returned: an await is missing");
     }
-    const { savepoint: after, step: previous, within = [] } = this.#trace.past;
-    const origin: Origin = { owner: undefined, after, within, step: { number: ++this.#steps, previous } };
+    const origin: Origin = { owner: undefined, after: this.#trace.savepoint };
     this.#trace.inner = true;
     this.#trace.conduct?.noteOperation();
     let settle!: (result: Promise<T>) => void;
     const operation = new Operation<T>((resolve) => (settle = resolve));
     Promise.prototype.then.call(operation, undefined, ignore); // its failure is the write's, and not the process's
     const submit = (came: boolean) => {
-      let before: Nested | undefined;
       const result = this.#queue.then(() => {
         if (!came) throw (this.#doom ??= new TypeError(lockedByItself));
-        before = origin.owner = borrower?.transaction;
-        return this.#inTurn(intents, origin, work);
+        return this.#inTurn(intents, borrower?.transaction, origin, work);
       });
-      const end = () => {
-        const begun = borrower?.transaction === before ? undefined : borrower?.transaction;
-        const past = { savepoint: origin.after, step: origin.step, within: begun && [...begun.outer, begun] };
-        this.#expectProgress();
-        return this.#trace.resume(past, () => settle(result));
-      };
+      const end = () => (this.#expectProgress(), this.#trace.resume(origin.after, () => settle(result)));
       const again = (came: boolean) => this.#finished || submit(came);
       let held = false;
       this.#running.add(result);

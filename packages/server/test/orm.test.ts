@@ -145,14 +145,15 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect([await connect(using(both)).call(), await outbox()]).toEqual([saved, ["abcd"]]);
   });
 
-  test("its transactions that update one row at once take turns", async () => {
-    await rig.sql(add(""));
-    const twice = (text: string) => async (execute: Execute) => {
-      for (const part of [text, text]) await execute(`UPDATE outbox SET message = message || '${part}'`);
-    };
-    const all = (orm: Orm) => Promise.all(["a", "b", "c"].map((text) => orm.transaction(twice(text))));
-    expect(await connect(using(all)).call()).toEqual(saved);
-    expect((await outbox())[0]).toMatch(/^(aa|bb|cc){3}$/);
+  test("its transaction that asks for an isolation level can lock, and await an update of the mutator's", async () => {
+    await rig.sql(add("a"));
+    const update = (orm: Orm) =>
+      orm.transaction(async (execute) => {
+        await execute("SELECT 1 FROM outbox FOR UPDATE");
+        await orm.execute("UPDATE outbox SET message = 'b'");
+      }, true);
+    const { call } = connect(using(update), { isolation: "serializable" });
+    expect([await call(), await outbox()]).toEqual([saved, ["b"]]);
   });
 
   test("two of its transactions at once are both saved", async () => {
