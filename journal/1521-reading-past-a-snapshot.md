@@ -11,3 +11,5 @@
 The trigger is for the statement, so its table stays empty. Nothing that a `serializable` transaction reads there is ever written.
 
 **Risk.** Postgres's manual does not say which snapshot a cascade uses. `TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt` fails if a version changes that. If the cascade does not run at all, the write waits.
+
+**A wrong guess.** We took this look to replace the second connection. But it sees the mutator's own changes too, and those [can cover a ban](bugs/FN8-the-look-at-the-commit-missed-bans.md). The second connection is back, and this look guards the backends that have none.

@@ -20,8 +20,12 @@ var isolationLevels = []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABL
 
 // claimUnlessBanned returns the statements that begin a client's first mutator, under a rule that looks for a ban.
 func claimUnlessBanned(t *testing.T, f *fixture, isolation, client string) string {
+	return claimUnless(t, f, `["author", "=", {"auth": "sub"}]`, isolation, client)
+}
+
+func claimUnless(t *testing.T, f *fixture, ban, isolation, client string) string {
 	banning := testSchema.With(testSchema.Tables, json.RawMessage(
-		strings.Replace(testRules, `"notice": {`, `"notice": {"session": {"unless": ["author", "=", {"auth": "sub"}]}, `, 1)))
+		strings.Replace(testRules, `"notice": {`, `"notice": {"session": {"unless": `+ban+`}, `, 1)))
 	f.exec("DELETE FROM notice")
 	call, err := f.node(Config{}).sessionCall(t.Context(), pending{claims: personOne, schema: func() *row.Schema { return banning }}, false)
 	if err != nil {
@@ -32,13 +36,17 @@ func claimUnlessBanned(t *testing.T, f *fixture, isolation, client string) strin
 }
 
 func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, `CREATE FUNCTION hurry() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SET CONSTRAINTS ALL IMMEDIATE; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER hurry AFTER INSERT ON event INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hurry()`)
 	backend := pgtest.Connect(t, f.url)
 	for _, isolation := range isolationLevels {
 		claim := claimUnlessBanned(t, f, isolation, "a")
 		for _, work := range []string{
 			"", "SET CONSTRAINTS ALL IMMEDIATE", "SET LOCAL session_replication_role = replica", "SET LOCAL ROLE pg_monitor",
 			"SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
+			"SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL IMMEDIATE",
+			"DO 'BEGIN FOR i IN 1..3 LOOP SET CONSTRAINTS ALL DEFERRED; SET CONSTRAINTS ALL IMMEDIATE; END LOOP; END'",
+			"INSERT INTO event (n) VALUES (1), (2)",
 			"INSERT INTO notice (id, author) VALUES (8, 2)", "INSERT INTO notice (id, author) VALUES (8, 1)",
 		} {
 			for _, meanwhile := range []string{banOfPersonOne, ""} {

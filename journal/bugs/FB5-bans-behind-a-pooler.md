@@ -13,5 +13,3 @@
 **Cost.** A backend asks these questions one at a time. Mutators can still wait 2 s if they fill the pooler as the backend's first writes, or while none has asked for a second.
 
 **Turned down.** Remembering to lock the bans' tables at once would make every ban wait for all mutators.
-
-**Later.** The look [needs no second connection](../1521-reading-past-a-snapshot.md), so this fix and its cost are gone.

@@ -16,4 +16,7 @@ If the rule has a subquery of its own, or is a `while` that does not name the us
 
 **Turned down.** Always locking the tables would make every sign-in and sign-out wait for all mutators. A trigger on the app's table needs its owner's rights.
 
-**What failed.** At first `@levada/server` asked on a second connection. That left other backends unprotected, and [starved behind a pooler](FB5-bans-behind-a-pooler.md). It is deleted.
+**What failed.** At first only `@levada/server` asked, on a second connection, which left other backends unprotected. The trigger alone [then missed bans](FN8-the-look-at-the-commit-missed-bans.md) that this had caught. So both look now.
+That takes one more query for each such mutator, and up to two more connections for each backend. If it gets none in 2 s, the mutator runs again with the rule's tables locked.
+
+**What stays open.** A backend in another language that does not ask, and whose mutator covers the ban by its own changes: internal/write/known_n11_test.go. No snapshot that SQL can get has both the latest commits and the rows that the transaction has deleted.

@@ -65,17 +65,30 @@ LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   place tid;
 BEGIN
-  SET CONSTRAINTS levada.look_due DEFERRED;
+  IF queue_look.call <> '{}' THEN
+    SET CONSTRAINTS levada.look_due DEFERRED;
+  END IF;
   INSERT INTO levada.look VALUES (NULL, queue_look.call, queue_look.tested_at) RETURNING ctid INTO place;
   DELETE FROM levada.look WHERE ctid = place;
 END $$;
 
+-- looks_at_once reports whether a SET CONSTRAINTS has made look_due immediate. An empty call only has that trigger answer.
+CREATE OR REPLACE FUNCTION levada.looks_at_once() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('levada.look', '', true), levada.queue_look('{}', NULL);
+  RETURN current_setting('levada.look') = 'answered';
+END $$;
+
+-- The look at the commit sees the mutator's own changes, which can cover a ban, as when it leaves a team that has been banned.
+-- So the backend also claims the ticket in the setting levada.second_look on another connection. That has the rule's tables too.
 CREATE OR REPLACE FUNCTION levada.expect_session(call text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
 BEGIN
   IF NOT levada.has_session(call) THEN
     PERFORM levada.wait_for_session();
   END IF;
-  PERFORM levada.queue_look(call, NULL) FROM levada.session_test WHERE name = call[1] || '.tables';
+  PERFORM levada.queue_look(call, NULL),
+    set_config('levada.second_look', jsonb_build_object('ticket', '?' || call::text, 'tables', test::jsonb)::text, true)
+  FROM levada.session_test WHERE name = call[1] || '.tables';
 END $$;
 
 -- standing is 'holds', 'banned' by another transaction's row, or 'ended' in a way that this one may have brought about.
@@ -115,6 +128,9 @@ DECLARE
 BEGIN
   IF TG_TABLE_NAME = 'ledger' THEN
     RETURN NULL; -- to drop an earlier release's trigger there would make all writes wait behind a pg_dump
+  ELSIF NEW.call = '{}' THEN
+    PERFORM set_config('levada.look', 'answered', true);
+    RETURN NULL;
   END IF;
   standing := CASE WHEN blind THEN levada.latest_standing(NEW.call) ELSE levada.standing(NEW.call) END;
   passes := standing = 'holds';
@@ -127,8 +143,8 @@ BEGIN
   END IF;
   IF NOT passes THEN
     PERFORM levada.wait_for_session();
-  ELSIF NEW.tested_at IS DISTINCT FROM statement_timestamp() THEN
-    -- This may be a SET CONSTRAINTS, with more work to come. Only a commit runs in the same statement what is queued now.
+  ELSIF NEW.tested_at IS DISTINCT FROM statement_timestamp() OR levada.looks_at_once() THEN
+    -- More work may come. Only a commit runs what is queued now in the same statement, and while it is still deferred.
     PERFORM levada.queue_look(NEW.call, statement_timestamp());
   END IF;
   RETURN NULL;

@@ -41,6 +41,9 @@ DECLARE
   place CONSTANT text := CASE WHEN strpos(ticket, '@') > 0 THEN split_part(ticket, '@', 1) END;
   unused text;
 BEGIN
+  IF starts_with(ticket, '?') THEN -- see expect_session
+    RETURN levada.still_has_session(substr(ticket, 2)::text[], '.again');
+  END IF;
   -- A request that was held across a restart or a restore may be of a write whose outcome has been taken back.
   -- Or the backend reaches another server than the node. False would have it answer "done", and the node reject the write.
   IF split_part(place, '.', 1)::bigint <> {{history}} OR nullif(split_part(place, '.', 2), '')::bigint NOT IN (0, {{ledger}})
@@ -100,5 +103,6 @@ END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
   levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
-  levada.queue_look, levada.standing, levada.latest_standing, levada.look_anew, levada.claim_together, levada.report_together,
+  levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
+  levada.claim_together, levada.report_together,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

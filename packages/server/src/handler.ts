@@ -1,5 +1,6 @@
 /** The backend's half of the contract in docs/writes.md. */
 import type { Schema } from "@levada/client";
+import { lookAgain, reserveLookout } from "./bans.ts";
 import { readCall, readTogether, type Call } from "./call.ts";
 import { Conduct, Reputations } from "./conduct.ts";
 import {
@@ -89,6 +90,7 @@ export function createMutatorHandler<S extends Schema>(
         return verdict;
       }).catch((error) => (error instanceof StaleConnection ? run(true) : Promise.reject(error)));
     try {
+      await reserveLookout(options.pool, lockTimeoutOf(options));
       verdict = await run(false);
     } catch (error) {
       report(error, write);
@@ -279,6 +281,7 @@ async function attempt<S extends Schema>(
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
     const last = asBackend(claimed, stored && reportStatement(call.ticket, stored));
     await rewrites.failAsCommitDid();
+    if (claimed.look) await lookAgain(options.pool, claimed.look, watchers.locks, lockTimeoutOf(options));
     committing = true;
     await rewrites.commit(claimed, last);
     return { outcome: "done", committed: true, leftRunning };

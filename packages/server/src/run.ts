@@ -130,6 +130,8 @@ const identity = "current_setting('session_authorization') AS login, current_set
 export interface Claimed extends Identity, Snapshot {
   /** The database's. */
   readonly encoding: string;
+  /** Is set if the session must be tested again. See bans.ts. */
+  readonly look: string | null;
 }
 
 /** Begins the transaction. Returns nothing, and ends it, if the write is not the next. */
@@ -160,7 +162,7 @@ export async function claim<S extends Schema>(
          concat(set_config('idle_in_transaction_session_timeout', '${timeout}', true), set_config('bytea_output', 'hex', true),
            set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)) AS settings,
          nullif(levada.claim(${literal(ticket)}::text), true)::text AS refused,
-         set_config('lock_timeout', '${lockTimeout}', true)`,
+         current_setting('levada.second_look', true) AS look, set_config('lock_timeout', '${lockTimeout}', true)`,
     )
     .catch(explainClaim);
   const rows = [results].flat().flatMap((result) => result.rows);

@@ -76,11 +76,45 @@ test("a ban that is a new row stops a mutator that is under way, but not one tha
   expect(await rig.sql("SELECT count(*) FROM entry")).toEqual(["0"]);
 });
 
-test("to look for such a ban takes no second connection, and holds off no ban", async () => {
-  const it = (tx: any) => sql(tx, "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'");
+test("the ban of a team stops a mutator that then leaves it", async () => {
+  const ddl = `${banDdl}; CREATE TABLE member (id int PRIMARY KEY, team int); INSERT INTO member VALUES (1, 7), (2, 8)`;
+  const unless = { exists: { from: "member", on: { team: "id" }, where: ["id", "=", { auth: "sub" }] } };
+  const config = { rules: { ban: { session: { unless } } } };
+  async function leave(tx: any, id: number) {
+    await rig.sql("INSERT INTO ban VALUES (7) ON CONFLICT DO NOTHING");
+    await sql(tx, "DELETE FROM member WHERE id = $1", [id]);
+  }
+  const { rig, connect } = await startWorldWithBackend(ddl, ["ban", "member"], { leave }, config, withOneConnection);
+  connect({ mutators: { leave() {} } }).mutate.leave(1);
+  await expect.poll(() => rig.sql("TABLE ban")).toEqual(["7"]);
+  const other = connect({ mutators: { leave() {} }, user: 2, token: tokenFor(2) });
+  await other.mutate.leave(2).outcome; // it gets the connection once the first has ended
+  expect(await rig.sql("SELECT id FROM member")).toEqual(["1"]);
+});
+
+test("with no second connection to look for such a ban, a mutator holds it off", async () => {
+  const locks = "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'";
   const opaque = (pool: any) => ({ connect: () => withOneConnection(pool).connect() });
-  const { connect } = await startWorldWithBackend(banDdl, ["ban", "entry"], { it }, banRules, opaque);
-  expect(await connect({ mutators: { it() {} } }).mutate.it().outcome).toEqual({ status: "saved", value: [] });
+  const { connect } = await startWorldWithBackend(
+    banDdl,
+    ["ban", "entry"],
+    { it: (tx) => sql(tx, locks) },
+    banRules,
+    opaque,
+  );
+  const outcome = await connect({ mutators: { it() {} } }).mutate.it().outcome;
+  expect(outcome).toEqual({ status: "saved", value: [{ mode: "ShareLock" }] });
+});
+
+test("mutators that could take all connections leave one to look for such a ban", async () => {
+  const locks = "SELECT mode FROM pg_locks WHERE relation = 'ban'::regclass AND mode = 'ShareLock'";
+  const it = (tx: any) => sql(tx, `SELECT pg_sleep(0.05); ${locks}`);
+  const pooler = (pool: any) => ((pool.options.max = 2), { connect: () => pool.connect() });
+  const { connect } = await startWorldWithBackend(banDdl, ["ban", "entry"], { it }, banRules, pooler);
+  const clients = [1, 2, 3, 4].map((user) => connect({ mutators: { it() {} }, user, token: tokenFor(user) }));
+  for (const client of clients) await client.mutate.it().outcome;
+  const burst = () => Promise.all(clients.map((client) => client.mutate.it().outcome));
+  await expect.poll(burst).toEqual(clients.map(() => ({ status: "saved", value: [] })));
 });
 
 test("a device whose fresh token has no session forgets its rows, and gets them back with the session", async () => {
