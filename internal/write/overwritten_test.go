@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -155,26 +156,21 @@ func TestADuplicateTellsNoStrangerOfAHiddenKeyIfATriggerKnowsItsTable(t *testing
 	}
 }
 
-func TestAnyClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule(t *testing.T) {
-	const (
-		excludes = "ALTER TABLE page DROP CONSTRAINT page_name_key, ADD EXCLUDE (lower(name) WITH =) WHERE (id > 0);"
-		keeps    = `CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('runs'); RETURN OLD; END $$;
-			CREATE TRIGGER keep BEFORE DELETE ON page FOR EACH ROW EXECUTE FUNCTION keep()`
-	)
-	for name, c := range map[string]struct{ ddl, honest string }{
-		"an exclusion":         {excludes + "CREATE TABLE link (page int8 REFERENCES page); INSERT INTO link VALUES (1)", "constraint"},
-		"a trigger on deletes": {excludes + keeps, "forbidden"},
-		"a rule also":          {"CREATE RULE tell AS ON INSERT TO page DO ALSO NOTIFY pages", "constraint"},
-		"a rule instead":       {"CREATE RULE ignore AS ON INSERT TO page WHERE NEW.id < 0 DO INSTEAD NOTHING", "forbidden"},
-		"a partition's index": {`DROP TABLE page; CREATE TABLE page (id int8 PRIMARY KEY, owner text, name text) PARTITION BY LIST (id);
+const excludesNames = "ALTER TABLE page DROP CONSTRAINT page_name_key, ADD EXCLUDE (lower(name) WITH =) WHERE (id > 0);"
+
+func TestAClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule(t *testing.T) {
+	for name, ddl := range map[string]string{
+		"an exclusion": excludesNames + "CREATE TABLE link (page int8 REFERENCES page); INSERT INTO link VALUES (1)",
+		"a rule also":  "CREATE RULE tell AS ON INSERT TO page DO ALSO NOTIFY pages",
+		"a partition's index": `DROP TABLE page; CREATE TABLE page (id int8 PRIMARY KEY, owner text, name text) PARTITION BY LIST (id);
 			CREATE TABLE pages PARTITION OF page (UNIQUE (name)) DEFAULT; INSERT INTO page VALUES (1, 'you', 'taken');
-			CREATE TRIGGER own BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION own()`, "constraint"},
+			CREATE TRIGGER own BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION own()`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pagesWith(`IF pg_typeof(NEW)::text ~ '^page' AND NEW.name <> 'mine' THEN NEW.owner := 'you'; END IF;`),
-				c.ddl, "INSERT INTO page VALUES (9, 'you', 'mine')")
+				ddl, "INSERT INTO page VALUES (9, 'you', 'mine')")
 			w, runs := f.node(Config{}), map[string]string{}
-			for name, want := range map[string]string{"taken": "forbidden", "free": "forbidden", "mine": c.honest} {
+			for name, want := range map[string]string{"taken": "forbidden", "free": "forbidden", "mine": "constraint"} {
 				if got := f.writePage(w, `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "`+name+`"}}`); got != want {
 					t.Errorf("the name %s was told %s", name, got)
 				}
@@ -184,6 +180,30 @@ func TestAnyClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule(t *testing.T) {
 				t.Errorf("the trigger's runs tell the names apart: %v", runs)
 			}
 			f.want("SELECT count(*) FROM page WHERE id IN (1, 9)", "2")
+		})
+	}
+}
+
+func TestAUserWhoMeetsTheRuleLearnsWhatPostgresHasRefused(t *testing.T) {
+	const keeps = `CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
+		CREATE TRIGGER keep BEFORE DELETE ON page FOR EACH ROW EXECUTE FUNCTION keep()`
+	for name, c := range map[string]struct{ ddl, beside, name, want string }{
+		"a locked row":         {excludesNames, "BEGIN; SELECT FROM page FOR KEY SHARE", `"taken"`, "constraint"},
+		"a trigger on deletes": {excludesNames + keeps, "", `"taken"`, "constraint"},
+		"a rule instead":       {"CREATE RULE ignore AS ON INSERT TO page WHERE NEW.id < 0 DO INSTEAD NOTHING", "", `"taken"`, "constraint"},
+		"an index that fails":  {"ALTER TABLE page DROP CONSTRAINT page_name_key, ADD EXCLUDE USING gist (int8range(id, 2) WITH &&)", "", `"free"`, "bad_write"},
+		"nulls that clash": {`DROP TABLE page; CREATE TABLE page (id int8 PRIMARY KEY, owner text, name text) PARTITION BY LIST (id);
+			CREATE TABLE pages PARTITION OF page (UNIQUE NULLS NOT DISTINCT (name)) DEFAULT; INSERT INTO page VALUES (1, 'you');
+			CREATE TRIGGER own BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION own()`, "", "null", "constraint"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, pagesWith(""), c.ddl)
+			if _, err := pgtest.Connect(t, f.url).Exec(t.Context(), c.beside); err != nil {
+				t.Fatal(err)
+			}
+			if got := f.writePage(f.node(Config{}), `{"insert": "page", "row": {"id": 3, "owner": "me", "name": `+c.name+`}}`); got != c.want {
+				t.Errorf("the user was told %s", got)
+			}
 		})
 	}
 }

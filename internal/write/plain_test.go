@@ -38,8 +38,8 @@ func TestAPostgresRuleLetsNoWritePastItsWriteRule(t *testing.T) {
 		{`{"upsert": "doc", "row": {"id": 1, "title": "move"}}`, protocol.Forbidden},
 		{`{"upsert": "doc", "row": {"id": 4, "team": 1, "title": "move"}}`, protocol.Forbidden},
 		{`{"upsert": "doc", "row": {"id": 4, "team": 2, "title": "c"}}`, protocol.Forbidden},
-		{`{"upsert": "doc", "row": {"id": 4, "title": "hidden"}}`, protocol.Forbidden},       // in team 2, which has that title
-		{`{"upsert": "doc", "row": {"id": 4, "team": 1, "title": "a"}}`, protocol.Forbidden}, // a duplicate, whose row no try can see
+		{`{"upsert": "doc", "row": {"id": 4, "title": "hidden"}}`, protocol.Forbidden}, // in team 2, which has that title
+		{`{"upsert": "doc", "row": {"id": 4, "team": 1, "title": "a"}}`, protocol.Constraint},
 		{`{"delete": "doc", "row": {"id": 2}}`, protocol.NotFound},
 		{`{"delete": "doc", "row": {"id": 3}}`, ""},
 		{`{"upsert": "notice", "row": {"id": 1, "author": 1}}`, protocol.Forbidden},

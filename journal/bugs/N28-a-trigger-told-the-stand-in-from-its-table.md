@@ -15,7 +15,10 @@ All indexes and the stand-in are always tried, so the number of runs tells nothi
 
 **Other clashes.** `ON CONFLICT DO UPDATE` cannot use an exclusion constraint or a partition's own index, nor run beside a `RULE`. To distrust the stand-in there would tell every honest user `forbidden` for a double booking.
 So a last try deletes up to 1,000 rows with which the stand-in's row clashes, and then inserts into the real table. Its `RETURNING` throws the row, which undoes both before any foreign key or `AFTER` trigger runs.
-The stand-in alone is now believed only for a `CHECK` or a `NOT NULL`, which Postgres tests before it meets other rows. `TestAnyClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule` shows that.
+`TestAClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule` shows that.
 
 **Its cost.** One more run of the triggers, and a moment's lock on those rows. No row is deleted if that would run the app's code, whose sequences would count the clashes.
-So beside a `BEFORE DELETE` trigger, a `RULE` on deletes or one `INSTEAD` of inserts, an honest user is told `forbidden` for such a clash. So is one whose value an index refuses, as for its length. The write is rejected either way.
+
+**What stays open.** That try shows no row beside a `BEFORE DELETE` trigger, a `RULE` on deletes or one `INSTEAD` of inserts. Nor does it if the other row is locked, clashes by a NULL, or clashes only with the real row. There the stand-in is believed, and lab/known/bugs.txt names the test.
+
+**What failed.** To distrust the stand-in in those cases [told honest users `forbidden`](FN5-an-honest-user-was-told-forbidden.md), beside any `BEFORE` trigger.

@@ -96,7 +96,8 @@ END $$;
 -- It deletes none if the app's code would run for each, and so count them.
 CREATE OR REPLACE FUNCTION levada.making_way(target regclass) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
   WITH family AS (SELECT relid::oid FROM pg_partition_tree(target) UNION SELECT target)
-  SELECT format('DELETE FROM %s WHERE (%s) AND ctid OPERATOR(pg_catalog.=) ANY(ARRAY(SELECT ctid FROM %1$s WHERE %2$s LIMIT 1000))',
+  SELECT format('DELETE FROM %s WHERE (%s) AND ctid OPERATOR(pg_catalog.=) '
+      'ANY(ARRAY(SELECT ctid FROM %1$s WHERE %2$s LIMIT 1000 FOR UPDATE SKIP LOCKED))',
     target, string_agg(DISTINCT concat_ws(' AND ', clash, '(' || levada.default_text(indpred, indrelid) || ')'), ' OR '))
   FROM pg_index LEFT JOIN pg_constraint ON (conindid, contype) = (indexrelid, 'x'), LATERAL (
     SELECT string_agg(format('(%s) %s (SELECT %1$s FROM pg_catalog.unnest(ARRAY[$2::%3$s]))', pg_get_indexdef(indexrelid, place, false),
@@ -114,9 +115,8 @@ $$;
 -- real_row returns the wanted columns of a new row as the table's own defaults and BEFORE triggers make it, or NULL if that cannot
 -- be seen. ON CONFLICT shows a duplicate, but only of one unique index. So this tries them all, whichever has the duplicate, and
 -- undoes each try. The last makes way for the row that is expected, whose text is given. It ends before any AFTER trigger runs.
--- A row that breaks a CHECK or a NOT NULL meets no other row, so for that the guess will do.
 DROP FUNCTION IF EXISTS levada.real_row(regclass, jsonb, text[], text);
-CREATE OR REPLACE FUNCTION levada.real_row(target regclass, packed jsonb, wanted text[], apps_path text, expected text, guess jsonb)
+CREATE OR REPLACE FUNCTION levada.real_row(target regclass, packed jsonb, wanted text[], apps_path text, expected text)
 RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   command text;
@@ -146,8 +146,6 @@ BEGIN
       GET STACKED DIAGNOSTICS thrown = CONSTRAINT_NAME;
       IF thrown = 'levada row' THEN
         seen := SQLERRM;
-      ELSIF SQLSTATE IN ('23502', '23514') THEN
-        seen := coalesce(seen, guess);
       END IF;
     END;
   END LOOP;
@@ -158,7 +156,7 @@ END $$;
 -- ones, in an insert or else in an update of the stored row. Postgres does not show a row that it refuses, so this writes to
 -- a stand-in that has no constraints, and undoes all that. It returns no row if there is no trigger, if that fails, or if a
 -- trigger could tell the stand-in from the table. An update that moves a row to another partition also inserts it.
--- No search of a trigger's source finds every way to tell them apart, so of an insert only the row on the real table counts.
+-- No search of a trigger's source finds every way to tell them apart, so the row on the real table counts, if that can be seen.
 -- A caller that compares the written row afterwards may ask for a guess, and then gets whichever row can be made.
 -- If it fails with the SQLSTATE in the setting levada.failure, it raises that error, which owes nothing to the table's rows.
 DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass),
@@ -213,10 +211,8 @@ BEGIN
   EXECUTE command INTO made, whole USING packed;
   RAISE no_data_found;
 EXCEPTION WHEN OTHERS OR assert_failure THEN
-  seen := CASE WHEN inserts THEN levada.real_row(target, packed, wanted, apps_path, whole, made) ELSE made END;
-  IF guess THEN
-    RETURN QUERY SELECT coalesce(seen, made) WHERE coalesce(seen, made) IS NOT NULL;
-  ELSIF made IS NOT NULL THEN
+  IF guess OR made IS NOT NULL THEN
+    seen := coalesce(CASE WHEN inserts THEN levada.real_row(target, packed, wanted, apps_path, whole) END, made);
     RETURN QUERY SELECT seen WHERE seen IS NOT NULL;
   ELSIF SQLSTATE = current_setting('levada.failure', true) THEN
     RAISE;
