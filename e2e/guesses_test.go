@@ -24,6 +24,7 @@ func TestTheSameColumnsOfAGuessedRowMustAgreeAsInTypeScript(t *testing.T) {
 			Args  any
 			Reads bool
 			Firm  []string
+			InGo  []string // if it differs
 		}
 	}
 	if text, err := os.ReadFile("../testdata/guesses.json"); err != nil || json.Unmarshal(text, &shared) != nil {
@@ -31,6 +32,9 @@ func TestTheSameColumnsOfAGuessedRowMustAgreeAsInTypeScript(t *testing.T) {
 	}
 	w := start(t, openTables(shared.SQL, `"slot": {}`, `"booking": {}`), devcluster.Options{})
 	for _, c := range shared.Cases {
+		if c.InGo != nil {
+			c.Firm = c.InGo
+		}
 		book := func(tx client.Tx, _ json.RawMessage) (err error) {
 			if c.Reads {
 				_, _ = tx.Query(`{"from": "slot"}`, nil)

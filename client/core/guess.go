@@ -166,7 +166,8 @@ func (g *Guess) describe(at int, op protocol.Op) {
 		if c.Type.Kind == row.Text && text != "" && text != "null" && bytes.Contains(g.write.Args, literal) {
 			passed = append(passed, column)
 		}
-		if c.Type.Kind == row.Text || c.Type.Kind == row.Enum || c.Refers {
+		isMoment := c.Type.Kind == row.Date || c.Type.Kind == row.Timestamp // which a backend spells otherwise
+		if c.Type.Kind == row.Text || c.Type.Kind == row.Enum || c.Refers && !isMoment {
 			naming = append(naming, column)
 		}
 	}
