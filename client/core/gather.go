@@ -16,6 +16,8 @@ const (
 	longQueue = 64
 	// The wait grows with the queue, so that showing takes a fixed share of the time.
 	gatherPerWrite, longestGather = time.Millisecond, 500 * time.Millisecond
+	// The ledger takes no write once it has 64 KiB of unacknowledged outcomes. Most of that is left to the writes on their way.
+	maxGatheredBytes, bytesPerID = 8 << 10, 48
 )
 
 // gathering holds back the effects of patches.
@@ -27,7 +29,8 @@ type gathering struct {
 // goesOn decides whether the patches so far can wait for more.
 func (g *gathering) goesOn(ws *writes, qs *queries) bool {
 	d, out := ws.driver, &ws.driver.out
-	if ws.marked <= ws.sentHere || len(out.Settled) == 0 || out.Save || !d.live() || d.due(g.until) || qs.anyChanged() {
+	if ws.marked <= ws.sentHere || len(out.Settled) == 0 || out.Save || !d.live() || d.due(g.until) || qs.anyChanged() ||
+		ledgerBytes(out.Settled) > maxGatheredBytes {
 		g.until = time.Time{}
 		return false
 	}
@@ -35,6 +38,16 @@ func (g *gathering) goesOn(ws *writes, qs *queries) bool {
 		g.until = d.now.Add(min(time.Duration(len(ws.pending))*gatherPerWrite, longestGather))
 	}
 	return true
+}
+
+// ledgerBytes is about how much room outcomes take in the ledger.
+func ledgerBytes(outcomes []Outcome) (n int) {
+	for _, o := range outcomes {
+		if n += len(o.Value) + bytesPerID*len(o.IDs); o.Err != nil {
+			n += len(o.Err.Error())
+		}
+	}
+	return n
 }
 
 func (qs *queries) anyChanged() bool {

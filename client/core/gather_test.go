@@ -104,3 +104,10 @@ func TestACrashWhilePatchesAreGatheredChangesNoOutcome(t *testing.T) {
 	}
 	h.sent("write 5 settled 4")
 }
+
+func TestLongResultsAreAcknowledgedBeforeTheyFillTheLedger(t *testing.T) {
+	h, long := editedQueue(t, 50), savedWith(1, "note", "3")
+	long.Ledger.Results[0].Message = fmt.Sprintf(`{"ids": [["note", "3"]], "value": "%s"}`, strings.Repeat("x", 20_000))
+	h.patch(long, nil)
+	h.sent("write 2 settled 1; write 3 settled 1")
+}
