@@ -1,6 +1,15 @@
 /** Storage in SQLite, for React Native and Node. It needs one function from your driver, so it works with any. */
 import type { StorageDriver, StorageTransaction, TransactionMode } from "./storage/driver.ts";
-import { dropDamaged, ifSound, isMalformed, keepCopy, salvage, setAside } from "./storage/salvage.ts";
+import {
+  differsFromCopy,
+  dropDamaged,
+  ifSound,
+  isMalformed,
+  keepCopy,
+  parse,
+  salvage,
+  setAside,
+} from "./storage/salvage.ts";
 
 /** Runs one statement, always on the same connection, and gives its rows as objects. */
 export type Execute = (sql: string, params: (string | number)[]) => readonly unknown[] | Promise<readonly unknown[]>;
@@ -128,6 +137,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       if (!format) await run(addFormat).catch(() => {});
       await inTurn(() => dropDamaged(execute)).catch(() => {});
       await inTurn(() => keepCopy(execute)).catch(() => {}); // on a full disk, the next start tries again
+      await inTurn(async () => (await differsFromCopy(execute)) && salvage(execute, createTable)).catch(rethrow);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
       open.add(name);
       return {
@@ -202,12 +212,4 @@ async function transact<T>(
 function rethrow(error: unknown): never {
   if (!/disk is full/.test(String(error))) throw error;
   throw Object.assign(new Error(String(error)), { name: "QuotaExceededError" });
-}
-
-function parse(json: string): unknown {
-  try {
-    return JSON.parse(json);
-  } catch {
-    return null;
-  }
 }

@@ -5,7 +5,7 @@ import { queries } from "../src/index.ts";
 import { load, newDevice, rig } from "./fake-tabs.ts";
 import { schema } from "./tracker.ts";
 
-const PAGE = 4096;
+export const PAGE = 4096;
 /** Where a file's header has the number of the first page of its free list. */
 const FREE_LIST_AT = 32;
 

@@ -1,9 +1,9 @@
 /** A malformed page of a SQLite file costs only what was in it. */
 import { DatabaseSync } from "@photostructure/sqlite";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { queries } from "../src/index.ts";
-import { damagedFile, rootOf } from "./damaged-file.ts";
+import { damagedFile, PAGE, rootOf } from "./damaged-file.ts";
 import { load, newDevice, rig } from "./fake-tabs.ts";
 import { schema } from "./tracker.ts";
 
@@ -41,3 +41,24 @@ test("a write that SQL cannot reach stays in the file for a recovery tool, until
   await load(newDevice(db)()).logout();
   expect(inFile()).toEqual([false, false]);
 });
+
+test.for([
+  ["its value in the table", 108, "SELECT pageno FROM dbstat WHERE name = 'levada'", "queued", '"""'],
+  ["its value in the copy", 109, "SELECT pageno FROM dbstat WHERE name GLOB 'levada_copy_*'", "queued", '"""'],
+  ["its entry in the index", 110, rootOf("sqlite_autoindex_levada_1"), "writes", "x"],
+] as const)(
+  "a write is sent though %s has damage that SQLite does not notice",
+  async ([, id, findPages, text, junk]) => {
+    const file = await damagedFile(id);
+    const [sound, bytes] = [new DatabaseSync(file), readFileSync(file)];
+    for (const { pageno } of sound.prepare(findPages).all()) {
+      const page = bytes.subarray((pageno - 1) * PAGE, pageno * PAGE);
+      while (page.includes(text)) page.write(junk, page.indexOf(text));
+    }
+    sound.close();
+    expect(bytes.equals(readFileSync(file))).toBe(false);
+    writeFileSync(file, bytes);
+    await load(newDevice(new DatabaseSync(file))()).update("issue", { id, title: "later" }).outcome;
+    expect(await rig.saved(`SELECT title || status FROM issue WHERE id = ${id}`)).toEqual(["later7"]);
+  },
+);

@@ -22,6 +22,15 @@ export async function ifSound<T>(execute: Execute, sql: string, ...params: (stri
   }
 }
 
+/** Gives null for a value that is damaged. */
+export function parse(json: string): unknown {
+  try {
+    return JSON.parse(json);
+  } catch {
+    return null;
+  }
+}
+
 /** Selects the queues and what numbers them. The `+` keeps ordinary reads from using the copy. */
 const PRECIOUS = "(+store = 'writes' OR typeof(key) = 'text')";
 
@@ -39,9 +48,19 @@ export async function keepCopy(execute: Execute): Promise<void> {
   await execute(`CREATE INDEX levada_copy_${Date.now()} ON levada (name, store, key, value) WHERE ${PRECIOUS}`, []);
 }
 
+/** SQLite notices no damage inside a value or a key, so only the copy can tell that a record has changed or is missing. */
+export async function differsFromCopy(execute: Execute): Promise<boolean> {
+  const copy = await nameOfCopy(execute);
+  const sql = `SELECT 1 FROM levada AS c INDEXED BY ${copy} WHERE ${PRECIOUS} AND value IS NOT (
+    SELECT value FROM levada INDEXED BY sqlite_autoindex_levada_1 WHERE name = c.name AND store = c.store AND key = c.key) LIMIT 1`;
+  return !!copy && !!(await ifSound(execute, sql))?.length;
+}
+
 async function readValue(execute: Execute, copy: string | undefined, { rowid, name, store, key }: Place) {
-  const read = async (how: string, ...params: (string | number)[]) =>
-    (await ifSound<{ value: string }>(execute, `SELECT value FROM levada ${how}`, ...params))?.[0]?.value;
+  async function read(how: string, ...params: (string | number)[]) {
+    const [row] = (await ifSound<{ value: string }>(execute, `SELECT value FROM levada ${how}`, ...params)) ?? [];
+    return row && parse(row.value) !== null ? row.value : undefined;
+  }
   const inCopy = `INDEXED BY ${copy} WHERE ${PRECIOUS} AND name = ? AND store = ? AND key = ?`;
   return (await read("WHERE rowid = ?", rowid)) ?? (copy && read(inCopy, name, store, key));
 }
@@ -62,14 +81,15 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
   const list = (how: string) =>
     ifSound<Place>(execute, `SELECT rowid, name, store, key FROM levada ${how} WHERE ${PRECIOUS}`);
   const copy = await nameOfCopy(execute);
-  const places =
-    (await list("NOT INDEXED")) ??
-    (await list("INDEXED BY sqlite_autoindex_levada_1")) ??
-    (copy && (await list(`INDEXED BY ${copy}`)));
-  if (!places) return false;
+  const inTable = (await list("NOT INDEXED")) ?? (await list("INDEXED BY sqlite_autoindex_levada_1"));
+  const inCopy = copy ? await list(`INDEXED BY ${copy}`) : undefined;
+  if (!inTable && !inCopy) return false;
+  const places = new Map(
+    [...(inCopy ?? []), ...(inTable ?? [])].map((place) => [`${[place.name, place.store, place.key]}`, place]),
+  );
   const records: (string | number)[][] = [];
   let unread = false;
-  for (const place of places) {
+  for (const place of places.values()) {
     const value = await readValue(execute, copy, place);
     unread ||= value === undefined;
     records.push([place.name, place.store, place.key, value ?? "null"]); // the client reports a write that is null
