@@ -4,7 +4,7 @@ import { startWorld } from "./world.ts";
 
 test("of many rows that look like copies only the first waits", async () => {
   const sql = "CREATE TABLE todo (id int PRIMARY KEY, done bool NOT NULL DEFAULT false)";
-  const { rig, q, connect } = await startWorld(sql, ["todo"]);
+  const { q, connect } = await startWorld(sql, ["todo"]);
   let frames = 0;
   /** How many frames had come when each write was sent. */
   const rounds = new Set<number>();
