@@ -11,7 +11,6 @@ An event trigger that may follow such a migration leaves the note to the tailer.
 
 **Tests.** `TestAKeyThatWasNotUniqueBetweenTwoLooksHasItsTableBackfilled`, and for the opposite `TestAKeyThatStaysUniqueUnderANewIndexHidesNothing`.
 
-**Cost.** Where the tailer looks, two harmless changes leave nothing to share, and have their table backfilled. One is `REINDEX CONCURRENTLY` of a key that has no constraint, if no look sees both indexes.
-The other, only without event triggers, is a change of type in a partitioned table's key.
+**Cost.** One kind of upkeep leaves nothing to share, and has its table backfilled ([FO4](FO4-a-concurrent-reindex-hides-a-table.md)).
 
 **What failed.** An exact note cannot give the table up in time, since its transaction's duplicates come before it in the stream.

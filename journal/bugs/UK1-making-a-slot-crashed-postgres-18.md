@@ -11,4 +11,4 @@ At the abort it has `pgoutput` say so. A slot that is being made has no function
 
 **Test.** `TestMakingASlotBesideSuchAJobDoesNotCrashPostgres`.
 
-**Cost.** That session writes each change to a file, for as long as the slot waits for open transactions. We did not measure that. Unlimited decoding memory would avoid the fault too, but could exhaust the server.
+**Cost.** That session writes each change to a file, for as long as the slot waits for open transactions. That is slow ([FO3](FO3-a-new-slot-is-slow-on-postgres-18.md)). Unlimited decoding memory would avoid the fault too, but could exhaust the server.

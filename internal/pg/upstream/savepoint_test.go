@@ -143,7 +143,6 @@ func TestALargeJobWithSavepointsThatRollsBackDoesNotBreakTheStream(t *testing.T)
 	f.wantSameEpoch()
 }
 
-// A slot waits twice for the transactions that are open, and then decodes what has happened during the second wait.
 func TestMakingASlotBesideSuchAJobDoesNotCrashPostgres(t *testing.T) {
 	t.Parallel()
 	for name, makeSlot := range map[string]func(*fixture, *pgx.Conn) error{
@@ -158,19 +157,25 @@ func TestMakingASlotBesideSuchAJobDoesNotCrashPostgres(t *testing.T) {
 				f.awaitSQL("not bool_or(active) from pg_replication_slots")
 				f.exec("select pg_drop_replication_slot(" + slotNameSQL + ")")
 			}
-			const line = "insert into report values ('open')"
-			awaited := func(open *pgx.Conn) {
-				f.awaitSQL(fmt.Sprintf("bool_or(%d = any (pg_blocking_pids(pid))) from pg_stat_activity", open.PgConn().PID()))
-			}
-			first, conn, made := f.open(line), pgtest.Connect(t, f.url), make(chan error, 1)
-			go func() { made <- makeSlot(f, conn) }()
-			awaited(first)
-			second := f.open(line)
-			f.goOn(first, "commit")
-			awaited(second)
-			f.begin(mostOfTheMemory, "savepoint attempt", mostOfTheMemory, "rollback")
-			f.goOn(second, "commit")
-			f.must(<-made)
+			conn := pgtest.Connect(t, f.url)
+			f.makeSlotAround(func() error { return makeSlot(f, conn) }, mostOfTheMemory, "savepoint attempt", mostOfTheMemory, "rollback")
 		})
 	}
+}
+
+// A slot waits twice for the transactions that are open, and then decodes what has happened during the second wait.
+func (f *fixture) makeSlotAround(makeSlot func() error, job ...string) {
+	const line = "insert into report values ('open')"
+	awaited := func(open *pgx.Conn) {
+		f.awaitSQL(fmt.Sprintf("bool_or(%d = any (pg_blocking_pids(pid))) from pg_stat_activity", open.PgConn().PID()))
+	}
+	first, made := f.open(line), make(chan error, 1)
+	go func() { made <- makeSlot() }()
+	awaited(first)
+	second := f.open(line)
+	f.goOn(first, "commit")
+	awaited(second)
+	f.begin(job...)
+	f.goOn(second, "commit")
+	f.must(<-made)
 }
