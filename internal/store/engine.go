@@ -34,6 +34,7 @@ type tuning struct {
 	trimEvery        uint64        // how many ticks pass between calls of trimDeaths
 	mergeRatio       int64         // a run is merged with the smaller ones when it is at most so many times their size
 	smallRun         int64         // runs below this size count as this size
+	idleGiver        time.Duration // after which a fetch asks a peer for a run that another is giving
 	smallMerge       int64         // merges up to this size never queue behind larger ones
 	largestRun       int64         // no merge makes a larger run, so none takes time or room in proportion to its table
 	leastRunLimit    int64         // see runLimit
@@ -46,7 +47,7 @@ var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
 	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, largestRun: 2 << 30, countSamples: 6,
-	leastIndexBudget: 64 << 20, manifestMarks: 8 << 10, leastRunLimit: 64 << 20,
+	leastIndexBudget: 64 << 20, manifestMarks: 8 << 10, leastRunLimit: 64 << 20, idleGiver: time.Second,
 }
 
 var errClosed = errors.New("the copy was closed")

@@ -2,10 +2,13 @@ package store
 
 import (
 	"cmp"
+	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -22,6 +25,7 @@ type Peer = io.ReadWriteCloser
 //
 // Copies that descend from one share their large runs, which are seldom merged. So helpers, each of which connects to
 // another peer, give some of those at the same time. What a helper fails to give, the source does.
+// A peer that has nothing else to give is also asked for a run that another has begun, and the first to finish wins.
 func (s *Store) Fetch(source Peer, helpers []func() (Peer, error), accept func(origin Origin, version uint64) error) error {
 	origin, content, m, err := readCheckpointHead(source)
 	if err != nil {
@@ -50,79 +54,104 @@ func smallestFirst(runs []manifestRun) []manifestRun {
 // fetch shares out the runs of a checkpoint. The source takes the smallest, which only it has, and helpers the largest.
 type fetch struct {
 	store     *Store
-	whole     chan struct{} // is closed once all have come
+	ctx       context.Context // ends once all runs have come, or the source has failed
+	end       func()          // is called under mu
 	receiving sync.WaitGroup
 
-	mu     sync.Mutex
-	wanted []manifestRun // that nobody is giving
-	left   int           // how many have not come
-	ended  bool
+	mu      sync.Mutex
+	missing []manifestRun // the smallest first
+	givers  map[runID]int // how many peers are giving each
 }
 
 // fetchRuns does not wait for a helper that has yet to connect.
-func (s *Store) fetchRuns(runs []manifestRun, source Peer, helpers []func() (Peer, error)) (err error) {
-	f, ended := &fetch{store: s, whole: make(chan struct{}), wanted: slices.Clone(runs), left: len(runs)}, make(chan struct{})
-	defer func() {
-		f.mu.Lock()
-		f.ended = true
-		f.mu.Unlock()
-		close(ended)
-		f.receiving.Wait()
-	}()
+func (s *Store) fetchRuns(runs []manifestRun, source Peer, helpers []func() (Peer, error)) error {
+	f := &fetch{store: s, missing: slices.Clone(runs), givers: map[runID]int{}}
+	f.ctx, f.end = context.WithCancel(context.Background())
 	for i, connect := range helpers {
-		if next := len(runs) - 2 - i; next >= 0 && runs[next].Seal.Size > s.smallRun { // there is a large run for each
-			go f.help(connect, ended)
-		}
+		next := len(runs) - 2 - i
+		hasLargeRun := next >= 0 && runs[next].Seal.Size > s.smallRun
+		go func() {
+			if hasLargeRun || f.lasts(s.idleGiver) {
+				f.help(connect)
+			}
+		}()
 	}
-	for err == nil && len(runs) > 0 {
-		if r, ok := f.take(func([]manifestRun) int { return 0 }); ok {
-			err = f.receive(source, r)
-			continue
-		}
-		select {
-		case <-f.whole:
-			return nil
-		case <-time.After(time.Second):
-			err = binary.Write(source, binary.LittleEndian, runID(0))
-		}
+	err := f.takeFrom(source, runs, slices.All)
+	f.mu.Lock()
+	if f.end(); len(f.missing) == 0 {
+		err = nil // the source may have lost the race for the last run
 	}
+	f.mu.Unlock()
+	f.receiving.Wait()
 	return err
 }
 
-func (f *fetch) help(connect func() (Peer, error), ended <-chan struct{}) {
+// lasts waits for some time, and reports false as soon as the fetch has ended.
+func (f *fetch) lasts(d time.Duration) bool {
+	select {
+	case <-f.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func (f *fetch) help(connect func() (Peer, error)) {
 	peer, err := connect()
 	if err != nil {
 		return
 	}
 	defer peer.Close()
-	go func() { <-ended; peer.Close() }()
-	_, _, has, err := readCheckpointHead(peer)
-	for err == nil {
-		r, ok := f.take(func(wanted []manifestRun) int {
-			for i, r := range slices.Backward(wanted) {
-				if slices.ContainsFunc(has.runs, func(its manifestRun) bool { return its.ID == r.ID && its.Seal == r.Seal }) {
-					return i
-				}
-			}
-			return -1
-		})
-		if !ok {
-			return
-		}
-		err = f.receive(peer, r)
+	stop := context.AfterFunc(f.ctx, func() { peer.Close() })
+	if _, _, has, err := readCheckpointHead(peer); stop() && err == nil {
+		_ = f.takeFrom(peer, has.runs, slices.Backward) // the source gives the rest
 	}
 }
 
-// take returns the wanted run that is chosen by its place, if there is one. The caller must receive it.
-func (f *fetch) take(choose func(wanted []manifestRun) int) (r manifestRun, ok bool) {
+type runOrder = func([]manifestRun) iter.Seq2[int, manifestRun]
+
+// takeFrom returns when the peer has failed, or has no run that is still missing.
+func (f *fetch) takeFrom(peer Peer, has []manifestRun, order runOrder) (err error) {
+	defer context.AfterFunc(f.ctx, func() { peer.Close() })()
+	seals := map[runID]run.Seal{}
+	for _, r := range has {
+		seals[r.ID] = r.Seal
+	}
+	for idleSince := time.Now(); err == nil; {
+		switch r, useful := f.take(seals, order, time.Since(idleSince) >= f.store.idleGiver); {
+		case r != nil:
+			err = f.receive(peer, *r)
+			idleSince = time.Now()
+		case !useful:
+			return nil
+		case f.lasts(time.Second):
+			err = binary.Write(peer, binary.LittleEndian, runID(0))
+		}
+	}
+	return err
+}
+
+// take returns one of a peer's runs that nobody is giving, or for an idle peer one that a single other is. The caller must
+// receive it. Useful says that the peer has some run that is missing.
+func (f *fetch) take(has map[runID]run.Seal, order runOrder, idle bool) (taken *manifestRun, useful bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if i := choose(f.wanted); i >= 0 && i < len(f.wanted) && !f.ended {
-		r, ok = f.wanted[i], true
-		f.wanted = slices.Delete(f.wanted, i, i+1)
+	for _, r := range order(f.missing) {
+		if has[r.ID] != r.Seal || f.ctx.Err() != nil {
+			continue
+		}
+		if useful = true; f.givers[r.ID] == 0 {
+			taken = &r
+			break
+		} else if idle && f.givers[r.ID] == 1 && taken == nil {
+			taken = &r
+		}
+	}
+	if taken != nil {
+		f.givers[taken.ID]++
 		f.receiving.Add(1)
 	}
-	return r, ok
+	return taken, useful
 }
 
 func (f *fetch) receive(peer Peer, r manifestRun) error {
@@ -130,19 +159,22 @@ func (f *fetch) receive(peer Peer, r manifestRun) error {
 	err := f.store.receiveRun(peer, r)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err != nil {
-		f.wanted = append(f.wanted, r)
-	} else if f.left--; f.left == 0 {
-		close(f.whole)
+	if f.givers[r.ID]--; err == nil {
+		f.missing = slices.DeleteFunc(f.missing, func(other manifestRun) bool { return other.ID == r.ID })
+	}
+	if len(f.missing) == 0 {
+		f.end()
 	}
 	return err
 }
 
+// receiveRun gives the file its name only once it is whole, since another peer may be giving the same.
 func (s *Store) receiveRun(peer Peer, named manifestRun) error {
 	if err := binary.Write(peer, binary.LittleEndian, named.ID); err != nil {
 		return err
 	}
-	f, err := run.CreateFile(named.ID.path(s.dir), s.durable, s.pager)
+	part := named.ID.path(s.dir) + "." + rand.Text() + run.UnfinishedSuffix
+	f, err := run.CreateFile(part, s.durable, s.pager)
 	if err != nil {
 		return err
 	}
@@ -150,9 +182,10 @@ func (s *Store) receiveRun(peer Peer, named manifestRun) error {
 	if n, err := io.CopyBuffer(f, io.LimitReader(peer, named.Seal.Size), make([]byte, copyBuffer)); n < named.Seal.Size {
 		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}
-	got, err := f.Finish()
-	if err == nil && got != named.Seal {
-		return errors.Join(damaged("a run fails its checksum"), os.Remove(named.ID.path(s.dir)))
+	if got, err := f.Finish(); err != nil {
+		return err
+	} else if got != named.Seal {
+		return errors.Join(damaged("a run fails its checksum"), os.Remove(part))
 	}
-	return err
+	return os.Rename(part, named.ID.path(s.dir))
 }

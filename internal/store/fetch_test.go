@@ -6,10 +6,14 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
+
+	"github.com/levada-sync/levada/internal/store/run"
 )
 
 type readerFunc func([]byte) (int, error)
@@ -83,11 +87,50 @@ func TestAHelperGivesTheRunsThatItShares(t *testing.T) {
 				b[0]++
 			}
 		})
-		joiner.smallRun = 1
+		joiner.smallRun, joiner.idleGiver = 1, time.Hour
 		must(t, joiner.Fetch(connectTo(t, source, func(b []byte) { <-helped; fromSource.Add(int64(len(b))) }),
 			[]func() (Peer, error){func() (Peer, error) { return second, nil }}, acceptAny))
 		if w.checkStore(t, joiner); damages != (fromSource.Load() == source.Stats()["copy_bytes"]) {
 			t.Errorf("the source gave %d of %d bytes; the helper damages: %v", fromSource.Load(), source.Stats()["copy_bytes"], damages)
 		}
+	}
+}
+
+// stuck is a Peer that never finishes the first run that it is asked for.
+type stuck struct {
+	Peer
+	asked func()
+}
+
+func (p stuck) Write(b []byte) (int, error) { p.asked(); return len(b), nil }
+
+// The quick peer gives nothing until the slow one has begun a run.
+func TestAnIdlePeerTakesOverTheRunOfASlowOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowHelper bool
+		smallRun   int64
+	}{"a slow source": {false, 1}, "a slow source of few large runs": {false, 1 << 40}, "a slow helper": {true, 1}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(2)
+			giver, _ := openLoaded(t, w, testTuning(), 1000)
+			other, joiner := reopened(t, t.TempDir()), reopened(t, t.TempDir())
+			must(t, other.Fetch(connectTo(t, giver, func([]byte) {}), nil, acceptAny))
+			asked := make(chan struct{})
+			source := Peer(stuck{connectTo(t, giver, nil), sync.OnceFunc(func() { close(asked) })})
+			slow, helper := source, connectTo(t, other, func([]byte) { <-asked })
+			if joiner.smallRun = c.smallRun; c.slowHelper {
+				source, helper = helper, source
+			}
+			giveUp := time.AfterFunc(time.Minute, func() { slow.Close() })
+			err := joiner.Fetch(source, []func() (Peer, error){func() (Peer, error) { return helper, nil }}, acceptAny)
+			if !giveUp.Stop() {
+				t.Fatal("the fetch waited for a slow peer beside an idle one")
+			}
+			must(t, err)
+			w.checkStore(t, joiner)
+			if parts, _ := filepath.Glob(filepath.Join(joiner.dir, "*"+runSuffix+".*"+run.UnfinishedSuffix)); len(parts) > 0 {
+				t.Errorf("the slow peer has left %v", parts)
+			}
+		})
 	}
 }
