@@ -91,13 +91,14 @@ func withClock(c *Case) *Case {
 	clock := &Table{Name: fmt.Sprint("clock", c.Seed), Key: []string{"id"},
 		Columns: []Column{{Name: "id", Type: "int4"}, {Name: "commits", Type: "int4"}}}
 	c.Tables, c.Rules[clock.Name] = append(c.Tables, clock), true
+	c.Queries = append(c.Queries, object{"from": clock.Name})
 	return c
 }
 
 func runOnNode(t *testing.T, cases []*Case, total Counts) {
 	all := &Case{Rules: object{}, Families: map[string][]Family{}}
 	for _, c := range cases {
-		all.Tables = append(all.Tables, c.Tables...)
+		all.Tables, all.Queries = append(all.Tables, c.Tables...), append(all.Queries, c.Queries...)
 		for name, rule := range c.Rules {
 			all.Rules[name] = rule
 		}
@@ -175,8 +176,12 @@ func indexSQL(tables []*Table) (statements []string) {
 	return statements
 }
 
+// startNode declares the case's queries, and the node serves no others.
 func startNode(t *testing.T, url string, c *Case) *node.Node {
-	tables := object{}
+	tables, declared := object{}, object{}
+	for i, q := range c.Queries {
+		declared[fmt.Sprint("q", i)] = q
+	}
 	for _, table := range c.Tables {
 		var columns []string
 		for _, column := range table.Columns {
@@ -186,7 +191,7 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 	}
 	settings, err := config.Parse("test", encode(object{
 		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,
-		"text_order": "levada",
+		"text_order": "levada", "queries": declared,
 	}), os.LookupEnv)
 	if err != nil {
 		t.Fatal(err)
@@ -194,7 +199,6 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	n, err := node.Open(node.Options{
 		Shared: node.Shared{Upstream: url, Config: settings, Logger: logger}, Data: t.TempDir(), Listen: "127.0.0.1:0",
-		AnyQuery: true,
 	})
 	if err != nil {
 		t.Fatal(err)
