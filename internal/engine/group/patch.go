@@ -11,6 +11,7 @@ package group
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
@@ -30,11 +31,13 @@ type Maker struct {
 
 	changes table
 	search
-	differing     []change // that have yet to be noted
-	puts, deletes protocol.Items
-	edits         protocol.Items
-	edit          []byte // the one that is being made
-	rows, bytes   int    // not yet told to Pause
+	differing   []change // that have yet to be noted
+	toPut       []rows.Row
+	puts        *protocol.Items // from a patch's last pause until Reset
+	deletes     protocol.Items
+	edits       protocol.Items
+	edit        []byte // the one that is being made
+	rows, bytes int    // not yet told to Pause
 }
 
 // Diff gives a patch the rows that take a replica from the union of some sets to the union of others. The patch's Digest
@@ -77,7 +80,7 @@ func (m *Maker) note() {
 
 // fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
 func (m *Maker) fill(p *protocol.Patch) (moved int) {
-	m.puts, m.deletes, m.edits = m.puts[:0], m.deletes[:0], m.edits[:0]
+	m.deletes, m.edits = m.deletes[:0], m.edits[:0]
 	for _, c := range m.changes.list {
 		if !c.old.IsZero() {
 			p.Digest -= c.old.Sum()
@@ -95,13 +98,32 @@ func (m *Maker) fill(p *protocol.Patch) (moved int) {
 			m.replace(p, c.old, c.new)
 		}
 	}
-	p.Puts, p.Deletes, p.Edits = m.puts, m.deletes, m.edits
+	p.Puts, p.Deletes, p.Edits = m.copyPuts(), m.deletes, m.edits
 	return moved
 }
 
 func (m *Maker) put(p *protocol.Patch, r rows.Row) {
-	m.puts, p.PutCount = r.AppendPut(m.puts), p.PutCount+1
+	m.toPut, p.PutCount = append(m.toPut, r), p.PutCount+1
 	m.count(0, len(r.Cells()))
+}
+
+var sparePuts = sync.Pool{New: func() any { return new(protocol.Items) }}
+
+// copyPuts does not pause. Any number of patches may be part made, but only those that have a core hold their rows' bytes.
+func (m *Maker) copyPuts() protocol.Items {
+	if m.puts == nil {
+		m.puts = sparePuts.Get().(*protocol.Items)
+	}
+	size := 0
+	for _, r := range m.toPut {
+		size += r.PutSize()
+	}
+	puts := slices.Grow((*m.puts)[:0], size)
+	for _, r := range m.toPut {
+		puts = r.AppendPut(puts)
+	}
+	*m.puts, m.toPut = puts, m.toPut[:0]
+	return puts
 }
 
 // Migrate is Diff for a patch under another schema, for which the client empties all tables but those that are kept.
@@ -126,25 +148,25 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 // Resume is Diff for a client that has just connected, and whose replica is described by held.
 func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, sets []rows.Set) (moved int) {
 	m.gather(sets)
-	m.puts, p.Digest = m.puts[:0], 0
+	p.Digest = 0
 	for c := range m.changes.fetched() {
 		if p.Digest += c.new.Sum(); !held.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {
 			m.put(p, c.new)
 		}
 		m.count(1, 0)
 	}
-	p.Puts = m.puts
+	p.Puts = m.copyPuts()
 	return held.Finish(p)
 }
 
 // Keys fills in a record's Keys and Counts, for a replica that is the union of some sets.
 func (m *Maker) Keys(r *Record, sets []rows.Set) {
 	m.gather(sets)
-	m.puts, r.Counts = m.puts[:0], make([]uint32, 0, len(m.changes.list))
+	m.deletes, r.Counts = m.deletes[:0], make([]uint32, 0, len(m.changes.list))
 	for c := range m.changes.fetched() {
-		m.puts, r.Counts = c.new.AppendDelete(m.puts), append(r.Counts, c.count)
+		m.deletes, r.Counts = c.new.AppendDelete(m.deletes), append(r.Counts, c.count)
 	}
-	r.Keys = slices.Clone(m.puts)
+	r.Keys = slices.Clone(m.deletes)
 }
 
 // gather makes a change for each row in the union of some sets.
@@ -182,7 +204,11 @@ func (m *Maker) Reset() (rows, bytes int) {
 	const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
 	rows, bytes, m.rows, m.bytes = m.rows, m.bytes, 0, 0
 	m.changes.reset()
-	if cap(m.changes.list) > mostKeptRows || cap(m.puts)+cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
+	if m.puts != nil && cap(*m.puts) <= mostKeptBytes {
+		sparePuts.Put(m.puts)
+	}
+	m.puts, m.toPut = nil, m.toPut[:0]
+	if cap(m.changes.list) > mostKeptRows || cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
 		*m = Maker{Pause: m.Pause}
 	}
 	return rows, bytes

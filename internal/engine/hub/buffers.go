@@ -6,13 +6,13 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // buffers is the memory in which a running step makes a patch or a record.
 type buffers struct {
 	run   *sched.Run
 	maker group.Maker
-	frame []byte
 }
 
 var spareBuffers = sync.Pool{New: func() any {
@@ -28,11 +28,23 @@ func takeBuffers(run *sched.Run) *buffers {
 }
 
 func (b *buffers) release() {
-	const largestFrame = 4 << 20
 	b.run.Spent(patchPrice(b.maker.Reset()))
-	if b.run = nil; cap(b.frame) <= largestFrame {
-		spareBuffers.Put(b)
+	b.run = nil
+	spareBuffers.Put(b)
+}
+
+// spareFrames are apart from the buffers, since a step needs one only after its last pause.
+var spareFrames = sync.Pool{New: func() any { return new([]byte) }}
+
+func sendPatch(to group.Socket, patch *protocol.Patch, burst bool) (bytes int) {
+	const largestFrame = 4 << 20
+	frame := spareFrames.Get().(*[]byte)
+	*frame = patch.Append((*frame)[:0])
+	to.SendPatch(*frame, burst)
+	if bytes = len(*frame); cap(*frame) <= largestFrame {
+		spareFrames.Put(frame)
 	}
+	return bytes
 }
 
 func patchPrice(rows, bytes int) time.Duration {

@@ -124,9 +124,7 @@ func (p *patchStep) Run(run *sched.Run) {
 		announcement := public
 		p.group.patcher.socket.Send(&announcement)
 	}
-	p.frame = patch.Append(p.frame[:0])
-	p.sent, p.bytes, p.edited = true, len(p.frame), p.maker.Edited
-	p.group.patcher.socket.SendPatch(p.frame, p.burst)
+	p.sent, p.bytes, p.edited = true, sendPatch(p.group.patcher.socket, patch, p.burst), p.maker.Edited
 	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}
 	for _, replaced := range p.sets.Replaced {
 		r.rows += p.sets.After[replaced.Place].Len() - replaced.Old.Len()

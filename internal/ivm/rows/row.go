@@ -160,6 +160,12 @@ func (r Row) AppendPut(to protocol.Items) protocol.Items {
 	return append(to, b[holdsSize:end]...)
 }
 
+// PutSize returns how many bytes AppendPut adds.
+func (r Row) PutSize() int {
+	_, _, _, end := r.item()
+	return end - holdsSize
+}
+
 // AppendDelete adds the row to the deletes of a patch.
 func (r Row) AppendDelete(to protocol.Items) protocol.Items {
 	c := r.content()

@@ -242,11 +242,18 @@ func (s *Socket) finish(err error) {
 			s.closeLocked(ErrSlow)
 		}
 		s.closeLocked(nil)
-		s.queued = nil // nothing can follow a part of a frame
+		s.dropQueued() // nothing can follow a part of a frame
 	}
 	s.writing, s.blocked = false, false
 	s.unsent.release(&s.unsent.writing)
 	s.settle()
+}
+
+func (s *Socket) dropQueued() {
+	if s.queued != nil {
+		s.queued.Release()
+		s.queued = nil
+	}
 }
 
 // Close queues the reason, if there is one, as the last message, and tells the Owner. The first call wins.

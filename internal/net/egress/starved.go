@@ -15,7 +15,7 @@ func (s *Socket) mayWrite() bool {
 	case s.since == 0:
 		s.since = clock.Uptime()
 	case clock.Uptime()-s.since > s.outbox.cfg.MostHeld:
-		s.queued = nil
+		s.dropQueued()
 		s.closeLocked(s.outbox.cfg.ErrStarved)
 		return true
 	}
