@@ -47,7 +47,7 @@ func (g *Group) doChores() {
 	}
 	if g.arrival != nil && g.arrival.loaded != nil {
 		g.planChores(now + loadingReview)
-		g.reviewTurn()
+		g.arrival.reviewTurn(g)
 	}
 
 	var overdue []*subscription

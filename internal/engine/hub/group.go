@@ -87,8 +87,8 @@ const mostOutOfTurn = 256
 
 // reviewTurn has a loading group give its turn to the next arrival once its user has gone beyond its share. The queue puts
 // its work behind that arrival's anyway. Otherwise a few dozen attackers could hold every turn for seconds.
-func (g *Group) reviewTurn() {
-	switch h, a := g.hub, g.arrival; {
+func (a *arrival) reviewTurn(g *Group) {
+	switch h := g.hub; {
 	case g.user.Heavy(h.now()):
 		a.endLoading()
 	case g.state == loading && !a.outOfTurn && g.user.Debt(h.now()) > 0 && h.outOfTurn < mostOutOfTurn:
@@ -250,6 +250,12 @@ func (g *Group) RowsChanged(view registry.ID, news registry.News, arrived time.D
 	}
 }
 
+// HeldAt implements registry.Subscriber.
+func (g *Group) HeldAt() (tick int64, held bool) {
+	t := &g.patcher.timer
+	return g.patcher.since, t.heldSince != 0 || t.due != 0 && !t.socketWasBusy
+}
+
 // StateChanged implements registry.Subscriber.
 func (g *Group) StateChanged() {
 	g.unreviewed = true
@@ -265,6 +271,10 @@ func (g *Group) enqueue(class sched.Class) {
 	switch q := &g.hub.queue; {
 	case g.state == live && g.patcher.news.expired && !g.patcher.socket.Busy():
 		q.Add(&g.task, &g.user.dropping, sched.Upkeep, q.Now)
+	case g.state == live && class == sched.Upkeep && g.patcher.timer.oldest != 0 && g.user.upkeep.Heavy(q.Now):
+		// Repairs are due when their commits arrived. Views that are far behind would else all go on, several times over,
+		// before the patch had its turn. The user's debt keeps this from passing anybody else's work.
+		q.Add(&g.task, &g.upkeep, class, g.patcher.timer.oldest-1)
 	case g.state != left:
 		q.Add(&g.task, g.Payer(class), class, q.Now)
 	}

@@ -278,7 +278,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	h.readLedger(g)
 	g.Open(a.Queries)
 	g.patcher.sendSoon()
-	g.reviewTurn()
+	g.arrival.reviewTurn(g)
 	g.bindSession()
 	return g
 }

@@ -52,6 +52,7 @@ const busyRetry = 20 * time.Millisecond
 func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
 	t := &p.timer
 	t.prompt = t.prompt || !bulk
+	t.concerns(arrived)
 	switch at := max(p.hub.Pacer.Change(arrived, &t.rhythm), p.hub.now(), t.restsUntil); {
 	case t.due == 0:
 		t.burst = bulk && !p.awaitsPromptNews()
@@ -242,6 +243,7 @@ func (p *patcher) await(v *registry.View) {
 		p.awaitsTick = true
 	} else {
 		p.awaited = v
+		p.timer.concerns(v.BehindSince())
 		v.Hurry() // even for a burst, whose turn has come; the view may be in the line of a far larger one
 	}
 }
@@ -290,7 +292,7 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 }
 
 // refusePassedOver follows a patch. A ready query is left out of one if it has no result at a tick that the group's other
-// views have reached, which lasts for as long as some view stays over a second late. That wait has a deadline too.
+// views have reached, which can last for as long as some view stays far behind. That wait has a deadline too.
 func (p *patcher) refusePassedOver() {
 	g, now := p.group, p.hub.now()
 	for i := len(g.queries.all) - 1; i >= 0 && g.queries.mayAnswer(); i-- {

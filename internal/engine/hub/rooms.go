@@ -198,3 +198,6 @@ func (s *roomStep) Finish(err error) {
 	}
 	r.StateChanged()
 }
+
+// HeldAt implements registry.Subscriber.
+func (r *RoomGate) HeldAt() (tick int64, held bool) { return 0, false }

@@ -15,6 +15,8 @@ type patchTimer struct {
 	heldSince time.Duration
 	// owedSince is when the oldest news that a lagSurvey has found came to the node, or 0.
 	owedSince time.Duration
+	// oldest is when the first commit arrived that the group has news of or waits for, or 0.
+	oldest time.Duration
 	// restsUntil is when a client should be done with the edits that it has been sent. Changes of rows wait for that.
 	restsUntil time.Duration
 
@@ -31,6 +33,13 @@ type patchTimer struct {
 func (t *patchTimer) dueBy(at time.Duration) {
 	if at = max(at, 1); t.due == 0 || at < t.due {
 		t.due = at
+	}
+}
+
+// concerns notes a commit that the next patch should bring.
+func (t *patchTimer) concerns(arrived time.Duration) {
+	if t.oldest == 0 || arrived < t.oldest {
+		t.oldest = arrived
 	}
 }
 
@@ -66,7 +75,7 @@ func (t *patchTimer) heldBySocket() { t.heldSince, t.excused, t.socketWasBusy = 
 
 // taken notes that a patch has taken all the news. Unblocked says that it has come to a later tick, or that none is awaited.
 func (t *patchTimer) taken(unblocked bool) {
-	t.prompt = t.prompt && !unblocked
+	t.prompt, t.oldest = t.prompt && !unblocked, 0
 	if t.due, t.owedSince, t.burst, t.excused, t.socketWasBusy = 0, 0, false, false, false; unblocked {
 		t.heldSince = 0
 	}

@@ -125,6 +125,17 @@ func (a *audience) payForHits(hits, now time.Duration) bool {
 
 func (c *crowd) paying() Subscriber { return c.subscribers[c.payer%len(c.subscribers)].Subscriber }
 
+// wantedFrom returns the first tick at which a subscriber that is held up could use a result.
+func (a *audience) wantedFrom() int64 {
+	from := int64(never)
+	for _, s := range a.subscribers() {
+		if tick, held := s.HeldAt(); held && s.watch == nil {
+			from = min(from, tick+1)
+		}
+	}
+	return from
+}
+
 func (a *audience) tellStateChanged() {
 	for _, s := range a.subscribers() {
 		s.StateChanged()

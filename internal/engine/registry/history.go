@@ -30,7 +30,8 @@ type pastResult struct {
 	gap gap // between it and the next
 }
 
-// gap is the whole ticks that a view has passed over, because it took them as one. The zero gap has none.
+// gap is the whole ticks that a view has passed over, because it took them as one, or whose results it has dropped.
+// The zero gap has none.
 type gap struct {
 	last Stamp // the last whole tick before them
 	next int64 // the first tick after them
@@ -72,7 +73,12 @@ func (h *history) add(next result, before gap) {
 }
 
 // outdate is for a view whose results may no longer be used. The newest is kept, to be compared with the next.
-func (h *history) outdate() { h.dropOlder(len(h.older())) }
+func (h *history) outdate() {
+	for i := range h.older() {
+		h.older()[i].Release()
+	}
+	h.remove(0, len(h.older()))
+}
 
 // since returns the tick of the oldest result.
 func (h *history) since() int64 {
@@ -82,13 +88,11 @@ func (h *history) since() int64 {
 	return h.newest.from
 }
 
-func (h *history) dropOlder(n int) {
-	for i := range n {
-		h.older()[i].Release()
-	}
-	if n == 0 {
+// remove takes out results that have been released.
+func (h *history) remove(from, to int) {
+	if from == to {
 		return
-	} else if *h.past = slices.Delete(*h.past, 0, n); len(*h.past) == 0 {
+	} else if *h.past = slices.Delete(*h.past, from, to); len(*h.past) == 0 {
 		spareResults.Put(h.past)
 		h.past = nil
 	}
@@ -101,11 +105,28 @@ func (h *history) clear() {
 	h.newest = result{}
 }
 
-// forgetBefore drops the results that had been replaced by a tick.
-func (h *history) forgetBefore(tick int64) {
-	older, n := h.older(), 0
-	for n < len(older) && (h.newest.from <= tick || n+1 < len(older) && older[n+1].from <= tick) {
-		n++
+// forgetBefore drops the results that had been replaced by a tick, but for those that hold at a meeting from some tick on.
+// It reports whether it has spared any. They are few, since n ticks have log n meetings.
+func (h *history) forgetBefore(tick int64, ts *ticks, wantedFrom int64) (spared bool) {
+	older, kept, n := h.older(), 0, 0
+	for ; n < len(older); n++ {
+		next := h.newest.from
+		if n+1 < len(older) {
+			next = older[n+1].from
+		}
+		if next > tick {
+			break
+		}
+		last := next - 1
+		if older[n].gap != (gap{}) {
+			last = older[n].gap.last.Tick
+		}
+		if meeting, ok := ts.lastMeeting(max(older[n].from, wantedFrom), last); ok {
+			older[kept], kept = pastResult{older[n].result, gap{meeting, next}}, kept+1
+		} else if older[n].Release(); kept > 0 {
+			older[kept-1].gap.next = next
+		}
 	}
-	h.dropOlder(n)
+	h.remove(kept, n)
+	return kept > 0
 }

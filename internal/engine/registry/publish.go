@@ -24,7 +24,7 @@ func (s *step) publish() {
 		return
 	default:
 		v.history.add(next, passed)
-		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now})
+		r.aging = append(r.aging, agingResult{v, at.number, r.queue.Now, false})
 	}
 
 	news := NoNews

@@ -103,6 +103,8 @@ type viewKey struct {
 
 // Subscriber is what uses views, which is a client's group. None of its methods may call the Registry.
 type Subscriber interface {
+	// HeldAt returns the tick that the subscriber has reached, and whether it waits for a view that is behind.
+	HeldAt() (tick int64, held bool)
 	// Payer pays for the subscriber's views, in turn with their other subscribers.
 	Payer(sched.Class) *sched.Client
 	// RowsChanged says that one of its views has another result as of some tick, or has long been behind and so may have.
@@ -305,15 +307,16 @@ func (r *Registry) abandonOldTicks() {
 	}
 }
 
-// keepResults is for how long a result that has been replaced is kept for the sake of views that are behind. A client
-// whose slowest view is further behind than this waits until that has caught up.
+// keepResults is for how long a result that has been replaced is kept for the sake of views that are behind. After that,
+// it is kept only if it holds at a meeting that one of its subscribers waits for.
 const keepResults = time.Second
 
 // agingResult says that a view's results before a tick will not be needed once every view has reached that tick.
 type agingResult struct {
 	view     *View
 	tick     int64
-	replaced time.Duration
+	replaced time.Duration // or when they were last spared
+	spared   bool
 }
 
 // forget drops the ticks and results that no view or subscriber can need any more.
@@ -323,13 +326,21 @@ func (r *Registry) forget() {
 	if r.merged != 0 && r.queue.Now-r.merged < keepResults {
 		reached = 0 // views may then meet only at an earlier tick than all have reached
 	}
+	slowest := r.ticks.oldestPinned()
+	lags := reached == 0 || slowest != nil && r.queue.Now-slowest.arrived >= keepResults
 	n := 0
-	for ; n < len(r.aging); n++ {
+	for count := len(r.aging); n < count; n++ {
 		a := r.aging[n]
-		if a.tick > reached && (a.tick > whole || r.queue.Now-a.replaced < keepResults) {
+		if (a.spared || a.tick > reached) && (a.tick > whole || r.queue.Now-a.replaced < keepResults) {
 			break
 		}
-		a.view.forgetBefore(a.tick)
+		wantedFrom := int64(never)
+		if lags {
+			wantedFrom = a.view.wantedFrom()
+		}
+		if a.view.forgetBefore(a.tick, &r.ticks, wantedFrom) && a.tick == a.view.newest.from { // no later result comes back to them
+			r.aging = append(r.aging, agingResult{a.view, a.tick, r.queue.Now, true})
+		}
 	}
 	if rest := copy(r.aging[:n], r.aging[n:]); rest == len(r.aging)-n { // the usual case, in which the room is used again
 		clear(r.aging[rest:])

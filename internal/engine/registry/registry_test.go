@@ -70,7 +70,10 @@ type reader struct {
 	account                    sched.Account
 	payer                      sched.Client
 	rowChanges, states, wakeUp int
+	held                       bool
 }
+
+func (r *reader) HeldAt() (int64, bool) { return 0, r.held }
 
 func (r *reader) Payer(sched.Class) *sched.Client {
 	r.payer.Account = &r.account

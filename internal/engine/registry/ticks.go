@@ -80,6 +80,8 @@ type ticks struct {
 	published      *tick // the latest, or the one before it
 	before         Stamp // the last whole tick before those
 	changes, bytes int   // in all that are kept
+	// meetings has the latest whole tick whose round has so many trailing zeros. Views that are behind meet at those: see stop.
+	meetings [64]Stamp
 }
 
 func newTick(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
@@ -108,6 +110,8 @@ func (ts *ticks) add(t *tick) {
 	}
 	if t.whole.Tick = t.number; !t.isWhole() {
 		t.whole = last.whole
+	} else {
+		ts.meetings[bits.TrailingZeros64(uint64(t.round))] = t.whole
 	}
 	for i := len(ts.kept) - 1; i >= 0 && t.isWhole() && ts.kept[i].end == nil; i-- {
 		ts.kept[i].end = t
@@ -151,6 +155,16 @@ func (ts *ticks) stop(first, last *tick) *tick {
 	}
 	roundest := last.round &^ (1<<(bits.Len64(uint64((first.round-1)^last.round))-1) - 1)
 	return ts.kept[sort.Search(len(ts.kept), func(i int) bool { return ts.kept[i].round >= roundest })].end
+}
+
+// lastMeeting returns the last of the meetings from one tick to another.
+func (ts *ticks) lastMeeting(from, to int64) (last Stamp, ok bool) {
+	for _, m := range ts.meetings[:bits.Len64(uint64(ts.latest().round))] {
+		if from <= m.Tick && m.Tick <= to && m.Tick > last.Tick {
+			last = m
+		}
+	}
+	return last, last.Tick != 0
 }
 
 func (ts *ticks) oldestPinned() *tick {
