@@ -59,18 +59,13 @@ func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
 	}
 }
 
-const inPlaceByPsql = `pg_restore --clean --if-exists -f - dump | psql "$APP"`
-
 func TestWritesWaitFromTheFirstStepOfARestore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]stoppedRestore{
-		"that needs a trigger":              {"-n public", inPlace, "indexed", true, client.Values{"id": 2}},
-		"that needs a trigger, polled":      {"-n public", inPlace, "indexed", false, client.Values{"id": 2}},
-		"that needs a trigger, by psql":     {"-n public", inPlaceByPsql, "indexed", true, client.Values{"id": 2}},
-		"that needs its partition, by psql": {"-t post_1 -t bare", inPlaceByPsql, "bare", true, client.Values{"id": 2}},
-		"that would miss a trigger":         {"-n public", inPlace, "indexed", true, client.Values{"id": 2, "slug": "own"}},
-		"that needs its partition":          {"-t post_1 -t bare", inPlace, "bare", true, client.Values{"id": 2}},
-		"that needs its partition, polled":  {"-t post_1 -t bare", inPlace, "bare", false, client.Values{"id": 2}},
+		"that needs a trigger":             {"-n public", inPlace, "indexed", true, client.Values{"id": 2}},
+		"that needs a trigger, polled":     {"-n public", inPlace, "indexed", false, client.Values{"id": 2}},
+		"that needs its partition":         {"-t post_1 -t bare", inPlace, "bare", true, client.Values{"id": 2}},
+		"that needs its partition, polled": {"-t post_1 -t bare", inPlace, "bare", false, client.Values{"id": 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -12,10 +12,10 @@
 
 **Cost.** Each rejection reads the list of sessions. During a restore of tables that are not synced, a refused write holds up its client.
 
-**With the event triggers** (`levada.note_restorer`), writes now also wait for a session of `pg_restore` or `psql` that has a dump's settings and has itself dropped a part of a written table.
-Unlike [the first attempt](FI1-a-session-was-taken-for-a-restore.md), that counts no pooled connection, and nothing that merely goes along with a dropped object. Each mutator's commit reads one more row.
+**What failed.** After [the first attempt](FI1-a-session-was-taken-for-a-restore.md), a second held all writes for a session named `pg_restore` or `psql` that had a dump's settings and had dropped a part of a written table.
+That too guessed from names and settings. It held writes after a mere `DROP INDEX`, which `TestUpkeepNeverNeedsResume` showed, and is undone.
 
-**What is left.** Without the event triggers, Postgres does not show which session has dropped what. Only rejections wait, and only for `pg_restore`. `TestWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
+**What is left.** Only rejections wait, and only for `pg_restore`, which is known by its name. `TestWritesWaitFromTheFirstStepOfAnyRestore` is expected to fail.
 
 Without the event triggers, a restored partition also breaks the seal only at the tailer's next look. A write that is committed before then can end as `unknown`, which the test allows. The test of that case failed once in 29 runs before it allowed this. The output was not kept, so that cause is our reading of the code.
 

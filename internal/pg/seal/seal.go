@@ -153,7 +153,7 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
 		insert into levada.ended (reason) values ('levada resume was run');
 		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
-		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false, restorers = '{}';
+		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
 		`+TurnSQL+`;
 		`+unmarkSQL+`;
 		update levada.synced set note = note - 'held'

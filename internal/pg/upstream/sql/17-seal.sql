@@ -228,7 +228,7 @@ end $$;
 create or replace function levada.is_sealed(locked regclass) returns boolean
 language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
 begin
-  perform levada.expect_key(locked), levada.expect_whole();
+  perform levada.expect_key(locked);
   return exists (select from levada.sealed where relation = locked and to_regclass(qualified) = locked);
 end $$;
 
@@ -243,7 +243,6 @@ end $$;
 create or replace function levada.expect_tables(may_be_gone boolean) returns void language plpgsql as $$
 begin
   perform levada.wait_for_operator() from levada.unsealed() where replaced or not may_be_gone;
-  perform levada.expect_whole();
 end $$;
 
 -- For a write that the app has refused. It fails unless every table that is there is whole, and names those that are gone.

@@ -476,7 +476,6 @@ begin
       pg_relation_filenode(pg_event_trigger_table_rewrite_oid())), true);
     return '{}';
   end if;
-  perform levada.note_restorer(tag) where event = 'sql_drop';
   perform levada.unpublish_keyless_strays(tag) where event = 'ddl_command_end' and tag in ('ALTER TABLE', 'CREATE TABLE', 'DROP INDEX');
   names := case when event = 'sql_drop' then levada.tables_dropped_from() else levada.tables_altered(tag) end;
   if names is null then
