@@ -88,10 +88,11 @@ func TestAQueuedInsertGetsItsIDHoweverPostgresNowMakesThat(t *testing.T) {
 		CREATE TRIGGER number BEFORE INSERT ON notice FOR EACH ROW EXECUTE FUNCTION number()`
 	const byDefault = "ALTER TABLE notice ALTER id SET DEFAULT next_id();"
 	for name, c := range map[string]struct{ ddl, read, want, rows string }{
-		"a default":               {byDefault, "false", "[[notice 107]]", "(107,2)"},
-		"a default beside a rule": {byDefault + "CREATE RULE r AS ON INSERT TO notice WHERE false DO INSTEAD NOTHING", "false", "[[notice 107]]", "(107,2)"},
-		"a trigger":               {byTrigger, isAuthor, "[[notice 107]]", "(107,2)"},
-		"a trigger's hidden key":  {byTrigger, "false", "only to a user who may read", ""},
+		"a default":                         {byDefault, "false", "[[notice 107]]", "(107,2)"},
+		"a default beside a rule":           {byDefault + "CREATE RULE r AS ON INSERT TO notice WHERE false DO INSTEAD NOTHING", "false", "[[notice 107]]", "(107,2)"},
+		"a trigger":                         {byTrigger, isAuthor, "[[notice 107]]", "(107,2)"},
+		"a default that a trigger replaces": {byDefault + byTrigger, "false", "only to a user who may read", ""},
+		"a trigger's hidden key":            {byTrigger, "false", "only to a user who may read", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, `DELETE FROM notice; CREATE SEQUENCE ids;

@@ -109,10 +109,10 @@ func (o *operation) makesPlainID() bool {
 	return o.generated != nil && !o.table.Columns[o.generated.column].Serial
 }
 
-// checkTold follows such an insert. With no default, a trigger has made the id, and may have copied it from a hidden row.
+// checkTold follows such an insert. A trigger may have copied the id from a hidden row, whatever the default.
 func (b *changeBuilder) checkTold() {
 	name := b.arg([]byte(b.table.Columns[b.generated.column].Name))
-	b.add("SELECT levada.expect(CASE WHEN levada.default_of(", b.target(), ", ", name, ")", ne, "'NULL'")
+	b.add("SELECT levada.expect(CASE WHEN levada.default_of(", b.target(), ", ", name, ")", ne, "'NULL' AND NOT ", b.hasBeforeRow(true))
 	if !slices.ContainsFunc(b.table.Key, func(column int) bool { return b.lacks(column) && !b.generates(column) }) {
 		b.add(" OR EXISTS (SELECT")
 		b.fromRow()
