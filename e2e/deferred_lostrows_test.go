@@ -52,3 +52,11 @@ func TestAQueuedMutatorsDeferredTriggerReachesNoNewRowByADeferredForeignKey(t *t
 		CREATE CONSTRAINT TRIGGER lend AFTER INSERT ON remark INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION lend()`,
 		`INSERT INTO remark (links) VALUES ('{"book": "#$1"}')`)
 }
+
+func TestAQueuedMutatorThatResetsItsSettingsReachesNoNewRow(t *testing.T) {
+	t.Parallel()
+	const lend = "INSERT INTO loan (book) VALUES ($1)"
+	lendByADeferredKey(t, "", "RESET ALL; "+lend, lend+"; RESET ALL", "UPDATE book SET title = 'edited' WHERE id = $1; RESET ALL",
+		"RESET ALL; SET CONSTRAINTS ALL IMMEDIATE; RESET ALL; "+lend,
+		"SAVEPOINT a; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO a; RESET ALL; "+lend)
+}

@@ -255,8 +255,10 @@ end $$;
 
 -- A row here fires levada.check_mutator as the ledger's does, and is deleted at once.
 create unlogged table if not exists levada.committing (probe boolean not null);
--- Keeps the setting through a mutator's RESET ALL.
-alter table levada.committing add if not exists spared text default current_setting('levada.spared', true);
+-- A queued check keeps these settings through a mutator's RESET ALL. Several checks may wait, each with its own "behind".
+alter table levada.committing add if not exists spared text default current_setting('levada.spared', true),
+  add if not exists watch text default current_setting('levada.watch', true),
+  add if not exists behind text default current_setting('levada.behind', true);
 
 create or replace function levada.fire_check(probe boolean) returns void language plpgsql set enable_seqscan = off as $$
 declare
@@ -307,6 +309,7 @@ create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 declare
   written text;
+  behind text;
 begin
   if tg_table_name = 'committing' then
     if new.probe then
@@ -315,6 +318,10 @@ begin
     elsif new.spared <> '' then
       perform set_config('levada.spared', new.spared, true);
     end if;
+    if new.watch <> '' and current_setting('levada.watch', true) = '' then
+      perform set_config('levada.watch', new.watch, true);
+    end if;
+    behind := new.behind;
   end if;
   perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
   if concat(current_setting('levada.watch', true), current_setting('levada.spared', true)) <> '' then
@@ -323,13 +330,13 @@ begin
   if current_setting('levada.early')::boolean then
     set constraints levada.sealed deferred;
     perform levada.fire_check(probe => false);
-  elsif written is not null and (tg_table_name <> 'committing' or current_setting('levada.behind', true) is distinct from written)
+  elsif written is not null and behind is distinct from written
   then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait, until they write no more.
     perform set_config('levada.behind', written, true), levada.fire_check(probe => false);
   else
     perform levada.expect_tables(may_be_gone => true),
       levada.expect_spared(nullif(current_setting('levada.spared', true), '')::oid[]),
-      levada.expect_suspects_unused(nullif(current_setting('levada.watch', true), '')::jsonb);
+      levada.expect_suspects_unused(nullif(nullif(current_setting('levada.watch', true), ''), 'ended')::jsonb);
   end if;
   return null;
 end $$;

@@ -245,6 +245,7 @@ begin
   perform set_config('levada.watch', (doubts || jsonb_build_object(
     'suspects', suspects, 'searches', levada.searches(suspects), 'altered', levada.altered(suspects),
     'counts', (select jsonb_object_agg(col, levada.row_counts(col::int)) from jsonb_array_elements_text(doubts->'cols') col)))::text, true);
+  perform levada.fire_check(probe => false);
 end $$;
 
 -- Other transactions change a row's trace too. This one has not, if it has only read that row's table, or only added other rows.
@@ -273,5 +274,5 @@ begin
     raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
       message = 'the write was made before a restore, and uses an id that may now be another row''s';
   end if;
-  perform set_config('levada.watch', '', true);
+  perform set_config('levada.watch', 'ended', true); -- a second check would count this one's searches
 end $$;
