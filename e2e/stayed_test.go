@@ -116,7 +116,13 @@ func TestAWriteToAFunctionsTableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) 
 }
 
 func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
+	restoreWithoutATableOf(t, table, restore, func(u *user) *client.Write { return u.runSQL("INSERT INTO "+table+" DEFAULT VALUES", 0) }, "")
+}
+
+// restoreWithoutATableOf restores a dump that lacks the table to which a write has just added a row.
+func restoreWithoutATableOf(t *testing.T, table, restore string, send func(*user) *client.Write, ddl string) {
 	w, run := startLibrary(t)
+	w.exec(ddl)
 	var online atomic.Bool
 	u := w.connectWhile(1, &online)
 	u.complete(books, nil)
@@ -131,7 +137,7 @@ func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
 	w.must(err)
 	_, err = gate.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(7)")
 	w.must(err)
-	write := u.runSQL("INSERT INTO "+table+" DEFAULT VALUES", 0)
+	write := send(u)
 	w.until("the write is at its commit", func() bool {
 		return w.value("SELECT count(*) FROM pg_locks WHERE (locktype, objid, granted) = ('advisory', 7, false)") == "1"
 	})
