@@ -13,7 +13,7 @@
 
 Plain mutators lost about a tenth. Row writes did not move beyond the noise. That commit is from before writes named their types.
 
-Mutators that use an ORM, and one client's long queue on a table with `DEFAULT now()`, should have lost most, and were not measured. Nor were the slice and the crash.
+Mutators that use an ORM, and one client's long queue on a table with `DEFAULT now()`, should have lost most, and were not measured.
 
 After the second batch of fixes, the same command gave this, again in three alternating runs on a quiet machine:
 
@@ -23,6 +23,26 @@ After the second batch of fixes, the same command gave this, again in three alte
 | with `-mutators -queue 500` | 4,091; 4,799; 4,723 | 4,061; 3,602; 3,465 |
 
 By the medians, plain mutators have now lost about a quarter. Postgres takes about a tenth more time for each row write.
+
+## The slice and the crash
+
+The commands of [the figures](../docs/figures.md#one-machine) ran in turn on Postgres 15, three times each. No answer was wrong.
+
+| | ba107268 | bc83627b |
+|---|---|---|
+| seconds for which the host withheld cores | 133; 284; 3 | 375; 388; 12 |
+| the slice: commit, median, in ms | 36.4; 36.4; 33.4 | 35.7; 40.6; 35.7 |
+| … p99 | 140; 146; 152 | 131; 185; 152 |
+| … open, p99 | 24; 70; 23 | 28; 103; 54 |
+| … first load, p99 | 48; 256; 53 | 73; 318; 197 |
+| … a hot row | 206; 197; 298 | 205; 264; 426 |
+| … clients for each core | 9,995; 8,972; 9,648 | 9,383; 7,702; 8,865 |
+| … Postgres's cores | 4.26; 4.51; 4.25 | 4.53; 5.22; 4.67 |
+| the crash: recovery, in s | 9.1; 14.2; 6.6 | 20.2; 13.0; 9.4 |
+| … the others' p99, in ms | 262; 825; 292 | 693; 450; 311 |
+
+The host took more from each newer run than from its partner, so the third pair is the fairest. There, a core serves 8% fewer clients, Postgres works 10% more, and recovery takes 2.8 s longer.
+The newer commit is from before the fixes of N34 and N35. What PD31's flush costs from Postgres 17 on was not measured.
 
 ## Elsewhere
 

@@ -78,6 +78,8 @@ const lockForUpgradeSQL = `
 			perform pg_sleep(0.02);
 		end loop;
 		deadline := clock_timestamp() + '3 s';
+		set local lock_timeout = '3 s';
+		perform pg_advisory_xact_lock(x'6c65766164610004'::bigint); -- levada.lock_vouched's, which a tailer takes before the tables
 		foreach name in array names loop
 			continue when to_regclass(name) is null;
 			perform set_config('lock_timeout', greatest(1, extract(epoch from deadline - clock_timestamp()) * 1000)::int::text, true);

@@ -24,6 +24,25 @@ func TestAnUpgradeWaitsForNoMutator(t *testing.T) {
 	}
 }
 
+// A tailer's look takes its lock and the sequence, which earlier releases did not log, before it reads any table.
+func TestAnUpgradeLetsALookOfTheOldTailerFinish(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, "create table t (id int primary key)", tables("t"))
+	f.tail.Close()
+	f.exec("update levada.meta set version = version - 1", "alter sequence levada.vouched set unlogged")
+	look, ended := f.open("select levada.lock_vouched()"), make(chan error)
+	go func() {
+		_, err := look.Exec(f.ctx, `do $$ begin
+			while not exists (select from pg_locks where not granted and pg_backend_pid() = any (pg_blocking_pids(pid))) loop
+				perform pg_sleep(0.01);
+			end loop; end $$; select from levada.epoch; commit`)
+		ended <- err
+	}()
+	_, err := f.db.Installation.Install(f.ctx)
+	f.must(<-ended)
+	f.must(err)
+}
+
 // The next epoch could not begin before the job's end, so this one must go on until then.
 func TestAnUpgradeLeavesTheEpochServingBesideALongJob(t *testing.T) {
 	t.Parallel()
