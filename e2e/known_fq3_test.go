@@ -23,7 +23,7 @@ func TestAQueuedWriteStoresNoLostKeyThatAnotherJoinedTableHas(t *testing.T) {
 	b.untilKeyed("2027/0")
 	lost, restore := b.backUp("files")
 	note := b.u.write(client.Insert("note", client.Values{"id": 1, "about": lost}))
-	restore("")
+	restore("DELETE FROM bill WHERE body = 'new'") // the note comes before the next bill
 	if note.Wait(b.ctx()) == nil {
 		t.Error("a note on a lost bill was saved")
 	}
