@@ -247,15 +247,34 @@ func (r *randomRun) recover() {
 		if !errors.Is(err, errMigrating) && !errors.Is(err, errRewritten) && sqlState(err) != snapshotTooLarge {
 			r.must(err)
 		}
+		if err != nil {
+			r.keepTailing()
+		}
 		return err == nil
 	})
+}
+
+// keepTailing does a tailer's work while there is no copy, for the next may need a migration followed. That copy has the
+// commits that are dropped here.
+func (r *randomRun) keepTailing() {
+	for r.tail.Buffered() || r.tail.running.Err() != nil {
+		_, err := r.next()
+		if asksForAnotherTail(err) {
+			_, err = r.nextTail()
+		}
+		r.must(err)
+	}
+}
+
+func asksForAnotherTail(err error) bool {
+	return errors.Is(err, errNeedsText) || errors.Is(err, ErrRestart)
 }
 
 // followWhile keeps what each version shows. It applies only whole ones, as a node would.
 func (r *randomRun) followWhile(more func() bool) error {
 	for ops := []row.Op(nil); len(ops) > 0 || more(); {
 		tx, err := r.next()
-		if errors.Is(err, errNeedsText) || errors.Is(err, ErrRestart) {
+		if asksForAnotherTail(err) {
 			tx, ops, err = row.Transaction{}, nil, r.tailAgain()
 		}
 		if err != nil {
