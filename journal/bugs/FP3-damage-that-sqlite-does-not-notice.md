@@ -8,6 +8,6 @@
 
 **Fix.** Each start compares the copy with what the primary key finds, and salvages the file if they differ. Salvage takes the records that either has, and of each the value that parses.
 
-**Tests.** The last three of packages/client/test/salvage.test.ts.
+**Tests.** packages/client/test/salvage.test.ts, "has damage that SQLite does not notice".
 
 **Cost.** A start reads the queue twice more. Damage to the copy alone also has the rows synced again.

@@ -5,6 +5,7 @@ import {
   dropDamaged,
   ifSound,
   isMalformed,
+  isTooLarge,
   keepCopy,
   parse,
   salvage,
@@ -144,7 +145,8 @@ export function sqliteStorage(execute: Execute): StorageDriver {
         transaction: (mode, work) =>
           inTurn(() =>
             transact(execute, name, mode, work).catch(async (error) => {
-              if (!isMalformed(error) || !(await salvage(execute, createTable))) throw error;
+              const damaged = isMalformed(error) || (isTooLarge(error) && (await differsFromCopy(execute)));
+              if (!damaged || !(await salvage(execute, createTable))) throw error;
               return transact(execute, name, mode, work);
             }),
           ),

@@ -42,23 +42,71 @@ test("a write that SQL cannot reach stays in the file for a recovery tool, until
   expect(inFile()).toEqual([false, false]);
 });
 
+const TABLE = "SELECT pageno FROM dbstat WHERE name = 'levada'";
+const COPY = "SELECT pageno FROM dbstat WHERE name GLOB 'levada_copy_*'";
+
+/** Opens a file with a queued update, after damage within the pages that a query gives. */
+async function openDamaged(id: number, findPages: string, damage: (page: Buffer) => void) {
+  const file = await damagedFile(id);
+  const [sound, bytes] = [new DatabaseSync(file), readFileSync(file)];
+  for (const { pageno } of sound.prepare(findPages).all()) damage(bytes.subarray((pageno - 1) * PAGE, pageno * PAGE));
+  sound.close();
+  expect(bytes.equals(readFileSync(file))).toBe(false);
+  writeFileSync(file, bytes);
+  return new DatabaseSync(file);
+}
+
+const overwrite = (text: string, junk: string) => (page: Buffer) => {
+  while (page.includes(text)) page.write(junk, page.indexOf(text), "latin1");
+};
+
 test.for([
-  ["its value in the table", 108, "SELECT pageno FROM dbstat WHERE name = 'levada'", "queued", '"""'],
-  ["its value in the copy", 109, "SELECT pageno FROM dbstat WHERE name GLOB 'levada_copy_*'", "queued", '"""'],
+  ["its value in the table", 108, TABLE, "queued", '"""'],
+  ["its value in the copy", 109, COPY, "queued", '"""'],
   ["its entry in the index", 110, rootOf("sqlite_autoindex_levada_1"), "writes", "x"],
 ] as const)(
   "a write is sent though %s has damage that SQLite does not notice",
   async ([, id, findPages, text, junk]) => {
-    const file = await damagedFile(id);
-    const [sound, bytes] = [new DatabaseSync(file), readFileSync(file)];
-    for (const { pageno } of sound.prepare(findPages).all()) {
-      const page = bytes.subarray((pageno - 1) * PAGE, pageno * PAGE);
-      while (page.includes(text)) page.write(junk, page.indexOf(text));
-    }
-    sound.close();
-    expect(bytes.equals(readFileSync(file))).toBe(false);
-    writeFileSync(file, bytes);
-    await load(newDevice(new DatabaseSync(file))()).update("issue", { id, title: "later" }).outcome;
+    const db = await openDamaged(id, findPages, overwrite(text, junk));
+    await load(newDevice(db)()).update("issue", { id, title: "later" }).outcome;
     expect(await rig.saved(`SELECT title || status FROM issue WHERE id = ${id}`)).toEqual(["later7"]);
   },
 );
+
+/** Gives a leaf's first cell the greatest length, for which SQLite says "out of memory". */
+function hugeCell(page: Buffer) {
+  const [firstPointer, cell] = [8, 1024];
+  page.writeUInt16BE(cell, firstPointer);
+  page.fill(255, cell, cell + 512);
+}
+
+test.for([
+  ["a cell of the copy has a huge length", 111, COPY, hugeCell],
+  ["its text in the table is not UTF-8", 112, TABLE, overwrite("queued", "\xff")],
+  ["its text in the copy is not UTF-8", 113, COPY, overwrite("queued", "\xff")],
+] as const)("a write is saved as it was made though %s", async ([, id, findPages, damage]) => {
+  const client = load(newDevice(await openDamaged(id, findPages, damage))());
+  expect(await client.update("issue", { id, status: 8 }).outcome).toEqual({ status: "saved" });
+  expect(await rig.saved(`SELECT title || status FROM issue WHERE id = ${id}`)).toEqual(["queued8"]);
+});
+
+test.for([
+  ["table", 114, TABLE],
+  ["copy", 115, COPY],
+] as const)("a write is unknown, and not sent, if the %s has other valid text for it", async ([, id, findPages]) => {
+  const db = await openDamaged(id, findPages, overwrite("queued", "p"));
+  expect(await load(newDevice(db)()).update("issue", { id, status: 8 }).outcome).toEqual({ status: "saved" });
+  expect(await rig.saved(`SELECT title FROM issue WHERE id = ${id}`)).toEqual([`issue ${id % 100}`]);
+  const { value } = db.prepare("SELECT value FROM levada WHERE store = 'writes' AND key = 1").get();
+  expect(JSON.parse(value)[1].status).toBe("unknown");
+});
+
+test.for([
+  ["table", 116, TABLE],
+  ["copy", 117, COPY],
+] as const)("a record is kept once though the %s has it under another key", async ([, id, findPages]) => {
+  const db = await openDamaged(id, findPages, overwrite("metalast", "metap"));
+  await load(newDevice(db)()).update("issue", { id, status: 8 }).outcome;
+  expect(await rig.saved(`SELECT title || status FROM issue WHERE id = ${id}`)).toEqual(["queued8"]);
+  expect(db.prepare("SELECT key FROM levada WHERE key GLOB '?ast'").all()).toEqual([{ key: "last" }]);
+});

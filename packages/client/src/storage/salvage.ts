@@ -22,6 +22,13 @@ export async function ifSound<T>(execute: Execute, sql: string, ...params: (stri
   }
 }
 
+/** SQLite says this of a cell whose length is damaged, but also of a sound file when memory is short. */
+export const isTooLarge = (error: unknown) => /out of memory|string or blob too big/.test(String(error));
+
+/** Also gives nothing for what may be sound, so it is only for what the file has twice. */
+const ifReadable = <T>(...statement: Parameters<typeof ifSound>) =>
+  ifSound<T>(...statement).catch((error) => (isTooLarge(error) ? undefined : Promise.reject(error)));
+
 /** Gives null for a value that is damaged. */
 export function parse(json: string): unknown {
   try {
@@ -53,16 +60,41 @@ export async function differsFromCopy(execute: Execute): Promise<boolean> {
   const copy = await nameOfCopy(execute);
   const sql = `SELECT 1 FROM levada AS c INDEXED BY ${copy} WHERE ${PRECIOUS} AND value IS NOT (
     SELECT value FROM levada INDEXED BY sqlite_autoindex_levada_1 WHERE name = c.name AND store = c.store AND key = c.key) LIMIT 1`;
-  return !!copy && !!(await ifSound(execute, sql))?.length;
+  return !!copy && (await ifReadable(execute, sql))?.length !== 0;
 }
 
-async function readValue(execute: Execute, copy: string | undefined, { rowid, name, store, key }: Place) {
-  async function read(how: string, ...params: (string | number)[]) {
-    const [row] = (await ifSound<{ value: string }>(execute, `SELECT value FROM levada ${how}`, ...params)) ?? [];
-    return row && parse(row.value) !== null ? row.value : undefined;
+/** Gives each value of a record that may be the sound one: none, one, or two that differ. */
+async function readValues(execute: Execute, copy: string | undefined, place: Place, read: typeof ifSound) {
+  const { rowid, name, store, key } = place;
+  const ways: [how: string, ...params: (string | number)[]][] = [["WHERE rowid = ?", rowid]];
+  if (copy)
+    ways.push([`INDEXED BY ${copy} WHERE ${PRECIOUS} AND name = ? AND store = ? AND key = ?`, name, store, key]);
+  const [parsed, exact] = [new Set<string>(), new Set<string>()];
+  for (const [how, ...params] of ways) {
+    const [row] = (await read<{ value: string }>(execute, `SELECT value FROM levada ${how}`, ...params)) ?? [];
+    if (!row || parse(row.value) === null) continue;
+    parsed.add(row.value);
+    // A driver replaces bytes that are not UTF-8, so its text then differs from what is stored.
+    const same = await read(execute, `SELECT 1 FROM levada ${how} AND +value = ?`, ...params, row.value);
+    if (same?.length !== 0) exact.add(row.value);
   }
-  const inCopy = `INDEXED BY ${copy} WHERE ${PRECIOUS} AND name = ? AND store = ? AND key = ?`;
-  return (await read("WHERE rowid = ?", rowid)) ?? (copy && read(inCopy, name, store, key));
+  return [...(exact.size > 0 ? exact : parsed)];
+}
+
+/** Lists each record once. A key that is damaged in the table or the copy is outvoted by the other and the primary key. */
+async function listPlaces(execute: Execute, copy: string | undefined): Promise<Place[] | undefined> {
+  const list = (how: string) =>
+    ifReadable<Place>(execute, `SELECT rowid, name, store, key FROM levada ${how} WHERE ${PRECIOUS}`);
+  const inIndex = await list("INDEXED BY sqlite_autoindex_levada_1");
+  const inTable = (await list("NOT INDEXED")) ?? inIndex;
+  const inCopy = copy ? await list(`INDEXED BY ${copy}`) : undefined;
+  if (!inTable && !inCopy) return undefined;
+  const keyOf = ({ name, store, key }: Place) => `${[name, store, key]}`;
+  const all = [...(inCopy ?? []), ...(inTable ?? [])];
+  const indexed = new Map(inIndex?.map((place) => [place.rowid, keyOf(place)]));
+  const agreed = new Map(all.filter((p) => indexed.get(p.rowid) === keyOf(p)).map((p) => [p.rowid, p]));
+  const places = [...all.filter(({ rowid }) => !agreed.has(rowid)), ...agreed.values()];
+  return [...new Map(places.map((place) => [keyOf(place), place])).values()];
 }
 
 async function tryVacuum(execute: Execute): Promise<boolean> {
@@ -78,20 +110,20 @@ async function tryVacuum(execute: Execute): Promise<boolean> {
 export async function salvage(execute: Execute, createTable: string): Promise<boolean> {
   const version = async () => JSON.stringify(await ifSound(execute, "PRAGMA data_version"));
   const before = await version();
-  const list = (how: string) =>
-    ifSound<Place>(execute, `SELECT rowid, name, store, key FROM levada ${how} WHERE ${PRECIOUS}`);
   const copy = await nameOfCopy(execute);
-  const inTable = (await list("NOT INDEXED")) ?? (await list("INDEXED BY sqlite_autoindex_levada_1"));
-  const inCopy = copy ? await list(`INDEXED BY ${copy}`) : undefined;
-  if (!inTable && !inCopy) return false;
-  const places = new Map(
-    [...(inCopy ?? []), ...(inTable ?? [])].map((place) => [`${[place.name, place.store, place.key]}`, place]),
-  );
+  const places = await listPlaces(execute, copy);
+  if (!places) return false;
   const records: (string | number)[][] = [];
-  let unread = false;
-  for (const place of places.values()) {
-    const value = await readValue(execute, copy, place);
+  let [unread, queued] = [false, false];
+  for (const place of places) {
+    let values = await readValues(execute, copy, place, ifReadable);
+    // A lack of memory must fail the salvage, and not cost the record.
+    if (values.length === 0) values = await readValues(execute, copy, place, ifSound);
+    const isWrite = place.store === "writes";
+    // The client checks its state by a checksum, but nothing tells which of two writes the user made.
+    const value = isWrite && values.length > 1 ? undefined : values[0];
     unread ||= value === undefined;
+    queued ||= isWrite && values.some((json) => json[0] === '"');
     records.push([place.name, place.store, place.key, value ?? "null"]); // the client reports a write that is null
   }
   try {
@@ -103,7 +135,7 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
     await (async () => execute("ROLLBACK", []))().catch(() => {});
     // A new table takes a page from the list of free ones. If that list is what is malformed, a copy of the file mends it.
     if (isMalformed(error) && !unread && (await tryVacuum(execute))) return true;
-    if (!records.some(([, store, , value]) => store === "writes" && String(value)[0] === '"')) return false;
+    if (!queued) return false;
     // Under its own name, the error would say that no queue is left to be overtaken.
     throw new Error("the SQLite file is damaged, and its queue cannot be saved yet", { cause: error });
   }
