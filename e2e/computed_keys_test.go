@@ -13,7 +13,7 @@ import (
 
 func (w *world) untilKeyed(key string) {
 	w.until("the key is on record", func() bool {
-		w.exec("UPDATE levada.computed SET due = now() WHERE due > now()") // the pause grows with the machine's load
+		w.exec("UPDATE levada.computed SET due = now() WHERE due > now() AND NOT streamed") // the pause grows with the machine's load
 		return w.value(`SELECT count(*) > 0 FROM levada.computed_key JOIN levada.computed ON id = col
 			WHERE key = $1 AND gone IS NULL AND asked = answered`, key) == "true"
 	})
@@ -57,14 +57,8 @@ func (b *billing) add(body string) (key string) {
 	return key
 }
 
-// backUp takes "files", or the options of pg_dump. The device then goes offline, having seen a commit that follows a lost bill.
-func (b *billing) backUp(how string) (lost string, restore func(then string)) {
-	putBack := func() { b.run(inPlace) }
-	if how == "files" {
-		putBack = b.snapshotDisks()
-	} else {
-		b.run(`pg_dump -Fc -f dump "$APP" ` + how)
-	}
+// loseABill has the device go offline, having seen a commit that follows a new bill.
+func (b *billing) loseABill() (lost string) {
 	b.u = b.connectWhile(1, &b.online)
 	shown := b.u.complete(`{"from": "task"}`, nil)
 	lost = b.add("lost")
@@ -73,6 +67,18 @@ func (b *billing) backUp(how string) (lost string, restore func(then string)) {
 	b.online.Store(false)
 	b.Nodes[0].Kill()
 	b.u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+	return lost
+}
+
+// backUp takes "files", or the options of pg_dump, and then loses a bill.
+func (b *billing) backUp(how string) (lost string, restore func(then string)) {
+	putBack := func() { b.run(inPlace) }
+	if how == "files" {
+		putBack = b.snapshotDisks()
+	} else {
+		b.run(`pg_dump -Fc -f dump "$APP" ` + how)
+	}
+	lost = b.loseABill()
 	return lost, func(then string) {
 		if putBack(); b.add("new") != lost {
 			b.t.Fatalf("the new bill has not got the key %s", lost)

@@ -27,6 +27,6 @@ In single runs on a busy machine, a first read of 2 million keys took about 40 s
 
 **What it does not see.** Other keys that a trigger makes, and a function in the default of part of a key ([RS4](bugs/RS4-a-key-that-a-trigger-makes.md)). A mutator that builds a key from its argument ([RS3](bugs/RS3-a-mutator-builds-a-lost-key.md)).
 
-**Refused in doubt.** A later write to a row that a queued mutator made in a table whose keys can repeat, if the key was none of its arguments or Postgres may have computed it. Likewise another user's queued write to a row that a queue has made there.
+**Refused in doubt.** A later write to a row that a queued mutator made in a table whose keys can repeat, if the key was none of its arguments or Postgres may have computed it. Likewise another user's queued write to a row that a queue has made there. A write to an updated row that the backup had yet to list is refused too, which is a bug ([RS5](bugs/RS5-a-key-that-was-not-yet-listed.md)).
 
 **Wrong guesses.** The first version watched every near key, took every trigger for a maker of keys, followed parts of keys by the stream, and trusted any key among a mutator's arguments. A tester broke all four ([FM1](bugs/FM1-a-small-number-was-near-thousands-of-keys.md), [FM2](bugs/FM2-a-timestamp-trigger-made-keys-doubted.md), [FM3](bugs/FM3-a-shared-value-counted-as-gone.md), [FM4](bugs/FM4-a-computed-key-passed-for-a-chosen-one.md)).

@@ -94,12 +94,12 @@ func TestARewriteInABorrowedTablespaceIsNotTakenForATruncation(t *testing.T) {
 const archived = `create table t (id int primary key, votes int, title text); insert into t values (1, 1, 'a');
 	alter table t add archived bool default false; alter table t alter archived drop default;`
 
-// backfilledBy returns the columns of t whose cells a migration costs.
-func (f *fixture) backfilledBy(migration string) (names []string) {
-	before := f.schema.Table("t")
+// backfilledIn returns the columns of a table whose cells a migration costs.
+func (f *fixture) backfilledIn(table, migration string) (names []string) {
+	before := f.schema.Table(table)
 	f.exec(migration)
 	f.verify()
-	for i, c := range f.schema.Table("t").Columns {
+	for i, c := range f.schema.Table(table).Columns {
 		if c.ID != before.Columns[i].ID {
 			names = append(names, c.Name)
 		}
@@ -118,7 +118,7 @@ func TestARewriteForOneColumnHidesNoOther(t *testing.T) {
 		{analyzes + "alter table t alter archived type bool using not archived", "archived"},
 	} {
 		for _, url := range []string{pgtest.Database(t, archived+"analyze t"), onPostgres(t, "18", archived+"analyze t")} {
-			if got := strings.Join(follow(t, url, tables("t")).backfilledBy(c.migration), " "); got != c.want {
+			if got := strings.Join(follow(t, url, tables("t")).backfilledIn("t", c.migration), " "); got != c.want {
 				t.Errorf("%s: backfilled %q", c.migration, got)
 			}
 		}
@@ -236,8 +236,10 @@ func TestLevadaDoesNotQueueForATableThatALongTransactionUses(t *testing.T) {
 func TestATriggerReadsThePartitionsOnceForEachStatement(t *testing.T) {
 	t.Parallel()
 	f := followOwnServer(t, true, partitioned, partitionedColumns)
-	if calls := f.callsFor("drop table t1", "levada.leaves"); calls != 1 {
-		t.Errorf("it read them %d times", calls)
+	for _, ddl := range []string{"create table t3 partition of t for values in (3)", "drop table t1"} {
+		if calls := f.callsFor(ddl, "levada.leaves"); calls != 1 {
+			t.Errorf("%s: it read them %d times", ddl, calls)
+		}
 	}
 }
 
