@@ -90,6 +90,10 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 	if visit(); w.stat("resumed_by_record") == 0 {
 		w.Error("the resume was not by a record")
 	}
+	(&job{w: w, sessions: sessions}).transact("DELETE FROM plain WHERE id = (SELECT min(id) FROM plain)")
+	if visit(); w.stat("resumed_by_record") < 2 {
+		w.Error("the resume after a delete was not by a record")
+	}
 	for round := range *bulkRounds {
 		var all sync.WaitGroup
 		begin := func(work func(*job)) {

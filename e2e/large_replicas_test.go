@@ -14,11 +14,9 @@ func TestANodeWithLargeReplicasStaysNearItsBudget(t *testing.T) {
 	a := openTables(fmt.Sprintf(`CREATE TABLE item (owner int, id int, body text, PRIMARY KEY (owner, id));
 		INSERT INTO item SELECT o, i, repeat(md5(i::text), 9) FROM generate_series(1, %d) o, generate_series(1, 9000) i`, clients), "item")
 	w := start(t, a.with("budget", fmt.Sprintf(`{"node_mib": %d}`, budgetMiB)), devcluster.Options{
-		// Each core has buffers of its own. GOGC is the node's own pace, without the slack that depends on timing.
-		Tune: func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=2", "GOGC=50") },
+		// Each core has buffers of its own.
+		Tune: func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=2") },
 	})
-	w.must(w.Nodes[0].Stop()) // what its first copy has left is given back at a time of the runtime's choosing
-	w.restart(w.Nodes[0])
 	var users []*user
 	for owner := 1; owner <= clients; owner++ {
 		u := w.connect(owner, client.Options{})
@@ -29,7 +27,9 @@ func TestANodeWithLargeReplicasStaysNearItsBudget(t *testing.T) {
 	for _, u := range users {
 		w.must(u.CatchUp(w.ctx()))
 	}
-	if took := memory(w.Nodes[0], "RssAnon"); took > 2*budgetMiB {
+	took := memory(w.Nodes[0], "RssAnon")
+	t.Logf("%d MiB", took)
+	if took > 2*budgetMiB {
 		t.Errorf("with a budget of %d MiB, the node took %d MiB", budgetMiB, took)
 	}
 }

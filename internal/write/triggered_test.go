@@ -176,7 +176,7 @@ func TestARoleThatMayMakeNoTemporaryTableGetsAStandIn(t *testing.T) {
 	f := newFixture(t, accountDDL)
 	name := f.value("SELECT current_database()")
 	f.exec(fmt.Sprintf(`BEGIN; CREATE ROLE %s; REVOKE TEMPORARY ON DATABASE %[1]s FROM PUBLIC; GRANT CREATE ON DATABASE %[1]s TO %[1]s;
-		GRANT USAGE ON SCHEMA levada TO %[1]s; GRANT SELECT, INSERT, UPDATE ON account TO %[1]s; SET LOCAL ROLE %[1]s`, quote(name)))
+		GRANT USAGE ON SCHEMA levada TO %[1]s; GRANT SELECT ON account TO %[1]s; SET LOCAL ROLE %[1]s`, quote(name)))
 	f.want(`SELECT made->>'owner' FROM levada.with_triggers('account', '{"owner": "ME"}', '{owner}', 'public') made`, "me")
 	f.want("SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'levada %'", "0")
 }

@@ -25,4 +25,4 @@ Patches that clients have yet to read have a bound of their own. docs/sizing.md 
 
 **Cost.** A mapping and its page faults for each large frame, and one more copy of a patch without a pause. We timed neither. We did not try the ledger, a first copy, or the records of clients in line.
 
-**Tests.** `TestLargeFramesWaitOutsideTheHeap`, and `TestANodeWithLargeReplicasStaysNearItsBudget`. That keeps its limit, but now fixes the node's cores and the collector's pace, and restarts it after its first copy, since it would else pass by only 15 MiB.
+**Tests.** `TestLargeFramesWaitOutsideTheHeap`, and `TestANodeWithLargeReplicasStaysNearItsBudget`. That keeps its limit, and fixes only the node's cores, at two. In 15 runs, five at a time, the node took 228 to 239 of the 256 MiB allowed.

@@ -12,3 +12,10 @@ export const tellHistory = (c, tables) => c.sql(tables.map((table) => `insert in
   select new r from oracle.change where tbl = '${table}' and new is not null
   except select old from oracle.change where tbl = '${table}'
   except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";"));
+
+/** No dump has the history, and Levada expires every client if a dump lacks a table. So its tables are made anew, with all their rows. */
+export async function renewHistory(c) {
+  const file = `${c.dir}/history.dump`;
+  await pgTool(c, "pg_dump", "-Fc", "-f", file, "--table=oracle.*");
+  await pgTool(c, "pg_restore", "--clean", "--single-transaction", file);
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strconv"
@@ -186,7 +187,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 }
 
 // is lets a client add Types, Seen, or a Keep of columns that it changes, to an op that the app gave none. The write's effects are judged
-// without that.
+// without that. It may relabel a column of the app's Seen, but not drop one.
 func (w *write) is(sent *protocol.Write) bool {
 	ops := slices.Clone(sent.Ops)
 	for i, op := range ops[:min(len(ops), len(w.ops))] {
@@ -197,7 +198,10 @@ func (w *write) is(sent *protocol.Write) bool {
 		if w.ops[i].Types == nil {
 			ops[i].Types = nil
 		}
-		ops[i].Seen = w.ops[i].Seen
+		unlabelled := func(column string) bool { return op.Seen[column] == "" }
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(w.ops[i].Seen)), unlabelled) {
+			ops[i].Seen = w.ops[i].Seen
+		}
 	}
 	made, _ := json.Marshal(w.ops)
 	text, _ := json.Marshal(ops)

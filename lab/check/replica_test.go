@@ -67,6 +67,25 @@ func TestAPendingWriteIsShownWithoutWhatTheReplicaLacks(t *testing.T) {
 	}
 }
 
+func TestAClientMayAddToTheAppsSeenButDropNothing(t *testing.T) {
+	type labels = map[string]string
+	update := func(seen labels) []protocol.Op { return []protocol.Op{{Update: "a", Seen: seen}} }
+	made := &write{ops: update(labels{"doc": "text"})}
+	for _, c := range []struct {
+		sent labels
+		same bool
+	}{
+		{labels{"doc": "text", "other": "text"}, true},
+		{labels{"doc": "varchar"}, true},
+		{labels{"other": "text"}, false},
+		{nil, false},
+	} {
+		if got := made.is(&protocol.Write{Ops: update(c.sent)}); got != c.same {
+			t.Errorf("that %v was sent passes: %v", c.sent, got)
+		}
+	}
+}
+
 func TestAClientMayAddAKeepButNotChangeOne(t *testing.T) {
 	update := func(keep ...string) []protocol.Op {
 		return []protocol.Op{{Update: "a", Row: map[string]json.RawMessage{"id": []byte("1"), "doc": []byte("null")}, Keep: keep}}

@@ -13,12 +13,15 @@ func TestAClientThatMovesSeesNobodyLeave(t *testing.T) {
 		ada.seesAfter(time.Second, "ada{} ben{}")
 		ada.Close()
 		ada = c.nodes[2].enter("ada", "room", 2, bensID)
-		for range moment / time.Millisecond {
+		moved := time.Now()
+		for range 1000 {
 			if time.Sleep(time.Millisecond); ada.view() == "ada{}" {
 				t.Fatal("the mover was shown a room without the others")
 			}
+			if time.Since(moved) >= moment {
+				ada.seesAfter(0, "ada{} ben{}")
+			}
 		}
-		ada.seesAfter(0, "ada{} ben{}")
 	})
 }
 

@@ -1,6 +1,6 @@
 // The operator restores dumps in place, by docs/restoring.md, while Levada runs and devices write. It needs pg_dump: set CHECK_PG=17.
 import { random, sleep } from "../app.mjs";
-import { errorsOf, pgTool, tellHistory } from "../dumping.mjs";
+import { errorsOf, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
 import { faults } from "../faults.mjs";
 import { flags, mine, stage } from "../stage.mjs";
 
@@ -34,7 +34,8 @@ await stage({
       await pgTool(c, "pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
       await sleep(2500);
       s.writers.signal("SIGSTOP");
-      s.expected.add("client_expired"); // no dump has the history's tables
+      const renewed = whole && !meanwhile; // the other restores lack the history's tables
+      s.expected.add(renewed ? "ledger_behind" : "client_expired");
       const began = Date.now();
       // pg_restore would drop the history's triggers before their tables, and so leave some writes out of the history.
       await c.sql(`drop table ${TABLES}`);
@@ -42,6 +43,7 @@ await stage({
       let errors = "";
       if (whole) errors += await load("--clean", "--if-exists");
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
+      if (renewed) await renewHistory(c);
       await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
       if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
