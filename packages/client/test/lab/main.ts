@@ -1,127 +1,61 @@
-/** Takes the lab's orders for its guests, as lab/README.md has them. scripts/guests.sh runs this. */
-import { once } from "node:events";
+/**
+ * The program of the lab's guests, which scripts/guests.sh runs. The guests in Node get a second process, since they keep
+ * an event loop busy. The first must be prompt: a tab waits for it at each line that it records, and to be woken from a freeze.
+ */
+import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
 import { pathToFileURL } from "node:url";
-import { WebSocket } from "ws";
 import { launchChromium, root } from "../../../testing/dev.ts";
-import { mapValues, type QueryAst } from "../../src/query/ast.ts";
-import type { Op } from "../../src/write/op.ts";
-import type { TableLayout } from "../../src/replica/layout.ts";
-import type { Schema } from "../../src/query/schema.ts";
-import { claimsOf } from "../../src/sync/token.ts";
-import { parseExactly, seeded, withParams, type Values } from "../engine.ts";
+import { parseExactly } from "../engine.ts";
 import { serveScript } from "../site.ts";
-import { NodeGuest, until, type Draw, type Guest } from "./guest.ts";
+import { NodeGuest } from "./guest.ts";
+import { newSeats, type Notes, type Order } from "./seats.ts";
 import { TabsGuest } from "./tabs.ts";
 
 const IN_CHROMIUM = 3;
-// A guest goes offline before one order in so many, for up to so many orders.
-const OFFLINE_ONE_IN = 40;
-const LONGEST_OFFLINE = 10;
+const IN_NODE = "--in-node";
 
-type Join = { do: "join"; guest: string; token: string; nodes: string[]; tap: string; folder: string; seed: number };
-type Act =
-  | { do: "open"; guest: string; pane: string; queries: QueryAst[]; params: Values | null }
-  | { do: "write"; guest: string; ops: Op[]; expect_rejected: boolean };
-
-/** An app's schema, as a node describes it. Each column may be null, so that a guess leaves out what the checker does. */
-async function askSchema({ nodes, tap, token }: Join): Promise<Schema> {
-  const socket = new WebSocket(`ws://${tap}/${nodes[0]}/sync`);
-  await once(socket, "open");
-  socket.send(JSON.stringify({ type: "hello", protocol: 1, token, queries: [] }));
-  const tables = await new Promise<TableLayout[]>((resolve, reject) => {
-    socket.on(
-      "message",
-      (data, binary) => !binary && JSON.parse(String(data)).schema && resolve(JSON.parse(String(data)).schema.tables),
-    );
-    socket.on("close", () => reject(new Error("the first node gave no schema")));
-  });
-  socket.close();
-  return mapValues(Object.fromEntries(tables.map((table) => [table.name, table])), ({ key, columns }) => ({
-    // The key of a table with families ends with a column that has no name, and that no app has.
-    key: key.map((at) => columns[at]!.name).filter(Boolean),
-    columns: Object.fromEntries(columns.map(({ name, type, guarded }) => [name, { ...type, nullable: true, guarded }])),
-  }));
+function answer(notes: readonly Notes[]) {
+  const all: Notes = { events: notes.flatMap((n) => n.events), problems: notes.flatMap((n) => n.problems) };
+  return new Promise((written) => process.stdout.write(JSON.stringify(all) + "\n", written));
 }
 
-/** One guest's orders, in turn. No guest waits for another. */
-class Seat {
-  readonly #guest: Guest;
-  readonly #path: string;
-  readonly #draw: Draw;
-  #work: Promise<unknown> = Promise.resolve();
-  #offlineFor = 0;
-
-  constructor(guest: Guest, path: string, draw: Draw) {
-    [this.#guest, this.#path, this.#draw] = [guest, path, draw];
-  }
-
-  take(order: Act) {
-    this.#work = this.#work.then(() => this.#act(order));
-  }
-
-  async #act(order: Act) {
-    const guest = this.#guest;
-    if (this.#offlineFor > 0) {
-      if (--this.#offlineFor === 0) await guest.setOffline(false);
-    } else if (this.#draw(OFFLINE_ONE_IN) === 0) {
-      this.#offlineFor = 1 + this.#draw(LONGEST_OFFLINE);
-      guest.histories[0]!.add({ kind: "event", text: "went offline" });
-      await guest.setOffline(true);
-    }
-    if (order.do === "write") await guest.write(order.ops, order.expect_rejected);
-    else
-      await guest.open(
-        order.pane,
-        order.queries.map((query) => withParams(query, order.params ?? {})),
-      );
-    await guest.upset?.();
-  }
-
-  async settle(end: boolean) {
-    const guest = this.#guest;
-    await this.#work;
-    this.#offlineFor = 0;
-    await guest.setOffline(false);
-    if (!(await until(() => guest.isQuiet()))) guest.histories[0]!.add({ kind: "problem", text: "it never got quiet" });
-    if (end) {
-      await guest.conclude?.();
-      await Promise.all(guest.histories.map((history, i) => history.save(`${this.#path}-${i}`)));
-    }
-    return guest.histories.map(({ notes }) => ({
-      events: notes.events.splice(0),
-      problems: notes.problems.splice(0).map((problem) => `${this.#path}: ${problem}`),
-    }));
-  }
-}
-
-const browser = await launchChromium();
-const site = await serveScript(pathToFileURL(`${root}packages/client/test/lab/guest.page.ts`));
-const seats = new Map<string, Seat>();
-let schema: Schema | undefined;
-
-async function join(order: Join) {
-  schema ??= await askSchema(order);
-  const { nodes: url, tap, token } = order;
-  const options = { url, tap, schema, token, user: String(claimsOf(token)!.sub) };
-  const draw = seeded(order.seed);
-  const guest =
-    seats.size < IN_CHROMIUM
-      ? await new TabsGuest(await browser.newContext(), site.url, options, draw).start()
-      : new NodeGuest(options);
-  seats.set(order.guest, new Seat(guest, `${order.folder}/${order.guest}`, draw));
-}
-
-for await (const line of createInterface(process.stdin)) {
-  const order = parseExactly<Join | Act | { do: "settle" } | { do: "end" }>(line);
-  if (order.do === "join") await join(order);
-  else if ("guest" in order) seats.get(order.guest)!.take(order);
-  else {
-    const notes = (await Promise.all([...seats.values()].map((seat) => seat.settle(order.do === "end")))).flat();
-    const answer = { events: notes.flatMap((n) => n.events), problems: notes.flatMap((n) => n.problems) };
-    await new Promise((written) => process.stdout.write(JSON.stringify(answer) + "\n", written));
+async function hostInNode() {
+  const seats = newSeats((options) => new NodeGuest(options));
+  for await (const line of createInterface(process.stdin)) {
+    const order = parseExactly<Order>(line);
+    if ("guest" in order) await seats.take(order);
+    else await answer(await seats.settle(order.do === "end"));
     if (order.do === "end") break;
   }
 }
-await browser.close();
+
+/** Seats the first guests, and passes on the orders for all others. */
+async function hostInChromium() {
+  const browser = await launchChromium();
+  const site = await serveScript(pathToFileURL(`${root}packages/client/test/lab/guest.page.ts`));
+  const seats = newSeats(async (options, draw) =>
+    new TabsGuest(await browser.newContext(), site.url, options, draw).start(),
+  );
+  const own = new Set<string>();
+  const others = spawn(process.execPath, [process.argv[1]!, IN_NODE], { stdio: ["pipe", "pipe", "inherit"] });
+  others.on("exit", (status, signal) => {
+    if (status !== 0) throw new Error(`the process of the guests in Node ended with ${status ?? signal}`);
+  });
+  const theirAnswers = createInterface(others.stdout)[Symbol.asyncIterator]();
+
+  for await (const line of createInterface(process.stdin)) {
+    const order = parseExactly<Order>(line);
+    if (order.do === "join" && own.size < IN_CHROMIUM) own.add(order.guest);
+    if ("guest" in order && own.has(order.guest)) await seats.take(order);
+    else others.stdin.write(line + "\n");
+    if ("guest" in order) continue;
+    const notes = await seats.settle(order.do === "end");
+    await answer([...notes, JSON.parse((await theirAnswers.next()).value)]);
+    if (order.do === "end") break;
+  }
+  await browser.close();
+}
+
+await (process.argv[2] === IN_NODE ? hostInNode() : hostInChromium());
 process.exit();

@@ -145,11 +145,13 @@ export class TabsGuest implements Guest {
     const cdp = await this.#device.newCDPSession(tab.page);
     await cdp.send("Debugger.enable");
     const paused = new Promise((resolve) => cdp.once("Debugger.paused", resolve));
-    void cdp.send("Runtime.evaluate", { expression: "debugger" });
+    const stood = cdp.send("Runtime.evaluate", { expression: "{ const at = Date.now(); debugger; Date.now() - at }" });
     await paused;
     this.#frozen = tab;
-    void sleep(FROZEN_MS[this.#draw(FROZEN_MS.length)]).then(async () => {
+    const meant = FROZEN_MS[this.#draw(FROZEN_MS.length)];
+    void sleep(meant).then(async () => {
       await cdp.send("Debugger.resume");
+      console.error(`a freeze of ${meant} ms took ${(await stood).result.value} ms by the tab's clock`);
       await cdp.detach();
       this.#frozen = undefined;
     });
