@@ -729,3 +729,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1510](1510-run-a-doubted-write-again.md) Run a doubted write again, and look at what it wrote
 - [1520](1520-parts-of-a-mutator-that-overlap.md) Parts of a mutator that overlap (undone)
 - [1521](1521-reading-past-a-snapshot.md) Reading past a snapshot
+- [1560](1560-the-first-whole-soak.md) The first whole soak
