@@ -9,15 +9,15 @@ No run met every goal for speed and memory: all 103 say `MISSED`. A first start 
 
 | run | what failed | cause |
 |---|---|---|
-| `guests:migrate`, Tallyboard | A tab did not store a write. Unchecked. | the recorder |
-| `guests:migrate`, Quaydesk | A tab went on in memory, and never learned of another's write. Unchecked. | the recorder |
-| `guests:lose-slot`, Quaydesk | Two guests reported failed storage, which counts against promise 22. | the recorder |
-| `guests:failover-postgres`, Quaydesk | One did. | the recorder |
+| `guests:migrate`, Tallyboard | A tab did not store a write. Unchecked. | SK1, open |
+| `guests:migrate`, Quaydesk | A tab went on in memory, and never learned of another's write. Unchecked. | SK1, open |
+| `guests:lose-slot`, Quaydesk | Two guests reported failed storage, which counts against promise 22. | SK1, open |
+| `guests:failover-postgres`, Quaydesk | One did. | SK1, open |
 | `migrate+power-cut`, Quaydesk | A node read an empty `levada.json` at its start. Unchecked. | [the lab rewrote that file in place](bugs/SK2-the-lab-rewrote-its-configuration-in-place.md) |
 
 We ran each once more at `548e9d4d`, before either fix, at most three at a time on 12 cores that other work could use too. All five passed. Those runs replace none.
 
-### The recorder
+### SK1: tabs that gave up their storage
 
 In all four, a tab said that "another tab holds the database, and does not answer". A client says that when the tab ahead of it has run no timer for 15 s inside a transaction.
 A tab of the lab records each line with a synchronous request. The event loop that answered also ran the nine guests in Node, which filled it. [1251](1251-the-soak-on-the-flat-engine.md) had traced such stops to the recorder.
@@ -35,7 +35,9 @@ Two guesses were wrong:
 - That [N16's fix](bugs/N16-a-tab-gave-up-storage-behind-a-slow-one.md), which the soak's build lacked, would be enough. The failed runs in this table have it.
 - That the busy program woke a frozen tab late. By the tab's own clock, which a run now prints, no freeze of 14 s took over 14.1 s, in the failed runs either.
 
-A freeze of 14 s still leaves a tab only a second of the client's 15, so a machine that is starved enough can fail these runs again.
+**That narrows the failure, and does not end it.** With both changes on top of `37f45070`, we ran the other four at once on 12 shared cores, at a load of over 100 on the machine's 32.
+Three passed. `guests:migrate` on Tallyboard failed as before, with no wrong answer. That guest's leading tab showed nothing for 23 s, though no freeze took over 14.1 s.
+A freeze leaves a tab only a second of the client's 15, and its requests to the recorder may use that up. We have not shown that, nor ruled out a fault of the client.
 
 ## Slow recoveries
 
