@@ -555,3 +555,7 @@ This came after the mends of [1293](1293-an-entry-that-nobody-kept-current.md), 
 ## Seed 1470100, from `e828c9a7` on: 30 of 40 runs held
 
 These ran on five shared cores, and found four bugs. [1470](1470-faults-that-the-check-lacked.md) has each run that failed, and the first runs of five new faults.
+
+## Seed 1570109 at `7a8129c4`: the 8 runs that were made held
+
+They ran two at a time on eight busy cores, with `CHECK_ONLY`: both mixes of failovers, the mix of migrations, `writes` without a chosen fault, and `shapes` and `columns` with and without the triggers. The others were not made.
