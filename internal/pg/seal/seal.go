@@ -148,9 +148,10 @@ const (
 )
 
 // Renew seals the database as it is now, and ends the epoch. It needs a transaction, and returns once the writes under
-// way have ended.
+// way have ended. So must a tailer's look, which has judged the tables by the former seal.
 func Renew(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
+		select levada.lock_vouched();
 		insert into levada.ended (reason) values ('levada resume was run');
 		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;

@@ -393,3 +393,26 @@ func TestAnUpgradeSealsWhatTheNotesHold(t *testing.T) {
 	f.wantError(err, seal.ErrBroken)
 	f.wantResumed(Resumption{}, false)
 }
+
+// The look has judged the table by the former seal, and has yet to write that down.
+func TestALookThatIsUnderWayDoesNotBreakARenewedSeal(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, false, "create table t (id int primary key)", tables("t"))
+	f.tail.Close()
+	look, renewer, renewed := f.open("select levada.lock_vouched()"), f.open("select"), make(chan error, 1)
+	pid := renewer.PgConn().PID()
+	go func() {
+		err := seal.Renew(f.ctx, renewer)
+		if err == nil {
+			_, err = renewer.Exec(f.ctx, "commit")
+		}
+		renewed <- err
+	}()
+	f.await("the renewal waits or has ended", func() bool {
+		return len(renewed) > 0 || ask[bool](f, "select pg_blocking_pids($1) <> '{}'", pid)
+	})
+	f.goOn(look, "update levada.sealed set replaced = true; commit")
+	if f.must(<-renewed); ask[bool](f, "select bool_or(replaced) from levada.sealed") {
+		t.Error("the table waits for another levada resume")
+	}
+}
