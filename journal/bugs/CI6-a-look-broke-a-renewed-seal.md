@@ -8,6 +8,6 @@
 
 **Fix.** The renewal takes the look's lock.
 
-**Test.** `TestALookThatIsUnderWayDoesNotBreakARenewedSeal`, which plays the look's part by hand.
+**Test.** `TestALookThatIsUnderWayDoesNotBreakARenewedSeal`, which plays the look's part by hand. The polled cases of the first test then passed 50 times each.
 
 **Cost.** Polled deliveries wait while the seal is renewed, which ends their epoch anyway.
