@@ -110,3 +110,19 @@ test.for([
   expect(await rig.saved(`SELECT title || status FROM issue WHERE id = ${id}`)).toEqual(["queued8"]);
   expect(db.prepare("SELECT key FROM levada WHERE key GLOB '?ast'").all()).toEqual([{ key: "last" }]);
 });
+
+test.for([
+  ["state in the table", 118, TABLE, '"settled":0', '"settled":1'],
+  ["state in the copy", 119, COPY, '"settled":0', '"settled":1'],
+  ["state's field in the table", 120, TABLE, '"commits"', '"x'],
+  ["last number in the table", 121, TABLE, "metalast1", "metalast5"],
+  ["last number in the copy", 122, COPY, "metalast1", "metalast0"],
+] as const)("a queue is sent though its %s is other valid JSON", async ([, id, findPages, text, junk]) => {
+  const db = await openDamaged(id, findPages, overwrite(text, junk));
+  const client = load(newDevice(db)());
+  const failed: unknown[] = [];
+  client.onFailedWrite((write) => failed.push(write));
+  expect(await client.update("issue", { id, status: 8 }).outcome).toEqual({ status: "saved" });
+  expect(failed).toEqual([]);
+  expect(await rig.saved(`SELECT title || status FROM issue WHERE id = ${id}`)).toEqual(["queued8"]);
+});

@@ -42,7 +42,7 @@ export function putState(tx: StorageTransaction, state: GroupState): void {
 }
 
 /** An earlier release stored no checksum, or one that holds only for the commit that it names. */
-function isState(stored: unknown): stored is GroupState {
+export function isState(stored: unknown): stored is GroupState {
   const sameShape = (a: unknown, b: unknown): boolean =>
     typeof a === typeof b &&
     a !== null &&

@@ -2,6 +2,7 @@
  * Saves the queues in a SQLite file that has a malformed page. One such page fails every statement that meets it, though
  * most pages hold rows, which can be synced again. So all else that can be read moves to a new table.
  */
+import { isState } from "./records.ts";
 
 type Execute = (sql: string, params: (string | number)[]) => readonly unknown[] | Promise<readonly unknown[]>;
 type Place = { rowid: number; name: string; store: string; key: string | number };
@@ -120,8 +121,9 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
     // A lack of memory must fail the salvage, and not cost the record.
     if (values.length === 0) values = await readValues(execute, copy, place, ifSound);
     const isWrite = place.store === "writes";
-    // The client checks its state by a checksum, but nothing tells which of two writes the user made.
-    const value = isWrite && values.length > 1 ? undefined : values[0];
+    // A checksum tells which of two states is sound, but nothing tells which of two writes the user made.
+    const best = values.find((json) => isState(parse(json))) ?? values[0];
+    const value = isWrite && values.length > 1 ? undefined : best;
     unread ||= value === undefined;
     queued ||= isWrite && values.some((json) => json[0] === '"');
     records.push([place.name, place.store, place.key, value ?? "null"]); // the client reports a write that is null
