@@ -24,6 +24,24 @@ async function freeze(page: Page) {
   return () => cdp.send("Page.setWebLifecycleState", { state: "active" });
 }
 
+/** Makes a write whose transaction stays open for so long. It resolves once the page is inside that transaction. */
+function writeSlowly(page: Page, text: string, ms: number) {
+  const write = (text: string, ms: number) =>
+    new Promise<void>((inside) => {
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (...args) {
+        IDBObjectStore.prototype.put = put;
+        const until = Date.now() + ms;
+        const stayOpen = () => void (Date.now() < until && (this.get(0).onsuccess = stayOpen));
+        stayOpen();
+        inside();
+        return put.apply(this, args);
+      };
+      void tab.comment(3, 100, text);
+    });
+  return page.evaluate(write, text, ms);
+}
+
 async function expectToSync(page: Tab) {
   await rig().sql("INSERT INTO comment VALUES (1, 100, 1, 'from Postgres')");
   await expect.poll(() => texts(page)).toContain("from Postgres");
@@ -47,20 +65,7 @@ test("the tab in view takes over from a frozen leader, past a frozen follower, a
 
 test("a leader that is frozen inside a transaction holds up no tab, and stores its write when it wakes", async () => {
   const [leader, inView] = [await open(), await open()];
-  await leader.evaluate(
-    () =>
-      new Promise<void>((inside) => {
-        const { put } = IDBObjectStore.prototype;
-        IDBObjectStore.prototype.put = function (...args) {
-          IDBObjectStore.prototype.put = put;
-          const stayOpen = () => void (this.get(0).onsuccess = stayOpen);
-          stayOpen();
-          inside();
-          return put.apply(this, args);
-        };
-        void tab.comment(3, 100, "interrupted");
-      }),
-  );
+  await writeSlowly(leader, "interrupted", Infinity);
   const wake = await freeze(leader);
   await expectToSync(inView);
   await wake();
@@ -72,21 +77,7 @@ test("a leader that is frozen inside a transaction holds up no tab, and stores i
 
 test("a tab keeps its storage while a leader that still runs takes very long over a transaction", async () => {
   const [leader, inView] = [await open(), await open()];
-  await leader.evaluate(
-    () =>
-      new Promise<void>((inside) => {
-        const { put } = IDBObjectStore.prototype;
-        IDBObjectStore.prototype.put = function (...args) {
-          IDBObjectStore.prototype.put = put;
-          const until = Date.now() + 20_000;
-          const stayOpen = () => void (Date.now() < until && (this.get(0).onsuccess = stayOpen));
-          stayOpen();
-          inside();
-          return put.apply(this, args);
-        };
-        void tab.comment(3, 100, "slow");
-      }),
-  );
+  await writeSlowly(leader, "slow", 20_000);
   expect(await inView.evaluate(() => tab.comment(2, 100, "patient"))).toBe(true);
   for (const page of [leader, inView]) {
     await expect.poll(() => outcomes(page)).toEqual(["saved"]);
