@@ -58,6 +58,7 @@ type Hello struct {
 	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
 	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
 	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
+	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the

@@ -27,6 +27,7 @@ type arrival struct {
 	announced    string        // the id of the welcome's schema
 	verification *verification // nil unless the client has given a brief content
 	group        Group         // once it has joined
+	visit        bool          // see isVisit
 }
 
 // run also returns the messages that came too early to be handled.
@@ -58,8 +59,19 @@ func (c *arrival) run(h *handshake) (early []message, err error) {
 			return nil, err
 		}
 	}
+	if c.visit = c.isVisit(hello); c.visit && !c.reader.meter.payToVisit(c.server.sessions.perUser) {
+		return nil, errGone
+	}
 	r, err := c.load(hello)
 	return r.early, err
+}
+
+// isVisit reports whether a user's client comes with nothing to resume, and wants no record. It then costs Postgres
+// nothing, so it is charged for the node's time and does not count as a join.
+func (c *arrival) isVisit(hello *protocol.Hello) bool {
+	resumes := hello.Client != "" || hello.Position.Epoch != "" || hello.Held != nil || len(hello.Content) > 0 ||
+		hello.Settled > 0 || len(hello.Former) > 0
+	return hello.Once && !resumes && c.prepared == nil && !c.who.SignedOut
 }
 
 // load welcomes a client and joins it to the engine: in its turn, unless it has had that for a prepare message.
@@ -305,7 +317,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		return refusal
 	}
 	c.group = joined
-	if c.prepared == nil {
+	if c.prepared == nil && !c.visit {
 		c.server.sessions.countJoin(c.account())
 	}
 	return nil
@@ -320,7 +332,7 @@ func confirmLedgerBehind(s *socket, c *credentials, settled uint64) func() {
 
 func (c *arrival) recorder(fence record.Fence) func(*group.Record) {
 	records, socket := c.records(), c.socket
-	if records == nil {
+	if records == nil || c.visit {
 		return func(*group.Record) {}
 	}
 	return func(r *group.Record) {

@@ -80,8 +80,8 @@ const longestLoan = 300 * time.Millisecond
 
 // userQuota is shared by all of a user's sockets.
 type userQuota struct {
-	mu               sync.Mutex
-	reading, writing sched.Bucket
+	mu                         sync.Mutex
+	reading, writing, visiting sched.Bucket
 
 	// turn is held by the one socket that waits for a pool, so more sockets give a user no larger part of it.
 	turn   chan struct{} // made under mu, when a socket first needs it
@@ -101,6 +101,13 @@ type meter struct {
 func (m *meter) payToRead(cost time.Duration) bool {
 	return m.user == nil || socketReading.tryTake(&m.own, cost.Seconds()) ||
 		m.pay(userReading, &m.user.reading, &m.pools.reading, cost.Seconds())
+}
+
+// payToVisit charges a new socket for the reading that it has of its own, beyond so many free ones in a joinWindow.
+func (m *meter) payToVisit(free int) bool {
+	burst := float64(free) * socketReading.burst
+	own := rate{perSecond: burst / joinWindow.Seconds(), burst: burst}
+	return m.pay(own, &m.user.visiting, &m.pools.reading, socketReading.burst)
 }
 
 func (m *meter) payToWrite(writes int) bool {

@@ -13,7 +13,7 @@ import {
 import { fieldOf, mapValues, own } from "./query/ast.ts";
 import { assumedBy, type Saved } from "./write/assumed.ts";
 import { hintsFor, objectsIn } from "./write/hints.ts";
-import { groups, joinGroup, type Group } from "./tabs/group.ts";
+import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
@@ -50,7 +50,7 @@ function driverOf({ storage }: Pick<ClientOptions<Schema>, "storage">): StorageD
   return storage === "device" || (!storage && inBrowser) ? indexedDBStorage : undefined;
 }
 
-function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
+function startGroup(options: ClientOptions<Schema, Mutators<Schema>> & Pick<GroupConfig, "once">): Group {
   const urls = [options.url].flat();
   const Socket = (options.WebSocket ?? globalThis.WebSocket) as typeof WebSocket;
   const { schema, mutators = {} } = options;
@@ -67,6 +67,7 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>>): Group {
     token,
     mutators,
     user,
+    once: options.once,
     report: reporter(options.log),
   };
   if (isServer() && !options.connectOnServer) {

@@ -45,8 +45,9 @@ const shared = new WeakMap<Schema, Map<string, Lease>>();
 const release = async (lease: Lease) => void (--lease.holders === 0 && (await lease.client.close()));
 
 function leaseClient({ url, schema, user, token, WebSocket, queries }: PrefetchOptions<Schema>): Lease {
-  const connect = () =>
-    createClient({ url, schema, user, token, WebSocket, connectOnServer: true, storage: "memory", log() {} });
+  // With `once`, a node keeps no record of the client, and does not count it against the user's joins.
+  const options = { url, schema, user, token, WebSocket, once: true };
+  const connect = () => createClient({ ...options, connectOnServer: true, storage: "memory", log() {} });
   if (user !== null) return { client: connect(), holders: 1 };
   const [leases, key] = [shared.get(schema) ?? new Map<string, Lease>(), String(url)];
   if ((leases.get(key)?.client.inspect().queries.length ?? Infinity) + queries.length > MAX_QUERIES) {

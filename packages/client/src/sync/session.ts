@@ -35,6 +35,8 @@ export interface SessionConfig {
   readonly user: string;
   readonly token: TokenSource;
   readonly schema: Schema;
+  /** Set by `prefetch`, whose client reads its answers and ends. */
+  readonly once?: boolean | undefined;
 }
 
 export interface SessionStart {
@@ -176,6 +178,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       protocol: 1,
       subset: true,
       edits: true,
+      once: config.once,
       client: client || undefined,
       schema: held && schemaId,
       position,
