@@ -13,7 +13,7 @@
 
 Plain mutators lost about a tenth. Row writes did not move beyond the noise. That commit is from before writes named their types.
 
-Mutators that use an ORM, and one client's long queue on a table with `DEFAULT now()`, should have lost most, and were not measured.
+One client's long queue on a table with `DEFAULT now()` should have lost most, and was not measured.
 
 After the second batch of fixes, the same command gave this, again in three alternating runs on a quiet machine:
 
@@ -23,6 +23,20 @@ After the second batch of fixes, the same command gave this, again in three alte
 | with `-mutators -queue 500` | 4,091; 4,799; 4,723 | 4,061; 3,602; 3,465 |
 
 By the medians, plain mutators have now lost about a quarter. Postgres takes about a tenth more time for each row write.
+
+At f057d1b2 the two took turns once more, on another quiet machine, all with `-queue 500`:
+
+| | ba107268 | f057d1b2 |
+|---|---|---|
+| seconds for which the host withheld cores | 395; 38; 1 | 76; 0; 1 |
+| row writes a second | 7,891; 14,735; 16,606 | 10,905; 16,535; 16,003 |
+| with `-mutators` | 2,690; 3,367; 4,671 | 4,190; 4,343; 3,998 |
+| with `-mutators -drizzle` | 627; 852; 942 | 635; 777; 686 |
+| Postgres 17, commit to client: median, in ms | 8.5; 6.5; 5.8 | 8.0; 8.1; 7.5 |
+| … p99 | 19.1; 14.0; 12.6 | 18.4; 17.0; 16.3 |
+
+Only the third pair had the host to itself. There row writes lost 4%, plain mutators 14%, and mutators with Drizzle 27%.
+The last two rows are from `go run ./lab/ceilings rate -backlog 20000 -rates 3000`, with the same rows and cores, and the WAL on a disk. They include [the flush before each delivery](bugs/PD31-a-crash-around-a-polled-migration.md), and a commit takes about 2 ms longer to arrive. A slower disk or an awaited standby would add more.
 
 ## The slice and the crash
 
@@ -42,7 +56,7 @@ The commands of [the figures](../docs/figures.md#one-machine) ran in turn on Pos
 | … the others' p99, in ms | 262; 825; 292 | 693; 450; 311 |
 
 The host took more from each newer run than from its partner, so the third pair is the fairest. There, a core serves 8% fewer clients, Postgres works 10% more, and recovery takes 2.8 s longer.
-The newer commit is from before the fixes of N34 and N35. What PD31's flush costs from Postgres 17 on was not measured.
+The newer commit is from before the fixes of N34 and N35.
 
 ## Elsewhere
 
