@@ -10,3 +10,5 @@
 
 **Why it is open.** After a reindex that no look saw halfway, we found nothing in the catalog that differs from a drop and a later `CREATE INDEX CONCURRENTLY`. To trust that would bring back TQ1's wrong rows.
 `TestReindexingAKeyWithoutAConstraintHidesNothing` is expected to fail. From Postgres 17, an event trigger could perhaps note the new index at the command's first commit. That was not built.
+
+**Also weighed.** A mark that an index came from a concurrent reindex would be no proof, since it does not say of which index: that one may itself have been made after duplicates.

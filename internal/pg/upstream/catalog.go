@@ -105,7 +105,7 @@ type cellShape struct {
 	Slot    string // where its row is in the catalog; empty if it has a default
 	Place   int    // among the columns in the stream, from 1; 0 if it is generated
 	Trace   string // of a generated column, the transaction that last named or altered it
-	Missing string // an array of the one value, as Postgres prints it; empty for NULL
+	Missing string // an array of the one value, as Postgres prints it; empty for NULL, or illegible
 }
 
 // description is this process's tables as the catalog has them.

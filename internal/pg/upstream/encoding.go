@@ -12,6 +12,9 @@ import (
 // A database in SQL_ASCII stores any bytes as text. If Postgres checked them, one value would end the stream, even in a
 // column that is not synced. So the stream takes them as they are, and the decoder checks those that it keeps.
 
+// illegible stands in a note for a value that cannot be sent as UTF-8.
+const illegible = "?"
+
 func sendsAnyBytes(conn *pgconn.PgConn) bool {
 	return conn.ParameterStatus("server_encoding") == "SQL_ASCII"
 }

@@ -220,7 +220,7 @@ func (m *migration) missing(c columnShape, t *row.Type) (_ row.Cell, known bool)
 	var array string
 	for i, l := range m.next.Shape.Leaves {
 		was, own := m.was.Shape.leaf(l.OID), l.Cells[c.Name].Missing
-		if was == nil || was.File != l.File || i > 0 && own != array {
+		if was == nil || was.File != l.File || own == illegible || i > 0 && own != array {
 			return nil, false
 		}
 		array = own

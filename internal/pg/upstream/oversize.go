@@ -80,7 +80,7 @@ func oversizeSQL(table *row.Table) string {
 		case row.Array:
 			size = fmt.Sprintf(`(select %d operator(pg_catalog.+) pg_catalog.sum(%d operator(pg_catalog.+) coalesce(%s, 0))
 				from (select pg_catalog.unnest(%s) e) a)`, arrayOverhead, elementOverhead, elementBytesSQL(c.Type.Elem), value)
-		case row.Text, row.JSON, row.Other:
+		case row.Text, row.Enum, row.JSON, row.Other:
 			size = "levada.printed_bytes(" + value + ")"
 		default:
 			continue

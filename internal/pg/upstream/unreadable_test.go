@@ -9,6 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.T) {
@@ -128,5 +129,79 @@ func TestAGeneratedColumnMayHaveAnyNameInAnyEncoding(t *testing.T) {
 		t.Fatalf("%q are served", served)
 	}
 	f.exec("insert into t values (1)")
+	f.verify()
+}
+
+// eachIllegibleByte runs a test in each kind of database whose text may be no UTF-8. Its migrate puts such a byte for each %.
+func eachIllegibleByte(t *testing.T, test func(f *fixture, migrate func(string))) {
+	t.Parallel()
+	for encoding, escape := range map[string]string{"SQL_ASCII": `\xc3`, "WIN1252": `\x81`} {
+		t.Run(encoding, func(t *testing.T) {
+			t.Parallel()
+			f := followEncoded(t, encoding, ", v text) partition by list (id")
+			f.exec("create table a partition of t for values in ('a')", "insert into t values ('a')")
+			f.verify()
+			test(f, func(sql string) {
+				f.exec(strings.ReplaceAll(sql, "%", escape))
+				f.catchUp()
+				f.tail.Close()
+				f.retail(TailOptions{})
+			})
+		})
+	}
+}
+
+func TestADefaultThatIsNoUTF8IsNotServed(t *testing.T) {
+	eachIllegibleByte(t, func(f *fixture, migrate func(string)) {
+		migrate("alter table t alter v set default E'caf%'")
+		if t := f.schema.Table("t"); string(t.Columns[t.Column("v")].Default) != row.Unforeseen {
+			f.Errorf("clients are told the default %s", t.Columns[t.Column("v")].Default)
+		}
+		for _, added := range []string{"text default E'caf%'", "text[] default E'{caf%}'", `jsonb default E'"caf%"'`} {
+			migrate("alter table t add w " + added)
+			if served := columnsOf(f.schema.Table("t")); served != "id v" {
+				f.Errorf("after a new column of %s, %q are served", added, served)
+			}
+			f.exec("update t set w = null")
+			f.verify()
+			f.exec("alter table t drop w")
+		}
+		migrate(`alter table t add w text default E'\xef\xbf\xbd'`)
+		if columnsOf(f.schema.Table("t")) != "id v w" {
+			f.Error("a true replacement character is not served at once")
+		}
+		f.verify()
+	})
+}
+
+func TestALabelABoundOrAPredicateThatIsNoUTF8DisturbsNoRow(t *testing.T) {
+	eachIllegibleByte(t, func(f *fixture, migrate func(string)) {
+		for _, sql := range []string{
+			"create type e as enum ('x', E'caf%'); alter table t add w e default 'x'",
+			"create index on t (v) where v <> E'caf%'",
+			`create table b partition of t for values in (E'\xef\xbf\xbd'); insert into t values (E'\xef\xbf\xbd')`,
+			"create table c partition of t for values in (E'%')",
+			"drop table c",
+		} {
+			migrate(sql)
+			f.verify()
+		}
+	})
+}
+
+func TestARowWithALabelThatIsNoUTF8HidesItsColumnUntilTheLabelIsRenamed(t *testing.T) {
+	t.Parallel()
+	f := followEncoded(t, "SQL_ASCII", "")
+	f.exec(`create type e as enum (E'caf\xc3'); alter table t add w e`, `insert into t (id, w) values ('a', E'caf\xc3')`)
+	f.await("the backfill has met the row", func() bool {
+		f.catchUp()
+		obstacles, err := f.db.Obstacles(f.ctx)
+		f.must(err)
+		return len(obstacles) > 0
+	})
+	if served := columnsOf(f.schema.Table("t")); served != "id" {
+		t.Errorf("%q are served", served)
+	}
+	f.exec(`alter type e rename value E'caf\xc3' to 'cafe'`)
 	f.verify()
 }

@@ -1,3 +1,17 @@
+-- Whether a text can be sent as UTF-8. A note with any other could not be read, so the app's constants are tested first.
+create or replace function levada.legible(value text) returns boolean
+language plpgsql stable strict set search_path = pg_catalog, pg_temp as $$
+begin
+  if getdatabaseencoding() = 'UTF8' then
+    return true;
+  end if;
+  begin
+    return convert_to(value, 'UTF8') is not null;
+  exception when character_not_in_repertoire or untranslatable_character then
+    return false;
+  end;
+end $$;
+
 -- What a column or a domain adds to its type: a length, and a collation, which is named if different bytes can be equal.
 create or replace function levada.modifiers(modifier int, collation_oid oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
@@ -30,7 +44,7 @@ begin
       select jsonb_build_object('name', t.typname, 'enum', true, 'relation', type::bigint,
         'labels', jsonb_agg(enumlabel order by enumsortorder),
         'traces', jsonb_object_agg(enumlabel, xmin::text))
-      from pg_enum where enumtypid = type);
+      from pg_enum where enumtypid = type and levada.legible(enumlabel));
   elsif t.typsend = 'array_send'::regproc and t.typdelim = ',' then
     return jsonb_build_object('name', t.typname, 'elem', levada.type_shape(t.typelem));
   elsif type in ('int4range'::regtype, 'int8range'::regtype, 'daterange'::regtype) then
@@ -73,7 +87,7 @@ begin
     select jsonb_object_agg(attname, jsonb_strip_nulls(jsonb_build_object(
       'stamp', coalesce(d.oid::text, a.xmin::text), 'slot', case when d.oid is null then a.ctid::text end,
       'place', case when attgenerated = '' then place end, 'trace', case when attgenerated <> '' then a.xmin::text end,
-      'missing', case when atthasmissing then attmissingval::text end)))
+      'missing', case when atthasmissing then case when not levada.legible(attmissingval::text) then '?' else attmissingval::text end end)))
     from (
       select xmin, ctid, *, count(*) filter (where attgenerated = '') over (order by attnum) place
       from pg_attribute where attrelid = leaf and attnum > 0 and not attisdropped) a

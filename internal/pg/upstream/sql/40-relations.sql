@@ -4,7 +4,8 @@ language plpgsql stable set search_path = pg_catalog, pg_temp set datestyle = 'I
   set standard_conforming_strings = on as $$
 begin
   return coalesce((
-    select jsonb_build_object('column', attname, 'text', pg_get_expr(relpartbound, 0))
+    select case when levada.legible(pg_get_expr(relpartbound, 0))
+      then jsonb_build_object('column', attname, 'text', pg_get_expr(relpartbound, 0)) end
     from pg_class c, pg_partitioned_table join pg_attribute on (attrelid, attnum) = (partrelid, partattrs[0])
     where c.oid = partition and partrelid = parent and partnatts = 1
       and (select opcdefault from pg_opclass where oid = partclass[0])
@@ -228,7 +229,7 @@ create or replace function levada.predicates(root oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set datestyle = 'ISO' set timezone = 'UTC'
   set standard_conforming_strings = on set extra_float_digits = 1 set intervalstyle = 'postgres' set bytea_output = 'hex' as $$
 begin
-  return (select jsonb_object_agg(levada.predicate_hash(tree), printed) from (
+  return (select jsonb_object_agg(levada.predicate_hash(tree), case when not levada.legible(printed) then '?' else printed end) from (
     select indpred::text, pg_get_expr(indpred, indrelid) from pg_index where indrelid = root and indpred is not null
     union all select expression::text, pg_get_expr(expression, 0) from levada.defaults(root) where expression is not null
   ) expressions(tree, printed));
