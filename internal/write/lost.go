@@ -90,8 +90,10 @@ func (s *pasts) judge(ctx context.Context, p pending, patient bool) (doubts []by
 		return nil, outcome{retry: err}
 	}
 	if p.write.Mutator != "" {
-		doubts, err := s.ask(ctx, p, patient, "SELECT coalesce(levada.doubt_arguments($1, $2, $3, $4, $5), '{}')",
-			cuts, sqlList(numbersIn(made.Args)), sqlList(textsIn(made.Args)), who, joinsText(policy.Joins()))
+		doubts, err := s.ask(ctx, p, patient,
+			"SELECT coalesce(levada.with_built_keys(levada.doubt_arguments($1, $2, $3, $4, $5), $6), '{}')",
+			cuts, sqlList(numbersIn(made.Args)), sqlList(textsIn(made.Args)), who, joinsText(policy.Joins()),
+			sqlList(textsIn(p.write.Args)))
 		if err != nil || doubts == "{}" {
 			return nil, outcome{retry: err}
 		}

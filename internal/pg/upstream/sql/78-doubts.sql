@@ -101,7 +101,7 @@ end $$;
 
 create or replace function levada.keys_in(doubts jsonb) returns text[]
 language sql immutable set search_path = pg_catalog, pg_temp as $$
-  select array(select distinct unnest(texts || integers) from jsonb_to_record(doubts) d(texts text[], integers text[]))
+  select array(select distinct unnest(texts || integers || built) from jsonb_to_record(doubts) d(texts text[], integers text[], built text[]))
 $$;
 
 -- Those to look up in a computed column. If no index can find them, and the mutator has not been to its table, the record must do.
@@ -114,7 +114,8 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
 $$;
 
 -- The rows that those arguments now mean, each with its trace. "twice" is false if the id is above all that a node saw beyond
--- the cuts. The mutator may then read the row's table, which is how most numbers that are no ids get through.
+-- the cuts, or the key is only built from an argument. The mutator may then read the row's table, which is how most numbers
+-- that are no ids get through.
 create or replace function levada.suspects(doubts jsonb) returns jsonb
 language sql set search_path = pg_catalog, pg_temp set jit = off as $$
   select coalesce(jsonb_object_agg(concat_ws(' ', relation, attnum, id), to_jsonb(suspect)), '{}')
@@ -123,7 +124,7 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
       select from levada.cut where at = any (cuts) and (way * id::numeric > (given->(name || ' ' || attname))::numeric) is not true) twice
     from (select * from levada.numbered() where identifies and numbers <> '{}' offset 0) n, levada.doubt_ids(cuts, n, numbers) id
     where cycles or way * id::numeric <= levada.drawn(sequence)
-    union all select relation, attnum, key, trace, id, own, true
+    union all select relation, attnum, key, trace, id, own, key not in (select jsonb_array_elements_text(doubts->'built'))
     from unnest(cols) col join levada.computed on id = col, levada.doubt_keys(cuts, col, levada.keys_to_seek(doubts, col), who)) suspect
 $$;
 
