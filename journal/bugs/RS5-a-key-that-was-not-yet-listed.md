@@ -9,6 +9,10 @@ A synced primary key lags as the tailer does. Any other column, as of an unsynce
 
 The first test of [RS1](RS1-a-scrambled-key-was-given-again.md) took its backup right after the insert. Its successor waits until the key is listed, and the manual gave the gap as a limit.
 
-**What failed.** No fix has been tried. Letting every unlisted key pass would bring RS1 back.
+**What failed.** Every row is the backup's if the app has not drawn from the sequence since the restore. We tried by hand, on Postgres 17, to tell that by the sequence's `log_cnt`, which is 0 after a dump's `setval`.
+It was also 0 after 33 inserts, and after one insert and a crash. So that would let a queued write reach a new row, which is RS1.
+
+**Why it is open.** Take a backup with the row, which the app then updates. Take another without it, after which the app inserts that row and updates it. Both leave the same rows, last value and list, and the same write must be saved in one and refused in the other.
+Only an entry made in the inserting transaction would tell them apart. That takes a trigger on each such table, also on unsynced ones that Levada may not own. It was not built.
 
 **Tests.** `TestAQueuedWriteReachesABackupsRowWhoseKeyWasNotYetListed`, which is expected to fail for a synced and an unsynced table.
