@@ -6,7 +6,20 @@
 
 **Cause.** A name has its own database, and a logout ends one. The advice did not say so.
 
-**Fix.** None. The manual now says how to log out of each name.
+**Fix.** `name` also keeps several apps on one origin apart, whose users can have the same id. But two clients that sync from the same node have the same users. So each database now stores its client's addresses,
+and a logout ends the user's clients that share an address with its own. It then looks at the user's other databases:
 
-**Why not in the code.** `name` also keeps several apps on one origin apart, whose users can have the same id. A logout of every name would destroy another app's unsaved writes, and the client cannot tell the two uses apart.
-An app could say which it means only by a new option. So the bug stays open, and packages/client/test/te5.known.ts shows it.
+| the database | the logout |
+|---|---|
+| has other addresses | leaves it alone |
+| shares an address, and has no queue | deletes it |
+| shares an address, and has a queue | deletes its rows |
+| has no addresses, since an earlier release stored it | deletes its rows |
+
+**Tests.** packages/client/test/other-names.test.ts, and "are logged out and wiped under each of their user's names" in tabs.test.ts.
+
+**Cost.** About 430 bytes of the gzipped bundle. Two apps with one `url` now log out together. Another app that still has an earlier release loses its stored rows, if its user has the same id.
+A database that has lost its rows reports once that it is being synced anew.
+
+**What is left.** The last two rows of the table, a name whose address has changed since its last use, and a database that cannot be listed or opened. packages/client/test/te5.known.ts shows the queue.
+We keep that queue on purpose. The manual has an app look at `pendingWrites` before it logs out, and that counts one name. To delete another's writes would turn a leak into a loss that nobody was asked about.

@@ -23,7 +23,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly storage?: "device" | "memory" | StorageDriver;
   /** Is told of each refused query, failed write and stop, with its remedy. The default is `console.warn`. */
   readonly log?: (message: string, problem: Problem) => void;
-  /** Keeps apart the data of several apps on one origin. Each name needs its own `logout`. */
+  /** Keeps apart the data of several apps on one origin. A `logout` covers all names that share a `url`. */
   readonly name?: string;
   // connectOnServer gains a live client outside a browser, and no speed. It is off because a build once put one user's rows
   // into static HTML. Turn it on only as the next comment says. See journal/561-no-rows-on-a-server-but-this-requests.md.

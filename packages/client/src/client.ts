@@ -20,6 +20,7 @@ import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
+import { databaseName } from "./storage/namesakes.ts";
 import { newPagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -57,7 +58,7 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>> & Pick<Grou
   const token = options.user === null ? SIGNED_OUT : options.token;
   if (token === undefined) throw new TypeError("give a token, or user: null for a signed-out client");
   const user = String(options.user ?? "");
-  const name = `levada ${JSON.stringify([options.name ?? "", user])}`;
+  const name = databaseName(options.name ?? "", user);
   const config = {
     urls,
     Socket,

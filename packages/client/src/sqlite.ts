@@ -153,6 +153,10 @@ export function sqliteStorage(execute: Execute): StorageDriver {
         close: () => void open.delete(name),
       };
     },
+    async databases() {
+      const rows = await inTurn(async () => execute("SELECT DISTINCT name FROM levada", []));
+      return rows.map((row) => (row as { name: string }).name);
+    },
     async wipe(name) {
       execute = waitingForLocks(withoutWaiting); // a logout is worth a full wait, even just after one in vain
       await inTurn(readFormat);

@@ -19,6 +19,7 @@ interface TabOptions {
   broken?: boolean;
   /** IndexedDB does not list its databases. */
   unlisted?: boolean;
+  name?: string;
 }
 
 /** Notes each write of a comment, so that one applied twice or out of order shows. */
@@ -50,7 +51,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
 
   /** Loads the app in a tab, or reloads it. */
   async function load(page: T, options: TabOptions = {}) {
-    const { project = 1, user = 1, cutOff = false, serial, without, broken, unlisted } = options;
+    const { project = 1, user = 1, name, cutOff = false, serial, without, broken, unlisted } = options;
     await page.goto(site.url);
     if (without)
       await page.evaluate(
@@ -66,7 +67,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
     }
     if (unlisted) await page.evaluate(() => void (indexedDB.databases = () => Promise.reject(new Error("no room"))));
     const token = cutOff ? undefined : tokenFor(user);
-    await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, token, project, serial });
+    await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, name, token, project, serial });
     return page;
   }
   /** Opens a tab, and waits until it has its project. */

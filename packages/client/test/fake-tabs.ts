@@ -15,9 +15,9 @@ export function newDevice(db = new DatabaseSync(":memory:")) {
   return () => sqliteStorage((sql, params) => db.prepare(sql).all(...params));
 }
 
-export function load(storage: StorageDriver) {
+export function load(storage: StorageDriver, more: object = {}) {
   const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
-  return createClient({ ...options, schema, storage });
+  return createClient({ ...options, schema, storage, ...more });
 }
 
 /** As much of Web Locks as tabs need. `revoke` takes the lead from the tab that has it. */

@@ -53,11 +53,19 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     firstState,
     view,
     /** Without a token, it is cut off from the network. */
-    async start(options: { url: string[]; user: number; token?: TokenSource; project?: number; serial?: boolean }) {
-      const { url, user, token = () => new Promise<string>(() => {}), project } = options;
+    async start(options: {
+      url: string[];
+      user: number;
+      name?: string;
+      token?: TokenSource;
+      project?: number;
+      serial?: boolean;
+    }) {
+      const { url, user, name, token = () => new Promise<string>(() => {}), project } = options;
       tab.client = createClient({
         url,
         user,
+        name,
         token,
         schema: options.serial ? withSerial : schema,
         mutators,

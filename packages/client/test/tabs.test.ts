@@ -9,6 +9,22 @@ import { tokenFor } from "./rig.ts";
 describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platform) => {
   const { open, load, blank, origin, rig, applied, withQueuedWrites } = setUpDevice(platform);
 
+  test("are logged out and wiped under each of their user's names", async () => {
+    await (await open({ name: "closed" })).close();
+    const [first, second, stranger] = [
+      await open({ name: "a" }),
+      await open({ name: "b" }),
+      await open({ name: "b", user: 2 }),
+    ];
+    const inMemory = await open({ name: "c", without: "indexedDB" });
+    await first.evaluate(() => tab.client.logout());
+    for (const page of [second, inMemory])
+      await expect.poll(() => status(page)).toMatchObject({ error: { code: "logged_out" } });
+    const names = await first.evaluate(async () => (await indexedDB.databases()).map(({ name }) => name));
+    expect(names).toEqual(['levada ["b","2"]']);
+    await drained(stranger);
+  });
+
   test("bring stored rows up to a migration that they missed, and follow one that they see", async () => {
     const added = (page: Tab) =>
       page.evaluate(() => (tab.client.watch(tab.view(1)).current.data[0] as { added?: number } | undefined)?.added);

@@ -13,6 +13,8 @@ export interface StorageDriver {
   open(name: string, wiped: () => void): Promise<StorageDatabase>;
   /** Deletes a database, at a logout. This client has closed it. */
   wipe(name: string): Promise<void>;
+  /** Gives the names of all databases. Without it, a logout does not find the user's data under another `name`. */
+  databases?(): Promise<readonly string[]>;
   /**
    * A note, kept apart from the database, of whether writes are queued in it. A client that cannot read the database
    * rejects its own writes while there are, since those would later undo them. Without a note it must assume so.

@@ -157,8 +157,8 @@ export function newHome(
     behind: async () => false,
     exchange,
 
-    async open(wiped: () => void): Promise<void> {
-      const opened = newDevice(driver!, name, wiped);
+    async open(wiped: () => void, nodes: readonly string[]): Promise<void> {
+      const opened = newDevice(driver!, name, wiped, nodes);
       await opened.open();
       if (loggedOut) opened.stop();
       device = opened;

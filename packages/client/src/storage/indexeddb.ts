@@ -86,6 +86,8 @@ export const indexedDBStorage: StorageDriver = {
     return connection(db);
   },
 
+  databases: async () => (await indexedDB.databases()).map((db) => db.name!),
+
   async wipe(name) {
     queueNote.set(name, false);
     const remove = () => result(indexedDB.deleteDatabase(name));

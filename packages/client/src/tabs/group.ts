@@ -10,10 +10,11 @@ import { throwLater } from "../live.ts";
 import type { StorageDriver } from "../storage/driver.ts";
 import { newLead, type Lead } from "./lead.ts";
 import type { SessionConfig } from "../sync/session.ts";
-import { SIGN_OUT_MS, loggedOut, logoutChannel } from "./logout.ts";
+import { SIGN_OUT_MS, loggedOut, onLogout, tellLogout } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
 import { newHome } from "../storage/home.ts";
+import { clearNamesakes } from "../storage/namesakes.ts";
 import type { StoredPreview } from "../storage/records.ts";
 
 export interface GroupConfig extends App, SessionConfig {
@@ -47,16 +48,17 @@ export const groups = new WeakMap<object, Group>();
 export function joinGroup(config: GroupConfig): Group {
   const { name, driver } = config;
   const run = newRun();
+  const dropped = (from = name) => driver!.sharedByTabs && postOnce(from, { type: "dropped" });
   const home = newHome(
     name,
     driver,
     (commit) => lead.announce(commit),
-    () => driver!.sharedByTabs && postOnce(name, { type: "dropped" }),
+    () => dropped(),
   );
   const screen: Screen = new Screen(config, run.tab, () => lead.setInterests());
   const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
-  const logouts = logoutChannel(name);
+  const stopHearing = onLogout(config, () => close(loggedOut));
   /** Another tab may have stored something. */
   let hinted = false;
   let wanted = false;
@@ -95,7 +97,7 @@ export function joinGroup(config: GroupConfig): Group {
     const lockless = shared && !globalThis.navigator?.locks;
     try {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
-      await home.open(() => void close(loggedOut));
+      await home.open(() => void close(loggedOut), config.urls);
       await Promise.all([
         home
           .preview()
@@ -113,7 +115,7 @@ export function joinGroup(config: GroupConfig): Group {
   async function end(reason: Problem): Promise<void> {
     group.ended = reason;
     globalThis.removeEventListener?.("online", retryNow);
-    logouts?.close();
+    stopHearing();
     lead.stop();
     if (reason === loggedOut) home.logout();
     wake(); // for the writes that storage has refused so far
@@ -127,16 +129,16 @@ export function joinGroup(config: GroupConfig): Group {
   }
 
   async function logout(): Promise<void> {
-    const [closed, others] = [close(loggedOut), logoutChannel(name)];
-    others?.postMessage(0);
-    others?.close();
-    await closed;
-    await driver?.wipe(name);
+    await Promise.all([close(loggedOut), tellLogout(config)]);
+    try {
+      await driver?.wipe(name);
+    } finally {
+      if (driver && config.user) await clearNamesakes(driver, config, dropped);
+    }
     replaceableAt = 0;
   }
 
   globalThis.addEventListener?.("online", retryNow);
-  logouts?.addEventListener("message", () => void close(loggedOut));
   const loaded: Promise<void> = open()
     .then(trade)
     .then(() => screen.idle(() => {})); // stored mutators are shown only once they have run again
