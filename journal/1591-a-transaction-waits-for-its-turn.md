@@ -1,4 +1,4 @@
-# 1591. A transaction waits for its turn
+# 1591. A transaction waits for its turn (undone)
 
 ## The problem
 
@@ -12,15 +12,16 @@ A busy machine looks the same, so four runs of [the soak](1560-the-first-whole-s
 | A heartbeat from the slow transaction | Built for [N16](bugs/N16-a-tab-gave-up-storage-behind-a-slow-one.md). A tab that gets no processor sends none. |
 | Go on in memory, and return when the database is free | Not built. Writes in between are still not kept, and two queues would have to be merged. |
 | Transactions that never need their page | Not built. Tabs of earlier releases would not keep up their guard. |
-| Wait | Chosen. Storage has failed only when the browser says so. |
+| Wait | Built, and undone. Storage has failed only when the browser says so. |
 
-The timer, its heartbeat and the list of held databases are deleted.
+## What waiting gained
 
-## The cost
+The commit "Wait for another tab's transaction, and never take its length for a failure of storage" deleted the timer, its heartbeat and the list of held databases.
+The four failed runs of the soak then passed, once each, and so did `guests:kill-node` on Tallyboard. They shared four cores with other tests.
 
-Behind a leader that a debugger holds inside a transaction, the tab in view now syncs again after 60 s, when Chromium aborts that transaction. It took 24 s, but in memory. Both tabs now keep their storage.
-We did not measure Firefox or Safari. A browser that never aborts holds the others until the stopped tab goes on or is closed.
+## Why it was undone
 
-The former test demanded rows within 60 s, which only giving up can meet. Its successor has the same fault, and demands the same rows and outcomes while the leader is still held, and also that each write is stored.
+Behind a leader that a debugger holds inside a transaction, the tab in view synced again after 60 s, when Chromium aborts that transaction. With the timer it takes 24 s, in memory.
+We did not measure Firefox or Safari, and a browser that never aborts would hold the others for good. The manual promises seconds, and a test holds the client to that. So waiting weakens a promise.
 
-Opening a database still fails after 10 s, since a browser that hangs there gives no error.
+What is left to try is the table's second or third row.

@@ -1,5 +1,7 @@
 # SK1. The lab's tabs waited for its other guests
 
+Narrowed, and still open.
+
 **Found by.** [The soak](../1560-the-first-whole-soak.md), in four of its 18 runs with guests.
 
 **How it showed.** A tab reported that "another tab holds the database, and does not answer", which fails a run.
@@ -10,10 +12,8 @@
 
 **What it gained.** `guests:lose-slot` on Quaydesk, on three cores beside four busy loops. It passed 1 of 3 runs before, and 3 of 3 after.
 
-`guests:migrate` on Tallyboard then failed in the same way on a crowded machine.
+**What stays.** `guests:migrate` on Tallyboard then failed in the same way on a crowded machine. The next step is to trace that tab's timers around a freeze of 14 s. The test is `lab/known/sk1.sh`, which shows the bug only by chance.
 
-**Fix.** The rest was the client's, which took silence for a failure of storage. A transaction now [waits for its turn](../1591-a-transaction-waits-for-its-turn.md).
+**What failed.** [To wait without a limit](../1591-a-transaction-waits-for-its-turn.md) passed those runs, but a paused tab then held up the others for a minute. We undid it.
 
-**Test.** "no tab gives up its storage if a debugger holds the leader in a transaction" in packages/client/test/frozen.test.ts.
-
-**Cost.** One more process in each run with guests. Behind a tab that stays paused inside a transaction, sync stands still until the browser ends that.
+**Cost.** One more process in each run with guests.

@@ -18,7 +18,7 @@ and a logout ends the user's clients that share an address with its own. It then
 
 **Tests.** packages/client/test/other-names.test.ts, and "are logged out and wiped under each of their user's names" in tabs.test.ts.
 
-**Cost.** About 430 bytes of the gzipped bundle. Two apps with one `url` now log out together. Another app that still has an earlier release loses its stored rows, if its user has the same id.
+**Cost.** About 400 bytes of the gzipped bundle, whose bound rose from 59.2 to 59.5 KB. Two apps with one `url` now log out together. Another app that still has an earlier release loses its stored rows, if its user has the same id.
 A database that has lost its rows reports once that it is being synced anew.
 
 **What is left.** The last two rows of the table, a name whose address has changed since its last use, and a database that cannot be listed or opened. packages/client/test/te5.known.ts shows the queue.

@@ -6,6 +6,12 @@ import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMod
 const FORMAT = 1;
 const STORES = ["meta", "log", "writes"];
 const OPEN_PATIENCE_MS = 10_000;
+/** How long a transaction waits behind a silent one. A tab that is stopped inside one, as in a debugger, holds up all others. */
+const TURN_PATIENCE_S = 15;
+
+const heldUp = new Error("another tab holds the database, and does not answer");
+/** The databases in which a transaction of this page has waited in vain, until they are free. No other waits meanwhile. */
+const held = new Set<string>();
 
 function result<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -62,6 +68,7 @@ export const indexedDBStorage: StorageDriver = {
   queueNote,
 
   async open(name, wiped) {
+    if (held.has(name)) throw heldUp;
     let late = false;
     const db = await new Promise<IDBDatabase>((resolve, reject) => {
       const timer = setTimeout(() => {
@@ -131,27 +138,52 @@ function connection(db: IDBDatabase): StorageDatabase {
 }
 
 function begin(db: IDBDatabase, mode: TransactionMode): IDBTransaction {
+  if (held.has(db.name)) throw heldUp;
   const durability = mode === "durable write" ? "strict" : "relaxed";
   return db.transaction(STORES, mode === "read" ? "readonly" : "readwrite", { durability });
 }
 
-/** The transaction may be ending by itself. */
-const abort = (tx: IDBTransaction) => attempt(() => tx.abort());
+/** Returns false if the transaction is ending by itself. */
+const abort = (tx: IDBTransaction) => attempt(() => (tx.abort(), true)) ?? false;
 
-/** It waits for its turn however long another tab's transaction takes, since only the browser knows if that tab will go on. */
+function markHeld(db: IDBDatabase): void {
+  const next = begin(db, "write");
+  held.add(db.name);
+  next.oncomplete = next.onabort = () => held.delete(db.name);
+  next.objectStore("meta").get("last");
+}
+
 async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) => T | Promise<T>) {
+  let late: Error | undefined;
+  let waited = 0; // in ticks, so that the time for which this tab itself was stopped does not count
+  let hasTurn = false;
+  // A slow transaction says each second that its tab still runs, so that those behind it go on waiting.
+  let channel: BroadcastChannel | undefined;
+  const timer = setInterval(() => {
+    attempt(() => ((channel ??= new BroadcastChannel(`${tx.db.name} turn`)).onmessage = () => (waited = 0)));
+    if (hasTurn) return channel?.postMessage(0);
+    if (++waited < TURN_PATIENCE_S) return;
+    clearInterval(timer);
+    if (!abort(tx)) return;
+    late = heldUp;
+    attempt(() => markHeld(tx.db));
+  }, 1000);
   const committed = new Promise<boolean>((resolve) => {
     tx.oncomplete = () => resolve(true);
     tx.onabort = () => resolve(false);
+  }).finally(() => {
+    clearInterval(timer);
+    channel?.close();
   });
   let value: T;
   try {
+    tx.objectStore("meta").get("last").onsuccess = () => (hasTurn = true);
     value = await work(operations(tx));
   } catch (error) {
     abort(tx);
-    throw tx.error ?? error;
+    throw late ?? tx.error ?? error;
   }
-  if (!(await committed)) throw errorOf(tx) ?? new Error("the transaction was aborted");
+  if (!(await committed)) throw late ?? errorOf(tx) ?? new Error("the transaction was aborted");
   return value;
 }
 
