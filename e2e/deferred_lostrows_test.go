@@ -60,3 +60,16 @@ func TestAQueuedMutatorThatResetsItsSettingsReachesNoNewRow(t *testing.T) {
 		"RESET ALL; SET CONSTRAINTS ALL IMMEDIATE; RESET ALL; "+lend,
 		"SAVEPOINT a; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO a; RESET ALL; "+lend)
 }
+
+func TestAQueuedMutatorThatChecksItsConstraintsEarlyReachesNoNewRow(t *testing.T) {
+	t.Parallel()
+	const check = "SET CONSTRAINTS ALL IMMEDIATE; "
+	steps := []string{"", check, "SET CONSTRAINTS ALL DEFERRED; ", "RESET ALL; ", "SAVEPOINT a; " + check + "ROLLBACK TO a; "}
+	var mutators []string
+	for _, first := range steps {
+		for _, second := range steps {
+			mutators = append(mutators, check+first+check+second+"UPDATE book SET title = 'edited' WHERE id = $1")
+		}
+	}
+	lendByADeferredKey(t, "", mutators...)
+}

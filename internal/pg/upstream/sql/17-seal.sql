@@ -304,7 +304,8 @@ language sql set search_path = pg_catalog, pg_temp set jit = off as $$
 $$;
 
 -- A mutator is checked at its commit, when it has all its locks. SET CONSTRAINTS can fire this trigger sooner. Only then
--- does a probe fire it at once too, and the check is put off again.
+-- does a probe fire it at once too, and the check is put off again. That hides the moment from the other checks of the same
+-- SET CONSTRAINTS, so it counts as a write, which puts those off too.
 create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 declare
@@ -325,11 +326,11 @@ begin
   end if;
   perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
   if concat(current_setting('levada.watch', true), current_setting('levada.spared', true)) <> '' then
-    written := levada.rows_written();
+    written := concat(levada.rows_written(), ' ', current_setting('levada.put_off', true));
   end if;
   if current_setting('levada.early')::boolean then
     set constraints levada.sealed deferred;
-    perform levada.fire_check(probe => false);
+    perform set_config('levada.put_off', gen_random_uuid()::text, true), levada.fire_check(probe => false);
   elsif written is not null and behind is distinct from written
   then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait, until they write no more.
     perform set_config('levada.behind', written, true), levada.fire_check(probe => false);
