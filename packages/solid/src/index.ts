@@ -102,7 +102,8 @@ export function useQuery(query: Accessor<Query | undefined>): Result<unknown> {
 /** An endless list, in pages of the query's `limit`. It starts again from one page when the query changes. */
 export function usePages<R>(query: Accessor<Query<readonly R[]>>): PagedResult<R> & { readonly loadMore: () => void } {
   const scope = useScope();
-  const pages = reusing(pagesSource<R>, scope, query);
+  // During a transition, only a memo has both the list that is shown and the next.
+  const pages = createMemo(reusing(pagesSource<R>, scope, query));
   return Object.assign(gettersFor(useSource(scope, pages), pagedFields), { loadMore: () => pages().loadMore() });
 }
 
