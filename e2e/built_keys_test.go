@@ -37,12 +37,17 @@ func TestAQueuedMutatorReachesOnlyTheBackupsRowsByAKeyThatItBuilds(t *testing.T)
 		"padded":       {"char(20)", "'it''s 5%-' || lpad(($1)::text, 5, '0')", ""},
 		"scrambled":    {"int8", "$1 * 829348951234567 % 999999999999989", "files"},
 		"by app's SQL": {"varchar(20)", "public.spell($1)", "files"},
+		"by a domain":  {"text", "'INV-' || $1", "files"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			byDefault := " DEFAULT " + strings.ReplaceAll(c.key, "$1", "nextval('s')")
+			numbering := "ALTER TABLE bill ALTER id SET" + byDefault
+			if name == "by a domain" {
+				numbering = "CREATE DOMAIN number text" + byDefault + "; ALTER TABLE bill ALTER id TYPE number"
+			}
 			b := startBilling(t, c.kind, `CREATE FUNCTION prefix() RETURNS text IMMUTABLE RETURN 'INV-';
-				CREATE FUNCTION spell(n int8) RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN prefix() || n; END';
-				ALTER TABLE bill ALTER id SET DEFAULT `+strings.ReplaceAll(c.key, "$1", "nextval('s')"), true)
+				CREATE FUNCTION spell(n int8) RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN prefix() || n; END'; `+numbering, true)
 			b.untilKeyed(b.add("kept"))
 			_, restore := b.backUp(c.backup)
 			pay, remove := "UPDATE bill SET body = 'paid' WHERE id = "+c.key, "DELETE FROM bill WHERE id = "+c.key

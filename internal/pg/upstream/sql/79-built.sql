@@ -5,16 +5,21 @@
 create or replace function levada.build_keys(n record, numbers bigint[]) returns setof text
 language plpgsql set search_path = pg_catalog, pg_temp set standard_conforming_strings = on as $$
 declare
+  nextval_call constant text := $x$\mnextval\('((?:[^']|'')*)'::regclass\)$x$;
+  draw text;
   around text[];
+  used regclass;
 begin
   if array(select p.oid from levada.defaults(n.relation), levada.calls(expression::text) id join pg_proc p on p.oid = id
     where column_name = n.attname and provolatile = 'v') <> array['nextval'::regproc::oid]
   then
     return;
   end if;
-  around := regexp_split_to_array(levada.draw_default_sql(n.relation, n.attname), $x$\mnextval\('([^']|'')*'::regclass\)$x$);
-  numbers := array(select given from unnest(numbers) given, pg_sequence
-    where seqrelid = n.sequence and n.way * given::numeric between n.way * seqstart::numeric and (select levada.drawn(n.sequence)));
+  draw := levada.draw_default_sql(n.relation, n.attname);
+  around := regexp_split_to_array(draw, nextval_call);
+  used := replace(substring(draw, nextval_call), '''''', ''''); -- levada.numbered lacks the sequence of a domain's default
+  numbers := array(select given from unnest(numbers) given, pg_sequence, sign(seqincrement::numeric) way
+    where seqrelid = used and way * given between way * seqstart and (select levada.drawn(used)));
   if cardinality(around) = 2 and numbers <> '{}' then
     return query select levada.as_key(unnest(levada.ask_table(n.relation, format(
       'select array(%s given %s from pg_catalog.unnest(%L::pg_catalog.int8[]) given)', around[1], around[2], numbers))::text[]));
@@ -52,7 +57,7 @@ declare
   built text[] := '{}';
 begin
   for n in select numbered.*, c.id from levada.computed c, levada.numbered_in(array[c.name], array[c.relation]) numbered
-    where numbers <> '{}' and doubts->'cols' @> to_jsonb(c.id) and numbered.attnum = c.attnum and sequence is not null
+    where numbers <> '{}' and doubts->'cols' @> to_jsonb(c.id) and numbered.attnum = c.attnum
   loop
     keys := array(select made from levada.build_keys(n, numbers) made where made is not null and coalesce(
       (select since >= ended or gone is not null from levada.computed_key where (col, key) = (n.id, made)),
