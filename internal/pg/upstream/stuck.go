@@ -63,10 +63,14 @@ func (t *Tail) streamFailed(ctx context.Context, err error) error {
 }
 
 // diskFull reports whether Postgres has no room even for a new slot. Then no commit is to blame, and no slot could take this one's
-// place. A commit that has filled the disk by itself has given that room back by now.
+// place.
 func (t *Tail) diskFull(ctx context.Context) bool {
 	const noSpace = "53100"
 	return noSpace == sqlState(WithConn(ctx, t.db, func(conn *pgx.Conn) error {
+		// A failed stream leaves what it has spilled until its slot is next decoded. If this fails, a later attempt clears that.
+		_, _ = conn.Exec(ctx, `select (select count(*) from pg_logical_slot_peek_binary_changes(slot_name, '0/1', null,
+				'proto_version', '1', 'publication_names', 'levada'))
+			from pg_replication_slots where not active and slot_name in (`+slotNameSQL+`, `+secondNameSQL+`)`)
 		_, err := conn.Exec(ctx, `select pg_drop_replication_slot(slot_name)
 			from pg_create_physical_replication_slot('levada_probe_' || pg_backend_pid(), temporary => true)`)
 		return err

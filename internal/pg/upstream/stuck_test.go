@@ -53,17 +53,35 @@ func TestACommitThatNeverDecodesLeavesAGap(t *testing.T) {
 	}
 }
 
-// A function that fails stands in for the disk.
-func TestASlotIsKeptWhilePostgresHasNoRoomForAnother(t *testing.T) {
-	t.Parallel()
-	f, _ := followServer(t, localpg.Options{})
+// failOnAFullDisk reports whether the slot has been given up. A function that fails while full is true stands in for the disk.
+func (f *fixture) failOnAFullDisk(full string) bool {
 	f.exec("alter function pg_create_physical_replication_slot rename to unused",
 		`create function pg_catalog.pg_create_physical_replication_slot(name, temporary boolean, out slot_name name)
-		language plpgsql as 'begin raise disk_full; end'`)
+		language plpgsql as $$begin if `+full+` then raise disk_full; end if; end$$`)
 	for range 2 * mostAttempts {
-		if err := f.tail.streamFailed(f.ctx, &pgconn.PgError{Code: "53100"}); errors.Is(err, ErrRestart) {
-			t.Fatal(err)
+		if errors.Is(f.tail.streamFailed(f.ctx, &pgconn.PgError{Code: "53100"}), ErrRestart) {
+			return true
 		}
+	}
+	return false
+}
+
+func TestASlotIsKeptWhilePostgresHasNoRoomForAnother(t *testing.T) {
+	t.Parallel()
+	if f, _ := followServer(t, localpg.Options{}); f.failOnAFullDisk("true") {
+		t.Fatal("the slot was given up")
+	}
+}
+
+func TestASlotIsGivenUpIfItsOwnSpillFillsTheDisk(t *testing.T) {
+	t.Parallel()
+	f, _ := followServer(t, localpg.Options{})
+	f.tail.Close()
+	f.awaitSQL("not exists (select from pg_replication_slots where active)")
+	folder := ask[string](f, "select current_setting('data_directory') || '/pg_replslot/' || "+slotNameSQL)
+	f.exec("copy (select) to '" + folder + "/xid-9-lsn-0-0.spill'")
+	if !f.failOnAFullDisk("exists (select from pg_ls_dir('" + folder + "') file where file like '%.spill')") {
+		t.Fatal("the slot was kept")
 	}
 }
 
