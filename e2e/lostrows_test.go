@@ -84,8 +84,12 @@ func startWithSQLMutators(t *testing.T, a app) (w *world, run func(script string
 	bin := postgresWithPgDump(t)
 	w = start(t, a.with("mutators", fmt.Sprintf(`{"url": %q, "secret": "s"}`, backend.URL)),
 		devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	return w, w.mustRunPrograms(bin)
+}
+
+func (w *world) mustRunPrograms(bin string) func(script string) {
 	try := w.postgresPrograms(bin)
-	return w, func(script string) {
+	return func(script string) {
 		w.until("the script is through", func() bool { return try(script) }) // a restore may deadlock with the tailer
 		w.db.Reset()
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -115,6 +117,54 @@ func TestAWriteToAFunctionsTableThatTheDumpLacksIsNotAppliedAgain(t *testing.T) 
 		CREATE FUNCTION api.list() RETURNS SETOF report LANGUAGE sql AS 'TABLE public.report'"; `+inPlace+" || true")
 }
 
+// auditBooks has every new book add a row to the unsynced table audit.
+const auditBooks = `CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit DEFAULT VALUES; RETURN NULL; END';
+	CREATE TRIGGER audit AFTER INSERT ON book FOR EACH ROW EXECUTE FUNCTION audit()`
+
+func insertBook(u *user) *client.Write {
+	op, _ := client.InsertNew("book", "id", nil)
+	return u.write(op)
+}
+
+func TestARowOperationDoesNotWriteAgainToAnUnsyncedTableThatTheDumpLacks(t *testing.T) {
+	t.Parallel()
+	for name, ddl := range map[string]string{
+		"by a trigger": auditBooks,
+		"by a default": `CREATE FUNCTION audit() RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit DEFAULT VALUES; RETURN 1; END';
+			ALTER TABLE book ALTER title SET DEFAULT audit()`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			restoreWithoutATableOf(t, "audit", inPlace, insertBook, ddl)
+		})
+	}
+}
+
+func TestWithoutMutatorsATriggerDoesNotWriteAgainToATableThatTheDumpLacks(t *testing.T) {
+	t.Parallel()
+	for name, ddl := range map[string]struct{ dumped, later string }{
+		"the dump has the trigger":   {dumped: auditBooks},
+		"a migration brings it back": {later: auditBooks},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bin := postgresWithPgDump(t)
+			w := start(t, lending, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+			run := w.mustRunPrograms(bin)
+			w.exec(ddl.dumped)
+			u := w.connect(1, client.Options{})
+			u.complete(books, nil)
+			run(`pg_dump -Fc -f dump "$APP"`)
+			w.exec("CREATE TABLE audit (n int);" + ddl.later)
+			w.wantOneRowAfter("audit", func() *client.Write { return insertBook(u) }, func() {
+				run(inPlace)
+				w.resume("--wait=0")
+				w.exec(ddl.later)
+			})
+		})
+	}
+}
+
 func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
 	restoreWithoutATableOf(t, table, restore, func(u *user) *client.Write { return u.runSQL("INSERT INTO "+table+" DEFAULT VALUES", 0) }, "")
 }
@@ -128,7 +178,14 @@ func restoreWithoutATableOf(t *testing.T, table, restore string, send func(*user
 	u.complete(books, nil)
 	run(`pg_dump -Fc -f dump "$APP" -T '` + table + "*'")
 	w.exec("CREATE TABLE IF NOT EXISTS " + table + " (n int)")
+	w.wantOneRowAfter(table, func() *client.Write { return send(u) }, func() {
+		run(restore)
+		w.resume("--wait=0")
+	})
+}
 
+// wantOneRowAfter has a write add a row to a table, and checks that it adds no other after a restore.
+func (w *world) wantOneRowAfter(table string, send func() *client.Write, restore func()) {
 	// The write commits only once its node is dead, so its client does not hear of that.
 	w.exec(`CREATE SCHEMA slow; CREATE FUNCTION slow.down() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
 			AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NULL; END';
@@ -137,7 +194,7 @@ func restoreWithoutATableOf(t *testing.T, table, restore string, send func(*user
 	w.must(err)
 	_, err = gate.Exec(w.ctx(), "SELECT pg_advisory_xact_lock(7)")
 	w.must(err)
-	write := send(u)
+	write := send()
 	w.until("the write is at its commit", func() bool {
 		return w.value("SELECT count(*) FROM pg_locks WHERE (locktype, objid, granted) = ('advisory', 7, false)") == "1"
 	})
@@ -146,10 +203,9 @@ func restoreWithoutATableOf(t *testing.T, table, restore string, send func(*user
 	w.until("it has committed", func() bool { return w.value("SELECT count(*) FROM "+table) == "1" })
 	w.Nodes[0].Kill()
 
-	run(restore)
-	w.resume("--wait=0")
+	restore()
 	w.restart(w.Nodes[0])
 	if err := write.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) || w.value("SELECT count(*) FROM "+table) != "1" {
-		t.Errorf("its outcome is %v, and there are %s rows", err, w.value("SELECT count(*) FROM "+table))
+		w.Errorf("its outcome is %v, and there are %s rows", err, w.value("SELECT count(*) FROM "+table))
 	}
 }

@@ -9,8 +9,10 @@ If it has [read or written](bugs/FM5-a-resent-write-slipped-past-its-check.md) a
 - The ids still expire, and the error has a new field in place of `resend_from`. So an earlier client, which would send no mark, sends nothing again.
 - If no synced table has stayed, the ledger is in step with all that a client sees. The error then has `lost_from`, and nodes vouch for the expired ids, so temporary ids stay usable.
 - For row operations only synced tables count, as they always did in an app without mutators. Otherwise one audit trigger would cost every waiting write.
-  The price is that such a trigger runs twice, for a write that had been committed and not yet reported. Its row is inserted twice too, with the restore in between. That is the open bug [CK7](bugs/CK7-a-trigger-writes-twice-after-a-restore.md).
+  The price is that such a trigger runs twice, for a write that had been committed and not yet reported. Its row is inserted twice too, with the restore in between. That was the bug [CK7](bugs/CK7-a-trigger-writes-twice-after-a-restore.md).
 - The mark is understood from this release on. A node of an earlier release, or an earlier release's tab that takes over the queue just then, ignores it ([CK6](bugs/CK6-an-earlier-release-ignores-a-doubt.md)).
+
+[1570](1570-at-most-once-before-every-waiting-write.md) has since reversed the last two points.
 
 **Options that were weighed, and not built.**
 

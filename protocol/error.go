@@ -80,8 +80,8 @@ type Error struct {
 	LostFrom uint64 `json:"lost_from,omitempty"`
 	// ResendFrom may come with ClientExpired. No write from this id on was applied, or can be, so the client sends those again.
 	ResendFrom uint64 `json:"resend_from,omitempty"`
-	// Doubt may come in its place.
-	Doubt *Doubt `json:"doubt,omitempty"`
+	// Doubt may come in its place. A client that looks for it under "doubt" sends no filler, and must not find it.
+	Doubt *Doubt `json:"in_doubt,omitempty"`
 	// NoSession may come with Unauthorized. The token fails the session rule, so the client empties its replica.
 	NoSession bool `json:"no_session,omitempty"`
 }

@@ -237,11 +237,13 @@ func (ws *writes) send(unsaved bool) {
 		} else if w.Doomed {
 			w = pendingWrite{Barrier: true, Origin: w.Origin}
 		}
-		ws.driver.send(&protocol.Write{
+		message := &protocol.Write{
 			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.acknowledged, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
 			Basis: w.Basis, Original: ws.originalToSend(w), Doubt: w.Doubt,
 			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
-		})
+		}
+		message.AddFiller()
+		ws.driver.send(message)
 	}
 	if ws.sentHere > ws.sentEver {
 		ws.sentEver, ws.driver.out.Save = ws.sentHere, !unsaved
@@ -280,7 +282,8 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 			result, rejection = ledger.Outcome(ws.settled)
 		}
 		switch {
-		case rejection != nil && (rejection.Code == protocol.Restored || rejection.Code == protocol.ClientExpired):
+		case rejection != nil && (rejection.Code == protocol.Restored || rejection.Code == protocol.ClientExpired),
+			rejection != nil && rejection.Code == protocol.BadWrite && w.Doubt != "": // the node may not have read the doubt
 			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, rejection)
 		case w.Doomed && w.Doubt != "":
 			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, ErrMissingID.Error())

@@ -196,6 +196,25 @@ func TestADoubtedWriteKeepsItsMarkAndIsGivenUpInASecondDoubt(t *testing.T) {
 	}
 }
 
+func TestADoubtedWriteIsUnknownIfItsNodeDoesNotReadTheDoubt(t *testing.T) {
+	h := liveHarness(t)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	expired := protocol.Errorf(protocol.ClientExpired, "restored")
+	expired.Doubt = &protocol.Doubt{From: 1, Name: "aa"}
+	h.say(expired)
+	h.client = "c2"
+	h.connect()
+	sent := h.patch(first(ledger(0)), nil).Send
+	if w := sent[len(sent)-1].(*protocol.Write); len(w.Ops) == 0 || w.Mutator == "" {
+		t.Errorf("such a node would apply %+v", w)
+	}
+	refusal := ledger(1, 1)
+	refusal.Ledger.Rejected[0].Code = protocol.BadWrite
+	if settled := h.patch(refusal, nil).Settled; len(settled) != 1 || !errors.Is(settled[0].Err, ErrUnknown) {
+		t.Error(settled)
+	}
+}
+
 func TestLedgerAheadOfAnOldBackupSavesNothing(t *testing.T) {
 	h := liveHarness(t)
 	h.reconnect()

@@ -1,9 +1,11 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"slices"
 	"strconv"
 	"time"
 
@@ -63,32 +65,46 @@ func (w *Writer) Expiry(
 // errMayBeApplied settles a write that has a doubt and is not saved. Whatever stopped it may be its own earlier effect.
 var errMayBeApplied = protocol.Errorf(protocol.ClientExpired, "it was sent before a restore, and a table that the backup lacks may have it")
 
-// mayBeApplied reports whether that stands in for a rejection. Row operations with no table to spare can meet their own effect
-// only through a trigger, which causes neither a lost id nor a malformed write.
-func mayBeApplied(t ticket, write *protocol.Write, why *protocol.Error) bool {
-	if write.Doubt == "" || why == nil || why == unclaimed {
-		return false
-	}
-	return t.Spares != "" || why.Code != protocol.MissingID && why.Code != protocol.BadWrite
+// spared says what a write must leave alone, since the tables that a restore has left may have it already.
+type spared struct {
+	doubt string // as Ticket.Spares
+	named bool   // the write may have named such a table itself, and not only reached it through a trigger
 }
 
-// toSpare returns what Ticket.Spares is to be.
-func (w *Writer) toSpare(ctx context.Context, p pending, patient bool) (string, outcome) {
+// mayBeApplied reports whether errMayBeApplied stands in for a rejection. A trigger causes neither a lost id nor a malformed write.
+func (s spared) mayBeApplied(why *protocol.Error) bool {
+	return s.doubt != "" && why != nil && why != unclaimed && (s.named || why.Code != protocol.MissingID && why.Code != protocol.BadWrite)
+}
+
+// toSpare returns nothing for a write that no such table can have.
+func (w *Writer) toSpare(ctx context.Context, p pending, patient bool) (spared, outcome) {
 	if p.write.Doubt == "" {
-		return "", outcome{}
+		return spared{}, outcome{}
 	} else if _, err := hex.DecodeString(p.write.Doubt); err != nil {
-		return "", outcome{rejection: errMayBeApplied}
+		return spared{}, outcome{rejection: errMayBeApplied}
 	}
 	mutates := p.write.Mutator != "" || p.write.Unresolved != nil && p.write.Unresolved.Mutator != ""
 	r := w.pool.run(ctx, attempt{user: p.user(), patient: patient, statements: []statement{w.history.expectLedger(), {
-		sql:  "SELECT coalesce(cardinality(levada.doubted_tables($1, $2))::text, 'all')",
+		sql: `SELECT json_build_object('known', tables IS NOT NULL, 'reaches', tables <> '{}', 'names', levada.stayed_tables($1, $2) <> '{}',
+				'synced', array(SELECT name FROM levada.sealed WHERE relation IN (SELECT unnest(levada.stayed_tables($1, true)))))
+			FROM levada.doubted_tables($1, $2) tables`,
 		args: [][]byte{[]byte(p.write.Doubt), strconv.AppendBool(nil, mutates)},
 	}}})
-	switch {
-	case r.err != nil || r.verdict == "0":
-		return "", outcome{retry: r.err}
-	case r.verdict == "all":
-		return "", outcome{rejection: errMayBeApplied}
+	var stayed struct {
+		Known, Reaches, Names bool
+		Synced                []string // the rules may have let clients write these until the restore
 	}
-	return p.write.Doubt, outcome{}
+	if err := cmp.Or(r.err, json.Unmarshal([]byte(r.verdict), &stayed)); err != nil {
+		return spared{p.write.Doubt, true}, outcome{retry: err}
+	}
+	named := stayed.Names || slices.ContainsFunc(p.write.Ops, func(op protocol.Op) bool {
+		return slices.Contains(stayed.Synced, cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete))
+	})
+	switch {
+	case !stayed.Known:
+		return spared{}, outcome{rejection: errMayBeApplied}
+	case !stayed.Reaches && !named:
+		return spared{}, outcome{}
+	}
+	return spared{p.write.Doubt, named}, outcome{}
 }

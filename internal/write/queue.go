@@ -90,6 +90,7 @@ func (w *Writer) Open(socket Socket) *Queue {
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
+	write.RemoveFiller()
 	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun, pasts: &q.pasts}
 	q.mu.Lock()
 	defer q.mu.Unlock()

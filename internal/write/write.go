@@ -166,6 +166,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	waiting := &wait{began: time.Now(), name: describer(t, p)}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, waiting)()
 	var failed failures
+	var spares spared
 	defer func() {
 		if ctx.Err() != nil {
 			w.interrupted.keep(t, failed)
@@ -177,7 +178,8 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		p.write, o.retry = w.resolve(ctx, t.Owner, p, patient)
 		t = w.renew(t, p.write, schema)
 		if failed.verdict == nil && o.retry == nil {
-			t.Spares, o = w.toSpare(ctx, p, patient)
+			spares, o = w.toSpare(ctx, p, patient)
+			t.Spares = spares.doubt
 		}
 		if failed.verdict != nil {
 			o = outcome{rejection: failed.verdict}
@@ -199,7 +201,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.shown
-		if mayBeApplied(t, p.write, o.rejection) {
+		if spares.mayBeApplied(o.rejection) {
 			o.rejection = errMayBeApplied
 		}
 		if o.rejection != nil {

@@ -12,4 +12,4 @@
 The scenes `dumps` and `lacking` no longer make the history's tables anew, so their clients hear `client_expired` where they heard `ledger_behind`.
 
 **Cost.** Two optional fields in the protocol. A doubted write shares no transaction, and takes another round trip. Other writes cost what they did.
-It takes the new client: an earlier one still ends its sent writes as `unknown`.
+It takes the new client: an earlier one still ends its sent writes as `unknown`. What remains is [CK9](CK9-a-waiting-write-to-a-table-that-the-dump-lacks.md).

@@ -1,4 +1,4 @@
-# CK6. An earlier release ignores a write's doubt (open)
+# CK6. An earlier release ignores a write's doubt
 
 **Found by.** A review of [CK3's fix](../1510-run-a-doubted-write-again.md), of which it is a regression.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The client sends such a write again with a mark. An earlier release's node does not read that mark, and an earlier release's tab that takes over the queue does not send it.
 
-**Tests.** ck6.known.ts is expected to fail. It runs no earlier release, but takes the mark out of the frame. With the mark it passes.
+**Fix** ([1570](../1570-at-most-once-before-every-waiting-write.md)). A doubted write has a filler, for which an earlier node rejects it, and clients report that as `unknown`. An earlier tab finds a state without a client id, and gives the write up.
+The error's field is now `in_doubt`, so a client that sends no filler sends nothing again.
 
-**What a fix needs.** None was tried. The `welcome` must say that the node reads the mark, and both clients must give the write up otherwise.
-The queue must also be stored in a form that an earlier tab does not send.
+**Tests.** doubted.test.ts, and `TestADoubtedWriteIsUnknownIfItsNodeDoesNotReadTheDoubt`.
+
+**Cost.** Where an earlier node, tab or client takes part, all doubted writes end as `unknown`. An earlier tab also gives up the later writes that had been sent.

@@ -1,4 +1,4 @@
-# CK7. A row operation's trigger writes twice after a restore (open)
+# CK7. A row operation's trigger writes twice after a restore
 
 **Found by.** A review of [CK3's fix](../1510-run-a-doubted-write-again.md). In an app with mutators, it is a regression of that fix.
 
@@ -6,7 +6,10 @@
 
 **Cause.** For row operations, `levada.doubted_tables` counts only synced tables. In an app without mutators, an unsynced table raises no doubt at all.
 
-**Tests.** `TestARowOperationsTriggerDoesNotWriteAgainToATableThatTheDumpLacks` is expected to fail.
+**Fix** ([1570](../1570-at-most-once-before-every-waiting-write.md)). `levada.has_side_effects` says whether a row operation can run the app's code. If so, every table that stayed counts.
+`levada resume` raises the doubt also if such a function is merely there, since a migration may attach it again.
 
-**What failed.** Counting every table passes that test, but brings [CK3](CK3-a-dump-without-an-unsynced-table-drops-writes.md) back, since each write of the scene `dumps` has such a trigger.
-With seed 1470127, 152 writes ended as `unknown`, among them all 118 that had only waited. To mend both, something must tell a write that waited from one that was committed. Entry 1510 weighs the ways.
+**Tests.** `TestARowOperationDoesNotWriteAgainToAnUnsyncedTableThatTheDumpLacks` and `TestWithoutMutatorsATriggerDoesNotWriteAgainToATableThatTheDumpLacks`.
+
+**Cost.** A part of [CK3](CK3-a-dump-without-an-unsynced-table-drops-writes.md) is back, as [CK9](CK9-a-waiting-write-to-a-table-that-the-dump-lacks.md). Client ids now also expire in an app that has functions and no mutators.
+Each write of the scenes `dumps` and `lacking` has a trigger that fills the check's history. Where they demand that all writes are saved, they now make the history's tables anew, and their dumps lack another table.

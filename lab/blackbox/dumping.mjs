@@ -13,7 +13,7 @@ export const tellHistory = (c, tables) => c.sql(tables.map((table) => `insert in
   except select old from oracle.change where tbl = '${table}'
   except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";"));
 
-/** No dump has the history, and Levada expires every client if a dump lacks a table. So its tables are made anew, with all their rows. */
+/** No dump has the history, and a waiting write ends as unknown if its trigger writes a table that the dump lacks (docs/known-issues.md). So the history's tables are made anew, with all their rows. */
 export async function renewHistory(c) {
   const file = `${c.dir}/history.dump`;
   await pgTool(c, "pg_dump", "-Fc", "-f", file, "--table=oracle.*");

@@ -134,8 +134,9 @@ func (r Resumption) misfit(ctx context.Context, conn *pgx.Conn, found, now seal.
 	if found.NewLedger {
 		var written bool
 		err := conn.QueryRow(ctx, `select exists (select from levada.sealed
-			where relation = any ($1) and (writable or name in (table levada.written)))`, stayed).Scan(&written)
-		if err != nil || written || r.Mutators && len(stayed) > 0 {
+			where relation = any ($1) and (writable or name in (table levada.written)))
+			or levada.has_side_effects(detached => true)`, stayed).Scan(&written) // the restore drops a trigger that its dump lacks
+		if err != nil || (written || r.Mutators) && len(stayed) > 0 {
 			return seal.TablesAhead, err
 		}
 	}

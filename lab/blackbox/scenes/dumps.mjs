@@ -34,8 +34,9 @@ await stage({
       await pgTool(c, "pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
       await sleep(2500);
       s.writers.signal("SIGSTOP");
-      const renewed = whole && !meanwhile; // the other restores lack the history's tables
-      s.expected.add(renewed ? "ledger_behind" : "client_expired");
+      const lacksTable = whole && meanwhile;
+      if (lacksTable) await c.sql("create table newer ()");
+      s.expected.add(whole && !lacksTable ? "ledger_behind" : "client_expired");
       const began = Date.now();
       // pg_restore would drop the history's triggers before their tables, and so leave some writes out of the history.
       await c.sql(`drop table ${TABLES}`);
@@ -43,7 +44,7 @@ await stage({
       let errors = "";
       if (whole) errors += await load("--clean", "--if-exists");
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
-      if (renewed) await renewHistory(c);
+      if (whole) await renewHistory(c);
       await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
       if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
@@ -52,6 +53,7 @@ await stage({
       await c.command("resume");
       s.writers.signal("SIGCONT");
       await s.converge("levada resume");
+      if (lacksTable) await c.sql("drop table newer");
       if (flags.plant === "old-sequence") await c.sql(`select setval('trace_id_seq', ${kept})`), await sleep(1000);
       return `${Date.now() - restores.at(-1).resumed} ms from the resume until all were current; ${errorsOf(errors)}`;
     };

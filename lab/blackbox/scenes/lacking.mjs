@@ -2,7 +2,7 @@
 // Some devices sleep through each restore, with a queued update of a row that it loses.
 import { readFileSync, writeFileSync } from "node:fs";
 import { sleep } from "../app.mjs";
-import { errorsOf, pgProgram, pgTool, tellHistory } from "../dumping.mjs";
+import { errorsOf, pgProgram, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
 import { stage } from "../stage.mjs";
 
 const RELEASE = "create table card (id bigserial primary key, device int not null, tag int not null, meant text); call oracle.record('card');";
@@ -56,7 +56,7 @@ await stage({
       writeFileSync(script, readFileSync(script, "utf8").replace(/^DROP TRIGGER IF EXISTS copy .*/gm, "").replace(/^(ALTER TABLE .* DROP DEFAULT|DROP TABLE)/m, `select pg_sleep(${pauseS});\n$&`));
       await sleep(3000);
       s.writers.signal("SIGSTOP");
-      s.expected.add("client_expired"); // no dump has the history's tables
+      s.expected.add("client_expired"); // each dump lacks some table
       const record = { apart, began: Date.now(), ended: Infinity };
       restores.push(record);
       s.tablesGone = [...readFileSync(script, "utf8").matchAll(/^DROP TABLE IF EXISTS public\.(\w+)/gm)].map(([, name]) => name);
@@ -86,12 +86,13 @@ await stage({
       configure(false);
       await c.apply({});
       await c.sql("drop table card");
-      await takeDump("--exclude-schema=oracle");
+      await takeDump("--exclude-schema=oracle", "--exclude-table=newer");
       await release();
       const from = Date.now();
       await s.within(30000, "convergence", "the first cards", () => s.devices.every((d) => !(d.lastCard?.t < from)));
       await withdraw();
-      return restore({ beforeResume: () => (configure(false), c.sql("drop table card")), afterResume: release });
+      await c.sql("drop table if exists newer; create table newer ()");
+      return restore({ beforeResume: async () => (configure(false), await c.sql("drop table card"), renewHistory(c)), afterResume: release });
     };
     await s.strike("without-table without-levada before-release", {
       "without-table": async () => (await takeDump("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true })),

@@ -268,15 +268,35 @@ begin
   delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
 end $$;
 
--- The tables that may already have a write which a client sends again under a doubt. For row operations, only synced tables count.
--- It is null for a doubt that this database does not know, which leaves every table in doubt.
-create or replace function levada.doubted_tables(of_doubt text, mutator boolean) returns oid[]
+-- Whether a row operation can write a table that it does not name: by a trigger, a Postgres rule, or a function that a
+-- default, a constraint or a policy calls. With "detached", it is enough that a migration could attach such a function.
+create or replace function levada.has_side_effects(detached boolean) returns boolean
+language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+  select exists (select from pg_rewrite where oid >= 16384 and ev_type <> '1') or exists (
+    select from pg_proc p where oid >= 16384 and pronamespace <> 'levada'::regnamespace and (
+      oid in (select tgfoid from pg_trigger)
+      or provolatile <> 'i' and prolang not in (select oid from pg_language where lanname in ('c', 'internal')) and (
+        exists (select from pg_depend where (refclassid, refobjid) = ('pg_proc'::regclass, p.oid)
+          and classid = any ('{pg_attrdef,pg_constraint,pg_policy,pg_type}'::regclass[]))
+        or detached and provolatile = 'v'
+          and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e')))))
+$$;
+
+-- The tables that may already have a write which a client sends again under a doubt. Unless "indirectly" is set, they are only
+-- those that a row operation can name. It is null for a doubt that this database does not know, which leaves every table in doubt.
+create or replace function levada.stayed_tables(of_doubt text, indirectly boolean) returns oid[]
 language sql stable set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off as $$
   select array(
     select oid from pg_class where relkind in ('r', 'p')
       and (doubt->'tables' ? oid::text or oid::regclass::text in (select value from jsonb_each_text(doubt->'tables')))
-      and (mutator or coalesce(pg_partition_root(oid), oid) in (select relation from levada.sealed)))
+      and (indirectly or coalesce(pg_partition_root(oid), oid) in (
+        select relation from levada.sealed where writable or name in (table levada.written))))
   from levada.seal where doubt->>'name' = of_doubt
+$$;
+
+create or replace function levada.doubted_tables(of_doubt text, mutator boolean) returns oid[]
+language sql stable set search_path = pg_catalog, pg_temp as $$
+  select levada.stayed_tables(of_doubt, mutator or levada.has_side_effects(detached => false))
 $$;
 
 -- Has the transaction fail at its commit if it has used one of those. Even a read may have found its own earlier row.

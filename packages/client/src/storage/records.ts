@@ -37,8 +37,25 @@ export function checksum(value: unknown, seed = 0): number {
   return Object.entries(value).reduce((sum, [k, v]) => (k === "check" ? sum : sum ^ checksum(v, hash(seed, k))), 0);
 }
 
+/** With `own`, the true `client` and `sent` are there. They hold only until an earlier release stores the state. */
+type StoredState = GroupState & { own?: readonly [commits: number, client: string, sent: number] };
+
+/**
+ * An earlier release's tab would send doubted writes without their doubt. So it is shown a queue that has lost its client's
+ * id, whose sent writes every release gives up.
+ */
+function hideDoubted(state: GroupState): StoredState {
+  const { commits, client, sent, settled, doubt: [last] = [0] } = state;
+  return last > settled ? { ...state, client: "", sent: Math.max(sent, last), own: [commits, client, sent] } : state;
+}
+
+function revealDoubted({ own, ...state }: StoredState): GroupState {
+  return own?.[0] === state.commits && !state.client ? { ...state, client: own[1], sent: own[2] } : state;
+}
+
 export function putState(tx: StorageTransaction, state: GroupState): void {
-  tx.put("meta", "state", { ...state, check: checksum(state) });
+  const stored = hideDoubted(state);
+  tx.put("meta", "state", { ...stored, check: checksum(stored) });
 }
 
 /** An earlier release stored no checksum, or one that holds only for the commit that it names. */
@@ -55,7 +72,7 @@ export function isState(stored: unknown): stored is GroupState {
 
 export async function readState(tx: StorageTransaction): Promise<GroupState> {
   const stored = await tx.get("meta", "state");
-  return isState(stored) ? stored : firstState;
+  return isState(stored) ? revealDoubted(stored) : firstState;
 }
 
 export type StoredPreview = readonly [rows: Preview, claims: string];
@@ -151,7 +168,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   const damaged = !sound && (stored !== undefined || changes.length > 0 || seen.commits > 0);
   const last = Math.max(Number(counter) || 0, writes.at(-1)?.[0] ?? 0, seen.last, sound ? stored.settled : 0);
   // Without the client's id, no pending write can safely be sent again.
-  const state = sound ? stored : { ...firstState, sent: damaged ? last : 0 };
+  const state = sound ? revealDoubted(stored) : { ...firstState, sent: damaged ? last : 0 };
   const pending = new Map<number, string | undefined>();
   for (const [number, body] of writes) {
     if (number > state.settled && !isOutcome(body, number))

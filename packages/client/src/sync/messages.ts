@@ -22,7 +22,7 @@ export interface NodeError extends Problem {
   readonly try?: string;
   readonly lost_from?: number;
   readonly resend_from?: number;
-  readonly doubt?: { readonly from: number; readonly name: string };
+  readonly in_doubt?: { readonly from: number; readonly name: string };
   readonly no_session?: boolean;
 }
 

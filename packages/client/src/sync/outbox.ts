@@ -128,6 +128,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     return typed && fromText(typed).length + 4 * idsIn(typed).length <= MAX_BODY_BYTES ? typed : write.json;
   }
 
+  const isDoubted = (number: number) => number <= (state.doubt?.[0] ?? 0);
+
   function writeAt(number: number): PendingWrite | undefined {
     return writes.pending().find((write) => write.number === number);
   }
@@ -190,7 +192,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (!writeAt(number)?.json && (!entry.message || entry.message.includes(DAMAGED)))
       return { status: "unknown", ...damaged };
     if (entry.message.includes(FORMER_DEFAULT)) return { status: "rejected", ...formerDefault };
-    return { status: "rejected", ...(entry.message.includes(LACKS_ID) ? missingId : entry) };
+    if (entry.message.includes(LACKS_ID)) return { status: "rejected", ...missingId };
+    // A node that does not read a doubt rejects the write for its filler.
+    return { status: entry.code === "bad_write" && isDoubted(number) ? "unknown" : "rejected", ...entry };
   }
 
   function takeResult(number: number, text: string): Settlement {
@@ -288,7 +292,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const upTo = Math.min(stored.sent, writes.last());
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
         const write = writeAt(number);
-        const { body: { uses = [], ops = [], block, name, basis, assumed } = {} } = write ?? {};
+        const { body: { uses = [], ops = [], block, name, basis, assumed, mutator } = {} } = write ?? {};
         const json = jsonOf(write);
         const numbers = idsIn(json).map(Number);
         // The page that made the write may not yet have read which ids earlier pages gave out.
@@ -302,14 +306,17 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         const origin = name && writes.onDevice ? `"origin":${JSON.stringify(name)},` : "";
         const run = name ? `"run":${JSON.stringify(runOfName(name))},` : "";
         const earlier = !basis && number <= (state.earlier?.[0] ?? 0) ? `"basis":"${state.earlier![1]}",` : "";
-        const doubt = number <= (state.doubt?.[0] ?? 0) ? `"doubt":${JSON.stringify(state.doubt![1])},` : "";
+        const doubt = isDoubted(number) ? `"doubt":${JSON.stringify(state.doubt![1])},` : "";
+        const filler = doubt && (mutator ? '"ops":[{}],' : ops.length > 0 ? '"mutator":"?",' : "");
         const head = `{"type":"write","id":${number - stored.offset},"settled":${outbox.acknowledged(stored)},${origin}${run}${earlier}${doubt}`;
         const outdated = body && assumed && attempt(() => writes.misassumes(JSON.parse(body).assumed.ops));
-        const tail = (outdated ? standIn(FORMER_DEFAULT) : body || standIn(LACKS_ID)).slice(1);
+        const tail = body && !outdated ? filler + body.slice(1) : standIn(body ? FORMER_DEFAULT : LACKS_ID).slice(1);
         // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
         const lacks = [...new Set(used.map(blockName))].filter((n) => namedBlock(n) !== block && !uses.includes(n));
         const asking =
-          !body && !rowLost && `${head}"lacks":[${lacks}],"unresolved":${withRealIds(json, ids, true)},${tail}`;
+          !body &&
+          !rowLost &&
+          `${head}"lacks":[${lacks}],"unresolved":{${filler}${withRealIds(json, ids, true)!.slice(1)},${tail}`;
         const message = ifFits(asking) || head + tail;
         // After a restore, the node must tell the ids that the app gave from those that have come into the write since.
         const doubted =
@@ -376,7 +383,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     /** Gives up the sent writes that a `client_expired` does not ask for again. A queue has room for only one doubt. */
     expire(error: Problem & Partial<NodeError>): void {
       const { sent, settled, offset } = state;
-      const { resend_from = 0, doubt } = error;
+      const { resend_from = 0, in_doubt: doubt } = error;
       let from = offset + resend_from > settled ? resend_from : Infinity;
       if (doubt && (state.doubt?.[0] ?? 0) <= settled) {
         state.doubt = [Math.min(sent, writes.last()), doubt.name];
