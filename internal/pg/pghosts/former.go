@@ -90,7 +90,7 @@ func (m *memory) admit(ctx context.Context, conn *pgconn.PgConn, l Line) (err er
 	m.mu.Lock()
 	latest := m.latest
 	m.mu.Unlock()
-	if l.System == latest.System && l.Timeline == latest.Timeline {
+	if l.System == latest.System && l.Timeline == latest.Timeline && latest.Reached != 0 {
 		return nil
 	}
 	if max(l.Timeline, latest.Timeline) > 1 {

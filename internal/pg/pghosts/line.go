@@ -13,7 +13,8 @@ import (
 const (
 	// lineSQL gives no row on a standby.
 	lineSQL = `select system_identifier, ('x' operator(pg_catalog.||)
-			pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8))::bit(32)::int
+			pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()), 8))::bit(32)::int,
+			(extract(epoch from pg_catalog.clock_timestamp()) operator(pg_catalog.*) 1e6)::bigint
 		from pg_catalog.pg_control_system() where not pg_catalog.pg_is_in_recovery()`
 	resumedSQL  = "select resumed_at from levada.applied"
 	followedSQL = "select timeline from levada.epoch"
@@ -23,14 +24,16 @@ const (
 type Line struct {
 	System   string `json:"system"`
 	Timeline int64  `json:"timeline"`
-	// Resumed rises with each levada resume. A promoted standby inherits it, so an earlier timeline has a higher one only
-	// if the operator has chosen that since the failover.
+	// Resumed is when levada resume last chose the line, in microseconds. It rises even if the clock does not.
 	Resumed int64 `json:"resumed"`
+	// Reached is when this process or its folder came to the line, by that server's clock; 0 in an earlier release's note.
+	Reached int64 `json:"reached"`
 }
 
-// supersedes reports whether a failover has led from the other line to this one, and nobody has asked to go back.
+// supersedes reports whether a failover has led from the other line to this one, and nobody has asked to go back since.
+// A recovered backup or a delayed standby has not inherited every resume from before the move, so Resumed alone cannot tell.
 func (l Line) supersedes(other Line) bool {
-	return l.System == other.System && other.Timeline < l.Timeline && other.Resumed <= l.Resumed
+	return l.System == other.System && other.Timeline < l.Timeline && other.Resumed <= max(l.Resumed, l.Reached)
 }
 
 // readLine fails on a standby. It leaves out Resumed, which is seldom needed.
@@ -43,7 +46,9 @@ func readLine(ctx context.Context, conn *pgconn.PgConn) (l Line, _ error) {
 	}
 	row := results[0].Rows[0]
 	l.System = string(row[0])
-	l.Timeline, err = strconv.ParseInt(string(row[1]), 10, 64)
+	if l.Timeline, err = strconv.ParseInt(string(row[1]), 10, 64); err == nil {
+		l.Reached, err = strconv.ParseInt(string(row[2]), 10, 64)
+	}
 	return l, err
 }
 
