@@ -711,6 +711,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1311](1311-matching-temporary-ids.md) Matching a mutator's temporary ids by the rows' values
 - [1320](1320-a-write-carries-its-basis.md) A write carries its basis, and Postgres judges its ids
 - [1330](1330-never-going-back-to-a-former-primary.md) Never going back to a former primary
+- [1620](1620-a-memory-that-outlives-the-copy.md) A memory of the rules that outlives the copy
 - [1340](1340-telling-copies-of-a-device-apart.md) Telling the copies of a device apart
 - [1350](1350-nothing-is-freed-under-a-turn.md) Nothing is freed under a turn
 - [1370](1370-what-the-fixes-cost.md) What the fixes cost

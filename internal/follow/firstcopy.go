@@ -69,6 +69,7 @@ func (f *Follower) readPostgres(ctx context.Context, origin store.Origin,
 		Begin: func(version uint64, schema *row.Schema) (err error) {
 			origin.Epoch.Schema, origin.Horizon = schema, draft.Horizon
 			loader, err = begin(origin, version)
+			f.last.note(origin)
 			for i := 0; i < len(sinks) && err == nil; i++ {
 				sinks[i] = loader.Sink()
 			}

@@ -70,6 +70,7 @@ type Follower struct {
 	logger           *slog.Logger
 	copy             *store.Store
 	marks            *sequences.Marks
+	last             *lastSchema
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
 	arrival          *arrival // nil once the copy has caught up
@@ -101,6 +102,7 @@ func Open(config Config) (*Follower, error) {
 		return nil, err
 	}
 	f.Lines = openLines(filepath.Clean(config.Dir) + ".lines")
+	f.last = openLastSchema(filepath.Clean(config.Dir)+".schema", f.copy, f.logger)
 	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
 		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
 	} else if config.PeerListen != "" {
@@ -225,6 +227,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	releaseCopyLock, kept := func() {}, f.copy.Version()
 	if why := f.whyReplace(current, *defect); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
+		f.last.note(f.copy.Origin())
 		forked, err := false, f.handDown(ctx, current)
 		if err == nil && f.copy.Err() == nil && !errors.Is(why, store.ErrDamaged) {
 			forked, err = f.fork(ctx, current)

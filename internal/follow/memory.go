@@ -23,7 +23,7 @@ func (f *Follower) handDown(ctx context.Context, current *postgresState) error {
 	ctx, cancel := context.WithTimeout(ctx, sequencesTimeout)
 	defer cancel()
 	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error {
-		if had := f.copy.Origin().Epoch; had.Schema != nil && had.ID != current.origin.Epoch.ID {
+		if had := f.had(current.origin.Database).Epoch; had.Schema != nil && had.ID != current.origin.Epoch.ID {
 			if err := upstream.RecallColumns(ctx, conn, had.Schema); err != nil {
 				return err
 			}

@@ -67,8 +67,9 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 				return err
 			}
 			current.origin.Epoch, err = db.CurrentEpoch(ctx)
-			if had := ours.Epoch.Schema; err == nil && had != nil && !bytes.Equal(had.Stored, current.origin.Epoch.Schema.Stored) {
-				err = db.Installation.CloseIfGoneBack(ctx, ours.Database, had)
+			if had := f.had(before.Database); err == nil && had.Epoch.Schema != nil &&
+				!bytes.Equal(had.Epoch.Schema.Stored, current.origin.Epoch.Schema.Stored) {
+				err = db.Installation.CloseIfGoneBack(ctx, had.Database, had.Epoch.Schema)
 			}
 			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 				// Postgres may have been put back to before our copy.
@@ -90,8 +91,9 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	}
 }
 
-// Schema returns the copy's, or nil if there is no copy. It must not be called while Run is running.
-func (f *Follower) Schema() *row.Schema { return f.copy.Origin().Epoch.Schema }
+// Schema returns the last that the folder has had from a database that has passed Check, or nil. It must not be called
+// while Run is running.
+func (f *Follower) Schema(database string) *row.Schema { return f.had(database).Epoch.Schema }
 
 // Database returns the name of the database that the copy is of, or "". It must not be called while Run is running.
 func (f *Follower) Database() string { return f.copy.Origin().Database }

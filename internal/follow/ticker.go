@@ -50,6 +50,7 @@ type ticker struct {
 
 func (f *Follower) startTicker(current *postgresState) *ticker {
 	origin := f.copy.Origin()
+	f.last.note(origin)
 	t := &ticker{
 		ledger: current.ledger, Follower: f, epoch: current.origin.Epoch.ID, loaded: origin.Loaded,
 		stored: origin.Epoch.Schema.Stored, current: current, compared: time.Now(),
@@ -184,6 +185,9 @@ func (t *ticker) apply(transactions []row.Transaction) (store.Tick, error) {
 func (t *ticker) saveConfiguration(tick store.Tick) {
 	if tick.Schema != nil && !bytes.Equal(tick.Schema.Stored, t.stored) {
 		t.stored, t.needsSave = tick.Schema.Stored, true
+	}
+	if tick.Schema != nil && t.last.misleadsAbout(tick.Schema) {
+		t.last.note(t.copy.Origin())
 	}
 	if t.needsSave && !tick.More {
 		t.needsSave = t.copy.Sync() != nil // a disk that refuses the copy fails the next Apply

@@ -83,7 +83,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	}
 	n.db.Installation.MayInstall = func(database string) error { return n.follower.Check(ctx, database) }
 	ours := n.follower.Database()
-	n.db.Installation.Had, n.db.Installation.Known = n.follower.Schema(), func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
+	n.db.Installation.Had, n.db.Installation.Known = n.follower.Schema, func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
 	identity, err := o.install(ctx, n.db, n.follower.Check)
 	if err != nil {
 		return err
@@ -298,7 +298,11 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 // applyFile does nothing once Postgres has gone back to earlier rules. Nobody may have judged the file against the
 // restored data, even if it has changed.
 func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string) error {
-	if err := db.Installation.CloseIfGoneBack(ctx, database, db.Installation.Had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
+	var had *row.Schema
+	if db.Installation.Had != nil {
+		had = db.Installation.Had(database)
+	}
+	if err := db.Installation.CloseIfGoneBack(ctx, database, had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
 		return err
 	}
 	closed, err := db.Installation.Closed(ctx)

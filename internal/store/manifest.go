@@ -80,21 +80,32 @@ func (m manifest) append(dst []byte) []byte {
 	return dst
 }
 
-// decodeManifest parses the schema too, unless it is given.
-func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
+// decodeHead takes what follows the magic, which begins alike in every released format, and returns what describes the runs.
+func decodeHead(b []byte, schema *row.Schema) (m manifest, runs []byte, err error) {
 	const head = 8 + 8 + 4
-	b, ok := bytes.CutPrefix(b, []byte(manifestMagic))
-	if !ok || len(b) < head || int64(binary.LittleEndian.Uint32(b[16:])) > int64(len(b)-head) {
-		return manifest{}, damaged("its manifest is not of this release's format")
+	if len(b) < head || int64(binary.LittleEndian.Uint32(b[16:])) > int64(len(b)-head) {
+		return manifest{}, nil, damaged("its manifest is malformed")
 	}
 	end := head + int(binary.LittleEndian.Uint32(b[16:]))
 	m = (manifest{version: binary.LittleEndian.Uint64(b), time: int64(binary.LittleEndian.Uint64(b[8:])), schema: schema})
 	if schema == nil {
 		if m.schema, err = row.ParseSchema(b[head:end]); err != nil {
-			return manifest{}, damaged("its manifest: %v", err)
+			return manifest{}, nil, damaged("its manifest: %v", err)
 		}
 	}
-	for b = b[end:]; len(b) > 0; {
+	return m, b[end:], nil
+}
+
+// decodeManifest parses the schema too, unless it is given.
+func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
+	b, ok := bytes.CutPrefix(b, []byte(manifestMagic))
+	if !ok {
+		return manifest{}, damaged("its manifest is not of this release's format")
+	}
+	if m, b, err = decodeHead(b, schema); err != nil {
+		return manifest{}, err
+	}
+	for len(b) > 0 {
 		var h runHeader
 		n, err := binary.Decode(b, binary.LittleEndian, &h)
 		if err != nil || int(h.Table) >= len(m.schema.Tables) || h.Seal.Size < 0 || h.Marks > uint64(len(b)-n) ||

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -60,6 +61,23 @@ func readOrigin(dir string) (Origin, error) {
 		return Origin{}, err
 	}
 	return decodeOrigin(text)
+}
+
+// Remains returns the origin and the schema of a copy that cannot be opened, because it is unfinished, of another format, or
+// has a damaged run. It is zero if those cannot be read either.
+func (s *Store) Remains() Origin {
+	origin, err := readOrigin(s.dir)
+	if err != nil {
+		return s.Unfinished().Origin
+	}
+	content, _ := readSealed(filepath.Join(s.dir, manifestFile)) // there is then no head
+	_, content, _ = bytes.Cut(content, []byte("\n"))
+	m, _, err := decodeHead(content, nil)
+	if err != nil {
+		return Origin{}
+	}
+	origin.Epoch.Schema = m.schema
+	return origin
 }
 
 func removeOrigin(dir string, durable bool) error {

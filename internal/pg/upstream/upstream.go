@@ -141,8 +141,8 @@ type Installation struct {
 	LastStart json.RawMessage
 	// AppliesFile says that the caller will Apply its tables, if Identity.Newer. It is set before Install.
 	AppliesFile bool
-	// Had is the schema of the caller's copy, if it has one. It too is set before Install.
-	Had *row.Schema
+	// Had, if set, returns the last schema that the caller's folder has had from a database, or nil. It too is set before Install.
+	Had func(database string) *row.Schema
 	// Known, if set, returns the Identity.Database of the caller's folder or log, or "". It too is set before Install.
 	Known func(context.Context) string
 

@@ -3,9 +3,11 @@ package checked
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
+	"path/filepath"
 )
 
 const headerBytes = len("#00000000 ")
@@ -30,6 +32,26 @@ func Text(line []byte) []byte {
 
 // WriteFile replaces a file by one text.
 func WriteFile(path string, text []byte) error { return os.WriteFile(path, Line(text), 0o600) }
+
+// WriteDurably is WriteFile, but waits for the disk. A failure or a power cut leaves either the former text or the new one.
+func WriteDurably(path string, text []byte) error {
+	next, err := os.OpenFile(path+".next", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = next.Write(Line(text))
+	if err = errors.Join(err, next.Sync(), next.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(next.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
 
 // ReadFile returns that text, or nil if the file is missing or damaged.
 func ReadFile(path string) []byte {
