@@ -16,11 +16,7 @@ import (
 func (n *Node) rememberTimeline() {
 	const width = 200 // the note is overwritten in place, within one sector, so neither a full disk nor a power cut spoils it
 	path := filepath.Join(n.options.Data, "timeline")
-	var reached pghosts.Line
-	if json.Unmarshal(checked.ReadFile(path), &reached) != nil {
-		reached = pghosts.Line{}
-	}
-	n.db.Primaries.Remember(reached, func(l pghosts.Line) {
+	n.db.Primaries.Remember(readTimeline(path), func(l pghosts.Line) {
 		text, _ := json.Marshal(l) // cannot fail
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
 		if err == nil {
@@ -31,4 +27,14 @@ func (n *Node) rememberTimeline() {
 			n.options.Logger.Warn("cannot note which timeline Postgres is on", "error", err)
 		}
 	})
+}
+
+func readTimeline(path string) (l pghosts.Line) {
+	if json.Unmarshal(checked.ReadFile(path), &l) != nil {
+		return pghosts.Line{}
+	}
+	if file, err := os.Stat(path); err == nil && l.Seen == 0 { // an earlier release wrote the note as it came to the line
+		l.Seen = file.ModTime().UnixMicro()
+	}
+	return l
 }

@@ -6,11 +6,13 @@
 
 **Cause.** An earlier timeline was accepted if its last resume was later than the later timeline's ([1330](../1330-never-going-back-to-a-former-primary.md)). That assumed that the later timeline has inherited every resume from before the move. A recovered backup has not.
 
-**Fix** (internal/pg/pghosts/line.go). A process notes when it came to a timeline, by that server's clock, and a node keeps that in its folder. Only a later resume leads back. An earlier release's note gets its time at the first connection to that timeline.
+**Fix** (internal/pg/pghosts/line.go). A process notes when it came to a timeline, by that server's clock and by its own, and a node keeps that in its folder. A resume leads back only if it is later by the servers' clocks, and also younger than the move. An earlier release's note counts from its file's time.
 
-**Test.** `TestOnlyAResumeSinceTheMoveLeadsBackToAFormerPrimary`.
+**Tests.** `TestOnlyAResumeSinceTheMoveLeadsBackToAFormerPrimary`, `TestAFormerPrimarysWrongClockMakesNoEarlierResumeCount` and `TestAnEarlierReleasesTimelineCountsFromWhenItWasNoted`.
 
-**Cost.** Two servers' clocks are compared. If the old primary's is behind, a resume within that lag after the move must be repeated. If it is ahead, a resume within that lead before the move still counts.
+**Cost.** If the old primary's clock is behind, a resume within that lag after the move must be repeated.
+
+**What failed.** The servers' clocks alone let an earlier resume count if the old primary's was ahead. Ages alone would do so if its machine had been paused.
 
 **Turned down.** Carrying the old primary's last resume over to the new timeline needs no clock, but misses each process that was stopped or is new, and has every connection read a table that a restore may have locked.
 Having the tailer write the time into the new primary compares the same clocks, and leaves out the processes that connected before it wrote.

@@ -48,3 +48,16 @@ func TestOnlyAResumeSinceTheMoveLeadsBackToAFormerPrimary(t *testing.T) {
 	startAt(next, nil) // a restart before the URL has been changed does not undo the choice
 	startAt(old, nil)
 }
+
+// The move is at 1000, and the former primary is met at 2000.
+func TestAFormerPrimarysWrongClockMakesNoEarlierResumeCount(t *testing.T) {
+	latest := Line{Timeline: 2, Reached: 1000, Seen: 1000}
+	for clock, former := range map[string]Line{
+		"is ahead":    {Timeline: 1, Resumed: 900 + 500, Reached: 2000 + 500, Seen: 2000},
+		"stood still": {Timeline: 1, Resumed: 900, Reached: 950, Seen: 2000},
+	} {
+		if !latest.supersedes(former) {
+			t.Errorf("went back to a server whose clock %s", clock)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -28,12 +29,17 @@ type Line struct {
 	Resumed int64 `json:"resumed"`
 	// Reached is when this process or its folder came to the line, by that server's clock; 0 in an earlier release's note.
 	Reached int64 `json:"reached"`
+	// Seen is that same moment by this machine's clock.
+	Seen int64 `json:"seen"`
 }
 
 // supersedes reports whether a failover has led from the other line to this one, and nobody has asked to go back since.
 // A recovered backup or a delayed standby has not inherited every resume from before the move, so Resumed alone cannot tell.
+// The resume must be later than the move both by the servers' clocks, which may differ, and by its age, which a paused
+// machine understates.
 func (l Line) supersedes(other Line) bool {
-	return l.System == other.System && other.Timeline < l.Timeline && other.Resumed <= max(l.Resumed, l.Reached)
+	chosen := other.Resumed > max(l.Resumed, l.Reached) && other.Reached-other.Resumed < other.Seen-l.Seen
+	return l.System == other.System && other.Timeline < l.Timeline && !chosen
 }
 
 // readLine fails on a standby. It leaves out Resumed, which is seldom needed.
@@ -45,7 +51,7 @@ func readLine(ctx context.Context, conn *pgconn.PgConn) (l Line, _ error) {
 		return l, pgconn.ErrStandbyConnection
 	}
 	row := results[0].Rows[0]
-	l.System = string(row[0])
+	l.System, l.Seen = string(row[0]), time.Now().UnixMicro()
 	if l.Timeline, err = strconv.ParseInt(string(row[1]), 10, 64); err == nil {
 		l.Reached, err = strconv.ParseInt(string(row[2]), 10, 64)
 	}
