@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/nats-io/nats.go/jetstream"
 
+	"github.com/levada-sync/levada/internal/dev/logtest"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -105,7 +105,7 @@ func TestLogHealsAfterItsDisksLoseWrites(t *testing.T) {
 func cutPower(t *testing.T, seed uint64) {
 	servers, urls := startCluster(t, nil)
 	l, slot := connect(t, Config{URLs: strings.Join(urls, ",")}), &endless{began: time.Now()}
-	l.logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	l.logger = logtest.New(t)
 	stop := slot.tail(t, l)
 	awaitStored(t, l, 50)
 	older := readFiles(servers)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/dev/logtest"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -70,7 +71,7 @@ func runNode(t testing.TB, f *Follower) *node {
 	return n
 }
 
-func testLogger(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+func testLogger(t testing.TB) *slog.Logger { return logtest.New(t) }
 
 func (n *node) Begin(epoch row.Epoch, first store.Tick) {
 	n.mu.Lock()

@@ -2,13 +2,13 @@ package node
 
 import (
 	"context"
-	"log/slog"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/logtest"
 	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/query"
@@ -32,7 +32,7 @@ func TestNodeRunsInProcessAndLetsGoOfEverything(t *testing.T) {
 	must(err)
 	options := Options{AnyQuery: true, Data: t.TempDir(), Listen: porttest.Addr(t), Shared: Shared{
 		Upstream: pgtest.Database(t, "CREATE TABLE t (id int PRIMARY KEY)"), Config: settings,
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Logger: logtest.New(t),
 	}}
 	for turn := 1; turn <= 2; turn++ {
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
