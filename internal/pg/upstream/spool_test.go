@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -39,6 +40,7 @@ func TestSpoolGivesUpOnADiskThatHangs(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer unread.Close()
+	defer time.AfterFunc(patience, func() { unread.Close() }).Stop() // for a spool that never gives up
 	s := spool{file: file, patience: time.Millisecond}
 	defer s.reset()
 	for err == nil {
@@ -47,4 +49,22 @@ func TestSpoolGivesUpOnADiskThatHangs(t *testing.T) {
 	if !errors.Is(err, errDiskHangs) {
 		t.Fatal(err)
 	}
+}
+
+// No disk answers every time within a nanosecond.
+func TestATailWhoseDiskHangsLetsAnotherHaveTheSlot(t *testing.T) {
+	f := follow(t, pgtest.Database(t, "create table t (id serial primary key, body text)"), tables("t"))
+	f.retail(TailOptions{DiskPatience: time.Nanosecond})
+	var err error
+	f.await("the tail ends", func() bool {
+		f.exec("insert into t (body) select repeat('x', 1000) from generate_series(1, 1000)")
+		for end := f.heartbeat(); err == nil && f.version < end; {
+			_, err = f.step()
+		}
+		return err != nil
+	})
+	f.wantError(err, errDiskHangs)
+	f.tail = nil // so that only the failure can have freed the slot
+	f.retail(TailOptions{})
+	f.verify()
 }
