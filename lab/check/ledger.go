@@ -187,7 +187,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 }
 
 // is lets a client add Types, Seen, or a Keep of columns that it changes, to an op that the app gave none. The write's effects are judged
-// without that. It may relabel a column of the app's Seen, but not drop one.
+// without that. It may relabel a column of the app's Seen, but not as JSON, and it may drop none.
 func (w *write) is(sent *protocol.Write) bool {
 	ops := slices.Clone(sent.Ops)
 	for i, op := range ops[:min(len(ops), len(w.ops))] {
@@ -198,7 +198,10 @@ func (w *write) is(sent *protocol.Write) bool {
 		if w.ops[i].Types == nil {
 			ops[i].Types = nil
 		}
-		unlabelled := func(column string) bool { return op.Seen[column] == "" }
+		unlabelled := func(column string) bool {
+			label := op.Seen[column]
+			return label == "" || label != w.ops[i].Seen[column] && slices.Contains([]string{"json", "jsonb"}, label)
+		}
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(w.ops[i].Seen)), unlabelled) {
 			ops[i].Seen = w.ops[i].Seen
 		}

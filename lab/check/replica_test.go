@@ -77,6 +77,7 @@ func TestAClientMayAddToTheAppsSeenButDropNothing(t *testing.T) {
 	}{
 		{labels{"doc": "text", "other": "text"}, true},
 		{labels{"doc": "varchar"}, true},
+		{labels{"doc": "jsonb"}, false},
 		{labels{"other": "text"}, false},
 		{nil, false},
 	} {

@@ -255,14 +255,18 @@ func (r *randomRun) recover() {
 }
 
 // keepTailing does a tailer's work while there is no copy, for the next may need a migration followed. That copy has the
-// commits that are dropped here.
+// commits that are dropped here, and so would hide the loss of the slot or of the epoch.
 func (r *randomRun) keepTailing() {
+	epoch, slotBegan := r.tail.epoch.ID, r.tail.epoch.began
 	for r.tail.Buffered() || r.tail.running.Err() != nil {
 		_, err := r.next()
 		if asksForAnotherTail(err) {
 			_, err = r.nextTail()
 		}
 		r.must(err)
+		if r.tail.epoch.ID != epoch || r.tail.epoch.began != slotBegan {
+			r.Fatal("the slot or the epoch was given up while there was no copy")
+		}
 	}
 }
 

@@ -29,14 +29,13 @@ await stage({
     }
     await s.converge("the start");
 
-    const restore = async (whole, meanwhile) => {
+    const restore = async (whole, meanwhile, lacksTable = whole && meanwhile) => {
       const file = `${c.dir}/app.dump`, load = (...args) => pgTool(c, "pg_restore", ...args, file).then(() => "", (error) => error.stderr);
       await pgTool(c, "pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
       await sleep(2500);
       s.writers.signal("SIGSTOP");
-      const lacksTable = whole && meanwhile;
       if (lacksTable) await c.sql("create table newer ()");
-      s.expected.add(whole && !lacksTable ? "ledger_behind" : "client_expired");
+      s.expected = new Set([whole && !lacksTable ? "ledger_behind" : "client_expired"]);
       const began = Date.now();
       // pg_restore would drop the history's triggers before their tables, and so leave some writes out of the history.
       await c.sql(`drop table ${TABLES}`);
@@ -62,6 +61,7 @@ await stage({
       tables: () => restore(false),
       "database-without-nodes": () => restore(true, "kill-all-nodes"),
       "tables-without-tailer": () => restore(false, "kill-tailer"),
+      "everything-without-nodes": () => restore(true, "kill-all-nodes", false),
     });
   },
 

@@ -51,16 +51,17 @@ await stage({
     const takeDump = (...args) => pgTool(c, "pg_dump", "-Fc", "-f", dump, ...args);
 
     /** Runs what `pg_restore --clean` would, but leaves the history's triggers until their tables go. With `pauseS`, it stalls between the keys and the tables, as behind a reader. */
-    const restore = async ({ apart, pauseS = 0, beforeResume, afterResume }) => {
+    const restore = async ({ apart, only, pauseS = 0, beforeResume, afterResume }) => {
       await pgProgram("pg_restore", "--clean", "--if-exists", "-f", script, dump);
       writeFileSync(script, readFileSync(script, "utf8").replace(/^DROP TRIGGER IF EXISTS copy .*/gm, "").replace(/^(ALTER TABLE .* DROP DEFAULT|DROP TABLE)/m, `select pg_sleep(${pauseS});\n$&`));
       await sleep(3000);
       s.writers.signal("SIGSTOP");
-      s.expected.add("client_expired"); // each dump lacks some table
+      s.expected = new Set([only && !apart ? "ledger_behind" : "client_expired"]);
       const record = { apart, began: Date.now(), ended: Infinity };
       restores.push(record);
       s.tablesGone = [...readFileSync(script, "utf8").matchAll(/^DROP TABLE IF EXISTS public\.(\w+)/gm)].map(([, name]) => name);
       const { stderr } = await pgTool(c, "psql", "--no-psqlrc", "--quiet", "--file", script);
+      if (only && apart) await renewHistory(c);
       await beforeResume?.();
       await tellHistory(c, ["trace"]);
       for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
@@ -80,7 +81,7 @@ await stage({
     };
 
     /** The dump is from before the release that made `card`. The operator takes that release back, and then makes it again. */
-    const beforeRelease = async () => {
+    const beforeRelease = async (only) => {
       const withdraw = async () => { const from = Date.now(); released = false; await s.within(30000, "convergence", "the last cards", () => s.devices.every((d) => d.writes.every((w) => w.status || w.t > from))); };
       await withdraw();
       configure(false);
@@ -91,14 +92,17 @@ await stage({
       const from = Date.now();
       await s.within(30000, "convergence", "the first cards", () => s.devices.every((d) => !(d.lastCard?.t < from)));
       await withdraw();
-      await c.sql("drop table if exists newer; create table newer ()");
-      return restore({ beforeResume: async () => (configure(false), await c.sql("drop table card"), renewHistory(c)), afterResume: release });
+      await c.sql(`drop table if exists newer; ${only ? "" : "create table newer ()"}`);
+      return restore({ only, beforeResume: async () => (configure(false), await c.sql("drop table card"), renewHistory(c)), afterResume: release });
     };
-    await s.strike("without-table without-levada before-release", {
-      "without-table": async () => (await takeDump("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true })),
-      "without-levada": async () => (await takeDump("--schema=public"), restore({ apart: true, pauseS: 1.5 })),
+    const kinds = {
+      "without-table": async (only) => (await takeDump("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true, only })),
+      "without-levada": async (only) => (await takeDump("--schema=public"), restore({ apart: true, only, pauseS: 1.5 })),
       "before-release": beforeRelease,
-    });
+    };
+    // Each dump also lacks an unsynced table, which expires every client whatever else Levada notices. With "only-" it does not.
+    for (const [name, run] of Object.entries(kinds)) kinds[`only-${name}`] = () => run(true);
+    await s.strike("without-table without-levada before-release", kinds);
   },
 
   async judge(s, _, db) {
