@@ -179,7 +179,7 @@ func TestARollingRestartBehindHAProxyDisconnectsNobody(t *testing.T) {
 	}()
 	var longest time.Duration
 	for len(restarted) == 0 {
-		longest = max(longest, c.currentAndWriting())
+		longest = max(longest, whileRunning(func() { c.currentAndWriting() }))
 	}
 	w.must(<-restarted)
 	c.finish(0)
