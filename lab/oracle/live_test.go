@@ -28,8 +28,10 @@ type liveRun struct {
 	conn    *pgx.Conn
 	clients []*liveClient
 
-	mu sync.Mutex // guards the history and the clients' fields; never held while a client is called
+	mu sync.Mutex // guards what follows and the clients' fields; never held while a client is called
 	*history
+	deadline time.Time
+	timeout  *time.Timer // ends ctx at the deadline
 }
 
 // liveClient is a real client, and what its observer has seen.
@@ -65,12 +67,24 @@ func (r *liveRun) locked(f func()) {
 	r.guard(f)
 }
 
+// untimed is locked for the reference's work, which is not the node's or a client's, and takes over a minute in some cases.
+func (r *liveRun) untimed(f func()) {
+	r.locked(func() {
+		left := time.Until(r.deadline)
+		r.timeout.Stop()
+		r.guard(f)
+		r.deadline = time.Now().Add(left)
+		r.timeout.Reset(left)
+	})
+}
+
 func (r *liveRun) clock() *Table { return r.Tables[len(r.Tables)-1] }
 
 func (r *liveRun) run(addr string) {
 	var cancel context.CancelFunc
-	r.ctx, cancel = context.WithTimeout(r.t.Context(), time.Minute)
+	r.ctx, cancel = context.WithCancel(r.t.Context())
 	defer cancel()
+	r.deadline, r.timeout = time.Now().Add(time.Minute), time.AfterFunc(time.Minute, cancel)
 	r.guard(func() {
 		defer func() {
 			for _, c := range r.clients {
@@ -255,7 +269,7 @@ func (c *liveClient) observer() client.Observer {
 		Stepwise: true,
 		Shown: func(s *client.Snapshot, _ []uint32) {
 			if patch != nil {
-				c.locked(func() { c.check(patch, s) })
+				c.untimed(func() { c.check(patch, s) })
 			}
 			patch = nil
 			if len(c.checked) == 0 {
