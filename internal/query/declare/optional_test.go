@@ -90,7 +90,10 @@ func TestADeclaredNumberMatchesHoweverItIsSpelled(t *testing.T) {
 	for _, c := range []struct {
 		stored, sent string
 		same         bool
-	}{{"0.00000015", "1.5e-7", true}, {"1000000000000000000000", "1e+21", true}, {"0.0000001", "1e-8", false}, {`"1000"`, "1e3", false}} {
+	}{
+		{"0.00000015", "1.5e-7", true}, {"1000000000000000000000", "1e+21", true}, {"0.0000001", "1e-8", false}, {`"1000"`, "1e3", false},
+		{"0", "-0", true}, {"0.0", "-0.0", true}, {"0.01", "-0.01", false}, {"10", "-10", false}, {`"0"`, "-0", false},
+	} {
 		set, err := Parse(schema, []byte(`{"q": `+above(c.stored)+`}`))
 		if err != nil {
 			t.Fatal(err)

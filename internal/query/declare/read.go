@@ -62,7 +62,7 @@ type operand struct {
 	items  []*operand
 
 	constant string // equal for equal constants
-	number   string // a number without its exponent, as a declaration has it once Postgres has stored it
+	number   string // a number without its exponent or a zero's sign, as a declaration has it once Postgres has stored it
 	json     string // a literal as it was written, which spares decoding a param that is written the same way
 }
 
@@ -261,7 +261,9 @@ func literal(tree any) *operand {
 	o := &operand{json: canonical(tree)}
 	if number, ok := tree.(json.Number); ok { // 7 and "7" are the same value to a column that takes both
 		o.constant = canonical(number.String())
-		o.number = withoutExponent(number.String())
+		if o.number = withoutExponent(number.String()); strings.Trim(o.number, "-0.") == "" {
+			o.number = strings.TrimPrefix(o.number, "-")
+		}
 	}
 	o.constant = cmp.Or(o.constant, o.json)
 	return o
