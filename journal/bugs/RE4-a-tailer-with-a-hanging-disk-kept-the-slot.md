@@ -8,7 +8,7 @@
 
 **Fix** (internal/pg/upstream/spool.go). In a cluster, a call on the spool's file that takes 10 s ends the stream, so another process can take the slot. A lone node waits.
 
-**Tests.** `TestSpoolGivesUpOnADiskThatHangs`. In the tester's case another node took the slot, and clients stayed current through the restart.
+**Tests.** `TestSpoolGivesUpOnADiskThatHangs`, `TestATailWhoseDiskHangsLetsAnotherHaveTheSlot` and `TestATailerGivesUpOnItsDiskOnlyIfAnotherCanTakeTheSlot`. In the tester's case another node took the slot, and clients stayed current through the restart.
 
 **Cost.** A goroutine for each 256 KiB of a large transaction. The hung node may win the slot again, which costs another 10 s.
 
