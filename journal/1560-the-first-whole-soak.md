@@ -113,3 +113,22 @@ Each fault ran on Tallyboard and on Quaydesk. Here a recovery counts from the fa
 | `wipe-node` | 2 | 2 | 4000 | 1 | 0.4 | 0 |
 | `wipe-records` | 2 | 2 | 4000 | 1.1 | 0 | 0 |
 | `wipe-records+failover-postgres` | 2 | 2 | 4000 | 1.9 | 6.8 | 0 |
+
+## The soak's other two parts
+
+These first ran at `f057d1b2`, side by side and beside other tests, on five cores.
+
+| test | seeds | result |
+|---|---|---|
+| `TestRandomTransactions` | 1 to 60, with four rounds each | All passed, in 12 minutes. |
+| `TestRandomLongLives` | 6,000 from 100900000 | All passed, in 43 minutes of CPU, with 860,561 commits and 4.7 million answers. |
+| `TestWholeNodeUnderLoad` | 103 rounds of six, from 100900000 | **101 passed, and 2 failed.** Neither had a wrong answer. |
+
+That test stops at a failure, so we started it again at the next round. Its last 22 rounds ran on `73033114` with the fix of SK3.
+
+| round | what failed | cause |
+|---|---|---|
+| 100900156 | A client was called stuck. | The test's: [SK3](bugs/SK3-the-reference-used-up-a-live-cases-minute.md) |
+| 100900480 | A declared query was refused. | The product's: [SK4](bugs/SK4-a-declared-negative-zero-was-refused.md) |
+
+Both rounds pass with their fixes.

@@ -1,6 +1,6 @@
 # 1610. Changed tests, judged again
 
-A reader who wrote none of them judged the changes to these tests between `52e182b0` and `f057d1b2`.
+An independent reader, who wrote none of them, judged the changes to these tests between `52e182b0` and `f057d1b2`.
 
 | change | verdict | what we did |
 |---|---|---|
