@@ -6,7 +6,7 @@ An independent reader, who wrote none of them, judged the changes to these tests
 |---|---|---|
 | The random test follows the stream while it waits for a copy ([CI5](bugs/CI5-a-test-waited-for-a-copy-with-no-tailer-running.md)) | **Looser.** A tailer that gives up its slot also asks for another stream, and the next copy would hide the gap. | The slot and the epoch must stay. Seed 3 then passed 20 of 20 runs, and CI's six seeds 3 of 3. |
 | The guests in Node have their own process ([SK1](bugs/SK1-the-labs-tabs-waited-for-its-other-guests.md)) | As strict. The orders, draws, freezes and checks are the same, and the second process's problems or death fail the run. | |
-| The scenes `dumps` and `lacking` leave the history's tables as they are ([CK3](bugs/CK3-a-dump-without-an-unsynced-table-drops-writes.md)) | **Looser.** Every client then expires, whatever else Levada notices. Only one kind of restore still kept clients' ids, where three had. | Each kind that had changed runs both ways. A restore allows only its own error, and no longer those of earlier ones. Six runs held. |
+| The scenes `dumps` and `lacking` leave the history's tables as they are ([CK3](bugs/CK3-a-dump-without-an-unsynced-table-drops-writes.md)) | **Looser.** Every client then expires, whatever else Levada notices. Only one kind of restore still kept clients' ids, where three had. | Each kind that had changed now also runs with no unsynced table missing. A restore allows only its own error, and no longer those of earlier ones. |
 | `check.mjs` excuses `missing_id` only if the device still had lost rows | Stricter. | |
 | `stage.mjs` excuses a refusal only for a table that was dropped | Stricter. | |
 | The checker lets a client drop no label of the app's | Stricter. But a client could still relabel a string as JSON, which is what the label is there to prevent. | That now fails too. |
