@@ -1,68 +1,11 @@
 /** Svelte's cleanups, and Solid's handlers beside a transition, see the former values of an app's state. */
-import { compile } from "svelte/compiler";
 import { expect, test } from "vitest";
 import { startPages } from "./later-components.ts";
+import { fadingApp, svelteApp } from "./svelte-apps.ts";
 
-/** Compiles components into one script, in which they need no imports. */
-const compiled = (components: Record<string, string>) =>
-  Object.entries(components)
-    .map(([name, text]) => {
-      const { code } = compile(text, { name, runes: true }).js;
-      const [setUp, body] = [
-        code.match(/^import ['"].*/gm)!.join(""),
-        code.replace(/^import .*|^export default /gm, ""),
-      ];
-      return `${setUp} const ${name} = (() => { ${body}; return ${name}; })();`;
-    })
-    .join("\n");
-
-const svelteApp = (Root: string, App: string) => `import * as $ from "svelte/internal/client";
-  import { mount, onDestroy, tick } from "svelte";
-  import { provideLevada, useClient, useQuery } from "@levada/svelte";
-  const [made, met, shown] = [[], [], []];
-  let kept;
-  function clientFor(user) {
-    if (kept?.user !== user) made.push(user), (kept = { ...scope.client, user, watch: () => fixed({ data: [user] }) });
-    return kept;
-  }
-  ${compiled({
-    Root: `<script>let user = $state.raw({ id: "1" }); globalThis.signIn = (next) => (user = next);</script>${Root}`,
-    App: `<script>const { user } = $props(); provideLevada(() => ({ client: clientFor(user.id) }));</script>${App}`,
-    Editor: `<script>
-      const todos = useQuery(() => query);
-      met.push("setup " + useClient().current.user);
-      onDestroy(() => todos.data);
-    </script>`,
-    Todos: `<script>
-      const { user } = $props();
-      const [todos, client] = [useQuery(() => query), useClient()];
-      $effect(() => (met.push(user.id + " has " + client.current.user), () => todos.data));
-    </script>{todos.data}`,
-  })}
-  mount(Root, { target: document.body });
-  globalThis.first = (async () => {
-    const logOut = () => ((kept = undefined), signIn(null));
-    for (const step of [() => {}, () => signIn({ id: "2" }), logOut, () => signIn({ id: "3" }), () => signIn({ id: "4" })]) {
-      step();
-      await tick();
-      shown.push(document.body.textContent.trim());
-    }
-    return { made, met: [...new Set(met)], shown };
-  })();`;
-
-const page = "<Todos {user} />{#key user}<Editor />{/key}";
-
-test.each([
-  ["goes with its user", "{#if user}<App {user} />{/if}", page],
-  ["outlasts its user", "<App {user} />", `{#if user}${page}{/if}`],
-])("a cleanup in Svelte asks for no former user's client, if the provider %s", async (_, root, app) => {
-  const users = ["1", "2", "3", "4"];
+test("a Svelte page that was fading out, and a handler that changes the user, have the new user's client", async () => {
   const run = await startPages();
-  expect(await run(svelteApp(root, app))).toEqual({
-    made: users,
-    met: users.flatMap((user) => [`setup ${user}`, `${user} has ${user}`]),
-    shown: ["1", "2", "", "3", "4"],
-  });
+  expect(await run(fadingApp)).toMatchObject({ page: 2, handlerFollows: true });
 });
 
 test("an effect in Svelte never has one user beside another's client", async () => {

@@ -8,6 +8,7 @@ import {
   failureSource,
   followUsersWrite,
   gettersFor,
+  innerScope,
   noWrite,
   pagedFields,
   pagesSource,
@@ -25,7 +26,6 @@ import { getContext, onMount, setContext } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
 import { fromStore, toStore, writable } from "svelte/store";
 import { mayBeHydrating } from "./hydrating.ts";
-import { newProvider, type Provider } from "./provider.ts";
 
 export type { Scope, WriteState };
 
@@ -51,18 +51,17 @@ type Root = { hydrated: boolean };
 
 /** Gives this component and those below it a client, a snapshot, or both. */
 export function provideLevada(scope: () => Partial<Scope>): void {
-  const outer = getContext<Provider | undefined>(key);
-  setContext(key, newProvider(outer, scope));
+  const outer = getContext<(() => Scope) | undefined>(key);
+  setContext(key, () => innerScope(outer?.(), scope()));
   if (outer) return;
   const root = setContext<Root>(rootKey, { hydrated: !mayBeHydrating() });
   onMount(() => void (root.hydrated = true));
 }
 
 function useScope(): () => Scope {
-  const provider = getContext<Provider | undefined>(key);
-  if (!provider) throw new Error("Levada's bindings need provideLevada in this component or one above it");
-  provider.enter();
-  return provider.read;
+  const scope = getContext<(() => Scope) | undefined>(key);
+  if (!scope) throw new Error("Levada's bindings need provideLevada in this component or one above it");
+  return scope;
 }
 
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
