@@ -17,13 +17,22 @@ func TestPostgresIsUpgradedAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	postgres := localpg.Options{Bin: postgresOfVersion(t, "17")}
 	w := start(t, openTables("CREATE TABLE note (id int PRIMARY KEY)", "note"), devcluster.Options{Postgres: postgres})
-	target, err := localpg.Start(w.ctx(), postgres)
-	w.must(err)
-	t.Cleanup(func() { w.must(target.Stop()) })
-	target.Shutdown()
 	u := w.connect(1, client.Options{})
 	notes := u.complete(`{"from": "note"}`, nil)
 	u.save(client.Insert("note", client.Values{"id": 1}))
+	w.upgradePostgres(postgres)
+	u.save(client.Insert("note", client.Values{"id": 2}))
+	u.agree(notes, "SELECT id FROM note ORDER BY id")
+	if got := w.value("SELECT count(*) FROM note"); got != "2" {
+		t.Errorf("the upgraded database has %s notes", got)
+	}
+}
+
+func (w *world) upgradePostgres(postgres localpg.Options) {
+	target, err := localpg.Start(w.ctx(), postgres)
+	w.must(err)
+	w.Cleanup(func() { w.must(target.Stop()) })
+	target.Shutdown()
 	w.must(w.Nodes[0].Stop())
 	w.exec(w.example("docs/upgrading.md", "pg_drop_replication_slot")[0])
 	w.Postgres.Shutdown()
@@ -42,7 +51,7 @@ func TestPostgresIsUpgradedAsTheGuideSays(t *testing.T) {
 		upgrade.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}}
 	}
 	if output, err := upgrade.CombinedOutput(); err != nil {
-		t.Fatalf("pg_upgrade: %v\n%s", err, output)
+		w.Fatalf("pg_upgrade: %v\n%s", err, output)
 	}
 	w.must(os.RemoveAll(w.Postgres.DataDir())) // so that the new server has the old one's address
 	w.must(os.Rename(target.DataDir(), w.Postgres.DataDir()))
@@ -50,9 +59,4 @@ func TestPostgresIsUpgradedAsTheGuideSays(t *testing.T) {
 	w.db.Reset()
 	w.resume("--wait=0")
 	w.restart(w.Nodes[0])
-	u.save(client.Insert("note", client.Values{"id": 2}))
-	u.agree(notes, "SELECT id FROM note ORDER BY id")
-	if got := w.value("SELECT count(*) FROM note"); got != "2" {
-		t.Errorf("the upgraded database has %s notes", got)
-	}
 }

@@ -24,8 +24,8 @@ var errLostRow = protocol.Errorf(protocol.MissingID, "it was made before a resto
 // lostRowConstraint is what a mutator that uses such a row violates at its commit.
 const lostRowConstraint = "levada_row_lost_in_restore"
 
-// cut lies between Postgres and the versions of some line that come after Past.
-type cut struct{ Cut, Past int64 }
+// cut lies between Postgres and the versions of some line that come after Past, and not after Until unless that is 0.
+type cut struct{ Cut, Past, Until int64 }
 
 // pasts judges the writes of one queue. It has the cuts of the last line that it asked about, which hold for as long as
 // the node's own line does. Only the goroutine that runs the queue's writes uses it.
@@ -45,7 +45,7 @@ func (s *pasts) known(write *protocol.Write) (between []string, known bool) {
 		return nil, line == own
 	}
 	for _, c := range s.cuts {
-		if int64(min(version, math.MaxInt64)) > c.Past {
+		if seen := int64(min(version, math.MaxInt64)); seen > c.Past && (c.Until == 0 || seen <= c.Until) {
 			between = append(between, strconv.FormatInt(c.Cut, 10))
 		}
 	}

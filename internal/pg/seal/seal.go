@@ -126,7 +126,7 @@ func Begin(ctx context.Context, conn *pgx.Conn, restored bool) error {
 		_, err = conn.Exec(ctx, unmarkSQL)
 	}
 	if err == nil && !restored { // whatever a device has seen before was another installation's
-		_, err = conn.Exec(ctx, "select levada.add_cut(null)")
+		_, err = conn.Exec(ctx, "select levada.add_cut_in((extract(epoch from pg_postmaster_start_time()) * 1e6)::bigint)")
 	}
 	return err
 }

@@ -27,6 +27,21 @@ const (
 		and upto is distinct from pg_last_wal_replay_lsn() - '0/0'`
 )
 
+const (
+	// upgradedSQL tells pg_upgrade from a dump that has got the same OIDs. Only the former leaves rows that are older than their table.
+	upgradedSQL = `select exists (select from (select tableoid, xmin from levada.mark union all select tableoid, xmin from levada.cut) kept(t, x)
+		join pg_attribute a on (attrelid, attname) = (t, 'ctid') and age(x) > age(a.xmin))`
+	// intactSQL records that the cut which was just made has lost nothing of what this database has delivered.
+	intactSQL = "update levada.cut set intact = levada.last_version() where at = (select max(at) from levada.cut)"
+	// settleCutsSQL comes between two epochs, and takes the last version that the log has of the former. That epoch went on
+	// until levada resume had committed. If the log is ahead, the machine was restored with its memory, and versions prove nothing.
+	settleCutsSQL = `update levada.cut set
+			intact = case when intact is not null then case when $1::bigint between 1 and delivered then wal_end else delivered end end,
+			until = case when $1 > case when intact is null then wal_end else delivered end then x'7fffffffffffffff'::bigint else wal_end end
+		from levada.last_version() delivered, cast(pg_current_wal_insert_lsn() - '0/0' as bigint) wal_end
+		where until is null and made_in = ` + HistorySQL
+)
+
 // Era is the time since Postgres last started or was restored. Only a restore takes runs out of the database's past. A standby
 // that was promoted within the era has inherited its first cut, and may have carried on any of its epochs.
 type Era struct {

@@ -108,12 +108,8 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		if expired = misfit != seal.InStep; err == nil {
 			err = misfit.Expire(ctx, conn, stayed)
 		}
-		if err == nil && found.Kept() { // these may be restored files, or a former primary's
-			_, err = conn.Exec(ctx, BeginRunSQL)
-		}
 		if err == nil {
-			_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1, $2, $3)", stayed, found.NewLedger,
-				found.NewLedger || !found.Installed || len(now.Replaced) > 0)
+			err = addCut(ctx, conn, found, now, stayed, misfit)
 		}
 		if err == nil {
 			_, err = conn.Exec(ctx, doubtColumnsSQL)
@@ -127,6 +123,28 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		err = awaitStandbys(ctx, conn, db.FailoverMayLoseWrites, r.StandbyPatience)
 	}
 	return expired || !found.Installed, err
+}
+
+// addCut records which ids have come through, and whether that is all of them.
+func addCut(ctx context.Context, conn *pgx.Conn, found, now seal.State, stayed []uint32, misfit seal.Misfit) (err error) {
+	replaced := found.NewLedger || !found.Installed || len(now.Replaced) > 0
+	sameFiles, intact := found.Kept(), false
+	if found.Moved && !replaced {
+		err = conn.QueryRow(ctx, upgradedSQL).Scan(&sameFiles)
+	}
+	if err == nil && sameFiles { // these may be restored files, or a former primary's
+		_, err = conn.Exec(ctx, BeginRunSQL)
+	}
+	if err == nil && sameFiles && !replaced && !now.Unsealed && misfit == seal.InStep {
+		err = conn.QueryRow(ctx, "select levada.has_all_ids()").Scan(&intact)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1, $2, $3)", stayed, found.NewLedger, replaced)
+	}
+	if err == nil && intact {
+		_, err = conn.Exec(ctx, intactSQL)
+	}
+	return err
 }
 
 // misfit takes the seal as it was found, and as it was once Levada had been installed.

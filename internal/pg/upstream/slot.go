@@ -180,6 +180,13 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	if err == nil && e != nil && (lost || e.ended == "") {
 		_, err = c.conn.Exec(ctx, lostRunSQL, justPromoted && !lost)
 	}
+	if err == nil {
+		var seen uint64
+		if e != nil {
+			seen = c.options.seen(e.ID)
+		}
+		_, err = c.conn.Exec(ctx, settleCutsSQL, seen)
+	}
 	if err == nil && lost { // a machine that is restored with its memory keeps its history
 		_, err = c.conn.Exec(ctx, seal.TurnSQL+"; "+cutInRunSQL)
 	}

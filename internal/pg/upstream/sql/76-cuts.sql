@@ -12,6 +12,11 @@ create table if not exists levada.cut (
   horizon xid not null,       -- the rows of earlier transactions came through the cut
   given   jsonb not null default '{}' -- the highest ids that nodes saw beyond it, by "TABLE COLUMN"
 );
+-- Only the cut of an installation or of levada resume has these.
+alter table levada.cut
+  add if not exists made_in bigint, -- the run
+  add if not exists intact bigint,  -- that run's versions so far have lost nothing by it; null if any may have
+  add if not exists until bigint;   -- its later versions come after the cut; null until the next epoch begins
 
 -- The highest id of a column that came through a cut. Either pair finds the column, which may since have been renamed or restored.
 create table if not exists levada.kept (
@@ -33,6 +38,8 @@ create table if not exists levada.reached (
 );
 -- Only an unsynced table has this, for levada.sample.
 alter table levada.reached add if not exists sequence oid;
+-- The most that "highest" has been before, which shows that a sequence was set back. Infinite if the table has become another.
+alter table levada.reached add if not exists peak numeric;
 -- A dump from before this table was made, if restored in place, leaves the later ids here.
 delete from levada.reached using levada.meta where version < 30;
 
@@ -52,7 +59,7 @@ declare
     select confrelid from levada.sealed join pg_constraint on (conrelid, contype) = (relation, 'f') where name = any (referring));
 begin
   if referring is null or referred <> '{}' then
-    update levada.reached set highest = levada.drawn(sequence)
+    update levada.reached set highest = levada.drawn(sequence), peak = greatest(peak, highest)
     where case when (referring is null or relation = any (referred)) and has_sequence_privilege(sequence, 'select, usage')
       then abs(pg_sequence_last_value(sequence)::numeric) <> abs(highest) end;
   end if;
@@ -70,8 +77,10 @@ declare
   drawn numeric;
   seen numeric;
   anew boolean;
+  peaks jsonb;
 begin
-  delete from levada.reached where ids is null;
+  with former as (delete from levada.reached where ids is null returning *)
+  select jsonb_object_agg(name || ' ' || attname, jsonb_build_object(relation, greatest(peak, highest))) into peaks from former;
   for n in
     with recursive referred(id) as (
       select relation from levada.sealed where sample or ids ? name
@@ -112,8 +121,10 @@ begin
     seen := case when n.synced then seen else 'infinity' end;
     n.sequence := case when not n.synced then n.sequence end;
     continue when (was.relation, was.highest, was.perhaps, was.sequence) is not distinct from (n.relation, drawn, seen, n.sequence::oid);
-    insert into levada.reached values (n.name, n.attname, n.relation, n.attnum, drawn, seen, n.sequence)
-    on conflict (name, attname) do update set (relation, attnum, highest, perhaps, sequence) = (n.relation, n.attnum, drawn, seen, n.sequence);
+    insert into levada.reached values (n.name, n.attname, n.relation, n.attnum, drawn, seen, n.sequence,
+      (select coalesce(had->>n.relation::oid::text, 'infinity')::numeric from jsonb_extract_path(peaks, n.name || ' ' || n.attname) had where had is not null))
+    on conflict (name, attname) do update set (relation, attnum, highest, perhaps, sequence) = (n.relation, n.attnum, drawn, seen, n.sequence),
+      peak = case when reached.relation = n.relation then greatest(reached.peak, reached.highest) else 'infinity' end;
   end loop;
 end $$;
 
@@ -123,6 +134,16 @@ language sql set search_path = pg_catalog, pg_temp as $$
   select greatest(extract(epoch from clock_timestamp()) * 1e6, max(at) + 1), $1, coalesce($2, pg_current_xact_id()::xid) from levada.cut
   on conflict (history) do nothing returning at
 $$;
+
+-- A cut that an operator's command makes in a run.
+create or replace function levada.add_cut_in(run bigint) returns bigint
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  made constant bigint := levada.add_cut(null);
+begin
+  update levada.cut set made_in = run where at = made;
+  return made;
+end $$;
 
 create or replace function levada.next_xid(x xid) returns xid language sql immutable
 return greatest((x::text::bigint + 1) % (2 ^ 32)::bigint, 3)::text::xid;
@@ -145,6 +166,12 @@ language sql set search_path = pg_catalog, pg_temp as $$
     and exists (select from levada.mark where history = run and made > pg_postmaster_start_time())
 $$;
 
+-- The highest version that this database knows to have been delivered.
+create or replace function levada.last_version() returns bigint
+language sql set search_path = pg_catalog, pg_temp as $$
+  select greatest(0, (select last_value from levada.delivered), (select max(position) from levada.mark))
+$$;
+
 -- Ends the last run's row, and makes this one's. Postgres does not tell whether it has run in between, perhaps on restored
 -- files and with the app inserting. So the last run reaches only as far as Levada has witnessed it.
 create or replace function levada.begin_run(now bigint) returns void
@@ -155,7 +182,7 @@ begin
   end if;
   perform levada.keep_reached(at) from levada.cut where history <> now and upto is null;
   update levada.cut c set
-    upto = greatest(0, (select last_value from levada.delivered), (select max(position) from levada.mark), levada.followed(history)),
+    upto = greatest(levada.last_version(), levada.followed(history)),
     horizon = coalesce(levada.last_witness(horizon), horizon)
   where history <> now and upto is null;
 end $$;
@@ -169,11 +196,21 @@ language sql stable set search_path = pg_catalog, pg_temp as $$
   order by history = seen_in desc, at desc limit 1
 $$;
 
--- The cuts that lie between this database and the versions after "past".
-create or replace function levada.cuts_since(seen_in bigint, known bigint) returns table (cut bigint, past bigint)
+-- The cuts that lie between this database and the versions after "past", up to "until" if there is one.
+-- A device that was told no line knows only when its run began. If that was before any run was recorded, it is judged as one of
+-- the first recorded run: a history that parts from this one at that run's end has only higher versions.
+drop function if exists levada.cuts_since;
+create function levada.cuts_since(seen_in bigint, known bigint) returns table (cut bigint, past bigint, until bigint)
 language sql stable set search_path = pg_catalog, pg_temp as $$
-  select at, -1 from levada.cut where history is null and at > known
-  union all select at, case when history = seen_in or upto = x'7fffffffffffffff'::bigint then upto else -1 end
+  with own as (
+    select * from levada.cut where history = seen_in
+      or known = seen_in and seen_in < at and at = (select min(at) from levada.cut where history is not null)
+    order by history = seen_in desc limit 1)
+  select c.at,
+    coalesce(case when c.made_in = own.history then c.intact when c.intact is not null and own.at < c.at then own.upto end, -1),
+    case when c.made_in = seen_in and known = seen_in then c.until end
+  from levada.cut c left join own on true where c.history is null and c.at > known
+  union all select at, case when at = (select at from own) or upto = x'7fffffffffffffff'::bigint then upto else -1 end, null
   from levada.run_of(seen_in, known) where upto is not null
 $$;
 
@@ -273,6 +310,22 @@ begin
   end loop;
 end $$;
 
+-- Whether no id that was seen can be given again. The seal does not notice the restore of a table that clients do not write.
+create or replace function levada.has_all_ids() returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  return not exists (
+    with seen as (
+      select name, attname, relation, greatest(peak, highest) highest from levada.reached
+      union all select name, attname, relation, highest from levada.kept join levada.cut on at = kept.cut where intact is not null and until is null)
+    select from levada.numbered() n left join seen s on (s.name, s.attname) = (n.name, n.attname collate "default")
+    where case
+      when n.computed then not exists (select from levada.computed c where (c.relation, c.attnum) = (n.relation, n.attnum) and not swapped)
+      when not n.identifies then false
+      when n.cycles then n.relation not in (select relation from levada.sealed where writable or name in (table levada.written))
+      else levada.drawn(n.sequence) < s.highest or s.relation <> n.relation or not exists (table seen) end);
+end $$;
+
 -- The cut of a dump's restore, which has replaced all but some tables, or only their rows. "whole" says that the dump had
 -- the schema levada. A dump makes a table's first key after its rows, so any later row is the app's. If no row is older, the
 -- table was either empty or made beforehand, as by migrations. That matters only if the app has drawn ids since the restore.
@@ -281,7 +334,7 @@ drop function if exists levada.cut_by_dump(bigint, oid[]);
 create or replace function levada.cut_by_dump(now bigint, stayed oid[], whole boolean, replaced boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  made constant bigint := levada.add_cut(null);
+  made constant bigint := levada.add_cut_in(now);
   n record;
   keyed xid;
   r levada.reached;
@@ -310,9 +363,11 @@ begin
     end if;
   end loop;
   perform levada.forget_keys(id) from levada.computed where not horizons ? made::text;
+  update levada.computed set swapped = false where swapped;
   delete from levada.reached; -- until the next epoch's slot is made
 end $$;
 
--- An earlier release has only its marks to show its last run.
+-- An earlier release has only its marks to show its last run. If that has ended, later runs may have been lost.
 insert into levada.cut (at, history, horizon)
-select history, history, xmin from levada.mark where not exists (table levada.cut) order by position desc limit 1;
+select case history when extract(epoch from pg_postmaster_start_time()) * 1e6 then extract(epoch from now()) * 1e6 else history end, history, xmin
+from levada.mark where not exists (table levada.cut) order by position desc limit 1;

@@ -13,6 +13,8 @@ create table if not exists levada.computed (
   horizons jsonb not null default '{}',   -- by cut, in place of the cut's own; null if the rows' age says nothing
   unique (name, attname)
 );
+-- Whether its table has become another since the last levada resume.
+alter table levada.computed add if not exists swapped boolean not null default false;
 
 -- The answer of levada.may_repeat, by the cut and the default for which it holds.
 alter table levada.computed add if not exists repeats jsonb not null default '{}';
@@ -111,7 +113,8 @@ begin
     on conflict (name, attname) do update set missing = null returning * into c;
   elsif (c.name, c.attname, c.relation, c.attnum, c.streamed, c.missing is null) <> (n.name, n.attname, n.relation, n.attnum, is_streamed, true) then
     update levada.computed set (name, attname, relation, attnum, streamed, missing, asked, due) =
-      (n.name, n.attname, n.relation, n.attnum, is_streamed, null, asked + 1, '-infinity') where id = c.id;
+      (n.name, n.attname, n.relation, n.attnum, is_streamed, null, asked + 1, '-infinity'),
+      swapped = swapped or relation <> n.relation where id = c.id;
   end if;
   return c.id;
 end $$;
