@@ -12,8 +12,7 @@ and a logout ends the user's clients that share an address with its own. It then
 | the database | the logout |
 |---|---|
 | has other addresses | leaves it alone |
-| shares an address, and has no queue | deletes it |
-| shares an address, and has a queue | deletes its rows |
+| shares an address | deletes its rows |
 | has no addresses, since an earlier release stored it | deletes its rows |
 
 **Tests.** packages/client/test/other-names.test.ts, and "are logged out and wiped under each of their user's names" in tabs.test.ts.
@@ -21,5 +20,5 @@ and a logout ends the user's clients that share an address with its own. It then
 **Cost.** About 400 bytes of the gzipped bundle, whose bound rose from 59.2 to 59.5 KB. Two apps with one `url` now log out together. Another app that still has an earlier release loses its stored rows, if its user has the same id.
 A database that has lost its rows reports once that it is being synced anew.
 
-**What is left.** The last two rows of the table, a name whose address has changed since its last use, and a database that cannot be listed or opened. packages/client/test/te5.known.ts shows the queue.
+**What is left.** All but the rows in such a database, since [deleting it lost writes](FS1-a-logout-deleted-another-names-write.md). Also a client with a write only in memory, a name whose address has changed since its last use, and a database that cannot be listed or opened. packages/client/test/te5.known.ts shows the queue.
 We keep that queue on purpose. The manual has an app look at `pendingWrites` before it logs out, and that counts one name. To delete another's writes would turn a leak into a loss that nobody was asked about.

@@ -19,5 +19,5 @@ export async function withTwoNames(optionsOfB: object = {}) {
       .prepare("SELECT DISTINCT store FROM levada ORDER BY 1")
       .all()
       .map(({ store }: { store: string }) => store);
-  return { db, a, b, start, stores };
+  return { db, storage, a, b, start, stores };
 }

@@ -1,15 +1,15 @@
 /** What a logout does to its user's data under other names. */
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { rig } from "./fake-tabs.ts";
 import { withTwoNames } from "./named.ts";
 import { tokenFor } from "./rig.ts";
 import { q } from "./tracker.ts";
 
-test.each(["closed", "logged_out"])("a logout leaves nothing under another name, whose client is %s", async (code) => {
+test.each(["closed", "logged_out"])("a logout leaves no rows under another name, whose client is %s", async (code) => {
   const { a, b, stores } = await withTwoNames();
   if (code === "closed") await b.close();
   await a.logout();
-  expect([b.status.current.error?.code, stores()]).toEqual([code, []]);
+  expect([b.status.current.error?.code, stores()]).toEqual([code, ["meta"]]);
 });
 
 test("an app may log out of each name, also at once", async () => {
@@ -33,7 +33,7 @@ test.each(["app", "user"])("a logout leaves another %s alone", async (other) => 
 test("a logout takes the rows of another name that has a queue, which is sent at the next sign-in", async () => {
   const { a, b, start, stores } = await withTwoNames();
   b.setOffline(true);
-  b.update("issue", { id: 100, title: "queued" });
+  await b.update("issue", { id: 100, title: "queued" }).queued;
   await a.logout();
   expect(stores()).toEqual(["meta", "writes"]);
   const again = start("b");
@@ -48,4 +48,34 @@ test("a logout takes the rows of another name that an earlier release has stored
   await a.logout();
   expect(stores()).not.toContain("log");
   expect(await start("b").fetch(q.issue)).toHaveLength(300);
+});
+
+test("a logout deletes no database of another name, to which a tab may yet add a write", async () => {
+  const { a, storage } = await withTwoNames();
+  const wipe = vi.spyOn(storage, "wipe");
+  await a.logout();
+  expect(wipe.mock.calls).toEqual([['levada ["a","1"]']]);
+});
+
+test("a logout compacts the file only after another name's rows have left it", async () => {
+  const { storage, a, b, stores } = await withTwoNames();
+  b.setOffline(true);
+  await b.update("issue", { id: 100, title: "queued" }).queued;
+  let compacted: string[] = [];
+  const wipe = storage.wipe.bind(storage);
+  storage.wipe = (name) => wipe(name).then(() => void (compacted = stores()));
+  await a.logout();
+  expect(compacted).toEqual(["meta", "writes"]);
+});
+
+test("a logout drops no write that another name has only in memory", async () => {
+  const { a, start } = await withTwoNames();
+  const inMemory = start("b"); // the first has the database
+  await inMemory.fetch(q.issue);
+  inMemory.setOffline(true);
+  const write = inMemory.update("issue", { id: 100, title: "in memory" });
+  expect(await write.queued).toBe(false);
+  await a.logout();
+  inMemory.setOffline(false);
+  expect(await write.outcome).toMatchObject({ status: "saved" });
 });

@@ -5,7 +5,6 @@
 import { attempt } from "../attempt.ts";
 import type { StorageDriver, StorageTransaction } from "./driver.ts";
 import { dropRows } from "./log.ts";
-import { readQueue, readState } from "./records.ts";
 
 /** `sharesUser` reads this back. */
 export const databaseName = (name: string, user: string) => `levada ${JSON.stringify([name, user])}`;
@@ -17,18 +16,17 @@ export const shareNode = (some: readonly unknown[], others: readonly unknown[]) 
   some.some((url) => others.includes(url));
 
 /**
- * Gives what is to become of a database. Rows can be synced again, so they also leave one of an earlier release, which
- * names no nodes. A queue stays, since the app that logs out could not see it in `pendingWrites`.
+ * Tells whether it dropped them. Rows can be synced again, so they also leave a database of an earlier release, which
+ * names no nodes. The database stays: the app could not see its queue in `pendingWrites`, and a tab may yet add to that.
  */
-async function judge(tx: StorageTransaction, urls: readonly string[]) {
+async function dropUsersRows(tx: StorageTransaction, urls: readonly string[]): Promise<boolean> {
   const nodes = await tx.get("meta", "nodes");
-  const named = Array.isArray(nodes);
-  if (named && !shareNode(nodes, urls)) return undefined;
+  if (Array.isArray(nodes) && !shareNode(nodes, urls)) return false;
   dropRows(tx);
-  return named && !(await readQueue(tx, (await readState(tx)).settled))[0] ? "wipe" : "dropped";
+  return true;
 }
 
-/** Passes over a database that it cannot open, which may be another app's. `dropped` hears of each that lost only its rows. */
+/** Passes over a database that it cannot open, which may be another app's. `dropped` hears of each that lost its rows. */
 export async function clearNamesakes(
   driver: StorageDriver,
   { name, user, urls }: { name: string; user: string; urls: readonly string[] },
@@ -37,10 +35,9 @@ export async function clearNamesakes(
   async function clear(other: string) {
     if (other === name || !sharesUser(other, user)) return;
     const db = await driver.open(other, () => {}).catch(() => {});
-    const verdict = await db?.transaction("durable write", (tx) => judge(tx, urls)).catch(() => {});
+    const lostRows = await db?.transaction("durable write", (tx) => dropUsersRows(tx, urls)).catch(() => {});
     db?.close();
-    if (verdict === "wipe") await driver.wipe(other);
-    else if (verdict) dropped(other);
+    if (lostRows) dropped(other);
   }
   await Promise.all((await driver.databases?.().catch(() => {}))?.map(clear) ?? []);
 }

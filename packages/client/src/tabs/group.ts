@@ -58,7 +58,9 @@ export function joinGroup(config: GroupConfig): Group {
   const screen: Screen = new Screen(config, run.tab, () => lead.setInterests());
   const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
-  const stopHearing = onLogout(config, () => close(loggedOut));
+  const hasUnstored = () =>
+    screen.pending.some(({ number, body }) => !body.barrier && (!number || home.where !== "device"));
+  const stopHearing = onLogout(config, () => close(loggedOut), hasUnstored);
   /** Another tab may have stored something. */
   let hinted = false;
   let wanted = false;
@@ -130,10 +132,12 @@ export function joinGroup(config: GroupConfig): Group {
 
   async function logout(): Promise<void> {
     await Promise.all([close(loggedOut), tellLogout(config)]);
+    const clearOthers = () => driver && config.user && clearNamesakes(driver, config, dropped);
+    if (!driver?.sharedByTabs) await clearOthers(); // only a wipe takes deleted rows out of a file
     try {
       await driver?.wipe(name);
     } finally {
-      if (driver && config.user) await clearNamesakes(driver, config, dropped);
+      if (driver?.sharedByTabs) await clearOthers();
     }
     replaceableAt = 0;
   }

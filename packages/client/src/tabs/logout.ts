@@ -21,15 +21,19 @@ const running = new Set<(account: Account) => unknown>();
 const logoutChannel = (name: string) =>
   isServer() || !globalThis.BroadcastChannel ? undefined : new BroadcastChannel(`${name} logout`);
 
-/** Calls `end` at a logout under this name, or of this user under any name that syncs from the same nodes. */
-export function onLogout(own: Account, end: () => Promise<void>): () => void {
+/**
+ * Calls `end` at a logout under this name. So it does at one of this user under any name that syncs from the same nodes,
+ * unless the client `wouldLose` a write.
+ */
+export function onLogout(own: Account, end: () => Promise<void>, wouldLose: () => boolean): () => void {
   const hear = (user: string, urls: readonly string[]) =>
-    user && user === own.user && shareNode(urls, own.urls) && end();
+    user && user === own.user && shareNode(urls, own.urls) && !wouldLose() && end();
   const [ofName, ofAll] = [own.name, "levada"].map(logoutChannel);
   ofName?.addEventListener("message", end);
   ofAll?.addEventListener("message", ({ data }) => hear(data[0], data[1]));
   // A server's clients are on one device only if they share their storage.
-  const hearHere = ({ user, urls, driver }: Account) => (!isServer() || driver === own.driver) && hear(user, urls);
+  const hearHere = ({ name, user, urls, driver }: Account) =>
+    (!isServer() || driver === own.driver) && (user && name === own.name ? end() : hear(user, urls));
   if (!isServer() || own.driver) running.add(hearHere);
   return () => {
     running.delete(hearHere);
