@@ -15,7 +15,5 @@ One whole note follows, with the table's next migration or at the commit. The no
 
 **What failed.** Reading the partitions once for each statement, and not five times, left 8 s. A profile showed that to reuse unchanged partitions would save only a quarter of that: the rest went to stamps, the seal and the note itself.
 
-**Partly undone.** The note at the commit could fail the app's transaction ([FO5](FO5-a-read-only-migration-could-not-commit.md)). Each statement now writes that note itself, and still reads only its own partition.
-
 **What is left.** Every other statement still reads all the partitions. So does adding one that has rows, partitions or no replica identity, or adding one above `READ COMMITTED`.
 `TestATriggerReadsNoOtherPartitionWhenOneIsDropped` is expected to fail.

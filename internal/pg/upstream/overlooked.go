@@ -13,6 +13,8 @@ type command struct {
 	Objects []uint32 // the tables and types that it has touched; nil if that may be any
 	Next    uint64   // the snapshot shows the transactions before this one; 0 if the trigger has failed
 	Open    []uint64 // the transactions before Next that it does not show
+
+	Added *addition // all that the row has, if it is that of a new partition
 }
 
 // saw reports whether the trigger, which ran in the transaction own, could read a note.

@@ -14,6 +14,23 @@ import (
 // by ranges or lists of one column, whose values Levada compares as Postgres does.
 type boundShape struct{ Column, Text string }
 
+// addition is an empty partition that a table has gained since a note. The same transaction brings a note that has it.
+type addition struct {
+	Table string
+	Note  uint64 // its number
+	Leaf  leafShape
+}
+
+// add passes over an addition that a late note has overtaken.
+func (s *state) add(a *addition) {
+	if e := s.Entries[a.Table]; e == nil || e.Note.Number != a.Note {
+		return
+	}
+	shape := &s.edit(a.Table).Note.Shape
+	place, _ := shape.placeOf(a.Leaf.OID)
+	shape.Leaves = slices.Insert(slices.Clip(shape.Leaves), place, a.Leaf)
+}
+
 // pruning is the rows that a served table has lost in a draft.
 type pruning struct {
 	name  string

@@ -77,7 +77,11 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &c); err != nil {
 			return ended("a row of levada.touched is malformed: %v", err)
 		}
-		d.hideOverlooked(&c)
+		if c.Added != nil {
+			d.drafted().add(c.Added)
+		} else {
+			d.hideOverlooked(&c)
+		}
 	case table == "synced":
 		var n note
 		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &n); err != nil { // a binary jsonb starts so

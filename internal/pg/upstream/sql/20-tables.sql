@@ -113,7 +113,7 @@ create table if not exists levada.unnoted (
 alter table levada.unnoted add if not exists shape jsonb;
 
 -- What a command has touched, if its trigger may not have seen the latest notes. The table is published, and each row is
--- deleted at once: it is a message to the tailers that no other role can forge.
+-- deleted at once: it is a message to the tailers that no other role can forge. levada.add_partition sends its own here too.
 create table if not exists levada.touched (
   id      uuid primary key default gen_random_uuid(),
   command jsonb not null

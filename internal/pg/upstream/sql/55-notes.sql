@@ -69,6 +69,10 @@ begin
     select levada.repartitioned(note->'shape') or levada.migrated(note->'shape', levada.present_shape(name, note->'wanted'))
     from levada.synced where name = of_name);
   select note, note || changes into strict last, was from levada.synced where name = of_name for no key update;
+  if last->'shape'->>'kind' = 'p' then
+    last := jsonb_set(last, '{shape}', levada.with_additions(of_name, last->'shape'));
+    perform levada.take_additions(of_name);
+  end if;
   -- Only now, since whoever had the lock may have changed it; and all in one snapshot.
   with seen as (delete from levada.unnoted where name = of_name)
   select now, late or since is not null

@@ -1,6 +1,6 @@
--- To read all of a table's partitions is slow. So the note of a table that has only gained some is made from its last note.
-
-drop function if exists levada.with_additions, levada.take_additions, levada.note_additions;
+-- A note has every partition, so one for each new partition would cost a migration the square of their number. A command
+-- that only adds an empty partition describes that alone, in a row of levada.touched. The row stays until the table's next
+-- note, which its transaction makes at the latest as it commits. So no other transaction sees one.
 
 create or replace function levada.with_leaves(shape jsonb, leaves jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
@@ -36,6 +36,33 @@ begin
   return levada.table_shape(wanted);
 end $$;
 
+-- A table's shape as the stream has it: that of its note, with the partitions that this transaction has added since.
+create or replace function levada.with_additions(of_name text, shape jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  added jsonb;
+begin
+  if levada.reads_afresh() then -- or there are none, and the scan would conflict with other SERIALIZABLE migrations
+    added := (select jsonb_agg(command->'added') from levada.touched where command->'added'->>'table' = of_name);
+  end if;
+  if added is null then
+    return shape;
+  end if;
+  return levada.with_leaves(shape, jsonb_path_query_array(added, '$[*].leaf')) || jsonb_build_object(
+    'relations', (select jsonb_agg(relation order by relation)
+      from jsonb_array_elements(shape->'relations' || jsonb_path_query_array(added, '$[*].relations[*]')) relation));
+end $$;
+
+-- Comes with the note that takes those partitions in. It returns them, and what they add to the table's stamp.
+create or replace function levada.take_additions(of_name text, out leaves jsonb, out stamp numeric)
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+begin
+  if levada.reads_afresh() then
+    with taken as (delete from levada.touched where command->'added'->>'table' = of_name returning command->'added' added)
+    select jsonb_agg(added->'leaf'->'oid'), sum((added->'stamp')::numeric) into leaves, stamp from taken;
+  end if;
+end $$;
+
 -- The partitions that the command which has just ended has created or attached. Neither command can do anything else.
 create or replace function levada.partitions_added() returns oid[]
 language plpgsql set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan
@@ -51,15 +78,12 @@ begin
 end $$;
 
 -- Takes the tables that such a command may have changed. It returns false, having done nothing, if they need whole notes.
--- The note takes in nothing else, and so covers up no other migration. It cannot wait for the commit, by which time the
--- transaction may be read-only.
 create or replace function levada.add_partition(names text[]) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   of_name constant text := names[1];
   added oid[];
-  last jsonb;
-  shape jsonb;
+  number jsonb;
   root oid;
   leaf jsonb;
   relations oid[];
@@ -69,11 +93,11 @@ begin
     return false;
   elsif exists (select from levada.unnoted where name = of_name) or pg_relation_size(added[1]) > 0
     or exists (select from pg_trigger where tgrelid = added[1] and tgparentid = 0 and levada.fills_in(oid))
+    or not exists (select from pg_trigger where tgrelid = 'levada.detaching'::regclass and tgenabled = 'A')
   then
     return false;
   end if;
-  select note - 'shape', note->'shape' into last, shape from levada.synced where name = of_name for no key update nowait;
-  root := shape->>'oid';
+  select note->'number', note->'shape'->>'oid' into number, root from levada.synced where name = of_name for no key update nowait;
   leaf := levada.leaves(root, array(select pg_partition_ancestors(added[1])::oid))->0;
   if (leaf @> jsonb_build_object('oid', added[1]::bigint, 'logged', true)) is not true or root = added[1]
     or levada.keyless(jsonb_build_object('leaves', jsonb_build_array(leaf)))
@@ -83,12 +107,28 @@ begin
   relations := array(select jsonb_array_elements_text(levada.relations(added[1]))::oid);
   perform levada.announce('holds', of_name);
   insert into levada.watched select unnest(relations), of_name;
-  shape := levada.with_leaves(shape, jsonb_build_array(leaf)) || jsonb_build_object('relations', (
-    select jsonb_agg(relation order by relation) from jsonb_array_elements(shape->'relations' || to_jsonb(relations::bigint[])) relation));
-  update levada.synced set stamp = stamp + levada.added_stamp(relations), note = last - array['rewritten', 'unaltered', 'emptied']
-    || levada.heading(of_name, last, shape) || jsonb_build_object('shape', shape, 'exact', true, 'empty', added::bigint[])
-  where name = of_name;
+  insert into levada.touched (command) values (jsonb_build_object('added', jsonb_build_object(
+    'table', of_name, 'note', number, 'leaf', leaf, 'relations', relations::bigint[], 'stamp', levada.added_stamp(relations))));
+  insert into levada.detaching default values;
   return true;
 exception when others then
   return false;
+end $$;
+
+-- Makes the notes that a committing transaction still owes. They take in nothing else, and so cover up no other migration.
+create or replace function levada.note_additions() returns void
+language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  of_name text;
+  last jsonb;
+  shape jsonb;
+  added record;
+begin
+  for of_name in select distinct command->'added'->>'table' from levada.touched where levada.reads_afresh() and command ? 'added' loop
+    select note - 'shape', levada.with_additions(name, note->'shape') into strict last, shape from levada.synced where name = of_name;
+    added := levada.take_additions(of_name);
+    update levada.synced set stamp = stamp + added.stamp, note = last - array['rewritten', 'unaltered', 'emptied']
+      || levada.heading(of_name, last, shape) || jsonb_build_object('shape', shape, 'exact', true, 'empty', added.leaves)
+    where name = of_name;
+  end loop;
 end $$;

@@ -85,7 +85,7 @@ language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $
 begin
   return (select case
       when s.stamp = levada.common_stamp() + (select sum(stamp) from levada.stamps(levada.depended_on(note->'shape'))) then false
-      else levada.migrated(note->'shape', levada.table_shape(note->'wanted')) end
+      else levada.migrated(levada.with_additions(name, note->'shape'), levada.table_shape(note->'wanted')) end
     from levada.synced s where name = of_name) is not false or exists (
       with before as (select made::text::oid, replaced::text::oid from levada.catalog_rows(relations))
       select from cast(pg_snapshot_xmax(pg_current_snapshot())::text as bigint) next,
@@ -214,7 +214,7 @@ create or replace function levada.tables_changed(names text[]) returns text[]
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 begin
   return array(
-    select name from levada.synced, jsonb_extract_path(note, 'shape') shape where name = any (names) and case
+    select name from levada.synced, levada.with_additions(name, note->'shape') shape where name = any (names) and case
       when levada.relations((shape->>'oid')::oid) <> shape->'relations' then true -- which is far quicker to see
       else levada.table_shape(note->'wanted') <> shape end
     order by name);
@@ -422,6 +422,7 @@ end $$;
 
 -- DETACH PARTITION ... CONCURRENTLY takes effect in a first transaction, at whose end no event trigger fires. So the
 -- command's start puts a row here, and that row's deferred trigger makes the note just before that transaction commits.
+-- levada.add_partition asks for its note in the same way.
 create unlogged table if not exists levada.detaching ();
 
 create or replace function levada.may_be_detaching() returns boolean
@@ -431,10 +432,8 @@ return current_query() ~* 'detach.*concurrently';
 create or replace function levada.on_detach() returns void
 language plpgsql security definer set search_path = pg_catalog, pg_temp set quote_all_identifiers = off as $$
 begin
-  if current_setting('transaction_read_only')::boolean then
-    return; -- the command only looked like such a one, which has its transaction to itself
-  end if;
   delete from levada.detaching;
+  perform levada.note_additions();
   if not levada.may_be_detaching() then
     return;
   end if;
