@@ -32,6 +32,7 @@ type mark struct {
 	column
 	Sequence string `json:",omitempty"` // its name, which finds it in a backup from before the table was renamed
 	Falls    bool   `json:",omitempty"` // the sequence counts down, and Highest is its lowest value, negated
+	Computed bool   `json:",omitempty"` // the column's values are made from the sequence's, and may be others
 	Highest  int64
 }
 
@@ -60,17 +61,17 @@ type Marks struct {
 const clientMade = 1 << 40
 
 // plausible reports whether a value may have come from the sequence. One that was chosen by hand must not use that up.
-func plausible(value, highest int64, t *row.Type) bool {
+func (k mark) plausible(value int64, t *row.Type) bool {
 	room := int64(clientMade)
 	switch {
-	case t.Kind == row.Text: // its digits may be a date's, and invoices must not leap to that
+	case t.Kind == row.Text || k.Computed: // its digits may be a date's, and invoices must not leap to that
 		room = 200
 	case t.Name == "int2":
-		room = math.MaxInt16 - highest
+		room = math.MaxInt16 - k.Highest
 	case t.Name == "int4":
-		room = math.MaxInt32 - highest
+		room = math.MaxInt32 - k.Highest
 	}
-	return value-highest <= room/2+1
+	return value-k.Highest <= room/2+1
 }
 
 // Note takes transactions before any client is shown them. The schema is the one that holds before them.
@@ -103,7 +104,7 @@ func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err er
 func (m *Marks) raise(table string, of *row.Column, number int64, raised map[column]mark) {
 	c := column{table, of.Name}
 	k := m.marks[c]
-	if value := k.along(number); value > k.Highest && plausible(value, k.Highest, &of.Type) {
+	if value := k.along(number); value > k.Highest && k.plausible(value, &of.Type) {
 		k.column, k.Highest = c, value
 		m.marks[c], raised[c] = k, k
 	}
@@ -167,18 +168,20 @@ func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
 }
 
 // sequencesSQL lists the sequences of the synced tables' columns, but for those that go round.
-const sequencesSQL = `select name, attname, sequence, way from levada.numbered() join levada.sealed using (name, relation)
+const sequencesSQL = `select name, attname, sequence, way, computed from levada.numbered() join levada.sealed using (name, relation)
 	where sequence is not null and not cycles`
 
 // Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
 // If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.
 func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
-	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0,
+	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0, computed,
 		case when has_sequence_privilege(sequence, 'select, usage') then levada.drawn(sequence)::bigint else 0 end
 		from (`+sequencesSQL+`) s`)
 	var k mark
-	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Falls, &k.Highest}, func() error {
-		if was, known := m.marks[k.column]; known && was.Falls == k.Falls {
+	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Falls, &k.Computed, &k.Highest}, func() error {
+		was, known := m.marks[k.column]
+		mayBeAKey := k.Computed && !was.Computed && k.Highest != 0 // and not the sequence's value
+		if known && was.Falls == k.Falls && !mayBeAKey {
 			k.Highest = max(k.Highest, was.Highest)
 		}
 		m.marks[k.column] = k

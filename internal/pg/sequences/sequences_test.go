@@ -38,7 +38,9 @@ func TestASequenceIsMovedPastTheIDsThatAKilledNodeHadSeen(t *testing.T) {
 		"but never back":            {serial, []int64{7}, "select setval('item_id_seq', 90)", after, 91},
 		"not to an id made by hand": {serial, []int64{7, math.MaxInt32 - 1}, "", after, 8},
 		"nor to a client's":         {"create table item (id bigserial primary key)", []int64{clientMade, 7}, "", after, 8},
-		"and not without a loss":    {serial, []int64{7}, "", before, 1},
+		"nor to a computed key": {"create sequence s; create table item (id int8 primary key default 20270000 + nextval('s')); select setval('s', 2)",
+			[]int64{20270002}, "alter sequence s restart", after, 20270003},
+		"and not without a loss": {serial, []int64{7}, "", before, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
