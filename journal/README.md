@@ -731,3 +731,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1520](1520-parts-of-a-mutator-that-overlap.md) Parts of a mutator that overlap (undone)
 - [1521](1521-reading-past-a-snapshot.md) Reading past a snapshot
 - [1560](1560-the-first-whole-soak.md) The first whole soak
+- [1660](1660-the-last-changed-tests-judged.md) The last changed tests, judged

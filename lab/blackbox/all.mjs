@@ -83,6 +83,8 @@ const RUNS = [
   ["--scene copies --seconds 20"],
   ["--scene dumps --seconds 10 --faults everything-without-nodes", "17"],
   ["--scene lacking --seconds 45 --faults only-without-table,only-without-levada,only-before-release", "17"],
+  ["--scene dumps --seconds 20 --faults audited-without-nodes", "17"],
+  ["--scene lacking --seconds 20 --faults audited-before-release", "17"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = [

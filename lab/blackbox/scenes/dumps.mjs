@@ -1,11 +1,11 @@
 // The operator restores dumps in place, by docs/restoring.md, while Levada runs and devices write. It needs pg_dump: set CHECK_PG=17.
 import { random, sleep } from "../app.mjs";
-import { errorsOf, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
+import { errorsOf, isGivenUp, judgeAudit, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
 import { faults } from "../faults.mjs";
 import { flags, mine, stage } from "../stage.mjs";
 
 const TABLES = ["trace", "reply"];
-/** For each restore: whether its dump had the ledger, when the tables were gone, and when `levada resume` began. */
+/** For each restore: whether its dump had the ledger, when the tables were gone, when `levada resume` began, and when all were current again. */
 const restores = [];
 
 await stage({
@@ -29,13 +29,13 @@ await stage({
     }
     await s.converge("the start");
 
-    const restore = async (whole, meanwhile, lacksTable = whole && meanwhile) => {
+    const restore = async (whole, meanwhile, { lacksTable, audited } = {}) => {
       const file = `${c.dir}/app.dump`, load = (...args) => pgTool(c, "pg_restore", ...args, file).then(() => "", (error) => error.stderr);
       await pgTool(c, "pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
       await sleep(2500);
       s.writers.signal("SIGSTOP");
       if (lacksTable) await c.sql("create table newer ()");
-      s.expected = new Set([whole && !lacksTable ? "ledger_behind" : "client_expired"]);
+      s.expected = new Set([whole && !lacksTable && !audited ? "ledger_behind" : "client_expired"]);
       const began = Date.now();
       // pg_restore would drop the history's triggers before their tables, and so leave some writes out of the history.
       await c.sql(`drop table ${TABLES}`);
@@ -43,15 +43,16 @@ await stage({
       let errors = "";
       if (whole) errors += await load("--clean", "--if-exists");
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
-      if (whole) await renewHistory(c);
+      if (whole && !audited) await renewHistory(c);
       await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
       if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
       await Promise.all([struck, sleep(2000)]);
-      restores.push({ whole, began, gone, resumed: Date.now() });
+      restores.push({ whole, audited, began, gone, resumed: Date.now() });
       await c.command("resume");
       s.writers.signal("SIGCONT");
       await s.converge("levada resume");
+      restores.at(-1).ended = Date.now();
       if (lacksTable) await c.sql("drop table newer");
       if (flags.plant === "old-sequence") await c.sql(`select setval('trace_id_seq', ${kept})`), await sleep(1000);
       return `${Date.now() - restores.at(-1).resumed} ms from the resume until all were current; ${errorsOf(errors)}`;
@@ -59,19 +60,21 @@ await stage({
     await s.strike("database tables database-without-nodes tables-without-tailer", {
       database: () => restore(true),
       tables: () => restore(false),
-      "database-without-nodes": () => restore(true, "kill-all-nodes"),
+      "database-without-nodes": () => restore(true, "kill-all-nodes", { lacksTable: true }),
       "tables-without-tailer": () => restore(false, "kill-tailer"),
-      "everything-without-nodes": () => restore(true, "kill-all-nodes", false),
+      "everything-without-nodes": () => restore(true, "kill-all-nodes"),
+      "audited-without-nodes": () => restore(true, "kill-all-nodes", { audited: true }),
     });
   },
 
-  judge(s, commits) {
+  async judge(s, commits, db) {
+    await judgeAudit(s, db, restores);
     const writes = s.devices.flatMap((d) => d.writes), given = new Map();
     s.figures.writes_that_waited = 0;
     for (const w of writes) {
       const during = restores.find(({ gone, resumed }) => gone < w.t && w.t < resumed);
       if (during) s.figures.writes_that_waited++;
-      if (during && w.code !== "missing_id" && (w.status !== "saved" || w.end < during.resumed || w.lostAt)) s.wrong("writes-wait", w.what);
+      if (during && w.code !== "missing_id" && !(isGivenUp(w, restores) && w.end >= during.resumed) && (w.status !== "saved" || w.end < during.resumed || w.lostAt)) s.wrong("writes-wait", w.what);
       if (w.id && given.has(w.id)) s.wrong("fresh-ids", `${w.what}; its id ${w.id} also went to ${given.get(w.id).what}`);
       given.set(w.id, w);
     }
@@ -88,5 +91,5 @@ await stage({
 function hasCause(w, parent) {
   const blind = restores.filter(({ whole, began }) => !whole && began < w.end);
   if (w.code === "missing_id") return parent && (parent.status !== "saved" || parent.lostAt !== undefined || blind.some(({ gone }) => parent.t < gone));
-  return w.status === "saved" || (w.status === "unknown" && w.commits.length > 0 && blind.some(({ gone }) => w.t < gone));
+  return w.status === "saved" || isGivenUp(w, restores) || (w.status === "unknown" && w.commits.length > 0 && blind.some(({ gone }) => w.t < gone));
 }

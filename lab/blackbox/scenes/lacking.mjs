@@ -2,7 +2,7 @@
 // Some devices sleep through each restore, with a queued update of a row that it loses.
 import { readFileSync, writeFileSync } from "node:fs";
 import { sleep } from "../app.mjs";
-import { errorsOf, pgProgram, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
+import { errorsOf, isGivenUp, judgeAudit, pgProgram, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
 import { stage } from "../stage.mjs";
 
 const RELEASE = "create table card (id bigserial primary key, device int not null, tag int not null, meant text); call oracle.record('card');";
@@ -51,13 +51,13 @@ await stage({
     const takeDump = (...args) => pgTool(c, "pg_dump", "-Fc", "-f", dump, ...args);
 
     /** Runs what `pg_restore --clean` would, but leaves the history's triggers until their tables go. With `pauseS`, it stalls between the keys and the tables, as behind a reader. */
-    const restore = async ({ apart, only, pauseS = 0, beforeResume, afterResume }) => {
+    const restore = async ({ apart, only, audited, pauseS = 0, beforeResume, afterResume }) => {
       await pgProgram("pg_restore", "--clean", "--if-exists", "-f", script, dump);
       writeFileSync(script, readFileSync(script, "utf8").replace(/^DROP TRIGGER IF EXISTS copy .*/gm, "").replace(/^(ALTER TABLE .* DROP DEFAULT|DROP TABLE)/m, `select pg_sleep(${pauseS});\n$&`));
       await sleep(3000);
       s.writers.signal("SIGSTOP");
       s.expected = new Set([only && !apart ? "ledger_behind" : "client_expired"]);
-      const record = { apart, began: Date.now(), ended: Infinity };
+      const record = { apart, audited, began: Date.now(), ended: Infinity };
       restores.push(record);
       s.tablesGone = [...readFileSync(script, "utf8").matchAll(/^DROP TABLE IF EXISTS public\.(\w+)/gm)].map(([, name]) => name);
       const { stderr } = await pgTool(c, "psql", "--no-psqlrc", "--quiet", "--file", script);
@@ -81,7 +81,7 @@ await stage({
     };
 
     /** The dump is from before the release that made `card`. The operator takes that release back, and then makes it again. */
-    const beforeRelease = async (only) => {
+    const beforeRelease = async (only, audited) => {
       const withdraw = async () => { const from = Date.now(); released = false; await s.within(30000, "convergence", "the last cards", () => s.devices.every((d) => d.writes.every((w) => w.status || w.t > from))); };
       await withdraw();
       configure(false);
@@ -92,8 +92,8 @@ await stage({
       const from = Date.now();
       await s.within(30000, "convergence", "the first cards", () => s.devices.every((d) => !(d.lastCard?.t < from)));
       await withdraw();
-      await c.sql(`drop table if exists newer; ${only ? "" : "create table newer ()"}`);
-      return restore({ only, beforeResume: async () => (configure(false), await c.sql("drop table card"), renewHistory(c)), afterResume: release });
+      await c.sql(`drop table if exists newer; ${only || audited ? "" : "create table newer ()"}`);
+      return restore({ only, audited, beforeResume: async () => (configure(false), await c.sql("drop table card"), audited || renewHistory(c)), afterResume: release });
     };
     const kinds = {
       "without-table": async (only) => (await takeDump("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true, only })),
@@ -102,10 +102,12 @@ await stage({
     };
     // Each dump also lacks an unsynced table, which expires every client whatever else Levada notices. With "only-" it does not.
     for (const [name, run] of Object.entries(kinds)) kinds[`only-${name}`] = () => run(true);
+    kinds["audited-before-release"] = () => beforeRelease(false, true);
     await s.strike("without-table without-levada before-release", kinds);
   },
 
   async judge(s, _, db) {
+    await judgeAudit(s, db, restores);
     const { rows } = await db.query("select new card from oracle.change where tbl = 'card' and old is not null");
     for (const { card } of rows) if (card.meant !== `${card.device} ${card.tag}`) s.wrong("real-ids", `an update of the card of device and write ${card.meant} reached ${card._}`);
     s.figures.edits_of_lost_cards = s.devices.flatMap((d) => d.writes).filter((w) => w.lost).length;
@@ -115,5 +117,5 @@ await stage({
 
 /** If the ledger does not fit the tables, a write that was sent and had no outcome can end as unknown. */
 function hasCause(w) {
-  return w.status === "saved" || (w.status === "unknown" && w.kind !== "edit" && restores.some(({ apart, began, ended }) => apart && began < w.end && w.t < ended));
+  return w.status === "saved" || (w.kind !== "edit" && isGivenUp(w, restores)) || (w.status === "unknown" && w.kind !== "edit" && restores.some(({ apart, began, ended }) => apart && began < w.end && w.t < ended));
 }
