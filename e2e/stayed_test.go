@@ -165,6 +165,47 @@ func TestWithoutMutatorsATriggerDoesNotWriteAgainToATableThatTheDumpLacks(t *tes
 	}
 }
 
+func TestATemporaryIDOutlastsADumpWithoutATableThatNoClientWrites(t *testing.T) {
+	t.Parallel()
+	catalogued := app{
+		ddl: "CREATE TABLE book (id serial PRIMARY KEY, title text); CREATE TABLE catalog (id int PRIMARY KEY)",
+		config: `{"tables": {"book": {"columns": ["id", "title"]}, "catalog": {"columns": ["id"]}},
+			"queries": {"books": ` + books + `}, "rules": {"book": ` + anybody + `, "catalog": {"read": true}}}`,
+	}
+	for name, c := range map[string]struct {
+		function string
+		expires  bool
+	}{
+		"beside a function of the app's": {"public.touch", true},
+		"beside one of the relay's":      {"levada_relay.touch", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bin := postgresWithPgDump(t)
+			w := start(t, catalogued, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+			run := w.mustRunPrograms(bin)
+			w.exec("CREATE SCHEMA IF NOT EXISTS levada_relay; CREATE FUNCTION " + c.function + "() RETURNS void LANGUAGE plpgsql AS 'BEGIN END'")
+			var online atomic.Bool
+			u := w.connectWhile(1, &online)
+			insert, temporary := client.InsertNew("book", "id", nil)
+			u.save(insert)
+			online.Store(false)
+			w.Nodes[0].Kill()
+			u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+			edit := u.write(client.Update("book", client.Values{"id": temporary, "title": "edited"}))
+			run(`pg_dump -Fc -f dump "$APP" -T catalog`)
+			run(inPlace)
+			said := w.levada("resume", "--wait=0", "--upstream", w.Upstream)
+			if said.want(0); strings.Contains(said.text, string(protocol.ClientExpired)) != c.expires {
+				t.Error(said.text)
+			}
+			w.restart(w.Nodes[0])
+			online.Store(true)
+			w.must(edit.Wait(w.ctx()))
+		})
+	}
+}
+
 func restoreWithoutAWrittenTable(t *testing.T, table, restore string) {
 	restoreWithoutATableOf(t, table, restore, func(u *user) *client.Write { return u.runSQL("INSERT INTO "+table+" DEFAULT VALUES", 0) }, "")
 }

@@ -168,8 +168,8 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // Expire ends every client id, unless ledger and tables are in step. A client with one of the former secrets is told which of its
-// writes to send again. Stayed is as State.Stayed returned it.
-func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn, stayed []uint32) error {
+// writes to send again. Stayed is as State.Stayed returned it. Mutators may have written any table.
+func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn, stayed []uint32, mutators bool) error {
 	if m == InStep {
 		return nil
 	}
@@ -178,10 +178,10 @@ func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn, stayed []uint32) err
 				doubt = case when $1 then doubt - 'in_step' else jsonb_build_object(
 					'name', left(gen_random_uuid()::text, 8), 'secret', encode(secret, 'base64'),
 					'in_step', not exists (select from unnest($2::oid[]) id, levada.sealed
-						where relation = coalesce(pg_partition_root(id), id)),
+						where relation = coalesce(pg_partition_root(id), id) and ($3 or writable or name in (table levada.written))),
 					'tables', (select jsonb_object_agg(id, id::regclass::text) from unnest($2::oid[]) id)) end
 			from levada.meta)
-		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`, m == LedgerAhead, stayed)
+		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`, m == LedgerAhead, stayed, mutators)
 	return err
 }
 

@@ -106,7 +106,7 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		}
 		misfit, err := r.misfit(ctx, conn, found, now, stayed)
 		if expired = misfit != seal.InStep; err == nil {
-			err = misfit.Expire(ctx, conn, stayed)
+			err = misfit.Expire(ctx, conn, stayed, r.Mutators)
 		}
 		if err == nil {
 			err = addCut(ctx, conn, found, now, stayed, misfit)

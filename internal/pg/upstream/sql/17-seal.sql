@@ -23,7 +23,7 @@ create table if not exists levada.seal (
 );
 -- Set by the last restore that took the ledger back and left some tables as they were. It has a random "name", the "secret" of
 -- the client ids whose lost writes those tables may have, and the "tables" themselves, as names by OID.
--- While "in_step" is true, every synced table has just the writes that the ledger has under those ids.
+-- While "in_step" is true, every table that clients write has just the writes that the ledger has under those ids.
 alter table levada.seal add if not exists doubt jsonb;
 
 create table if not exists levada.sealed (
@@ -273,7 +273,8 @@ end $$;
 create or replace function levada.has_side_effects(detached boolean) returns boolean
 language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
   select exists (select from pg_rewrite where oid >= 16384 and ev_type <> '1') or exists (
-    select from pg_proc p where oid >= 16384 and pronamespace <> 'levada'::regnamespace and (
+    select from pg_proc p where oid >= 16384
+      and pronamespace not in (select oid from pg_namespace where nspname in ('levada', 'levada_relay')) and (
       oid in (select tgfoid from pg_trigger)
       or provolatile <> 'i' and prolang not in (select oid from pg_language where lanname in ('c', 'internal')) and (
         exists (select from pg_depend where (refclassid, refobjid) = ('pg_proc'::regclass, p.oid)
