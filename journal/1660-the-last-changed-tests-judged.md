@@ -11,7 +11,7 @@ A model that wrote none of them judged the changes to existing tests since `f057
 | Lines that are logged after a test are dropped ([SK5](bugs/SK5-nats-logged-to-a-test-that-had-ended.md)) | As strict. No check read them. | |
 | Shared helpers in the tests of frozen tabs, a full disk, `pg_upgrade` and tables that stayed | As strict. The checks are the same. | |
 | The known tests of CK6, CK7, RS3 and TE5 | Each former case is now an ordinary test. | |
-| The bundle's bound rose from 59,200 to 59,700 bytes | **Looser**, by what the fixes cost. The bundle has 59,687. | It stays. |
+| The bundle's bound rose from 59,200 to 59,750 bytes | **Looser**, by what the fixes cost. The bundle has 59,713. | It stays. |
 
 ## The former workload
 

@@ -20,18 +20,24 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await first.evaluate(() => tab.client.logout());
     for (const page of [second, inMemory])
       await expect.poll(() => status(page)).toMatchObject({ error: { code: "logged_out" } });
-    const hasRows = await first.evaluate(async () => {
-      const result = <T>(request: IDBRequest<T>) =>
-        new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
-      const byName: Record<string, boolean> = {};
-      for (const { name } of await indexedDB.databases()) {
-        const db = await result(indexedDB.open(name!));
-        byName[name!] = (await result(db.transaction("log").objectStore("log").count())) > 0;
-        db.close();
-      }
-      return byName;
+    const hasRows = () =>
+      first.evaluate(async () => {
+        const result = <T>(request: IDBRequest<T>) =>
+          new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
+        const byName: Record<string, boolean> = {};
+        for (const { name } of await indexedDB.databases()) {
+          const db = await result(indexedDB.open(name!));
+          byName[name!] = (await result(db.transaction("log").objectStore("log").count())) > 0;
+          db.close();
+        }
+        return byName;
+      });
+    expect(await hasRows()).toEqual({
+      'levada ["closed","1"]': false,
+      'levada ["b","1"]': false,
+      'levada ["b","2"]': expect.any(Boolean),
     });
-    expect(hasRows).toEqual({ 'levada ["closed","1"]': false, 'levada ["b","1"]': false, 'levada ["b","2"]': true });
+    await expect.poll(hasRows).toMatchObject({ 'levada ["b","2"]': true }); // a tab may show rows before it stores them
     await drained(stranger);
   });
 
