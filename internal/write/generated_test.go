@@ -110,6 +110,81 @@ func TestAQueuedInsertGetsItsIDHoweverPostgresNowMakesThat(t *testing.T) {
 	}
 }
 
+// wantOutcome runs a first write, in which $A is a temporary id, and looks for a text in its ids or its rejection.
+func (f *fixture) wantOutcome(schema *row.Schema, list, want string) {
+	f.Helper()
+	_, ledger := f.send(f.node(Config{}), schema, ops(1, strings.ReplaceAll(list, "$A", "5000000000000000")))
+	result, rejection := ledger.Outcome(1)
+	if got := fmt.Sprint(result.IDs, rejection); !strings.Contains(got, want) {
+		f.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAnIDIsToldBesideATriggerIfItsUserMayReadTheRow(t *testing.T) {
+	const (
+		insert   = `{"insert": "club", "serial": "id", "row": {"id": $A, "author": 1}}`
+		join     = `, {"insert": "fellow", "row": {"club": $A, "author": 1}}`
+		isFellow = `{"exists": {"from": "fellow", "on": {"club": "id"}, "where": ` + isAuthor + `}}`
+		told     = "[[club 7]]"
+		refused  = "op 1: an id that a trigger makes is told only"
+	)
+	for name, c := range map[string]struct{ key, read, ops, want string }{
+		"a key with another default":        {"id, part", isAuthor, insert, told},
+		"a hidden key with another default": {"id, part", isFellow, insert, refused},
+		"a later operation shows the row":   {"id", isFellow, insert + join, told},
+		"it shows the row to another user":  {"id", isFellow, insert + strings.Replace(join, "1", "2", 1), refused},
+		"a later operation hides the row":   {"id", isAuthor, insert + `, {"update": "club", "row": {"id": $A, "author": 2}}`, told},
+		"a later operation deletes the row": {"id", isAuthor, insert + `, {"delete": "club", "row": {"id": $A}}`, told},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE club (id int8 DEFAULT 7, part int8 DEFAULT 3, author int8, PRIMARY KEY (`+c.key+`));
+				CREATE TABLE fellow (club int8 PRIMARY KEY, author int8);
+				CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+				CREATE TRIGGER pass BEFORE INSERT ON club FOR EACH ROW EXECUTE FUNCTION pass()`)
+			schema := row.NewSchema([]*row.Table{
+				row.Ledger(), table("club", len(strings.Fields(c.key)), "id int8", "part int8", "author int8"), table("fellow", 1, "club int8", "author int8"),
+			})
+			schema.Rules = []byte(`{"club": {` + allColumns + `, "write": true, "read": ` + c.read + `}, "fellow": {` + allColumns + `, "write": true}}`)
+			f.wantOutcome(schema, c.ops, c.want)
+		})
+	}
+}
+
+func TestAQueuedInsertGetsItsIDOnceItsKeyIsRetyped(t *testing.T) {
+	const (
+		rule   = "CREATE RULE r AS ON INSERT TO club WHERE false DO INSTEAD NOTHING;"
+		padded = "ALTER TABLE club ALTER id SET DEFAULT '007'"
+		told   = "[[club 1]]"
+	)
+	for name, c := range map[string]struct{ to, ddl, want, joined string }{
+		"numeric":                    {"numeric", "", told, "1"},
+		"a scale":                    {"numeric(12,2)", "", told, "1"},
+		"text":                       {"text", "", told, "1"},
+		"varchar":                    {"varchar(9)", "", told, "1"},
+		"char":                       {"bpchar(9)", "", told, "1"},
+		"text beside a rule":         {"text", rule, told, "1"},
+		"varchar beside a rule":      {"varchar(9)", rule, told, "1"},
+		"a fraction":                 {"numeric", "ALTER TABLE club ALTER id SET DEFAULT 1.5", "is no integer", "0"},
+		"a padded key":               {"text", padded, "is no integer", "0"},
+		"a padded key beside a rule": {"text", rule + padded, "is no integer", "0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, `CREATE TABLE club (id serial PRIMARY KEY, author int8); ALTER TABLE club ALTER id TYPE `+c.to+`;
+				CREATE TABLE fellow (club `+c.to+` PRIMARY KEY REFERENCES club);`+c.ddl)
+			base, _, _ := strings.Cut(c.to, "(")
+			kind := strings.NewReplacer("varchar", "text", "bpchar", "text").Replace(base)
+			club, fellow := table("club", 1, "id "+kind, "author int8"), table("fellow", 1, "club "+kind)
+			club.Columns[0].Serial, club.Columns[0].Type.Name, fellow.Columns[0].Type.Name = true, base, base
+			schema := row.NewSchema([]*row.Table{row.Ledger(), club, fellow})
+			schema.Rules = []byte(`{"club": {` + allColumns + `, "write": true}, "fellow": {` + allColumns + `, "write": true}}`)
+			f.wantOutcome(schema, `{"insert": "club", "serial": "id", "row": {"id": $A, "author": 1}},
+				{"insert": "fellow", "row": {"club": $A}, "types": {"club": "int4"}},
+				{"update": "club", "row": {"id": $A, "author": 2}, "types": {"id": "int4"}}`, c.want)
+			f.want("SELECT count(*) FROM club c JOIN fellow f ON f.club = c.id WHERE author = 2", c.joined)
+		})
+	}
+}
+
 func TestResultsStayUntilTheyAreAcknowledgedAndAreBounded(t *testing.T) {
 	f := newFixture(t, threadDDL)
 	w, schema := f.node(Config{}), threadSchema()

@@ -56,7 +56,7 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 		steps = append(steps, (*changeBuilder).checkAfter)
 	}
 	if o.makesPlainID() {
-		steps = append(steps, (*changeBuilder).checkTold)
+		steps = append(steps, (*changeBuilder).doubtID)
 	}
 	for _, step := range steps {
 		statements = append(statements, o.statement(step))

@@ -3,6 +3,8 @@ package sqlgen
 import (
 	"slices"
 	"strings"
+
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // A mute insert, or one whose rule is judged apart, cannot be judged by what its RETURNING shows. So it draws the defaults of
@@ -37,7 +39,7 @@ func (b *changeBuilder) draw() {
 	for _, column := range b.drawn {
 		name := b.arg([]byte(b.table.Columns[column].Name)) + "::text"
 		if b.generates(column) {
-			b.add(", levada.note_id(", b.arg(b.generated.temporary), ", levada.next_id(", b.arg([]byte(b.name)), ", ", name, "))")
+			b.add(", levada.note_id(", b.arg(b.generated.temporary), ", ", b.drawID(name), ")")
 		} else {
 			pairs = append(pairs, name, "levada.draw_default("+b.target()+", "+name+")")
 		}
@@ -49,9 +51,20 @@ func (b *changeBuilder) draw() {
 	b.add(" THEN pg_catalog.jsonb_object(ARRAY[", strings.Join(pairs, ", "), "]::text[])::text ELSE '{}' END, true)")
 }
 
+func (b *changeBuilder) drawID(name string) string {
+	if b.table.Type(b.generated.column).Kind == row.Int {
+		return "levada.next_id(" + b.arg([]byte(b.name)) + ", " + name + ")"
+	}
+	return b.spelledID("levada.draw_default(" + b.target() + ", " + name + ")")
+}
+
 // drawnValue is the SQL of a drawn default, in the column's base type.
 func (b *rowBuilder) drawnValue(column int) string {
 	text := "pg_catalog.current_setting(" + drawnSetting + ")::jsonb" + builtin("->>") + b.arg([]byte(b.table.Columns[column].Name)) + "::text"
+	return b.readAs(text, column)
+}
+
+func (b *rowBuilder) readAs(text string, column int) string {
 	return "(SELECT levada.read_as(" + text + ", coalesce((NULL::" + b.name + ")." + b.columnName(column) + ", NULL)))"
 }
 

@@ -48,6 +48,11 @@ func (ids *temporaryIDs) occurIn(value []byte) bool {
 	return false
 }
 
+// holdsID reports whether a type keeps every integer exactly. A queued write may find an id's column retyped to any such.
+func holdsID(t *row.Type) bool {
+	return t.Kind == row.Int || t.Kind == row.Numeric || t.Kind == row.Text
+}
+
 // resolve marks those of the operation's values that are temporary ids, and then takes the value of the generated
 // column, if it names one, as a new temporary id.
 func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
@@ -56,7 +61,7 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	}
 	for i := 0; i < len(o.columns) && len(ids.known) > 0; i++ {
 		switch c := &o.table.Columns[o.columns[i]]; {
-		case c.Type.Kind == row.Int && ids.known[string(o.values[i])]:
+		case holdsID(&c.Type) && ids.known[string(o.values[i])]:
 			o.references, o.values[i] = append(o.references, o.columns[i]), append([]byte(ids.prefix), o.values[i]...)
 		case ids.occurIn(o.values[i]), ids.occurIn(op.Row[c.Name]): // Postgres's spelling of a float has other digits
 			return bad("column %q is not an integer, so it can take a temporary id only in a later write", c.Name)
@@ -68,7 +73,7 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	}
 	column := o.table.Column(generated)
 	place := slices.Index(o.columns, column)
-	if o.verb != insert || place < 0 || !o.isKey(column) || o.table.Type(column).Kind != row.Int {
+	if o.verb != insert || place < 0 || !o.isKey(column) || !holdsID(o.table.Type(column)) {
 		return bad("only an insert can have Postgres make an id, and only for an integer column of the key")
 	}
 	temporary := string(o.values[place])
@@ -100,8 +105,35 @@ func (o *operation) generates(column int) bool {
 // noteID adds to the RETURNING list of an insert the call that keeps its real id.
 func (b *changeBuilder) noteID() {
 	if g := b.generated; g != nil && !b.mute() {
-		b.add(", levada.note_id(", b.arg(g.temporary), ", ", b.row.column(g.column), ")")
+		id := b.row.column(g.column)
+		if b.table.Type(g.column).Kind != row.Int {
+			id = b.spelledID(textOf(id))
+		}
+		b.add(", levada.note_id(", b.arg(g.temporary), ", ", id, ")")
 	}
+}
+
+// spelledID returns the SQL of the integer that a made key's text spells. It refuses a key such as 007, since later writes
+// would name another row by that integer.
+func (b *changeBuilder) spelledID(text string) string {
+	padding := ""
+	if t := b.table.Type(b.generated.column); t.Kind == row.Numeric {
+		padding = "([.]0+)?"
+	} else if t.Name == "bpchar" {
+		padding = " *"
+	}
+	refusal := b.refusal(RejectOp(b.number, protocol.BadWrite, "the key that Postgres now makes is no integer, so no temporary id can stand for it"))
+	return `(SELECT CASE WHEN made COLLATE pg_catalog."C"` + builtin("~") + "'^(0|-?[1-9][0-9]*)" + padding + "$' THEN made ELSE levada.expect(" + refusal +
+		") END::pg_catalog.numeric::pg_catalog.int8 FROM pg_catalog.unnest(ARRAY[" + text + "]) made)"
+}
+
+// realID returns the SQL of the id that a temporary one stands for, as a value for a column.
+func (b *rowBuilder) realID(temporary string, column int) string {
+	id := "levada.real_id(" + temporary + ")"
+	if b.table.Type(column).Kind == row.Text {
+		return b.readAs(textOf(id), column)
+	}
+	return id
 }
 
 // makesPlainID reports whether Postgres makes the id with no sequence of the column's, as after a migration that the write has missed.
@@ -109,19 +141,43 @@ func (o *operation) makesPlainID() bool {
 	return o.generated != nil && !o.table.Columns[o.generated.column].Serial
 }
 
-// checkTold follows such an insert. A trigger may have copied the id from a hidden row, whatever the default.
+// A trigger may have copied such an id from a hidden row, whatever the default. So the user must be able to read the new
+// row, either at once or after the write's last operation. The setting lists the temporary ids that are still in doubt.
+const (
+	doubtedSetting = "'levada.doubted_ids'"
+	doubtedIDs     = "pg_catalog.current_setting(" + doubtedSetting + ", true)"
+)
+
+// doubtID follows the insert.
+func (b *changeBuilder) doubtID() {
+	b.add("SELECT CASE WHEN levada.default_of(", b.target(), ", ", b.arg([]byte(b.table.Columns[b.generated.column].Name)), ")")
+	b.add(ne, "'NULL' AND NOT ", b.hasBeforeRow(true), " OR ")
+	b.madeRowIsReadable()
+	b.add(" THEN ", sqlOK, " WHEN pg_catalog.set_config(", doubtedSetting, ", pg_catalog.concat(", doubtedIDs, ", ", b.listedID(), "), true)")
+	b.add(ne, "'' THEN ", sqlOK, " END")
+}
+
+// checkTold follows the write's last operation.
 func (b *changeBuilder) checkTold() {
-	name := b.arg([]byte(b.table.Columns[b.generated.column].Name))
-	b.add("SELECT levada.expect(CASE WHEN levada.default_of(", b.target(), ", ", name, ")", ne, "'NULL' AND NOT ", b.hasBeforeRow(true))
-	if !slices.ContainsFunc(b.table.Key, func(column int) bool { return b.lacks(column) && !b.generates(column) }) {
-		b.add(" OR EXISTS (SELECT")
-		b.fromRow()
-		b.add(" AND ")
-		b.cond(b.read, b.row)
-		b.add(")")
-	}
+	b.add("SELECT levada.expect(CASE WHEN ")
+	b.madeRowIsReadable()
 	b.add(" THEN ", sqlOK, " ELSE ", b.refusal(RejectOp(b.number, protocol.Forbidden,
 		"an id that a trigger makes is told only to a user who may read its row")), " END)")
+	b.add(" WHERE pg_catalog.strpos(", doubtedIDs, ", ", b.listedID(), ")", ne, "0")
+}
+
+func (b *changeBuilder) listedID() string {
+	return b.arg([]byte("("+string(b.generated.temporary)+")")) + "::text"
+}
+
+// madeRowIsReadable adds the test of the read rule. If the key was partly left to defaults, all rows that match the rest must pass.
+func (b *changeBuilder) madeRowIsReadable() {
+	known := slices.DeleteFunc(slices.Clone(b.table.Key), func(column int) bool { return b.lacks(column) && !b.generates(column) })
+	b.add("(SELECT pg_catalog.bool_and(")
+	b.cond(b.read, b.row)
+	b.add(" IS TRUE) FROM ", b.name, " r WHERE ")
+	b.list(known, " AND ", b.hasGiven)
+	b.add(")")
 }
 
 // result is what levada.keep_results needs to know of a write that has made ids, or whose insert may be skipped.

@@ -87,10 +87,14 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 		if !given || o.verb == remove && !o.isKey(i) {
 			continue
 		}
-		if err := column.Type.CheckSeen(op.Seen[column.Name], raw); err != nil && op.Types[column.Name] == "" {
+		label := op.Types[column.Name]
+		if column.Name == op.Serial && column.Type.Kind == row.Text {
+			label = "int8" // as every temporary id is
+		}
+		if err := column.Type.CheckSeen(op.Seen[column.Name], raw); err != nil && label == "" {
 			return bad("column %q: %v", column.Name, err)
 		}
-		raw, err := column.Type.WrittenFor(op.Types[column.Name], raw)
+		raw, err := column.Type.WrittenFor(label, raw)
 		if err != nil {
 			return bad("column %q: %v", column.Name, err)
 		}

@@ -39,7 +39,7 @@ func (b *rowBuilder) value(column int) string {
 			arg = b.arg(b.values[slices.Index(b.columns, column)])
 		}
 		if b.generates(column) || slices.Contains(b.references, column) {
-			arg = "levada.real_id(" + arg + ")"
+			arg = b.realID(arg, column)
 		}
 		b.given[column] = "coalesce(" + arg + ", (NULL::" + b.name + ")." + b.columnName(column) + ")"
 	}

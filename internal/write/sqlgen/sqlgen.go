@@ -193,6 +193,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		t.guardSession(w.Claims)
 	}
 	var size expansion
+	var plainInserts []*operation
 	p, how, types := t.policy, t.grants.Manner, protocol.ValueTypes{}
 	for _, op := range w.Ops {
 		number := 1
@@ -222,6 +223,12 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 			t.inert = append(t.inert, u)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
+		if o.makesPlainID() {
+			plainInserts = append(plainInserts, o)
+		}
+	}
+	for _, o := range plainInserts {
+		t.statements = append(t.statements, o.statement((*changeBuilder).checkTold))
 	}
 	return nil
 }
