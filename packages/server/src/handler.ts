@@ -13,6 +13,7 @@ import {
   isTimeout,
   judgesWrite,
   mayBeStalePlan,
+  writesInReadOnly,
 } from "./failure.ts";
 import { LockedLate, RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
 import { asBackend } from "./identity.ts";
@@ -286,7 +287,9 @@ async function attempt<S extends Schema>(
     await rewrites.commit(claimed, last);
     return { outcome: "done", committed: true, leftRunning };
   } catch (error) {
-    if (session.trouble) throw session.trouble;
+    // The claim has written in this transaction, so only the mutator can have made it read-only.
+    const barredLedger = session.blameless && writesInReadOnly(session.trouble);
+    if (session.trouble && !barredLedger) throw session.trouble;
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const reason = isRefusal(error) ? error : (session.lastError ?? error);

@@ -72,6 +72,14 @@ test("what the mutator has set itself holds inside a transaction, and after it",
   expect(seen).toEqual(["pg_monitorp1", "nonep2", "pg_monitorp1"]);
 });
 
+test("a mutator that makes its whole transaction read-only makes no write wait", async () => {
+  const { run } = await startScripted(ddl);
+  expect(await run("SET TRANSACTION READ ONLY", "SELECT")).toBe("done");
+  expect(await run("SET LOCAL transaction_read_only = on")).toBe("rejected");
+  expect(await run("SELECT set_config('transaction_read_only', 'on', true)")).toBe("rejected");
+  expect(await run("INSERT INTO note VALUES (1)")).toBe("done");
+});
+
 test("a setting that only a function may change makes no write wait", async () => {
   const { run } = await startScripted(`CREATE FUNCTION act_as(what text) RETURNS text LANGUAGE sql SECURITY DEFINER
     RETURN set_config('session_replication_role', what, true)`);
