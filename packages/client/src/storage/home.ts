@@ -44,9 +44,11 @@ export function newHome(
   let dropping: Promise<void> | undefined;
   let timer: ReturnType<typeof setTimeout> | undefined;
   let loggedOut = false;
+  let evicted = false;
 
   const noted = (error?: unknown) => driver?.queueNote?.get(name, error);
-  const note = (queued: boolean, tentative?: boolean) => loggedOut || driver?.queueNote?.set(name, queued, tentative);
+  const note = (queued: boolean, tentative?: boolean) =>
+    loggedOut || evicted || driver?.queueNote?.set(name, queued, tentative);
 
   /** Tabs race to set the note, so it does not prove that a queue which this tab has seen has left the database. */
   const mayHaveQueue = (error: unknown) => (error === cleared ? noted() : noted() || undefined);
@@ -162,6 +164,7 @@ export function newHome(
       await opened.open();
       if (loggedOut) opened.stop();
       device = opened;
+      if (evicted) home.evict();
       home.where = "device";
     },
 
@@ -171,6 +174,13 @@ export function newHome(
     logout(): void {
       loggedOut = true;
       device?.stop();
+    },
+
+    /** Gives the database up to the next client. Any later transaction fails. */
+    evict(): void {
+      evicted = true;
+      device?.stop();
+      device?.close();
     },
 
     async close(): Promise<void> {

@@ -13,6 +13,7 @@ import type { SessionConfig } from "../sync/session.ts";
 import { SIGN_OUT_MS, loggedOut, onLogout, tellLogout } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
+import { awaitTurn, passTurn } from "./turn.ts";
 import { newHome } from "../storage/home.ts";
 import { clearNamesakes } from "../storage/namesakes.ts";
 import type { StoredPreview } from "../storage/records.ts";
@@ -68,7 +69,15 @@ export function joinGroup(config: GroupConfig): Group {
   let replaceableAt = Infinity;
 
   const retryNow = () => lead.session?.retryNow();
-  const close = (reason: Problem) => (closing ??= end(reason));
+  const turn = driver && awaitTurn(driver, name);
+
+  function close(reason: Problem): Promise<void> {
+    if (closing) return closing;
+    closing = end(reason);
+    // A client that is made during a logout must not wait, or it would miss the wiping that ends it.
+    if (driver && reason !== loggedOut) passTurn(driver, name, turn, closing, home.evict);
+    return closing;
+  }
 
   function wake(look = false): void {
     hinted ||= look;
@@ -99,6 +108,8 @@ export function joinGroup(config: GroupConfig): Group {
     const lockless = shared && !globalThis.navigator?.locks;
     try {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
+      if (turn) await turn;
+      if (lead.stopped && !screen.pending[0]) return; // it closed as it waited, and would only hold up the next
       await home.open(() => void close(loggedOut), config.urls);
       await Promise.all([
         home

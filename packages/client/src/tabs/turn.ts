@@ -1,0 +1,35 @@
+/** The clients that a page has for one database, one after another. Each opens it only once the one before has closed. */
+import type { StorageDriver } from "../storage/driver.ts";
+
+/** Longer than a driver waits for a lock or another tab, so a close that outlasts it has hung. */
+const CLOSE_PATIENCE_MS = 45_000;
+
+/** By driver and name, the wait for the last client that has begun to close, until it has closed. */
+const closing = new WeakMap<StorageDriver, Map<string, () => Promise<void>>>();
+
+/** Returns a promise if a new client has to wait. */
+export const awaitTurn = (driver: StorageDriver, name: string) => closing.get(driver)?.get(name)?.();
+
+/**
+ * Has new clients wait until one has `closed`. Their patience runs from that client's own `turn`. At its end they call
+ * `evict`, after which that client must begin no transaction.
+ */
+export function passTurn(
+  driver: StorageDriver,
+  name: string,
+  turn: Promise<void> | undefined,
+  closed: Promise<void>,
+  evict: () => void,
+): void {
+  const byName = closing.get(driver) ?? new Map<string, () => Promise<void>>();
+  const forget = () => void (byName.get(name) === wait && byName.delete(name));
+  const over = closed.then(forget, forget);
+  async function wait(): Promise<void> {
+    await turn;
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const late = new Promise((resolve) => (timer = setTimeout(resolve, CLOSE_PATIENCE_MS)));
+    await Promise.race([over, late.then(evict).then(forget, forget)]);
+    clearTimeout(timer);
+  }
+  closing.set(driver, byName.set(name, wait));
+}
