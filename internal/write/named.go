@@ -30,10 +30,6 @@ type namedRow struct {
 	MayBeNew bool `json:"may_be_new"`
 	// Makes says that this very operation does, if no row has it.
 	Makes bool `json:"makes"`
-	// OtherKind says that the column is joined only to rows of another kind than the operation's.
-	OtherKind bool `json:"other_kind"`
-	// Mixed says that the column's other rows may be of such kinds, so what they have says nothing of this one.
-	Mixed bool `json:"mixed"`
 }
 
 func rowsNamedBy(write *protocol.Write, schema *row.Schema, joins declare.Joins) []namedRow {
@@ -54,12 +50,9 @@ func rowsNamedBy(write *protocol.Write, schema *row.Schema, joins declare.Joins)
 			inKey := slices.Contains(t.Key, place)
 			makes := op.Insert != "" || op.Upsert != "" || !inKey
 			made[id] = made[id] || inKey && makes
-			column := declare.Column{Table: t.Name, Name: c.Name}
-			unmeant := joins.OfOtherKinds(column, op.Row)
-			names[namedRow{t.Name, c.Name, id, key, inKey && op.Insert == "", made[id], makes, false, unmeant != nil}] = true
-			for _, other := range joins[column] {
-				otherKind := slices.Contains(unmeant, other.Column)
-				names[namedRow{other.Table, other.Name, id, key, true, made[id], false, otherKind, false}] = true
+			names[namedRow{t.Name, c.Name, id, key, inKey && op.Insert == "", made[id], makes}] = true
+			for _, other := range joins[declare.Column{Table: t.Name, Name: c.Name}] {
+				names[namedRow{other.Table, other.Name, id, key, true, made[id], false}] = true
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package declare
 
 import (
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -11,14 +10,8 @@ import (
 // Column is one of a synced table.
 type Column struct{ Table, Name string }
 
-// Join leads from a column to another.
-type Join struct {
-	Column
-	kinds []kind // of the rows that it leads from, for each place in which it is declared
-}
-
 // Joins has, for a column, the others that it is joined to. So it shows the relations that have no foreign key.
-type Joins map[Column][]Join
+type Joins map[Column][]Column
 
 // JoinsOf returns the joins of a schema's declared queries and rules.
 func JoinsOf(schema *row.Schema) Joins {
@@ -26,107 +19,39 @@ func JoinsOf(schema *row.Schema) Joins {
 	var rules map[string]any
 	_, _ = json.Unmarshal(schema.Queries, &queries), json.Unmarshal(schema.Rules, &rules) // either may be missing
 	joins := Joins{}
-	joins.collect("", nil, queries)
+	joins.collect("", queries)
 	for table, rule := range rules {
-		joins.collect(table, nil, rule)
+		joins.collect(table, rule)
 	}
 	return joins
 }
 
-func (j Joins) collect(parent string, parentKind kind, tree any) {
+func (j Joins) collect(parent string, tree any) {
 	parts, _ := tree.([]any)
 	fields, _ := tree.(map[string]any)
 	if table, ok := fields["from"].(string); ok {
 		if via, ok := fields["via"].(map[string]any); ok {
-			j.collect(parent, parentKind, via)
+			j.collect(parent, via)
 			parent, _ = via["from"].(string)
-			parentKind = kind{}.and(via["where"])
 		}
-		childKind := kind{}.and(fields["where"])
 		on, _ := fields["on"].(map[string]any)
 		for child, to := range on {
 			name, _ := to.(string)
-			j.add(Column{table, child}, Column{parent, name}, childKind)
-			j.add(Column{parent, name}, Column{table, child}, parentKind)
+			j.add(Column{table, child}, Column{parent, name})
+			j.add(Column{parent, name}, Column{table, child})
 		}
-		parent, parentKind, parts, fields = table, childKind, []any{fields["where"], fields["related"]}, nil
+		parent, parts, fields = table, []any{fields["where"], fields["related"]}, nil
 	}
 	for _, field := range fields {
-		j.collect(parent, parentKind.and(tree), field)
+		j.collect(parent, field)
 	}
 	for _, part := range parts {
-		j.collect(parent, parentKind, part)
+		j.collect(parent, part)
 	}
 }
 
-func (j Joins) add(from, to Column, of kind) {
-	if from == to {
-		return
+func (j Joins) add(from, to Column) {
+	if from != to && !slices.Contains(j[from], to) {
+		j[from] = append(j[from], to)
 	}
-	i := slices.IndexFunc(j[from], func(join Join) bool { return join.Column == to })
-	if i < 0 {
-		i, j[from] = len(j[from]), append(j[from], Join{Column: to})
-	}
-	if !slices.ContainsFunc(j[from][i].kinds, func(k kind) bool { return maps.Equal(k, of) }) {
-		j[from][i].kinds = append(j[from][i].kinds, of)
-	}
-}
-
-// OfOtherKinds returns those of a column's joins that a row does not mean. The row is of another join's kind, and each of
-// their own kinds excludes that one.
-func (j Joins) OfOtherKinds(from Column, values map[string]json.RawMessage) (others []Column) {
-	own := kind{}
-	for _, join := range j[from] {
-		for _, k := range join.kinds {
-			if k.holds(values) {
-				maps.Copy(own, k)
-			}
-		}
-	}
-	for _, join := range j[from] {
-		if !slices.ContainsFunc(join.kinds, own.allows) {
-			others = append(others, join.Column)
-		}
-	}
-	return others
-}
-
-// kind has the texts that a query asks of some columns, as in about_type = 'bill'.
-type kind map[string]string
-
-// and returns the kind of the rows that also pass a condition.
-func (k kind) and(condition any) kind {
-	if test, _ := condition.([]any); len(test) == 3 && (test[1] == "=" || test[1] == "is") {
-		column, isColumn := test[0].(string)
-		if text, isText := test[2].(string); isColumn && isText {
-			both := kind{column: text}
-			maps.Copy(both, k)
-			return both
-		}
-	}
-	fields, _ := condition.(map[string]any)
-	parts, _ := fields["and"].([]any)
-	for _, part := range parts {
-		k = k.and(part)
-	}
-	return k
-}
-
-func (k kind) holds(values map[string]json.RawMessage) bool {
-	for column, want := range k {
-		var text *string
-		if json.Unmarshal(values[column], &text) != nil || text == nil || *text != want {
-			return false
-		}
-	}
-	return true
-}
-
-func (k kind) allows(other kind) bool {
-	for column, text := range other {
-		if own, has := k[column]; has && own != text {
-			return false
-		}
-	}
-	return true
 }

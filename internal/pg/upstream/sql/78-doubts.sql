@@ -45,15 +45,14 @@ end $$;
 create or replace function levada.names_lost_row(cuts bigint[], names jsonb, who text) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
-  meant constant jsonb := jsonb_path_query_array(names, '$[*] ? (!(@.other_kind == true || @.mixed == true))');
   n record;
 begin
   for n in
-    with recursive named(relation, attnum, id, key, own, may_be_new, makes, other_kind) as (
-      select relation, attnum, id, levada.from_hex(key), own, may_be_new, makes, other_kind is true from jsonb_to_recordset(names)
-        given(name text, attname name, id bigint, key text, own boolean, may_be_new boolean, makes boolean, other_kind boolean)
+    with recursive named(relation, attnum, id, key, own, may_be_new, makes) as (
+      select relation, attnum, id, levada.from_hex(key), own, may_be_new, makes
+      from jsonb_to_recordset(names) given(name text, attname name, id bigint, key text, own boolean, may_be_new boolean, makes boolean)
       join levada.sealed using (name) join pg_attribute a on (attrelid, a.attname) = (relation, given.attname)
-      union select confrelid, confkey[array_position(conkey, attnum)], id, key, true, may_be_new, false, other_kind
+      union select confrelid, confkey[array_position(conkey, attnum)], id, key, true, may_be_new, false
       from named join pg_constraint on (conrelid, contype) = (relation, 'f') and attnum = any (conkey))
     select * from named join levada.numbered() using (relation, attnum) order by makes desc, relation, attnum, key
   loop
@@ -61,8 +60,7 @@ begin
       continue when n.key is null or not levada.may_repeat(n);
       perform levada.choose_key(levada.computed_id(n), n.key, who) where n.makes;
       if n.own and levada.is_lost_key(cuts, levada.computed_id(n), n.key, who)
-        and (exists (select from levada.doubt_keys(cuts, levada.computed_id(n), array[n.key], who))
-          or not levada.is_in_use(case when n.other_kind then names else meant end, n.key))
+        and (exists (select from levada.doubt_keys(cuts, levada.computed_id(n), array[n.key], who)) or not levada.is_in_use(names, n.key))
       then
         return true;
       end if;
