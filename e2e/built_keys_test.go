@@ -83,3 +83,12 @@ func TestAQueuedMutatorMayHaveTheNumberOfARowThatItNamesOtherwise(t *testing.T) 
 		t.Errorf("%s bills have the amounts", got)
 	}
 }
+
+func TestAQueuedMutatorMayNameABillByAnOrderWhoseNumberIsTheBillsToo(t *testing.T) {
+	t.Parallel()
+	b := startBilling(t, "text DEFAULT 'INV-' || nextval('s')", "ALTER TABLE bill ADD order_id int UNIQUE", true)
+	_, restore := b.backUp("files")
+	payOrder := b.u.runSQL("UPDATE bill SET body = 'paid' WHERE order_id = $1", 1)
+	restore("UPDATE bill SET order_id = 1")
+	b.expect([]*client.Write{payOrder}, nil)
+}

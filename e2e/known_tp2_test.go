@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 func TestAnInsertDuringTheRestoreOfOneSchemaDoesNotCountAsTheDumps(t *testing.T) {
@@ -27,5 +28,26 @@ func TestAnInsertDuringTheRestoreOfOneSchemaDoesNotCountAsTheDumps(t *testing.T)
 	w.restart(w.Nodes[0])
 	if online.Store(true); write.Wait(w.ctx()) == nil {
 		t.Error("a queued write has deleted a new row")
+	}
+}
+
+func TestAnInsertAfterTheRestoreOfAnUnsyncedTableDoesNotCountAsTheDumps(t *testing.T) {
+	w := start(t, ordering, devcluster.Options{})
+	addAccount := func() {
+		w.exec("INSERT INTO account DEFAULT VALUES")
+		w.until("the record has followed", func() bool {
+			w.exec("UPDATE line SET account = 1")
+			return w.value("SELECT count(*) FROM levada.reached WHERE relation = 'account'::regclass AND highest = 2") == "1"
+		})
+	}
+	addAccount()
+	err := w.chargeSecondAccount(func() {
+		w.exec(`DROP TABLE account CASCADE; CREATE TABLE account (id serial); INSERT INTO account DEFAULT VALUES`)
+		w.exec(`ALTER TABLE account ADD PRIMARY KEY (id); ALTER TABLE line ADD FOREIGN KEY (account) REFERENCES account`)
+		addAccount()
+		w.resume()
+	})
+	if err == nil {
+		t.Error("a queued write has referred to a new row")
 	}
 }

@@ -16,3 +16,5 @@
 
 **What is left.** The default may count inside a function, or have a date that has since changed. The argument may be more than the number. The mutator may only read the row, or the row may be inserted while it runs.
 `TestAQueuedMutatorUsesNoNewRowByAnyKeyThatItBuilds` shows two of these, and is expected to fail. Postgres does not show by which value a row was found, so `pay(9)` and "pay the latest bill of customer 9" leave the same traces. Refusing all of the first kind refuses the second.
+
+[FR5](FR5-a-keys-number-passed-for-another-name.md) adds more cases to that test. Long keys go unseen even if they are passed whole: over 255 bytes among a mutator's arguments, and over 600 characters in any write, since the list keeps only that many. `TestAQueuedWriteReachesNoNewRowByALongKey` shows that, and is expected to fail. No fix for long keys was tried.

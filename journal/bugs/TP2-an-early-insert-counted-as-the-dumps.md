@@ -14,3 +14,6 @@
 
 **What is left.** A dump without the schema `levada` has no record. A row that the app inserts before `pg_restore` has made the key cannot be told from one of a dump made with `--inserts`.
 Nor can rows in a table that such a dump has empty, if the sequence does not show that they were drawn ([FG2](FG2-rows-restored-into-ready-tables-counted-as-lost.md)).
+
+If only an unsynced table is restored, the seal stays whole and the record goes on following its sequence. So a row that the app inserts before `levada resume` counts as the dump's, and a queued write can refer to it.
+`TestAnInsertAfterTheRestoreOfAnUnsyncedTableDoesNotCountAsTheDumps` shows that, and is expected to fail. No fix for it was tried.

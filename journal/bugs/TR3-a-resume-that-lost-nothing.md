@@ -1,4 +1,4 @@
-# TR3. A resume that lost nothing had good writes rejected
+# TR3. A resume that lost nothing had good writes rejected (open in part)
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -11,3 +11,6 @@
 **Tests.** `TestAResumeThatLosesNothingDoubtsNoID`. `TestAResumeDoubtsTheIDsOfARestoreThatLeftTheSealWhole` guards the other side.
 
 **Cost.** See [1630](../1630-a-cut-that-lost-nothing.md).
+
+**What is left.** A sequence that the app has set back, or a table that it has swapped, leaves the same record as a restore. The next resume then spares no version, for any table. Sparing each table by itself would narrow that, and was not tried.
+`TestAResumeDoubtsNoIDAfterTheAppHasSetAnotherSequenceBack` shows it, and is expected to fail.
