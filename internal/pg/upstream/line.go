@@ -31,6 +31,10 @@ const (
 	// upgradedSQL tells pg_upgrade from a dump that has got the same OIDs. Only the former leaves rows that are older than their table.
 	upgradedSQL = `select exists (select from (select tableoid, xmin from levada.mark union all select tableoid, xmin from levada.cut) kept(t, x)
 		join pg_attribute a on (attrelid, attname) = (t, 'ctid') and age(x) > age(a.xmin))`
+	// copiedSQL records the cut of a database that is a copy of another's files, as CREATE DATABASE makes. Like any backup of
+	// files it knows its own ids, while its sequences may have given others since.
+	copiedSQL = "select levada.keep_reached(levada.add_cut_in(" + HistorySQL + `));
+		update levada.cut set horizon = coalesce(levada.last_witness(null), horizon) where at = (select max(at) from levada.cut)`
 	// intactSQL records that the cut which was just made has lost nothing of what this database has delivered.
 	intactSQL = "update levada.cut set intact = levada.last_version() where at = (select max(at) from levada.cut)"
 	// settleCutsSQL comes between two epochs, and takes the last version that the log has of the former. That epoch went on

@@ -130,7 +130,9 @@ func addCut(ctx context.Context, conn *pgx.Conn, found, now seal.State, stayed [
 	replaced := found.NewLedger || !found.Installed || len(now.Replaced) > 0
 	sameFiles, intact := found.Kept(), false
 	if found.Moved && !replaced {
-		err = conn.QueryRow(ctx, upgradedSQL).Scan(&sameFiles)
+		if err = conn.QueryRow(ctx, upgradedSQL).Scan(&sameFiles); err == nil && !sameFiles {
+			_, err = conn.Exec(ctx, copiedSQL)
+		}
 	}
 	if err == nil && sameFiles { // these may be restored files, or a former primary's
 		_, err = conn.Exec(ctx, BeginRunSQL)
