@@ -61,7 +61,7 @@ The newer commit is from before the fixes of N34 and N35.
 ## Elsewhere
 
 - Other clients wait for seconds behind a large transaction ([1300](1300-reading-only-committed-transactions.md)).
-- The client's bundle grew from under 52,000 bytes to 55,910 and then to about 59,000, and its bound with it.
+- The client's bundle grew from under 52,000 bytes to 55,910 and then to about 59,900, and its bound with it.
 
 ## Checks at d6f69cd2
 
