@@ -711,24 +711,32 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1311](1311-matching-temporary-ids.md) Matching a mutator's temporary ids by the rows' values
 - [1320](1320-a-write-carries-its-basis.md) A write carries its basis, and Postgres judges its ids
 - [1330](1330-never-going-back-to-a-former-primary.md) Never going back to a former primary
-- [1620](1620-a-memory-that-outlives-the-copy.md) A memory of the rules that outlives the copy
 - [1340](1340-telling-copies-of-a-device-apart.md) Telling the copies of a device apart
 - [1350](1350-nothing-is-freed-under-a-turn.md) Nothing is freed under a turn
 - [1370](1370-what-the-fixes-cost.md) What the fixes cost
+- [1400](1400-every-stored-write-has-its-origin.md) Every stored write has its origin
 - [1410](1410-a-lock-that-comes-after-the-snapshot.md) A lock that comes after the snapshot
 - [1420](1420-a-backup-knows-its-ids.md) A backup knows its ids
-- [1500](1500-a-backup-lists-its-computed-keys.md) A backup lists its computed keys
 - [1430](1430-what-a-go-program-has-seen.md) A Go write names the types that its program has seen
-- [1400](1400-every-stored-write-has-its-origin.md) Every stored write has its origin
 - [1440](1440-thresholds-that-a-seed-lowers.md) Thresholds that a seed lowers
 - [1441](1441-the-first-soak-of-the-engine.md) The first soak of the engine
 - [1450](1450-loosened-tests-made-strict-again.md) Loosened tests made strict again
 - [1460](1460-the-first-steps-of-a-restore.md) The first steps of a restore
 - [1461](1461-judging-every-version-of-a-random-load.md) Judging every version of a random load
-- [1490](1490-the-forty-contradictions.md) The forty contradictions
 - [1470](1470-faults-that-the-check-lacked.md) Faults that the black-box check lacked
+- [1490](1490-the-forty-contradictions.md) The forty contradictions
+- [1500](1500-a-backup-lists-its-computed-keys.md) A backup lists its computed keys
 - [1510](1510-run-a-doubted-write-again.md) Run a doubted write again, and look at what it wrote
 - [1520](1520-parts-of-a-mutator-that-overlap.md) Parts of a mutator that overlap (undone)
 - [1521](1521-reading-past-a-snapshot.md) Reading past a snapshot
 - [1560](1560-the-first-whole-soak.md) The first whole soak
+- [1570](1570-at-most-once-before-every-waiting-write.md) At most once comes before saving every write that waited
+- [1580](1580-a-default-says-which-key-a-number-means.md) A default says which key a number means
+- [1590](1590-a-visit-is-no-join.md) A visit is no join
+- [1591](1591-a-transaction-waits-for-its-turn.md) A transaction waits for its turn (undone)
+- [1600](1600-no-note-waits-for-the-commit.md) No note waits for the commit (undone)
+- [1610](1610-changed-tests-judged-again.md) Changed tests, judged again
+- [1620](1620-a-memory-that-outlives-the-copy.md) A memory of the rules that outlives the copy
+- [1630](1630-a-cut-that-lost-nothing.md) A cut that lost nothing
+- [1640](1640-clients-of-one-database-take-turns.md) Clients of one database take turns
 - [1660](1660-the-last-changed-tests-judged.md) The last changed tests, judged

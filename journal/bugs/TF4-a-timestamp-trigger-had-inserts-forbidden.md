@@ -13,3 +13,5 @@
 **Cost.** One more statement for such an insert. The write's later operations now run before the refusal, so their failure can test a guess at an id that a trigger has copied. No message has the id.
 
 **What was not chosen.** A test at the end alone would reject a write that inserts a row and then deletes it or hands it over.
+
+**What stays open.** A deferred trigger runs after that test: `TestAnIDIsToldIfADeferredTriggerShowsItsRow` is expected to fail. By reading, the row is also missed if a trigger changes a given column of its key.
