@@ -13,4 +13,4 @@
 
 The wait is 45 s, since the drivers themselves wait up to 30 s for a lock. The order does not depend on that time. A write that the old client has not stored by then was never reported as queued, and ends as `unknown`.
 
-A logout is not waited for: a client that is made during one is meant to end with it.
+The logout of a shared database is not waited for: a client that is made during one is meant to end with it. Any other logout [is](bugs/FU1-a-logout-wiped-the-next-clients-write.md).

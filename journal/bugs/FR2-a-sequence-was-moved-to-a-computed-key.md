@@ -10,4 +10,4 @@
 
 **Test.** "nor to a computed key" in `TestASequenceIsMovedPastTheIDsThatAKilledNodeHadSeen`.
 
-**Cost.** Such a key from after the node's last sample can be given again, as a text key can. Queued writes do not rely on that. A key that stays close to the last, such as ten times the number, still makes its sequence leap.
+**Cost.** Such a key from after the node's last sample [can be given again](FV1-a-computed-key-is-given-again.md). Queued writes do not rely on that. A key that stays close to the last, such as ten times the number, still makes its sequence leap.

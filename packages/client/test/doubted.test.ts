@@ -12,6 +12,17 @@ test("a node that does not read a doubt applies no doubted write", async () => {
   expect(await saved()).toEqual(["once"]);
 });
 
+test("a doubted write whose stand-in such a node rejects is not called rejected", async () => {
+  const ops = [{ delete: "(a write that lacks an id)", row: {} }];
+  const { connect, Socket, restoreBehind } = await startDevice((frame) =>
+    JSON.stringify({ ...JSON.parse(frame), ops, doubt: undefined, mutator: undefined }),
+  );
+  const client = connect({ WebSocket: Socket });
+  const [kept] = writeBoth(client);
+  await restoreBehind(client);
+  expect(await kept.outcome).toMatchObject({ status: "unknown" });
+});
+
 /** Leaves in the stored state only what an earlier release reads. */
 async function forgetDoubt(storage: StorageDriver) {
   const database = await storage.open("", () => {});

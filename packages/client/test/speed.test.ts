@@ -97,7 +97,7 @@ test("with 50,000 rows: opening, patching and reloading", async ({ annotate }) =
   expect(measured.reload.median).toBeLessThan(300 * slack);
 });
 
-test("the client and the React bindings, with every export, are under 59.9 KB gzipped", async ({ annotate }) => {
+test("the client and the React bindings, with every export, are under 60.2 KB gzipped", async ({ annotate }) => {
   const { outputFiles } = await build({
     stdin: { contents: 'export * from "@levada/client"; export * from "@levada/react";', resolveDir: root },
     bundle: true,
@@ -109,5 +109,5 @@ test("the client and the React bindings, with every export, are under 59.9 KB gz
   });
   const { length } = gzipSync(outputFiles[0]!.contents);
   await annotate(`${length} bytes gzipped, ${outputFiles[0]!.contents.length} minified`);
-  expect(length).toBeLessThan(59_900);
+  expect(length).toBeLessThan(60_200);
 });

@@ -191,10 +191,11 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     // A damaged write has lost its origin, so Postgres cannot say whether it was saved under another id.
     if (!writeAt(number)?.json && (!entry.message || entry.message.includes(DAMAGED)))
       return { status: "unknown", ...damaged };
-    if (entry.message.includes(FORMER_DEFAULT)) return { status: "rejected", ...formerDefault };
-    if (entry.message.includes(LACKS_ID)) return { status: "rejected", ...missingId };
-    // A node that does not read a doubt rejects the write for its filler.
-    return { status: entry.code === "bad_write" && isDoubted(number) ? "unknown" : "rejected", ...entry };
+    // A node that does not read a doubt rejects the write for its filler or its stand-in.
+    const status = entry.code === "bad_write" && isDoubted(number) ? "unknown" : "rejected";
+    if (entry.message.includes(FORMER_DEFAULT)) return { status, ...formerDefault };
+    if (entry.message.includes(LACKS_ID)) return { status, ...missingId };
+    return { status, ...entry };
   }
 
   function takeResult(number: number, text: string): Settlement {

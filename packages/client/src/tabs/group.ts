@@ -13,7 +13,7 @@ import type { SessionConfig } from "../sync/session.ts";
 import { SIGN_OUT_MS, loggedOut, onLogout, tellLogout } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
-import { awaitTurn, passTurn } from "./turn.ts";
+import { awaitTurn, dropTurn, passTurn } from "./turn.ts";
 import { newHome } from "../storage/home.ts";
 import { clearNamesakes } from "../storage/namesakes.ts";
 import type { StoredPreview } from "../storage/records.ts";
@@ -74,7 +74,6 @@ export function joinGroup(config: GroupConfig): Group {
   function close(reason: Problem): Promise<void> {
     if (closing) return closing;
     closing = end(reason);
-    // A client that is made during a logout must not wait, or it would miss the wiping that ends it.
     if (driver && reason !== loggedOut) passTurn(driver, name, turn, closing, home.evict);
     return closing;
   }
@@ -141,7 +140,15 @@ export function joinGroup(config: GroupConfig): Group {
     replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
   }
 
-  async function logout(): Promise<void> {
+  /** A wipe ends a shared database's clients, so a new one must not wait. In any other it would only take that one's writes. */
+  function logout(): Promise<void> {
+    const wiped = wipe();
+    if (driver?.sharedByTabs) dropTurn(driver, name);
+    else if (driver) passTurn(driver, name, awaitTurn(driver, name), wiped, home.evict);
+    return wiped;
+  }
+
+  async function wipe(): Promise<void> {
     await Promise.all([close(loggedOut), tellLogout(config)]);
     const clearOthers = () => driver && config.user && clearNamesakes(driver, config, dropped);
     if (!driver?.sharedByTabs) await clearOthers(); // only a wipe takes deleted rows out of a file

@@ -2,13 +2,16 @@
 import type { StorageDriver } from "../storage/driver.ts";
 
 /** Longer than a driver waits for a lock or another tab, so a close that outlasts it has hung. */
-const CLOSE_PATIENCE_MS = 45_000;
+const CLOSE_PATIENCE_S = 45;
 
 /** By driver and name, the wait for the last client that has begun to close, until it has closed. */
 const closing = new WeakMap<StorageDriver, Map<string, () => Promise<void>>>();
 
 /** Returns a promise if a new client has to wait. */
 export const awaitTurn = (driver: StorageDriver, name: string) => closing.get(driver)?.get(name)?.();
+
+/** Lets new clients open at once. */
+export const dropTurn = (driver: StorageDriver, name: string) => closing.get(driver)?.delete(name);
 
 /**
  * Has new clients wait until one has `closed`. Their patience runs from that client's own `turn`. At its end they call
@@ -27,7 +30,10 @@ export function passTurn(
   async function wait(): Promise<void> {
     await turn;
     let timer: ReturnType<typeof setTimeout> | undefined;
-    const late = new Promise((resolve) => (timer = setTimeout(resolve, CLOSE_PATIENCE_MS)));
+    let left = CLOSE_PATIENCE_S; // in ticks, so that the time for which the app was suspended does not count
+    const late = new Promise(function tick(resolve) {
+      timer = setTimeout(--left ? tick : resolve, 1000, resolve);
+    });
     await Promise.race([over, late.then(evict).then(forget, forget)]);
     clearTimeout(timer);
   }

@@ -1,0 +1,13 @@
+# FV1. A computed key is given again after a restore (open)
+
+**Found by.** An independent tester of the fixes to restores. For keys that a default computes, the fix of FR2 has caused it.
+
+**How it showed.** With `10000 + nextval('s')`, the last lost key was 10007 and the next was 10003. Keys from a trigger or a function were given again before that fix too. Queued deletes of those ids were still rejected.
+
+**Cause.** Such a key does not show its sequence's value, and a node samples the sequence only when it catches up.
+
+**Why FR2's fix stays.** Without it, such a restore can make nearly all of the app's inserts fail.
+
+**Not built.** Sampling each second would narrow this to the last second's keys.
+
+**Test.** `TestAComputedKeyThatANodeHasSeenIsNotGivenAgain` is expected to fail.
