@@ -110,6 +110,8 @@ test("a client that is made during the logout of a closing one does not outwait 
   void client.close();
   const loggedOut = client.logout();
   expect(awaitTurn(storage, names[0]!)).toBeUndefined();
+  void start().close();
+  expect(awaitTurn(storage, names[0]!)).toBeUndefined();
   await loggedOut;
   expect(names).toHaveLength(2);
 });

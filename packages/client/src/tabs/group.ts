@@ -141,11 +141,11 @@ export function joinGroup(config: GroupConfig): Group {
   }
 
   /** A wipe ends a shared database's clients, so a new one must not wait. In any other it would only take that one's writes. */
-  function logout(): Promise<void> {
+  async function logout(): Promise<void> {
     const wiped = wipe();
-    if (driver?.sharedByTabs) dropTurn(driver, name);
+    if (driver?.sharedByTabs) dropTurn(driver, name, wiped);
     else if (driver) passTurn(driver, name, awaitTurn(driver, name), wiped, home.evict);
-    return wiped;
+    await wiped;
   }
 
   async function wipe(): Promise<void> {

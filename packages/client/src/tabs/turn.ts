@@ -5,13 +5,26 @@ import type { StorageDriver } from "../storage/driver.ts";
 const CLOSE_PATIENCE_S = 45;
 
 /** By driver and name, the wait for the last client that has begun to close, until it has closed. */
-const closing = new WeakMap<StorageDriver, Map<string, () => Promise<void>>>();
+const closing = new WeakMap<StorageDriver, Map<string, Wait>>();
+type Wait = { (): Promise<void> | undefined; fixed?: boolean };
+
+/** Puts a wait in force until `ended` settles, unless a fixed one is. */
+function impose(driver: StorageDriver, name: string, wait: Wait, ended: Promise<void>) {
+  const byName = closing.get(driver) ?? new Map<string, Wait>();
+  if (wait.fixed || !byName.get(name)?.fixed) closing.set(driver, byName.set(name, wait));
+  const forget = () => void (byName.get(name) === wait && byName.delete(name));
+  return [ended.then(forget, forget), forget] as const;
+}
 
 /** Returns a promise if a new client has to wait. */
 export const awaitTurn = (driver: StorageDriver, name: string) => closing.get(driver)?.get(name)?.();
 
-/** Lets new clients open at once. */
-export const dropTurn = (driver: StorageDriver, name: string) => closing.get(driver)?.delete(name);
+/** Lets new clients open at once, until the database is `wiped`. */
+export function dropTurn(driver: StorageDriver, name: string, wiped: Promise<void>): void {
+  const none = () => undefined;
+  none.fixed = true;
+  impose(driver, name, none, wiped);
+}
 
 /**
  * Has new clients wait until one has `closed`. Their patience runs from that client's own `turn`. At its end they call
@@ -24,9 +37,7 @@ export function passTurn(
   closed: Promise<void>,
   evict: () => void,
 ): void {
-  const byName = closing.get(driver) ?? new Map<string, () => Promise<void>>();
-  const forget = () => void (byName.get(name) === wait && byName.delete(name));
-  const over = closed.then(forget, forget);
+  const [over, forget] = impose(driver, name, wait, closed);
   async function wait(): Promise<void> {
     await turn;
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -37,5 +48,4 @@ export function passTurn(
     await Promise.race([over, late.then(evict).then(forget, forget)]);
     clearTimeout(timer);
   }
-  closing.set(driver, byName.set(name, wait));
 }
