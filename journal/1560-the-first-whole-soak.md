@@ -132,3 +132,9 @@ That test stops at a failure, so we started it again at the next round. Its last
 | 100900480 | A declared query was refused. | The product's: [SK4](bugs/SK4-a-declared-negative-zero-was-refused.md) |
 
 Both rounds pass with their fixes.
+
+## After the last fixes
+
+At `2296fa24`, 107 of the 108 fault runs passed. `migrate-no-trigger` on Tallyboard cost some clients their sockets at a load of about 200, as in P51, and passed with room. We stopped the soak after 78 runs, and made the others with more room.
+
+`make mutants` at `e5d8536b`, with `-seed 69`, caught all 50 mutants, and its 18 controls passed.

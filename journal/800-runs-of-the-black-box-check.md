@@ -559,3 +559,9 @@ These ran on five shared cores, and found four bugs. [1470](1470-faults-that-the
 ## Seed 1570109 at `7a8129c4`: the 8 runs that were made held
 
 They ran two at a time on eight busy cores, with `CHECK_ONLY`: both mixes of failovers, the mix of migrations, `writes` without a chosen fault, and `shapes` and `columns` with and without the triggers. The others were not made.
+
+## Seed 1700100 at `cf1a1f76`: 48 of 50 runs held
+
+Seed 1700108 broke **`real-ids`**, which is the open bug [SK6](bugs/SK6-a-write-to-a-backups-latest-row.md). `presence` (1700134) broke **`moves-in-time`** with a p99 of 280 ms, beside the soak, while the clients' own loop was 97 ms late. It was not run again with room.
+
+A first pass of that seed, at a load of about 200, was stopped after 17 runs. Ten of those broke **`within-a-second`**, nine of them also **`convergence`**, and 1700108 also `real-ids`. With room, only the last showed again.
