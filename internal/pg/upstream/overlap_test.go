@@ -218,15 +218,15 @@ func TestAnUnnotedMigrationDoesNotCoverUpAHiddenOne(t *testing.T) {
 			f.goOn(second, "commit")
 			finish()
 			f.retail(TailOptions{})
-			f.awaitSQL("exists (select from pg_stat_activity where wait_event_type = 'Lock' and query like '%levada.vouch(%')")
-			f.goOn(first, "rollback")
-			for f.version < between {
+			for f.version < between { // the first migration still holds the note, so the tailer cannot replace it
 				_, err := f.step()
 				f.must(err)
 			}
 			if m := f.schema.Table("m"); m != nil && m.Column("mood") >= 0 {
 				t.Fatal("a version between the two has the old label")
 			}
+			f.goOn(first, "rollback")
+			f.verify()
 		})
 	}
 }
