@@ -269,7 +269,7 @@ func TestAQueuedWriteReachesTheLatestRowOfAnAwaitedStandbyThoughNoNodeRemembersI
 	t.Parallel()
 	w, moveName := startAtMovableName(t, lending)
 	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
-	w.until("the standby is awaited", func() bool { return w.value("SELECT count(*) FROM levada.replica WHERE servers > 0") == "1" })
+	w.until("the standby is known", func() bool { return w.value("SELECT count(*) FROM levada.replica WHERE servers > 0") == "1" })
 	const lastMark = "SELECT max(position) FROM levada.mark"
 	began := w.value("SELECT pg_current_wal_insert_lsn() - '0/0'")
 	w.until("there is a later mark", func() bool { return w.value("SELECT ("+lastMark+") > "+began) == "true" })
@@ -287,6 +287,10 @@ func TestAQueuedWriteReachesTheLatestRowOfAnAwaitedStandbyThoughNoNodeRemembersI
 	}
 	u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
 	queued := u.write(client.Update("book", client.Values{"id": 1, "title": "edited"}))
+	w.until("the standby has all that the client has seen", func() bool { // these nodes do not await it themselves
+		return w.value("SELECT flush_lsn - '0/0' >= $1 FROM pg_stat_replication WHERE application_name = 'next'",
+			u.Snapshot().Position.Version) == "true"
+	})
 	w.Postgres.Kill()
 	w.must(next.Promote(w.ctx()))
 	w.must(next.Exec(w.ctx(), "app", // as if it had got nothing after the row
