@@ -12,8 +12,10 @@ import (
 const BeginRunSQL = "select levada.begin_run(" + HistorySQL + ")"
 
 // cutInRunSQL records that commits were lost though Postgres has run on. If no tailer has marked this run, the loss came before it.
-const cutInRunSQL = `select levada.keep_reached(levada.add_cut(null, levada.last_witness(null)))
-	where exists (select from levada.mark where history = ` + HistorySQL + `)`
+const cutInRunSQL = `select levada.keep_reached(levada.add_cut(null, levada.last_witness(null))) where ` + markedSQL + `;
+	update levada.cut set by_tailer = true where at = (select max(at) from levada.cut) and ` + markedSQL
+
+const markedSQL = `exists (select from levada.mark where history = ` + HistorySQL + `)`
 
 // Postgres may have run unseen between the last recorded run and this one, so what the tailer finds corrects the cut.
 const (

@@ -155,6 +155,9 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	if _, err := c.conn.Exec(ctx, "set local synchronous_commit = local; "+BeginRunSQL); err != nil {
 		return nil, explainMissing(err)
 	}
+	if _, err := c.conn.Exec(ctx, "set local synchronous_commit = local; select levada.prove_kept()"); err != nil {
+		return nil, err
+	}
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
 	justPromoted := err == nil && e.timeline != e.nowTimeline

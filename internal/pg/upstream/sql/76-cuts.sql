@@ -17,6 +17,9 @@ alter table levada.cut
   add if not exists made_in bigint, -- the run
   add if not exists intact bigint,  -- that run's versions so far have lost nothing by it; null if any may have
   add if not exists until bigint;   -- its later versions come after the cut; null until the next epoch begins
+alter table levada.cut
+  add if not exists by_tailer boolean not null default false, -- which found that commits were lost though Postgres had run on
+  add if not exists proven jsonb; -- a run's highest ids by "RELATION ATTNUM", once levada.prove_kept has looked for them
 
 -- The highest id of a column that came through a cut. Either pair finds the column, which may since have been renamed or restored.
 create table if not exists levada.kept (
@@ -199,19 +202,25 @@ $$;
 -- The cuts that lie between this database and the versions after "past", up to "until" if there is one.
 -- A device that was told no line knows only when its run began. If that was before any run was recorded, it is judged as one of
 -- the first recorded run: a history that parts from this one at that run's end has only higher versions.
+-- The cut of the device's own run comes a second time, negated, if its "proven" holds for all the others. It does not
+-- for a restore by an operator, or for a loss within that run, after which the run gave its ids again.
 drop function if exists levada.cuts_since;
 create function levada.cuts_since(seen_in bigint, known bigint) returns table (cut bigint, past bigint, until bigint)
 language sql stable set search_path = pg_catalog, pg_temp as $$
   with own as (
     select * from levada.cut where history = seen_in
       or known = seen_in and seen_in < at and at = (select min(at) from levada.cut where history is not null)
-    order by history = seen_in desc limit 1)
+    order by history = seen_in desc limit 1),
+  later as (select * from levada.cut where history is null and at > known)
   select c.at,
     coalesce(case when c.made_in = own.history then c.intact when c.intact is not null and own.at < c.at then own.upto end, -1),
     case when c.made_in = seen_in and known = seen_in then c.until end
-  from levada.cut c left join own on true where c.history is null and c.at > known
+  from later c left join own on true
   union all select at, case when at = (select at from own) or upto = x'7fffffffffffffff'::bigint then upto else -1 end, null
   from levada.run_of(seen_in, known) where upto is not null
+  union all select -at, case when exists (table later) then -1 else upto end, null from own
+  where history = seen_in and upto is not null and not exists (select from later
+    where not by_tailer or later.at < (select min(at) from levada.cut where at > own.at and history is not null))
 $$;
 
 -- Runs a query of one value on one of the app's tables, whose indexes may need the app's search path.
@@ -308,6 +317,53 @@ begin
       null; -- the first write that needs it waits for it
     end;
   end loop;
+end $$;
+
+-- The highest id above "known" up to which all rows are from before a transaction, or null. An old row beyond a younger one
+-- may have an id that the app chose, and so does not show how far the sequence had come.
+create or replace function levada.end_of_older(n record, horizon xid, known numeric) returns numeric
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  drawn constant numeric := levada.drawn(n.sequence);
+  before constant text := format('%I %s ', n.attname, case n.way when 1 then '<' else '>' end);
+  since constant text := format('%s where %s', n.relation::regclass, concat_ws(' and ', before || (n.way * (drawn + 1))::text,
+    case when known > '-infinity' then format('%I %s %s', n.attname, case n.way when 1 then '>' else '<' end, n.way * known) end));
+begin
+  if drawn <= known or not levada.has_ordered_ids(n) or not has_sequence_privilege(n.sequence, 'select, usage') then
+    return null;
+  end if;
+  return n.way * levada.ask_table(n.relation, format(
+    'select %1$I from %2$s and %3$s coalesce((select %1$I from %2$s and not %4$s order by 1 %5$s limit 1), %6$s) order by 1 %7$s limit 1',
+    n.attname, since, before, levada.older_sql(horizon), case n.way when -1 then 'desc' end, n.way * (drawn + 1),
+    case n.way when 1 then 'desc' end))::numeric;
+end $$;
+
+-- The record lags behind the rows. So a tailer finds the latest that came through the last run's end by their age, once, before
+-- clients update them. That holds only for a device that saw this very run, since this database has the first part of that.
+-- Another device may have seen a standby that lacked those rows, and gave their ids again.
+create or replace function levada.prove_kept() returns void
+language plpgsql set search_path = pg_catalog, pg_temp set lock_timeout = 0 set jit = off as $$
+declare
+  ended constant levada.cut := (select c from levada.cut c where upto is not null order by at desc limit 1);
+  ids jsonb := '{}';
+  n record;
+begin
+  if (ended.proven is null and age(ended.horizon) >= 0) is not true then
+    return;
+  end if;
+  for n in
+    select numbered.*, highest from levada.numbered() numbered join levada.kept using (relation, attnum)
+    where cut = ended.at and identifies and not cycles and perhaps is distinct from 'infinity'
+  loop
+    begin
+      set local lock_timeout = '20ms';
+      ids := ids || jsonb_strip_nulls(jsonb_build_object(n.relation || ' ' || n.attnum, levada.end_of_older(n, ended.horizon, n.highest)));
+      set local lock_timeout = 0;
+    exception when others then
+      null; -- a migration has the table, so the record stands
+    end;
+  end loop;
+  update levada.cut set proven = ids where at = ended.at;
 end $$;
 
 -- Whether no id that was seen can be given again. The seal does not notice the restore of a table that clients do not write.

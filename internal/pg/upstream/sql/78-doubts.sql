@@ -9,7 +9,8 @@ drop function if exists levada.names_lost_row(bigint[], jsonb), levada.doubt_num
 create or replace function levada.doubt_ids(cuts bigint[], n record, ids bigint[]) returns setof bigint
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
-  highest constant numeric := (select min(levada.highest_kept(cut, n)) from unnest(cuts) cut);
+  highest constant numeric := greatest((select min(levada.highest_kept(cut, n)) from unnest(cuts) cut where cut > 0),
+    (select min((proven->(n.relation || ' ' || n.attnum))::numeric) from unnest(cuts) own join levada.cut on at = -own));
   older text;
 begin
   if n.cycles and levada.drawn(n.sequence) < highest then
