@@ -18,7 +18,7 @@ in a dump without the schema `levada`, in an earlier release's backup, for a seq
 | Record before the delivery | It puts a commit on the way of every insert. |
 
 **Cost.** Up to 50 small commits a second while rows are inserted, and one indexed read of each table when a slot is made. Neither was measured.
-A write to a row that the backup has, but that had not been synced by then, is refused. That is a row of the last few milliseconds, or one made while Levada was stopped.
+A write to a row that the backup has, but that had not been synced by then, is refused. That is a row of the last few milliseconds, or one made while Levada was stopped. [1740](1740-old-rows-vouch-within-one-run.md) spares some of those.
 
 **What is left.** Without a record the guess remains ([TP2](bugs/TP2-an-early-insert-counted-as-the-dumps.md)). Keys that are not a sequence's very values [have a record of their own](1500-a-backup-lists-its-computed-keys.md).
 A restore of only rows has no record either ([RS2](bugs/RS2-an-insert-after-a-restore-of-rows.md)).
