@@ -565,3 +565,8 @@ They ran two at a time on eight busy cores, with `CHECK_ONLY`: both mixes of fai
 Seed 1700108 broke **`real-ids`**, which is the open bug [SK6](bugs/SK6-a-write-to-a-backups-latest-row.md). `presence` (1700134) broke **`moves-in-time`** with a p99 of 280 ms, beside the soak, while the clients' own loop was 97 ms late. It was not run again with room.
 
 A first pass of that seed, at a load of about 200, was stopped after 17 runs. Ten of those broke **`within-a-second`**, nine of them also **`convergence`**, and 1700108 also `real-ids`. With room, only the last showed again.
+
+## Seed 1700108 again, before and after the fix of SK6
+
+`real-ids` held in both runs, and both broke **`convergence`** after `roll-back-everything`, on four cores of a busy machine. Only devices whose tokens last 3 to 6 s were late, as in the first pass above.
+They reported `token_expired` for up to 57 s, and then recovered. That was not traced. In the second run another program also took a node's port, which broke `no-crash`.

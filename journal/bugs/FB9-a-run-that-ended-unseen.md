@@ -16,3 +16,5 @@
 
 **Why the rest is open.** Two histories leave the same tables and the same slot. In one, the last row was delivered before the crash. In the other, a snapshot from before that row was put back, and the app made another in an unseen run.
 Only the commit's exact position differs, and that can agree by chance. The fix would be a flushed commit before each delivery, on the way of every change. It was not built.
+
+A row that a client has made is now [found by its age](../1740-old-rows-vouch-within-one-run.md), which leaves the app's own latest rows. No test stages that with two restarts.
