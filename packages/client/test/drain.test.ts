@@ -206,3 +206,35 @@ test("a tab whose write fails leaves the note of a write that another tab has qu
   leader.setOffline(false);
   expect(await leader.insert("note", { body: "second" }).outcome).toMatchObject({ status: "rejected" });
 });
+
+test.for(["stays", "closes"])("a write waits in memory for another tab's queue, and that tab %s", async (fate) => {
+  const { disk, leader, load, fillUp } = await newDevice();
+  await leader.catchUp();
+  leader.setOffline(true);
+  const { promise: awake, resolve: wake } = deferred();
+  let stalled: Promise<void> | undefined;
+  const other = await load(() => stalled);
+  const first = leader.insert("note", { body: "first" });
+  expect(await first.queued).toBe(true);
+  await fillUp();
+  disk.set(undefined);
+  expect(await other.insert("note", { body: "second" }).queued).toBe(true);
+  const third = leader.insert("note", { body: "third" });
+  expect(await third.queued).toBe(false);
+  if (fate === "closes") await other.close();
+  else stalled = awake;
+  const asked = () => lockRequests.mock.calls.filter(([, how]) => (how as LockOptions).ifAvailable).length;
+  const before = asked();
+  leader.setOffline(false);
+  await first.outcome;
+  if (fate === "closes") {
+    expect(await third.outcome).toMatchObject({ status: "rejected", code: "storage" });
+    await (await load()).catchUp();
+  } else {
+    await expect.poll(asked).toBeGreaterThan(before);
+    wake();
+    expect(await third.outcome).toMatchObject({ status: "saved" });
+  }
+  const bodies = ["first", "second", ...(fate === "stays" ? ["third"] : [])];
+  expect(await rig.saved("SELECT body FROM note ORDER BY id")).toEqual(bodies);
+});

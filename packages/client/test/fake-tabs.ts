@@ -4,6 +4,7 @@ import { afterAll, beforeAll, onTestFinished, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, type StorageDatabase, type StorageDriver } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
+import { webLocks } from "./locks.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { schema } from "./tracker.ts";
 
@@ -20,27 +21,16 @@ export function load(storage: StorageDriver, more: object = {}) {
   return createClient({ ...options, schema, storage, ...more });
 }
 
-/** As much of Web Locks as tabs need. `revoke` takes the lead from the tab that has it. */
+/** Web Locks for one test. What it returns takes the lead from the tab that has it. */
 export function fakeLocks() {
-  const queues = new Map<string, Promise<unknown>>();
-  let revoke = () => {};
-  function request(name: string, ...rest: unknown[]) {
-    const held = (queues.get(name) ?? Promise.resolve()).then(
-      () =>
-        new Promise((released, revoked) => {
-          if (name.endsWith("leader")) revoke = revoked;
-          void Promise.resolve((rest.at(-1) as () => unknown)()).then(released);
-        }),
-    );
-    queues.set(
-      name,
-      held.catch(() => {}),
-    );
-    return held;
-  }
-  vi.stubGlobal("navigator", { locks: { request } });
+  const locks = webLocks();
+  const requests = vi.spyOn(locks, "request");
+  vi.stubGlobal("navigator", { locks });
   onTestFinished(() => void vi.unstubAllGlobals());
-  return () => revoke();
+  return () => {
+    const [lead] = requests.mock.calls.findLast(([name]) => name.endsWith(" leader"))!;
+    void locks.request(lead, { steal: true }, () => {});
+  };
 }
 
 /** Tabs of one device. While `fails` gives a promise for a transaction, that fails once the promise resolves. */

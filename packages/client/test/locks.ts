@@ -8,10 +8,11 @@ export function webLocks() {
   /** By name. The first of each line holds the lock. */
   const lines = new Map<string, Waiter[]>();
   function request(name: string, ...rest: unknown[]) {
-    const hold = rest.pop() as () => unknown;
-    const { steal, signal } = (rest[0] ?? {}) as LockOptions;
+    const hold = rest.pop() as (lock?: null | object) => unknown;
+    const { steal, signal, ifAvailable } = (rest[0] ?? {}) as LockOptions;
     const line = lines.get(name) ?? [];
     lines.set(name, line);
+    if (ifAvailable) return Promise.resolve(hold(line[0] ? null : {}));
     return new Promise<void>((resolve, refuse) => {
       const release = () => {
         resolve();

@@ -54,6 +54,10 @@ export function postOnce(name: string, message: TabMessage): void {
   channel.close();
 }
 
+/** For a tab that has left the others. Whether none of them leads, or waits to. */
+export const isLeaderless = (name: string) =>
+  navigator.locks.request(`${name} leader`, { ifAvailable: true }, Boolean).catch(() => false);
+
 export type Tabs = Awaited<ReturnType<typeof joinTabs>>;
 
 /** Resolves once this tab holds a lock of its own, by which the leader learns of its death. */

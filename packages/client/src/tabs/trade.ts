@@ -14,7 +14,9 @@ import { cleared, isFull } from "../storage/device.ts";
 import { superseded } from "../storage/drain.ts";
 import type { Commit, News, Request } from "../storage/storage.ts";
 import { RETRY_MS, type Home } from "../storage/home.ts";
+import type { StorageDriver } from "../storage/driver.ts";
 import type { Lead } from "./lead.ts";
+import { isLeaderless } from "./tabs.ts";
 
 const problem = (message: string): Problem => ({ code: "storage", message });
 const overtakes = problem(
@@ -32,7 +34,7 @@ export function failedStatus(error: unknown): Partial<Status> {
 
 /** `wake` asks for another trade. */
 export function newTrader(
-  config: { name: string; schema: Schema },
+  config: { name: string; schema: Schema; driver: StorageDriver | undefined },
   screen: Screen,
   home: Home,
   lead: Lead,
@@ -96,8 +98,12 @@ export function newTrader(
     const fresh = unstored();
     if (retry && !lead.stopped && fresh.every(({ waits }) => waits)) return [];
     const blocked = fresh.some(({ body }) => !body.barrier) && (await home.behind());
+    // With no tab to send the queue, a write that waited for it would wait until it was lost.
+    const stranded = blocked && fresh[0]!.waits && config.driver!.sharedByTabs && (await isLeaderless(config.name));
     const reasons = await Promise.all(
-      fresh.map(({ body, waits, objection }) => (blocked && !body.barrier && !waits ? overtakes : objection)),
+      fresh.map(({ body, waits, objection }) =>
+        blocked && !body.barrier && (!waits || stranded) ? overtakes : objection,
+      ),
     );
     await reject(fresh, reasons);
     if (fresh.some(({ open }) => open)) await screen.idle(() => fresh.forEach((write) => (write.open = false)));
