@@ -241,11 +241,12 @@ func TestACopyOutlastsANoteThatComesWhileItWaitsForATransaction(t *testing.T) {
 // Rows with large values move to keys behind the fill, which is the one change that the stream does not carry whole.
 func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 	t.Parallel()
-	url := pgtest.Database(t, `create extension citext; create type size as enum ('s', 'l'); create domain sized as size;
+	url := ownDatabase(t)
+	pgtest.Exec(t, url, `create extension citext; create type size as enum ('s', 'l'); create domain sized as size;
 		create table t (id int, name citext, size sized, n int, large text, primary key (name, size, id));
 		alter table t alter large set storage external;
 		insert into t select i, (array['a', 'B', 'c'])[1 + i % 3], 'l', 0, repeat('x', 3000 * (i % 2))
-		from generate_series(1, 1500) i; create index on t (id)`)
+		from generate_series(1, 1500) i; create index on t (id); insert into t values (0, 'last', 'l')`)
 	f := newFixture(t, url, tables("t"))
 	f.db.BackfillRate = 600
 	f.install()
@@ -253,7 +254,10 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 	var stop atomic.Bool
 	var writer sync.WaitGroup
 	conn := pgtest.Connect(t, url)
+	f.tail.Close()
 	f.exec("alter table t add r float8 default random()")
+	lastRow := f.open("select from t where id = 0 for update") // a fill that has ended leaves no trace of its progress
+	f.retail(TailOptions{})
 	writer.Go(func() {
 		for i := 1500; i > 0 && !stop.Load(); i-- {
 			sql := []string{"update t set name = 'A', id = -id", "update t set n = n + 1", "delete from t"}[i%3]
@@ -272,6 +276,7 @@ func TestFillIsExactUnderWritesAndAcrossTailers(t *testing.T) {
 	}
 	forged := fmt.Sprintf("levada.fill %s %d", f.tail.Epoch().ID, f.schema.Tables[2].Birth)
 	f.exec(fmt.Sprintf("select pg_logical_emit_message(true, '%s', 'junk')", forged))
+	f.goOn(lastRow, "commit")
 	f.await("most of the fill is done", func() bool {
 		f.catchUp() // a fill goes no faster than the stream is read
 		return ask[bool](f, "select count(*) = 0 from levada.fill where not ended and rows < 900")

@@ -15,12 +15,13 @@ import (
 // anything else is in the schema or depends on it. Otherwise it begins by giving Identity.Database to first, unless
 // nothing is installed.
 func (in *Installation) Uninstall(ctx context.Context, first func(database string) error, otherScripts ...string) error {
+	own := ownObjectsArgs(installSQL + strings.Join(otherScripts, "\n")) // first, since the lock's session may not be idle for long
 	conn, err := in.connector.lockAlone(ctx)
 	if err != nil {
 		return err
 	}
 	defer unlockAll(conn)
-	drop, err := dropSQL(ctx, conn, installSQL+strings.Join(otherScripts, "\n"))
+	drop, err := dropSQL(ctx, conn, own)
 	if err != nil {
 		return err
 	}
@@ -35,7 +36,7 @@ func (in *Installation) Uninstall(ctx context.Context, first func(database strin
 	}
 	identity, err := readIdentity(ctx, conn)
 	if err == nil {
-		err = first(identity.Database)
+		err = keepingLock(ctx, conn, func() error { return first(identity.Database) })
 	} else if errors.Is(err, ErrSetup) {
 		err = nil
 	}
@@ -50,7 +51,7 @@ func (in *Installation) Uninstall(ctx context.Context, first func(database strin
 
 // dropSQL returns the statements that drop Levada's objects, and then their schema.
 // Only the functions of Levada's triggers take anything with them, so Postgres refuses if the app would lose an object.
-func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, err error) {
+func dropSQL(ctx context.Context, conn *pgx.Conn, ownObjectsArgs []any) (sql string, err error) {
 	err = conn.QueryRow(ctx, `with own as (`+ownObjectsSQL+`)
 		select concat_ws('; ',
 			'drop publication if exists levada', -- first, or Postgres would refuse updates of the tables without an identity
@@ -59,7 +60,7 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, script string) (sql string, er
 			(select 'drop routine ' || string_agg(identity, ', ') from own where not fired),
 			(select 'drop table ' || string_agg(identity, ', ') from own where type = 'table'),
 			(select 'drop sequence if exists ' || string_agg(identity, ', ') from own where type = 'sequence'),
-			'drop schema if exists levada')`, ownObjectsArgs(script)...).Scan(&sql)
+			'drop schema if exists levada')`, ownObjectsArgs...).Scan(&sql)
 	return sql, err
 }
 

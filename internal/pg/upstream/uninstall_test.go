@@ -34,16 +34,36 @@ func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
 	}
 }
 
+// A session that began after the lock's, and has its timeout, shows when that timeout has passed.
+func TestUninstallingKeepsItsLockWhileALogIsSlowToRemove(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
+	f.tail.Close()
+	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error {
+		idle, err := f.db.connector.connect(f.ctx, "clock", settings{"idle_session_timeout": holderTimeout})
+		if err == nil {
+			defer hangUp(idle)
+			_, _ = idle.WaitForNotification(f.ctx) // until Postgres ends the session
+		}
+		return err
+	}))
+	if ask[bool](f, "select to_regnamespace('levada') is not null") {
+		t.Error("the schema is left")
+	}
+}
+
 func TestUninstallingRemovesTheFunctionsOfEarlierReleases(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
+	var functions []string
 	for line := range strings.Lines(released) {
 		if name, ok := strings.CutPrefix(line, "function "); ok {
-			f.exec("do $$ begin create function " + name + " returns int language plpgsql as 'begin return 1; end'; exception when duplicate_function then null; end $$")
+			functions = append(functions, "do $$ begin create function "+name+
+				" returns int language plpgsql as 'begin return 1; end'; exception when duplicate_function then null; end $$")
 		}
 	}
-	f.exec("select levada.before_update('t')")
+	f.exec(append(functions, "select levada.before_update('t')")...)
 	ledger := ledgerSQL(t)
 	f.awaitSQL(`not exists (select from pg_stat_activity
 		where datname = current_database() and application_name like 'levada-%')`)
