@@ -188,14 +188,15 @@ func (c rows) insert(t *row.Table, r row.Row) error {
 
 // apply is strict, so that a commit that is missed, or is both in a copy and after its version, shows.
 func (c rows) apply(t *row.Table, op row.Op) error {
+	stored := storage(t)
 	if op.Kind == row.Prune {
 		portion, err := row.ParsePortion(t, op.Row)
-		maps.DeleteFunc(c, func(id rowID, r row.Row) bool { return id.table == storage(t) && portion.Has(t, r) })
+		maps.DeleteFunc(c, func(id rowID, r row.Row) bool { return id.table == stored && portion.Has(t, r) })
 		return err
 	}
 	switch op.Kind {
 	case row.Truncate:
-		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == storage(t) })
+		maps.DeleteFunc(c, func(id rowID, _ row.Row) bool { return id.table == stored })
 		return nil
 	case row.Insert, row.Backfill:
 		return c.insert(t, op.Row)
@@ -203,13 +204,13 @@ func (c rows) apply(t *row.Table, op row.Op) error {
 	if op.Key == nil {
 		op.Key = t.AppendKey(nil, op.Row)
 	}
-	old := c[rowID{storage(t), string(op.Key)}]
+	old := c[rowID{stored, string(op.Key)}]
 	if old == nil && t.Hidden && len(op.Kept) > 0 {
 		return nil
 	} else if old == nil && !t.Hidden {
 		return fmt.Errorf("%s lacks the key %q", t.Name, op.Key)
 	}
-	delete(c, rowID{storage(t), string(op.Key)})
+	delete(c, rowID{stored, string(op.Key)})
 	if op.Kind == row.Delete {
 		return nil
 	}
@@ -263,11 +264,11 @@ func (f *fixture) migrate(text []byte) {
 		f.Fatalf("schema %d follows %d", next.Number, f.schema.Number)
 	}
 	for _, t := range f.schema.Tables {
-		heir := next.Heir(t)
+		heir, stored := next.Heir(t), storage(t)
 		for id, r := range f.copy {
-			if id.table == storage(t) && heir == nil {
+			if id.table == stored && heir == nil {
 				delete(f.copy, id)
-			} else if id.table == storage(t) {
+			} else if id.table == stored {
 				f.copy[id] = heir.From(t).Row(r)
 			}
 		}
