@@ -141,7 +141,7 @@ func startWithStandby(t *testing.T, bin string, syncSlots bool) (w *world, prima
 	pgtest.Exec(t, primary.URL("postgres"), bank.ddl)
 	var options localpg.Options
 	if syncSlots {
-		options.Settings = map[string]string{"sync_replication_slots": "on"}
+		options.Settings = pgtest.SlotSync(t, primary)
 	}
 	standby = pgtest.Standby(t, primary, "standby", options)
 	pgtest.Exec(t, primary.URL("postgres"),

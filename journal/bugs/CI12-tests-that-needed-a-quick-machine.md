@@ -9,3 +9,6 @@
 | `TestUninstallingRemovesTheFunctionsOfEarlierReleases` | It opened a connection for each of 348 functions, and with the pauses ran out of time. | It opens one. |
 
 All three check what they did before. **Cost.** None.
+
+**What remains.** Two tests are bound by the processor, and have two minutes for each case. Under the race detector on two cores, `TestMillionRowTransactionComesInPiecesAndCanBeCut` took 30 to 42 s,
+and `TestRandomTransactionsAndMigrationsGiveOnlyCommittedVersions` 24 to 61 s. With 16 tests at once on four busy cores, both ran out of time. The tests' copy no longer formats a table's name for each row, which was a tenth of the latter's profile.

@@ -172,7 +172,7 @@ func TestAFailoverAroundAPolledMigrationKeepsTheEpoch(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.Server(t, localpg.Options{Bin: postgresBin(t, "17")})
 	f := followAs(t, primary.URL("postgres"), true, stepped, tables("m", "step"))
-	standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: map[string]string{"sync_replication_slots": "on"}})
+	standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: pgtest.SlotSync(t, primary)})
 	f.say(failover.MayPromote, "second")
 	f.awaitSQL("synchronous from levada.epoch")
 	f.awaitSlotOn(standby)
@@ -194,6 +194,8 @@ func (f *fixture) wantStepsInTheSameEpoch() {
 	epoch := f.tail.Epoch().ID
 	if f.retail(TailOptions{SeenEpoch: epoch, SeenVersion: f.version}); f.tail.Epoch().ID != epoch {
 		f.Fatal("the epoch has ended")
+	} else if f.tail.Start() > f.version {
+		f.Fatalf("the tail starts at %d, after the copy at %d", f.tail.Start(), f.version)
 	}
 	f.stepsUpTo(0, f.heartbeat())
 	f.verify()

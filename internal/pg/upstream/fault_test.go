@@ -354,7 +354,7 @@ func followPostgres17(t *testing.T) (*fixture, *localpg.Server) {
 
 func followWithFailoverSlot(t *testing.T) (f *fixture, primary, standby *localpg.Server) {
 	f, primary = followPostgres17(t)
-	standby = f.withStandby(primary, map[string]string{"sync_replication_slots": "on"})
+	standby = f.withStandby(primary, pgtest.SlotSync(t, primary))
 	f.awaitSlotOn(standby)
 	return f, primary, standby
 }

@@ -14,7 +14,7 @@ import (
 
 func TestASlotThatIsLeftOnAStandbyOutsideTheURLIsDroppedOrReported(t *testing.T) {
 	f, old := followPostgres17(t)
-	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: map[string]string{"sync_replication_slots": "on"}})
+	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: pgtest.SlotSync(t, old)})
 	f.awaitSQL(standbyFollows)
 	f.awaitSlotOn(next)
 	f.exec("alter system set primary_conninfo = '" + next.URL("postgres") + "'")

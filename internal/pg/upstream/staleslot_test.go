@@ -45,7 +45,7 @@ func TestASlotFromBeforeTheOldestSchemaIsReplacedWithinItsEpoch(t *testing.T) {
 func TestAFormerPrimaryLosesItsSlotOnceItIsAStandby(t *testing.T) {
 	t.Parallel()
 	f, old := followPostgres17(t)
-	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: map[string]string{"sync_replication_slots": "on"}})
+	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: pgtest.SlotSync(t, old)})
 	f.awaitSQL(standbyFollows)
 	f.awaitSlotOn(next)
 	f.catchUp()

@@ -315,7 +315,7 @@ func TestAFailoverSlotOnAnAwaitedStandbyKeepsTheEpoch(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f, primary := followPostgres17(t)
-			standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: map[string]string{"sync_replication_slots": "on"}})
+			standby := pgtest.Standby(t, primary, "second", localpg.Options{Settings: pgtest.SlotSync(t, primary)})
 			await(f, primary)
 			f.awaitSQL("synchronous from levada.epoch")
 			f.wantAskedToRun("")
