@@ -570,3 +570,5 @@ A first pass of that seed, at a load of about 200, was stopped after 17 runs. Te
 
 `real-ids` held in both runs, and both broke **`convergence`** after `roll-back-everything`, on four cores of a busy machine. Only devices whose tokens last 3 to 6 s were late, as in the first pass above.
 They reported `token_expired` for up to 57 s, and then recovered. That was not traced. In the second run another program also took a node's port, which broke `no-crash`.
+
+Seed 1740001 was aimed at SK6, with `--seconds 100 --calm 3 --clients 16 --rate 20 --overlap 2 --tailers apart --faults roll-back-postgres-unseen,kill-all-tailers`. It broke **`real-ids`** before the fix, with three writes, and held after it.

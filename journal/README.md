@@ -742,3 +742,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1660](1660-the-last-changed-tests-judged.md) The last changed tests, judged
 - [1740](1740-old-rows-vouch-within-one-run.md) Old rows vouch within one run
 - [1741](1741-sampling-computed-keys.md) Sampling the sequences of computed keys
+- [1742](1742-a-node-vouches-for-what-it-has-shown.md) A node vouches for what it has shown

@@ -70,6 +70,8 @@ type Follower struct {
 	logger           *slog.Logger
 	copy             *store.Store
 	marks            *sequences.Marks
+	shown            *lastShown
+	vouching         vouching
 	last             *lastSchema
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
@@ -111,6 +113,7 @@ func Open(config Config) (*Follower, error) {
 			return nil, err
 		}
 	}
+	f.shown, f.vouching.grew = openLastShown(filepath.Clean(config.Dir)+".shown"), make(chan struct{}, 1)
 	return f, nil
 }
 
@@ -119,6 +122,7 @@ func (f *Follower) Close() error {
 	if f.checkpointServer != nil {
 		f.checkpointServer.close()
 	}
+	_ = f.shown.file.Close()
 	return errors.Join(f.marks.Close(), f.copy.Close())
 }
 
@@ -243,7 +247,10 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	defer releaseCopyLock()
 
 	ctx, interrupt := context.WithCancelCause(ctx)
+	var vouching sync.WaitGroup
+	defer vouching.Wait()
 	defer interrupt(nil)
+	vouching.Go(func() { f.vouch(ctx) })
 	t := f.startTicker(current)
 	defer t.close()
 	defer f.repairing.Store(false)
@@ -270,6 +277,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	f.interrupt = interrupt
 	f.mu.Unlock()
 	began := time.Now()
+	t.noteShown()
 	sink.Begin(f.copy.Origin().Epoch, first)
 	var watching sync.WaitGroup
 	watching.Go(func() { t.watchStall(ctx) })

@@ -36,6 +36,7 @@ type ticker struct {
 	reader        *changelog.Reader
 	current       *postgresState
 	known         uint64            // a run of Postgres that had the copy's version, or 0
+	hasShown      bool              // the log has led through the commit that was last shown, and its run has not changed since
 	mending       *mending          // nil unless a repair is being applied
 	spent         uint64            // the version of the last difference that the log did not continue
 	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
@@ -58,6 +59,7 @@ func (f *Follower) startTicker(current *postgresState) *ticker {
 	if origin.History == current.origin.History { // Postgres has not restarted since the copy was loaded
 		t.known = origin.History
 	}
+	t.hasShown = f.shown.is(t.epoch, f.copy.Version(), f.copy.Committed())
 	t.openReader()
 	return t
 }
@@ -77,6 +79,7 @@ func (t *ticker) lostAfter(ctx context.Context, version uint64) bool {
 
 // close needs every snapshot to have been released.
 func (t *ticker) close() {
+	t.vouching.dropAll() // the next ticker may follow another history
 	t.reader.Close()
 	if t.mending != nil {
 		t.mending.difference.Release()
@@ -103,6 +106,8 @@ func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err 
 		}
 	}
 	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
+		t.hasShown = false // the log does not go on from here
+		t.vouching.dropAll()
 		if err = t.repair(ctx, err); err == nil {
 			return t.read(ctx)
 		}
@@ -135,6 +140,7 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	if err != nil {
 		return store.Tick{}, began, err
 	}
+	t.trace(transactions, t.reader.History())
 	t.known = t.reader.History()
 	if line := (upstream.Line{History: t.known, Cut: t.current.cut}); line != t.line {
 		t.line, t.lineName = line, line.String()
@@ -268,6 +274,9 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 		tick, began, err := t.next(ctx)
 		if err != nil {
 			return err
+		}
+		if !tick.More {
+			t.noteShown()
 		}
 		sink.Tick(tick)
 		if t.reached(tick) > skewSuspectAge && began.Sub(t.compared) > compareEvery {

@@ -232,7 +232,7 @@ func (n *Node) openStores() (err error) {
 		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
 		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
-		History:   func() uint64 { return n.follower.History().ID },
+		History:   func() uint64 { return n.follower.WritesIn() },
 		Line:      func() string { return n.follower.History().Line },
 		Ledger:    func() uint32 { return n.follower.History().Ledger },
 	})

@@ -22,6 +22,9 @@ const (
 	// KeptRunSQL takes a version from which the epoch has gone on. That is of the run that made the last mark before it.
 	KeptRunSQL = `update levada.cut c set upto = $1 where upto < $1
 		and history = (select history from levada.mark where position <= $1 order by position desc limit 1)`
+	// KeptOfRunSQL takes a run, one of its versions, and a later run that has that. It returns whether this is the later one.
+	KeptOfRunSQL = `with kept as (update levada.cut set upto = $2 where history = $1 and upto < $2 and ` + HistorySQL + ` = $3)
+		select ` + HistorySQL + ` = $3`
 	// lostRunSQL is for one that may have lost commits. Only the marks then vouch for that run, and levada.followed.
 	// If $1 is true, any promotion in this very run does too.
 	lostRunSQL = `update levada.cut c set upto = least(upto, (select max(position) from levada.mark m where m.history = c.history))
