@@ -1,9 +1,6 @@
 package e2e
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -78,26 +75,4 @@ func TestAFailoverThatLosesRowsMovesTheSequencesOn(t *testing.T) {
 	moveName(next)
 	w.must(u.write(client.Upsert("tally", client.Values{"person": 1, "n": 1})).Wait(w.ctx()))
 	w.must(next.Exec(w.ctx(), "app", "DO $$ BEGIN ASSERT nextval('note_id_seq') > 1001; END $$"))
-}
-
-func TestARestoreMovesOnTheSequenceOfAComputedKey(t *testing.T) {
-	t.Parallel()
-	w := start(t, app{
-		ddl:    "CREATE SEQUENCE s; CREATE TABLE task (id int PRIMARY KEY DEFAULT 10000 + nextval('s'))",
-		config: `{"tables": {"task": {"columns": ["id"]}}, "rules": {"task": ` + anybody + `}}`,
-	}, devcluster.Options{})
-	restore := w.snapshotDisks()
-	w.Nodes[0].Kill()
-	w.restart(w.Nodes[0]) // so that only a sample from after it has caught up can know the rows
-	w.exec("INSERT INTO task SELECT FROM generate_series(1, 7)")
-	w.until("the node has sampled the sequence", func() bool {
-		marks, _ := os.ReadFile(filepath.Join(w.Nodes[0].Data, "copy.ids"))
-		return bytes.Contains(marks, []byte(`"Latest":7`))
-	})
-	w.Nodes[0].Kill()
-	restore()
-	w.restart(w.Nodes[0])
-	if w.exec("INSERT INTO task DEFAULT VALUES"); w.value("SELECT max(id) FROM task") != "10008" {
-		t.Errorf("the new row has the key %s", w.value("SELECT max(id) FROM task"))
-	}
 }

@@ -741,5 +741,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1640](1640-clients-of-one-database-take-turns.md) Clients of one database take turns
 - [1660](1660-the-last-changed-tests-judged.md) The last changed tests, judged
 - [1740](1740-old-rows-vouch-within-one-run.md) Old rows vouch within one run
-- [1741](1741-sampling-computed-keys.md) Sampling the sequences of computed keys
+- [1741](1741-sampling-computed-keys.md) Sampling the sequences of computed keys (undone)
 - [1742](1742-a-node-vouches-for-what-it-has-shown.md) A node vouches for what it has shown

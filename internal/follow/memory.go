@@ -11,10 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
-const (
-	sequencesTimeout = time.Minute
-	sampleGap        = time.Second // between two samples, while rows with computed keys keep coming
-)
+const sequencesTimeout = time.Minute
 
 func (s *postgresState) line() sequences.Line {
 	return sequences.Line{History: s.origin.History, Ledger: s.ledger}
@@ -53,25 +50,4 @@ func (f *Follower) noteCaughtUp(ctx context.Context, current *postgresState, kep
 		}
 		return f.marks.Sample(ctx, conn, current.line())
 	})
-}
-
-// sampleComputed follows the sequences behind computed keys, until the context ends. No tick waits for that.
-func (f *Follower) sampleComputed(ctx context.Context) {
-	for {
-		select {
-		case <-f.marks.Computing():
-		case <-ctx.Done():
-			return
-		}
-		for sampled := false; !sampled; {
-			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			history := f.History()
-			sampled = upstream.WithConn(asking, f.config.Upstream, func(conn *pgx.Conn) error {
-				return f.marks.SampleComputed(asking, conn, sequences.Line{History: history.ID, Ledger: history.Ledger})
-			}) == nil
-			if cancel(); !sleep(ctx, sampleGap) {
-				return
-			}
-		}
-	}
 }

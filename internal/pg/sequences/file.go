@@ -13,7 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/sys/checked"
 )
 
-// The file has a JSON entry on each checked line. Each has whole marks, so a torn or
+// The file has a JSON entry on each checked line. Marks only rise, so entries may be read in any order, and a torn or
 // damaged one costs only itself. An entry is with the kernel before its ids are shown, and on the disk a moment later.
 const (
 	syncAfter    = time.Second
@@ -34,7 +34,7 @@ type journal struct {
 
 // Open reads the marks in a file, which need not exist.
 func Open(path string) (*Marks, error) {
-	m := &Marks{marks: map[column]mark{}, computing: make(chan struct{}, 1), file: journal{path: path}}
+	m := &Marks{marks: map[column]mark{}, file: journal{path: path}}
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err

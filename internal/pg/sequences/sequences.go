@@ -4,9 +4,7 @@
 // systems. So the package promises that after MoveOn, no sequence gives out a value that was passed to Note or found by
 // Sample, even if the process was killed in between. Queued writes do not rely on that: see upstream's sql/76-cuts.sql.
 //
-// A computed key does not show its sequence's value, so for those the promise lags until SampleComputed has run.
-//
-// One goroutine may use a Marks, and another may call Computing and SampleComputed meanwhile.
+// One goroutine may use a Marks.
 package sequences
 
 import (
@@ -15,7 +13,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -37,10 +34,6 @@ type mark struct {
 	Falls    bool   `json:",omitempty"` // the sequence counts down, and Highest is its lowest value, negated
 	Computed bool   `json:",omitempty"` // the column's values are made from the sequence's, and may be others
 	Highest  int64
-	// Latest is what SampleComputed last found. It can fall, since an app may begin to count anew each day, and a sequence
-	// that leapt to the busiest day's number could outgrow its digits.
-	Latest *int64 `json:",omitempty"`
-	oid    uint32 // of the sequence, if this process has sampled it
 }
 
 // along turns one of the sequence's values into one that can be compared with Highest.
@@ -51,18 +44,14 @@ func (k mark) along(value int64) int64 {
 	return value
 }
 
-// Marks has a mark for each synced column that takes its values from a sequence. Its Highest never falls.
+// Marks has a mark for each synced column that takes its values from a sequence. A mark never falls.
 type Marks struct {
-	mu    sync.Mutex // guards marks and file
-	line  Line       // in which the sequences were last known to be past the marks
+	line  Line // in which the sequences were last known to be past the marks
 	marks map[column]mark
 	file  journal
 
 	schema  *row.Schema
 	serials map[uint32][]int // that schema's columns that have a sequence, by table
-
-	computed  map[uint32]bool // that schema's tables with a computed mark
-	computing chan struct{}
 
 	keys     map[string]*row.Column // of every table that it has met, if a sequence fills that
 	unserved []string               // those of the tables that the schema lacks
@@ -87,8 +76,6 @@ func (k mark) plausible(value int64, t *row.Type) bool {
 
 // Note takes transactions before any client is shown them. The schema is the one that holds before them.
 func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	raised := map[column]mark{}
 	m.serialsOf(schema)
 	for _, transaction := range transactions {
@@ -106,9 +93,6 @@ func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err er
 				if number, ok := t.Columns[place].Type.Number(op.Row.Cell(place)); ok {
 					m.raise(t.Name, &t.Columns[place], number, raised)
 				}
-			}
-			if op.Kind == row.Insert && m.computed[op.Table] {
-				m.askForSample()
 			}
 		}
 	}
@@ -165,12 +149,8 @@ func (m *Marks) serialsOf(schema *row.Schema) map[uint32][]int {
 	}
 	former := m.keys
 	m.schema, m.serials, m.keys, m.unserved = schema, map[uint32][]int{}, map[string]*row.Column{}, nil
-	m.computed = map[uint32]bool{}
 	for _, t := range schema.Tables {
 		for place, c := range t.Columns {
-			if m.marks[column{t.Name, c.Name}].Computed {
-				m.computed[t.ID] = true
-			}
 			if c.Serial || c.Numbered {
 				m.serials[t.ID] = append(m.serials[t.ID], place)
 			}
@@ -194,21 +174,15 @@ const sequencesSQL = `select name, attname, sequence, way, computed from levada.
 // Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
 // If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.
 func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.schema = nil // other columns may be computed now
-	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, sequence::oid, way < 0, computed,
+	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0, computed,
 		case when has_sequence_privilege(sequence, 'select, usage') then levada.drawn(sequence)::bigint else 0 end
 		from (`+sequencesSQL+`) s`)
 	var k mark
-	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.oid, &k.Falls, &k.Computed, &k.Highest}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Falls, &k.Computed, &k.Highest}, func() error {
 		was, known := m.marks[k.column]
 		mayBeAKey := k.Computed && !was.Computed && k.Highest != 0 // and not the sequence's value
 		if known && was.Falls == k.Falls && !mayBeAKey {
 			k.Highest = max(k.Highest, was.Highest)
-		}
-		if k.Latest = nil; k.Computed && was.Falls == k.Falls {
-			k.Latest = was.Latest
 		}
 		m.marks[k.column] = k
 		return nil
@@ -232,12 +206,11 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 	if m.line == line || m.line == (Line{}) {
 		return nil, nil
 	}
-	marks := m.furthest()
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "select from levada.seal for no key update"); err != nil { // first, so that nodes take turns
 			return err
 		}
-		if _, err := tx.Exec(ctx, noteGivenSQL, marks, m.line.History); err != nil {
+		if _, err := tx.Exec(ctx, noteGivenSQL, m.list(), m.line.History); err != nil {
 			return err
 		}
 		err := tx.QueryRow(ctx, `with s as (`+sequencesSQL+`),
@@ -248,7 +221,7 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 					union select * from s join m on "Sequence" = sequence::text) matched
 				where (way < 0) = ("Falls" is true))
 			select array_agg(format('SELECT setval(%L, %s)', sequence, reached)) from marked
-			where not levada.move_past(sequence, reached)`, marks).Scan(&denied)
+			where not levada.move_past(sequence, reached)`, m.list()).Scan(&denied)
 		if err == nil && denied == nil {
 			_, err = tx.Exec(ctx, "update levada.seal set moved = true")
 		}
