@@ -200,11 +200,30 @@ const noteGivenSQL = `update levada.cut set given = given || (
 		from jsonb_to_recordset($1) m("Table" text, "Column" text, "Highest" bigint), concat("Table", ' ', "Column") key)
 	where at in ((levada.run_of($2, 0)).at, (select max(at) from levada.cut where history is null))`
 
+// forgetKeys drops the marks of the numeric columns that have become computed since the last Sample, as a new table's has.
+// Note has taken their keys for the sequence's values. A text's digits count only if they are close to those anyway.
+func (m *Marks) forgetKeys(ctx context.Context, conn *pgx.Conn) error {
+	rows, _ := conn.Query(ctx, `select name, n.attname from levada.numbered() n
+		join pg_attribute a on (attrelid, a.attnum) = (relation, n.attnum) join pg_type t on t.oid = atttypid
+		where computed and typcategory = 'N'`)
+	var c column
+	_, err := pgx.ForEachRow(rows, []any{&c.Table, &c.Column}, func() error {
+		if !m.marks[c].Computed {
+			delete(m.marks, c)
+		}
+		return nil
+	})
+	return err
+}
+
 // MoveOn moves each sequence past its mark, if commits may have been lost since the last Sample. It returns the
 // statements that Levada's role may not run.
 func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied []string, _ error) {
 	if m.line == line || m.line == (Line{}) {
 		return nil, nil
+	}
+	if err := m.forgetKeys(ctx, conn); err != nil {
+		return nil, err
 	}
 	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "select from levada.seal for no key update"); err != nil { // first, so that nodes take turns

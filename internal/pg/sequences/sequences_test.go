@@ -102,3 +102,45 @@ func TestAnIDThatOnlyAWritesResultHasIsMarked(t *testing.T) {
 		t.Error(highest, err)
 	}
 }
+
+// The table comes after the node's last sample. Two restores follow, with a sample after each.
+func TestANewTablesSequenceIsNotMovedToItsComputedKey(t *testing.T) {
+	for name, c := range map[string]struct {
+		key  string
+		seen []byte
+		next string
+	}{
+		"a number":         {"int8 primary key default 20270000 + nextval('s')", row.AppendInt(nil, 20270007), "20270001"},
+		"but a text tells": {"text primary key default 'T-' || nextval('s')", []byte("T-7"), "T-8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, url := t.Context(), pgtest.Database(t, "create sequence s; create table item (id "+c.key+")")
+			db, err := upstream.New(url, []upstream.Table{{Name: "item"}}, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var schema *row.Schema
+			_, applied := db.Installation.Apply(ctx, func(s *row.Schema) error { schema = s; return nil })
+			marks, err := Open(filepath.Join(t.TempDir(), "ids"))
+			if err := errors.Join(applied, err); err != nil {
+				t.Fatal(err)
+			}
+			defer marks.Close()
+			marks.line = Line{1, 1}
+			insert := row.Op{Kind: row.Insert, Table: schema.Table("item").ID, Row: row.Row{}.Append(c.seen)}
+			var next string
+			err = upstream.WithConn(ctx, db, func(conn *pgx.Conn) error {
+				err := marks.Note(schema, []row.Transaction{{Ops: []row.Op{insert}}})
+				for _, line := range []Line{{2, 1}, {3, 1}} {
+					_, moved := marks.MoveOn(ctx, conn, line)
+					err = errors.Join(err, moved, marks.Sample(ctx, conn, line))
+				}
+				return errors.Join(err, conn.QueryRow(ctx, "insert into public.item default values returning id::text").Scan(&next))
+			})
+			if err != nil || next != c.next {
+				t.Errorf("the next key is %s, not %s: %v", next, c.next, err)
+			}
+		})
+	}
+}
