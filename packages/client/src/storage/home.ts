@@ -159,10 +159,11 @@ export function newHome(
     behind: async () => false,
     exchange,
 
+    /** After a logout it stays in memory, since the database may be one that was made after the wipe. */
     async open(wiped: () => void, nodes: readonly string[]): Promise<void> {
       const opened = newDevice(driver!, name, wiped, nodes);
-      await opened.open();
-      if (loggedOut) opened.stop();
+      if (!loggedOut) await opened.open();
+      if (loggedOut) return opened.close();
       device = opened;
       if (evicted) home.evict();
       home.where = "device";

@@ -61,7 +61,7 @@ export function joinGroup(config: GroupConfig): Group {
   const trader = newTrader(config, screen, home, lead, wake);
   const hasUnstored = () =>
     screen.pending.some(({ number, body }) => !body.barrier && (!number || home.where !== "device"));
-  const stopHearing = onLogout(config, () => close(loggedOut), hasUnstored);
+  const stopHearing = onLogout(config, hearLogout, hasUnstored);
   /** Another tab may have stored something. */
   let hinted = false;
   let wanted = false;
@@ -76,6 +76,16 @@ export function joinGroup(config: GroupConfig): Group {
     closing = end(reason);
     if (driver && reason !== loggedOut) passTurn(driver, name, turn, closing, home.evict);
     return closing;
+  }
+
+  /**
+   * A wipe ends every connection to a shared database, and a client that knows of the logout makes no new one. Any other
+   * database is wiped only once its closing clients have had their turn.
+   */
+  function hearLogout() {
+    if (!closing) return close(loggedOut);
+    home.logout();
+    return driver && !driver.sharedByTabs && awaitTurn(driver, name);
   }
 
   function wake(look = false): void {
@@ -109,7 +119,8 @@ export function joinGroup(config: GroupConfig): Group {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
       if (turn) await turn;
       if (lead.stopped && !screen.pending[0]) return; // it closed as it waited, and would only hold up the next
-      await home.open(() => void close(loggedOut), config.urls);
+      await home.open(hearLogout, config.urls);
+      if (home.where !== "device") return;
       await Promise.all([
         home
           .preview()
@@ -127,7 +138,6 @@ export function joinGroup(config: GroupConfig): Group {
   async function end(reason: Problem): Promise<void> {
     group.ended = reason;
     globalThis.removeEventListener?.("online", retryNow);
-    stopHearing();
     lead.stop();
     if (reason === loggedOut) home.logout();
     wake(); // for the writes that storage has refused so far
@@ -135,6 +145,7 @@ export function joinGroup(config: GroupConfig): Group {
     trader.stop();
     await home.tidy(false, screen.heard, screen.missed);
     await home.close();
+    stopHearing();
     lead.leave();
     await screen.idle(() => screen.end(reason, reason === loggedOut));
     replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;

@@ -25,7 +25,7 @@ const logoutChannel = (name: string) =>
  * Calls `end` at a logout under this name. So it does at one of this user under any name that syncs from the same nodes,
  * unless the client `wouldLose` a write.
  */
-export function onLogout(own: Account, end: () => Promise<void>, wouldLose: () => boolean): () => void {
+export function onLogout(own: Account, end: () => unknown, wouldLose: () => boolean): () => void {
   const hear = (user: string, urls: readonly string[]) =>
     user && user === own.user && shareNode(urls, own.urls) && !wouldLose() && end();
   const [ofName, ofAll] = [own.name, "levada"].map(logoutChannel);
