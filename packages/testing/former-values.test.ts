@@ -1,11 +1,39 @@
 /** Svelte's cleanups, and Solid's handlers beside a transition, see the former values of an app's state. */
 import { expect, test } from "vitest";
 import { startPages } from "./later-components.ts";
-import { fadingApp, svelteApp } from "./svelte-apps.ts";
+import { fadingApp, realClientFor, svelteApp } from "./svelte-apps.ts";
 
 test("a Svelte page that was fading out, and a handler that changes the user, have the new user's client", async () => {
   const run = await startPages();
   expect(await run(fadingApp)).toMatchObject({ page: 2, handlerFollows: true });
+});
+
+test("useFailedWrites and usePreload in Svelte follow a user who signs in while the page fades out", async () => {
+  const run = await startPages();
+  expect(await run(fadingApp)).toMatchObject({ listener: 2, preload: 2 });
+});
+
+const page = "<Todos {user} />{#key user}<Editor />{/key}";
+
+test.each([
+  ["goes with its user", "{#if user}<App {user} />{/if}", page],
+  ["outlasts its user", "<App {user} />", `{#if user}${page}{/if}`],
+])("a cleanup in Svelte has clientPerUser make no former user's client, if the provider %s", async (_, root, app) => {
+  const users = ["1", "2", "3", "4"];
+  const run = await startPages();
+  expect(await run(svelteApp(root, app, realClientFor))).toEqual({
+    made: users,
+    met: users.flatMap((user) => [`setup ${user}`, `${user} has ${user}`]),
+    shown: ["1", "2", "", "3", "4"],
+  });
+});
+
+test("a cleanup in Svelte does not get the next user's client, as whom it would write", async () => {
+  const run = await startPages();
+  expect(await run(svelteApp("{#if user}<App {user} />{/if}", "<Draft {user} />", realClientFor))).toMatchObject({
+    made: ["1", "2", "3", "4"],
+    met: ["1 leaves with 1", "2 leaves with 2", "3 leaves with 3"],
+  });
 });
 
 test("an effect in Svelte never has one user beside another's client", async () => {

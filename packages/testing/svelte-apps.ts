@@ -14,15 +14,31 @@ const compiled = (components: Record<string, string>) =>
     })
     .join("\n");
 
-export const svelteApp = (Root: string, App: string) => `import * as $ from "svelte/internal/client";
-  import { mount, onDestroy, tick } from "svelte";
-  import { provideLevada, useClient, useQuery } from "@levada/svelte";
-  const [made, met, shown] = [[], [], []];
-  let kept;
+const ownClientFor = `let kept;
   function clientFor(user) {
     if (kept?.user !== user) made.push(user), (kept = { ...scope.client, user, watch: () => fixed({ data: [user] }) });
     return kept;
   }
+  const forget = () => (kept = undefined);`;
+
+export const realClientFor = `import { clientPerUser, createClient } from "@levada/client";
+  let kept;
+  const clientFor = clientPerUser((user) => {
+    const client = createClient({ url: "ws://127.0.0.1", schema: {}, user, token: () => new Promise(() => {}), storage: "memory" });
+    made.push(user);
+    return (kept = { ...client, watch: () => fixed({ data: [user] }) });
+  });
+  const forget = () => kept.logout();`;
+
+export const svelteApp = (
+  Root: string,
+  App: string,
+  clientFor = ownClientFor,
+) => `import * as $ from "svelte/internal/client";
+  import { mount, onDestroy, tick } from "svelte";
+  import { provideLevada, useClient, useQuery } from "@levada/svelte";
+  const [made, met, shown] = [[], [], []];
+  ${clientFor}
   ${compiled({
     Root: `<script>let user = $state.raw({ id: "1" }); globalThis.signIn = (next) => (user = next);</script>${Root}`,
     App: `<script>const { user } = $props(); provideLevada(() => ({ client: clientFor(user.id) }));</script>${App}`,
@@ -31,6 +47,14 @@ export const svelteApp = (Root: string, App: string) => `import * as $ from "sve
       met.push("setup " + useClient().current.user);
       onDestroy(() => todos.data);
     </script>`,
+    Draft: `<script>
+      const { user } = $props();
+      const client = useClient();
+      $effect(() => {
+        const author = user.id;
+        return () => met.push(author + " leaves with " + client.current.user);
+      });
+    </script>{client.current.user}`,
     Todos: `<script>
       const { user } = $props();
       const [todos, client] = [useQuery(() => query), useClient()];
@@ -39,9 +63,9 @@ export const svelteApp = (Root: string, App: string) => `import * as $ from "sve
   })}
   mount(Root, { target: document.body });
   globalThis.first = (async () => {
-    const logOut = () => ((kept = undefined), signIn(null));
+    const logOut = async () => (await forget(), signIn(null));
     for (const step of [() => {}, () => signIn({ id: "2" }), logOut, () => signIn({ id: "3" }), () => signIn({ id: "4" })]) {
-      step();
+      await step();
       await tick();
       shown.push(document.body.textContent.trim());
     }
@@ -52,9 +76,14 @@ export const svelteApp = (Root: string, App: string) => `import * as $ from "sve
 export const fadingApp = `import * as $ from "svelte/internal/client";
   import { mount, tick } from "svelte";
   import { fade } from "svelte/transition";
-  import { provideLevada, useClient, useFailedWrites } from "@levada/svelte";
+  import { provideLevada, useClient, useFailedWrites, usePreload } from "@levada/svelte";
   const has = {};
-  const clients = [0, 1, 2].map((user) => ({ ...scope.client, user, onFailedWrite: () => ((has.listener = user), () => {}) }));
+  const clients = [0, 1, 2].map((user) => ({
+    ...scope.client,
+    user,
+    onFailedWrite: () => ((has.listener = user), () => {}),
+    preload: () => ((has.preload = user), { release() {} }),
+  }));
   ${compiled({
     Root: `<script>let user = $state(1); globalThis.signIn = (next) => (user = next);</script>
       {#if user}<div transition:fade={{ duration: 1e6 }}><App {user} /></div>{/if}`,
@@ -63,6 +92,7 @@ export const fadingApp = `import * as $ from "svelte/internal/client";
       provideLevada(() => ({ client: clients[user] }));
       const client = (globalThis.provided = useClient());
       useFailedWrites(() => {});
+      usePreload(() => query);
       $effect(() => {}); // with no import or effect, a component is compiled without a context
     </script>{client.current.user}`,
   })}

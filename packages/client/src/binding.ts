@@ -16,6 +16,7 @@ import type { PagedList } from "./view/pages.ts";
 import { noAnswer } from "./view/view.ts";
 
 export { queryKey };
+export { holdClient, lookingBack } from "./per-user.ts";
 
 /** What a binding needs of a client, whatever its schema. */
 export type AnyClient = Pick<Client, "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite" | "inspect">;

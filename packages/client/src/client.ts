@@ -312,24 +312,3 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
   groups.set(client.close, group);
   return client as never;
 }
-
-/**
- * Returns a function that gives the signed-in user's client, and can be called in every render. It makes the client on
- * the first call, and closes it when it is called for another user. Once `close` or `logout` has resolved, it makes a
- * new one. On a server, nothing is kept between calls.
- */
-export function clientPerUser<
-  User extends string | number | bigint | null,
-  Rest extends unknown[],
-  C extends Pick<Client, "user" | "close">,
->(make: (user: User, ...rest: Rest) => C): (user: User, ...rest: Rest) => C {
-  let kept: C | undefined;
-  return (user, ...rest) => {
-    if (isServer()) return make(user, ...rest);
-    if (kept?.user !== String(user ?? "") || groups.get(kept.close)?.replaceable()) {
-      void kept?.close();
-      kept = make(user, ...rest);
-    }
-    return kept;
-  };
-}

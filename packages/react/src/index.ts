@@ -18,6 +18,7 @@ import {
 } from "@levada/client";
 import {
   followUsersWrite,
+  holdClient,
   innerScope,
   noWrite,
   isDisconnected,
@@ -69,6 +70,7 @@ export interface ProviderProps {
 /** Gives the hooks below it a client, and on a page that a server renders, that request's rows. */
 export function LevadaProvider(props: ProviderProps): ReactElement {
   const { client, snapshot } = innerScope(useContext(Context), props);
+  useEffect(() => holdClient(client), [client]);
   const value = useMemo(() => ({ client, snapshot }), [client, snapshot]);
   return createElement(Context.Provider, { value }, props.children);
 }

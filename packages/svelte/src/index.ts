@@ -9,6 +9,7 @@ import {
   followUsersWrite,
   gettersFor,
   innerScope,
+  lookingBack,
   noWrite,
   pagedFields,
   pagesSource,
@@ -24,7 +25,8 @@ import {
 } from "@levada/client/binding";
 import { getContext, onMount, setContext } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
-import { fromStore, toStore, writable } from "svelte/store";
+import { fromStore, writable } from "svelte/store";
+import { isCleanup, useEach } from "./effects.ts";
 import { mayBeHydrating } from "./hydrating.ts";
 
 export type { Scope, WriteState };
@@ -52,7 +54,8 @@ type Root = { hydrated: boolean };
 /** Gives this component and those below it a client, a snapshot, or both. */
 export function provideLevada(scope: () => Partial<Scope>): void {
   const outer = getContext<(() => Scope) | undefined>(key);
-  setContext(key, () => innerScope(outer?.(), scope()));
+  const own = lookingBack(scope, isCleanup);
+  setContext(key, () => innerScope(outer?.(), own()));
   if (outer) return;
   const root = setContext<Root>(rootKey, { hydrated: !mayBeHydrating() });
   onMount(() => void (root.hydrated = true));
@@ -91,14 +94,12 @@ function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
 
 /** Subscribes to a source that nothing reads, while the component is mounted. */
 function useSubscription(getSource: () => Source<undefined>): void {
-  onMount(() => {
-    let stop = () => {};
-    const unsubscribe = toStore(getSource).subscribe((source) => {
-      stop();
-      stop = source.subscribe(() => {});
-    });
-    return () => (unsubscribe(), stop());
-  });
+  let stop = () => {};
+  function subscribe(source: Source<undefined>): void {
+    stop();
+    stop = source.subscribe(() => {});
+  }
+  useEach(getSource, subscribe, () => stop());
 }
 
 /** Answers a query at once, and follows it. `undefined` skips it. */

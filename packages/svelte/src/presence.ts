@@ -1,9 +1,8 @@
 /** Presence for Svelte 5. It is a separate import so that an app without presence does not load its code. */
 import { gettersFor } from "@levada/client/binding";
 import { presenceFields, presenceSource, readPlace, type Place, type Presence } from "@levada/client/presence";
-import { onMount } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
-import { toStore } from "svelte/store";
+import { useEach } from "./effects.ts";
 import { useClient } from "./index.ts";
 
 /** Keeps the component in a room with a state, and gives the others there. `undefined` stays out. */
@@ -11,11 +10,11 @@ export function usePresence<State extends object>(
   place: () => Place<ReturnType<typeof useClient>["current"], State> | undefined,
 ): Presence<State> {
   const [client, source] = [useClient(), presenceSource<State>()];
-  onMount(() => {
-    const wanted = toStore(() => [client.current, readPlace(place())] as const);
-    const unsubscribe = wanted.subscribe((both) => source.follow(...both));
-    return () => (unsubscribe(), source.follow());
-  });
+  useEach(
+    () => [client.current, readPlace(place())] as const,
+    (both) => source.follow(...both),
+    () => source.follow(),
+  );
   const track = createSubscriber(source.subscribe);
   return gettersFor(() => (track(), source.current), presenceFields);
 }
