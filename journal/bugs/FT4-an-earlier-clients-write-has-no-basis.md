@@ -14,4 +14,6 @@
 After such a reconnection, an old edit of the lost row and a fresh edit of the new one are the same messages. Nor does a hello say how many writes are queued, so a node cannot note which came before it.
 A client that is upgraded before it reconnects gives its stored writes a basis.
 
+**Why the device cannot mend it.** The device runs the released code of `ba107268`, which no change of ours reaches.
+
 **Test.** `TestAnEarlierReleasesQueuedWriteReachesNoNewRow`.

@@ -8,6 +8,6 @@
 
 **Fix.** It returns a promise of its own.
 
-**Test.** Only the tester's script shows it.
+**Test.** "a logout that fails, and that nobody awaits, is an unhandled rejection" in packages/client/test/logout.test.ts.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# TF1. In Svelte, a cleanup asked for the former user's client (open)
+# TF1. In Svelte, a cleanup asked for the former user's client (partly open)
 
 **Found by.** An independent tester of the clients.
 
@@ -18,6 +18,10 @@ An independent tester of that fix found four regressions, so we reverted it:
 
 A handler that had just changed the user also wrote as the former one. A derived value does not help, since Svelte computes that again in a cleanup.
 
-**What is left to try.** Call the function at every read, except in a cleanup. We know of no public way to tell a cleanup from a handler: both are untracked.
+**Fix, for the manual's setup.** The provider still calls the function at every read. But while it does so in a cleanup, `clientPerUser` replaces no client, and gives a closed one: see [the decision](../1780-a-cleanup-gets-a-closed-client.md).
 
-**Tests.** packages/testing/tf1.known.ts is expected to fail. former-values.test.ts guards the fading page and the handler.
+**What is left.** A cleanup that calls `clientFor` itself or through a `$derived`, and a function of the app's own in place of `clientPerUser`.
+
+**Tests.** former-values.test.ts has the fix, the fading page and the handler. packages/testing/tf1.known.ts has a function of the app's own, and is expected to fail.
+
+**Cost.** A cleanup's write as the former user is rejected as `closed`. It used to be queued, by the client that broke the next user's page. A provider keeps the closed clients of its last four users in memory.

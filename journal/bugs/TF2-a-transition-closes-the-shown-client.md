@@ -1,4 +1,4 @@
-# TF2. In React, a transition closes the shown client (open)
+# TF2. In React, a transition closes the shown client
 
 **Found by.** An independent tester of the clients.
 
@@ -6,6 +6,9 @@
 
 **Cause.** `clientPerUser` closes the earlier client in a render, which React may throw away.
 
-**Why it is open.** We built no fix. What is left to try: a mounted provider holds its client, and `clientPerUser` keeps a held client until it is let go. That must outlast the repeated effects of `StrictMode` and `Activity`, and close the client of an abandoned render.
+**Fix.** A mounted provider holds its client. `clientPerUser` closes a client once it is neither held nor the last that was asked for, and looks at each call and each release.
+The repeated effects of `StrictMode` and `Activity` release the last client, which stays. The client of an abandoned render closes when the shown user is asked for again.
 
-**Test.** packages/react/test/tf2.known.ts, which is expected to fail.
+**Tests.** packages/react/test/transition.test.ts. We also ran two tabs against a node, with writes during and after a transition that was taken back.
+
+**Cost.** Two users' clients are open during a transition. A provider that is left mounted keeps a former user's client open, which the changelog says.

@@ -1,7 +1,7 @@
 /** Svelte's cleanups, and Solid's handlers beside a transition, see the former values of an app's state. */
 import { expect, test } from "vitest";
 import { startPages } from "./later-components.ts";
-import { fadingApp, realClientFor, svelteApp } from "./svelte-apps.ts";
+import { fadingApp, realClientFor, svelteApp, unseenUserApp } from "./svelte-apps.ts";
 
 test("a Svelte page that was fading out, and a handler that changes the user, have the new user's client", async () => {
   const run = await startPages();
@@ -34,6 +34,11 @@ test("a cleanup in Svelte does not get the next user's client, as whom it would 
     made: ["1", "2", "3", "4"],
     met: ["1 leaves with 1", "2 leaves with 2", "3 leaves with 3"],
   });
+});
+
+test("a cleanup in Svelte that sees a user who never had a client leaves the present one open", async () => {
+  const run = await startPages();
+  expect(await run(unseenUserApp)).toEqual({ asked: "1", open: ["2"] });
 });
 
 test("an effect in Svelte never has one user beside another's client", async () => {

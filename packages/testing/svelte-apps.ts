@@ -106,3 +106,31 @@ export const fadingApp = `import * as $ from "svelte/internal/client";
     signIn(1);
     return { ...parts, handlerFollows: provided.current.user === 1 };
   })();`;
+
+/** Nothing asks the provider for user 1 but a cleanup, when user 2 has a client. */
+export const unseenUserApp = `import * as $ from "svelte/internal/client";
+  import { mount, tick } from "svelte";
+  import { clientPerUser } from "@levada/client";
+  import { provideLevada, useClient } from "@levada/svelte";
+  const open = new Set();
+  const clientFor = clientPerUser((user) => (open.add(user), { user, close: () => open.delete(user) }));
+  let asked;
+  const note = (user) => (asked = user);
+  ${compiled({
+    Root: `<script>let user = $state("1"); globalThis.signIn = (next) => (user = next);</script>
+      {#key user}<App {user} />{/key}`,
+    App: `<script>
+      const { user } = $props();
+      provideLevada(() => ({ client: clientFor(user) }));
+      const client = useClient();
+      $effect(() => () => note(client.current.user));
+    </script>`,
+  })}
+  mount(Root, { target: document.body });
+  globalThis.first = (async () => {
+    await tick();
+    clientFor("2");
+    signIn("2");
+    await tick();
+    return { asked, open: [...open] };
+  })();`;

@@ -7,8 +7,8 @@ import { groups } from "./tabs/group.ts";
 const sweeps = new WeakMap<object, () => void>();
 /** For each client, the number of providers that show it. */
 const shown = new WeakMap<object, number>();
-/** Set while a provider of `lookingBack` asks. It may give a former client, in place of one that would be made. */
-let recall: ((user: string, sweep: () => void) => unknown) | undefined;
+/** Set while a provider of `lookingBack` asks. It may give a closed client, in place of one that would replace the present one. */
+let recall: ((user: string, sweep: () => void, make: () => Pick<Client, "close">) => unknown) | undefined;
 
 /**
  * Returns a function that gives the signed-in user's client, and can be called in every render. It makes the client on
@@ -30,7 +30,7 @@ export function clientPerUser<
     const id = String(user ?? "");
     let client = open.get(id);
     if (client && groups.get(client.close)?.replaceable()) client = undefined;
-    const former = !client && recall?.(id, sweep);
+    const former = !client && wanted && recall?.(id, sweep, () => make(user, ...rest));
     if (former) return former as C;
     wanted = client;
     sweep();
@@ -56,17 +56,23 @@ const USERS_RECALLED = 4;
 
 /**
  * Wraps a provider's function, for a framework that can run it on the former values of an app's state. While it
- * `seesPast`, `clientPerUser` gives it the closed client that a former user had, and leaves the present one alone.
+ * `seesPast`, `clientPerUser` leaves the present client alone, and for another user gives a closed one: the last that
+ * this provider had for that user, if any.
  */
 export function lookingBack<S extends { readonly client?: Pick<Client, "user"> | undefined }>(
   scope: () => S,
   seesPast: () => boolean,
 ): () => S {
   const given = new Map<string, object>();
-  function former(user: string, sweep: () => void) {
-    const client = given.get(user);
-    return client && sweeps.get(client) === sweep && seesPast() && client;
-  }
+  const former: typeof recall = (user, sweep, make) => {
+    if (!seesPast()) return undefined;
+    const last = given.get(user);
+    if (last && sweeps.get(last) === sweep) return last;
+    const client = make();
+    void client.close();
+    sweeps.set(client, sweep);
+    return client;
+  };
   return () => {
     const outer = recall;
     recall = former;
