@@ -1,20 +1,17 @@
 /** Effects for a package that is plain JavaScript, and so has no runes. */
-import { onMount, untrack } from "svelte";
+import { untrack } from "svelte";
 // @ts-expect-error -- the runtime that compiled components import has no types
 import * as runtime from "svelte/internal/client";
 import { run } from "svelte/legacy";
 
 /**
- * While the component is mounted, passes each value of `read` to `use`, and then calls `end`. The effect is the
- * component's own, so it catches up after a transition. That of `toStore` is not, and would stop for good.
+ * Passes each value of `read` to `use`, for as long as the calling effect lasts. This effect is that one's child, so it
+ * catches up after a transition. That of `toStore` is a root, and would stop for good.
  */
-export function useEach<T>(read: () => T, use: (value: T) => void, end: () => void): void {
-  onMount(() => {
-    run(() => {
-      const value = read();
-      untrack(() => use(value));
-    });
-    return end;
+export function follow<T>(read: () => T, use: (value: T) => void): void {
+  run(() => {
+    const value = read();
+    untrack(() => use(value));
   });
 }
 

@@ -26,7 +26,7 @@ import {
 import { getContext, onMount, setContext } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
 import { fromStore, writable } from "svelte/store";
-import { isCleanup, useEach } from "./effects.ts";
+import { follow, isCleanup } from "./effects.ts";
 import { mayBeHydrating } from "./hydrating.ts";
 
 export type { Scope, WriteState };
@@ -94,12 +94,14 @@ function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
 
 /** Subscribes to a source that nothing reads, while the component is mounted. */
 function useSubscription(getSource: () => Source<undefined>): void {
-  let stop = () => {};
-  function subscribe(source: Source<undefined>): void {
-    stop();
-    stop = source.subscribe(() => {});
-  }
-  useEach(getSource, subscribe, () => stop());
+  onMount(() => {
+    let stop = () => {};
+    follow(getSource, (source) => {
+      stop();
+      stop = source.subscribe(() => {});
+    });
+    return () => stop();
+  });
 }
 
 /** Answers a query at once, and follows it. `undefined` skips it. */
@@ -138,9 +140,9 @@ export function useWrite<Args extends unknown[]>(
 ): [run: (...args: Args) => Write, state: Current<WriteState>] {
   const client = useClient();
   const latest = state(noWrite);
-  const follow = followUsersWrite((next) => (latest.current = next));
+  const followWrite = followUsersWrite((next) => (latest.current = next));
   return [
-    (...args) => follow(client.current, make(client.current, ...args)),
+    (...args) => followWrite(client.current, make(client.current, ...args)),
     gettersFor(() => ({ current: latest.current.stateFor(client.current) }), ["current"]),
   ];
 }
