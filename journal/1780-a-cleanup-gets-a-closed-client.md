@@ -18,4 +18,3 @@ We left two cases alone. A derived value is not taken for a cleanup, since an ea
 A call of `clientFor` outside the provider's function may be meant, as when a screen that impersonates a user restores the real one in its cleanup.
 
 We ran five changes of user with fades, a logout and rejected writes against a node, in Chromium. It passed on Svelte 5.7, 5.30 and 5.65, the last also in development mode and compiled with `experimental.async`.
-With the fixes of FW2 and TF2, the gzipped bundle grew from 60,000 to about 60,140 bytes.

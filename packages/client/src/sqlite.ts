@@ -131,7 +131,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       // No later start can read a file that was beyond salvage. One that "is not a database" may only lack its key.
       get: (name, error) => (isMalformed(error) ? false : queued.get(name)),
     },
-    async open(name) {
+    async open(name, _wiped, visit) {
       const format = await inTurn(readFormat).catch(rethrow);
       await keepJournal().catch(() => {});
       await run(setUp).catch(rethrow);
@@ -140,7 +140,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       await inTurn(() => keepCopy(execute)).catch(() => {}); // on a full disk, the next start tries again
       await inTurn(async () => (await differsFromCopy(execute)) && salvage(execute, createTable)).catch(rethrow);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
-      open.add(name);
+      if (!visit) open.add(name);
       return {
         transaction: (mode, work) =>
           inTurn(() =>
@@ -150,7 +150,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
               return transact(execute, name, mode, work);
             }),
           ),
-        close: () => void open.delete(name),
+        close: () => void (visit || open.delete(name)),
       };
     },
     async databases() {

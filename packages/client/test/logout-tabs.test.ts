@@ -11,12 +11,17 @@ describe.each(browsers)("a logout in $name", ({ launch }) => {
   });
   afterAll(() => Promise.all([browser.close(), site.close()]));
 
-  /** Holds up a tab's storage at a step, and starts a client for each of `closes`. Another tab then logs out. */
-  async function logOutBeside(step: "open" | "transaction", closes: boolean[], name = "") {
+  async function twoTabs() {
     const device = await browser.newDevice();
     onTestFinished(() => device.close());
     const [own, other] = [await device.newTab(), await device.newTab()];
     for (const page of [own, other]) await page.goto(site.url);
+    return { device, own, other };
+  }
+
+  /** Holds up a tab's storage at a step, and starts a client for each of `closes`. Another tab then logs out. */
+  async function logOutBeside(step: "open" | "transaction", closes: boolean[], name = "") {
+    const { device, own, other } = await twoTabs();
     await other.evaluate((step) => held.hold(step), step);
     for (const one of closes) await other.evaluate((closes) => held.write(closes), one);
     await other.evaluate(() => held.listen());
@@ -38,6 +43,19 @@ describe.each(browsers)("a logout in $name", ({ launch }) => {
 
   test("leaves no write of a client that is opening the database", async () => {
     expect(await logOutBeside("open", [false])).toEqual({ queued: [false], writes: [0], notes: [] });
+  });
+
+  test("does not make another name's database anew", async () => {
+    const { device, own } = await twoTabs();
+    expect([await own.evaluate(() => held.logoutBesideWipe()), device.errors]).toEqual([[], []]);
+  });
+
+  test("leaves no row that another name's tab stores before it ends", async () => {
+    const { own, other } = await twoTabs();
+    await other.evaluate(() => held.storeLate().then(held.listen));
+    await own.evaluate(() => held.logout("other"));
+    await other.evaluate(() => held.late().then(held.finish));
+    expect(await other.evaluate(() => held.stored("log"))).toEqual([0]);
   });
 
   test("keeps the writes of another name's closing and waiting clients", async () => {

@@ -12,9 +12,9 @@ const pass = async (step: typeof heldAt) => step === heldAt && (reach(), release
 
 const storage: StorageDriver = {
   ...indexedDBStorage,
-  async open(name, wiped) {
+  async open(name, ...rest) {
     await pass("open");
-    const db = await indexedDBStorage.open(name, wiped);
+    const db = await indexedDBStorage.open(name, ...rest);
     return { ...db, transaction: (mode, work) => pass("transaction").then(() => db.transaction(mode, work)) };
   },
 };
@@ -40,6 +40,25 @@ const result = <T>(request: IDBRequest<T>) =>
 
 const app = {
   logout: (name = "") => start(name).logout(),
+  /** Logs out, while another name's database is deleted just after it was listed. Gives the databases that are left. */
+  async logoutBesideWipe() {
+    const other = start("other");
+    await other.loaded;
+    await other.close();
+    storage.databases = () =>
+      indexedDBStorage.databases!().finally(() => indexedDBStorage.wipe('levada ["other","1"]'));
+    await app.logout();
+    return indexedDB.databases();
+  },
+  /** Starts a client, and stores a row behind it once a logout has ended, as a busy tab stores its last patch. */
+  async storeLate() {
+    const client = start("");
+    await client.loaded;
+    const db = await indexedDBStorage.open('levada ["","1"]', () => {});
+    heldAt = "transaction";
+    app.late = () => db.transaction("write", (tx) => tx.put("log", 1e9, "a row"));
+  },
+  late: async () => {},
   hold: (step: typeof heldAt) => void (heldAt = step),
   /** Starts a client that makes a write, and resolves once storage is held up. */
   async write(closes: boolean) {

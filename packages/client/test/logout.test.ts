@@ -1,8 +1,8 @@
-/** A logout on SQLite, beside clients that are still closing. */
+/** A logout on SQLite, beside other clients that begin and end. */
 import { DatabaseSync } from "@photostructure/sqlite";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
-import { createClient } from "../src/index.ts";
+import { clientPerUser, createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import type { StorageDriver } from "../src/storage/driver.ts";
 import { tokenFor } from "./rig.ts";
@@ -10,8 +10,9 @@ import { schema } from "./tracker.ts";
 
 function newFile(wrap = (sqlite: StorageDriver) => sqlite) {
   const db = new DatabaseSync(":memory:");
-  const storage = wrap(sqliteStorage((sql, params) => db.prepare(sql).all(...params)));
-  function start(name = "") {
+  const newDriver = () => wrap(sqliteStorage((sql, params) => db.prepare(sql).all(...params)));
+  const shared = newDriver();
+  function start(name = "", storage = shared) {
     const options = { url: "127.0.0.1:1", schema, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true };
     const client = createClient({ ...options, name, storage, log() {} });
     client.setOffline(true);
@@ -20,7 +21,7 @@ function newFile(wrap = (sqlite: StorageDriver) => sqlite) {
   }
   const queue = () =>
     JSON.stringify(db.prepare("SELECT value FROM levada WHERE store = 'writes'").all()).match(/person \d/g) ?? [];
-  return { start, queue };
+  return { start, queue, newDriver };
 }
 
 test("a logout leaves no write of a closing client that has yet to open the database", async () => {
@@ -52,6 +53,78 @@ test("a logout keeps the write of another name's closing client", async () => {
   const [own, other] = [start(), start("other")];
   const queued = other.add(1);
   await Promise.all([other.close(), own.logout()]);
+  expect([await queued, queue()]).toEqual([true, ["person 1"]]);
+});
+
+test("a client of another name gets its storage while a logout deletes its rows", async () => {
+  let queued: Promise<boolean> | undefined;
+  const { start, queue } = newFile((sqlite) => ({
+    ...sqlite,
+    async open(name, ...rest) {
+      const db = await sqlite.open(name, ...rest);
+      if (loggingOut && !queued && name.includes("other")) await (queued = start("other").add(2));
+      return db;
+    },
+  }));
+  let loggingOut = false;
+  const other = start("other");
+  await other.add(1);
+  await other.close();
+  loggingOut = true;
+  await start().logout();
+  expect([await queued, queue()]).toEqual([true, ["person 1", "person 2"]]);
+});
+
+test("a client waits for the one before, which another name's logout is ending", async () => {
+  const { start } = newFile();
+  const [own, other] = [start(), start("other")];
+  await Promise.all([own.loaded, other.add(1)]);
+  const ended = own.logout();
+  expect(await start("other").add(2)).toBe(true);
+  await ended;
+});
+
+test("clientPerUser makes no client during its own client's logout, however long that takes", async () => {
+  let finish: (() => void) | undefined;
+  const wipe = () => new Promise<void>((resolve) => (finish = resolve));
+  const { start } = newFile((sqlite) => ({ ...sqlite, wipe }));
+  Object.assign(process, { type: "renderer" }); // a server keeps no client
+  onTestFinished(() => void (Reflect.deleteProperty(process, "type"), vi.restoreAllMocks()));
+  const clientFor = clientPerUser((_user: number) => start());
+  const client = clientFor(1);
+  const ended = client.logout();
+  await expect.poll(() => finish).toBeDefined();
+  vi.spyOn(performance, "now").mockReturnValue(performance.now() + 60_000);
+  const during = clientFor(1);
+  finish!();
+  await ended;
+  expect([during === client, clientFor(1) === client]).toEqual([true, false]);
+});
+
+test("clients of one file take turns also if each has its own driver", async () => {
+  const { start, queue, newDriver } = newFile();
+  const first = start("", newDriver());
+  await first.loaded;
+  first.write((rows) => rows.insert("person", { id: 1, name: "person 1" }));
+  const closed = first.close();
+  const second = start("", newDriver());
+  await second.loaded;
+  expect([second.status.current.pendingWrites, await second.add(2), await closed]).toEqual([1, true, undefined]);
+  expect(queue()).toEqual(["person 1", "person 2"]);
+});
+
+test("a logout keeps the write of the next client, which has its own driver", async () => {
+  let release = () => {};
+  const released = new Promise<void>((resolve) => (release = resolve));
+  const { start, queue, newDriver } = newFile((sqlite) => ({
+    ...sqlite,
+    wipe: (name) => released.then(() => sqlite.wipe(name)),
+  }));
+  const ended = start("", newDriver()).logout();
+  const queued = start("", newDriver()).add(1);
+  await new Promise(setImmediate); // this SQLite needs only microtasks
+  release();
+  await ended;
   expect([await queued, queue()]).toEqual([true, ["person 1"]]);
 });
 

@@ -9,8 +9,11 @@ export interface StorageDriver {
    * BroadcastChannel, so this is for browsers. Otherwise the client takes the database to be its own.
    */
   readonly sharedByTabs: boolean;
-  /** Opens one user's database, or makes it. If another tab wipes it later, close it and call `wiped`. */
-  open(name: string, wiped: () => void): Promise<StorageDatabase>;
+  /**
+   * Opens one user's database, or makes it. If another tab wipes it later, close it and call `wiped`. A `visit` is for one
+   * transaction of a logout: it should make no database, and keep no client from opening this one.
+   */
+  open(name: string, wiped: () => void, visit?: boolean): Promise<StorageDatabase>;
   /** Deletes a database, at a logout. This client has closed it. */
   wipe(name: string): Promise<void>;
   /** Gives the names of all databases. Without it, a logout does not find the user's data under another `name`. */

@@ -171,8 +171,12 @@ export function newHome(
 
     preview: () => device!.run("read", readPreview),
 
-    /** From now on nothing is made on the device that would outlast its wiping. */
-    logout(): void {
+    /**
+     * From now on nothing is made on the device that would outlast its wiping. Another name's logout wipes nothing here,
+     * and may have deleted the rows before this tab stored its last.
+     */
+    logout(ofAnotherName?: boolean): void {
+      if (ofAnotherName && !loggedOut) rows = "outdated";
       loggedOut = true;
       device?.stop();
     },

@@ -52,10 +52,11 @@ async function exists(name: string): Promise<boolean> {
   return !!(estimate as { usageDetails?: { indexedDB?: number } } | undefined)?.usageDetails?.indexedDB;
 }
 
-async function connect(name: string): Promise<IDBDatabase> {
+async function connect(name: string, visit?: boolean): Promise<IDBDatabase> {
   try {
     const request = indexedDB.open(name, FORMAT);
-    request.onupgradeneeded = () => STORES.forEach((store) => request.result.createObjectStore(store));
+    request.onupgradeneeded = () =>
+      visit ? abort(request.transaction!) : STORES.forEach((store) => request.result.createObjectStore(store));
     return await result(request);
   } catch (error) {
     if (globalThis.indexedDB && !(await exists(name))) neverMade.add(Object(error));
@@ -67,7 +68,7 @@ export const indexedDBStorage: StorageDriver = {
   sharedByTabs: true,
   queueNote,
 
-  async open(name, wiped) {
+  async open(name, wiped, visit) {
     if (held.has(name)) throw heldUp;
     let late = false;
     const db = await new Promise<IDBDatabase>((resolve, reject) => {
@@ -75,7 +76,7 @@ export const indexedDBStorage: StorageDriver = {
         late = true;
         reject(new Error("IndexedDB does not answer"));
       }, OPEN_PATIENCE_MS);
-      connect(name)
+      connect(name, visit)
         .then((opened) => (late ? opened.close() : resolve(opened)), reject)
         .finally(() => clearTimeout(timer));
     });

@@ -34,7 +34,7 @@ export async function clearNamesakes(
 ): Promise<void> {
   async function clear(other: string) {
     if (other === name || !sharesUser(other, user)) return;
-    const db = await driver.open(other, () => {}).catch(() => {});
+    const db = await driver.open(other, () => {}, true).catch(() => {});
     const lostRows = await db?.transaction("durable write", (tx) => dropUsersRows(tx, urls)).catch(() => {});
     db?.close();
     if (lostRows) dropped(other);

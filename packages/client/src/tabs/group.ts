@@ -67,6 +67,7 @@ export function joinGroup(config: GroupConfig): Group {
   let wanted = false;
   let closing: Promise<void> | undefined;
   let replaceableAt = Infinity;
+  let wipes = 0;
 
   const retryNow = () => lead.session?.retryNow();
   const turn = driver && awaitTurn(driver, name);
@@ -74,18 +75,14 @@ export function joinGroup(config: GroupConfig): Group {
   function close(reason: Problem): Promise<void> {
     if (closing) return closing;
     closing = end(reason);
-    if (driver && reason !== loggedOut) passTurn(driver, name, turn, closing, home.evict);
+    if (driver && !(driver.sharedByTabs && reason === loggedOut)) passTurn(driver, name, turn, closing, home.evict);
     return closing;
   }
 
-  /**
-   * A wipe ends every connection to a shared database, and a client that knows of the logout makes no new one. Any other
-   * database is wiped only once its closing clients have had their turn.
-   */
-  function hearLogout() {
-    if (!closing) return close(loggedOut);
-    home.logout();
-    return driver && !driver.sharedByTabs && awaitTurn(driver, name);
+  /** A close that has begun may hang, so a logout does not await it here. */
+  function hearLogout(ofAnotherName?: boolean) {
+    home.logout(ofAnotherName);
+    return !closing && close(loggedOut);
   }
 
   function wake(look = false): void {
@@ -153,14 +150,17 @@ export function joinGroup(config: GroupConfig): Group {
 
   /** A wipe ends a shared database's clients, so a new one must not wait. In any other it would only take that one's writes. */
   async function logout(): Promise<void> {
-    const wiped = wipe();
+    const last = driver && !driver.sharedByTabs && awaitTurn(driver, name);
+    wipes++;
+    const wiped = wipe(last).finally(() => wipes--);
     if (driver?.sharedByTabs) dropTurn(driver, name, wiped);
-    else if (driver) passTurn(driver, name, awaitTurn(driver, name), wiped, home.evict);
+    else if (driver) passTurn(driver, name, last, wiped, home.evict);
     await wiped;
   }
 
-  async function wipe(): Promise<void> {
-    await Promise.all([close(loggedOut), tellLogout(config)]);
+  /** `last` is the wait for the closing clients that a wipe would not end. */
+  async function wipe(last: unknown): Promise<void> {
+    await Promise.all([close(loggedOut), tellLogout(config), last]);
     const clearOthers = () => driver && config.user && clearNamesakes(driver, config, dropped);
     if (!driver?.sharedByTabs) await clearOthers(); // only a wipe takes deleted rows out of a file
     try {
@@ -184,7 +184,7 @@ export function joinGroup(config: GroupConfig): Group {
     wake,
     close,
     logout,
-    replaceable: () => performance.now() >= replaceableAt,
+    replaceable: () => !wipes && performance.now() >= replaceableAt,
     nextName: () => driver && run.name(),
   };
   return group;

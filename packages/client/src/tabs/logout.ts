@@ -25,11 +25,15 @@ const logoutChannel = (name: string) =>
  * Calls `end` at a logout under this name. So it does at one of this user under any name that syncs from the same nodes,
  * unless the client `wouldLose` a write.
  */
-export function onLogout(own: Account, end: () => unknown, wouldLose: () => boolean): () => void {
+export function onLogout(
+  own: Account,
+  end: (ofAnotherName?: boolean) => unknown,
+  wouldLose: () => boolean,
+): () => void {
   const hear = (user: string, urls: readonly string[]) =>
-    user && user === own.user && shareNode(urls, own.urls) && !wouldLose() && end();
+    user && user === own.user && shareNode(urls, own.urls) && !wouldLose() && end(true);
   const [ofName, ofAll] = [own.name, "levada"].map(logoutChannel);
-  ofName?.addEventListener("message", end);
+  ofName?.addEventListener("message", () => end());
   ofAll?.addEventListener("message", ({ data }) => hear(data[0], data[1]));
   // A server's clients are on one device only if they share their storage.
   const hearHere = ({ name, user, urls, driver }: Account) =>

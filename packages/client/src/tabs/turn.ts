@@ -4,26 +4,31 @@ import type { StorageDriver } from "../storage/driver.ts";
 /** Longer than a driver waits for a lock or another tab, so a close that outlasts it has hung. */
 const CLOSE_PATIENCE_S = 45;
 
-/** By driver and name, the wait for the last client that has begun to close, until it has closed. */
-const closing = new WeakMap<StorageDriver, Map<string, Wait>>();
-type Wait = { (): Promise<void> | undefined; fixed?: boolean };
+/** A client that is closing. One with no `wait` is a wipe, during which nobody waits. */
+type Hold = readonly [database: string, wait?: () => Promise<void>];
+const holds = new Set<Hold>();
 
-/** Puts a wait in force until `ended` settles, unless a fixed one is. */
-function impose(driver: StorageDriver, name: string, wait: Wait, ended: Promise<void>) {
-  const byName = closing.get(driver) ?? new Map<string, Wait>();
-  if (wait.fixed || !byName.get(name)?.fixed) closing.set(driver, byName.set(name, wait));
-  const forget = () => void (byName.get(name) === wait && byName.delete(name));
+/** An app may make a driver for each client, so only the name can tell that two clients have different databases. */
+const databaseOf = (driver: StorageDriver, name: string) => name + driver.sharedByTabs;
+const holdsOn = (database: string) => [...holds].filter((hold) => hold[0] === database);
+
+/** Puts a hold in force until `ended` settles. */
+function impose(hold: Hold, ended: Promise<void>) {
+  if (!hold[1] || holdsOn(hold[0]).every(([, wait]) => wait)) holds.add(hold);
+  const forget = () => void holds.delete(hold);
   return [ended.then(forget, forget), forget] as const;
 }
 
 /** Returns a promise if a new client has to wait. */
-export const awaitTurn = (driver: StorageDriver, name: string) => closing.get(driver)?.get(name)?.();
+export function awaitTurn(driver: StorageDriver, name: string): Promise<unknown> | undefined {
+  const waits = holdsOn(databaseOf(driver, name)).flatMap(([, wait]) => wait?.() ?? []);
+  return waits[0] && Promise.all(waits);
+}
 
 /** Lets new clients open at once, until the database is `wiped`. */
 export function dropTurn(driver: StorageDriver, name: string, wiped: Promise<void>): void {
-  const none = () => undefined;
-  none.fixed = true;
-  impose(driver, name, none, wiped);
+  for (const hold of holdsOn(databaseOf(driver, name))) if (hold[1]) holds.delete(hold);
+  impose([databaseOf(driver, name)], wiped);
 }
 
 /**
@@ -33,11 +38,12 @@ export function dropTurn(driver: StorageDriver, name: string, wiped: Promise<voi
 export function passTurn(
   driver: StorageDriver,
   name: string,
-  turn: Promise<void> | undefined,
+  turn: Promise<unknown> | false | undefined,
   closed: Promise<void>,
   evict: () => void,
 ): void {
-  const [over, forget] = impose(driver, name, wait, closed);
+  let waiting: Promise<void> | undefined;
+  const [over, forget] = impose([databaseOf(driver, name), () => (waiting ??= wait())], closed);
   async function wait(): Promise<void> {
     await turn;
     let timer: ReturnType<typeof setTimeout> | undefined;
