@@ -169,6 +169,7 @@ const isUnreadable = (error: PostgresError) =>
 export function isMomentary(error: unknown): boolean {
   if (!isPostgresError(error)) return !(error instanceof TypeError);
   if (error.routine === "CheckTableNotInUse") return false; // the mutator's own session is using that table
+  if (error.routine === "PreventCommandIfReadOnly") return false; // the claim could write, so the mutator has set that mode
   if (isUnreadable(error)) return false;
   return momentary.test(error.code) || isKeyless(error) || error.severity === "FATAL";
 }

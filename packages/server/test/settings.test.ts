@@ -80,6 +80,28 @@ test("a mutator that makes its whole transaction read-only makes no write wait",
   expect(await run("INSERT INTO note VALUES (1)")).toBe("done");
 });
 
+test("a mutator that writes after it has made its transaction read-only is rejected", async () => {
+  const { run } = await startScripted(`${ddl};
+    CREATE FUNCTION stray() RETURNS void LANGUAGE sql SET transaction_read_only = on AS 'INSERT INTO note VALUES (1)'`);
+  const readOnly = "SET LOCAL transaction_read_only = on";
+  for (const write of ["INSERT INTO note VALUES (1)", "SELECT FROM note FOR UPDATE", "CREATE TABLE more ()"])
+    expect(await run(readOnly, write), write).toBe("rejected");
+  expect(await run("SELECT set_config('transaction_read_only', 'on', false)", "DELETE FROM note")).toBe("rejected");
+  expect(await run("SELECT stray()")).toBe("rejected");
+  expect(await run("INSERT INTO note VALUES (1)")).toBe("done");
+});
+
+test("a write waits for a foreign server that is read-only", async () => {
+  const { run } = await startScripted(`CREATE TABLE note (n int); CREATE EXTENSION postgres_fdw;
+    DO $$ BEGIN EXECUTE format('CREATE SERVER other FOREIGN DATA WRAPPER postgres_fdw
+      OPTIONS (host %L, port %L, dbname %L, options ''-c default_transaction_read_only=on'')',
+      host(inet_server_addr()), inet_server_port(), current_database());
+      EXECUTE format('CREATE USER MAPPING FOR CURRENT_USER SERVER other OPTIONS (user %L)', current_user); END $$;
+    CREATE FOREIGN TABLE far (n int) SERVER other OPTIONS (table_name 'note')`);
+  expect(await run("SELECT FROM far")).toBe("done");
+  expect(await run("INSERT INTO far VALUES (1)")).toBe(500);
+});
+
 test("a setting that only a function may change makes no write wait", async () => {
   const { run } = await startScripted(`CREATE FUNCTION act_as(what text) RETURNS text LANGUAGE sql SECURITY DEFINER
     RETURN set_config('session_replication_role', what, true)`);
