@@ -1,8 +1,11 @@
 package follow
 
 import (
+	"context"
 	"sync"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
 const (
@@ -14,6 +17,10 @@ const (
 	tailerCheckGap  = 250 * time.Millisecond
 	maxSilentChecks = 20 // in a row; a change of tailers takes fewer
 )
+
+func (f *Follower) tryLockCopy(ctx context.Context) (unlock func(), err error) {
+	return f.config.Upstream.TryLockCopy(ctx, func() { scratch.Probe(f.config.Dir) })
+}
 
 // holdCopyLock keeps other nodes from copying from Postgres until end is called, which any goroutine may do, and more
 // than once. It frees the lock by itself if the node is cut off from the log, since the node's copy would then never

@@ -24,7 +24,7 @@ func TestNoCopyIsAwaitedFromANodeThatIsGone(t *testing.T) {
 	r, err := f.newReplacement(current, ErrNewEpoch)
 	must(t, err)
 
-	leave, err := database(w.url).TryLockCopy(ctx)
+	leave, err := database(w.url).TryLockCopy(ctx, func() {})
 	must(t, err)
 	await(t, "the node to be refused the turn", func() bool {
 		_, obstacle, err := r.step(ctx)

@@ -4,17 +4,20 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// idleLooks is how often in a row Postgres must be found waiting for the node that copies, before another may copy beside it.
+// idleLooks is how often in a row Postgres must be found waiting for the node that copies, or that node for its disk, before
+// another may copy beside it.
 const idleLooks = 10
 
 // TryLockCopy takes the lock that lets one node copy at a time, or returns ErrCopyBusy at once. It only spares
 // Postgres work: a node that dies or freezes loses it within seconds, and its Copy is still right.
-func (db *DB) TryLockCopy(ctx context.Context) (unlock func(), err error) {
+// A node that waits for its disk has nothing to show in Postgres, so tryDisk is called once a second, and may never return.
+func (db *DB) TryLockCopy(ctx context.Context, tryDisk func()) (unlock func(), err error) {
 	conn, err := db.connector.connect(ctx, "copy", settings{"idle_session_timeout": "10s"})
 	if err != nil {
 		return nil, err
@@ -25,25 +28,37 @@ func (db *DB) TryLockCopy(ctx context.Context) (unlock func(), err error) {
 		return nil, cmp.Or(err, ErrCopyBusy)
 	}
 	stop, stopped := make(chan struct{}), make(chan struct{})
+	var unanswered atomic.Int64 // the looks since tryDisk last returned
+	go func() {
+		for outlastsSecond(stop) {
+			tryDisk()
+			unanswered.Store(0)
+		}
+	}()
 	go func() {
 		defer close(stopped)
 		defer unlockAll(conn)
-		for idle, aside := 0, false; ; {
-			select {
-			case <-stop:
-				return
-			case <-time.After(time.Second):
-			}
+		for idle, aside := 0, false; outlastsSecond(stop); {
 			if idle++; !holds(conn, scansIdleSQL) { // which also keeps the session alive
 				idle = 0
 			}
-			if idle >= idleLooks && !aside && holds(conn, stepAsideSQL, slowCopyLock, copyLock) {
+			diskHangs := unanswered.Add(1) > idleLooks
+			if (idle >= idleLooks || diskHangs) && !aside && holds(conn, stepAsideSQL, slowCopyLock, copyLock) {
 				aside = true
-				db.log.Info("Postgres keeps waiting for this node to take its rows, so another node may read them too")
+				db.log.Info("this node is slow to take Postgres's rows, so another node may read them too", "disk_hangs", diskHangs)
 			}
 		}
 	}()
 	return sync.OnceFunc(func() { close(stop); <-stopped }), nil
+}
+
+func outlastsSecond(stop <-chan struct{}) bool {
+	select {
+	case <-stop:
+		return false
+	case <-time.After(time.Second):
+		return true
+	}
 }
 
 const scansIdleSQL = `select count(*) > 0 and every(wait_event_type is not distinct from 'Client') from pg_stat_activity

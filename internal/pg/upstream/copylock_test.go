@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,21 +10,23 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
+func soundDisk() {}
+
 func TestOneNodeCopiesAtATime(t *testing.T) {
 	f := newFixture(t, pgtest.Database(t), nil)
-	unlock, err := f.db.TryLockCopy(f.ctx)
+	unlock, err := f.db.TryLockCopy(f.ctx, soundDisk)
 	f.must(err)
-	_, err = f.db.TryLockCopy(f.ctx)
+	_, err = f.db.TryLockCopy(f.ctx, soundDisk)
 	f.wantError(err, ErrCopyBusy)
 	unlock()
-	unlock, err = f.db.TryLockCopy(f.ctx)
+	unlock, err = f.db.TryLockCopy(f.ctx, soundDisk)
 	f.must(err)
 	unlock()
 }
 
 func TestOneMoreNodeMayCopyBesideOneThatTakesNoRows(t *testing.T) {
 	f := follow(t, pgtest.Database(t, "create table t (id int primary key); insert into t values (1)"), tables("t"))
-	unlock, err := f.db.TryLockCopy(f.ctx)
+	unlock, err := f.db.TryLockCopy(f.ctx, soundDisk)
 	f.must(err)
 	defer unlock()
 	ctx, stop := context.WithCancel(f.ctx)
@@ -34,11 +37,37 @@ func TestOneMoreNodeMayCopyBesideOneThatTakesNoRows(t *testing.T) {
 	}()
 	defer func() { stop(); <-ended }()
 	f.await("a second node has the lock", func() bool {
-		unlock, err = f.db.TryLockCopy(f.ctx)
+		unlock, err = f.db.TryLockCopy(f.ctx, soundDisk)
 		return err == nil
 	})
 	defer unlock()
 	time.Sleep((idleLooks + 2) * time.Second)
-	_, err = f.db.TryLockCopy(f.ctx)
+	_, err = f.db.TryLockCopy(f.ctx, soundDisk)
+	f.wantError(err, ErrCopyBusy)
+}
+
+func TestANodeMayCopyBesideOneWhoseDiskHangsBeforeItsScan(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, pgtest.Database(t), nil)
+	unlock, err := f.db.TryLockCopy(f.ctx, func() { <-t.Context().Done() })
+	f.must(err)
+	defer unlock()
+	f.await("a second node has the lock", func() bool {
+		unlock, err = f.db.TryLockCopy(f.ctx, soundDisk)
+		return err == nil
+	})
+	unlock()
+}
+
+// A node that builds its indexes has no scan either.
+func TestANodeWithASoundDiskKeepsTheLockWithoutAScan(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, pgtest.Database(t), nil)
+	var tries atomic.Int64
+	unlock, err := f.db.TryLockCopy(f.ctx, func() { tries.Add(1) })
+	f.must(err)
+	defer unlock()
+	f.await("it has had the lock for long", func() bool { return tries.Load() > idleLooks+2 })
+	_, err = f.db.TryLockCopy(f.ctx, soundDisk)
 	f.wantError(err, ErrCopyBusy)
 }

@@ -16,6 +16,16 @@ func File(dir string) (*os.File, error) {
 	return file, nil
 }
 
+// Probe returns once a folder's disk has stored a byte, or has refused to. While that disk hangs, so does Probe.
+func Probe(dir string) {
+	if file, err := File(dir); err == nil {
+		defer file.Close()
+		if _, err := file.Write([]byte{0}); err == nil {
+			_ = file.Sync()
+		}
+	}
+}
+
 // Discard closes such a file, or nil, in the background: the kernel takes tenths of a second to free a gigabyte.
 func Discard(file *os.File) {
 	if file != nil {
