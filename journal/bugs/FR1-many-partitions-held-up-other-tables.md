@@ -8,4 +8,4 @@
 
 **Fix.** That fix is undone, and FO5 is open again.
 
-**Test.** None is added, since the code is as it was before.
+**Test.** `TestATransactionWritesOneNoteForAllItsNewPartitions` counts the notes. With the undone fix, 20 partitions take 20.

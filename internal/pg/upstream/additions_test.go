@@ -22,6 +22,26 @@ func TestATriggerReadsOnlyTheNewPartition(t *testing.T) {
 	}
 }
 
+// A note has all of its table's partitions, and every table's commits wait while a tailer reads it.
+func TestATransactionWritesOneNoteForAllItsNewPartitions(t *testing.T) {
+	t.Parallel()
+	f := followOwnServer(t, true, partitioned, partitionedColumns)
+	const notes = "select (note->>'number')::int from levada.synced where name = 't'"
+	before := ask[int](f, notes)
+	var migration []string
+	for i := 10; i < 30; i += 2 {
+		migration = append(migration, fmt.Sprintf(`create table t%d partition of t for values in (%[1]d);
+			create table t%d (like t); alter table t attach partition t%[2]d for values in (%[2]d)`, i, i+1))
+	}
+	f.tail.Close() // so that no look adds a note of its own
+	f.goOn(f.open(strings.Join(migration, ";")), "commit")
+	if written := ask[int](f, notes) - before; written != 1 {
+		t.Errorf("20 new partitions took %d notes", written)
+	}
+	f.retail(TailOptions{})
+	f.verify()
+}
+
 func TestALookReadsOnlyTheNewPartition(t *testing.T) {
 	t.Parallel()
 	f := followOwnServer(t, false, partitioned, partitionedColumns)
