@@ -6,7 +6,7 @@
 
 **Cause.** Only an integer column could have Postgres make an id, or take one within the same write.
 
-**Fix.** So can a `numeric` or text column. The made key must spell an integer exactly, since later writes name the row by that integer. One such as `007` or `1.5` is refused.
+**Fix.** So can a `numeric` or text column. The made key must spell an integer exactly, since later writes name the row by that integer. One such as `007` or `1.5` is refused ([LG1](LG1-a-made-key-that-is-no-integer.md)).
 
 **Test.** `TestAQueuedInsertGetsItsIDOnceItsKeyIsRetyped`.
 
