@@ -230,6 +230,8 @@ func (r *tableReader) readColumns() {
 		case slices.ContainsFunc(r.Strayed, func(s strayed) bool { return s.exposes(c, &r.shape) }):
 			r.leftOut.add("column %q of %q is left out, since it may have the values of a column that a rule hides: "+
 				`list it in that column's family or under "exclude", and run levada apply`, c.Name, r.wanted.Name)
+		case isIllegible(c.Name):
+			r.leftOut.add("a column of %q is left out until you rename it, since it has %s", r.wanted.Name, c.Name)
 		case c.Virtual:
 			r.leftOut.add("column %q of %q is left out, since it is generated but not stored: "+fix, c.Name, r.wanted.Name)
 		case c.Type.printsNames():
@@ -301,7 +303,9 @@ func (r *tableReader) addIndex(sorts []Sort, only []row.Restriction) int {
 func (r *tableReader) checkLeaves() {
 	for _, leaf := range r.shape.Leaves {
 		missing := func(name string) bool { return !slices.Contains(leaf.Identity, name) }
-		if !leaf.Logged {
+		if isIllegible(leaf.Name) {
+			r.fatal.add("rename the partition of %s that has %s", r.wanted.quoted(), leaf.Name)
+		} else if !leaf.Logged {
 			r.fatal.add("%s is unlogged or foreign, so it is not in the WAL: run ALTER TABLE %[1]s SET LOGGED",
 				leaf.Name)
 		} else if leaf.lacksIdentity() {

@@ -103,7 +103,11 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 		err = d.message(w)
 	case 'R':
 		oid := w.Uint32()
-		d.relations[oid] = &relation{Relation: stream.ReadRelation(w)}
+		r := stream.ReadRelation(w)
+		for i, column := range r.Columns {
+			r.Columns[i].Name = spelled(column.Name)
+		}
+		d.relations[oid] = &relation{Relation: r}
 	case 'I', 'U', 'D':
 		err = d.change(kind, w)
 	case stream.LongRow:

@@ -2,6 +2,8 @@ package upstream
 
 import (
 	"context"
+	"encoding/hex"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -14,6 +16,19 @@ import (
 
 // illegible stands in a note for a value that cannot be sent as UTF-8.
 const illegible = "?"
+
+// illegibleName begins what levada.spelled puts in a note for such a name.
+const illegibleName = "a name that is no UTF-8, of which these are the bytes in hexadecimal: "
+
+// spelled returns a name of the stream as a note has it.
+func spelled(name string) string {
+	if utf8.ValidString(name) {
+		return name
+	}
+	return illegibleName + hex.EncodeToString([]byte(name))
+}
+
+func isIllegible(name string) bool { return strings.HasPrefix(name, illegibleName) }
 
 func sendsAnyBytes(conn *pgconn.PgConn) bool {
 	return conn.ParameterStatus("server_encoding") == "SQL_ASCII"

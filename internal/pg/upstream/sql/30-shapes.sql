@@ -12,6 +12,23 @@ begin
   end;
 end $$;
 
+-- A name cannot be left out of a note as a constant can. So this gives each text in a part of a note that is not legible
+-- another spelling, which is too long to be any other name. The function "spelled" in encoding.go does the same.
+create or replace function levada.spelled(part jsonb) returns jsonb
+language plpgsql stable strict set search_path = pg_catalog, pg_temp as $$
+begin
+  if getdatabaseencoding() = 'UTF8' then
+    return part;
+  elsif levada.legible(part::text) then
+    return part;
+  end if;
+  return (
+    select string_agg(case when levada.legible(piece[1]) then piece[1]
+      else '"a name that is no UTF-8, of which these are the bytes in hexadecimal: '
+        || encode(convert_to(piece[1]::jsonb->>0, getdatabaseencoding()), 'hex') || '"' end, '' order by place)
+    from regexp_matches(part::text, E'"(?:[^"\\\\]|\\\\.)*"|[^"]+', 'g') with ordinality pieces(piece, place));
+end $$;
+
 -- What a column or a domain adds to its type: a length, and a collation, which is named if different bytes can be equal.
 create or replace function levada.modifiers(modifier int, collation_oid oid) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$

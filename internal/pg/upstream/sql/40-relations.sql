@@ -21,7 +21,7 @@ end $$;
 create or replace function levada.leaves(root oid, path oid[] default null) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
-  return (
+  return levada.spelled((
     with recursive tree(oid, links, bounds) as (
       select root, null::text, '[]'::jsonb
       union select inhrelid, concat(links, i.xmin, ' '), bounds || levada.bound(inhrelid, inhparent)
@@ -53,7 +53,7 @@ begin
     ) || case when c.relreplident <> 'd' and levada.outdone(c.oid)
       then '{"full": false, "default": true, "barred": false, "identity": null}'::jsonb else '{}' end order by c.oid), '[]')
     from tree join pg_class c using (oid) join pg_namespace n on n.oid = c.relnamespace
-    where c.relkind <> 'p');
+    where c.relkind <> 'p'));
 end $$;
 
 -- A table, its partitions at any depth, and the indexes of all those.
@@ -192,7 +192,7 @@ create or replace function levada.table_shape(wanted jsonb) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return coalesce((
-    select jsonb_build_object(
+    select levada.spelled(jsonb_build_object(
       'oid', c.oid::bigint,
       'kind', c.relkind,
       'catalog', pg_relation_filenode('pg_attribute')::bigint,
@@ -210,7 +210,7 @@ begin
       'ghosts', case when c.relkind = 'p' then levada.ghosts(array(
         select jsonb_array_elements_text(levada.relations(c.oid))::oid)) else '[]' end,
       'leaving', case when c.relkind = 'p' then levada.leaving(c.oid) end,
-      'leaves', levada.leaves(c.oid))
+      'leaves', levada.leaves(c.oid)))
     from pg_namespace n join pg_class c on c.relnamespace = n.oid, levada.key_of(c.oid, wanted->>'name') key
     where n.nspname = (wanted->>'namespace')::name and c.relname = (wanted->>'relation')::name), '{}');
 end $$;

@@ -31,7 +31,7 @@ declare
     select relation from pg_locks where (locktype, mode, pid) = ('relation', 'ShareUpdateExclusiveLock', pg_backend_pid()));
 begin
   return (
-    select jsonb_agg(distinct attname) from pg_class c join pg_namespace n on n.oid = relnamespace,
+    select levada.spelled(jsonb_agg(distinct attname)) from pg_class c join pg_namespace n on n.oid = relnamespace,
       lateral (select attname from pg_stats where (schemaname, tablename) = (nspname, relname) offset 0) kept
     where c.oid = any (leaves) and c.oid <> all (analyzed) and levada.reads_afresh()); -- an old snapshot can show deleted ones
 end $$;
