@@ -9,4 +9,4 @@ A device that is restored from its own backup relies on the same table; that cas
 
 **Tests.** ck10.known.ts is expected to fail.
 
-**What a fix needs.** None was built. Such a device cannot be told from one that was offline. To doubt every write from an earlier start would drop all offline writes to those tables, which is a far more common loss.
+**What failed.** A record in large objects outlives the restore, but halves the rate of writes and makes ordinary restores fail ([1760](../1760-a-record-that-outlives-a-restore.md)). Without a new record, such a device cannot be told from one that was offline. To doubt every write from an earlier start would drop all offline writes to those tables, which is a far more common loss.

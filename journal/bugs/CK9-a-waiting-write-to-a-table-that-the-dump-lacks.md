@@ -8,4 +8,4 @@
 
 **Tests.** `TestAWriteThatOnlyWaitedIsSavedToATableThatTheDumpLacks` is expected to fail.
 
-**What failed.** To let such writes through applied others twice. [1570](../1570-at-most-once-before-every-waiting-write.md) weighs the proofs that a write only waited.
+**What failed.** To let such writes through applied others twice. [1570](../1570-at-most-once-before-every-waiting-write.md) weighs the proofs that a write only waited. A record that outlives the restore would be such a proof, but [the one that was tried](../1760-a-record-that-outlives-a-restore.md) makes ordinary restores fail.
