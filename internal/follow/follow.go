@@ -266,6 +266,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 		return 0, err
 	}
 	f.arrival = nil
+	f.config.Upstream.Installation.FollowedHere()
 	if f.checkpointServer != nil {
 		defer f.checkpointServer.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
 		defer time.AfterFunc(copyLockLinger, releaseCopyLock).Stop()

@@ -76,6 +76,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	text := checked.ReadFile(note)            // a new folder has none
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
 		n.db.Installation.Remember(database)
+		n.db.Installation.FollowedHere()
 	}
 	lastStart := filepath.Join(o.Data, "started")
 	if kept := checked.ReadFile(lastStart); json.Valid(kept) {

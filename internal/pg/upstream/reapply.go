@@ -41,17 +41,21 @@ func (s *state) configuration() *configuration {
 
 // goneBackSQL says whether the database of the identity $1 has lost a configuration that was applied at $2 in the place
 // $3. A copy has the identity too. But a database that was already in its own place at that time never had the
-// configuration: it is the original, say, and the configuration is of a copy for staging.
+// configuration: it is the original, say, and the configuration is of a copy for staging. That is not so if the
+// configuration came from this very address ($4): the database has then been put back in that copy's place.
 //
 // The time is in levada.applied and the rules are in levada.synced, which may have been restored alone. The ledger's note
 // then names another configuration than levada.meta does, and its own time counts.
 const goneBackSQL = `select database = $1 and (at < $2 or exists (
 		select from levada.synced where name = 'levada.ledger' and note->>'applied' is distinct from meta.applied
 		and coalesce((note->>'appliedAt')::int8, 0) < $2))
-	and (levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `))
+	and ($4 or levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `))
 	from levada.meta, levada.applied`
 
 const reasonGoneBack = "Postgres has gone back to earlier tables or rules, so those that differ are closed"
+
+// FollowedHere says that the schema which the node has had came from this address.
+func (in *Installation) FollowedHere() { in.followedHere.Store(true) }
 
 // CloseIfGoneBack takes a schema that a node has had from the database of that identity. If Postgres has gone back to an
 // earlier configuration, it closes the tables that differ. That ends the epoch, and the error is then ErrEpochEnded.
@@ -66,7 +70,7 @@ func (in *Installation) CloseIfGoneBack(ctx context.Context, database string, ha
 	}
 	defer hangUp(conn)
 	goneBack := func() (back bool, err error) {
-		err = conn.QueryRow(ctx, goneBackSQL, database, c.AppliedAt, c.AppliedIn).Scan(&back)
+		err = conn.QueryRow(ctx, goneBackSQL, database, c.AppliedAt, c.AppliedIn, in.followedHere.Load()).Scan(&back)
 		return back, err
 	}
 	if back, err := goneBack(); err != nil || !back {

@@ -146,10 +146,11 @@ type Installation struct {
 	// Known, if set, returns the Identity.Database of the caller's folder or log, or "". It too is set before Install.
 	Known func(context.Context) string
 
-	connector  *connector
-	log        *slog.Logger
-	wanted     *Wanted
-	remembered atomic.Pointer[string] // see Remember
+	connector    *connector
+	log          *slog.Logger
+	wanted       *Wanted
+	remembered   atomic.Pointer[string] // see Remember
+	followedHere atomic.Bool            // see FollowedHere
 }
 
 // pastTails is what each Tail of a process learns for the next.

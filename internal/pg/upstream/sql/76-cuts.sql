@@ -204,6 +204,7 @@ $$;
 -- the first recorded run: a history that parts from this one at that run's end has only higher versions.
 -- The cut of the device's own run comes a second time, negated, if its "proven" holds for all the others. It does not
 -- for a restore by an operator, or for a loss within that run, after which the run gave its ids again.
+-- A device that knows a cut which this database lacks has followed another, perhaps in the same run. No cut is intact for that.
 drop function if exists levada.cuts_since;
 create function levada.cuts_since(seen_in bigint, known bigint) returns table (cut bigint, past bigint, until bigint)
 language sql stable set search_path = pg_catalog, pg_temp as $$
@@ -213,7 +214,8 @@ language sql stable set search_path = pg_catalog, pg_temp as $$
     order by history = seen_in desc limit 1),
   later as (select * from levada.cut where history is null and at > known)
   select c.at,
-    coalesce(case when c.made_in = own.history then c.intact when c.intact is not null and own.at < c.at then own.upto end, -1),
+    coalesce(case when known not in (0, seen_in) and not exists (select from levada.cut where at = known) then null
+      when c.made_in = own.history then c.intact when c.intact is not null and own.at < c.at then own.upto end, -1),
     case when c.made_in = seen_in and known = seen_in then c.until end
   from later c left join own on true
   union all select at, case when at = (select at from own) or upto = x'7fffffffffffffff'::bigint then upto else -1 end, null

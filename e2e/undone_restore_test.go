@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// swapNames has the database "other" take the place of "app", and the reverse. Nothing can connect meanwhile.
+const swapNames = `psql "$SERVER" -v ON_ERROR_STOP=1 -c 'ALTER DATABASE app ALLOW_CONNECTIONS false' \
+	-c "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE datname = 'app'" \
+	-c 'ALTER DATABASE app RENAME TO former; ALTER DATABASE other RENAME TO app; ALTER DATABASE former RENAME TO other;
+		ALTER DATABASE other ALLOW_CONNECTIONS true'`
+
+// restoreBeside has the node follow a copy of its database, under the same name. It returns the way back to the original.
+func (w *world) restoreBeside(run func(script string)) (swapBack func()) {
+	w.must(w.Nodes[0].Stop())
+	run(`psql "$SERVER" -c "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'app'" -c 'CREATE DATABASE other TEMPLATE app'`)
+	run(swapNames)
+	w.resume("--wait=0")
+	w.restart(w.Nodes[0])
+	return func() { run(swapNames) }
+}
+
+// undoRestore has a device queue updates of row 1, which both databases have, and of row 100, which only the copy has.
+// Once the node follows the original again, "back" resumes there and makes another row 100.
+func undoRestore(t *testing.T, back func(w *world, insert func())) {
+	t.Parallel()
+	w, run := startWithSQLMutators(t, openTables("CREATE TABLE line (id serial PRIMARY KEY, n int)", "line"))
+	w.exec("INSERT INTO line DEFAULT VALUES")
+	w.untilWitnessed("line", 1)
+	swapBack := w.restoreBeside(run)
+	var online atomic.Bool
+	u := w.connectWhile(1, &online)
+	shown := u.complete(`{"from": "line"}`, nil)
+	insert := func() { w.exec("INSERT INTO line (id) VALUES (setval('line_id_seq', 100))") }
+	insert()
+	u.agree(shown, "SELECT * FROM line ORDER BY id")
+	online.Store(false)
+	w.must(w.Nodes[0].Stop())
+	u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+	sound := u.write(client.Update("line", client.Values{"id": 1, "n": 1}))
+	astray := u.write(client.Update("line", client.Values{"id": 100, "n": 1}))
+
+	swapBack()
+	w.lose("*") // or the node would move the sequence on
+	w.restart(w.Nodes[0])
+	w.must(w.connect(2, client.Options{}).write(client.Update("line", client.Values{"id": 1, "n": 0})).Wait(w.ctx()))
+	back(w, insert)
+	online.Store(true)
+	if err := sound.Wait(w.ctx()); err != nil {
+		t.Errorf("a write to a row of the original: %v", err)
+	}
+	if err := astray.Wait(w.ctx()); codeOf(err) != protocol.MissingID {
+		t.Errorf("a write to a row of the copy has reached a new one: %v", err)
+	}
+}
+
+func TestAQueuedWriteReachesNoNewRowOnceARestoreIsUndone(t *testing.T) {
+	undoRestore(t, func(w *world, insert func()) { w.resume(); insert() })
+}
+
+func TestADatabaseThatIsPutBackDoesNotBringBackItsRules(t *testing.T) {
+	t.Parallel()
+	for name, stopped := range map[string]bool{"under a running node": false, "under a stopped one": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bin := postgresWithPgDump(t)
+			w := start(t, bank, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+			swapBack := w.restoreBeside(w.mustRunPrograms(bin))
+			u := w.connect(1, client.Options{})
+			notes := u.complete(teamNotes, u.team())
+			w.apply(tightBank)
+			u.agree(notes, tightNotes)
+			if stopped {
+				w.must(w.Nodes[0].Stop())
+			}
+			if swapBack(); stopped {
+				w.restart(w.Nodes[0])
+			}
+			u.refused(notes, protocol.Migrating, goneBack)
+			w.apply(tightBank)
+			u.agree(notes, tightNotes)
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# TS2. Undoing a restore brought back the earlier rules
+
+**Found by.** An independent tester of restores.
+
+**How it showed.** A restored database took the original's name, and a read rule was tightened there. When the original was swapped back, a new client was sent the hidden row, and `levada status` passed.
+
+**Cause.** A node took a later configuration that was applied in another database for that of a staging copy, and closed nothing.
+
+**Fix.** That excuse holds only if the node's schema came from another address. A node knows that it came from this one by its folder's note, or once it has caught up here. It then closes the tables that differ, as after a restore of files.
+
+**Test.** `TestADatabaseThatIsPutBackDoesNotBringBackItsRules`.
+
+**Cost.** Any database with an earlier configuration that takes a later one's address needs a `levada apply`, if the two differ. A staging folder that is pointed at the original still closes nothing, unless its node is restarted there before it has a new copy.
+
+**Limit.** If the way back is a change of the nodes' URL, the original still looks like one that a staging folder has strayed to.
