@@ -1,4 +1,4 @@
-# TS2. Undoing a restore brought back the earlier rules
+# TS2. Undoing a restore brought back the earlier rules (partly open)
 
 **Found by.** An independent tester of restores.
 
@@ -12,4 +12,5 @@
 
 **Cost.** Any database with an earlier configuration that takes a later one's address needs a `levada apply`, if the two differ. A staging folder that is pointed at the original still closes nothing, unless its node is restarted there before it has a new copy.
 
-**Limit.** If the way back is a change of the nodes' URL, the original still looks like one that a staging folder has strayed to.
+**What is open.** If the way back is a change of the nodes' URL, the original looks just like one to which a staging folder has strayed. To close its tables would let one such folder stop production.
+`TestGoingBackToTheOriginalsURLDoesNotBringBackItsRules` is expected to fail.
