@@ -76,6 +76,11 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 	if err := r.InstallLedger(ctx); err != nil {
 		return false, err
 	}
+	if !r.Migrated {
+		if err := mendGrants(ctx, conn); err != nil {
+			return false, err
+		}
+	}
 	if err := setIdentities(ctx, conn, described.notes); err != nil {
 		return false, err
 	}
