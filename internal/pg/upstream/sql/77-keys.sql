@@ -15,6 +15,8 @@ create table if not exists levada.computed (
 );
 -- Whether its table has become another since the last levada resume.
 alter table levada.computed add if not exists swapped boolean not null default false;
+-- Whether the record has outlived the restore of a dump that had the rest of this schema, until levada resume has ended.
+alter table levada.computed add if not exists stayed boolean not null default false;
 
 -- The answer of levada.may_repeat, by the cut and the default for which it holds.
 alter table levada.computed add if not exists repeats jsonb not null default '{}';
@@ -34,8 +36,10 @@ create or replace function levada.forget_keys(of_col int) returns void
 language sql set search_path = pg_catalog, pg_temp as $$
   delete from levada.computed where id = of_col; delete from levada.computed_key where col = of_col
 $$;
--- A dump from before these tables were made, if restored in place, leaves the later keys here.
-select levada.forget_keys(c.id) from levada.computed c, levada.meta where version < 30;
+-- A dump from before these tables were made, if restored in place, leaves the later keys here. Only they show which of the
+-- dump's keys came through the earlier cuts, so they stay for levada.cut_keys_by_dump, unless no levada resume is to come.
+update levada.computed set (stayed, asked) = (true, asked + 1) from levada.meta where version < 30;
+select levada.forget_keys(id) from levada.computed where stayed and not exists (select from levada.seal where not levada.is_ledger(ledger));
 
 -- Whether the record has all the keys that nodes have been given.
 create or replace function levada.is_exact(of_col int) returns boolean
@@ -236,7 +240,7 @@ create or replace function levada.cut_keys_by_dump(made bigint, n record, keyed 
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   exact constant boolean := (select levada.is_exact(id) from levada.computed
-    where whole and keyed is not null and (name, attname) = (n.name, n.attname)); -- null without such a record
+    where whole and not stayed and keyed is not null and (name, attname) = (n.name, n.attname)); -- null without such a record
   of_col constant int := levada.computed_id(n);
   horizon xid := keyed;
 begin
@@ -251,7 +255,8 @@ begin
       select from %s t where levada.as_key(t.%I::text) collate "C" = k.key and %s) $sql$,
       n.relation::regclass, n.attname, levada.older_sql(horizon)) using of_col;
   end if;
-  update levada.computed set (asked, due) = (asked + 1, '-infinity'), horizons = jsonb_build_object(made, case when exact is not true then horizon end)
+  update levada.computed set (asked, due, stayed) = (asked + 1, '-infinity', false),
+    horizons = jsonb_build_object(made, case when exact is not true then horizon end)
     || case when keyed is null then horizons else (select coalesce(jsonb_object_agg(at, null), '{}') from levada.cut where at < made) end
   where id = of_col;
 end $$;
