@@ -745,3 +745,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1742](1742-a-node-vouches-for-what-it-has-shown.md) A node vouches for what it has shown
 - [1760](1760-a-record-that-outlives-a-restore.md) A record of writes that outlives a restore in place (not built in)
 - [1780](1780-a-cleanup-gets-a-closed-client.md) A cleanup in Svelte gets a closed client
+- [1800](1800-a-locked-sequence-is-sampled-later.md) A locked sequence is sampled later

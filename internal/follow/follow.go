@@ -282,6 +282,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	sink.Begin(f.copy.Origin().Epoch, first)
 	var watching sync.WaitGroup
 	watching.Go(func() { t.watchStall(ctx) })
+	watching.Go(func() { f.sampleLocked(ctx) })
 	defer watching.Wait()
 	err = t.feed(ctx, sink)
 	interrupt(nil)

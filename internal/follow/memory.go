@@ -11,7 +11,10 @@ import (
 	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
-const sequencesTimeout = time.Minute
+const (
+	sequencesTimeout = time.Minute
+	sampleGap        = time.Second // between two looks at a locked sequence
+)
 
 func (s *postgresState) line() sequences.Line {
 	return sequences.Line{History: s.origin.History, Ledger: s.ledger}
@@ -30,6 +33,10 @@ func (f *Follower) handDown(ctx context.Context, current *postgresState) error {
 		}
 		if _, err := conn.Exec(ctx, upstream.BeginRunSQL+"; commit; select levada.note_kept()"); err != nil {
 			return err
+		}
+		if unsure := f.marks.Unsampled(); len(unsure) > 0 && !f.marks.InLine(current.line()) {
+			f.logger.Warn("Postgres may have lost commits, and these sequences were locked when this node last looked; "+
+				"if they are behind the lost ids, move them on yourself", "sequences", unsure)
 		}
 		denied, err := f.marks.MoveOn(ctx, conn, current.line())
 		if len(denied) > 0 {
@@ -50,4 +57,18 @@ func (f *Follower) noteCaughtUp(ctx context.Context, current *postgresState, kep
 		}
 		return f.marks.Sample(ctx, conn, current.line())
 	})
+}
+
+// sampleLocked samples each sequence that noteCaughtUp found locked, once that is free. No tick waits for this.
+func (f *Follower) sampleLocked(ctx context.Context) {
+	for locked := len(f.marks.Unsampled()) > 0; locked && sleep(ctx, sampleGap); {
+		asking, cancel := context.WithTimeout(ctx, sequencesTimeout)
+		history := f.History()
+		err := upstream.WithConn(asking, f.config.Upstream, func(conn *pgx.Conn) (err error) {
+			locked, err = f.marks.SampleLocked(asking, conn, sequences.Line{History: history.ID, Ledger: history.Ledger})
+			return err
+		})
+		cancel()
+		locked = locked || err != nil
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/sys/checked"
 )
 
-// The file has a JSON entry on each checked line. Marks only rise, so entries may be read in any order, and a torn or
+// The file has a JSON entry on each checked line. Each has whole marks, so a torn or
 // damaged one costs only itself. An entry is with the kernel before its ids are shown, and on the disk a moment later.
 const (
 	syncAfter    = time.Second

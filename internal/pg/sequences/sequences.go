@@ -4,15 +4,19 @@
 // systems. So the package promises that after MoveOn, no sequence gives out a value that was passed to Note or found by
 // Sample, even if the process was killed in between. Queued writes do not rely on that: see upstream's sql/76-cuts.sql.
 //
-// One goroutine may use a Marks.
+// Sample waits for no lock of the app's. For a sequence that it finds locked, the promise lags until SampleLocked has read it.
+//
+// One goroutine may use a Marks, and another may call SampleLocked beside Note.
 package sequences
 
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/jackc/pgx/v5"
 
@@ -34,6 +38,9 @@ type mark struct {
 	Falls    bool   `json:",omitempty"` // the sequence counts down, and Highest is its lowest value, negated
 	Computed bool   `json:",omitempty"` // the column's values are made from the sequence's, and may be others
 	Highest  int64
+	// Unsampled says that the sequence has been locked since the last Sample, so the node may have shown higher ids.
+	Unsampled bool   `json:",omitempty"`
+	oid       uint32 // of the sequence, if this process has looked at it
 }
 
 // along turns one of the sequence's values into one that can be compared with Highest.
@@ -46,7 +53,8 @@ func (k mark) along(value int64) int64 {
 
 // Marks has a mark for each synced column that takes its values from a sequence. A mark never falls.
 type Marks struct {
-	line  Line // in which the sequences were last known to be past the marks
+	mu    sync.Mutex // guards marks and file between Note and SampleLocked
+	line  Line       // in which the sequences were last known to be past the marks
 	marks map[column]mark
 	file  journal
 
@@ -76,6 +84,8 @@ func (k mark) plausible(value int64, t *row.Type) bool {
 
 // Note takes transactions before any client is shown them. The schema is the one that holds before them.
 func (m *Marks) Note(schema *row.Schema, transactions []row.Transaction) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	raised := map[column]mark{}
 	m.serialsOf(schema)
 	for _, transaction := range transactions {
@@ -174,21 +184,17 @@ const sequencesSQL = `select name, attname, sequence, way, computed from levada.
 // Sample raises the marks to where the sequences are now, which covers the rows that the node never saw come and go.
 // If the line is another than the last, MoveOn must come first, unless the caller knows that no commit was lost.
 func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
-	rows, _ := conn.Query(ctx, `select name, attname, sequence::text, way < 0, computed,
-		case when has_sequence_privilege(sequence, 'select, usage') then levada.drawn(sequence)::bigint else 0 end
-		from (`+sequencesSQL+`) s`)
-	var k mark
-	_, err := pgx.ForEachRow(rows, []any{&k.Table, &k.Column, &k.Sequence, &k.Falls, &k.Computed, &k.Highest}, func() error {
+	sampled, err := readSequences(ctx, conn)
+	if err != nil {
+		return err
+	}
+	for _, k := range sampled {
 		was, known := m.marks[k.column]
-		mayBeAKey := k.Computed && !was.Computed && k.Highest != 0 // and not the sequence's value
+		mayBeAKey := k.Computed && !was.Computed && (k.Highest != 0 || k.Unsampled) // and not the sequence's value
 		if known && was.Falls == k.Falls && !mayBeAKey {
 			k.Highest = max(k.Highest, was.Highest)
 		}
 		m.marks[k.column] = k
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	m.line = line
 	return m.rewrite()
@@ -197,7 +203,8 @@ func (m *Marks) Sample(ctx context.Context, conn *pgx.Conn, line Line) error {
 // noteGivenSQL gives the marks to the cuts that may lie behind them: the end of their run, and the latest restore.
 const noteGivenSQL = `update levada.cut set given = given || (
 		select coalesce(jsonb_object_agg(key, greatest("Highest", (given->key)::bigint)), '{}')
-		from jsonb_to_recordset($1) m("Table" text, "Column" text, "Highest" bigint), concat("Table", ' ', "Column") key)
+		from jsonb_to_recordset($1) m("Table" text, "Column" text, "Highest" bigint, "Unsampled" boolean),
+			concat("Table", ' ', "Column") key where "Unsampled" is not true)
 	where at in ((levada.run_of($2, 0)).at, (select max(at) from levada.cut where history is null))`
 
 // forgetKeys drops the marks of the numeric columns that have become computed since the last Sample, as a new table's has.
@@ -217,9 +224,9 @@ func (m *Marks) forgetKeys(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // MoveOn moves each sequence past its mark, if commits may have been lost since the last Sample. It returns the
-// statements that Levada's role may not run.
+// statements that Levada's role may not run. It waits for a locked sequence, so as to come before the app's next insert.
 func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied []string, _ error) {
-	if m.line == line || m.line == (Line{}) {
+	if m.InLine(line) {
 		return nil, nil
 	}
 	if err := m.forgetKeys(ctx, conn); err != nil {
@@ -241,7 +248,9 @@ func (m *Marks) MoveOn(ctx context.Context, conn *pgx.Conn, line Line) (denied [
 				where (way < 0) = ("Falls" is true))
 			select array_agg(format('SELECT setval(%L, %s)', sequence, reached)) from marked
 			where not levada.move_past(sequence, reached)`, m.list()).Scan(&denied)
-		if err == nil && denied == nil {
+		if err != nil {
+			return fmt.Errorf("moving the sequences past lost ids, which waits for any transaction that has locked one: %w", err)
+		} else if denied == nil {
 			_, err = tx.Exec(ctx, "update levada.seal set moved = true")
 		}
 		return err
