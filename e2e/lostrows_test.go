@@ -295,6 +295,7 @@ func TestAQueuedWriteReachesTheLatestRowOfAnAwaitedStandbyThoughNoNodeRemembersI
 	w.must(next.Promote(w.ctx()))
 	w.must(next.Exec(w.ctx(), "app", // as if it had got nothing after the row
 		"UPDATE levada.reached SET highest = 0, perhaps = 0; DELETE FROM levada.mark WHERE position > "+marked))
+	w.must(next.Exec(w.ctx(), "app", "UPDATE book SET id = id")) // so that its age does not vouch for it
 	moveName(next)
 	for _, p := range all {
 		w.restart(p)

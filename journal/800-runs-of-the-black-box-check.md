@@ -572,3 +572,4 @@ A first pass of that seed, at a load of about 200, was stopped after 17 runs. Te
 They reported `token_expired` for up to 57 s, and then recovered. That was not traced. In the second run another program also took a node's port, which broke `no-crash`.
 
 Seed 1740001 was aimed at SK6, with `--seconds 100 --calm 3 --clients 16 --rate 20 --overlap 2 --tailers apart --faults roll-back-postgres-unseen,kill-all-tailers`. It broke **`real-ids`** before the fix, with three writes, and held after it.
+After the fixes of RG1 and RG2, seed 1740002 held with 12 faults, drawn from crashes of Postgres, rollbacks, and kills of the tailers or of everything.
