@@ -76,9 +76,17 @@ test("a client of another name gets its storage while a logout deletes its rows"
 });
 
 test("a client waits for the one before, which another name's logout is ending", async () => {
-  const { start } = newFile();
+  let gate: Promise<unknown> | undefined;
+  const { start } = newFile((sqlite) => ({
+    ...sqlite,
+    async open(...args) {
+      const db = await sqlite.open(...args);
+      return { ...db, transaction: (mode, work) => db.transaction(mode, work).finally(() => gate) };
+    },
+  }));
   const [own, other] = [start(), start("other")];
   await Promise.all([own.loaded, other.add(1)]);
+  gate = new Promise(setImmediate); // this SQLite needs only microtasks
   const ended = own.logout();
   expect(await start("other").add(2)).toBe(true);
   await ended;
