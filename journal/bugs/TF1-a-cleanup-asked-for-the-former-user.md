@@ -20,8 +20,8 @@ A handler that had just changed the user also wrote as the former one. A derived
 
 **Fix, for the manual's setup.** The provider still calls the function at every read. But while it does so in a cleanup, `clientPerUser` replaces no client, and gives a closed one: see [the decision](../1780-a-cleanup-gets-a-closed-client.md).
 
-**What is left.** A cleanup that calls `clientFor` itself or through a `$derived`, and a function of the app's own in place of `clientPerUser`.
+**What is left.** A cleanup that calls `clientFor` itself, and a function of the app's own in place of `clientPerUser`. Also one that reads a derived value of a query or the client ([FY1](FY1-a-cleanup-reads-a-derived-value.md)).
 
-**Tests.** former-values.test.ts has the fix, the fading page and the handler. packages/testing/tf1.known.ts has a function of the app's own, and is expected to fail.
+**Tests.** former-values.test.ts has the fix, the fading page and the handler. packages/testing/tf1.known.ts has a function of the app's own and a derived value, and is expected to fail.
 
 **Cost.** A cleanup's write as the former user is rejected as `closed`. It used to be queued, by the client that broke the next user's page. A provider keeps the closed clients of its last four users in memory.

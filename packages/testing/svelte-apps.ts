@@ -47,6 +47,11 @@ export const svelteApp = (
       met.push("setup " + useClient().current.user);
       onDestroy(() => todos.data);
     </script>`,
+    Count: `<script>
+      const todos = useQuery(() => query);
+      const count = $derived(todos.data.length);
+      $effect(() => () => count);
+    </script>{todos.data}`,
     Draft: `<script>
       const { user } = $props();
       const client = useClient();

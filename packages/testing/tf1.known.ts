@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { startPages } from "./later-components.ts";
-import { svelteApp } from "./svelte-apps.ts";
+import { realClientFor, svelteApp } from "./svelte-apps.ts";
 
 const page = "<Todos {user} />{#key user}<Editor />{/key}";
 
@@ -19,3 +19,9 @@ test.each([
     });
   },
 );
+
+test("a cleanup in Svelte that reads a derived value makes no former user's client", async () => {
+  const run = await startPages();
+  const { made } = await run(svelteApp("{#if user}<App {user} />{/if}", "<Count />", realClientFor));
+  expect(made, "a former user's client was made again").toEqual(["1", "2", "3", "4"]);
+});
