@@ -11,7 +11,7 @@ so it only hoped that the standby had the row when the primary died. Where the s
 **Fix.** The test kills the primary once the standby has flushed the client's version, which is what an awaited standby would have. Its steps and its check are unchanged.
 The other tests with those nodes need only what their standby's base backup has.
 
-**Tests.** With the standby's sender stopped for 4 s around the insert, the former test failed 3 runs of 3, and this one passed 3 of 3.
+**Tests.** With the standby's sender stopped for 4 s around the insert, the former test failed 3 runs of 3, and this one passed 3 of 3. Under the random delays it then passed 30 of 30.
 
 **Cost.** None.
 
