@@ -88,3 +88,20 @@ func TestADatabaseThatIsPutBackDoesNotBringBackItsRules(t *testing.T) {
 		})
 	}
 }
+
+// After pg_upgrade too, the later rules are those of a database that the backup's files do not have.
+func TestFilesFromBeforeAMoveToAnotherDatabaseDoNotBringBackTheirRules(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, bank, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	restore := w.snapshotDisks()
+	w.restoreBeside(w.mustRunPrograms(bin))
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.apply(tightBank)
+	u.agree(notes, tightNotes)
+	restore()
+	u.refused(notes, protocol.Migrating, goneBack)
+	w.apply(tightBank)
+	u.agree(notes, tightNotes)
+}
