@@ -80,12 +80,16 @@ export async function joinTabs(name: string, tab: string, listener: TabListener)
     claim.abort();
     unanswered = 0;
     const { signal } = (claim = new AbortController());
+    /** The lock can be stolen before this tab has heard of its grant. */
+    let stolen = false;
     const lead = () => {
       if (signal.aborted) return undefined;
+      if (stolen) return tabs.resign();
       listener.leading((leading = true));
       return aborted(signal);
     };
     navigator.locks.request(`${name} leader`, steal ? { steal } : { signal }, lead).catch(() => {
+      stolen = true;
       if (leading && !signal.aborted) tabs.resign();
     });
   }
