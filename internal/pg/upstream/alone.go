@@ -13,13 +13,13 @@ import (
 var ErrInUse = errors.New("a node is still connected")
 
 // Alone runs a change that would harm any other Levada on this database. It waits up to patience for those to leave,
-// and then fails with ErrSlotBusy or ErrInUse. No tailer can take the slot while the change runs.
+// and then fails with ErrSlotBusy or ErrInUse. No tailer can take the slot while the change runs, unless this process freezes.
 func (in *Installation) Alone(ctx context.Context, patience time.Duration, change func() error) error {
 	for end := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
 		conn, err := in.connector.lockAlone(ctx)
 		if err == nil {
 			defer unlockAll(conn)
-			return change()
+			return keepingLock(ctx, conn, change)
 		}
 		if !errors.Is(err, ErrSlotBusy) && !errors.Is(err, ErrInUse) || time.Now().After(end) {
 			return err

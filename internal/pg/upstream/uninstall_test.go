@@ -39,14 +39,7 @@ func TestUninstallingKeepsItsLockWhileALogIsSlowToRemove(t *testing.T) {
 	t.Parallel()
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
 	f.tail.Close()
-	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error {
-		idle, err := f.db.connector.connect(f.ctx, "clock", settings{"idle_session_timeout": holderTimeout})
-		if err == nil {
-			defer hangUp(idle)
-			_, _ = idle.WaitForNotification(f.ctx) // until Postgres ends the session
-		}
-		return err
-	}))
+	f.must(f.db.Installation.Uninstall(f.ctx, func(string) error { return f.outlastAnIdleHolder() }))
 	if ask[bool](f, "select to_regnamespace('levada') is not null") {
 		t.Error("the schema is left")
 	}
