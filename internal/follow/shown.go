@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -29,11 +30,18 @@ type shownCommit struct {
 
 const shownFormat = "%40s %20d %20d %20d" // of one length, so that each replaces the last
 
+// shownPatience is how long a tick waits for the file. The next ones do not wait at all until that write has ended.
+const shownPatience = 100 * time.Millisecond
+
 // lastShown has that commit in a file, which outlives a killed process. A stale or torn file only proves less, so it is
 // never synced, and its errors are ignored. Only the follower's goroutine uses it.
 type lastShown struct {
 	shownCommit
-	file *os.File
+	file interface {
+		io.WriterAt
+		io.Closer
+	}
+	unwritten atomic.Pointer[shownCommit] // nil unless a goroutine is writing, which ends once the file has this
 }
 
 func openLastShown(path string) *lastShown {
@@ -42,12 +50,30 @@ func openLastShown(path string) *lastShown {
 		c = shownCommit{}
 	}
 	file, _ := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	return &lastShown{c, file}
+	return &lastShown{shownCommit: c, file: file}
 }
 
 func (l *lastShown) set(c shownCommit) {
 	l.shownCommit = c
-	_, _ = l.file.WriteAt(checked.Line(fmt.Appendf(nil, shownFormat, c.epoch, c.history, c.version, c.time)), 0)
+	if l.unwritten.Swap(&c) != nil {
+		return
+	}
+	written := make(chan struct{})
+	go func() { l.write(); close(written) }()
+	select {
+	case <-written:
+	case <-time.After(shownPatience):
+	}
+}
+
+func (l *lastShown) write() {
+	for {
+		c := l.unwritten.Load()
+		_, _ = l.file.WriteAt(checked.Line(fmt.Appendf(nil, shownFormat, c.epoch, c.history, c.version, c.time)), 0)
+		if l.unwritten.CompareAndSwap(c, nil) {
+			return
+		}
+	}
 }
 
 func (l *lastShown) is(epoch string, version uint64, committed time.Time) bool {
