@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"bytes"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/sys/checked"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -104,4 +109,39 @@ func TestFilesFromBeforeAMoveToAnotherDatabaseDoNotBringBackTheirRules(t *testin
 	u.refused(notes, protocol.Migrating, goneBack)
 	w.apply(tightBank)
 	u.agree(notes, tightNotes)
+}
+
+// A copy for staging has later rules. Its node is pointed at the original, and restarted before it has a new copy.
+func TestAStagingFolderThatStraysToTheOriginalClosesNothing(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, bank, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	w.restoreBeside(w.mustRunPrograms(bin))
+	u := w.connect(1, client.Options{})
+	notes := u.complete(teamNotes, u.team())
+	w.apply(tightBank)
+	u.agree(notes, tightNotes)
+	node, original := w.Nodes[0], w.Postgres.URL("other")
+	w.must(node.Stop())
+
+	job, err := pgx.Connect(w.ctx(), original)
+	w.must(err)
+	defer job.Close(w.ctx())
+	_, err = job.Exec(w.ctx(), "BEGIN; SELECT pg_current_xact_id()") // which a new copy waits for
+	w.must(err)
+	w.writeFile(bank)
+	node.Args = append(node.Args, "--upstream", original)
+	w.must(node.Start())
+	w.until("the node has noted the original's address", func() bool {
+		return bytes.Contains(checked.ReadFile(filepath.Join(node.Data, "upstream")), []byte("/other "))
+	})
+	w.must(node.Stop())
+	_, err = job.Exec(w.ctx(), "ROLLBACK")
+	w.must(err)
+	w.restart(node)
+	var closed int
+	w.must(job.QueryRow(w.ctx(), "SELECT count(*) FROM levada.synced WHERE note->'wanted' ? 'closed'").Scan(&closed))
+	if closed != 0 {
+		t.Errorf("%d of the original's tables were closed", closed)
+	}
 }

@@ -47,6 +47,8 @@ type Config struct {
 
 	// Identified, if set, is told the installation's secrets before each run of ticks. A restore can bring others.
 	Identified func(upstream.Identity)
+	// CaughtUp, if set, is called before each run of ticks, once the copy is known to be of this database.
+	CaughtUp func()
 
 	Logger *slog.Logger
 }
@@ -267,6 +269,9 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	}
 	f.arrival = nil
 	f.config.Upstream.Installation.FollowedHere()
+	if f.config.CaughtUp != nil {
+		f.config.CaughtUp()
+	}
 	if f.checkpointServer != nil {
 		defer f.checkpointServer.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
 		defer time.AfterFunc(copyLockLinger, releaseCopyLock).Stop()

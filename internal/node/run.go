@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -76,8 +77,8 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	text := checked.ReadFile(note)            // a new folder has none
 	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
 		n.db.Installation.Remember(database)
-		n.db.Installation.FollowedHere()
 	}
+	n.recallFollowed(string(text[:max(0, bytes.LastIndexByte(text, ' '))]))
 	lastStart := filepath.Join(o.Data, "started")
 	if kept := checked.ReadFile(lastStart); json.Valid(kept) {
 		n.db.Installation.LastStart = kept

@@ -10,7 +10,7 @@
 
 **Test.** `TestADatabaseThatIsPutBackDoesNotBringBackItsRules`.
 
-**Cost.** Any database with an earlier configuration that takes a later one's address needs a `levada apply`, if the two differ. A staging folder that is pointed at the original still closes nothing, unless its node is restarted there before it has a new copy.
+**Cost.** Any database with an earlier configuration that takes a later one's address needs a `levada apply`, if the two differ. A staging folder that is pointed at the original still closes nothing ([FZ2](FZ2-a-staging-folder-closed-the-originals-tables.md)).
 
 **What is open.** If the way back is a change of the nodes' URL, the original looks just like one to which a staging folder has strayed. To close its tables would let one such folder stop production.
 `TestGoingBackToTheOriginalsURLDoesNotBringBackItsRules` is expected to fail.
