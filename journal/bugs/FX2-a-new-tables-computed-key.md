@@ -11,4 +11,4 @@
 **Test.** `TestANewTablesSequenceIsNotMovedToItsComputedKey`.
 
 **Cost.** One more query of the catalog after a restore. Such a column's lost keys can be given again, also if they happen to equal the sequence's values. That is [FV1](FV1-a-computed-key-is-given-again.md).
-If the backup is from before the default became computed, its catalog shows a plain column, whose sequence still leaps. No insert fails for that while the default is plain.
+If the backup is from before the default became computed, its catalog shows a plain column, whose sequence still leaps. Inserts fail once that migration is run again. That is [FX5](FX5-a-lost-migrations-computed-key.md).

@@ -16,4 +16,4 @@ A run fails only if a queued write names a row of that short time, which is why 
 
 **What is left.** `TestAQueuedWriteReachesABackupsRowThatWasNotYetSynced` is expected to fail. There the app makes the row after all that Levada has witnessed, and updates it after the restore.
 An app that made another row with that id after the restore would leave the same tables, so no look at them can tell.
-The rows' age is also not used for a device that saw a later run, after `levada resume`, for a computed key, for an id that is not first in a unique index, or for a row that the backup's last write made inside a savepoint.
+The rows' age is also not used for a device that saw a later run, after `levada resume`, for a table that is locked when the tailer starts, for a computed key, for an id that is not first in a unique index, or for a row that the backup's last write made inside a savepoint.
