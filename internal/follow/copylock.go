@@ -18,8 +18,8 @@ const (
 	maxSilentChecks = 20 // in a row; a change of tailers takes fewer
 )
 
-func (f *Follower) tryLockCopy(ctx context.Context) (unlock func(), err error) {
-	return f.config.Upstream.TryLockCopy(ctx, func() { scratch.Probe(f.config.Dir) })
+func (c *Config) tryLockCopy(ctx context.Context) (unlock func(), err error) {
+	return c.Upstream.TryLockCopy(ctx, func() { scratch.Probe(c.Dir) })
 }
 
 // holdCopyLock keeps other nodes from copying from Postgres until end is called, which any goroutine may do, and more

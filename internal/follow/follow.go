@@ -252,7 +252,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	var vouching sync.WaitGroup
 	defer vouching.Wait()
 	defer interrupt(nil)
-	vouching.Go(func() { f.vouch(ctx) })
+	vouching.Go(func() { f.vouching.run(ctx, f.config.Upstream) })
 	t := f.startTicker(current)
 	defer t.close()
 	defer f.repairing.Store(false)

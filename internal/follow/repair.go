@@ -169,7 +169,7 @@ func (t *ticker) obtainDifference(ctx context.Context, base *upstream.Base, name
 	shared := t.config.Log.Shared() && (t.arrival == nil || !t.arrival.loaded) // or this node may have the lock already
 	for shared {
 		// The lock comes before the question, since its last holder offers its difference before it lets go.
-		unlock, obstacle := t.tryLockCopy(ctx)
+		unlock, obstacle := t.config.tryLockCopy(ctx)
 		if obstacle == nil {
 			defer unlock()
 		}

@@ -97,7 +97,7 @@ func (r *replacement) step(ctx context.Context) (releaseCopyLock func(), obstacl
 		return nil, obstacle, nil
 	}
 	// The lock is only for copying. A node that held it while it asked would look to the others like a source to come.
-	unlock, obstacle := r.tryLockCopy(ctx)
+	unlock, obstacle := r.config.tryLockCopy(ctx)
 	if obstacle != nil {
 		return nil, obstacle, nil
 	}

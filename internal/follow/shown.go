@@ -128,6 +128,24 @@ func (v *vouching) tell(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
+// run tells Postgres of each commit that is due, until the context ends. No tick waits for that.
+func (v *vouching) run(ctx context.Context, db *upstream.DB) {
+	for {
+		select {
+		case <-v.grew:
+		case <-ctx.Done():
+			return
+		}
+		for pause := (backoff{most: time.Second}); v.since.Load() != 0; {
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			_ = upstream.WithConn(asking, db, func(conn *pgx.Conn) error { return v.tell(asking, conn) })
+			if cancel(); v.since.Load() != 0 && !pause.wait(ctx) {
+				return
+			}
+		}
+	}
+}
+
 // WritesIn returns the run of Postgres that may take writes. That is History's, once the run knows what it has kept of the last.
 func (f *Follower) WritesIn() uint64 {
 	now := f.History().ID // first, since it changes last
@@ -135,24 +153,6 @@ func (f *Follower) WritesIn() uint64 {
 		return since
 	}
 	return now
-}
-
-// vouch tells Postgres of each commit that is due, until the context ends. No tick waits for that.
-func (f *Follower) vouch(ctx context.Context) {
-	for {
-		select {
-		case <-f.vouching.grew:
-		case <-ctx.Done():
-			return
-		}
-		for pause := (backoff{most: time.Second}); f.vouching.since.Load() != 0; {
-			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			_ = upstream.WithConn(asking, f.config.Upstream, func(conn *pgx.Conn) error { return f.vouching.tell(asking, conn) })
-			if cancel(); f.vouching.since.Load() != 0 && !pause.wait(ctx) {
-				return
-			}
-		}
-	}
 }
 
 // trace follows the log from the commit that was last shown. It takes what has just been read, with the run that has it.
