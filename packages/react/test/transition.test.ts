@@ -8,11 +8,10 @@ const app = (steps: string) => `import { clientPerUser, createClient } from "@le
   import { act, createElement as h, startTransition, StrictMode, use } from "react";
   import { createRoot } from "react-dom/client";
   globalThis.IS_REACT_ACT_ENVIRONMENT = true;
-  const open = new Set();
+  const made = [];
   const clientFor = clientPerUser((user) => {
-    const real = createClient({ url: "ws://127.0.0.1", schema: {}, user, token: () => new Promise(() => {}), storage: "memory" });
-    const client = { ...real, close: () => (open.delete(client), real.close()) };
-    open.add(client);
+    const client = createClient({ url: "ws://127.0.0.1", schema: {}, user, token: () => new Promise(() => {}), storage: "memory" });
+    made.push(client);
     return client;
   });
   let arrive;
@@ -27,7 +26,11 @@ const app = (steps: string) => `import { clientPerUser, createClient } from "@le
     let original;
     for (const step of [() => (show("1"), (original = clientFor("1"))), ${steps}]) {
       await act(async () => void step());
-      seen.push(document.body.textContent + ": " + [...open].map((one) => (one === original ? "original" : one.user)));
+      await new Promise((resolve) => setTimeout(resolve)); // a client in memory needs only microtasks to close
+      const open = made.filter((one) => one.status.current.connection !== "stopped");
+      const idle = open.find((one) => one.status.current.connection !== "connecting");
+      if (idle) throw new Error("an open client is " + idle.status.current.connection);
+      seen.push(document.body.textContent + ": " + open.map((one) => (one === original ? "original" : one.user)));
     }
     return seen.slice(1);
   })();`;
