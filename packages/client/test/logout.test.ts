@@ -2,7 +2,7 @@
 import { DatabaseSync } from "@photostructure/sqlite";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
-import { clientPerUser, createClient } from "../src/index.ts";
+import { clientPerUser, createClient, type Client } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import type { StorageDriver } from "../src/storage/driver.ts";
 import { tokenFor } from "./rig.ts";
@@ -92,7 +92,10 @@ test("a client waits for the one before, which another name's logout is ending",
   await ended;
 });
 
-test("clientPerUser makes no client during its own client's logout, however long that takes", async () => {
+test.each([
+  ["its own client's", (client: Pick<Client, "logout">) => client],
+  ["another name's", (_: unknown, other: () => Pick<Client, "logout">) => other()],
+])("clientPerUser makes no client during %s logout, however long that takes", async (_, pick) => {
   let finish: (() => void) | undefined;
   const wipe = () => new Promise<void>((resolve) => (finish = resolve));
   const { start } = newFile((sqlite) => ({ ...sqlite, wipe }));
@@ -100,7 +103,7 @@ test("clientPerUser makes no client during its own client's logout, however long
   onTestFinished(() => void (Reflect.deleteProperty(process, "type"), vi.restoreAllMocks()));
   const clientFor = clientPerUser((_user: number) => start());
   const client = clientFor(1);
-  const ended = client.logout();
+  const ended = pick(client, () => start("other")).logout();
   await expect.poll(() => finish).toBeDefined();
   vi.spyOn(performance, "now").mockReturnValue(performance.now() + 60_000);
   const during = clientFor(1);

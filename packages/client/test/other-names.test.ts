@@ -12,6 +12,14 @@ test.each(["closed", "logged_out"])("a logout leaves no rows under another name,
   expect([b.status.current.error?.code, stores()]).toEqual([code, ["meta"]]);
 });
 
+test("the next client of another name takes a logout's deleted rows for no damage", async () => {
+  const { a, start } = await withTwoNames();
+  await a.logout();
+  const again = start("b");
+  await again.fetch(q.issue);
+  expect(again.status.current.storageError).toBeUndefined();
+});
+
 test("an app may log out of each name, also at once", async () => {
   const { start, stores } = await withTwoNames();
   await Promise.all(["a", "b", "c"].map((name) => start(name).logout()));

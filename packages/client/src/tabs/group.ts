@@ -46,8 +46,11 @@ export interface Group {
 /** By a client's `close`, which an app's wrapper passes on. */
 export const groups = new WeakMap<object, Group>();
 
+/** For each user, the number of logouts that are under way in this page, under whatever name. */
+const wipes = new Map<string, number>();
+
 export function joinGroup(config: GroupConfig): Group {
-  const { name, driver } = config;
+  const { name, driver, user } = config;
   const run = newRun();
   const dropped = (from = name) => driver!.sharedByTabs && postOnce(from, { type: "dropped" });
   const home = newHome(
@@ -67,7 +70,6 @@ export function joinGroup(config: GroupConfig): Group {
   let wanted = false;
   let closing: Promise<void> | undefined;
   let replaceableAt = Infinity;
-  let wipes = 0;
 
   const retryNow = () => lead.session?.retryNow();
   const turn = driver && awaitTurn(driver, name);
@@ -151,8 +153,9 @@ export function joinGroup(config: GroupConfig): Group {
   /** A wipe ends a shared database's clients, so a new one must not wait. In any other it would only take that one's writes. */
   async function logout(): Promise<void> {
     const last = driver && !driver.sharedByTabs && awaitTurn(driver, name);
-    wipes++;
-    const wiped = wipe(last).finally(() => wipes--);
+    const count = (more: number) => wipes.set(user, (wipes.get(user) ?? 0) + more);
+    count(1);
+    const wiped = wipe(last).finally(() => count(-1));
     if (driver?.sharedByTabs) dropTurn(driver, name, wiped);
     else if (driver) passTurn(driver, name, last, wiped, home.evict);
     await wiped;
@@ -161,7 +164,7 @@ export function joinGroup(config: GroupConfig): Group {
   /** `last` is the wait for the closing clients that a wipe would not end. */
   async function wipe(last: unknown): Promise<void> {
     await Promise.all([close(loggedOut), tellLogout(config), last]);
-    const clearOthers = () => driver && config.user && clearNamesakes(driver, config, dropped);
+    const clearOthers = () => driver && user && clearNamesakes(driver, config, dropped);
     if (!driver?.sharedByTabs) await clearOthers(); // only a wipe takes deleted rows out of a file
     try {
       await driver?.wipe(name);
@@ -184,7 +187,7 @@ export function joinGroup(config: GroupConfig): Group {
     wake,
     close,
     logout,
-    replaceable: () => !wipes && performance.now() >= replaceableAt,
+    replaceable: () => !wipes.get(user) && performance.now() >= replaceableAt,
     nextName: () => driver && run.name(),
   };
   return group;

@@ -177,7 +177,8 @@ export function newTrader(
     const [onDevice, hadQueue] = [home.where === "device", hasQueue()];
     last = news.last;
     if (!readNews(screen, config.schema, news, onDevice, lead.drained)) {
-      if (!status.current.storageError) status.set({ storageError: damaged });
+      // An empty log is no damage: rows are deleted on purpose, as by another name's logout.
+      if (!status.current.storageError && (news.damaged || news.changes[0])) status.set({ storageError: damaged });
       lead.askForRows();
     }
     const waiting = unstored()[0]?.waits;
