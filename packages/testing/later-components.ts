@@ -17,14 +17,17 @@ const scope = `import { queryKey } from "@levada/client/binding";
     },
   };`;
 
-/** Starts a browser. The result runs an app, which may use `scope` and `query`, and gives the `first` that it sets. */
-export async function startPages() {
+/**
+ * Starts a browser. The result runs an app, which may use `scope` and `query`, and gives the `first` that it sets.
+ * The app has the Solid of `absWorkingDir`.
+ */
+export async function startPages(absWorkingDir = root) {
   const browser = await browsers[0]!.launch();
   onTestFinished(() => browser.close());
   return async (app: string) => {
     const stdin = { contents: scope + app, resolveDir: root };
     const alias = { "solid-js": "solid-js" }; // the app's, and not the copy that the binding is built with
-    const { outputFiles } = await build({ stdin, alias, absWorkingDir: root, bundle: true, write: false });
+    const { outputFiles } = await build({ stdin, alias, absWorkingDir, bundle: true, write: false });
     const page = await (await browser.newDevice()).newTab();
     return page.evaluate((script) => new Function(`${script}; return first`)(), outputFiles[0]!.text);
   };

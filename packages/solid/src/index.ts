@@ -28,7 +28,9 @@ import {
   createContext,
   createMemo,
   createSignal,
+  getOwner,
   onCleanup,
+  runWithOwner,
   untrack,
   useContext,
   type Accessor,
@@ -74,7 +76,31 @@ function useScope(): Accessor<Scope> {
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): Accessor<AppClient> {
   const scope = useScope();
-  return () => scope().client as AppClient;
+  const leaving = useClientOfCleanups(scope);
+  return () => (leaving() ?? scope().client) as AppClient;
+}
+
+/**
+ * While a component's cleanups run, this is the client that it last had: the provider may have the next user's by then.
+ * It is unset at any other time, since a handler can outlast the component.
+ */
+function useClientOfCleanups(scope: Accessor<Scope>): () => Scope["client"] | undefined {
+  let owner = getOwner();
+  let leaving: Scope["client"] | undefined;
+  let runs = 0;
+  function followClient(): void {
+    const run = ++runs; // Solid 2 may clean one run up after the next has begun
+    leaving = undefined;
+    const { client } = scope();
+    onCleanup(() => run === runs && (leaving = client));
+  }
+  // Solid disposes of an owner's latest child first, and runs the owner's own cleanups last. In `onMount`, Solid 2 would warn.
+  onMount(() => queueMicrotask(() => owner && runWithOwner(owner, () => createMemo(followClient))));
+  onCleanup(() => {
+    owner = null;
+    leaving = undefined;
+  });
+  return () => leaving;
 }
 
 const changes = sharedSignal(...createSignal(undefined, { equals: false }));

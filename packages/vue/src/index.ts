@@ -23,15 +23,20 @@ import {
 } from "@levada/client/binding";
 import {
   computed,
+  effectScope,
   getCurrentInstance,
   inject,
+  onBeforeUnmount,
   onMounted,
+  onScopeDispose,
+  onUnmounted,
   provide,
   shallowRef,
   toRaw,
   toValue,
   triggerRef,
   watchEffect,
+  watchPostEffect,
   type ComputedRef,
   type InjectionKey,
   type MaybeRefOrGetter,
@@ -56,11 +61,19 @@ export type Refs<T> = { readonly [K in keyof T]-?: ComputedRef<T[K]> };
 const key: InjectionKey<() => Scope> = Symbol("levada");
 
 function scopeOf(outer: (() => Scope) | undefined, given: MaybeRefOrGetter<Partial<Scope>>): () => Scope {
-  const scope = computed(() => {
-    const { client, snapshot } = innerScope(outer?.(), toValue(given));
-    return { client: toRaw(client), snapshot: toRaw(snapshot) };
+  // A failure is kept for each reader. Vue would throw it at whatever first checks for a change, and hide it from the rest.
+  const outcome = computed((): Scope | { error: unknown } => {
+    try {
+      const { client, snapshot } = innerScope(outer?.(), toValue(given));
+      return { client: toRaw(client), snapshot: toRaw(snapshot) };
+    } catch (error) {
+      return { error };
+    }
   });
-  return () => scope.value;
+  return () => {
+    if ("error" in outcome.value) throw outcome.value.error;
+    return outcome.value;
+  };
 }
 
 /** Gives the whole app a client: `app.use(levada, { client })`. Pass a getter if the user can change. */
@@ -82,7 +95,36 @@ function useScope(): () => Scope {
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): ComputedRef<AppClient> {
   const scope = useScope();
-  return computed(() => scope().client as AppClient);
+  const leaving = useClientOfCleanups(scope);
+  return computed(() => (leaving.value ?? scope().client) as AppClient);
+}
+
+/**
+ * While a component's cleanups run, this is the client that it was last shown with: the provider may have the next user's
+ * by then. It is unset at any other time, since a store or a handler can outlast the component.
+ */
+function useClientOfCleanups(scope: () => Scope): Ref<Scope["client"] | undefined> {
+  const leaving = shallowRef<Scope["client"]>();
+  if (!getCurrentInstance()) return leaving;
+  let shown: Scope["client"] | undefined;
+  function noteShown(): void {
+    try {
+      shown = scope().client;
+    } catch {
+      shown = undefined; // a provider may fail while nobody is signed in, and nothing uses the client
+    }
+  }
+  const [begin, end] = [() => (leaving.value = shown), () => (leaving.value = undefined)];
+  onBeforeUnmount(begin);
+  onUnmounted(begin);
+  // What is registered only now runs after all that the component's setup has registered.
+  onMounted(() => {
+    noteShown();
+    watchPostEffect(noteShown);
+    effectScope().run(() => onScopeDispose(end));
+    onUnmounted(end);
+  });
+  return leaving;
 }
 
 const changed = shallowRef();
