@@ -746,3 +746,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1760](1760-a-record-that-outlives-a-restore.md) A record of writes that outlives a restore in place (not built in)
 - [1780](1780-a-cleanup-gets-a-closed-client.md) A cleanup in Svelte gets a closed client
 - [1800](1800-a-locked-sequence-is-sampled-later.md) A locked sequence is sampled later
+- [1860](1860-judging-the-mends-of-chance-failures.md) Judging the mends of chance failures
