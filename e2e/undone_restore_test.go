@@ -111,8 +111,8 @@ func TestFilesFromBeforeAMoveToAnotherDatabaseDoNotBringBackTheirRules(t *testin
 	u.agree(notes, tightNotes)
 }
 
-// A copy for staging has later rules. Its node is pointed at the original, and restarted before it has a new copy.
-func TestAStagingFolderThatStraysToTheOriginalClosesNothing(t *testing.T) {
+// startWithStaging has the node follow a copy for staging, which has later rules. It also returns the original's URL.
+func startWithStaging(t *testing.T) (_ *world, original string) {
 	t.Parallel()
 	bin := postgresWithPgDump(t)
 	w := start(t, bank, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
@@ -121,7 +121,24 @@ func TestAStagingFolderThatStraysToTheOriginalClosesNothing(t *testing.T) {
 	notes := u.complete(teamNotes, u.team())
 	w.apply(tightBank)
 	u.agree(notes, tightNotes)
-	node, original := w.Nodes[0], w.Postgres.URL("other")
+	return w, w.Postgres.URL("other")
+}
+
+func (w *world) wantNothingClosed(url string) {
+	conn, err := pgx.Connect(w.ctx(), url)
+	w.must(err)
+	defer conn.Close(w.ctx())
+	var closed int
+	w.must(conn.QueryRow(w.ctx(), "SELECT count(*) FROM levada.synced WHERE note->'wanted' ? 'closed'").Scan(&closed))
+	if closed != 0 {
+		w.Errorf("%d of the original's tables were closed", closed)
+	}
+}
+
+// The staging node is pointed at the original, and restarted before it has a new copy.
+func TestAStagingFolderThatStraysToTheOriginalClosesNothing(t *testing.T) {
+	w, original := startWithStaging(t)
+	node := w.Nodes[0]
 	w.must(node.Stop())
 
 	job, err := pgx.Connect(w.ctx(), original)
@@ -139,9 +156,27 @@ func TestAStagingFolderThatStraysToTheOriginalClosesNothing(t *testing.T) {
 	_, err = job.Exec(w.ctx(), "ROLLBACK")
 	w.must(err)
 	w.restart(node)
-	var closed int
-	w.must(job.QueryRow(w.ctx(), "SELECT count(*) FROM levada.synced WHERE note->'wanted' ? 'closed'").Scan(&closed))
-	if closed != 0 {
-		t.Errorf("%d of the original's tables were closed", closed)
+	w.wantNothingClosed(original)
+}
+
+// The original's node takes a copy from staging, and exits because the staging node has the slot.
+func TestAFolderThatComesBackFromStagingClosesNothing(t *testing.T) {
+	w, original := startWithStaging(t)
+	node, err := w.AddNode()
+	w.must(err)
+	node.Kill()
+	w.must(node.Wipe())
+	pointAt := func(url string, file app) {
+		w.writeFile(file)
+		node.Args = append(node.Args, "--upstream", url)
 	}
+	pointAt(original, bank)
+	w.restart(node)
+	w.must(node.Stop())
+	pointAt(w.Postgres.URL("app"), tightBank)
+	w.must(node.Start())
+	w.until("the node has given up", func() bool { return !node.Running() })
+	pointAt(original, bank)
+	w.restart(node)
+	w.wantNothingClosed(original)
 }

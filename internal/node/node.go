@@ -87,7 +87,6 @@ type Node struct {
 	identity  atomic.Pointer[upstream.Identity] // nil until Postgres has been reached
 	installed chan struct{}                     // closed once the database has proved to be this node's
 	draining  atomic.Bool
-	followed  string // what followedFile has; only the follower's goroutine uses it
 
 	// The balancer sets these.
 	outageUntil atomic.Pointer[time.Time] // how long inOutage holds without another report; nil if it does not
@@ -188,7 +187,7 @@ func (n *Node) openCopy() (err error) {
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
 		Identified: func(id upstream.Identity) { n.identity.Store(&id) },
-		CaughtUp:   n.noteFollowed,
+		CaughtUp:   n.noteCaughtUp,
 		Pace:       func(began time.Time) { n.engine.Pace(began) },
 		Strain:     n.strain,
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },

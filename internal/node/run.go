@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -75,10 +74,13 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	}
 	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
 	text := checked.ReadFile(note)            // a new folder has none
-	if database, ok := strings.CutPrefix(string(text), n.db.Address()+" "); ok && database != "" {
+	database, sameAddress := strings.CutPrefix(string(text), n.db.Address()+" ")
+	if sameAddress && database != "" {
 		n.db.Installation.Remember(database)
+		if n.schemaIsFromNote() {
+			n.db.Installation.FollowedHere()
+		}
 	}
-	n.recallFollowed(string(text[:max(0, bytes.LastIndexByte(text, ' '))]))
 	lastStart := filepath.Join(o.Data, "started")
 	if kept := checked.ReadFile(lastStart); json.Valid(kept) {
 		n.db.Installation.LastStart = kept
@@ -90,7 +92,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if err != nil {
 		return err
 	}
-	if now := n.db.Address() + " " + identity.Database; now != string(text) {
+	if now := n.db.Address() + " " + identity.Database; now != string(text) && (sameAddress || n.noteMoved() == nil) {
 		_ = checked.WriteFile(note, []byte(now)) // without it, such a restore only needs the folder to be emptied
 	}
 	_ = checked.WriteFile(lastStart, n.db.Installation.LastStart) // without it, Postgres's note counts

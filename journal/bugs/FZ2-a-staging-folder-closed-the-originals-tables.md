@@ -6,8 +6,10 @@
 
 **Cause.** The folder's note got the new address as soon as the node had reached it. The next start took the folder's schema, which was still staging's, for one from that address.
 
-**Fix** (internal/node/followed.go). Another file, `followed`, gets the address only once the node has caught up there. A folder that lacks the file starts with its note's address.
+**Fix** (internal/node/address.go). The file `moved` exists from just before the note gets another address until the node has caught up. Meanwhile the folder's schema counts as from elsewhere.
 
 **Test.** `TestAStagingFolderThatStraysToTheOriginalClosesNothing`.
 
-**Cost.** One more small file in the data folder.
+**Cost.** One flush when a node's address for Postgres changes.
+
+**What failed.** A file with the address at which the node last caught up caused [GA1](GA1-a-node-that-came-back-from-staging.md), and had the gap [GA2](GA2-an-emptied-file-hid-the-address.md).
