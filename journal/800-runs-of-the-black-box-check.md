@@ -573,3 +573,8 @@ They reported `token_expired` for up to 57 s, and then recovered. That was not t
 
 Seed 1740001 was aimed at SK6, with `--seconds 100 --calm 3 --clients 16 --rate 20 --overlap 2 --tailers apart --faults roll-back-postgres-unseen,kill-all-tailers`. It broke **`real-ids`** before the fix, with three writes, and held after it.
 After the fixes of RG1 and RG2, seed 1740002 held with 12 faults, drawn from crashes of Postgres, rollbacks, and kills of the tailers or of everything.
+
+## Seed 1900100 at `594b2f1b`: 46 of 50 runs held
+
+Seeds 1900101 to 1900104 broke **`within-a-second`** before any fault, with a p99 of 1.6 to 2.3 s. They were the first to start, beside two testers' loads. No run broke another promise.
+The same four held when they ran again on a quiet machine. They still count as broken above.
