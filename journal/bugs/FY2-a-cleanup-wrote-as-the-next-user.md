@@ -6,9 +6,9 @@
 
 **Cause.** `useClient` gave the provider's present client, and cleanups run after the change.
 
-**Fix.** While a component's cleanups run, `useClient` in Vue and Solid gives the client that the component last had. See [the decision](../1840-a-cleanup-keeps-its-components-client.md).
+**Fix.** While a component's cleanups run, `useClient` in Vue and Solid gives the client that the component last had, but for the cases below. See [the decision](../1840-a-cleanup-keeps-its-components-client.md).
 
-**What is left.** A cleanup that is registered before `useClient` is called can run before the binding knows. A client from another component or a store follows the provider. We did not change Svelte, whose early versions the repository's tests do not have.
+**What is left.** A cleanup that is registered before `useClient` is called can run before the binding knows. A client from another component or a store follows the provider. Vue's `KeepAlive` and `Suspense`, and Solid 1's transitions, [escape the fix](GB1-a-kept-or-suspended-component-wrote-as-the-next-user.md). We did not change Svelte, whose early versions the repository's tests do not have.
 
 **Tests.** packages/testing/leaving.test.ts. packages/testing/fy2.known.ts is expected to fail.
 

@@ -19,16 +19,16 @@ const scope = `import { queryKey } from "@levada/client/binding";
 
 /**
  * Starts a browser. The result runs an app, which may use `scope` and `query`, and gives the `first` that it sets.
- * The app has the Solid of `absWorkingDir`.
+ * The app has the Solid of `absWorkingDir`. It is bundled with the export `conditions`, and `edit` may change the bundle.
  */
 export async function startPages(absWorkingDir = root) {
   const browser = await browsers[0]!.launch();
   onTestFinished(() => browser.close());
-  return async (app: string) => {
+  return async (app: string, { conditions = ["module"], edit = (bundle: string) => bundle } = {}) => {
     const stdin = { contents: scope + app, resolveDir: root };
     const alias = { "solid-js": "solid-js" }; // the app's, and not the copy that the binding is built with
-    const { outputFiles } = await build({ stdin, alias, absWorkingDir, bundle: true, write: false });
+    const { outputFiles } = await build({ stdin, alias, absWorkingDir, conditions, bundle: true, write: false });
     const page = await (await browser.newDevice()).newTab();
-    return page.evaluate((script) => new Function(`${script}; return first`)(), outputFiles[0]!.text);
+    return page.evaluate((script) => new Function(`${script}; return first`)(), edit(outputFiles[0]!.text));
   };
 }

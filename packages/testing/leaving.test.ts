@@ -19,6 +19,13 @@ test.each([
     expect.soft(await run(solidApp("", hook)), hook).toEqual(eachHasItsOwn);
 });
 
+test("in development, Solid 2 allows useClient inside onSettled", async () => {
+  const run = await startPages(`${root}packages/solid/`);
+  const app = solidApp("", `solid.onSettled(() => note("settled", useClient()))`);
+  const settled = ["settled has 1", "settled has 1", "settled has 2"];
+  expect(await run(app, { conditions: ["development"] })).toEqual(["later has 2", ...settled]);
+});
+
 test("a Vue provider that fails without a user fails only for what reads the client", async () => {
   const run = await startPages();
   const app = `import { createApp, nextTick, ref } from "vue";

@@ -25,7 +25,7 @@ const app = (steps: string) => `import { clientPerUser, createClient } from "@le
     const seen = [];
     let original;
     for (const step of [() => (show("1"), (original = clientFor("1"))), ${steps}]) {
-      await act(async () => void step());
+      await act(async () => void (await step()));
       await new Promise((resolve) => setTimeout(resolve)); // a client in memory needs only microtasks to close
       const open = made.filter((one) => one.status.current.connection !== "stopped");
       const idle = open.find((one) => one.status.current.connection !== "connecting");
@@ -38,7 +38,8 @@ const app = (steps: string) => `import { clientPerUser, createClient } from "@le
 const run = async (script: string) => (await startPages())(script);
 
 test("a transition to another user leaves the shown client open until it commits", async () => {
-  expect(await run(app(`() => begin("2"), arrive`))).toEqual(["1: original,2", "2: 2"]);
+  const steps = `() => begin("2"), () => new Promise((resolve) => setTimeout(resolve, 500)), arrive`;
+  expect(await run(app(steps))).toEqual(["1: original,2", "1: original,2", "2: 2"]);
 });
 
 test("a transition that is taken back keeps the shown client, and closes the other", async () => {

@@ -96,10 +96,14 @@ function useClientOfCleanups(scope: Accessor<Scope>): () => Scope["client"] | un
   }
   // Solid disposes of an owner's latest child first, and runs the owner's own cleanups last. In `onMount`, Solid 2 would warn.
   onMount(() => queueMicrotask(() => owner && runWithOwner(owner, () => createMemo(followClient))));
-  onCleanup(() => {
-    owner = null;
-    leaving = undefined;
-  });
+  try {
+    onCleanup(() => {
+      owner = null;
+      leaving = undefined;
+    });
+  } catch {
+    owner = null; // in development, Solid 2 allows no cleanup or child inside `onSettled`
+  }
   return () => leaving;
 }
 
@@ -108,7 +112,10 @@ const changes = sharedSignal(...createSignal(undefined, { equals: false }));
 function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): Accessor<T> {
   const [live, setLive] = createSignal(startsLive(untrack(scope), !!isHydrating()));
   onMount(() => void setLive(true));
-  const source = createMemo(getSource);
+  let latest: Source<T>;
+  const memo = createMemo(() => (latest = getSource()));
+  // Before Solid 1.9.12, a memo that was made in a pending transition has no value outside it, where the client reports.
+  const source = () => memo() ?? latest;
   if (isHydrating()) untrack(source).hydrate?.();
   createMemo(() => {
     const followed = source();
