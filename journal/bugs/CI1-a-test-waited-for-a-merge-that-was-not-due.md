@@ -18,4 +18,4 @@ If it woke first, it saw a merge under the old limit and waited. The compactor t
 **Runs of CI around it.** `c81d9800`, `da573c1b` and `52e182b0` passed on fresh clones, and `52e182b0` then hung. On a loaded machine, `23ef5463` failed for [CI3](CI3-an-upgrade-deadlocked-with-the-old-tailer.md), and for a fix of TP10 that was then undone. `c2d18c4c`, `f057d1b2`, `b91a4d7a` and `2296fa24` then passed in a row.
 
 `21c69ec5` failed for [CI10](CI10-a-test-waited-for-a-tailer-that-no-longer-waits.md). At a load of 280 it failed for [CI30](CI30-a-write-waited-for-a-queue-that-no-tab-sent.md), and by timeouts in `race-follow` and in the test of the install, which pass with room.
-`79de2fc5` failed because the follower had too many methods. `57888458` passed.
+`79de2fc5` failed because the follower had too many methods. `57888458` and `864d42fe` passed in a row.
