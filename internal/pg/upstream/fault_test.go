@@ -86,7 +86,20 @@ func TestTailGivesUpOnASilentPostgres(t *testing.T) {
 	f.db.silence = time.Second
 	f.retail(TailOptions{})
 	sender := int(f.tail.stream.PID)
-	f.must(syscall.Kill(sender, syscall.SIGSTOP))
+	isIdle := func() bool {
+		return ask[bool](f, "select count(*) > 0 from pg_stat_activity where pid = $1 and wait_event_type in ('Client', 'Activity')", sender)
+	}
+	// One that is stopped amid its work looks like one that is still at work, for which a Tail waits.
+	f.await("the sender has stopped while it was idle", func() bool {
+		if !isIdle() {
+			return false
+		}
+		if f.must(syscall.Kill(sender, syscall.SIGSTOP)); isIdle() {
+			return true
+		}
+		f.must(syscall.Kill(sender, syscall.SIGCONT))
+		return false
+	})
 	_, err := f.untilFailure()
 	f.must(syscall.Kill(sender, syscall.SIGCONT))
 	f.wantError(err, os.ErrDeadlineExceeded)
