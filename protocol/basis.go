@@ -38,5 +38,17 @@ func SplitBasis(basis string) (line string, version uint64, ok bool) {
 	return line, version, err == nil
 }
 
+// FormerGeneration is the generation of a line that names none, and of an installation that was made with such lines.
+const FormerGeneration = "0"
+
+// GenerationOf takes a line, which is "GENERATION.TIMELINE.RANDOM", or a basis.
+func GenerationOf(line string) string {
+	if strings.Count(line, ".") < 2 {
+		return FormerGeneration
+	}
+	generation, _, _ := strings.Cut(line, ".")
+	return generation
+}
+
 // AsMade returns the body whose ids are all from the rows that Basis names.
 func (w *Write) AsMade() *Original { return cmp.Or(w.Original, &Original{w.Ops, w.Args}) }

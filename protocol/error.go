@@ -56,6 +56,8 @@ const (
 	MissingID  Code = "missing_id" // it uses the id of a row that was lost or never saved
 	// Restored is for a write whose Origin was, or may have been, settled under another client id, with whatever outcome.
 	Restored Code = "restored"
+	// WriteHeld is for a write that was made on something which Postgres lacks. Its client keeps it for the app to retry or discard.
+	WriteHeld Code = "held"
 )
 
 // Action is what a client does after an Error.

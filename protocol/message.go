@@ -59,6 +59,7 @@ type Hello struct {
 	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
 	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
 	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
+	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the
@@ -119,6 +120,12 @@ type Write struct {
 	// Basis names the rows that the device had when the write was made. Original is needed only if Postgres may have lost those.
 	Basis    string    `json:"basis,omitempty"`
 	Original *Original `json:"original,omitempty"`
+	// Bases are those of the patches that brought the real ids in the write. Postgres must have these too.
+	Bases []string `json:"bases,omitempty"`
+	// Retry says that the write with this Origin was held, and that the app wants it run on today's rows.
+	Retry bool `json:"retry,omitempty"`
+	// Hold is why the client wants the write settled as WriteHeld, without being run.
+	Hold string `json:"hold,omitempty"`
 	// Doubt is the Name of the Doubt under which the write is sent again.
 	Doubt string `json:"doubt,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in

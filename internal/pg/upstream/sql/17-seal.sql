@@ -25,6 +25,10 @@ create table if not exists levada.seal (
 -- the client ids whose lost writes those tables may have, and the "tables" themselves, as names by OID.
 -- While "in_step" is true, every table that clients write has just the writes that the ledger has under those ids.
 alter table levada.seal add if not exists doubt jsonb;
+-- The generation changes when the tables and the ledger may be from different moments. An upgraded installation's is '0'.
+alter table levada.seal add if not exists generation text not null default '0';
+alter table levada.seal add if not exists first boolean not null default true; -- levada resume has started no generation
+alter table levada.seal add if not exists paused boolean not null default false; -- writes wait for levada resume
 
 create table if not exists levada.sealed (
   name      text primary key,
