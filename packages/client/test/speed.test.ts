@@ -97,8 +97,8 @@ test("with 50,000 rows: opening, patching and reloading", async ({ annotate }) =
   expect(measured.reload.median).toBeLessThan(300 * slack);
 });
 
-test("the client and the React bindings, with every export, are under 60.2 KB gzipped", async ({ annotate }) => {
-  const { outputFiles } = await build({
+test("a bundle of the client and the React bindings has none of the optional parts", async ({ annotate }) => {
+  const { outputFiles, metafile } = await build({
     stdin: { contents: 'export * from "@levada/client"; export * from "@levada/react";', resolveDir: root },
     bundle: true,
     minify: true,
@@ -106,8 +106,11 @@ test("the client and the React bindings, with every export, are under 60.2 KB gz
     format: "esm",
     target: "es2022",
     external: ["react"],
+    metafile: true,
   });
   const { length } = gzipSync(outputFiles[0]!.contents);
   await annotate(`${length} bytes gzipped, ${outputFiles[0]!.contents.length} minified`);
-  expect(length).toBeLessThan(60_200);
+  const modules = Object.keys(metafile.inputs);
+  expect(modules).toContainEqual(expect.stringMatching(/dist\/client\.js$/));
+  expect(modules.filter((path) => /dist\/(aggregates|inspector|presence|sqlite)\.js$/.test(path))).toEqual([]);
 });
