@@ -81,6 +81,8 @@ type openQuery struct {
 	retries   int
 	forgotten bool      // the node has refused it and does not keep it
 	retryAt   time.Time // set while it is in queries.waiting
+
+	inDoubt bool // the answer depends on something that the pending writes leave unknown
 }
 
 // maxBodyBytes leaves room in a message for its type and its numbers.
@@ -297,7 +299,7 @@ func (q *openQuery) awaitAnswer() {
 // shown is the result as the app gets it.
 func (q *openQuery) shown() Result {
 	if q.compiled == nil || q.compiled.Refusal == nil {
-		if q.result.State == Complete && q.isInDoubt() {
+		if q.result.State == Complete && q.inDoubt {
 			return Result{State: Partial, Rows: q.result.Rows}
 		}
 		return q.result
@@ -305,8 +307,6 @@ func (q *openQuery) shown() Result {
 	message := q.compiled.Refusal.Error() + `; to end a page at a row, use "through"`
 	return Result{State: Refused, Reason: &protocol.Error{Code: protocol.BadQuery, Message: message}}
 }
-
-func (q *openQuery) isInDoubt() bool { return q.compiled != nil && q.compiled.InDoubt }
 
 // alive reports whether the node keeps the query, or is about to be sent it.
 func (q *openQuery) alive() bool { return !q.forgotten }
@@ -321,6 +321,8 @@ func (qs *queries) refreshAnswers() {
 			q.result.Rows = nil
 		} else if qs.held.replica != nil {
 			qs.refreshAnswer(q)
+			inDoubt := q.compiled != nil && qs.held.replica.InDoubt(q.compiled, q.result.Rows)
+			q.changed, q.inDoubt = q.changed || inDoubt != q.inDoubt, inDoubt
 		}
 		if q.changed {
 			qs.driver.out.Changed, q.changed = append(qs.driver.out.Changed, Change{id, q.shown()}), false
@@ -333,7 +335,7 @@ func (qs *queries) refreshAnswers() {
 }
 
 func (qs *queries) refreshAnswer(q *openQuery) {
-	before, wasInDoubt := q.result.Rows, q.isInDoubt()
+	before := q.result.Rows
 	if q.stale {
 		before = nil
 		q.compiled, _ = qs.held.replica.Compile(q.Query.Query, q.Params, qs.held.claims)
@@ -345,6 +347,6 @@ func (qs *queries) refreshAnswer(q *openQuery) {
 		q.compiled.Complete = q.result.State == Complete
 		rows = qs.held.replica.Answer(q.compiled, before)
 	}
-	q.changed = q.changed || wasInDoubt != q.isInDoubt() || !replica.Equal(rows, q.result.Rows)
+	q.changed = q.changed || !replica.Equal(rows, q.result.Rows)
 	q.result.Rows, q.stale = rows, false
 }

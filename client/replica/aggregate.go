@@ -60,9 +60,11 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 	var held map[string]bool
 	if answered {
 		before := e.replica.withoutPending().matching(q, parent)
-		if sent == 0 && len(before) > 0 && !e.isConfirmed(q, parent) {
+		if sent == 0 && e.isUnasked(q, parent) {
 			clear(before) // so the held rows are aggregated
+			e.query.totalInDoubt = true
 		} else if subqueriesOf(q.Where) != nil {
+			e.query.totalInDoubt = e.query.totalInDoubt || e.changesUncertainRow(q, parent)
 			inDoubt := func(data string, _ bool) bool { return e.isInDoubt(q, row.Row(data)) }
 			maps.DeleteFunc(before, inDoubt)
 			maps.DeleteFunc(added, inDoubt)
@@ -85,7 +87,7 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 				known = totals{}.addRows(q, held, 1)
 			}
 			rest := known.of([]byte(group))
-			e.query.InDoubt = e.query.InDoubt || rest.values != t.values && !rest.reaches(q, t)
+			e.query.totalInDoubt = e.query.totalInDoubt || rest.values != t.values && !rest.reaches(q, t)
 			rest.rows, ts[group] = t.rows, rest
 		}
 	}
@@ -118,6 +120,39 @@ func (t *total) reaches(q *query.Query, whole *total) bool {
 }
 
 func isFinite(numeric row.Cell) bool { return numeric[len(numeric)-1] <= '9' }
+
+// isUnasked reports whether a pending write has brought in a parent that may have rows in Postgres. Nothing refers to a new row yet.
+func (e *evaluation) isUnasked(q *query.Query, parent row.Row) bool {
+	if parent == nil || slices.ContainsFunc(q.On, func(join query.Join) bool { return parent.Cell(join.Parent) == nil }) {
+		return false
+	}
+	parents := parentOf(e.query.root, q).Table
+	byKey := !slices.ContainsFunc(parents.Key, func(column int) bool {
+		return !slices.ContainsFunc(q.On, func(join query.Join) bool { return join.Parent == column })
+	})
+	return !(byKey && e.replica.withoutPending().find(parents, parent) == nil) && !e.isConfirmed(q, parent)
+}
+
+// parentOf returns the part of root that has q as a relation.
+func parentOf(root, q *query.Query) *query.Query {
+	for _, child := range root.Related {
+		if child.Query == q {
+			return root
+		} else if parent := parentOf(child.Query, q); parent != nil {
+			return parent
+		}
+	}
+	return nil
+}
+
+// changesUncertainRow reports whether the pending writes have changed a row, or whether it matches, that may or may not be counted.
+func (e *evaluation) changesUncertainRow(q *query.Query, parent row.Row) bool {
+	before, now := e.replica.withoutPending(), e.replica
+	return slices.ContainsFunc(slices.Concat(before.joined(q, parent), now.joined(q, parent)), func(data row.Row) bool {
+		same := bytes.Equal(before.find(q.Table, data), now.find(q.Table, data)) && before.matches(q, data) == now.matches(q, data)
+		return !same && e.isInDoubt(q, data)
+	})
+}
 
 // isConfirmed reports whether the node's answer has a parent, or another that joins the same rows. For one that only a
 // pending write has brought in, the node has sent nothing because it was not asked.

@@ -132,8 +132,8 @@ func TestAnAggregateIsInDoubtIfAPendingWriteTakesItsBestValue(t *testing.T) {
 			apply(protocol.Op{Update: "bid", Row: Values{"id": []byte("1"), "price": c.Price}})
 		}
 		shown, _ := json.Marshal(r.Answer(q, nil)[0].Get(c.Aggregate))
-		if strings.Trim(string(shown), `"`) != strings.Trim(string(c.Shown), `"`) || q.InDoubt != (c.Status == "partial") || err != nil {
-			t.Errorf("%s: it shows %s, in doubt: %v, with the error %v", c.Name, shown, q.InDoubt, err)
+		if strings.Trim(string(shown), `"`) != strings.Trim(string(c.Shown), `"`) || r.InDoubt(q, nil) != (c.Status == "partial") || err != nil {
+			t.Errorf("%s: it shows %s, in doubt: %v, with the error %v", c.Name, shown, r.InDoubt(q, nil), err)
 		}
 	}
 }

@@ -21,9 +21,10 @@ type Query struct {
 	Refusal error
 	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
 	Complete bool
-	// InDoubt says that in the last answer a pending write took away a min or a max, and the next one is not known.
-	InDoubt bool
 
+	// totalInDoubt says that in the last answer the pending writes made a total that the device cannot work out.
+	totalInDoubt bool
+	doubts       doubts
 	// unanswered says that the last answer had an aggregate that the node had not answered. It can do so without
 	// sending a row.
 	unanswered bool
@@ -46,8 +47,8 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 // of it keeps the related lists that no change can have reached, so one change in a long list or a large table costs little.
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
-	reusable := len(before) > 0 && !q.unanswered && !q.InDoubt
-	q.unanswered, q.InDoubt = false, false
+	reusable := len(before) > 0 && !q.unanswered && !q.totalInDoubt
+	q.unanswered, q.totalInDoubt = false, false
 	e := evaluation{replica: r, query: q}
 	if !reusable || q.root.Aggregate != nil {
 		return e.answer(q.root, nil)
@@ -268,7 +269,7 @@ func joinsOnKey(q *query.Query) bool {
 
 // Affects reports whether the answer to q may have changed since the last Forget.
 func (r *Replica) Affects(q *Query) bool {
-	return slices.ContainsFunc(r.touched, func(t touch) bool { return reads(q.root, t) })
+	return q.totalInDoubt || slices.ContainsFunc(r.touched, func(t touch) bool { return reads(q.root, t) })
 }
 
 // Forget starts a new period for Affects.

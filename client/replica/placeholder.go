@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -53,15 +54,25 @@ var emptyValues = map[row.Kind]string{
 
 // isUnknown reports whether a column of a row has only a stand-in. That has no related rows, and counts in no aggregate.
 func (a *absences) isUnknown(t *row.Table, data row.Row, column int) bool {
-	return slices.Contains(a.of(t, data), column) && (a.upserted[itemOf(t, data)] || constantDefault(&t.Columns[column]) == nil)
+	if !slices.Contains(a.of(t, data), column) {
+		return false
+	}
+	literal := constantDefault(&t.Columns[column])
+	if literal == nil || a.upserted[itemOf(t, data)] {
+		return true
+	}
+	constant, _ := t.Type(column).ParseJSON(literal)
+	return !bytes.Equal(constant, data.Cell(column)) // as for a time with no offset
+}
+
+func (a *absences) unknown(t *row.Table, data row.Row) []int {
+	return slices.DeleteFunc(slices.Clone(a.of(t, data)), func(column int) bool { return !a.isUnknown(t, data, column) })
 }
 
 // known returns a row with NULL in those columns.
 func (a *absences) known(t *row.Table, data row.Row) row.Row {
-	for _, column := range a.of(t, data) {
-		if a.isUnknown(t, data, column) {
-			data = merge(t, data, map[int]row.Cell{column: nil})
-		}
+	for _, column := range a.unknown(t, data) {
+		data = merge(t, data, map[int]row.Cell{column: nil})
 	}
 	return data
 }

@@ -23,13 +23,14 @@ type Replica struct {
 	// CompleteQueries returns the open queries that a node has answered.
 	CompleteQueries func() []*Query
 
-	schema  *row.Schema // as patches have it
-	whole   *row.Schema // as queries and writes name it, which differs for the tables that have column families
-	tables  []table     // by table id
-	digest  uint32      // of the rows as shown
-	undo    []edit
-	absent  absences
-	touched touches
+	schema   *row.Schema // as patches have it
+	whole    *row.Schema // as queries and writes name it, which differs for the tables that have column families
+	tables   []table     // by table id
+	digest   uint32      // of the rows as shown
+	undo     []edit
+	absent   absences
+	unknowns unknowns
+	touched  touches
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
 }
@@ -175,7 +176,11 @@ func (r *Replica) rewind(n int) {
 }
 
 // Rewind takes back every pending write.
-func (r *Replica) Rewind() { r.rewind(0) }
+func (r *Replica) Rewind() {
+	r.rewind(0)
+	r.unknowns.rewind(0)
+	r.unknowns.deleted = nil
+}
 
 // ErrDigest says that a patch would leave the replica with other rows than the node expects.
 var ErrDigest = errors.New("the replica's digest differs from the patch's")

@@ -23,13 +23,14 @@ type Tx struct {
 
 // Try lays a pending write on the rows shown. If it fails or panics, nothing of it is shown.
 func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
-	mark := len(r.undo)
+	mark, unknowns := len(r.undo), len(r.unknowns.all)
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("panic: %v", p)
 		}
 		if err != nil {
 			r.rewind(mark)
+			r.unknowns.rewind(unknowns)
 		}
 	}()
 	return write(&Tx{replica: r, claims: claims})
@@ -74,6 +75,9 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	}
 	next := merge(t, nil, given)
 	old := r.find(t, next)
+	if op.Insert == "" {
+		r.noteUnseen(t, op, given, old)
+	}
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
 		r.leaveOut(t, next, allColumns(t), given)
@@ -90,6 +94,9 @@ func (tx *Tx) Apply(op protocol.Op) error {
 		}
 		r.leaveOut(t, old, r.unknownAfter(t, old, given, zoneless), given)
 		r.guess(t, old, merge(t, merge(t, old, zoneless), given))
+	}
+	if shown := r.find(t, next); shown != nil {
+		r.noteShown(t, shown)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import { Reader, detach, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";
 import { Table, type Row } from "./table.ts";
+import type { Unknown } from "./unknown.ts";
 
 /** A row as it was and as it is. They are the same if only what the row depends on has changed. */
 export type Move = readonly [before: Row | undefined, after: Row | undefined];
@@ -41,6 +42,8 @@ export class Replica {
   /** The layouts of `tables`, as JSON. */
   #texts: string[] = [];
   #guesses: Undo[] = [];
+  /** The table of each unknown, and the `mark` before its guess. */
+  #unknowns: (readonly [table: Table, mark: number])[] = [];
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
 
@@ -173,7 +176,11 @@ export class Replica {
     return old;
   }
 
-  guess(table: Table, id: Sortable, row: Row | undefined): void {
+  guess(table: Table, id: Sortable, row: Row | undefined, unseen: readonly Unknown[] = []): void {
+    for (const unknown of row?.absent ? [...unseen, { row, columns: row.absent, shownAs: id }] : unseen) {
+      table.unknowns.push(unknown);
+      this.#unknowns.push([table, this.mark]);
+    }
     this.#guesses.push([table, id, this.#edit(table, id, row)]);
   }
 
@@ -183,7 +190,11 @@ export class Replica {
   }
 
   rewind(mark: number): void {
-    for (const undo of this.#guesses.splice(mark).reverse()) this.#edit(...undo);
+    const undone = this.#guesses.splice(mark).reverse();
+    for (const undo of undone) this.#edit(...undo);
+    const gone = this.#unknowns.splice(this.#unknowns.findLastIndex(([, at]) => at < mark) + 1);
+    for (const [table] of gone) table.unknowns.pop();
+    for (const table of new Set(undone.map(([table]) => table))) table.unknowns = [...table.unknowns];
   }
 
   /** Takes back all guesses. To be called when the pending writes change other than at their end. */

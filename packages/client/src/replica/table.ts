@@ -15,6 +15,7 @@ import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
 import { fingerprint, readValues, typeMark, unconverted } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
+import type { Unknown } from "./unknown.ts";
 
 /** A row, or a list of values by column. */
 export interface Cells {
@@ -113,6 +114,8 @@ export class Table {
   readonly beneath = new Map<Sortable, Row | undefined>();
   /** Each holds for at least the rows that a query of a pending mutator would have read. */
   reads: ((row: Row) => boolean)[] = [];
+  /** In the order of the guesses. It is only added to, and is replaced when guesses are taken back. */
+  unknowns: Unknown[] = [];
 
   /** For each row that a pending write inserts: that write's mark, and by column the defaults that no write has replaced. */
   readonly defaulted = new Map<Sortable, Defaulted>();

@@ -25,13 +25,13 @@ export function enableAggregates(): void {
 }
 
 const talliesOf = new WeakMap<Plan, Tallies>();
-/** The values of the join for which a pending write has taken away a min or a max, and the device does not know the next. */
+/** The values of the join for which the pending writes have made a total that the device cannot work out. */
 const doubtsOf = new WeakMap<Plan, Set<Sortable>>();
 
-function isInDoubt({ plan, lists, below }: Level): boolean {
-  const doubts = doubtsOf.get(plan);
-  for (const join of doubts ?? []) if (!lists.has(join)) doubts!.delete(join);
-  return !!doubts?.size || below.some(isInDoubt);
+function isInDoubt({ plan, lists }: Level): boolean {
+  const doubts = doubtsOf.get(plan)!;
+  for (const join of doubts) if (!lists.has(join)) doubts.delete(join);
+  return doubts.size > 0;
 }
 
 function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]): void {
@@ -161,6 +161,15 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const ownName = nameOf(replica, place);
   const isConfirmed = confirmedParents(plan, place);
 
+  /** Whether a pending write has brought in a parent that may have rows in Postgres. Nothing refers to a new row yet. */
+  const isUnasked = (parent: Row | undefined): boolean => {
+    if (!parent) return false;
+    const { table: parents } = place[3]!.at(-1)!;
+    const byKey = parents.layout.key.every((at) => plan.parentColumns.includes(at));
+    if (byKey && !replica.confirmedIn(parents)(parents.idOf(parent))) return false;
+    return plan.parentColumns.every((at) => knownCells(parent).at(at) !== null) && !isConfirmed(parent);
+  };
+
   const valueOf = ({ rows, values, value }: Total): unknown => {
     if (name === "count") return Math.max(Math.min(rows, limit), 0);
     if (value === null) return null;
@@ -187,6 +196,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
       Totals,
       Totals,
     ];
+    if (pending && (pending.uncertain.has(join) || (sentRows === 0 && isUnasked(parent)))) doubts.add(join);
     const heldConfirmed = () => rowsIn(held()) - rowsIn(added) + rowsIn(removed);
     if (
       !answered ||

@@ -6,6 +6,7 @@ import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { knownCells, type Cells, type Row, type Table } from "../replica/table.ts";
+import type { Unknown } from "../replica/unknown.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
@@ -60,6 +61,12 @@ export class Plan {
   readonly #below: readonly Plan[];
   /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
   #needs = 0;
+  /** The columns that decide its answer: what it tests, sorts, joins by or aggregates. */
+  readonly #uses: number[] = [];
+  /** The parts of its condition that read no other row, with their columns. */
+  readonly #tests: (readonly [test: Predicate, columns: readonly number[]])[] = [];
+  /** It is an aggregate or one's subquery, so the node sends none of its rows. */
+  readonly #isTotal: boolean;
   readonly replica: Replica;
   readonly #claims: ClaimValues;
 
@@ -72,6 +79,7 @@ export class Plan {
     const table = (this.table = replica.table(query.from));
     this.replica = replica;
     this.#claims = claims;
+    this.#isTotal = Boolean(target.aggregate ?? place[0].aggregate);
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
     if ((via && !parent) || (query.after && query.start) || this.limit < 0 || this.limit !== Math.floor(this.limit))
@@ -95,11 +103,13 @@ export class Plan {
     const local = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
     for (const isAfter of query.through?.flatMap((end) => this.#cursor(end, 1)) ?? [])
       local.push((row) => !isAfter(row));
+    for (const test of local) this.#tests.push([test, this.#order.map(({ column }) => column)]);
     if (table.families) local.push((row) => !(this.#needs & ~table.held(row.bytes)));
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
-      const subqueries = this.subqueries.length;
+      const [subqueries, uses] = [this.subqueries.length, this.#uses.length];
       const predicate = this.#condition(part, false);
+      if (this.subqueries.length === subqueries) this.#tests.push([predicate, this.#uses.slice(uses)]);
       (this.subqueries.length === subqueries ? local : joined).push(predicate);
       if (Array.isArray(part) && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
         const column = table.column(part[0]);
@@ -123,6 +133,7 @@ export class Plan {
     table.layout.columns.forEach(({ name, guarded }, column) => {
       const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
       const shown = !guarded && !this.aggregate && (this.select?.includes(column) ?? true);
+      if (aggregated || joinedBy.includes(column)) this.#uses.push(column);
       if (aggregated || shown || joinedBy.includes(column)) this.#needs |= table.familyOf(column);
     });
   }
@@ -149,7 +160,15 @@ export class Plan {
   #use(name: string): number {
     const column = this.table.column(name);
     this.#needs |= this.table.familyOf(column);
+    this.#uses.push(column);
     return column;
+  }
+
+  /** Whether its answer can turn on what is unknown of a row, given the tests that the known values decide. */
+  dependsOn({ row, columns, former, held }: Unknown): boolean {
+    if ((former && !this.#isTotal) || (held !== undefined && !(this.#needs & ~held))) return false;
+    if (columns && !columns.some((at) => this.#uses.includes(at))) return false;
+    return this.#tests.every(([test, tested]) => tested.some((at) => row.absent!.includes(at)) || test(row));
   }
 
   #condition(condition: ConditionAst, negated: boolean): Predicate {
@@ -170,6 +189,7 @@ export class Plan {
       { ...(via ? { ...via, where: { exists: target } } : target), select: [] },
       this.#claims,
       this.table,
+      [this.#isTotal ? { ...target, aggregate: ["count"] } : target, ""],
     );
     this.subqueries.push(child);
     return (row) => child.#existsFor(row) !== negated;

@@ -12,6 +12,8 @@ interface Pending {
   readonly removed: Tally;
   /** Whether the device can tell if a row matches. Any other row is in neither tally. */
   readonly isCertain: (row: Row) => boolean;
+  /** The values of the join that have such a row. */
+  readonly uncertain: ReadonlySet<Sortable>;
 }
 
 /** Each tally is made when it is first read, and dropped when `follow` cannot bring it up to date by the moves alone. */
@@ -89,9 +91,16 @@ export class Tallies {
     const confirmedAt = replica.confirmedIn(table);
     let ids = this.#plan.affected(moves).map(([before, after]) => table.idOf((before ?? after)!));
     let isCertain: Pending["isCertain"] = () => true;
+    const uncertain = new Set<Sortable>();
     if (this.#readsOthers) {
       const certainAt = (rowAt: (id: Sortable) => Row | undefined) =>
-        ids.filter((id) => !rowAt(id) || isCertain(rowAt(id)!));
+        ids.filter((id) => {
+          const row = rowAt(id);
+          if (!row || isCertain(row)) return true;
+          for (const version of [confirmedAt(id), table.rows.get(id)])
+            if (version) uncertain.add(combine(knownCells(version), this.#plan.columns));
+          return false;
+        });
       replica.confirmed(() => {
         isCertain = certainty(this.#plan);
         ids = certainAt(confirmedAt);
@@ -104,7 +113,7 @@ export class Tallies {
       return tally;
     };
     const removed = this.#readsOthers ? replica.confirmed(() => tallyOf(confirmedAt)) : tallyOf(confirmedAt);
-    return (this.#pending = { added: tallyOf((id) => table.rows.get(id)), removed, isCertain });
+    return (this.#pending = { added: tallyOf((id) => table.rows.get(id)), removed, isCertain, uncertain });
   }
 
   held(parent: Row | undefined, join: Sortable): Tally {

@@ -11,9 +11,10 @@ import type { App } from "./app.ts";
 import type { Verdict } from "../sync/patch.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
+import { isInDoubt } from "./doubt.ts";
 import { Plan, extensions } from "./plan.ts";
 import { toPreview } from "./preview.ts";
-import { View, noAnswer, viewExtensions } from "./view.ts";
+import { View, noAnswer } from "./view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
 const LINGER_MS = 3000;
@@ -28,7 +29,7 @@ export interface Shown {
 }
 
 export interface Watched<T> extends Live<Result<T>> {
-  /** The node has sent all its rows. It may still be `partial`, if a pending write leaves an aggregate in doubt. */
+  /** The node has sent all its rows. It may still be `partial`, if a pending write leaves its answer in doubt. */
   hasAllRows?: boolean;
 }
 
@@ -43,6 +44,8 @@ interface Watch extends Watched<unknown> {
   timer?: ReturnType<typeof setTimeout> | undefined;
   /** Set if it is too large to send. */
   readonly refusal: Verdict | undefined;
+  /** A pending write has put its answer in doubt since its last update, or has ended that doubt. */
+  readonly doubtTurned: boolean;
   /** Without moves, it starts anew. Returns whether the result changed. */
   update(shown: Shown, moves?: Moves): boolean;
   /** Unset while it has no answer. */
@@ -87,6 +90,10 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       return result;
     },
 
+    get doubtTurned(): boolean {
+      return !!watch.hasAllRows && isInDoubt(watch.view!.root.level) === (result.status === "complete");
+    },
+
     subscribe(listener) {
       if (!watch.handle) owner.open(watch);
       const stop = listen(listeners, listener);
@@ -119,7 +126,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       const was = result;
       const reason = typeof verdict === "object" ? verdict : undefined;
       const refused = reason && !isOverloaded(reason);
-      const known = verdict === true && !(aggregates && watch.view && viewExtensions.isInDoubt!(watch.view.root.level));
+      const known = verdict === true && !(watch.view && isInDoubt(watch.view.root.level));
       const status = refused ? "refused" : known ? "complete" : ast.local ? "local" : "partial";
       const data = watch.view && !refused ? watch.view.answer : noAnswer(ast);
       const same = status === was.status && !watch.hasAllRows === (verdict !== true);
@@ -280,7 +287,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
         if (shown.ended) clearTimeout(watch.timer);
         if (anew || usesChangedClaim(watch, claims, next.claims) || (newLayout && (watch.view?.plan.stale ?? true)))
           return watch.update(shown);
-        return (newVerdicts || !watch.view?.plan.misses(moves)) && watch.update(shown, moves);
+        return (newVerdicts || !watch.view?.plan.misses(moves) || watch.doubtTurned) && watch.update(shown, moves);
       });
       return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));
     },

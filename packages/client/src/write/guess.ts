@@ -14,15 +14,16 @@ import { changesMeaning, converted } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { needsOf, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
-import { storedIn } from "../replica/decode.ts";
+import { storedIn, type Sortable } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
-import type { Defaulted } from "../replica/table.ts";
+import type { Defaulted, Row, Table } from "../replica/table.ts";
 import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf } from "../replica/stored.ts";
+import { unseenWrite } from "../replica/unknown.ts";
 import { View } from "../view/view.ts";
 
 export interface WriteBody {
@@ -144,7 +145,7 @@ export function insertedId(schema: Schema, { insert = "", row }: Op): number | b
 }
 
 /** The row of each insert that has been shown. It depends on no other row, and a long queue is replayed often. */
-const inserted = new WeakMap<Op, [...Parameters<Replica["guess"]>, Defaulted]>();
+const inserted = new WeakMap<Op, [Table, Sortable, Row, Defaulted]>();
 
 /**
  * An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica.
@@ -174,8 +175,10 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   const id = table.idOfKey(key.map((column) => cell(given.get(column)!)).join(""));
   const old = table.forGuess(id);
   if (old && op.insert) throw new Error(`${name} already has a row with this key`);
-  if (op.delete) return old && replica.guess(table, id, undefined);
-  if (!old && op.update) return;
+  const isSeen = op.insert || (old ? table.held(old.bytes) === table.families : table.beneath.get(id));
+  const named = isSeen ? [] : columns.flatMap(({ name: column }, at) => (Object.hasOwn(op.row, column) ? at : []));
+  const unseen = isSeen ? [] : unseenWrite(table, !!(op.update || (op.upsert && old)), given, named, old);
+  if (op.delete || (!old && op.update)) return replica.guess(table, id, undefined, unseen);
   // An equal key can be spelled differently, and the row keeps its own.
   if (old) for (const column of key) given.delete(column);
   const before = old && splitCells(old.bytes);
@@ -216,7 +219,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   if (earlier) table.defaulted.set(id, defaulted);
   if (!old) table.noteDefaults(id, row, defaulted);
   if (op.insert) inserted.set(op, [table, id, row, defaulted]);
-  replica.guess(table, id, row);
+  replica.guess(table, id, row, unseen);
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */

@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// unknown is something that a pending write has done, and that the device cannot know. An answer that depends on it is in doubt.
+type unknown struct {
+	table *row.Table
+	data  row.Row
+	lacks []int // the columns of data that mean nothing
+	// columns are those on which a query must depend. If it is nil, the whole row may have come or gone.
+	columns []int
+	// shown says that data is the row as it is shown. A later write that replaces the row ends the doubt.
+	shown bool
+	// former says that it is about the row before the write. A complete list would have brought that, so it matters only to an aggregate.
+	former bool
+	// held, unless it is 0, is the column families that the device has of the row. A query that needs no others sees the write.
+	held row.Families
+}
+
+// unknowns is in the order of the pending writes.
+type unknowns struct {
+	all     []unknown
+	rewinds int
+	deleted map[Item]bool // the rows that are not shown, and yet are not unknown
+}
+
+func (u *unknowns) noteDeleted(item Item) {
+	if u.deleted == nil {
+		u.deleted = map[Item]bool{}
+	}
+	u.deleted[item] = true
+}
+
+func (u *unknowns) rewind(n int) {
+	if n < len(u.all) {
+		u.all = u.all[:n]
+		u.rewinds++
+	}
+}
+
+// noteShown takes a row that a pending write has just made.
+func (r *Replica) noteShown(t *row.Table, data row.Row) {
+	if lacks := r.absent.unknown(t, data); len(lacks) > 0 {
+		r.unknowns.all = append(r.unknowns.all, unknown{table: t, data: data, lacks: lacks, columns: lacks, shown: true})
+	}
+}
+
+// noteUnseen takes an operation other than an insert, before it is applied. It may change a row that the device lacks, in whole or in part.
+func (r *Replica) noteUnseen(t *row.Table, op protocol.Op, given map[int]row.Cell, old row.Row) {
+	u := unknown{table: t, data: merge(t, nil, given), former: true}
+	if old != nil && t.Families() != 0 {
+		u.held = t.FamiliesIn(old)
+	}
+	if old != nil && op.Delete != "" {
+		r.unknowns.noteDeleted(itemOf(t, old))
+	}
+	if old != nil && u.held == t.Families() || old == nil && r.unknowns.deleted[itemOf(t, u.data)] {
+		return
+	}
+	allBut := func(known []int) []int {
+		return slices.DeleteFunc(allColumns(t), func(column int) bool { return slices.Contains(known, column) })
+	}
+	u.lacks = allBut(t.Key)
+	if op.Update != "" || op.Upsert != "" && old != nil {
+		isSet := func(name string) bool { return op.Row[name] != nil && !slices.Contains(t.Key, t.Column(name)) }
+		u.columns = slices.DeleteFunc(allColumns(t), func(column int) bool {
+			return !isSet(t.Columns[column].Name) && !slices.ContainsFunc(t.Columns[column].Sources, isSet)
+		})
+		next := u
+		next.lacks, next.former = allBut(slices.Collect(maps.Keys(given))), false
+		r.unknowns.all = append(r.unknowns.all, next)
+	}
+	r.unknowns.all = append(r.unknowns.all, u)
+}
+
+// doubts has the unknowns that matter to one query, by the part of it that they concern. It looks at each unknown once.
+type doubts struct {
+	rewinds, seen int
+	of            map[*query.Query][]unknown
+}
+
+// InDoubt reports whether a query's latest answer, which is rows, depends on something that only Postgres can tell.
+func (r *Replica) InDoubt(q *Query, rows []Row) bool {
+	d := &q.doubts
+	if d.rewinds != r.unknowns.rewinds || d.of == nil {
+		*d = doubts{rewinds: r.unknowns.rewinds, of: map[*query.Query][]unknown{}}
+	}
+	for ; d.seen < len(r.unknowns.all); d.seen++ {
+		d.sort(q.root, false, r.unknowns.all[d.seen])
+	}
+	return q.totalInDoubt || len(d.of) > 0 && r.reaches(d, q.root, nil, rows)
+}
+
+// sort files an unknown under each part of q that can turn on it. A node sends no rows for an aggregate or its subqueries.
+func (d *doubts) sort(q *query.Query, inTotal bool, u unknown) {
+	inTotal = inTotal || q.Aggregate != nil
+	if q.Table.ID == u.table.ID && (inTotal || !u.former) && (u.held == 0 || q.Needs()&^u.held != 0) &&
+		(u.columns == nil || dependsOn(q, u.columns)) && mayPass(q.Where, u) {
+		d.of[q] = append(d.of[q], u)
+	}
+	for _, sub := range subqueriesOf(q.Where) {
+		d.sort(sub, inTotal, u)
+	}
+	for _, child := range q.Related {
+		d.sort(child.Query, inTotal, u)
+	}
+}
+
+// reaches reports whether an unknown stands in q's answer for a parent, which is rows.
+func (r *Replica) reaches(d *doubts, q *query.Query, parent row.Row, rows []Row) bool {
+	if slices.ContainsFunc(d.of[q], func(u unknown) bool { return mayJoin(q, u, parent) && r.stands(u) }) {
+		return true
+	}
+	anyParent := subqueriesOf(q.Where)
+	if q.Junction { // the rows are those beyond it
+		q = q.Related[0].Query
+		anyParent = append(anyParent, q)
+	}
+	if slices.ContainsFunc(anyParent, func(sub *query.Query) bool { return r.reaches(d, sub, nil, nil) }) {
+		return true
+	}
+	return slices.ContainsFunc(rows, func(shown Row) bool {
+		for i, child := range q.Related {
+			if r.reaches(d, child.Query, shown.data, shown.related[i]) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (r *Replica) stands(u unknown) bool {
+	return !u.shown || bytes.Equal(r.find(u.table, u.data), u.data) && slices.Equal(r.absent.unknown(u.table, u.data), u.lacks)
+}
+
+func mayJoin(q *query.Query, u unknown, parent row.Row) bool {
+	return parent == nil || !slices.ContainsFunc(q.On, func(join query.Join) bool {
+		return !slices.Contains(u.lacks, join.Child) && !q.Table.Type(join.Child).Equal(u.data.Cell(join.Child), parent.Cell(join.Parent))
+	})
+}
+
+// dependsOn reports whether q tests, sorts, joins by or aggregates any of these columns of its own table.
+func dependsOn(q *query.Query, columns []int) bool {
+	var used []int
+	for _, sort := range q.Order {
+		used = append(used, sort.Column)
+	}
+	for _, join := range q.On {
+		used = append(used, join.Child)
+	}
+	below := subqueriesOf(q.Where)
+	for _, child := range q.Related {
+		below = append(below, child.Query)
+	}
+	for _, sub := range below {
+		for _, join := range sub.On {
+			used = append(used, join.Parent)
+		}
+	}
+	if a := q.Aggregate; a != nil {
+		if used = append(used, a.Group...); a.Function != query.Count {
+			used = append(used, a.Column)
+		}
+	}
+	return tests(q.Where, columns) || slices.ContainsFunc(used, func(column int) bool { return slices.Contains(columns, column) })
+}
+
+// tests reports whether a condition reads any of these columns of its own row.
+func tests(c *query.Cond, columns []int) bool {
+	switch c.Op {
+	case query.True, query.False, query.Exists, query.NotExists:
+		return false
+	case query.And, query.Or:
+		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return tests(part, columns) })
+	case query.After, query.Search, query.NotSearch:
+		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return slices.Contains(columns, s.Column) })
+	}
+	return slices.Contains(columns, c.Column)
+}
+
+// mayPass is possible for a row of which only some values are known.
+func mayPass(c *query.Cond, u unknown) bool {
+	if c.Op == query.And {
+		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !mayPass(part, u) })
+	}
+	return tests(c, u.lacks) || possible(c, u.table, u.data)
+}
