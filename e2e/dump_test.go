@@ -23,6 +23,11 @@ func (w *world) restore(sql string) {
 	})
 }
 
+func (w *world) pause() {
+	w.Helper()
+	w.levada("pause", "--upstream", w.Upstream).want(0)
+}
+
 func (w *world) resume(flags ...string) {
 	w.Helper()
 	w.must(w.Resume(w.ctx(), flags...))

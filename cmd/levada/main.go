@@ -49,7 +49,8 @@ func main() {
 	}
 	root.PersistentFlags().StringVar(&level, "verbosity", "info", "debug, info, warn or error")
 	root.PersistentFlags().StringVar(&format, "output", "text", "of messages: text or json")
-	root.AddCommand(setupCommand(), serveCommand(), tailerCommand(), logCommand(), applyCommand(), resumeCommand(), uninstallCommand())
+	root.AddCommand(setupCommand(), serveCommand(), tailerCommand(), logCommand(), applyCommand(), uninstallCommand())
+	root.AddCommand(pauseCommand(), resumeCommand())
 	root.AddCommand(standbysCommand(), statusCommand(), doctorCommand(), explainCommand())
 	root.AddCommand(initCommand(), devCommand(), demoCommand(), generateCommand(), declareCommand(), watchCommand(), tokenCommand())
 	root.AddCommand(columnsCommand(), sandboxCommand())

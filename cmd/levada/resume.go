@@ -3,12 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
-	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/idskip"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -16,17 +15,21 @@ import (
 func resumeCommand() *cobra.Command {
 	var url, configFile string
 	var allColumns bool
-	var patience time.Duration
 	var r upstream.Resumption
 	cmd := &cobra.Command{
 		Use:   "resume --upstream URL",
-		Short: "Let writes go on after you have restored a dump, or replaced a table that clients write",
+		Short: "Let writes go on after a restore, a pause, or a migration that replaced a table",
 		Long: "Run this once the restore or the migration has ended. It installs what is missing, applies the configuration's\n" +
-			"tables, rules and queries, and has clients told of lost writes. The nodes then move the sequences past every id\n" +
-			"that they have seen, and copy the tables again. Give it the file that is right for the data as it now is.",
+			"tables, rules and queries, moves your sequences on, and has the nodes copy the tables again. If the tables and\n" +
+			"Levada's ledger may be from different moments, every write that clients have queued is held for its user to judge.\n" +
+			"Give it the file that is right for the data as it now is.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx := cmd.Context()
+			if r.SkipIDs < 0 || r.SkipIDs > idskip.Most {
+				return fmt.Errorf("--skip-ids is from 0 to %d", idskip.Most)
+			} else if r.Migrated {
+				r.SkipIDs = 0
+			}
 			c, err := config.LoadWithoutSecrets(configFile)
 			if err != nil {
 				return err
@@ -37,45 +40,45 @@ func resumeCommand() *cobra.Command {
 				return err
 			}
 			r.CheckRules, r.InstallLedger = c.CheckRules, func(ctx context.Context) error { return write.Install(ctx, url) }
-			r.Mutators, r.StandbyPatience, db.FailoverMayLoseWrites = c.Mutators.URL != "", standbyPatience, c.FailoverMayLoseWrites
-			expired, err := r.Resume(ctx, db)
-			if err != nil {
-				return err
+			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
+			done, err := r.Resume(cmd.Context(), db)
+			printSkipped(done.Skipped, r.SkipIDs)
+			if done.NewGeneration != "" {
+				fmt.Printf("Every write that clients had queued is held, since %s.\n", done.NewGeneration)
 			}
-			fmt.Println("Resumed, with the tables, rules and queries of " + configFile + ".")
-			if expired {
-				fmt.Println("Clients are told client_expired, since writes that they saved may be lost.")
+			if err == nil {
+				fmt.Println("Resumed, with the tables, rules and queries of " + configFile + ".")
 			}
-			if awaitSequences(ctx, db, patience) {
-				fmt.Println("A node has moved the sequences past every id that it has seen. Your app may insert rows again.")
-			} else if !r.Migrated {
-				fmt.Println("No node has moved the sequences on yet. Before your app inserts rows, start a node that has its " +
-					"data folder, and wait until that node is ready. If one is running, its log names any sequence that it may not move.")
-			}
-			return nil
+			return err
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
 	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`")
-	flags.BoolVar(&r.Migrated, "migrated", false, "a migration replaced the tables and kept every row, so clients keep their ids")
-	flags.BoolVar(&r.RowsOnly, "rows-only", false, "you restored rows or partitions into tables that stayed, so tell clients of lost writes")
-	flags.DurationVar(&patience, "wait", 10*time.Second, "how long to wait for a node to move the sequences on")
-	cmd.MarkFlagsMutuallyExclusive("migrated", "rows-only")
+	flags.BoolVar(&r.Migrated, "migrated", false, "a migration replaced the tables and kept every row, so hold no write and skip no id")
+	flags.BoolVar(&r.Whole, "whole", false, "all tables and the schema levada are from one moment, so hold only writes that saw a lost row")
+	flags.BoolVar(&r.RowsOnly, "rows-only", false, "you restored only some rows or partitions, so hold every queued write")
+	flags.Int64Var(&r.SkipIDs, "skip-ids", idskip.Default, "move each of your sequences on by this `number` of values; 0 moves none")
+	flags.DurationVar(&r.StandbyPatience, "wait", standbyPatience, "how long to wait for the awaited standbys")
+	cmd.MarkFlagsMutuallyExclusive("migrated", "whole", "rows-only")
+	cmd.MarkFlagsMutuallyExclusive("migrated", "skip-ids")
 	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd
 }
 
-// awaitSequences reports whether a node has moved the sequences on in time.
-func awaitSequences(ctx context.Context, db *upstream.DB, patience time.Duration) (moved bool) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_ = upstream.WithConn(ctx, db, func(conn *pgx.Conn) (err error) { // after a failure, it is not known that one has
-		for ; err == nil && !moved; time.Sleep(50 * time.Millisecond) {
-			err = conn.QueryRow(ctx, "select moved from levada.seal").Scan(&moved)
+func printSkipped(r idskip.Report, margin int64) {
+	if r.Moved > 0 {
+		fmt.Printf("Skipped %d ids in %d of your sequences.\n", margin, r.Moved)
+	}
+	for _, e := range r.Exceptions {
+		if e.Skipped > 0 {
+			fmt.Printf("Skipped only %d ids of %s: %s.\n", e.Skipped, e.Sequence, e.Why)
+		} else {
+			fmt.Printf("Skipped no id of %s: %s.\n", e.Sequence, e.Why)
 		}
-		return err
-	})
-	return moved
+	}
+	if len(r.Exceptions) > 0 {
+		fmt.Println("Those can give a lost row's id to a new row. If links from outside matter, move them on with setval.")
+	}
 }

@@ -241,9 +241,9 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile)
 }
 
-// Resume runs levada resume with the configuration file as it is. It does not wait for the nodes.
+// Resume runs levada resume with the configuration file as it is.
 func (c *Cluster) Resume(ctx context.Context, flags ...string) error {
-	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"resume", "--config", c.ConfigFile, "--wait=0"}, flags...)...)
+	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"resume", "--config", c.ConfigFile}, flags...)...)
 }
 
 // Standbys says which replicas of Postgres may be promoted, in the flags of levada standbys.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/write"
@@ -29,7 +30,7 @@ func (r *Reloader) resume(ctx context.Context, nodeRuns bool) error {
 		}
 	}
 	_, err = upstream.Resumption{
-		Reset: true, CheckRules: c.CheckRules,
+		Reset: true, StandbyPatience: 30 * time.Second, CheckRules: c.CheckRules,
 		InstallLedger: func(ctx context.Context) error { return write.Install(ctx, r.Upstream) },
 	}.Resume(ctx, db)
 	if err == nil {

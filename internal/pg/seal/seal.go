@@ -3,7 +3,8 @@
 // The restore of a dump makes new objects, which have other OIDs. Nothing in Postgres says when that restore has ended,
 // or tells it from a migration that swaps a table. So the package promises that once one of those objects has been
 // replaced, no write is saved or rejected, and that only Renew accepts the difference. A table that is merely gone holds up
-// only the writes that need it. The seal's tables, and the checks that each write makes, are in upstream's sql/17-seal.sql.
+// only the writes that need it. A restore that replaces nothing looks like the app's own work, so Pause comes first.
+// The seal's tables, and the checks that each write makes, are in upstream's sql/17-seal.sql.
 //
 // All its state is in Postgres. Any goroutine may call it, with a connection of its own.
 package seal
@@ -27,6 +28,9 @@ type State struct {
 	Unsealed  bool // it is installed, and has no seal
 	Moved     bool // the seal was made in another database or on another server
 	NewLedger bool // the ledger is another table, or the schema's rows were emptied and have come back
+	Emptied   bool // the latter
+	Unfenced  bool // this installation was made or upgraded over a backup, which had no fence
+	Paused    bool // by levada pause
 
 	Gone, Replaced []string // of the tables that clients write
 }
@@ -39,7 +43,7 @@ func (s State) Foreign() bool { return s.Partial || s.Unsealed || s.Moved || s.N
 func (s State) Kept() bool { return s.Installed && !s.Moved && !s.NewLedger }
 
 // Stopped reports whether all writes wait.
-func (s State) Stopped() bool { return !s.Installed || s.Foreign() || len(s.Replaced) > 0 }
+func (s State) Stopped() bool { return !s.Installed || s.Foreign() || len(s.Replaced) > 0 || s.Paused }
 
 // Broken reports whether any write may have to wait.
 func (s State) Broken() bool { return s.Stopped() || len(s.Gone) > 0 }
@@ -57,6 +61,8 @@ func (s State) Explain() (why, when, command string) {
 	case len(s.Replaced) > 0:
 		return "these synced tables were replaced: " + strings.Join(s.Replaced, ", "),
 			afterRestore + ". If it was a migration that kept every row, add --migrated", resume
+	case s.Paused:
+		return "levada pause was run", afterRestore + ". If you have restored nothing, add --whole", resume
 	}
 	return "these synced tables were dropped or renamed: " + strings.Join(s.Gone, ", "),
 		"Unless a restore is about to bring them back, take them out of the configuration", "levada apply"
@@ -86,10 +92,12 @@ func Read(ctx context.Context, conn *pgx.Conn) (s State, _ error) {
 	case !s.Installed:
 	case hasSeal:
 		err = conn.QueryRow(ctx, `select one is null, (place <> levada.place()) is true,
-				one is not null and not levada.is_ledger(ledger), gone, replaced
+				one is not null and not levada.is_ledger(ledger),
+				(ledger = to_regclass('levada.ledger') and not levada.is_ledger(ledger)) is true, (ledger = 0) is true,
+				(to_jsonb(seal)->'paused' = 'true') is true, gone, replaced
 			from (select array_agg(name order by name) filter (where not replaced) gone,
 					array_agg(name order by name) filter (where replaced) replaced from levada.unsealed()) tables
-			left join levada.seal on true`).Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Gone, &s.Replaced)
+			left join levada.seal on true`).Scan(&s.Unsealed, &s.Moved, &s.NewLedger, &s.Emptied, &s.Unfenced, &s.Paused, &s.Gone, &s.Replaced)
 	case version >= firstVersion:
 		s.Unsealed = true
 	default:
@@ -125,36 +133,35 @@ func Begin(ctx context.Context, conn *pgx.Conn, restored bool) error {
 	if err == nil {
 		_, err = conn.Exec(ctx, unmarkSQL)
 	}
-	if err == nil && !restored { // whatever a device has seen before was another installation's
-		_, err = conn.Exec(ctx, "select levada.add_cut_in((extract(epoch from pg_postmaster_start_time()) * 1e6)::bigint)")
-	}
 	return err
 }
 
 // unmarkSQL undoes levada.mark_emptied.
 const unmarkSQL = "comment on table levada.seal is null"
 
-// Misfit says how a restore has left the ledger and the tables apart. With any but the first, every client id expires.
-type Misfit int
+// Pause makes all writes wait until Unpause or Renew. It returns once the writes under way have ended.
+func Pause(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "update levada.seal set paused = true")
+	if err == nil { // after that commit, as levada.expect_seal needs
+		_, err = conn.Exec(ctx, "do 'begin lock levada.ledger in share mode; end'")
+	}
+	return err
+}
 
-// The misfits.
-const (
-	InStep Misfit = iota
-	// LedgerAhead says that the ledger has writes that the tables lack. It still knows which were never applied.
-	LedgerAhead
-	// TablesAhead says that a table may have writes that the ledger lacks. Nothing knows which, so a write that is sent
-	// again must leave such tables alone.
-	TablesAhead
-)
+// Unpause ends a pause in which no row was lost or replaced.
+func Unpause(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "update levada.seal set paused = false where paused")
+	return err
+}
 
-// Renew seals the database as it is now, and ends the epoch. It needs a transaction, and returns once the writes under
-// way have ended. So must a tailer's look, which has judged the tables by the former seal.
+// Renew seals the database as it is now, and ends the epoch and any pause. It needs a transaction, and returns once the
+// writes under way have ended. So must a tailer's look, which has judged the tables by the former seal.
 func Renew(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `lock levada.ledger in share mode;
 		select levada.lock_vouched();
 		insert into levada.ended (reason) values ('levada resume was run');
-		insert into levada.seal (place, ledger, moved) values (levada.place(), 'levada.ledger'::regclass, false)
-		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, moved = false;
+		insert into levada.seal (place, ledger) values (levada.place(), 'levada.ledger'::regclass)
+		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, paused = false;
 		`+TurnSQL+`;
 		`+unmarkSQL+`;
 		update levada.synced set note = note - 'held'
@@ -167,21 +174,12 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
-// Expire ends every client id, unless ledger and tables are in step. A client with one of the former secrets is told which of its
-// writes to send again. Stayed is as State.Stayed returned it. Mutators may have written any table.
-func (m Misfit) Expire(ctx context.Context, conn *pgx.Conn, stayed []uint32, mutators bool) error {
-	if m == InStep {
-		return nil
-	}
-	_, err := conn.Exec(ctx, `with former as (
-			update levada.seal set former = case when $1 then secret || former[:15] else '{}' end,
-				doubt = case when $1 then doubt - 'in_step' else jsonb_build_object(
-					'name', left(gen_random_uuid()::text, 8), 'secret', encode(secret, 'base64'),
-					'in_step', not exists (select from unnest($2::oid[]) id, levada.sealed
-						where relation = coalesce(pg_partition_root(id), id) and ($3 or writable or name in (table levada.written))),
-					'tables', (select jsonb_object_agg(id, id::regclass::text) from unnest($2::oid[]) id)) end
-			from levada.meta)
-		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`, m == LedgerAhead, stayed, mutators)
+// StartGeneration follows Renew in its transaction, if ledger and tables may be from different moments. Every write that was
+// made before is then held, and every client id expires. The former secrets still tell those ids from forged ones.
+func StartGeneration(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, `select levada.start_generation();
+		update levada.seal set former = secret || former[:15] from levada.meta;
+		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`)
 	return err
 }
 

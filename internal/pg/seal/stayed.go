@@ -6,39 +6,32 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// Stayed returns the OIDs of the app's tables that a restore has left as they were. It works on the installation of any
-// release, and must come before that is upgraded.
+// Stayed names the tables that the restore of a ledger has left as they were: the app's, and the fence. It needs a State with
+// NewLedger and without Emptied, of this release's installation.
 //
 // The seal speaks for the tables that it has. If the ledger is a backup's, then so is the seal, which lacks the later
 // tables. A table that is older than the schema levada has not come from the dump. That schema may have stayed too, so the
 // same goes for one that is older than levada.claim: a dump makes the functions before all tables but those that they need.
 // So in a schema that has stayed, a table that is needed early counts unless it has indexes, and all were made after levada.claim.
-// A restore of only rows gives new files to the tables that it empties.
-func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []uint32, _ error) {
-	var hasSeal bool
-	if err := conn.QueryRow(ctx, "select to_regclass('levada.sealed') is not null").Scan(&hasSeal); err != nil || !s.Installed {
-		return []uint32{}, err
-	}
-	replaced, emptied := "false", "false"
-	schemaStayed := `exists (select from pg_class c
-		where relnamespace = 'levada'::regnamespace and relkind = 'r' and oid < ` + restoredFromSQL + ` and not ` + neededEarlySQL + `)`
-	if hasSeal && !s.Moved {
-		replaced = `exists (select from levada.sealed where to_regclass(qualified) = coalesce(pg_partition_root(c.oid), c.oid)
-			and (replaced or relation <> to_regclass(qualified)))`
-		emptied = "exists (select from levada.seal where ledger = 'levada.ledger'::regclass)"
-		schemaStayed += " or exists (select from levada.seal where ledger > 'levada'::regnamespace::oid)"
-	}
-	err := conn.QueryRow(ctx, `select array(select oid from pg_class c
-		where relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384 and relnamespace <> 'levada'::regnamespace
+func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []string, _ error) {
+	err := conn.QueryRow(ctx, `select array(select oid::regclass::text from pg_class c
+		where relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384
+			and (relnamespace <> 'levada'::regnamespace or relname = 'fence')
 			and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e'))
-			and not `+replaced+` and case when not $1 then true when `+emptied+` then relfilenode = oid
-				when oid < 'levada'::regnamespace::oid then true
+			and ($1 or not exists (select from levada.sealed where to_regclass(qualified) = coalesce(pg_partition_root(c.oid), c.oid)
+				and (replaced or relation <> to_regclass(qualified))))
+			and case when oid < 'levada'::regnamespace::oid then true
 				when oid > `+restoredFromSQL+` then false
-				else not `+neededEarlySQL+` or (`+schemaStayed+`)
-					and (select coalesce(min(indexrelid), 0) from pg_index where indrelid = c.oid) < `+restoredFromSQL+` end)`,
-		s.NewLedger).Scan(&stayed)
+				else not `+neededEarlySQL+` or (`+schemaStayedSQL+`)
+					and (select coalesce(min(indexrelid), 0) from pg_index where indrelid = c.oid) < `+restoredFromSQL+` end
+		order by 1)`, s.Moved).Scan(&stayed)
 	return stayed, err
 }
+
+// schemaStayedSQL says whether the schema levada is older than the restore. It takes State.Moved.
+const schemaStayedSQL = `exists (select from pg_class c
+		where relnamespace = 'levada'::regnamespace and relkind = 'r' and oid < ` + restoredFromSQL + ` and not ` + neededEarlySQL + `)
+	or not $1 and exists (select from levada.seal where ledger > 'levada'::regnamespace::oid)`
 
 // restoredFromSQL is the OID of an object that a dump makes before most tables.
 const restoredFromSQL = "least('levada.ledger'::regclass::oid, to_regprocedure('levada.claim(text)')::oid)"

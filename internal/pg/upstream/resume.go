@@ -6,26 +6,65 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
+	"github.com/levada-sync/levada/internal/pg/idskip"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/row"
 )
+
+// operatorLock is held by a session for the whole of a pause or a resume, so that each finds what the last has left.
+const operatorLock = 0x6c65766164610010
+
+// operate is WithConn under operatorLock.
+func operate(ctx context.Context, db *DB, use func(*pgx.Conn, seal.State) error) error {
+	conn, err := db.connector.connect(ctx, "control", nil)
+	if err != nil {
+		return explainConnect(err)
+	}
+	defer hangUp(conn)
+	if _, err := conn.Exec(ctx, "select pg_advisory_lock($1)", int64(operatorLock)); err != nil {
+		return err
+	}
+	found, err := seal.Read(ctx, conn)
+	if err != nil {
+		return explainOwnership(err)
+	}
+	return use(conn, found)
+}
+
+// Pause makes all writes wait for Resume. It returns once no write is under way, and a failover could not end the pause.
+func Pause(ctx context.Context, db *DB, standbyPatience time.Duration) error {
+	return operate(ctx, db, func(conn *pgx.Conn, found seal.State) error {
+		if found.Foreign() { // writes wait already, and a restore may be filling the schema levada
+			return nil
+		} else if err := checkInstalled(ctx, conn); err != nil {
+			return fmt.Errorf("nothing was paused: %w", err)
+		}
+		if err := seal.Pause(ctx, conn); err != nil {
+			return explainOwnership(err)
+		}
+		return awaitOperation(ctx, db, conn, standbyPatience)
+	})
+}
 
 // Resumption is the operator's word that a restore, or a migration that replaced a table, has ended.
 type Resumption struct {
 	// Migrated says that no saved write was lost.
 	Migrated bool
-	// RowsOnly says that saved writes were lost although no table was replaced, as by the restore of rows or of a partition.
+	// Whole says that the ledger and all tables are from one moment.
+	Whole bool
+	// RowsOnly says that they are not, whatever the catalog shows, as after the restore of rows or of a partition.
 	RowsOnly bool
 	// Reset says that the tables were made afresh and are no backup's, so none has a column that was dropped for a reason.
 	Reset bool
-	// Mutators says that the app has some, so a client's write may have changed any table.
-	Mutators bool
-	// StandbyPatience, unless it is zero, is how long a migration waits for the standbys, as ApplyDurably does.
+	// SkipIDs is the margin of idskip.Skip.
+	SkipIDs int64
+	// StandbyPatience is how long to wait for the awaited standbys.
 	StandbyPatience time.Duration
 	// CheckRules is Apply's check.
 	CheckRules func(*row.Schema) error
@@ -33,26 +72,62 @@ type Resumption struct {
 	InstallLedger func(context.Context) error
 }
 
-// Resume installs what is missing, applies the DB's tables and rules, and renews the seal. It reports whether the client
-// ids have expired. It refuses a database that plainly is not whole yet, and may be run again after any failure.
-func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) {
-	conn, err := db.connector.connect(ctx, "control", nil)
-	if err != nil {
-		return false, explainConnect(err)
+// Resumed is what Resume has done, even if it then failed.
+type Resumed struct {
+	NewGeneration string // why one was started, or ""
+	Skipped       idskip.Report
+}
+
+// Resume installs what is missing, applies the DB's tables and rules, skips ids and renews the seal. It refuses a database that
+// plainly is not whole yet.
+//
+// It may be killed anywhere and run again: until one transaction renews the seal and starts the generation, every step leaves
+// the seal as broken as it was, and for the same reason.
+func (r Resumption) Resume(ctx context.Context, db *DB) (done Resumed, err error) {
+	err = operate(ctx, db, func(conn *pgx.Conn, found seal.State) error {
+		err := r.prepare(ctx, db, conn, found)
+		if err == nil {
+			done.Skipped, err = idskip.Skip(ctx, conn, r.SkipIDs)
+		}
+		var why string
+		if err == nil {
+			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
+				why, err = r.renew(ctx, db, conn)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+		done.NewGeneration = why
+		return awaitOperation(ctx, db, conn, r.StandbyPatience)
+	})
+	return done, err
+}
+
+func awaitOperation(ctx context.Context, db *DB, conn *pgx.Conn, patience time.Duration) error {
+	var position uint64
+	err := conn.QueryRow(ctx, "select pg_current_wal_flush_lsn() - '0/0'").Scan(&position)
+	if err == nil {
+		err = failover.Await(ctx, conn, db.FailoverMayLoseWrites, position, patience)
 	}
-	defer hangUp(conn)
-	found, err := seal.Read(ctx, conn)
+	if err != nil {
+		return fmt.Errorf("it is done on this server, but a failover could take it back, so run this again: %w", err)
+	}
+	return nil
+}
+
+// prepare checks the database against the file, and then installs all that writes need.
+func (r Resumption) prepare(ctx context.Context, db *DB, conn *pgx.Conn, found seal.State) error {
 	switch {
-	case err != nil:
-		return false, explainOwnership(err)
 	case found.Partial:
-		return false, errors.New("the schema levada lacks its keys, so the restore has not ended; if it has failed, run it again")
+		return errors.New("the schema levada lacks its keys, so the restore has not ended; if it has failed, run it again")
 	case r.Migrated && (found.NewLedger || !found.Installed):
-		return false, errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
+		return errors.New("the ledger was replaced or is missing, which no migration does: leave out --migrated")
 	}
 	wanted := db.Wanted
 	if blind, err := isBlind(ctx, conn, found); err != nil {
-		return false, err
+		return err
 	} else if blind {
 		wanted = wanted.withAllColumns()
 	}
@@ -61,114 +136,86 @@ func (r Resumption) Resume(ctx context.Context, db *DB) (expired bool, _ error) 
 		err = r.CheckRules(described.schema)
 	}
 	if err != nil {
-		return false, fmt.Errorf("nothing was changed, since the restore has not ended or the file does not fit the database: %w", err)
+		return fmt.Errorf("nothing was changed, since the restore has not ended or the file does not fit the database: %w", err)
 	}
-	if _, err := conn.Exec(ctx, "rollback"); err != nil {
-		return false, err
-	}
-	stayed, err := found.Stayed(ctx, conn)
-	if err != nil {
-		return false, err
+	if _, err := conn.Exec(ctx, fmt.Sprintf("rollback; set levada.upgrades_backup = %t", found.Foreign())); err != nil {
+		return err
 	}
 	if err := db.Installation.runInstall(ctx, conn, resuming); err != nil {
-		return false, err
+		return err
 	}
 	if err := r.InstallLedger(ctx); err != nil {
-		return false, err
+		return err
 	}
 	if !r.Migrated {
 		if err := mendGrants(ctx, conn); err != nil {
-			return false, err
+			return err
 		}
 	}
-	if err := setIdentities(ctx, conn, described.notes); err != nil {
-		return false, err
-	}
-	err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
-		if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
-			return err
-		}
-		now, err := seal.Read(ctx, conn) // another resume may have had the lock
-		if err != nil {
-			return err
-		}
-		if _, err := storeTables(ctx, conn, db.Wanted.sources); err != nil || r.Migrated && !now.Stopped() {
-			return err
-		}
-		if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
-			return err
-		}
-		if _, err := conn.Exec(ctx, chooseLineSQL+" where not $1", r.Migrated); err != nil {
-			return err
-		}
-		if !found.Kept() {
-			if err := failover.AskAgain(ctx, conn); err != nil {
-				return err
-			}
-		}
-		if err := seal.Renew(ctx, conn); err != nil || r.Migrated {
-			return err
-		}
-		misfit, err := r.misfit(ctx, conn, found, now, stayed)
-		if expired = misfit != seal.InStep; err == nil {
-			err = misfit.Expire(ctx, conn, stayed, r.Mutators)
-		}
-		if err == nil {
-			err = addCut(ctx, conn, found, now, stayed, misfit)
-		}
-		if err == nil {
-			_, err = conn.Exec(ctx, doubtColumnsSQL)
-		}
-		return err
-	})
-	if err == nil && !r.Migrated {
-		err = readRestoredKeys(ctx, db)
-	}
-	if err == nil && r.Migrated && r.StandbyPatience > 0 {
-		err = awaitStandbys(ctx, conn, db.FailoverMayLoseWrites, r.StandbyPatience)
-	}
-	return expired || !found.Installed, err
+	return setIdentities(ctx, conn, described.notes)
 }
 
-// addCut records which ids have come through, and whether that is all of them.
-func addCut(ctx context.Context, conn *pgx.Conn, found, now seal.State, stayed []uint32, misfit seal.Misfit) (err error) {
-	replaced := found.NewLedger || !found.Installed || len(now.Replaced) > 0
-	sameFiles, intact := found.Kept(), false
-	if found.Moved && !replaced {
-		if err = conn.QueryRow(ctx, upgradedSQL).Scan(&sameFiles); err == nil && !sameFiles {
-			_, err = conn.Exec(ctx, copiedSQL)
-		}
+// renew is the transaction that lets writes in. It returns why it has started a generation, or "".
+func (r Resumption) renew(ctx context.Context, db *DB, conn *pgx.Conn) (why string, _ error) {
+	if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+		return "", err
 	}
-	if err == nil && sameFiles { // these may be restored files, or a former primary's
-		_, err = conn.Exec(ctx, BeginRunSQL)
-	}
-	if err == nil && sameFiles && !replaced && !now.Unsealed && misfit == seal.InStep {
-		err = conn.QueryRow(ctx, "select levada.has_all_ids()").Scan(&intact)
+	s, err := seal.Read(ctx, conn)
+	if err == nil {
+		why, err = r.whyApart(ctx, conn, s)
 	}
 	if err == nil {
-		_, err = conn.Exec(ctx, "select levada.cut_by_dump("+HistorySQL+", $1, $2, $3)", stayed, found.NewLedger, replaced)
+		_, err = storeTables(ctx, conn, db.Wanted.sources)
 	}
-	if err == nil && intact {
-		_, err = conn.Exec(ctx, intactSQL)
+	if err != nil {
+		return "", err
 	}
-	return err
+	if r.Migrated && !s.Foreign() && len(s.Replaced) == 0 {
+		return "", seal.Unpause(ctx, conn)
+	}
+	if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
+		return "", err
+	}
+	if _, err := conn.Exec(ctx, chooseLineSQL+" where not $1", r.Migrated); err != nil {
+		return "", err
+	}
+	if !s.Kept() {
+		err = failover.AskAgain(ctx, conn)
+	}
+	if err == nil {
+		err = seal.Renew(ctx, conn)
+	}
+	if err == nil && why != "" {
+		err = seal.StartGeneration(ctx, conn)
+	}
+	if err == nil && !r.Migrated {
+		_, err = conn.Exec(ctx, doubtColumnsSQL)
+	}
+	return why, err
 }
 
-// misfit takes the seal as it was found, and as it was once Levada had been installed.
-func (r Resumption) misfit(ctx context.Context, conn *pgx.Conn, found, now seal.State, stayed []uint32) (seal.Misfit, error) {
-	if found.NewLedger {
-		var written bool
-		err := conn.QueryRow(ctx, `select exists (select from levada.sealed
-			where relation = any ($1) and (writable or name in (table levada.written)))
-			or levada.has_side_effects(detached => true)`, stayed).Scan(&written) // the restore drops a trigger that its dump lacks
-		if err != nil || (written || r.Mutators) && len(stayed) > 0 {
-			return seal.TablesAhead, err
+// whyApart says why the fence, the ledger and the tables may be from different moments. It returns "" if they are not, and
+// the fence then knows by itself what was lost.
+func (r Resumption) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) (string, error) {
+	switch {
+	case s.Unfenced || s.Unsealed:
+		return "the backup lacks the schema levada, or has an earlier release's", nil
+	case r.Migrated || r.Whole:
+		return "", nil
+	case r.RowsOnly || s.Emptied:
+		return "only rows were restored", nil
+	case s.NewLedger:
+		stayed, err := s.Stayed(ctx, conn)
+		if len(stayed) == 0 {
+			return "", err
 		}
+		return "the backup lacks these tables: " + strings.Join(stayed, ", "), err
+	case len(s.Replaced) > 0:
+		return "these tables were replaced, and the ledger was not: " + strings.Join(s.Replaced, ", "), nil
+	case s.Paused:
+		return "any rows may have been restored during the pause", nil
 	}
-	if r.RowsOnly || found.Kept() && (now.Unsealed || len(now.Replaced) > 0) {
-		return seal.LedgerAhead, nil
-	}
-	return seal.InStep, nil // a ledger that came with the tables knows by itself which writes are lost
+	return "", nil
 }
 
 // WithConn lends a connection to the app's database, with Levada's settings.

@@ -25,6 +25,8 @@ const (
 	replaceItem   = "drop table item; create table item (id int primary key, n int)"
 	replaceEvent  = "drop table event; create table event (id int primary key)"
 	replaceRate   = "drop table rate; create table rate (id int primary key)"
+	replaceAll    = replaceLedger + "; drop table report.item; " + replaceItem + "; " + replaceEvent + "; " + replaceRate
+	replaceFence  = "; alter table levada.fence rename to stayed; create table levada.fence (like levada.stayed including all)"
 	secretSQL     = "select secret::text from levada.meta"
 
 	// beginWrite is what a mutator's claim does, as far as the seal goes.
@@ -68,7 +70,8 @@ func (f *fixture) waits(sql string) bool {
 
 func (f *fixture) resume(r Resumption) (expired bool, err error) {
 	r.CheckRules, r.InstallLedger = anySchema, func(context.Context) error { return nil }
-	return r.Resume(f.ctx, f.db)
+	done, err := r.Resume(f.ctx, f.db)
+	return done.NewGeneration != "", err
 }
 
 func (f *fixture) wantResumed(r Resumption, wantExpired bool) {
@@ -103,9 +106,10 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 		"of one that a mutator wrote":               {replaceEvent, true},
 		"by renaming":                               {"alter table item rename to old; create table item (like old including all)", true},
 		"that pauses after a commit":                {"drop publication levada; " + replaceItem + "; create index on item (n); commit", true},
-		"of the ledger too":                         {replaceItem + "; " + replaceEvent + "; " + replaceLedger, false},
+		"of the ledger too":                         {replaceAll + replaceFence, false},
+		"of the ledger, but not of the fence":       {replaceAll, true},
 		"of the ledger, but not of every table":     {replaceItem + "; " + replaceLedger, true},
-		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal, item, event; insert into levada.seal table saved", false},
+		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal, item, event; insert into levada.seal table saved", true},
 		"into another database":                     {"update levada.seal set place = '1 1'", false},
 	} {
 		for _, triggered := range []bool{true, false} {
@@ -391,7 +395,7 @@ func TestAnUpgradeSealsWhatTheNotesHold(t *testing.T) {
 	f.exec(earlier, replaceLedger, replaceItem, replaceEvent)
 	_, err := f.db.Installation.Install(f.ctx)
 	f.wantError(err, seal.ErrBroken)
-	f.wantResumed(Resumption{}, false)
+	f.wantResumed(Resumption{}, true)
 }
 
 // The look has judged the table by the former seal, and has yet to write that down.

@@ -1,7 +1,8 @@
 -- The seal says which database, ledger and tables the clients' writes have gone to. A dump carries these numbers, and
 -- makes objects that have others. Package seal has the rest.
 
-drop function if exists levada.runs_dump, levada.notice_restore, levada.end_restore;
+drop function if exists levada.runs_dump, levada.notice_restore, levada.end_restore, levada.has_side_effects, levada.stayed_tables,
+  levada.doubted_tables, levada.spare_doubted, levada.expect_spared, levada.rows_written;
 
 -- Tells this database from any that is made from a dump of it.
 create or replace function levada.place() returns text
@@ -14,16 +15,13 @@ end $$;
 create table if not exists levada.seal (
   one    boolean primary key default true check (one),
   place  text not null,
-  ledger oid not null,
+  ledger oid not null,                   -- 0 if the backup had no fence, so that nothing vouches for its rows
   turn   bigint not null default 0,      -- changes whenever commits may have been lost though the ledger has stayed
   former bytea[] not null default '{}',  -- the latest secrets that levada resume has replaced
   named  boolean not null default true,  -- levada.meta.database is final; until then the first node may give its own
   blind  boolean not null default false, -- it was installed over a backup, and levada resume has yet to close the tables without a list
   moved  boolean not null default true   -- a node has moved the sequences on since the last levada resume
 );
--- Set by the last restore that took the ledger back and left some tables as they were. It has a random "name", the "secret" of
--- the client ids whose lost writes those tables may have, and the "tables" themselves, as names by OID.
--- While "in_step" is true, every table that clients write has just the writes that the ledger has under those ids.
 alter table levada.seal add if not exists doubt jsonb;
 -- The generation changes when the tables and the ledger may be from different moments. An upgraded installation's is '0'.
 alter table levada.seal add if not exists generation text not null default '0';
@@ -220,10 +218,17 @@ begin
 end $$;
 
 -- Every claim of a write id calls this. It goes by the notes, so its cost does not grow with the number of tables.
+--
+-- Whoever changes the seal then waits for the ledger's lock, so a write either ends first or sees the change. Its snapshot may
+-- be older than that. So currtid2 says whether the row has a later version, and the write then runs again.
 create or replace function levada.expect_seal() returns void language plpgsql as $$
 begin
   if not levada.in_place() or (select min(name) from levada.sealed where replaced) is not null then
     perform levada.wait_for_operator();
+  end if;
+  lock levada.ledger in row exclusive mode;
+  if (select paused or xmax <> '0' and currtid2('levada.seal', ctid) <> ctid from levada.seal) then
+    raise lock_not_available using message = 'writes are paused, or were a moment ago; levada resume ends a pause';
   end if;
 end $$;
 
@@ -259,10 +264,7 @@ end $$;
 
 -- A row here fires levada.check_mutator as the ledger's does, and is deleted at once.
 create unlogged table if not exists levada.committing (probe boolean not null);
--- A queued check keeps these settings through a mutator's RESET ALL. Several checks may wait, each with its own "behind".
-alter table levada.committing add if not exists spared text default current_setting('levada.spared', true),
-  add if not exists watch text default current_setting('levada.watch', true),
-  add if not exists behind text default current_setting('levada.behind', true);
+alter table levada.committing drop if exists spared, drop if exists watch, drop if exists behind;
 
 create or replace function levada.fire_check(probe boolean) returns void language plpgsql set enable_seqscan = off as $$
 declare
@@ -272,97 +274,23 @@ begin
   delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
 end $$;
 
--- Whether a row operation can write a table that it does not name: by a trigger, a Postgres rule, or a function that a
--- default, a constraint or a policy calls. With "detached", it is enough that a migration could attach such a function.
-create or replace function levada.has_side_effects(detached boolean) returns boolean
-language sql stable set search_path = pg_catalog, pg_temp set jit = off as $$
-  select exists (select from pg_rewrite where oid >= 16384 and ev_type <> '1') or exists (
-    select from pg_proc p where oid >= 16384
-      and pronamespace not in (select oid from pg_namespace where nspname in ('levada', 'levada_relay')) and (
-      oid in (select tgfoid from pg_trigger)
-      or provolatile <> 'i' and prolang not in (select oid from pg_language where lanname in ('c', 'internal')) and (
-        exists (select from pg_depend where (refclassid, refobjid) = ('pg_proc'::regclass, p.oid)
-          and classid = any ('{pg_attrdef,pg_constraint,pg_policy,pg_type}'::regclass[]))
-        or detached and provolatile = 'v'
-          and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e')))))
-$$;
-
--- The tables that may already have a write which a client sends again under a doubt. Unless "indirectly" is set, they are only
--- those that a row operation can name. It is null for a doubt that this database does not know, which leaves every table in doubt.
-create or replace function levada.stayed_tables(of_doubt text, indirectly boolean) returns oid[]
-language sql stable set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off as $$
-  select array(
-    select oid from pg_class where relkind in ('r', 'p')
-      and (doubt->'tables' ? oid::text or oid::regclass::text in (select value from jsonb_each_text(doubt->'tables')))
-      and (indirectly or coalesce(pg_partition_root(oid), oid) in (
-        select relation from levada.sealed where writable or name in (table levada.written))))
-  from levada.seal where doubt->>'name' = of_doubt
-$$;
-
-create or replace function levada.doubted_tables(of_doubt text, mutator boolean) returns oid[]
-language sql stable set search_path = pg_catalog, pg_temp as $$
-  select levada.stayed_tables(of_doubt, mutator or levada.has_side_effects(detached => false))
-$$;
-
--- Has the transaction fail at its commit if it has used one of those. Even a read may have found its own earlier row.
-create or replace function levada.spare_doubted(of_doubt text, mutator boolean) returns void
-language plpgsql set search_path = pg_catalog, pg_temp as $$
-begin
-  perform set_config('levada.spared', levada.doubted_tables(of_doubt, mutator)::text, true), levada.fire_check(probe => false);
-end $$;
-
--- Backends take the constraint's name for a verdict on the write, and any other error of Levada's for a passing one.
-create or replace function levada.expect_spared(tables oid[]) returns void language plpgsql strict as $$
-begin
-  if exists (select from pg_locks where pid = pg_backend_pid() and relation = any (tables) and mode <> 'SIReadLock') then
-    raise integrity_constraint_violation using constraint = 'levada_row_lost_in_restore',
-      message = 'the write was sent before a restore, and uses a table that may have it already';
-  end if;
-end $$;
-
--- A number that rises whenever this transaction writes a row of the app's, which alone can queue one of the app's triggers.
-create or replace function levada.rows_written() returns text
-language sql set search_path = pg_catalog, pg_temp set jit = off as $$
-  select coalesce(sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)), 0)::text
-  from pg_locks join pg_class on oid = relation
-  where pid = pg_backend_pid() and mode = 'RowExclusiveLock' and relnamespace <> 'levada'::regnamespace
-$$;
-
 -- A mutator is checked at its commit, when it has all its locks. SET CONSTRAINTS can fire this trigger sooner. Only then
--- does a probe fire it at once too, and the check is put off again. That hides the moment from the other checks of the same
--- SET CONSTRAINTS, so it counts as a write, which puts those off too.
+-- does a probe fire it at once too, and the check is put off again.
 create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
-declare
-  written text;
-  behind text;
 begin
   if tg_table_name = 'committing' then
     if new.probe then
       perform set_config('levada.early', 'on', true);
       return null;
-    elsif new.spared <> '' then
-      perform set_config('levada.spared', new.spared, true);
     end if;
-    if new.watch <> '' and current_setting('levada.watch', true) = '' then
-      perform set_config('levada.watch', new.watch, true);
-    end if;
-    behind := new.behind;
   end if;
   perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
-  if concat(current_setting('levada.watch', true), current_setting('levada.spared', true)) <> '' then
-    written := concat(levada.rows_written(), ' ', current_setting('levada.put_off', true));
-  end if;
   if current_setting('levada.early')::boolean then
     set constraints levada.sealed deferred;
-    perform set_config('levada.put_off', gen_random_uuid()::text, true), levada.fire_check(probe => false);
-  elsif written is not null and behind is distinct from written
-  then -- A deferred key or trigger may yet use a suspect, so the check goes behind those that wait, until they write no more.
-    perform set_config('levada.behind', written, true), levada.fire_check(probe => false);
+    perform levada.fire_check(probe => false);
   else
-    perform levada.expect_tables(may_be_gone => true),
-      levada.expect_spared(nullif(current_setting('levada.spared', true), '')::oid[]),
-      levada.expect_suspects_unused(nullif(nullif(current_setting('levada.watch', true), ''), 'ended')::jsonb);
+    perform levada.expect_tables(may_be_gone => true);
   end if;
   return null;
 end $$;
@@ -398,6 +326,9 @@ begin
     where s.name <> 'levada.ledger' and s.relation is not null on conflict do nothing;
   end if;
 end $$;
+
+-- levada resume sets this if it upgrades a backup, which has no fence. Any that is here has stayed from before the restore.
+update levada.seal set ledger = 0 where current_setting('levada.upgrades_backup', true) = 'true';
 
 select levada.seal_parts(s) from levada.sealed s;
 
