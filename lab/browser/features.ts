@@ -63,7 +63,14 @@ async function start() {
     if ("text" in row && row.text === "slow")
       await new Promise((release) => Object.assign(slow, { entered: true, release }));
   }
-  const handler = createMutatorHandler({ schema, mutators: { say }, pool, secret, onError() {} });
+  const handler = createMutatorHandler({
+    schema,
+    mutators: { say },
+    pool,
+    secret,
+    isolation: "read committed",
+    onError() {},
+  });
   const backend = createServer(toNodeHandler(handler));
   await once(backend.listen(port, "127.0.0.1"), "listening");
   const [site, browser] = await Promise.all([

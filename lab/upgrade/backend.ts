@@ -15,5 +15,11 @@ const { root, schema, database, port, secret }: BackendOptions = JSON.parse(proc
 const levada: Library = await import(`${root}/packages/client/dist/index.js`);
 const server: typeof import("@levada/server") = await import(`${root}/packages/server/dist/index.js`);
 const pool = new pg.Pool({ connectionString: database }).on("error", console.error);
-const handler = server.createMutatorHandler({ schema, mutators: mutatorsOf(levada, schema), pool, secret });
+const handler = server.createMutatorHandler({
+  schema,
+  mutators: mutatorsOf(levada, schema),
+  pool,
+  secret,
+  isolation: "repeatable read",
+});
 createServer(server.toNodeHandler(handler)).listen(port, "127.0.0.1");

@@ -100,6 +100,7 @@ if (role === "backend") {
       mutators,
       pool,
       secret: SECRET,
+      isolation: "repeatable read",
       onError: (error) => console.error(new Date().toISOString(), String(error)),
     }),
   );

@@ -63,7 +63,7 @@ beforeAll(async () => {
     config: { mutators: { url: `http://127.0.0.1:${port}/`, secret } },
   });
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
-  const handler = createMutatorHandler({ schema, mutators, pool, secret, onError() {} });
+  const handler = createMutatorHandler({ schema, mutators, pool, secret, isolation: "read committed", onError() {} });
   const backend = createServer(toNodeHandler(handler)).listen(port, "127.0.0.1");
   await once(backend, "listening");
   return () => (backend.close(), pool.end());

@@ -40,7 +40,9 @@ beforeAll(async () => {
     config: { mutators: { url: `http://127.0.0.1:${port}/`, secret } },
   });
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
-  const backend = createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
+  const backend = createServer(
+    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "read committed" })),
+  );
   await once(backend.listen(port, "127.0.0.1"), "listening");
   return () => (backend.close(), pool.end());
 });

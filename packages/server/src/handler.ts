@@ -17,17 +17,17 @@ import {
 } from "./failure.ts";
 import { LockedLate, RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
 import { asBackend } from "./identity.ts";
+import { expectIsolation, isolationOf } from "./isolation.ts";
 import { Locks } from "./locks.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { Rewrites } from "./rewrites.ts";
-import { claim, defaultIsolation, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
+import { claim, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
 import type { Claimed, HandlerOptions, Plan } from "./run.ts";
 import { hasRoom, type Session } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { runTogether } from "./together.ts";
-import { isolationLevels } from "./transaction.ts";
 import { Trial } from "./trial.ts";
 
 export type { HandlerOptions };
@@ -70,9 +70,7 @@ export function createMutatorHandler<S extends Schema>(
   options: HandlerOptions<S>,
 ): (request: Request) => Promise<Response> {
   if (!options.secret) throw new TypeError("give createMutatorHandler the secret of the nodes' configuration");
-  if (options.isolation && !isolationLevels.includes(options.isolation)) {
-    throw new TypeError(`isolation must be one of: ${isolationLevels.join(", ")}`);
-  }
+  expectIsolation(options);
   const report = options.onError ?? ((error, write) => console.error(`levada: mutator ${write.mutator}:`, error));
   const budget = new LockBudget();
   const reputations = new Reputations();
@@ -162,8 +160,9 @@ async function decide<S extends Schema>(
   { budget, reputations }: { budget: LockBudget; reputations: Reputations },
   deadline: number,
 ): Promise<Verdict> {
-  const rewrites = new Rewrites(session, options.isolation !== "read committed");
-  const locks = new Locks(session, options.mutators[call.mutator] ?? {}, options.isolation ?? defaultIsolation);
+  const isolation = isolationOf(options, call.mutator);
+  const rewrites = new Rewrites(session, isolation !== "read committed");
+  const locks = new Locks(session, options.mutators[call.mutator] ?? {}, isolation);
   let conflict: unknown;
   let races = 0;
   const trial = new Trial();
@@ -183,7 +182,9 @@ async function decide<S extends Schema>(
       }
       session.mayHaveRaced = false;
       const started = Date.now();
-      const conduct = reputations.hasStrayed(call.mutator) ? undefined : new Conduct();
+      // A shared transaction has the handler's usual level.
+      const mayShare = isolation === options.isolation && !reputations.hasStrayed(call.mutator);
+      const conduct = mayShare ? new Conduct() : undefined;
       const verdict = await attempt(options, call, session, claimed, rewrites, trial, { conduct, locks });
       if (conduct && verdict.outcome === "done") reputations.note(call.mutator, conduct.plain);
       if (trial.wanted) return run(plan);
@@ -210,9 +211,9 @@ async function decide<S extends Schema>(
     const verdict = await run({});
     if (verdict) return verdict;
   }
-  if (isDeadlock(conflict) || options.isolation === "read committed" || !budget.free) throw conflict;
+  if (isDeadlock(conflict) || isolation === "read committed" || !budget.free) throw conflict;
   // The app has asked for a lock on a row, which is no reason to stop every writer of a table.
-  if (isOverReads(conflict) && options.isolation !== "serializable") throw conflict;
+  if (isOverReads(conflict) && isolation !== "serializable") throw conflict;
 
   const frozen = conflict instanceof TableRewritten && (await rewrites.tablesToFreeze());
   const settled = frozen && (await budget.spend(timeoutOf(options), () => run({ tables: frozen })));

@@ -1,4 +1,5 @@
 export { createMutatorHandler, type HandlerOptions } from "./handler.ts";
+export type { Isolation, IsolationOptions } from "./isolation.ts";
 export { toNodeHandler } from "./node.ts";
 export { RetryLater } from "./failure.ts";
 export type { Connection, Pool } from "./session.ts";

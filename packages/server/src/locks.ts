@@ -6,7 +6,7 @@
 import { LockedLate } from "./failure.ts";
 import type { Command } from "./script.ts";
 import type { Session } from "./session.ts";
-import type { Isolation } from "./transaction.ts";
+import type { Isolation } from "./isolation.ts";
 
 /** The mutators that have taken an advisory lock or locked rows, so that their later writes need only one run. */
 const serialized = new WeakSet<object>();

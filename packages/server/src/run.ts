@@ -5,6 +5,7 @@ import type { Conduct } from "./conduct.ts";
 import { explainClaim, OutOfStep, TookTooLong } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import type { Identity } from "./identity.ts";
+import { isolationOf, type Isolation, type IsolationOptions } from "./isolation.ts";
 import type { Locks } from "./locks.ts";
 import { reportIds } from "./made.ts";
 import type { BackendMutators } from "./mutators.ts";
@@ -12,25 +13,21 @@ import { PassedRows } from "./passed.ts";
 import { catalogueReads, type Snapshot } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
 import { literal } from "./statement.ts";
-import { PostgresTransaction, type Isolation } from "./transaction.ts";
+import { PostgresTransaction } from "./transaction.ts";
 import { conceal, type Trial } from "./trial.ts";
 
-export interface HandlerOptions<S extends Schema> {
+export interface HandlerOptions<S extends Schema> extends IsolationOptions {
   readonly schema: S;
   readonly mutators: BackendMutators<S>;
   /** A `pg.Pool` of the database that Levada syncs. */
   readonly pool: Pool;
   /** The `mutators.secret` of the nodes' configuration. */
   readonly secret: string;
-  /** With `repeatable read`, the default, a mutator that changes a row that it read never loses another's change. */
-  readonly isolation?: Isolation;
   /** After this long, the mutator is rolled back and the node sends the write again, until it gives up. By default 20 s. */
   readonly timeoutMs?: number;
   /** Hears of each failure but a mutator's own refusal, and of work that one leaves running. By default, `console.error`. */
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
 }
-
-export const defaultIsolation = "repeatable read";
 
 /** A mutator that waits longer for a lock frees its connection, and the node sends it again. */
 const lockTimeoutMs = 2000;
@@ -105,7 +102,7 @@ export async function runMutator<S extends Schema>(
   }: { concealed?: Set<string>; conduct?: Conduct | undefined; locks?: Locks } = {},
 ) {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-  const isolation = options.isolation ?? defaultIsolation;
+  const isolation = isolationOf(options, call.mutator);
   const tx = new PostgresTransaction(
     options.schema,
     session,
@@ -150,7 +147,7 @@ export async function claim<S extends Schema>(
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
   session.fit = new Fit(session);
-  const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation ?? defaultIsolation);
+  const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation);
   // Postgres keeps the time too, in case this process freezes.
   const results = await session
     .query(

@@ -28,12 +28,13 @@ import type {
 } from "@levada/client";
 import pg from "pg";
 import { createMutatorHandler } from "./handler.ts";
+import { expectIsolation, type IsolationOptions } from "./isolation.ts";
 import type { BackendMutators } from "./mutators.ts";
 import { toNodeHandler } from "./node.ts";
 
-export interface SandboxOptions<S extends Schema, M extends BackendMutators<S>> {
+export interface SandboxOptions<S extends Schema, M extends BackendMutators<S>> extends Partial<IsolationOptions> {
   readonly schema: S;
-  /** Those of your backend. They run in this process. */
+  /** Those of your backend, which need its `isolation` too. They run in this process. */
   readonly mutators?: M;
   /** Runs your migrations in the new database, after any SQL that `levada.json` names under `project`. */
   readonly setup?: (databaseUrl: string) => unknown;
@@ -125,6 +126,9 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
   options: SandboxOptions<S, M>,
 ): Promise<Sandbox<S, M>> {
   const { schema, mutators = {} } = options as unknown as SandboxOptions<Schema, Mutators<Schema>>;
+  // Without mutators, the level decides nothing.
+  const { isolation = options.mutators ? undefined! : "read committed", isolationFor } = options;
+  expectIsolation({ isolation, isolationFor, mutators });
   const WebSocket = globalThis.WebSocket ?? (await import("ws")).WebSocket;
   const secret = randomBytes(32).toString("hex");
   const command = startCommand(options);
@@ -144,7 +148,10 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
     databaseUrl = (await command.hear()).database;
     await options.setup?.(databaseUrl);
     pool = new pg.Pool({ connectionString: databaseUrl }).on("error", () => {}); // a statement would fail too
-    backend.on("request", toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
+    backend.on(
+      "request",
+      toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation, isolationFor })),
+    );
     await once(backend.listen(0, "127.0.0.1"), "listening");
     command.say({ secret, mutators: `http://127.0.0.1:${(backend.address() as AddressInfo).port}` });
     url = (await command.hear()).node;

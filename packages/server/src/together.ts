@@ -5,6 +5,7 @@
 import type { Schema } from "@levada/client";
 import type { Call } from "./call.ts";
 import { Conduct, type Reputations, type Written } from "./conduct.ts";
+import { isolationOf } from "./isolation.ts";
 import { Rewrites } from "./rewrites.ts";
 import { claim, inSession, reportStatement, runMutator, timeoutOf, type HandlerOptions } from "./run.ts";
 import type { Session } from "./session.ts";
@@ -77,7 +78,9 @@ export async function runTogether<S extends Schema>(
     }
   }
 
-  if (calls.some((call) => reputations.hasStrayed(call.mutator))) return answer;
+  const staysApart = ({ mutator }: Call) =>
+    reputations.hasStrayed(mutator) || isolationOf(options, mutator) !== options.isolation;
+  if (calls.some(staysApart)) return answer;
   await inSession(options, async (session) => {
     if (await runAll(session)) answer.together = true;
     else await session.query("ROLLBACK");

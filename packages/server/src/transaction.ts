@@ -5,6 +5,7 @@ import { change, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import { Helpers, noteUserOfTx, now, pause } from "./helpers.ts";
+import { isolationLevels, type Isolation } from "./isolation.ts";
 import type { Locks } from "./locks.ts";
 import { describeRow } from "./made.ts";
 import { Operation } from "./operation.ts";
@@ -18,10 +19,6 @@ import { Settings } from "./settings.ts";
 import { Source, type Statement } from "./statement.ts";
 import { afterMicrotasks, nextTurn, Trace } from "./trace.ts";
 import { fromJson } from "./values.ts";
-
-/** From the weakest to the strongest. */
-export const isolationLevels = ["read committed", "repeatable read", "serializable"] as const;
-export type Isolation = (typeof isolationLevels)[number];
 
 type Ran = { readonly made: MadeRow[]; readonly value: Json | undefined };
 

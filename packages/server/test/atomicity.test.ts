@@ -33,7 +33,15 @@ function respond(it: It, options: Partial<HandlerOptions<Shop>> = {}, fields = '
   const client = randomUUID();
   const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
   const body = `{"mutator": "it", "client": "${client}", "id": 1, "ticket": "${ticket}", ${fields}}`;
-  const handler = createMutatorHandler({ schema, mutators: { it }, pool, secret, onError() {}, ...options });
+  const handler = createMutatorHandler({
+    schema,
+    mutators: { it },
+    pool,
+    secret,
+    isolation: "repeatable read",
+    onError() {},
+    ...options,
+  });
   const init = { method: "POST", headers: { authorization: `Bearer ${secret}` }, body };
   return handler(new Request("http://backend/", init));
 }

@@ -16,7 +16,15 @@ export async function startBackend(
   const pool = new pg.Pool({ connectionString: dev.upstream }).on("error", () => {});
   onTestFinished(() => pool.end().finally(() => dev.stop()));
   await pool.query(ddl);
-  const handler = create({ schema: {}, mutators: { it }, pool, secret: "s", onError() {}, ...options });
+  const handler = create({
+    schema: {},
+    mutators: { it },
+    pool,
+    secret: "s",
+    isolation: "repeatable read",
+    onError() {},
+    ...options,
+  });
   const [usual, issued] = [randomUUID(), Math.floor(Date.now() / 1000)];
   async function post(client: string = usual, fields = {}): Promise<string | number> {
     const body = JSON.stringify({

@@ -45,7 +45,9 @@ beforeAll(async () => {
     config: { tables, rules, queries, mutators: { url: `http://127.0.0.1:${port}`, secret } },
   });
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
-  const backend = createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
+  const backend = createServer(
+    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "repeatable read" })),
+  );
   await once(backend.listen(port, "127.0.0.1"), "listening");
   return () => (backend.close(), pool.end().then(rig.stop).then(project.remove));
 });

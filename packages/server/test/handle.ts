@@ -13,7 +13,14 @@ export async function startHandler(sql: string, tables: string[], config?: objec
   async function mutate(mutator: (tx: any) => unknown) {
     let value: unknown;
     const mutators = { it: async (tx: unknown) => (value = await mutator(tx)) };
-    const handler = createMutatorHandler({ schema: world.schema, mutators, pool, secret: "s", onError() {} });
+    const handler = createMutatorHandler({
+      schema: world.schema,
+      mutators,
+      pool,
+      secret: "s",
+      isolation: "repeatable read",
+      onError() {},
+    });
     const client = randomUUID();
     const ticket = `1:0:${Math.floor(Date.now() / 1000)}:${client}`;
     const body = JSON.stringify({ mutator: "it", client, id: 1, ticket, claims: { sub: 1 } });

@@ -48,7 +48,15 @@ function request({ client = randomUUID() as string, mutator = "it", args = {} as
 }
 
 function handlerOf(it: Mutator<Shop>, options: Partial<HandlerOptions<Shop>> = {}) {
-  return createMutatorHandler({ schema, mutators: { it }, pool, secret, onError() {}, ...options });
+  return createMutatorHandler({
+    schema,
+    mutators: { it },
+    pool,
+    secret,
+    isolation: "repeatable read",
+    onError() {},
+    ...options,
+  });
 }
 
 /** Returns the answer, or the status if there is none. */

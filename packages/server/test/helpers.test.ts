@@ -47,6 +47,7 @@ function backend(rest: Rest, timeoutMs: number) {
     },
     pool,
     secret: "s",
+    isolation: "repeatable read",
     timeoutMs,
     onError: (error) => (leftRunning ||= String(error).includes("still running")),
   });

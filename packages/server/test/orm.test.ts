@@ -42,7 +42,15 @@ afterAll(() => pool.end().then(rig.stop));
 /** Serves some mutators, and gives a client that calls them through the node. */
 function connect(mutators: Mutators<Schema>, options: Partial<HandlerOptions<Schema>> = {}) {
   const errors: unknown[] = [];
-  handler = createMutatorHandler({ schema, mutators, pool, secret, onError: (e) => errors.push(e), ...options });
+  handler = createMutatorHandler({
+    schema,
+    mutators,
+    pool,
+    secret,
+    isolation: "repeatable read",
+    onError: (e) => errors.push(e),
+    ...options,
+  });
   const common = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true };
   const client = createClient({ ...common, mutators: { it(_tx: unknown, _args: object) {} }, log() {} });
   onTestFinished(() => client.close());

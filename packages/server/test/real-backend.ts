@@ -16,7 +16,14 @@ export async function startBackend(sql: string, mutators: Mutators<Tracker>, poo
   const rig = await startRig({ sql, config: { mutators: { url: `http://127.0.0.1:${port}`, secret } } });
   const pool = new pg.Pool({ connectionString: await poolUrl(rig.upstream) }).on("error", () => {});
   const errors: unknown[] = [];
-  const options: HandlerOptions<Tracker> = { schema, mutators, pool, secret, onError: (error) => errors.push(error) };
+  const options: HandlerOptions<Tracker> = {
+    schema,
+    mutators,
+    pool,
+    secret,
+    isolation: "repeatable read",
+    onError: (error) => errors.push(error),
+  };
   const server = createServer(toNodeHandler(createMutatorHandler(options))).listen(port, "127.0.0.1");
   await once(server, "listening");
   const clients: { close(): Promise<unknown> }[] = [];

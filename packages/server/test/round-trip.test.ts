@@ -61,7 +61,9 @@ async function start() {
     edit: async (tx: any) => tx.update("doc", edited(await tx.read(doc(1)))),
   };
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
-  const server = createServer(toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret })));
+  const server = createServer(
+    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "repeatable read" })),
+  );
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
   const all = "meta, needed, raw, ratio, ratios, bounded, grid, raws, format('%s|', padded), notes, paddings";

@@ -39,6 +39,7 @@ test.each<[string, object]>([
       mutators: { it: async (tx) => void (await it((text) => sql(tx, text))) },
       pool: { connect: async () => ({ query, release() {}, on() {}, off() {}, removeListener() {} }) } as never,
       secret: "s",
+      isolation: "repeatable read",
       onError() {},
     });
     const body = JSON.stringify({ mutator: "it", client: "c", id: 1, ticket: "t", claims: {} });

@@ -22,7 +22,14 @@ export async function startWorldWithBackend(
   const pool = new pg.Pool({ connectionString: world.rig.upstream }).on("error", () => {});
   const errors: unknown[] = [];
   const handlerFor = (schema: Schema) =>
-    createMutatorHandler({ schema, mutators, pool: poolFor(pool), secret, onError: (error) => errors.push(error) });
+    createMutatorHandler({
+      schema,
+      mutators,
+      pool: poolFor(pool),
+      secret,
+      isolation: "repeatable read",
+      onError: (error) => errors.push(error),
+    });
   let handler = handlerFor(world.schema);
   const server = createServer(toNodeHandler((request) => handler(request)));
   /** Stands for the backend's next release, whose schema has other columns in one table. */

@@ -9,7 +9,7 @@ import { schema } from "../src/data/schema.ts";
 export function createBackend(upstream: string, secret: string) {
   const pool = new pg.Pool({ connectionString: upstream });
   pool.on("error", (error) => console.error("an idle connection to Postgres broke:", error.message));
-  const mutate = toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret }));
+  const mutate = toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "read committed" }));
 
   // A real app would look at its own session here. The demo believes whoever asks.
   const token = (user: string) =>
