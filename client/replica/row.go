@@ -68,6 +68,16 @@ func (r Row) Columns() []string {
 	return names
 }
 
+// AbsentColumns returns the names of the columns that a pending write has left to Postgres.
+func (r Row) AbsentColumns() (names []string) {
+	for _, column := range r.absent {
+		if name := r.query.Table.Columns[column].Name; name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // Relations returns the names of the query's related lists, sorted.
 func (r Row) Relations() []string {
 	names := make([]string, len(r.related))

@@ -192,7 +192,7 @@ func TestARuleMayHaveARangeOfTextOnWhichAViewDepends(t *testing.T) {
 	}
 }
 
-func TestIDsThatPostgresMakesThroughACrash(t *testing.T) {
+func TestIDsAndDefaultsThatPostgresMakesThroughACrash(t *testing.T) {
 	r := short(t, "--workload ../../internal/dev/workload/testdata/forum --seconds 4 --fault kill-node")
 	if r.Check.CheckedIDs == 0 || r.Check.CheckedReferences == 0 || r.Check.CheckedOrphans == 0 {
 		t.Error("want the ids in outcomes, references to them, and writes that lack theirs to be checked")

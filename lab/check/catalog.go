@@ -32,6 +32,8 @@ type column struct {
 	Generated        bool
 	Identity         bool
 	DefaultCollation bool
+
+	Omitted omission
 }
 
 func (c *column) sql() string { return pgx.Identifier{c.Name}.Sanitize() }
@@ -131,6 +133,11 @@ func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
 		t.Columns = append(t.Columns, &added)
 		return nil
 	})
+	for _, t := range tables {
+		if err == nil && !t.Own {
+			err = t.loadOmissions(ctx, conn)
+		}
+	}
 	return tables, err
 }
 

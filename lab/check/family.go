@@ -199,7 +199,7 @@ func (t *synced) splitPiece(data []byte) (rest []byte, _ families, _ error) {
 // mix returns a row with the key and some families from data, and the other families of an older row, if there is one.
 func (t *synced) mix(data []byte, taken families, older *heldRow) *heldRow {
 	if t.families == nil {
-		return &heldRow{t, data, 1}
+		return &heldRow{table: t, data: data, families: 1}
 	}
 	mixed := &heldRow{table: t, families: taken}
 	cells, _ := splitCells(data) // both rows have been checked

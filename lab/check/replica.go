@@ -18,6 +18,7 @@ type heldRow struct {
 	table    *synced
 	data     []byte
 	families families // that are held
+	sights   []sight  // by column, if a pending write has made the row
 }
 
 func (t *synced) cells(data []byte) ([]cell, error) {
@@ -106,7 +107,7 @@ func (s *state) adopt(next schema) {
 		places, rows := s.rows.KeyValues()
 		for i, row := range rows {
 			if row.table.id == old.id && kept {
-				s.rows.Set(places[i], &heldRow{next[old.id], row.data, row.families})
+				s.rows.Set(places[i], &heldRow{table: next[old.id], data: row.data, families: row.families})
 			} else if row.table.id == old.id {
 				s.set(places[i], nil)
 			}
@@ -297,14 +298,19 @@ func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 			return err
 		}
 		place, older := t.find(rows, cells)
+		gives := func(c *column) bool { return op.Row[c.Name] != nil }
+		var sights []sight
 		switch {
 		case verb == "delete":
 			rows.Delete(place)
 			continue
 		case verb == "update" && older == nil, slices.ContainsFunc(t.key, func(i int) bool { return cells[i] == nil }):
 			continue
-		case verb != "insert":
+		case verb != "insert" && older != nil:
 			cells, _ = t.literals(op.Row, older)
+			sights = older.afterUpdate(gives)
+		default:
+			sights = t.fillIn(verb, gives, cells)
 		}
 		for _, place := range t.nameless {
 			cells = slices.Insert(cells, place, nil)
@@ -317,7 +323,9 @@ func (s schema) run(ops []protocol.Op, rows *rowSet) error {
 		if older != nil && verb != "insert" {
 			held = older.families
 		}
-		rows.Set(place, t.mix(data, held, nil))
+		made := t.mix(data, held, nil)
+		made.sights = sights
+		rows.Set(place, made)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ type synced struct {
 	revision uint64
 	columns  []*column
 	key      []int      // positions in columns
+	guarded  []int      // likewise
 	nameless []int      // the places in a row of cells that the schema says are no column's, and that no app is shown
 	families []families // of each cell of a row, if the table has column families
 }
@@ -25,9 +26,10 @@ type describedTable struct {
 	Name     string
 	Key      []int
 	Columns  []struct {
-		Name   string
-		Type   struct{ Kind string }
-		Family uint8
+		Name    string
+		Type    struct{ Kind string }
+		Family  uint8
+		Guarded bool
 	}
 }
 
@@ -68,6 +70,9 @@ func (d describedTable) match(tables catalog) (*synced, error) {
 		}
 		if column.Type.Kind != c.Type.Kind {
 			return nil, fmt.Errorf("%s.%s is of the kind %s, not %s", d.Name, c.Name, column.Type.Kind, c.Type.Kind)
+		}
+		if c.Guarded {
+			s.guarded = append(s.guarded, len(s.columns))
 		}
 		s.columns = append(s.columns, column)
 	}

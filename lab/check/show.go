@@ -12,6 +12,7 @@ import (
 // show is an answer that the app was given.
 type show struct {
 	*asked
+	schema   schema
 	rows     *rowSet // the replica with pending writes on top
 	pending  []*write
 	shown    []shownRow
@@ -52,7 +53,7 @@ func (c *client) showed(event *history.Event) error {
 	if event.Complete && !s.has(a) {
 		c.violate(QueriesAnswered, "", "it showed as complete, at step %d, what was not: %s", event.Step, a.text)
 	}
-	shown := &show{asked: a, rows: s.rows}
+	shown := &show{asked: a, schema: s.schema, rows: s.rows}
 	for _, w := range c.writes[:event.Write] {
 		switch {
 		case w.outcome == history.Rejected || w.rejected && w.number <= s.settled:
@@ -72,7 +73,7 @@ func (c *client) showed(event *history.Event) error {
 		shown.hasTotals, shown.whole = true, event.Rows
 	}
 	var ok bool
-	if shown.shown, ok = s.checkShown(shown, a.query, event.Rows); ok {
+	if shown.shown, ok = s.checkShown(shown, a.query, event.Rows); ok && (event.Complete || !shown.restsOnStandIn()) {
 		s.shows = append(s.shows, shown)
 	}
 	return nil
@@ -112,7 +113,7 @@ func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, 
 			}
 		}
 		held, _ := sh.rows.Get(next.place)
-		if held == nil || !(q.Select == nil && bytes.Equal(held.data, row.Cells)) && !t.isShownAs(held.shownBy(q), q, row, cells) {
+		if held == nil || !(q.Select == nil && held.sights == nil && bytes.Equal(held.data, row.Cells)) && !t.isShownAs(held, q, row, cells) {
 			s.client.findings.add(s.misshown(sh, t, cells, "unlike its replica and pending writes"))
 			return nil, false
 		}
@@ -146,8 +147,14 @@ func isShadowed(q *query, row history.Row, c *column) bool {
 }
 
 // isShownAs compares a held row with the cells of a shown one, as far as the form of that can tell values apart.
-func (t *synced) isShownAs(held []cell, q *query, row history.Row, shown []cell) bool {
+func (t *synced) isShownAs(r *heldRow, q *query, row history.Row, shown []cell) bool {
+	held := r.shownBy(q)
 	for i, c := range t.columns {
+		if sight := r.sightOf(i); sight != seen && lacksValue(q, row, c) {
+			continue
+		} else if sight == unseen {
+			return false
+		}
 		same := c.Type.same(held[i], shown[i]) || isShadowed(q, row, c) ||
 			row.Cells == nil && c.Type.same(c.Type.withoutJSONNull(held[i]), shown[i])
 		if !same {
@@ -160,7 +167,7 @@ func (t *synced) isShownAs(held []cell, q *query, row history.Row, shown []cell)
 // placesShownAs finds a shown row whose key the app could not see.
 func (t *synced) placesShownAs(rows *rowSet, q *query, row history.Row, shown []cell) (places []string) {
 	rows.Scan(func(place string, held *heldRow) bool {
-		if held.table.id == t.id && t.isShownAs(held.shownBy(q), q, row, shown) {
+		if held.table.id == t.id && t.isShownAs(held, q, row, shown) {
 			places = append(places, place)
 		}
 		return true

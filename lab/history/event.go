@@ -97,7 +97,8 @@ type Event struct {
 // group, or just one, with the grouping columns and then one that is named after the function.
 type Row struct {
 	Cells   []byte                     `json:"cells,omitempty"`  // the row as the protocol encodes it, in base64
-	Values  map[string]json.RawMessage `json:"values,omitempty"` // literals by column; one left out is NULL
+	Absent  []string                   `json:"absent,omitempty"` // the columns whose Cells are only stand-ins, and which the app is not shown
+	Values  map[string]json.RawMessage `json:"values,omitempty"` // literals by column; one left out is NULL, or has no value yet
 	Related map[string][]Row           `json:"related,omitempty"`
 }
 

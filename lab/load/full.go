@@ -304,7 +304,7 @@ func (f *full) shown(s *client.Snapshot, changed []uint32) {
 func recorded(rows []client.Row) []history.Row {
 	out := make([]history.Row, len(rows))
 	for i, r := range rows {
-		out[i].Cells = r.Bytes()
+		out[i].Cells, out[i].Absent = r.Bytes(), r.AbsentColumns()
 		for _, name := range r.Relations() {
 			if out[i].Related == nil {
 				out[i].Related = map[string][]history.Row{}

@@ -37,7 +37,12 @@ async function askSchema({ nodes, tap, token }: Join): Promise<Schema> {
   return mapValues(Object.fromEntries(tables.map((table) => [table.name, table])), ({ key, columns }) => ({
     // The key of a table with families ends with a column that has no name, and that no app has.
     key: key.map((at) => columns[at]!.name).filter(Boolean),
-    columns: Object.fromEntries(columns.map(({ name, type, guarded }) => [name, { ...type, nullable: true, guarded }])),
+    columns: Object.fromEntries(
+      columns.map(({ name, type, guarded, default: said }) => [
+        name,
+        { ...type, nullable: true, guarded, default: said },
+      ]),
+    ),
   }));
 }
 
