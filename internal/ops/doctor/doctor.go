@@ -72,6 +72,9 @@ func (d *doctor) say(mark, format string, args ...any) {
 
 func (d *doctor) ok(format string, args ...any) { d.say("ok", format, args...) }
 
+// note is for advice that is no sign of anything wrong.
+func (d *doctor) note(format string, args ...any) { d.say("note", format, args...) }
+
 // warn is for what works now and may hurt later. Like fail, it is given the fix too.
 func (d *doctor) warn(format string, args ...any) {
 	d.warnings++

@@ -89,6 +89,7 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 				d.warn("%v", p)
 			}
 			d.checkWrites(e)
+			d.adviseOnRestores(ctx, db, e.Schema)
 		}
 	}
 	if len(e.RowSecurity) > 0 {
