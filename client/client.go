@@ -36,7 +36,7 @@ type Options struct {
 	Token func(ctx context.Context) (string, error)
 	// Dial opens the connections, if net.Dialer should not.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
-	// Storage keeps the replica and the pending writes for the next Client. Without it they end with this one.
+	// Storage keeps the replica, and the pending and kept writes, for the next Client. Without it they end with this one.
 	Storage Storage
 	// User is the "sub" of the user's tokens. A client with Storage stores each write with its user, so set this if it must
 	// write while it cannot get a token. Otherwise its writes fail with ErrNoUser until Token has given one, for which they
@@ -152,7 +152,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.firstToken, c.tokenCame = context.WithTimeout(c.ctx, firstTokenWait)
-	c.snapshot.Store(&Snapshot{Status: state.Status(), next: make(chan struct{})})
+	c.snapshot.Store(&Snapshot{Status: state.Status(), kept: c.listKept(), next: make(chan struct{})})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.timer = time.AfterFunc(0, func() { c.tell(c.core.Tick) })
@@ -177,7 +177,7 @@ func load(options Options) (*core.Core, error) {
 	return core.New(config, time.Now()), nil
 }
 
-// Close ends the client, and waits for its goroutines. Pending writes stay in Storage.
+// Close ends the client, and waits for its goroutines. Pending and kept writes stay in Storage.
 func (c *Client) Close() {
 	c.mu.Lock()
 	c.end(ErrClosed)
@@ -258,10 +258,14 @@ func (c *Client) tell(news func(now time.Time)) {
 
 func (c *Client) show(effects core.Effects) {
 	old, status, observer := c.Snapshot(), c.core.Status(), &c.options.Observer
-	if status == old.Status && len(effects.Changed)+len(effects.Settled) == 0 && len(old.Results) == len(c.queries) {
+	if status == old.Status && len(effects.Changed)+len(effects.Settled) == 0 && len(old.Results) == len(c.queries) &&
+		!effects.Kept {
 		return
 	}
-	next := &Snapshot{Status: status, Results: old.Results, next: make(chan struct{})}
+	next := &Snapshot{Status: status, Results: old.Results, kept: old.kept, next: make(chan struct{})}
+	if effects.Kept {
+		next.kept = c.listKept()
+	}
 	changed := make([]uint32, len(effects.Changed))
 	if len(changed) > 0 || len(old.Results) != len(c.queries) {
 		next.Results = make(map[uint32]Result, len(c.queries))
@@ -298,6 +302,7 @@ type Snapshot struct {
 	core.Status
 	Results map[uint32]Result // of every open query, by id
 
+	kept []KeptWrite
 	next chan struct{}
 }
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// Storage keeps one Client's state: its id, replica, position and pending writes. Two Clients must never use the same
+// Storage keeps one Client's state: its id, replica, position, and pending and kept writes. Two Clients must never use the same
 // state at once, since they would give different writes the same ids.
 type Storage interface {
 	// Load returns what was last saved, or nil.

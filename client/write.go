@@ -17,13 +17,15 @@ import (
 // Errors of writes, besides a rejection.
 var (
 	ErrUnknown       = core.ErrUnknown
+	ErrHeld          = core.ErrHeld
+	ErrNotKept       = core.ErrNotKept
 	ErrSkipped       = core.ErrSkipped
 	ErrNoUser        = core.ErrNoUser
 	ErrTooManyWrites = core.ErrTooManyWrites
 )
 
-// ErrMissingID is the rejection of a write that uses the TemporaryID of a row that was not saved, that a restore
-// of Postgres has lost, or whose real id is no longer known.
+// ErrMissingID is the rejection of a write that uses the TemporaryID of a row that was not saved, or whose real id
+// is no longer known.
 var ErrMissingID = core.ErrMissingID
 
 // Op is a row operation.
@@ -172,7 +174,7 @@ func (w *Write) Ref() uint64 { return w.ref }
 func (w *Write) Done() <-chan struct{} { return w.done }
 
 // Wait returns nil when the write is saved, and a *protocol.Error when it is rejected. Any other error leaves it open
-// whether the write is applied.
+// whether the write is applied. That includes ErrHeld: see KeptWrite.
 func (w *Write) Wait(ctx context.Context) error {
 	select {
 	case <-w.done:

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -14,7 +15,7 @@ var errCopied = errors.New("another copy of this client's saved state has writte
 
 func (w *pendingWrite) run() string {
 	run, _, _ := strings.Cut(w.Origin, ".")
-	return run
+	return cmp.Or(w.Run, run)
 }
 
 // settle finishes the pending writes that the ledger has, or may have. It reports whether the ledger has others too. The
@@ -30,7 +31,7 @@ func (ws *writes) settle(client string, ledger *protocol.Ledger) (copied bool) {
 		switch author := ledger.AuthorOf(ws.settled+1+uint64(i), w.run()); {
 		case author == protocol.ThisRun, author == protocol.Unnamed && !ahead && own == i:
 			own, doubtful, possible = min(i+1, ws.sentEver), i+1, i+1
-		case author != protocol.AnotherRun && possible == i && (sent || w.Origin == "" && i < ws.restored):
+		case author != protocol.AnotherRun && possible == i && (sent || w.run() == "" && i < ws.restored):
 			if possible++; author != protocol.Forgotten || !w.Traced {
 				doubtful = possible
 			}

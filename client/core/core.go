@@ -56,6 +56,7 @@ type Effects struct {
 	Applied []Applied
 	Changed []Change // in the order of their ids; to be shown together
 	Settled []Outcome
+	Kept    bool // Core.Kept may have changed
 }
 
 // Applied is a patch, and the position to which it took the replica.
@@ -141,6 +142,7 @@ func (c *Core) Take() Effects {
 			c.writes.markAhead()
 		}
 		c.queries.refreshAnswers()
+		out.Kept, c.writes.kept.changed = c.writes.kept.changed, false
 		c.gathering.shown, out.Save = c.Status(), out.Save || len(out.Applied) > 0
 	}
 	out := c.driver.out
@@ -175,6 +177,7 @@ type Status struct {
 	Live      bool            // a node keeps the replica current; a hand-over does not interrupt that
 	Stopped   *protocol.Error // why it waits for Resume
 	Pending   int             // writes not yet settled
+	Held      int             // writes that wait for Retry or Discard
 	LastWrite uint64          // the id of the latest write, settled or not
 	Stats     Stats
 
@@ -190,7 +193,7 @@ func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
-		LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
+		Held: c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}
 }
 

@@ -59,7 +59,7 @@ func (qs *queries) anyChanged() bool {
 	return false
 }
 
-// markAhead moves the mark. Without a node it takes it back, since a marked write ends as unknown if the ledger expires.
+// markAhead moves the mark. Without a node it takes it back, since a marked write may be held if the ledger expires.
 func (ws *writes) markAhead() {
 	marked := 0
 	if window := min(len(ws.pending), protocol.MaxPendingWrites); ws.driver.live() && window > max(ws.sentHere, longQueue) {

@@ -33,9 +33,9 @@ type harness struct {
 
 	epoch   string
 	history string
+	line    string
 	rewound bool
 	client  string
-	former  map[string]uint64
 	notes   map[int64]string // that the client should hold
 	results map[uint32]Result
 	disk    []byte
@@ -82,7 +82,9 @@ func (h *harness) take() Effects {
 // crash goes on from what was saved, and nothing else.
 func (h *harness) crash() {
 	var err error
-	if h.Core, err = Restore(testConfig(), h.now, h.disk); err != nil {
+	config := testConfig()
+	config.Stored, h.now = h.config.Stored, h.now.Add(time.Microsecond) // so that the run gets another name
+	if h.Core, err = Restore(config, h.now, h.disk); err != nil {
 		h.t.Fatal(err)
 	}
 	h.SetToken(h.now, jwt(`{"sub": 1}`))
@@ -119,7 +121,7 @@ func (h *harness) connect() *protocol.Hello {
 	h.Connected(h.now, h.last.Socket)
 	hello := h.take().Send[0].(*protocol.Hello)
 	h.say(&protocol.Welcome{
-		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound, Former: h.former,
+		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound, Line: h.line,
 		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(),
 	})
 	return hello

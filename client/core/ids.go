@@ -3,15 +3,20 @@ package core
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/levada-sync/levada/protocol"
 )
 
 // A row whose id Postgres will make is shown under a temporary id, which later writes may use anywhere in their values
 // or arguments. Such a write is sent only once the real id is known, and has taken the temporary one's place.
+//
+// After a restore, Postgres may give the same real id to another row. So a real id keeps the basis of the patch that
+// brought it, and passes that on to each write that it is put in.
 
 // Temporary ids have 16 digits. They are above the ids of a sequence, so a new row sorts last, as it will once it is
 // saved. They fit in a double, as the TypeScript client's must.
@@ -28,12 +33,14 @@ const (
 
 	// maxIDGrowth is how much longer a real id can be than the temporary one.
 	maxIDGrowth = len("-9223372036854775808") - idDigits
+	// maxBasisBytes is how much room a real id's basis can take in a write.
+	maxBasisBytes = 80
 )
 
 // ErrMissingID rejects a write that uses the id of a row that is not known to be in Postgres under it.
 var ErrMissingID = &protocol.Error{
 	Code:    protocol.MissingID,
-	Message: "it uses the id of a row that was not saved, that a restore has lost, or whose real id is no longer known",
+	Message: "it uses the id of a row that was not saved, or whose real id is no longer known",
 }
 
 // FirstTemporaryID turns a random number into the start of a long run of temporary ids.
@@ -42,10 +49,8 @@ func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(ran
 // madeID is what became of a temporary id.
 type madeID struct {
 	Temporary string `json:"temporary"`
-	Real      string `json:"real,omitempty"` // empty if the row was not saved, or may have been lost
-	Table     string `json:"table,omitempty"`
-	Write     uint64 `json:"write,omitempty"`  // the id of the write that made it
-	Former    string `json:"former,omitempty"` // the client id of that write, once the client has given it up
+	Real      string `json:"real,omitempty"`  // empty if the row was not saved
+	Basis     string `json:"basis,omitempty"` // of the patch that brought Real
 }
 
 // span is the first and the last of some temporary ids.
@@ -109,13 +114,27 @@ func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
 
 // growth is how many bytes real ids may add to a new write.
 func (ws *writes) growth(w *pendingWrite) (n int) {
+	ids := map[string]bool{}
 	w.rewrite(func(id []byte) []byte {
-		if ws.realIDs[string(id)].Real != "" || anyMakes(ws.pending, id) {
-			n += maxIDGrowth
+		if ws.realIDs[string(id)].Real != "" || ws.kept.heldIDs[string(id)] || anyMakes(ws.pending, id) {
+			n, ids[string(id)] = n+maxIDGrowth, true
 		}
 		return id
 	})
-	return n
+	return n + len(ids)*maxBasisBytes
+}
+
+// temporaryIDs yields those of the write's inserts.
+func (w *pendingWrite) temporaryIDs() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, ids := range w.Temporary {
+			for _, id := range ids {
+				if !yield(id) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (w *pendingWrite) makes(id []byte) bool {
@@ -127,17 +146,34 @@ func (w *pendingWrite) makes(id []byte) bool {
 	return false
 }
 
+// addBasis keeps only the latest version of each line, since whatever has that has the earlier ones.
+func (w *pendingWrite) addBasis(basis string) {
+	line, version, ok := protocol.SplitBasis(basis)
+	covers := func(other string) bool {
+		otherLine, otherVersion, _ := protocol.SplitBasis(other)
+		return otherLine == line && otherVersion >= version
+	}
+	if ok && !covers(w.Basis) && !slices.ContainsFunc(w.Bases, covers) {
+		ofLine := func(other string) bool { return strings.HasPrefix(other, line+":") }
+		w.Bases = append(slices.DeleteFunc(w.Bases, ofLine), basis)
+	}
+}
+
 func anyMakes(pending []pendingWrite, id []byte) bool {
 	return slices.ContainsFunc(pending, func(w pendingWrite) bool { return w.makes(id) })
 }
 
-// resolve puts in a write the real ids that are known, and dooms it if one will never be.
+// resolve puts in a write the real ids that are known. It holds the write if one waits for a retry, and dooms it if one
+// will never be known.
 func (ws *writes) resolve(w *pendingWrite) {
 	w.rewrite(func(id []byte) []byte {
 		made, settled := ws.realIDs[string(id)]
 		if made.Real != "" {
-			w.need(made)
+			w.addBasis(made.Basis)
 			return []byte(made.Real)
+		} else if ws.kept.heldIDs[string(id)] && !w.makes(id) {
+			w.Hold = holdForID
+			return id
 		}
 		w.Doomed = w.Doomed || settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id)
 		return id
@@ -146,7 +182,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 
 // resolveAt resolves a pending write. If the saved state has it as sent, only the ledger can tell that it was doomed.
 func (ws *writes) resolveAt(place int) {
-	if w := &ws.pending[place]; !w.Doomed {
+	if w := &ws.pending[place]; !w.Doomed && w.Hold == "" {
 		ws.resolve(w)
 		w.Recalled = w.Doomed && place < max(ws.sentEver, ws.marked)
 	}
@@ -176,13 +212,13 @@ func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]
 		real := make([]string, len(w.Temporary[table]))
 		copy(real, made[table])
 		for i, temporary := range w.Temporary[table] {
-			entry := madeID{Temporary: temporary, Table: table, Write: ws.settled}
+			entry := madeID{Temporary: temporary}
 			if id, err := strconv.ParseInt(real[i], 10, 64); err == nil {
 				if ids == nil {
 					ids = map[int64]int64{}
 				}
 				key, _ := strconv.ParseInt(temporary, 10, 64) // introduce was given a number
-				ids[key], entry.Real = id, strconv.FormatInt(id, 10)
+				ids[key], entry.Real, entry.Basis = id, strconv.FormatInt(id, 10), ws.basis()
 			}
 			ws.remember(entry)
 		}
@@ -204,14 +240,12 @@ func (c *Core) Refuse(ops []protocol.Op) {
 	ws.passOnIDs()
 }
 
-// retry forgets that the temporary ids of a new write stood for no row, if an earlier try was refused or rejected.
-func (ws *writes) retry(w *pendingWrite) {
+// revive forgets that the temporary ids of a new write stood for no row, if an earlier try was refused, held or rejected.
+func (ws *writes) revive(w *pendingWrite) {
 	before := len(ws.realIDs)
-	for _, ids := range w.Temporary {
-		for _, id := range ids {
-			if ws.realIDs[id].Real == "" {
-				delete(ws.realIDs, id)
-			}
+	for id := range w.temporaryIDs() {
+		if delete(ws.kept.heldIDs, id); ws.realIDs[id].Real == "" {
+			delete(ws.realIDs, id)
 		}
 	}
 	if len(ws.realIDs) < before {

@@ -172,31 +172,3 @@ func TestAForgottenIDIsMissingAlsoAfterARestart(t *testing.T) {
 	h.patch(savedWith(5, "note", "4"), map[int64]string{4: "new"})
 	h.sentText(`{"id":4,"text":"see 4"}`)
 }
-
-func TestAfterARestoreATemporaryIDStandsForNoRow(t *testing.T) {
-	for _, code := range []protocol.Code{protocol.LedgerBehind, protocol.ClientExpired} {
-		h := liveHarness(t)
-		h.write(newNote)
-		h.patch(savedWith(1, "note", "3"), map[int64]string{3: "new"})
-		h.crash()
-		h.write(editNote)
-		h.crash()
-		h.take()
-		h.connect()
-		h.say(protocol.Errorf(code, "restored"))
-		h.write(editNote)
-		h.shows(1, "partial 1:a 2:b 3:new")
-		h.crash()
-		h.take()
-		h.client = "c2"
-		h.connect()
-		h.patch(first(ledger(0)), nil)
-		if text, _ := json.Marshal(h.last.Send); strings.Count(string(text), `"barrier":true`) != 2 {
-			t.Fatalf("after %s it sent %s", code, text)
-		}
-		h.patch(ledger(2), nil)
-		if s := h.last.Settled; len(s) != 2 || s[0].Err != ErrMissingID || s[1].Err != ErrMissingID {
-			t.Fatalf("after %s the outcomes are %v", code, s)
-		}
-	}
-}

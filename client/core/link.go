@@ -44,7 +44,6 @@ func (c *Core) followLink() {
 		hello, rest := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
 		hello.Held, hello.Content = c.held.offer()
-		hello.Former = c.writes.formerIDs()
 		c.driver.send(hello)
 	}
 	if e.Prepare {
@@ -59,7 +58,7 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
 		Schema: c.held.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
-		Line: c.writes.line, Deflate: true, Subset: true, Edits: true,
+		Line: c.writes.line, Deflate: true, Subset: true, Edits: true, Holds: true,
 	}, rest
 }
 

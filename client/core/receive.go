@@ -98,10 +98,6 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 		c.client, c.driver.out.Save = w.Client, true
 	}
 	c.welcome = w
-	if c.writes.keepRealIDs(func(former string, write uint64) bool { return former == "" || write <= w.Former[former] }) {
-		c.driver.out.Save = true
-		c.writes.replay()
-	}
 	return nil
 }
 
@@ -121,10 +117,11 @@ func (c *Core) receivePatch(frame []byte) error {
 	if rows != nil && p.Reset {
 		c.stats.Resets++
 	}
-	c.position, c.writes.line = c.welcome.After(p), c.welcome.Line
+	c.position = c.welcome.After(p)
+	c.writes.moveTo(c.welcome.Line, c.position)
 	if p.First {
 		c.driver.link.MarkLive(c.driver.now)
-		c.writes.sentHere, c.writes.lost = 0, nil
+		c.writes.sentHere = 0
 		c.token.refusal, c.token.refusals = nil, 0
 	}
 	if p.First || p.Claims {

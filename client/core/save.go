@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
 
-const savedFormat = 1
+// savedFormat is 2 since there are kept writes. See upgrade.go for format 1.
+const savedFormat = 2
 
 // saved is all that outlives a process. It is one value, so that a write leaves Pending in the same instant as its
 // effects enter Rows. Queries are not in it: one is complete only when a node says so.
@@ -26,19 +28,17 @@ type saved struct {
 	Rows     protocol.Items    `json:"rows,omitempty"`
 	Digest   uint32            `json:"digest"`
 
-	Settled uint64             `json:"settled"`
-	Sent    int                `json:"sent"`
-	LastRef uint64             `json:"last_ref"`
-	Pending []pendingWrite     `json:"pending,omitempty"`
-	MadeIDs []madeID           `json:"made_ids,omitempty"`
-	Forgot  spans              `json:"forgotten_ids,omitempty"`
-	Lost    map[string][]int64 `json:"lost_ids,omitempty"`
-	Line    string             `json:"line,omitempty"`
-	User    string             `json:"user,omitempty"`
-	Untold  []untold           `json:"untold,omitempty"`
-	Check   uint32             `json:"check,omitempty"` // zero in the state of an older client
-
-	Labelled bool `json:"labelled,omitempty"` // its writes have had their Seen
+	Settled uint64         `json:"settled"`
+	Sent    int            `json:"sent"`
+	LastRef uint64         `json:"last_ref"`
+	Pending []pendingWrite `json:"pending,omitempty"`
+	MadeIDs []madeID       `json:"made_ids,omitempty"`
+	Forgot  spans          `json:"forgotten_ids,omitempty"`
+	Kept    []keptWrite    `json:"kept,omitempty"`
+	Line    string         `json:"line,omitempty"`
+	User    string         `json:"user,omitempty"`
+	Untold  []untold       `json:"untold,omitempty"`
+	Check   uint32         `json:"check,omitempty"` // zero in the state of an older client
 }
 
 // checksum covers what numbers the writes. With a wrong digit there, a node would take a new write for an old one.
@@ -46,7 +46,7 @@ func (s *saved) checksum() uint32 {
 	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q %d %d", s.Client, s.Settled, s.Sent))
 }
 
-// untold is an Outcome that may not have been reported. If it is neither saved nor a rejection, it is unknown.
+// untold is an Outcome that may not have been reported. If it is neither saved, held nor rejected, it is unknown.
 type untold struct {
 	Ref       uint64          `json:"ref"`
 	Client    string          `json:"client"`
@@ -61,7 +61,7 @@ type untold struct {
 func (u untold) outcome() Outcome {
 	o := Outcome{Ref: u.Ref, Client: u.Client, ID: u.ID, IDs: u.IDs, Value: u.Value}
 	if u.Rejection != nil {
-		o.Err = u.Rejection
+		o.Err = failure(u.Rejection)
 	} else if u.Skipped {
 		o.Err = ErrSkipped
 	} else if !u.Saved {
@@ -70,7 +70,7 @@ func (u untold) outcome() Outcome {
 	return o
 }
 
-// Save returns the client's id, replica, position and pending writes, for Restore.
+// Save returns the client's id, replica, position, and pending and kept writes, for Restore.
 func (c *Core) Save() []byte { return c.SaveUntold(nil) }
 
 // SaveUntold is Save for a driver that has yet to report some outcomes. A client that is restored from this state has
@@ -80,7 +80,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
 		Claims: c.held.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Lost: c.writes.lost, Line: c.writes.line, Labelled: true,
+		Kept: c.writes.kept.writes, Line: c.writes.line,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -96,17 +96,28 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	return text
 }
 
+// readSaved returns a state in the present format.
+func readSaved(state []byte) (s saved, err error) {
+	if err = json.Unmarshal(state, &s); err == nil && s.Format == 1 {
+		s.Format, err = savedFormat, s.upgrade(state)
+	}
+	switch {
+	case err != nil:
+		return s, fmt.Errorf("the saved state is damaged; remove it to start as a new group: %w", err)
+	case s.Format != savedFormat:
+		return s, fmt.Errorf("the saved state is in format %d, and this release reads up to %d", s.Format, savedFormat)
+	case s.Sent < 0 || s.Sent > len(s.Pending) || s.Check != 0 && s.Check != s.checksum(),
+		slices.ContainsFunc(s.Kept, func(k keptWrite) bool { return k.Reason == nil }):
+		return s, errors.New("the saved state is damaged; remove it to start as a new group")
+	}
+	return s, nil
+}
+
 // Restore returns the client that Save described. Damaged rows cost a resync, and lose no write.
 func Restore(config Config, now time.Time, state []byte) (*Core, error) {
-	var s saved
-	if err := json.Unmarshal(state, &s); err != nil {
-		return nil, fmt.Errorf("the saved state is damaged; remove it to start as a new group: %w", err)
-	}
-	if s.Format != savedFormat || s.Sent < 0 || s.Sent > len(s.Pending) {
-		return nil, fmt.Errorf("the saved state is not in format %d; remove it to start as a new group", savedFormat)
-	}
-	if s.Check != 0 && s.Check != s.checksum() {
-		return nil, errors.New("the saved state is damaged; remove it to start as a new group")
+	s, err := readSaved(state)
+	if err != nil {
+		return nil, err
 	}
 	// An earlier client kept the last user's rows and group under the next one's name, who could then send nothing.
 	if owner := userOf(s.Claims); s.User == "" {
@@ -117,7 +128,8 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	if isSavedAs(config.User, s.User) {
 		s.User = config.User
 	}
-	if config.User != "" && s.User != "" && s.User != config.User && len(s.Pending) > 0 {
+	unsaved := len(s.Pending) > 0 || slices.ContainsFunc(s.Kept, func(k keptWrite) bool { return k.held() })
+	if config.User != "" && s.User != "" && s.User != config.User && unsaved {
 		return nil, anothersWrites(s.User)
 	}
 	c := New(config, now)
@@ -131,25 +143,20 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
-	c.writes.forgotten, c.writes.lost, c.writes.line = s.Forgot, s.Lost, s.Line
+	c.writes.forgotten, c.writes.line, c.writes.at = s.Forgot, s.Line, s.Position
 	for _, id := range s.MadeIDs {
-		id.Write = cmp.Or(id.Write, s.Settled) // a state may not say which write it was, but it was no later
 		c.writes.remember(id)
 	}
-	c.writes.inferNeeds()
+	for _, k := range s.Kept {
+		c.writes.kept.add(k)
+	}
 	for i, w := range s.Pending {
-		if w.Basis == "" && s.Line == "" { // an earlier release stored it, and had seen no later rows than these
-			c.writes.noteBasis(&c.writes.pending[i], s.Position)
-		}
 		if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args}); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.
 			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}, Temporary: w.Temporary}
 		}
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
-		if !s.Labelled {
-			c.writes.labelStored(restored)
-		}
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
 			restored.Salt = c.held.salt
 			c.held.replica, c.held.schema = restored, schema{s.SchemaID, s.Schema}

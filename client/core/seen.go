@@ -47,15 +47,3 @@ func (s seenTypes) label(ops []protocol.Op) []protocol.Op {
 	}
 	return ops
 }
-
-// labelStored gives the writes of a state that has no labels those of the replica that was stored with them, if they have room.
-func (ws *writes) labelStored(rows *replica.Replica) {
-	stored := seenTypes{}
-	stored.see(rows)
-	for i, w := range ws.pending {
-		w.Ops, w.Original = stored.label(w.Ops), nil
-		if size, err := measure(w); err == nil && size+ws.growth(&w) <= maxBodyBytes {
-			ws.pending[i].Ops = w.Ops
-		}
-	}
-}

@@ -23,7 +23,7 @@ func TestAWriteNamesOnlyTheTypesThatItsOwnRunHasSeen(t *testing.T) {
 			}
 			h.write(edit)
 			if c.earlierRelease {
-				h.disk = bytes.Replace(h.disk, []byte(`,"labelled":true`), nil, 1)
+				h.disk = bytes.Replace(h.disk, []byte(`"format":2`), []byte(`"format":1`), 1)
 			}
 			h.crash()
 			h.take()

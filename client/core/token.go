@@ -64,7 +64,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 		return
 	}
 	if !c.driver.live() && (user != "" || text == protocol.SignedOut) && user != c.token.user {
-		if c.token.user != "" && len(c.writes.pending) > 0 {
+		if c.token.user != "" && c.writes.unsaved() {
 			c.stopped = anothersWrites(c.token.user)
 			return
 		}
@@ -76,6 +76,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 			c.stopped = anothersToken(user, c.token.user)
 			return
 		}
+		c.writes.kept = keptList{changed: true} // any rejected writes are the last user's
 		c.token.user, c.driver.out.Save = user, c.driver.out.Save || len(c.writes.pending) > 0
 	}
 	c.token.vouched = c.token.vouched || user != ""
@@ -107,7 +108,7 @@ func isSavedAs(user, saved string) bool {
 	return user == saved || json.Unmarshal([]byte(`"`+saved+`"`), &decoded) == nil && user == decoded
 }
 
-// forgetGroup leaves what belongs to this process. No write may be pending.
+// forgetGroup leaves what belongs to this process. No write may be pending or held.
 func (ws *writes) forgetGroup() {
 	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, seen: ws.seen}
 }
@@ -117,7 +118,7 @@ func anothersToken(user, own string) *protocol.Error {
 }
 
 func anothersWrites(user string) *protocol.Error {
-	return protocol.Errorf(protocol.WrongUser, "the pending writes are those of the user %s; give each user a Storage of their own", user)
+	return protocol.Errorf(protocol.WrongUser, "the pending or held writes are those of the user %s; give each user a Storage of their own", user)
 }
 
 // TokenFailed reports that the app could not give a token. The client keeps the one that it has, and asks again.

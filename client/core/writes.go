@@ -11,12 +11,12 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// MaxPendingWrites bounds the writes that wait for a node. Beyond it, Write returns ErrTooManyWrites.
+// MaxPendingWrites bounds the writes that wait for a node, together with the held ones. Beyond it, Write returns ErrTooManyWrites.
 const MaxPendingWrites = 10_000
 
 // Errors of writes.
 var (
-	ErrTooManyWrites = errors.New("too many writes are pending; wait for some to be settled")
+	ErrTooManyWrites = errors.New("too many writes are pending or held; wait for some to be settled, or retry or discard the held ones")
 	// ErrUnknown is the outcome of a write that may or may not have been applied, and will not be sent again.
 	ErrUnknown = errors.New("the write may or may not have been applied")
 	// ErrSkipped wraps ErrUnknown. The write has committed, but the values of one of its inserts may not be stored.
@@ -36,7 +36,7 @@ type Outcome struct {
 	Ref    uint64 // as Write returned it
 	Client string
 	ID     uint64 // in that client's ledger; 0 for ErrSignedOut
-	Err    error  // nil if saved, a *protocol.Error if rejected, or one that wraps ErrUnknown
+	Err    error  // nil if saved, a *protocol.Error if rejected, or one that wraps ErrUnknown, as a held write's does
 
 	IDs   map[int64]int64 // those that Postgres made, by the temporary ids that stood for them
 	Value json.RawMessage // that the mutator returned on the backend
@@ -67,11 +67,11 @@ type writes struct {
 
 	forgotten spans // of the ids that no longer fit in madeIDs
 
-	// lost has, by table, the ids of this client's inserts that a restore has lost. It is kept for as long as the
-	// replica has the rows from before that restore.
-	lost map[string][]int64
+	kept keptList
 
-	line string // of the replica's last patch
+	// Of the replica's last patch.
+	line string
+	at   protocol.Position
 }
 
 // pendingWrite is known to the app by its Ref, which unlike its id survives a change of group.
@@ -82,8 +82,13 @@ type pendingWrite struct {
 	Args    json.RawMessage `json:"args,omitempty"`
 	Barrier bool            `json:"barrier,omitempty"`
 
-	Basis    string             `json:"basis,omitempty"`
-	Original *protocol.Original `json:"original,omitempty"` // nil unless real ids may come into it
+	// These are as in protocol.Write. A write with a Hold is not shown.
+	Basis string   `json:"basis,omitempty"`
+	Bases []string `json:"bases,omitempty"`
+	Retry bool     `json:"retry,omitempty"`
+	Hold  string   `json:"hold,omitempty"`
+	// Unsure says that an earlier try may have been applied without Postgres knowing.
+	Unsure bool `json:"unsure,omitempty"`
 
 	// Temporary has the ids that stand for those that Postgres will make in this write: by table, in the order of the inserts.
 	Temporary map[string][]string `json:"temporary,omitempty"`
@@ -91,19 +96,15 @@ type pendingWrite struct {
 	Guessed json.RawMessage `json:"guessed,omitempty"`
 	// places has, by table, which guessed row each insert of the last run was, or -1. It is nil while the order is the first run's.
 	places map[string][]int
-	// Doomed says that it uses the id of a row that was not saved, or was lost. It is not shown, and a barrier uses up its id.
+	// Doomed says that it uses the id of a row that was not saved. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
 	// Recalled says that it was doomed after it may have been sent under the present id, so it may be saved all the same.
 	Recalled bool `json:"recalled,omitempty"`
-	// Needs has the last write whose real id has taken the place of a temporary one in it, by madeID.Former.
-	Needs map[string]uint64 `json:"needs,omitempty"`
-	// Resolved is what a state that was saved without Needs has in its place. See inferNeeds.
-	Resolved bool `json:"resolved,omitempty"`
 
-	// Doubt is as in protocol.Write.
-	Doubt string `json:"doubt,omitempty"`
 	// Origin lets Postgres know a stored write again, if this state or a copy of it sends the write under another id.
 	Origin string `json:"origin,omitempty"`
+	// Run is the run of the app that queued it, unless that is Origin's.
+	Run string `json:"run,omitempty"`
 	// Traced says that it is never sent without its Origin, as an earlier release's write may have been.
 	Traced bool `json:"traced,omitempty"`
 
@@ -141,39 +142,78 @@ func (c *Core) Mutate(name string, args json.RawMessage) (ref uint64, err error)
 }
 
 func (c *Core) add(w pendingWrite) (uint64, error) {
-	if len(c.writes.pending) >= MaxPendingWrites {
+	if c.writes.full() {
 		return 0, ErrTooManyWrites
 	}
+	if err := c.admit(&w); err != nil {
+		return 0, err
+	}
+	return c.queue(w), nil
+}
+
+func (ws *writes) full() bool { return len(ws.pending)+ws.kept.held >= MaxPendingWrites }
+
+// unsaved reports whether the client has writes that only their own user may send.
+func (ws *writes) unsaved() bool { return len(ws.pending)+ws.kept.held > 0 }
+
+// admit returns why a write cannot be queued.
+func (c *Core) admit(w *pendingWrite) error {
 	if c.stopped != nil && c.stopped.Code == protocol.WrongUser { // it would join the other user's writes
-		return 0, c.stopped
+		return c.stopped
 	}
 	if c.config.Stored && (c.token.user == "" || !c.token.vouched) && !w.Barrier {
-		return 0, ErrNoUser
+		return ErrNoUser
 	}
-	size, err := measure(w)
-	if err == nil && size+c.writes.growth(&w) > maxBodyBytes {
+	size, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed})
+	if err == nil && size+c.writes.growth(w) > maxBodyBytes {
 		err = protocol.Errorf(protocol.TooLarge, "with its real ids it may be over the limit of %d bytes", maxBodyBytes)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("write: %w", err)
+		return fmt.Errorf("write: %w", err)
 	}
-	c.writes.showAll()
-	c.writes.lastRef++
-	w.Ref = c.writes.lastRef
-	if c.config.Stored {
-		w.Origin, w.Traced = fmt.Sprintf("%s.%d", c.run, w.Ref), true
+	return nil
+}
+
+// queue gives a barrier no basis and no origin: it changes nothing, so it may run on any rows, and any number of times.
+func (c *Core) queue(w pendingWrite) (ref uint64) {
+	ws := &c.writes
+	ws.showAll()
+	ws.lastRef++
+	if w.Ref = ws.lastRef; !w.Barrier {
+		w.Basis = ws.basis()
 	}
-	c.writes.noteBasis(&w, c.position)
-	c.writes.retry(&w)
-	c.writes.resolve(&w)
-	c.writes.doomIfRowLost(&w)
-	c.writes.pending, c.driver.out.Save = append(c.writes.pending, w), true
-	c.writes.show(&c.writes.pending[len(c.writes.pending)-1])
-	return w.Ref, nil
+	if w.Traced = c.config.Stored; w.Traced && (w.Barrier || w.Retry) {
+		w.Run = c.run
+	} else if w.Traced {
+		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
+	}
+	ws.revive(&w)
+	ws.resolve(&w)
+	ws.pending, c.driver.out.Save = append(ws.pending, w), true
+	ws.show(&ws.pending[len(ws.pending)-1])
+	return w.Ref
+}
+
+// basis names the replica's rows. It is empty before the first patch.
+func (ws *writes) basis() string { return protocol.Basis(ws.line, ws.at) }
+
+// moveTo notes a patch. The first becomes the basis of the writes that this run has made before it. Those of an earlier
+// run stay without one, since a copy of the saved state may have sent them long ago.
+func (ws *writes) moveTo(line string, at protocol.Position) {
+	isFirst := ws.line == "" && ws.at.History == ""
+	if line != ws.line && protocol.GenerationOf(line) != protocol.GenerationOf(ws.line) {
+		ws.kept.changed = true // in MaybeSaved
+	}
+	ws.line, ws.at = line, at
+	for i := ws.restored; isFirst && i < len(ws.pending); i++ {
+		if w := &ws.pending[i]; !w.Barrier {
+			w.Basis = ws.basis()
+		}
+	}
 }
 
 func (ws *writes) show(w *pendingWrite) {
-	if ws.held.replica == nil || w.Doomed {
+	if ws.held.replica == nil || w.Doomed || w.Hold != "" {
 		return
 	}
 	if w.shownAt.IsZero() {
@@ -231,18 +271,8 @@ func (ws *writes) send(unsaved bool) {
 			ws.resolveAt(ws.sentHere)
 		}
 		ws.fixGuessed(&ws.pending[ws.sentHere])
-		w := ws.pending[ws.sentHere]
-		if w.Recalled { // an operation on no table is rejected, so the ledger tells it from the write itself
-			w = pendingWrite{Ops: []protocol.Op{{}}, Origin: w.Origin}
-		} else if w.Doomed {
-			w = pendingWrite{Barrier: true, Origin: w.Origin}
-		}
-		message := &protocol.Write{
-			ID: ws.settled + 1 + uint64(ws.sentHere), Settled: ws.acknowledged, Origin: w.Origin, Run: ws.pending[ws.sentHere].run(),
-			Basis: w.Basis, Original: ws.originalToSend(w), Doubt: w.Doubt,
-			Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed, Bigints: sixteenDigits.Match(w.Args), Barrier: w.Barrier,
-		}
-		message.AddFiller()
+		message := ws.pending[ws.sentHere].message()
+		message.ID, message.Settled = ws.settled+1+uint64(ws.sentHere), ws.acknowledged
 		ws.driver.send(message)
 	}
 	if ws.sentHere > ws.sentEver {
@@ -250,21 +280,35 @@ func (ws *writes) send(unsaved bool) {
 	}
 }
 
-func (ws *writes) noteBasis(w *pendingWrite, at protocol.Position) {
-	if w.Basis = protocol.Basis(ws.line, at); w.Basis != "" && ws.growth(w) > 0 {
-		w.Original = &protocol.Original{Ops: cloneOps(w.Ops), Args: w.Args}
+func (w *pendingWrite) message() *protocol.Write {
+	m := &protocol.Write{Origin: w.Origin, Run: w.run(), Basis: w.Basis, Bases: w.Bases, Retry: w.Retry, Hold: w.Hold}
+	switch {
+	case w.Hold != "":
+	case w.Recalled: // an operation on no table is rejected, so the ledger tells it from the write itself
+		m.Ops = []protocol.Op{{}}
+	case w.Doomed, w.Barrier:
+		m.Barrier = true
+	default:
+		m.Ops, m.Mutator, m.Args, m.Guessed, m.Bigints = w.Ops, w.Mutator, w.Args, w.Guessed, sixteenDigits.Match(w.Args)
 	}
+	return m
 }
 
-// originalToSend returns nil for a write that was made in the present line, or that has no room for its original.
-func (ws *writes) originalToSend(w pendingWrite) *protocol.Original {
-	if line, _, _ := protocol.SplitBasis(w.Basis); w.Original == nil || line == "" || line == ws.line {
-		return nil
+// verdict reads the ledger's entry for a write. It returns why the write is held or rejected, or else why its fate is unknown.
+func (w *pendingWrite) verdict(rejection *protocol.Error) (reason *protocol.Error, unknown error) {
+	switch {
+	case rejection != nil && rejection.Code == protocol.WriteHeld:
+		return rejection, nil
+	case rejection != nil && (rejection.Code == protocol.Restored || rejection.Code == protocol.ClientExpired):
+		if !w.Retry && !w.Unsure {
+			return nil, fmt.Errorf("%w: %s", ErrUnknown, rejection)
+		}
+		w.Unsure = true
+		return &protocol.Error{Code: protocol.WriteHeld, Message: "Postgres has settled another try of this write, or may have"}, nil
+	case w.Doomed && (rejection != nil || !w.Recalled):
+		return ErrMissingID, nil
 	}
-	if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Original: w.Original}); err != nil {
-		return nil
-	}
-	return w.Original
+	return rejection, nil
 }
 
 // finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.
@@ -277,22 +321,18 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 		ws.settled++
 		outcome := Outcome{Ref: w.Ref, Client: client, ID: ws.settled, Err: unknown}
 		var result protocol.Result
-		var rejection *protocol.Error
+		var reason *protocol.Error
 		if ledger != nil {
-			result, rejection = ledger.Outcome(ws.settled)
+			result, reason = ledger.Outcome(ws.settled)
+			reason, outcome.Err = w.verdict(reason)
 		}
-		switch {
-		case rejection != nil && (rejection.Code == protocol.Restored || rejection.Code == protocol.ClientExpired),
-			rejection != nil && rejection.Code == protocol.BadWrite && w.Doubt != "": // the node may not have read the doubt
-			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, rejection)
-		case w.Doomed && w.Doubt != "":
-			outcome.Err = fmt.Errorf("%w: %s", ErrUnknown, ErrMissingID.Error())
-		case w.Doomed && (rejection != nil || !w.Recalled):
-			outcome.Err = ErrMissingID
-		case rejection != nil:
-			outcome.Err = rejection
-		case result.Skipped:
+		if reason != nil {
+			outcome.Err = failure(reason)
+		} else if result.Skipped {
 			outcome.Err = ErrSkipped
+		}
+		if reason != nil && !w.Barrier {
+			ws.kept.add(keptWrite{w, reason})
 		}
 		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
 		ws.unresolved = ws.unresolved || len(w.Temporary) > 0
@@ -317,44 +357,26 @@ func (ws *writes) rejectOwnerless(client string) {
 	ws.replay()
 }
 
-// newGroup gives up the client's id. The writes that are known not to be applied go to the next one.
+// newGroup gives up the client's id, for a reason. No write is applied under that id any more, but after an expiry some
+// may have been. Postgres knows those again by their origins. The others need a person.
 func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
-	if reason.Code == protocol.ClientExpired {
-		if reason.ResendFrom > ws.settled {
-			ws.sentEver = int(min(uint64(ws.sentEver), reason.ResendFrom-ws.settled-1))
-		}
-		if reason.Doubt != nil {
-			ws.doubt(*reason.Doubt)
-		}
-		c.writes.finish(c.client, ws.sentEver, nil, fmt.Errorf("%w: %s", ErrUnknown, reason))
-	}
 	ws.passOnIDs()
-	ws.noteLostRows(reason.LostFrom)
-	ws.keepRealIDs(func(former string, write uint64) bool {
-		// Without LostFrom the ledger vouches for nothing. With it, the next welcome speaks for the former ids.
-		return reason.LostFrom > 0 && (former != "" || write < reason.LostFrom)
-	})
-	c.renumber()
-}
-
-// doubt marks the sent writes that the ledger lacks, and takes them out of sentEver. A write has room for only one doubt.
-func (ws *writes) doubt(d protocol.Doubt) {
-	for ; ws.sentEver > 0 && ws.settled+uint64(ws.sentEver) >= d.From && ws.pending[ws.sentEver-1].Doubt == ""; ws.sentEver-- {
-		ws.pending[ws.sentEver-1].Doubt = d.Name
+	for i := 0; reason.Code == protocol.ClientExpired && i < ws.sentEver; i++ {
+		if w := &ws.pending[i]; !w.Traced && !w.Barrier && (!w.Doomed || w.Recalled) {
+			w.Hold, w.Unsure = holdForExpiry, true
+		}
 	}
+	c.renumber()
 }
 
 // renumber gives up the client's id, and leaves all the pending writes to the next.
 func (c *Core) renumber() {
 	ws := &c.writes
-	ws.passOnIDs()
-	ws.giveUp(c.client)
+	ws.replay()
 	for i := range ws.pending {
 		ws.pending[i].Recalled = false
-		c.writes.doomIfRowLost(&ws.pending[i])
 	}
-	c.writes.replay()
 	ws.settled, ws.sentEver, ws.marked = 0, 0, 0
 	c.client, c.held.tracker.recorded, c.driver.out.Save = "", false, true
 }

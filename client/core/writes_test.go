@@ -162,59 +162,6 @@ func TestLedgerBehindSendsPendingWritesAsANewGroup(t *testing.T) {
 	h.settled("[{2 c2 1 <nil>}]")
 }
 
-func TestExpiredClientNeverResendsWhatItSent(t *testing.T) {
-	h := liveHarness(t)
-	h.write(`{"delete": "note", "row": {"id": 1}}`)
-	h.crash()
-	h.connect()
-	h.write(`{"delete": "note", "row": {"id": 2}}`)
-	settled := h.say(protocol.Errorf(protocol.ClientExpired, "away")).Settled
-	if len(settled) != 1 || settled[0].Ref != 1 || !errors.Is(settled[0].Err, ErrUnknown) {
-		t.Fatal(settled)
-	}
-	h.client = "c2"
-	h.connect()
-	h.patch(first(ledger(0)), nil)
-	h.sent("write 1 settled 0")
-	h.shows(1, "complete 1:a")
-}
-
-func TestADoubtedWriteKeepsItsMarkAndIsGivenUpInASecondDoubt(t *testing.T) {
-	h := liveHarness(t)
-	h.write(`{"delete": "note", "row": {"id": 1}}`)
-	h.write(`{"delete": "note", "row": {"id": 2}}`)
-	for i, doubt := range []protocol.Doubt{{From: 2, Name: "aa"}, {From: 1, Name: "bb"}} {
-		expired := protocol.Errorf(protocol.ClientExpired, "restored")
-		expired.Doubt = &doubt
-		if settled := h.say(expired).Settled; len(settled) != 1 || settled[0].Ref != uint64(i+1) || !errors.Is(settled[0].Err, ErrUnknown) {
-			t.Fatal(settled)
-		}
-		h.crash()
-		h.client = doubt.Name
-		h.connect()
-		h.patch(first(ledger(0)), nil)
-	}
-}
-
-func TestADoubtedWriteIsUnknownIfItsNodeDoesNotReadTheDoubt(t *testing.T) {
-	h := liveHarness(t)
-	h.write(`{"delete": "note", "row": {"id": 1}}`)
-	expired := protocol.Errorf(protocol.ClientExpired, "restored")
-	expired.Doubt = &protocol.Doubt{From: 1, Name: "aa"}
-	h.say(expired)
-	h.client = "c2"
-	h.connect()
-	sent := h.patch(first(ledger(0)), nil).Send
-	if w := sent[len(sent)-1].(*protocol.Write); len(w.Ops) == 0 || w.Mutator == "" {
-		t.Errorf("such a node would apply %+v", w)
-	}
-	refusal := ledger(1, 1)
-	refusal.Ledger.Rejected[0].Code = protocol.BadWrite
-	if settled := h.patch(refusal, nil).Settled; len(settled) != 1 || !errors.Is(settled[0].Err, ErrUnknown) {
-		t.Error(settled)
-	}
-}
-
 func TestLedgerAheadOfAnOldBackupSavesNothing(t *testing.T) {
 	h := liveHarness(t)
 	h.reconnect()

@@ -275,14 +275,5 @@ func (r *Replica) Len() (n int) {
 	return n
 }
 
-// SoleKey returns the name of a table's key column, or "" if it has several, and whether the replica has the table.
-func (r *Replica) SoleKey(table string) (column string, known bool) {
-	t := r.whole.Table(table)
-	if t == nil || len(t.Key) != 1 {
-		return "", t != nil
-	}
-	return t.Columns[t.Key[0]].Name, true
-}
-
 // Tables returns the tables as queries and writes name them. The caller must not change them.
 func (r *Replica) Tables() []*row.Table { return r.whole.Tables }
