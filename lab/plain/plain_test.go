@@ -5,19 +5,19 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
-func TestMain(m *testing.M) { pgtest.Main(m) }
-
 func TestEachScriptShowsItsBehaviour(t *testing.T) {
-	bin, err := localpg.FindBinaries()
+	found, err := exec.Command("../../scripts/postgres.sh", "17").Output() // the usual binaries may be only the server's
 	if err != nil {
 		t.Fatal(err)
 	}
+	bin := strings.TrimSpace(string(found))
 	scripts, _ := filepath.Glob("*.sh") // the pattern is well formed
 	for _, name := range scripts {
 		t.Run(name, func(t *testing.T) {
@@ -28,7 +28,7 @@ func TestEachScriptShowsItsBehaviour(t *testing.T) {
 			}
 			script := exec.CommandContext(t.Context(), "sh", "-x", path)
 			script.Dir = t.TempDir()
-			script.Env = append(os.Environ(), "APP="+pgtest.Database(t), "PATH="+bin+":"+os.Getenv("PATH"))
+			script.Env = append(os.Environ(), "APP="+pgtest.Server(t, localpg.Options{Bin: bin}).URL("postgres"), "PATH="+bin+":"+os.Getenv("PATH"))
 			if said, err := script.CombinedOutput(); err != nil {
 				t.Errorf("%v\n%s", err, said)
 			}
