@@ -22,6 +22,8 @@ const (
 	MaxPendingWrites = 256
 	// MaxUnanswered is how many queries that are not complete a client can have on a socket, and be sure of an answer to each.
 	MaxUnanswered = 3000
+	// MaxBases is how many Write.Bases a write may have, not counting those of a line that it names twice.
+	MaxBases = 256
 	// MaxFormer is how many of a hello's former ids a node looks up.
 	MaxFormer = 16
 )

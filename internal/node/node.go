@@ -231,11 +231,11 @@ func (n *Node) openStores() (err error) {
 		URL: o.Upstream, Connections: o.WriteConnections, Log: o.Logger,
 		SocketsPerUser: o.Config.Limits.SocketsPerUser, RunsPerMinute: o.Config.Limits.RunsPerMinute,
 		MutatorURL: o.Config.Mutators.URL, MutatorSecret: o.Config.Mutators.Secret,
-		Retention: time.Duration(o.Config.LedgerS * float64(time.Second)),
-		Reached:   func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
-		History:   func() uint64 { return n.follower.WritesIn() },
-		Line:      func() string { return n.follower.History().Line },
-		Ledger:    func() uint32 { return n.follower.History().Ledger },
+		SafeWrites: o.Config.SafeWrites(),
+		Retention:  time.Duration(o.Config.LedgerS * float64(time.Second)),
+		Reached:    func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
+		History:    func() uint64 { return n.follower.WritesIn() },
+		Ledger:     func() uint32 { return n.follower.History().Ledger },
 	})
 	if err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,9 +112,6 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 		return outcome{rejection: unclaimed}
 	}
 	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
-	if t.Doubts != nil && strings.Contains(answer.Message, lostRowConstraint) {
-		rejection = errLostRow
-	}
 	if answer.Unknown != nil {
 		return outcome{retry: unknownColumn{*answer.Unknown, rejection}}
 	}
@@ -140,7 +136,8 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 	for i, p := range b.writes {
 		t := b.ticket
 		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
-		t.RunBefore = p.runBefore
+		t.RunBefore, t.Premise = p.runBefore, p.premise
+		t.Premise.Safe = w.config.SafeWrites.covers(p.write)
 		var err error
 		if t.Session, err = w.sessionCall(ctx, p, false); err != nil {
 			break

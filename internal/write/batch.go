@@ -92,10 +92,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	schema := first.schema()
 	policy, err := w.policyFor(schema)
 	mutates := first.write.Mutator != ""
-	if err != nil || !isOrdinary(first.write) || b.bytes > mostBatchBytes || mutates && w.backend == nil {
-		return 0
-	}
-	if slices.ContainsFunc(b.writes, func(p pending) bool { return p.write.Doubt != "" || !p.pasts.isSound(p.write) }) {
+	if err != nil || !isOrdinary(first.write) || first.hold != nil || b.bytes > mostBatchBytes || mutates && w.backend == nil {
 		return 0
 	}
 	began := time.Now()

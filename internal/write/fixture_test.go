@@ -20,9 +20,11 @@ const allColumns = `"insert": {"columns": "all"}, "update": {"columns": "all"}`
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
+// testDDL has a stand-in for what package upstream installs.
 const testDDL = `
 CREATE SCHEMA levada;
 CREATE TABLE levada.meta AS SELECT 1 AS version, '' AS applied;
+CREATE TABLE levada.seal AS SELECT '0' AS generation, true AS first;
 CREATE FUNCTION levada.expect_tables(may_be_gone boolean) RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_no_restorer() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_sealed(regclass) RETURNS boolean RETURN true;
@@ -31,7 +33,9 @@ CREATE FUNCTION levada.gone_tables() RETURNS text RETURN '';
 CREATE FUNCTION levada.expect_seal() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.ledger_number() RETURNS bigint RETURN to_regclass('levada.ledger')::oid::bigint;
 CREATE TABLE levada.ledger (client text PRIMARY KEY, last bigint NOT NULL, rejected jsonb NOT NULL DEFAULT '[]',
-                            touched timestamptz NOT NULL DEFAULT now(), owner text, retired boolean NOT NULL DEFAULT false);
+                            touched timestamptz NOT NULL DEFAULT now(), owner text, retired boolean NOT NULL DEFAULT false);` + appDDL
+
+const appDDL = `
 CREATE TABLE member (team int8, person int8, PRIMARY KEY (team, person));
 CREATE TABLE doc (id int8 PRIMARY KEY, team int8 NOT NULL DEFAULT 2, title varchar(20) NOT NULL, secret text,
                   parent int8 REFERENCES doc DEFERRABLE INITIALLY DEFERRED, UNIQUE (team, title));

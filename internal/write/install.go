@@ -50,6 +50,8 @@ func Install(ctx context.Context, url string) error {
 		"{{most_result_bytes}}", strconv.Itoa(sqlgen.MaxResultBytes),
 		"{{backend_timeout_ms}}", strconv.FormatInt(mutator.Timeout.Milliseconds(), 10),
 		"{{restored_message}}", ledger.ErrRestored.Message,
+		"{{held_message}}", ledger.ErrHeld.Message,
+		"{{most_held}}", strconv.Itoa(ledger.MostHeld),
 		"{{verdict_state}}", verdictState,
 		"{{blocks_kept}}", strconv.Itoa(blocksKept),
 		"{{blocks_kept_queued}}", strconv.Itoa(blocksKeptQueued),

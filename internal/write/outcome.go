@@ -50,6 +50,8 @@ func judge(statements []sqlgen.Statement, r result) outcome {
 		}
 		if verdict == string(protocol.Restored) {
 			return outcome{rejection: ledger.ErrRestored}
+		} else if verdict == ledger.VerdictHeld {
+			return outcome{rejection: ledger.ErrHeld}
 		}
 		return outcome{ledger: verdict}
 	}

@@ -34,7 +34,6 @@ type Queue struct {
 
 	// Only the goroutine that runs the writes uses these.
 	admittedRun string // the last that awaitRun let in
-	pasts       pasts
 	stride
 
 	mu      sync.Mutex
@@ -58,7 +57,8 @@ type pending struct {
 	queue       *Queue
 	admittedRun *string // its queue's
 	runBefore   string  // as in its ticket
-	pasts       *pasts  // likewise
+	premise     ledger.Premise
+	hold        *protocol.Error // why it is held without being run
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
@@ -79,19 +79,20 @@ type Socket struct {
 	Client string
 	User   string                // to whom that id was issued
 	Issued time.Time             // when that id was
+	Holds  bool                  // as in protocol.Hello
 	Schema func() *row.Schema    // the node's latest; nil while it has none
 	Fail   func(*protocol.Error) // closes the socket; called at most once, with no lock held
 }
 
 // Open makes the queue of a socket.
 func (w *Writer) Open(socket Socket) *Queue {
-	return &Queue{writer: w, socket: socket, pasts: pasts{writer: w}, stride: stride{reach: firstReach}}
+	return &Queue{writer: w, socket: socket, stride: stride{reach: firstReach}}
 }
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
-	write.RemoveFiller()
-	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun, pasts: &q.pasts}
+	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun}
+	p.premise, p.hold = ledger.PremiseOf(write)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes
@@ -118,15 +119,12 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write holds.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Doubt) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
+	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Hold) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
 	if u := write.Unresolved; u != nil {
 		n += size(withBody(*write, u)) + 8*len(u.Uses)
 	}
-	if o := write.Original; o != nil {
-		n += size(&protocol.Write{Ops: o.Ops, Args: o.Args})
-	}
-	for _, table := range write.Tables {
-		n += perColumn + len(table)
+	for _, name := range slices.Concat(write.Tables, write.Bases) {
+		n += perColumn + len(name)
 	}
 	for table, hint := range write.Hints {
 		n += perOp + len(table)
@@ -253,7 +251,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	q.mu.Lock()
 	t := q.ticketOf(p)
 	q.mu.Unlock()
-	refusal := q.writer.settle(ctx, t, p)
+	refusal := q.writer.settleOrWait(ctx, t, p)
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, t.Settled)
 	}
@@ -271,6 +269,7 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 func (q *Queue) ticketOf(p pending) ticket {
 	t := q.writer.ticket(q.socket, p.write.ID, max(p.write.Settled, min(q.settled, p.write.ID-1)))
 	t.Origin, t.Run, t.RunBefore = ledger.OriginOf(p.write), ledger.RunOf(p.write), p.runBefore
+	t.Premise, t.Holds = p.premise, q.socket.Holds
 	return t
 }
 

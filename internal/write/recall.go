@@ -79,7 +79,6 @@ func (w *Writer) resolve(ctx context.Context, owner string, p pending, patient b
 		return strconv.AppendInt(nil, n, 10)
 	}
 	resolved := withBody(*p.write, u)
-	resolved.Original = resolved.AsMade()
 	resolved.Args, resolved.Ops = protocol.ReplaceIDs(u.Args, replace), slices.Clone(u.Ops)
 	for i, op := range resolved.Ops {
 		resolved.Ops[i].Row = maps.Clone(op.Row)

@@ -56,12 +56,12 @@ type Config struct {
 	History func() uint64
 	// Ledger, if set, returns the ledger that the node follows, as upstream.LedgerSQL names it, or 0. Writes go to no other.
 	Ledger func() uint32
-	// Line, if set, returns the upstream.Line that the node follows.
-	Line func() string
+
+	SafeWrites SafeWrites
 
 	Log *slog.Logger
 
-	giveUpAfter, giveUpAloneAfter time.Duration // in place of their defaults
+	giveUpAfter, giveUpAloneAfter, heldReview time.Duration // in place of their defaults
 }
 
 // Writer runs the writes of all of a node's sockets.
@@ -90,7 +90,9 @@ type Writer struct {
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
 
-	saved, rejected, givenUp, repeated, retried, queued, queuedBytes atomic.Int64
+	waitingOlder atomic.Int64 // sockets whose next write would be held, and whose clients cannot hold
+
+	saved, rejected, held, givenUp, repeated, retried, queued, queuedBytes atomic.Int64
 }
 
 // New makes a Writer, which connects only when there is a write. Install must have run.
@@ -156,7 +158,7 @@ func (w *Writer) Stats() map[string]int64 {
 		"write_wait_ms": trouble.LongestWait.Milliseconds(), "postgres_lost_ms": trouble.PostgresLost.Milliseconds(),
 		"writes_given_up": w.givenUp.Load(), "write_connections_replaced": w.pool.replaced.Load(),
 		"writes_saved": w.saved.Load(), "writes_rejected": w.rejected.Load(), "writes_repeated": w.repeated.Load(),
-		"writes_paced":  w.paced.Load(),
+		"writes_paced": w.paced.Load(), "writes_held": w.held.Load(), "older_clients_waiting": w.waitingOlder.Load(),
 		"write_retries": w.retried.Load(), "writes_queued": w.queued.Load(), "write_round_trips": w.pool.roundTrips.Load(),
 	}
 }
@@ -166,7 +168,6 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 	waiting := &wait{began: time.Now(), name: describer(t, p)}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, waiting)()
 	var failed failures
-	var spares spared
 	defer func() {
 		if ctx.Err() != nil {
 			w.interrupted.keep(t, failed)
@@ -177,10 +178,6 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		var o outcome
 		p.write, o.retry = w.resolve(ctx, t.Owner, p, patient)
 		t = w.renew(t, p.write, schema)
-		if failed.verdict == nil && o.retry == nil {
-			spares, o = w.toSpare(ctx, p, patient)
-			t.Spares = spares.doubt
-		}
 		if failed.verdict != nil {
 			o = outcome{rejection: failed.verdict}
 		} else if o == (outcome{}) {
@@ -201,9 +198,6 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.shown
-		if spares.mayBeApplied(o.rejection) {
-			o.rejection = errMayBeApplied
-		}
 		if o.rejection != nil {
 			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
 		} else if o == (outcome{}) {
@@ -218,7 +212,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if o.ledger == string(protocol.ClientExpired) {
 			w.issues.doubt()
 		}
-		if o.retry == nil {
+		if o.ledger == ledger.VerdictHeld && !t.Holds {
+			return errCannotHold
+		} else if o.retry == nil {
 			return t.Refusal(o.ledger)
 		}
 		if ctx.Err() != nil {
@@ -242,6 +238,7 @@ func (w *Writer) renew(t ticket, write *protocol.Write, schema *row.Schema) tick
 	if t.Ledger = w.history.ledger(); write.Mutator != "" {
 		t.History, t.FirstIDs = w.pool.history(), firstIDs(write)
 	}
+	t.Premise.Safe = t.More == 0 && w.config.SafeWrites.covers(write)
 	if schema != nil {
 		t.Applied = []byte(schema.Applied)
 	}
@@ -268,10 +265,9 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 			return outcome{retry: err}
 		}
 	}
-	var lost outcome
-	switch t.Doubts, lost = p.pasts.judge(ctx, p, patient); {
-	case lost != outcome{}:
-		return lost
+	switch {
+	case p.hold != nil:
+		return outcome{rejection: p.hold}
 	case p.write.Mutator != "" && len(p.write.Ops) > 0:
 		return outcome{rejection: protocol.Errorf(protocol.BadWrite, "a write has ops or a mutator, not both")}
 	case p.write.Mutator != "" && w.backend == nil:
@@ -294,9 +290,6 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		o := w.backend.run(ctx, t, p, w.describeHinted(p), patient)
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
-		}
-		if o.rejection == errLostRow {
-			o = p.pasts.unlessAnothersDelete(ctx, p, t.Doubts, patient)
 		}
 		return w.unlessHalfRestored(ctx, p, o)
 	}
@@ -404,8 +397,12 @@ func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a at
 		r = w.pool.run(ctx, a)
 	}
 	switch {
+	case raisedVerdict(r.err) == ledger.VerdictHeld:
+		return outcome{ledger: ledger.VerdictHeld}
 	case r.err != nil:
 		return outcome{retry: r.err}
+	case r.verdict == ledger.VerdictHeld:
+		w.held.Add(1)
 	case r.verdict == verdictOK:
 		w.rejected.Add(1)
 		if why == unclaimed {

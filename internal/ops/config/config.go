@@ -25,6 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/sys/textfile"
+	"github.com/levada-sync/levada/internal/write"
 	"github.com/levada-sync/levada/internal/write/ledger"
 )
 
@@ -52,6 +53,11 @@ type Config struct {
 	Limits     gateway.Limits             `json:"limits"`
 	Mutators   Mutators                   `json:"mutators"`
 	Project    Project                    `json:"project"`
+
+	// ApplyAfterRestore is true, or a list of tables and mutators. Their queued writes run after a restore, and so need no
+	// person to retry them. It is off because such a write can reach another row if it has an id that Postgres gives out
+	// again. Turn it on for what has only uuids. See journal/2020-postgres-holds-a-write-inside-its-claim.md.
+	ApplyAfterRestore json.RawMessage `json:"apply_after_restore"`
 
 	// FailoverMayLoseWrites chooses availability: commits are delivered without waiting for an asynchronous standby.
 	// Sync then goes on while a standby is away, and a commit is spared the standby's flush and a query, which are at
@@ -150,7 +156,7 @@ func Parse(name string, text []byte, lookupEnv func(string) (string, bool)) (*Co
 		return nil, err
 	}
 	if err := errors.Join(c.checkAuth(), c.checkTables(), c.checkTextOrder(), c.checkQueries(), c.checkMutators(),
-		c.checkBounds()); err != nil {
+		c.checkSafeWrites(), c.checkBounds()); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -202,6 +208,25 @@ func (c *Config) checkMutators() error {
 		return c.file.mistake("mutators", `give both "url" and "secret"`)
 	}
 	return c.checkURL("mutators.url", c.Mutators.URL)
+}
+
+// SafeWrites returns what "apply_after_restore" names.
+func (c *Config) SafeWrites() (safe write.SafeWrites) {
+	_ = json.Unmarshal(c.ApplyAfterRestore, &safe.All) // checkSafeWrites has made sure that it is one of the two
+	_ = json.Unmarshal(c.ApplyAfterRestore, &safe.Names)
+	return safe
+}
+
+func (c *Config) checkSafeWrites() error {
+	if text := c.ApplyAfterRestore; text != nil && json.Unmarshal(text, new(bool)) != nil && json.Unmarshal(text, new([]string)) != nil {
+		return c.file.mistake("apply_after_restore", "give true, or a list of tables and mutators")
+	}
+	for i, name := range c.SafeWrites().Names {
+		if _, synced := c.Tables[name]; !synced && (c.Mutators.URL == "" || name == "") {
+			return c.file.mistake(fmt.Sprintf("apply_after_restore.%d", i), `name one of the "tables", or a mutator if there are "mutators"`)
+		}
+	}
+	return nil
 }
 
 func (c *Config) checkURL(path, text string) error {

@@ -27,7 +27,7 @@ var mistakes = map[string]string{
 	`{"auth": {"secret":"s"}}`: `f:1:1: tables: list the tables to sync`,
 
 	start + `}`:                                                 `f:2:1: invalid character '}'`,
-	start + `"grace": 1}`:                                       `f:2:10: grace: there is no such setting; those here are auth,`,
+	start + `"grace": 1}`:                                       `f:2:10: grace: there is no such setting; those here are apply_after_restore, auth,`,
 	start + `"Rules": {}}`:                                      `f:2:10: Rules: there is no such setting`,
 	start + `"grace_s": -1}`:                                    `f:2:12: grace_s: give a number, 0 or more`,
 	start + `"grace_s": 1e99}`:                                  `f:2:12: grace_s: give at most`,
@@ -36,6 +36,8 @@ var mistakes = map[string]string{
 	start + `"mutators": {"url": "http://a"}}`:                  `f:2:13: mutators: give both`,
 	start + `"mutators": {"url": "http://a/ ", "secret": "s"}}`: `f:2:21: mutators.url: take out the spaces around the URL`,
 
+	start + `"apply_after_restore": "t"}`:        `f:2:24: apply_after_restore: give true, or a list`,
+	start + `"apply_after_restore": ["t", "u"]}`: `f:2:30: apply_after_restore.1: name one of the "tables"`,
 	start + `"mutators": {"secret": "${NONE}"}}`: `f:2:24: mutators.secret: set the environment variable NONE`,
 
 	`{"auth": {"jwks_url": "keys.example"}}`:              `f:1:23: auth.jwks_url: give a whole URL`,
@@ -44,6 +46,17 @@ var mistakes = map[string]string{
 	`{"tables": {"t": {"columns": []}}}`:                  `f:1:30: tables.t.columns: list some`,
 	`{"tables": {"t": {"indexes": [["a"]]}}}`:             `f:1:32: tables.t.indexes.0.0: give a list`,
 	`{"tables": {"t": {"indexes": [[["a", "upward"]]]}}}`: `f:1:31: tables.t.indexes.0: write an index like`,
+}
+
+func TestSafeWritesAreAllOrThoseNamed(t *testing.T) {
+	for value, want := range map[string]string{`true`: "{true []}", `false`: "{false []}", `["t", "createNote"]`: "{false [t createNote]}"} {
+		c, err := parse(start + `"mutators": {"url": "http://a", "secret": "s"}, "apply_after_restore": ` + value + "}")
+		if err != nil {
+			t.Fatal(err)
+		} else if got := fmt.Sprint(c.SafeWrites()); got != want {
+			t.Errorf("%s gives %s", value, got)
+		}
+	}
 }
 
 func TestMistakesHaveAPlaceAndAFix(t *testing.T) {

@@ -39,6 +39,7 @@ type credentials struct {
 
 	client string
 	issued time.Time // when that id was
+	holds  bool      // as in protocol.Hello
 }
 
 // expired disregards extensions if the rules have come to tell the tokens apart since.
@@ -145,17 +146,17 @@ func (c *credentials) lastWrites(former []string) (map[string]uint64, error) {
 }
 
 // identify checks that a hello's client id is the user's, or issues one if the hello has none.
-func (c *credentials) identify(ctx context.Context, client string) (err error) {
+func (c *credentials) identify(ctx context.Context, hello *protocol.Hello) (err error) {
 	secret := c.server.cfg.Secret()
 	if secret == nil {
 		return errNotReady
 	}
-	if c.client = client; c.client == "" {
+	if c.client, c.holds = hello.Client, hello.Holds; c.client == "" {
 		c.client = auth.IssueClient(secret, c.who.User, c.server.issueTime(ctx))
 	}
 	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
 	case errors.Is(err, auth.ErrForeignClient):
-		return c.answerForeign(ctx)
+		return c.answerForeign(ctx, hello)
 	case err != nil:
 		return protocol.Errorf(protocol.WrongUser, "%v", err)
 	}
@@ -170,11 +171,25 @@ func (s *Server) issueTime(ctx context.Context) time.Time {
 }
 
 // answerForeign answers an id that the node's secret has not signed.
-func (c *credentials) answerForeign(ctx context.Context) *protocol.Error {
+func (c *credentials) answerForeign(ctx context.Context, hello *protocol.Hello) *protocol.Error {
 	answer := protocol.Errorf(protocol.ClientExpired, "%v", auth.ErrForeignClient)
-	if c.server.cfg.Expiry == nil || c.who.SignedOut {
-		return answer
+	if c.server.cfg.Expiry != nil && !c.who.SignedOut {
+		answer = c.server.cfg.Expiry(ctx, *answer, c.who.User, hello, func(secret []byte) bool {
+			_, err := auth.CheckClient(secret, c.who.User, c.client)
+			return err == nil
+		})
 	}
-	return c.server.cfg.Expiry(ctx, *answer, c.who.User, c.client,
-		func(secret []byte) (time.Time, error) { return auth.CheckClient(secret, c.who.User, c.client) })
+	if answer.Code == protocol.ClientExpired && knowsNoBasis(hello) {
+		return errNoBasis
+	}
+	return answer
+}
+
+var errNoBasis = protocol.Errorf(protocol.OldProtocol,
+	"the database may have been restored, and this client cannot say what its writes were made on: upgrade the app")
+
+// knowsNoBasis reports whether a client may have queued writes that name no basis. Only its position then vouches for them, so
+// it must keep that position, which becomes their basis once it is upgraded.
+func knowsNoBasis(hello *protocol.Hello) bool {
+	return !hello.Holds && hello.Line == "" && hello.Client != "" && hello.Position.Epoch != ""
 }

@@ -99,7 +99,7 @@ func (h *handshake) readHello() (hello *protocol.Hello, preparing bool, err erro
 			return nil, false, protocol.Errorf(protocol.BadMessage, "hello message: %.200s", err)
 		}
 	}
-	return &first.Hello, preparing, h.identify(input.socket.ctx, first.Client)
+	return &first.Hello, preparing, h.identify(input.socket.ctx, &first.Hello)
 }
 
 // helloHead is what is read of a hello before its token is trusted.

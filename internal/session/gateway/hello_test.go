@@ -44,7 +44,7 @@ func lettersOf(keys protocol.Items) string {
 
 func resuming(client, holds, gained, lost string) *protocol.Hello {
 	hello := helloOf(1)
-	hello.Client, hello.Held = client, new(protocol.Held)
+	hello.Client, hello.Held, hello.Holds = client, new(protocol.Held), true
 	hello.Position = protocol.Position{Epoch: testEpoch, History: testHistory, Version: testVersion, Step: 5}
 	_, hello.Held.Digest = keysOf(holds)
 	hello.Held.Gained, _ = keysOf(gained)

@@ -208,9 +208,9 @@ func (d *decoder) message(text []byte) (protocol.Message, error) {
 
 // outline is as much of a message as its price depends on.
 type outline struct {
-	Type                 string
-	Queries, Ops         protocol.Count
-	Unresolved, Original struct{ Ops protocol.Count }
+	Type         string
+	Queries, Ops protocol.Count
+	Unresolved   struct{ Ops protocol.Count }
 }
 
 // outlineOf is empty for a message that costs only its bytes.
@@ -222,9 +222,6 @@ func outlineOf(m protocol.Message) outline {
 		ops := len(m.Ops)
 		if m.Unresolved != nil {
 			ops += len(m.Unresolved.Ops)
-		}
-		if m.Original != nil {
-			ops += len(m.Original.Ops)
 		}
 		return outline{Type: "write", Ops: protocol.Count(ops)}
 	}
@@ -238,6 +235,6 @@ func (d *decoder) skim(text []byte) (head outline, err error) {
 	if err := protocol.Decode(text, &head); err != nil {
 		return head, protocol.Errorf(protocol.BadMessage, "%.200s", err)
 	}
-	head.Ops += head.Unresolved.Ops + head.Original.Ops
+	head.Ops += head.Unresolved.Ops
 	return head, nil
 }

@@ -221,7 +221,7 @@ func (c *session) write(w *protocol.Write) {
 	if c.writes == nil {
 		c.writes = c.server.cfg.Writes(Writer{
 			Client: c.credentials.client, User: c.credentials.who.User, Issued: c.credentials.issued,
-			Schema: c.server.schema, Fail: c.socket.Close,
+			Holds: c.credentials.holds, Schema: c.server.schema, Fail: c.socket.Close,
 		})
 	}
 	c.writes.Submit(w, c.credentials.who)

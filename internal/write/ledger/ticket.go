@@ -31,8 +31,9 @@ type Ticket struct {
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 	Session     []byte // the argument of levada.has_session, or nil
-	Doubts      []byte // the argument of levada.watch_suspects, or nil
-	Spares      string // the doubt whose tables the write must leave alone, or ""
+
+	Premise Premise // of all the writes for which it stands
+	Holds   bool    // the client can hold a write
 
 	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.
 	Run, RunBefore string
@@ -49,6 +50,8 @@ const (
 	VerdictOK     = "ok"
 	VerdictRepeat = "repeat"
 	VerdictStale  = "stale"
+	// VerdictHeld says that a claim has failed for its premise, or that a rejection has settled the write as held.
+	VerdictHeld = string(protocol.WriteHeld)
 )
 
 // unlessStale uses up no id under a configuration that levada apply has replaced, or in another ledger.
@@ -56,13 +59,16 @@ const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bi
 	THEN '` + VerdictStale + `' ELSE `
 
 const (
-	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13) END"
-	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7, $8) END"
+	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14) END"
+	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7, $8, $9) END"
 )
 
 // ErrRestored rejects a write whose origin has been settled before.
 var ErrRestored = protocol.Errorf(protocol.Restored,
 	"it was settled before the device was restored from a backup, or has waited for so long that it may have been")
+
+// ErrHeld settles a write whose premise fails.
+var ErrHeld = protocol.Errorf(protocol.WriteHeld, "it was made on rows that a restore of the database may have lost")
 
 var wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
 
@@ -91,7 +97,7 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
-	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x~%x", t.FirstIDs, t.Session, t.Doubts, t.Spares), "~")
+	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x", t.FirstIDs, t.Session, t.Premise.text()), "~")
 	if t.History == 0 {
 		return text
 	}
@@ -109,7 +115,7 @@ func (t Ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
 		t.Applied, decimal(t.Ledger), []byte(t.Origin), []byte(t.Client), decimal(t.ID), decimal(t.Settled),
 		strconv.AppendInt(nil, t.Issued.Unix(), 10), rejection, []byte(t.Owner), decimal(t.MostRows),
-		decimal(t.More), decimal(t.LastNumber), []byte(t.runs()),
+		decimal(t.More), decimal(t.LastNumber), []byte(t.runs()), t.Premise.text(),
 	}
 }
 
@@ -122,6 +128,11 @@ func (t *Ticket) Add(write *protocol.Write) bool {
 		origin != "" && (run != own || number <= max(first, t.LastNumber)) {
 		return false
 	}
+	premise, hold := PremiseOf(write)
+	if hold != nil || premise.Retry || t.Premise.Retry {
+		return false
+	}
+	t.Premise = t.Premise.and(premise)
 	t.More, t.Settled, t.LastNumber = t.More+1, max(t.Settled, write.Settled), max(t.LastNumber, number)
 	return true
 }
@@ -135,7 +146,7 @@ func SplitOrigin(origin string) (run string, number uint64) {
 
 // MayShare reports whether ClaimAll can take the ticket. A run without the prefix may be one that Postgres has forgotten.
 func (t Ticket) MayShare() bool {
-	return t.ID > 1 && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
+	return t.ID > 1 && !t.Premise.Retry && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
 }
 
 // origins is the ticket's element of the argument of that name in levada.advance_all.
@@ -150,7 +161,9 @@ func (t Ticket) origins() []byte {
 // ClaimAll is Claim for several clients at once, under the first one's configuration and ledger. It does not say which failed.
 func ClaimAll(tickets []Ticket) Statement {
 	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil, nil, nil}
+	var premise Premise
 	for _, t := range tickets {
+		premise = premise.and(t.Premise)
 		for i, element := range [][]byte{
 			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.runs()), t.origins(),
 		} {
@@ -161,7 +174,7 @@ func ClaimAll(tickets []Ticket) Statement {
 		list[0] = '{'
 		args[2+i] = append(list, '}')
 	}
-	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: args}
+	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: append(args, premise.text())}
 }
 
 // SamePlace reports whether two tickets are for the same history and ledger.
@@ -186,32 +199,31 @@ func Together(tickets []Ticket, sessions, guarded []string) string {
 
 // Claim opens the transaction of a write, and ends it if the id is not the client's next.
 func (t Ticket) Claim() Statement {
-	if t.Spares != "" {
-		return Statement{
-			SQL:  "SELECT levada.expect(" + advanceSQL + ") FROM levada.spare_doubted($14, mutator => false)",
-			Args: append(t.arguments(nil), []byte(t.Spares)),
-		}
-	}
 	return Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}
 }
 
 // MaxRejectionRunes is how much of a rejection's message the ledger keeps.
 const MaxRejectionRunes = 200
 
-// Reject uses up the id for a rejection, unless the write was settled in the meantime.
+// Reject uses up the id for a rejection, unless the write was settled in the meantime. Postgres holds the write instead if
+// its premise fails. For a client that cannot hold, the statement then fails with VerdictHeld, and so uses up nothing.
 func (t Ticket) Reject(why *protocol.Error) Statement {
 	// Whatever a client or a backend put in the message, jsonb must accept it, or the write could never be settled.
 	message := []rune(strings.ReplaceAll(why.Message, "\x00", " "))
 	rejection, _ := json.Marshal([]protocol.Rejection{{ // cannot fail
 		ID: t.ID, Code: why.Code, Message: string(message[:min(len(message), MaxRejectionRunes)]),
 	}})
-	return Statement{SQL: "SELECT " + advanceSQL, Args: t.arguments(rejection)}
+	sql := "SELECT " + advanceSQL
+	if !t.Holds {
+		sql = "SELECT CASE verdict WHEN '" + VerdictHeld + "' THEN levada.expect(verdict) ELSE verdict END FROM (" + sql + ") v (verdict)"
+	}
+	return Statement{SQL: sql, Args: t.arguments(rejection)}
 }
 
 // Refusal turns a verdict of levada.advance into the error that closes the socket, or nil if the id has been used.
 func (t Ticket) Refusal(verdict string) *protocol.Error {
 	switch verdict {
-	case VerdictOK, VerdictRepeat:
+	case VerdictOK, VerdictRepeat, VerdictHeld:
 		return nil
 	case string(protocol.ClientExpired):
 		return expired()

@@ -230,12 +230,14 @@ BEGIN
   RETURN FOUND;
 END $$;
 
--- advance_from is advance for a write that may have an origin. One that has been settled before can only be rejected.
+-- advance_from is advance for a write that may have an origin and a premise. If there is an objection to it, a claim returns that
+-- and uses up no id, and a rejection is replaced by it. For a write that it has settled as held, it returns 'held'.
 -- It also claims so many more writes, of which those that have an origin are of the same run, and end at last_number.
 DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int);
 DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int, int, bigint);
+DROP FUNCTION IF EXISTS levada.advance_from(text, text, bigint, bigint, bigint, jsonb, text, int, int, bigint, text);
 CREATE OR REPLACE FUNCTION levada.advance_from(origin text, who text, id bigint, settled bigint, issued bigint, rejection jsonb,
-  whose text, most_rows int, more int = 0, last_number bigint = 0, runs text = '')
+  whose text, most_rows int, more int = 0, last_number bigint = 0, runs text = '', premise jsonb = NULL)
 RETURNS text LANGUAGE plpgsql
 SET enable_seqscan = off SET jit = off -- under SERIALIZABLE, a scan of a small ledger would conflict with every other write
 AS $$
@@ -254,10 +256,12 @@ BEGIN
       (SELECT number FROM levada.origin_horizon WHERE owner = whose AND run >= maker AND NOT starts_with(maker, 'zz_')))
     INTO reached;
   END IF;
-  IF number <= reached AND rejection IS NULL THEN
-    RETURN 'restored';
-  ELSIF number <= reached THEN
-    rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', 'restored', 'message', '{{restored_message}}'));
+  verdict := levada.objection(whose, origin, number <= reached, coalesce(premise, '{}'), fails => rejection IS NOT NULL);
+  IF verdict IS NOT NULL AND rejection IS NULL THEN
+    RETURN verdict;
+  ELSIF verdict <> rejection->0->>'code' THEN
+    rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', verdict,
+      'message', CASE verdict WHEN 'held' THEN '{{held_message}}' ELSE '{{restored_message}}' END));
   END IF;
   verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows, runs);
   IF verdict = 'ok' AND rejection IS NOT NULL THEN
@@ -271,6 +275,12 @@ BEGIN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, greatest(number, last_number))
     ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last;
   END IF;
+  IF verdict = 'ok' AND rejection->0->>'code' = 'held' THEN
+    PERFORM levada.note_held(whose, origin) WHERE number IS NOT NULL;
+    RETURN 'held';
+  ELSIF verdict = 'ok' AND premise ? 'retry' THEN
+    DELETE FROM levada.held h WHERE owner = whose AND h.origin = advance_from.origin;
+  END IF;
   RETURN verdict;
 END $$;
 
@@ -281,10 +291,12 @@ RETURN concat(set_config('lock_timeout', '20ms', true), set_config('statement_ti
 
 -- advance_all claims the writes from ids to uptos of several clients, which have rows.
 -- Each of "origins" is NULL, or "OWNER.RUN.FIRST.LAST". If one has been settled before, the claim fails.
+-- So it does unless the premise, which is that of all the writes, is sound.
 DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[]);
 DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[], text[]);
-CREATE OR REPLACE FUNCTION levada.advance_all(
-  whos text[], ids bigint[], uptos bigint[], settleds bigint[], runs text[] = '{}', origins text[] = '{}') RETURNS text
+DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[], text[], text[]);
+CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[],
+  runs text[] = '{}', origins text[] = '{}', premise jsonb = NULL) RETURNS text
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
   advanced int;
@@ -292,6 +304,9 @@ DECLARE
   unused   text;
 BEGIN
   unused := concat(levada.hurry(), levada.expect_seal(), levada.commit_durably());
+  IF levada.judge_premise(premise) <> 'sound' THEN
+    RETURN 'held';
+  END IF;
   FOR i IN 1..cardinality(whos) LOOP
     unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(whos[i]))::text; -- as in advance
     IF uptos[i] % {{forget_ids_every}} <= uptos[i] - ids[i] THEN

@@ -3,11 +3,11 @@ CREATE OR REPLACE FUNCTION levada.claim_together(tickets jsonb) RETURNS boolean 
 DECLARE
   a CONSTANT jsonb := tickets->'advance';
 BEGIN
-  IF 'ok' <> (CASE WHEN jsonb_array_length(a) <= 6
+  IF 'ok' <> (CASE WHEN jsonb_array_length(a) <= 7
     THEN levada.advance_all((a->>0)::text[], (a->>1)::bigint[], (a->>2)::bigint[], (a->>3)::bigint[], (a->>4)::text[],
-      (a->>5)::text[])
+      (a->>5)::text[], nullif(a->>6, '')::jsonb)
     ELSE levada.advance_from(a->>0, a->>1, (a->>2)::bigint, (a->>3)::bigint, (a->>4)::bigint, NULL, a->>6, (a->>7)::int,
-      (a->>8)::int, (a->>9)::bigint, coalesce(a->>10, '')) END)
+      (a->>8)::int, (a->>9)::bigint, coalesce(a->>10, ''), nullif(a->>11, '')::jsonb) END)
   THEN
     RETURN false;
   END IF;

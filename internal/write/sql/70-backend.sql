@@ -1,6 +1,6 @@
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin, client and runs.
 -- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session,
--- after a third the numbers that may be ids of lost rows, and after a fourth the doubt under which it is sent again.
+-- and after a third its premise.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
@@ -13,6 +13,10 @@ BEGIN
   RETURN ARRAY[parts[1], parts[2], parts[3], whose[1], whose[2], whose[3],
     array_to_string(parts[CASE WHEN whose IS NULL THEN 4 ELSE 5 END:], ':'), coalesce(whose[4], '')];
 END $$;
+
+-- ticket_part returns the text that follows a ticket's nth "~", or NULL.
+CREATE OR REPLACE FUNCTION levada.ticket_part(ticket text, n int) RETURNS text LANGUAGE sql STABLE
+RETURN convert_from(decode(nullif(split_part(ticket, '~', n + 1), ''), 'hex'), 'UTF8');
 
 -- together returns the JSON of a ticket that stands for several writes, and otherwise NULL.
 CREATE OR REPLACE FUNCTION levada.together(ticket text) RETURNS text LANGUAGE sql IMMUTABLE
@@ -66,19 +70,14 @@ BEGIN
   unused := set_config('levada.mutating', 'on', true); -- for the ledger's trigger
   parts := levada.read_ticket(ticket);
   IF 'ok' <> levada.advance_from(
-    parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int, runs => parts[8])
+    parts[6], parts[7], parts[1]::bigint, parts[2]::bigint, parts[3]::bigint, NULL, parts[5], parts[4]::int,
+    runs => parts[8], premise => levada.ticket_part(ticket, 3)::jsonb)
   THEN
     RETURN false;
   END IF;
   unused := levada.limit_time()::text;
-  IF split_part(ticket, '~', 3) <> '' THEN
-    PERFORM levada.expect_session(convert_from(decode(split_part(ticket, '~', 3), 'hex'), 'UTF8')::text[]);
-  END IF;
-  IF split_part(ticket, '~', 4) <> '' THEN
-    PERFORM levada.watch_suspects(convert_from(decode(split_part(ticket, '~', 4), 'hex'), 'UTF8')::jsonb);
-  END IF;
-  IF split_part(ticket, '~', 5) <> '' THEN
-    PERFORM levada.spare_doubted(convert_from(decode(split_part(ticket, '~', 5), 'hex'), 'UTF8'), mutator => true);
+  IF levada.ticket_part(ticket, 2) IS NOT NULL THEN
+    PERFORM levada.expect_session(levada.ticket_part(ticket, 2)::text[]);
   END IF;
   RETURN true;
 END $$;
@@ -97,12 +96,11 @@ BEGIN
     RETURN;
   END IF;
   parts := levada.read_ticket(ticket);
-  PERFORM levada.keep_result(parts[7], parts[1]::bigint, result,
-    convert_from(decode(nullif(split_part(ticket, '~', 2), ''), 'hex'), 'UTF8')::jsonb);
+  PERFORM levada.keep_result(parts[7], parts[1]::bigint, result, levada.ticket_part(ticket, 1)::jsonb);
 END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
   levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
   levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
-  levada.claim_together, levada.report_together,
+  levada.claim_together, levada.report_together, levada.note_held, levada.objection,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

@@ -14,7 +14,6 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/protocol"
@@ -24,7 +23,6 @@ import (
 type Policy struct {
 	Of     *row.Schema // from which it was made
 	Schema *row.Schema // as it will be after its backfills
-	Joins  func() declare.Joins
 
 	rules    *query.Rules
 	lookups  query.Lookups
@@ -36,7 +34,6 @@ type Policy struct {
 // NewPolicy returns the policy of a node's schema.
 func NewPolicy(schema *row.Schema) *Policy {
 	p := &Policy{Of: schema, Schema: schema.Backfilled()}
-	p.Joins = sync.OnceValue(func() declare.Joins { return declare.JoinsOf(schema) })
 	p.rules, _ = query.RulesOf(p.Schema) // the engine tells the operator of any that do not fit
 	p.cascades, p.lookups = cascadesOf(p.Schema, p.rules.Writes), p.rules.Writes.Lookups()
 	return p

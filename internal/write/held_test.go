@@ -1,0 +1,393 @@
+package write
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/mutator"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// The bases of an installed fixture.
+const (
+	sound       = "g.1.a:100"
+	lostVersion = "g.1.a:101"
+	lostLine    = "g.1.b:5"
+	foreign     = "f.1.a:100"
+)
+
+// newInstalled returns a fixture with the whole of Levada installed, in which a line has been fenced up to the basis sound.
+func newInstalled(t *testing.T, ddl ...string) *fixture {
+	t.Parallel()
+	url := pgtest.Database(t, append([]string{appDDL}, ddl...)...)
+	db, err := upstream.New(url, []upstream.Table{{Name: "event", SyncNewColumns: true}}, slog.New(slog.DiscardHandler))
+	if err == nil {
+		_, err = db.Installation.Install(t.Context())
+	}
+	if err == nil {
+		err = Install(t.Context(), url)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{T: t, url: url, conn: pgtest.Connect(t, url)}
+	f.exec("UPDATE levada.seal SET generation = 'g'; INSERT INTO levada.fence (line, upto) VALUES ('g.1.a', 100)")
+	return f
+}
+
+// following returns a node that follows the fixture's Postgres, and whose backend runs a mutator's arguments as SQL.
+func (f *fixture) following(config Config) *Writer {
+	var history uint64
+	var number uint32
+	if err := f.conn.QueryRow(f.Context(), "SELECT "+upstream.HistorySQL+", "+upstream.LedgerSQL).Scan(&history, &number); err != nil {
+		f.Fatal(err)
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request mutator.Request
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		conn, err := pgx.Connect(r.Context(), f.url)
+		if err != nil {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		defer conn.Close(context.Background())
+		_ = json.NewEncoder(w).Encode(answerInSQL(r.Context(), conn, request))
+	}))
+	f.Cleanup(server.Close)
+	config.MutatorURL, config.History, config.Ledger = server.URL, func() uint64 { return history }, func() uint32 { return number }
+	return f.node(config)
+}
+
+// answerInSQL takes a request in each of its forms. A mutator that is called "plain" may share a transaction.
+func answerInSQL(ctx context.Context, conn *pgx.Conn, request mutator.Request) mutator.Answer {
+	decoded := func(texts []string) []mutator.Request {
+		calls := make([]mutator.Request, len(texts))
+		for i, text := range texts {
+			_ = json.Unmarshal([]byte(text), &calls[i])
+		}
+		return calls
+	}
+	commit := func(ticket string, calls ...mutator.Request) (claimed bool, err error) {
+		err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			err := tx.QueryRow(ctx, "SELECT levada.claim($1)", ticket).Scan(&claimed)
+			for _, call := range calls {
+				if sql := ""; claimed && err == nil && json.Unmarshal(call.Args, &sql) == nil {
+					_, err = tx.Exec(ctx, sql)
+				}
+			}
+			if !claimed && err == nil {
+				return pgx.ErrTxCommitRollback
+			}
+			return err
+		})
+		return err == nil, err
+	}
+	answer := mutator.Answer{Outcome: "done", Plain: request.Mutator == "plain"}
+	if request.Together != nil {
+		answer.Together, _ = commit(request.Tickets, decoded(request.Together)...)
+		answer.Plain = true
+		return answer
+	}
+	for _, call := range append([]mutator.Request{request}, decoded(request.More)...) {
+		committed, err := commit(call.Ticket, call)
+		if err != nil && err != pgx.ErrTxCommitRollback {
+			answer.Outcome, answer.Message, answer.Refused = "rejected", err.Error(), true
+		}
+		if !committed {
+			break
+		}
+		answer.Committed++
+	}
+	return answer
+}
+
+func sqlMutator(name, sql string) *protocol.Write {
+	args, _ := json.Marshal(sql)
+	return &protocol.Write{Mutator: name, Args: args}
+}
+
+// A kindOfWrite makes a write that inserts an event with a number. With 0, the write fails.
+type kindOfWrite func(n int) *protocol.Write
+
+func mutatorCalled(name string) kindOfWrite {
+	return func(n int) *protocol.Write {
+		return sqlMutator(name, fmt.Sprintf("INSERT INTO event (n) VALUES (%d * %[1]d / %[1]d)", n))
+	}
+}
+
+var kindsOfWrite = map[string]kindOfWrite{
+	"event": func(n int) *protocol.Write {
+		if n == 0 {
+			return ops(0, `{"update": "event", "row": {"id": -1, "n": 0}}`)
+		}
+		return ops(0, fmt.Sprintf(`{"insert": "event", "row": {"n": %d}}`, n))
+	},
+	"sql": mutatorCalled("sql"), "plain": mutatorCalled("plain"),
+}
+
+// device is a client that can hold writes.
+type device struct {
+	*fixture
+	w    *Writer
+	name string
+	kind kindOfWrite
+	last uint64
+}
+
+func forEachKind(t *testing.T, config Config, test func(*testing.T, *device)) {
+	t.Parallel()
+	for name, kind := range kindsOfWrite {
+		t.Run(name, func(t *testing.T) {
+			f := newInstalled(t)
+			test(t, &device{fixture: f, w: f.following(config), name: "a", kind: kind})
+		})
+	}
+}
+
+// write returns a stored write whose origin and event have the same number.
+func (d *device) write(n int, basis string, bases ...string) *protocol.Write {
+	write := d.kind(n)
+	write.Origin, write.Run, write.Basis, write.Bases = fmt.Sprint("zz_run.", n), "zz_run", basis, bases
+	return write
+}
+
+func (d *device) failing(n int, basis string) *protocol.Write {
+	write := d.write(0, basis)
+	write.Origin = fmt.Sprint("zz_run.", n)
+	return write
+}
+
+func retry(write *protocol.Write) *protocol.Write {
+	write.Retry = true
+	return write
+}
+
+// copy returns a backup of the device that has been given another client id.
+func (d *device) copy(name string) *device {
+	return &device{fixture: d.fixture, w: d.w, name: name, kind: d.kind}
+}
+
+func (d *device) queue(holds bool, writes []*protocol.Write) *Queue {
+	schema := *testSchema
+	schema.Applied = d.value("SELECT applied FROM levada.meta")
+	q := d.w.Open(Socket{Client: d.name, User: "1", Issued: time.Now(), Holds: holds, Schema: func() *row.Schema { return &schema },
+		Fail: func(e *protocol.Error) { d.Error(e) }})
+	d.Cleanup(q.Close)
+	q.cancel = func() {} // as if its goroutine were busy, so that the writes wait together
+	for _, write := range writes {
+		d.last++
+		write.ID = d.last
+		q.Submit(write, personOne)
+	}
+	return q
+}
+
+// send has some writes settled, and compares their codes.
+func (d *device) send(want string, writes ...*protocol.Write) {
+	d.Helper()
+	d.queue(true, writes).run(d.Context())
+	d.wantOutcomes(want)
+}
+
+// wantOutcomes compares the codes of the device's latest writes.
+func (d *device) wantOutcomes(want string) {
+	d.Helper()
+	d.want("SELECT last FROM levada.ledger WHERE client = '"+d.name+"'", fmt.Sprint(d.last))
+	codes := make([]string, len(strings.Fields(want)))
+	for i := range codes {
+		codes[i] = "saved"
+		for _, entry := range d.rejections(d.name) {
+			if entry.ID == d.last-uint64(len(codes)-1-i) {
+				codes[i] = string(entry.Code)
+			}
+		}
+	}
+	if got := strings.Join(codes, " "); got != want {
+		d.Errorf("the writes are %s, want %s: %v", got, want, d.rejections(d.name))
+	}
+}
+
+func (f *fixture) wantEvents(want string) {
+	f.Helper()
+	f.want("SELECT string_agg(n::text, ' ' ORDER BY id) FROM event", want)
+}
+
+func TestAWriteRunsOnlyIfPostgresHasAllThatItsDeviceHadSeen(t *testing.T) {
+	forEachKind(t, Config{}, func(t *testing.T, d *device) {
+		d.send("saved", d.write(1, sound))
+		d.send("saved saved", d.write(2, "g.1.a:7"), d.write(3, sound, "g.1.a:99"))
+		if d.value("SELECT count(DISTINCT xmin::text) FROM event") != "2" && d.kind(1).Mutator != "sql" {
+			t.Error("writes with sound bases have not shared a transaction")
+		}
+		d.send("saved held saved", d.write(4, sound), d.write(5, lostVersion), d.write(6, sound))
+		d.send("held held held held", d.write(7, lostLine), d.write(8, foreign), d.write(9, sound, lostLine), d.write(10, lostVersion, sound))
+		d.send("held held held", d.write(11, "g.1.a"), d.write(12, "g.1.\x00:1"), d.write(13, "g.1.a:9223372036854775808"))
+		d.wantEvents("1 2 3 4 6")
+		if stats := d.w.Stats(); stats["writes_held"] != 8 || stats["writes_rejected"] != 0 {
+			t.Errorf("the node has counted %v", stats)
+		}
+	})
+}
+
+func TestOneLostBasisFailsAllThatShareItsTransaction(t *testing.T) {
+	f := newInstalled(t)
+	w := f.following(Config{})
+	for _, name := range []string{"a", "b"} {
+		d := &device{fixture: f, w: w, name: name, kind: kindsOfWrite["event"]}
+		write := d.kind(1)
+		d.send("saved", write)
+	}
+	for basis, passes := range map[string]bool{sound: true, lostVersion: false, lostLine: false, foreign: false} {
+		tickets := []ticket{{Client: "a", ID: 2}, {Client: "b", ID: 2}}
+		tickets[0].Premise, _ = ledger.PremiseOf(&protocol.Write{Basis: "g.1.a:3"})
+		tickets[1].Premise, _ = ledger.PremiseOf(&protocol.Write{Basis: basis})
+		tickets[0].Applied, tickets[0].History = []byte(f.value("SELECT applied FROM levada.meta")), w.pool.history()
+		r := w.pool.run(t.Context(), attempt{statements: []statement{ofLedger(ledger.ClaimAll(tickets)), {sql: "SELECT 1 / 0"}}})
+		if r.failed == 1 != passes {
+			t.Errorf("row operations on %s gave %+v", basis, r)
+		}
+		f.exec("BEGIN")
+		f.want("SELECT levada.claim('"+ledger.Together(tickets, []string{}, nil)+"')", fmt.Sprint(passes))
+		f.exec("ROLLBACK")
+	}
+}
+
+func TestAWriteOnALostBasisIsNeverRejected(t *testing.T) {
+	forEachKind(t, Config{SafeWrites: SafeWrites{All: true}}, func(_ *testing.T, d *device) {
+		malformed := d.write(2, lostLine)
+		malformed.Mutator, malformed.Ops = "?", []protocol.Op{{}}
+		d.send("held held", d.failing(1, lostLine), malformed)
+	})
+}
+
+func TestAHeldWriteIsRetriedAtMostOnce(t *testing.T) {
+	forEachKind(t, Config{}, func(_ *testing.T, d *device) {
+		backup := d.copy("backup")
+		d.send("held held saved", d.write(1, lostLine), d.write(2, lostLine), d.write(3, sound))
+		backup.send("held restored", d.write(1, lostLine), d.write(3, sound))
+		backup.send("held", d.write(2, sound)) // only a person may let it run
+		d.send("held", retry(d.write(1, lostVersion)))
+		d.send("saved saved", retry(d.write(1, sound)), d.write(4, sound))
+		backup.send("restored restored restored", retry(d.write(1, sound)), d.write(1, lostLine), retry(d.write(3, sound)))
+
+		d.queue(true, []*protocol.Write{retry(d.failing(2, sound))}).run(d.Context())
+		backup.send("restored", retry(d.write(2, sound))) // a rejection has used up the retry
+		d.send("saved", retry(d.write(5, sound)))         // a restore has taken back its first try
+		backup.send("restored", retry(d.write(5, sound)))
+		d.wantEvents("3 1 4 5")
+		d.want("SELECT count(*) FROM levada.held", "0")
+	})
+}
+
+func TestAWriteOfAnotherGenerationIsHeldWhateverItsOrigin(t *testing.T) {
+	forEachKind(t, Config{SafeWrites: SafeWrites{All: true}}, func(_ *testing.T, d *device) {
+		d.send("saved saved", d.write(1, sound), d.write(2, ""))
+		d.exec("SELECT levada.start_generation(); INSERT INTO levada.fence (line, upto) SELECT generation || '.1.c', 9 FROM levada.seal")
+		today, inMemory := d.value("SELECT generation FROM levada.seal")+".1.c:9", d.kind(6)
+		d = d.copy("b")
+		d.send("held held held held", d.write(1, sound), d.write(2, ""), d.write(3, today, sound), d.write(4, "kf12oi.kf12oi:7"))
+		d.send("saved saved saved", retry(d.write(3, today)), inMemory, &protocol.Write{Barrier: true, Basis: sound})
+		d.wantEvents("1 2 3 6")
+	})
+}
+
+func TestAClientCanHaveItsWriteHeld(t *testing.T) {
+	forEachKind(t, Config{}, func(t *testing.T, d *device) {
+		whole, bare := d.write(2, sound), &protocol.Write{Origin: "zz_run.3", Run: "zz_run", Basis: sound, Hold: "it needs a held row"}
+		whole.Hold = "so"
+		d.send("saved held held", d.write(1, sound), whole, bare)
+		if entries := d.rejections("a"); entries[len(entries)-1].Message != bare.Hold {
+			t.Errorf("the ledger has %v", entries)
+		}
+		saved := d.write(1, sound)
+		saved.Hold = "so"
+		d.send("restored saved", saved, retry(d.write(3, sound)))
+		d.wantEvents("1 3")
+	})
+}
+
+func TestOnlyAWriteThatIsDeclaredSafeRunsAfterALoss(t *testing.T) {
+	f := newInstalled(t)
+	d := &device{fixture: f, w: f.following(Config{SafeWrites: SafeWrites{Names: []string{"event", "plain"}}}), name: "a"}
+	of := func(kind string, n int, basis string) *protocol.Write {
+		d.kind = kindsOfWrite[kind]
+		return d.write(n, basis)
+	}
+	mixed := of("event", 3, lostLine)
+	mixed.Ops = append(mixed.Ops, ops(0, newDoc(3, "")).Ops...)
+	d.send("saved saved held held", of("event", 1, lostLine), of("event", 2, lostVersion), mixed, of("event", 4, foreign))
+	d.send("saved held saved held", of("plain", 5, lostLine), of("sql", 6, lostLine), of("plain", 7, lostLine), of("plain", 8, foreign))
+	d.wantEvents("1 2 5 7")
+}
+
+func TestAWriteWaitsIfItsClientCannotHoldIt(t *testing.T) {
+	forEachKind(t, Config{heldReview: time.Millisecond}, func(t *testing.T, d *device) {
+		writes := []*protocol.Write{d.write(1, sound), d.write(2, lostLine), d.write(3, sound)}
+		ctx, cancel := context.WithCancel(t.Context())
+		q, ended := d.queue(false, writes), make(chan struct{})
+		go func() { q.run(ctx); close(ended) }()
+		d.until("the socket is counted", func() bool { return d.w.Stats()["older_clients_waiting"] == 1 })
+		asked := d.w.pool.roundTrips.Load()
+		d.until("it has been tried again", func() bool { return d.w.pool.roundTrips.Load() > asked+4 })
+		d.want("SELECT concat_ws(' ', last, (SELECT last FROM levada.origin), (SELECT count(*) FROM levada.held)) FROM levada.ledger", "1 1 0")
+		q.Close()
+		cancel()
+		if <-ended; d.w.Stats()["older_clients_waiting"] != 0 {
+			t.Error("a closed socket is still counted")
+		}
+		d.last = 0
+		d.send("saved held saved", writes...) // the app has been upgraded
+		d.last = 0
+		d.queue(false, writes).run(t.Context()) // what is settled is only a repeat
+		d.wantEvents("1 3")
+	})
+}
+
+func TestPostgresKeepsOnlyAUsersLatestHeldOrigins(t *testing.T) {
+	f := newInstalled(t)
+	d := &device{fixture: f, w: f.following(Config{}), name: "a", kind: kindsOfWrite["event"]}
+	d.send("held held", d.write(1, lostLine), d.write(2, lostLine))
+	f.exec(fmt.Sprintf(`INSERT INTO levada.held SELECT owner, 'other.' || n, clock_timestamp()
+		FROM unnest('{%s,another}'::text[]) owner, generate_series(3, %d) n`, ledger.OwnerOf("1"), ledger.MostHeld))
+	d.send("held", d.write(3, lostLine))
+	d.send("restored saved saved", retry(d.write(1, sound)), retry(d.write(2, sound)), retry(d.write(3, sound)))
+	f.want("SELECT count(*) FROM levada.held", fmt.Sprint(2*(ledger.MostHeld-2)))
+}
+
+func TestAnExpiredClientThatCannotHoldIsAskedForItsWritesOfAnotherGeneration(t *testing.T) {
+	f := newInstalled(t)
+	d := &device{fixture: f, w: f.following(Config{}), name: "a", kind: kindsOfWrite["event"]}
+	d.send("saved saved", d.write(1, sound), d.write(2, sound))
+	expired := protocol.Error{Code: protocol.ClientExpired}
+	for _, c := range []struct {
+		hello protocol.Hello
+		from  uint64
+	}{
+		{protocol.Hello{Client: "a", Line: "f.1.a", Settled: 1}, 3},
+		{protocol.Hello{Client: "a", Line: "kf12oi.kf12oi", Settled: 5}, 6},
+		{protocol.Hello{Client: "\x00", Line: "f.1.a"}, 1},
+		{protocol.Hello{Client: "a", Line: "g.1.a"}, 0},
+		{protocol.Hello{Client: "a", Line: "f.1.a", Holds: true}, 0},
+	} {
+		got := d.w.Expiry(t.Context(), expired, "1", &c.hello, func([]byte) bool { return false })
+		if got.Code != expired.Code || got.ResendFrom != c.from {
+			t.Errorf("%+v is told %+v", c.hello, got)
+		}
+	}
+	if got := d.w.Expiry(t.Context(), expired, "1", new(protocol.Hello), func([]byte) bool { return true }); got.Code != protocol.Unavailable {
+		t.Errorf("a node whose secret is out of date says %v", got)
+	}
+}
