@@ -176,7 +176,9 @@ func (c *client) frame(event *history.Event) error {
 		c.sentWrite(m)
 	case *protocol.Error:
 		c.checkError(m)
-		c.expired, c.socket = c.expired || m.Code == protocol.ClientExpired, nil
+		if c.socket = nil; m.Code == protocol.ClientExpired {
+			c.expire()
+		}
 	}
 	if event.Kind == history.Received && c.socket != nil {
 		c.checkGrace(false)

@@ -73,6 +73,7 @@ type resolved struct {
 	references int  // its values that were temporary ids of earlier writes, and are now real
 	waits      bool // it still has a temporary id of an earlier write
 	orphan     bool
+	needsHeld  bool // it is an orphan of a held write
 }
 
 // resolve puts in a copy of a write the ids of the writes up to a number. A write with no temporary id is not copied.
@@ -92,6 +93,7 @@ func (c *idCheck) resolve(w *write, settled uint64) resolved {
 				r.waits = r.waits || inserter != w
 			case inserter.realIDs == nil:
 				r.orphan = r.orphan || inserter != w
+				r.needsHeld = r.needsHeld || inserter != w && (inserter.code == protocol.WriteHeld || inserter.withheld)
 			default:
 				if r.ops[i].Row[column] = json.RawMessage(inserter.realIDs[string(value)]); inserter != w {
 					r.references++

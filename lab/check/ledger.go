@@ -139,6 +139,9 @@ type write struct {
 	code     protocol.Code
 	sent     *sending
 
+	traceless bool // it was last sent without an origin
+	withheld  bool // and its client id has then expired, so its client must have it held
+
 	realIDs map[string]string // by the temporary ids of its inserts, if it was saved
 	usesIDs bool              // it has a temporary id, of its own or of an earlier write
 }
@@ -155,7 +158,7 @@ func (c *client) wrote(event *history.Event) error {
 
 func (c *client) sentWrite(sent *protocol.Write) {
 	number := c.base + sent.ID
-	if sent.ID == 0 || number > uint64(len(c.writes)) || !c.writes[number-1].usesIDs && !c.writes[number-1].is(sent) {
+	if sent.ID == 0 || number > uint64(len(c.writes)) || sent.Hold == "" && !c.writes[number-1].usesIDs && !c.writes[number-1].is(sent) {
 		c.violate(InOrder, "", "what it sent as write id %d is not the app's write %d", sent.ID, number)
 		return
 	}
@@ -163,7 +166,8 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	if label := c.wrongLabel(w, sent); label != "" {
 		c.violate(InOrder, w.firstRow(), "it sent write %d with the label %s, which that column has never had", number, label)
 	}
-	orphan := w.usesIDs && c.ids.checkSent(w, sent)
+	c.checkHold(w, sent)
+	orphan := w.usesIDs && sent.Hold == "" && c.ids.checkSent(w, sent)
 	for _, claims := range []map[string]json.RawMessage{c.socket.claims, c.socket.latest} {
 		w.sentUnder(sending{version: c.current.position.Version, micros: c.now.UnixMicro(), claims: claims,
 			schema: c.socket.schema})
@@ -172,7 +176,10 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	if version == 0 || version == w.version {
 		return
 	}
-	if w.version != 0 && !w.rejected && !rejected {
+	c.checkHeld(sent, version, code)
+	if w.version != 0 && !w.rejected && rejected { // the first try stands
+		return
+	} else if w.version != 0 && !w.rejected {
 		c.violate(AtMostOnce, "", "write %d was applied at %d, and as a new group at %d", number, w.version, version)
 	}
 	w.version, w.rejected, w.code = version, rejected, code
@@ -264,13 +271,17 @@ func (c *client) reported(event *history.Event) error {
 	w.outcome = event.Outcome
 	switch {
 	case w.outcome == history.Unknown:
-		if !c.expired {
+		if w.code == protocol.WriteHeld && w.number <= c.current.settled || event.Code == protocol.WriteHeld && w.version == 0 && c.manifest.Gap != "" {
+			break
+		} else if !c.expired {
 			c.violate(SettledByLedger, w.firstRow(),
 				"write %d was given up, though the client had not expired", w.number)
 		}
 	case w.version == 0 && c.manifest.Gap != "":
 	case w.outcome == history.Saved && (w.version == 0 || w.rejected):
 		c.violate(SavedIsCommitted, w.firstRow(), "write %d was reported saved, but no commit applied it", w.number)
+	case w.outcome == history.Rejected && w.code == protocol.WriteHeld:
+		c.violate(SettledByLedger, w.firstRow(), "write %d was held, but reported rejected", w.number)
 	case w.outcome == history.Rejected && w.version != 0 && !w.rejected:
 		c.violate(RejectedIsNothing, w.firstRow(),
 			"write %d was reported rejected, but applied at %d", w.number, w.version)

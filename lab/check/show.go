@@ -58,7 +58,7 @@ func (c *client) showed(event *history.Event) error {
 		switch {
 		case w.outcome == history.Rejected || w.rejected && w.number <= s.settled:
 			shown.rejected = append(shown.rejected, w)
-		case w.number <= s.settled || w.outcome == history.Unknown:
+		case w.number <= s.settled || w.outcome == history.Unknown || w.withheld:
 		case w.isOpaque():
 			return nil
 		default:

@@ -52,7 +52,7 @@ type Outcome string
 const (
 	Saved    Outcome = "saved"
 	Rejected Outcome = "rejected"
-	Unknown  Outcome = "unknown" // allowed only after the error client_expired
+	Unknown  Outcome = "unknown" // allowed only for a held write, or after the error client_expired
 )
 
 // Event is one line of a history.

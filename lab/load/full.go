@@ -276,7 +276,9 @@ func (f *full) applied(p *protocol.Patch, _ protocol.Position) {
 
 func (f *full) settled(outcome client.Outcome) {
 	result, code := history.Saved, protocol.Code("")
-	if rejection, ok := errors.AsType[*protocol.Error](outcome.Err); errors.Is(outcome.Err, client.ErrUnknown) {
+	if rejection, ok := errors.AsType[*protocol.Error](outcome.Err); errors.Is(outcome.Err, client.ErrHeld) {
+		result, code = history.Unknown, protocol.WriteHeld
+	} else if errors.Is(outcome.Err, client.ErrUnknown) {
 		result, code = history.Unknown, unknownOutcome
 	} else if ok {
 		result, code = history.Rejected, rejection.Code

@@ -28,9 +28,13 @@ type thin struct {
 	queries map[uint32]protocol.Query
 	lastID  uint32
 	settled uint64
-	writes  [][]protocol.Op // that are not settled
-	sent    int             // how many of those this socket has had
-	risked  int             // how many any socket has had
+	writes  []protocol.Write // that are not settled
+	sent    int              // how many of those this socket has had
+	risked  int              // how many any socket has had
+
+	nextLine string // of the socket's next patch
+	line     string // of the last patch
+	version  uint64 // likewise
 }
 
 func newThin(u *user) *thin {
@@ -77,14 +81,21 @@ func (t *thin) send(m protocol.Message) {
 }
 
 func (t *thin) write(ops []protocol.Op, _ *workload.ClientWrite) error {
-	t.writes = append(t.writes, ops)
+	t.writes = append(t.writes, protocol.Write{Ops: ops, Basis: t.basis()})
 	t.sendWrites()
 	return nil
 }
 
+// basis is empty before the first patch.
+func (t *thin) basis() string { return protocol.Basis(t.line, protocol.Position{Version: t.version}) }
+
 func (t *thin) sendWrites() {
 	for ; t.live && t.sent < min(len(t.writes), protocol.MaxPendingWrites); t.sent++ {
-		t.transmit(&protocol.Write{ID: t.settled + uint64(t.sent) + 1, Settled: t.settled, Ops: t.writes[t.sent]})
+		w := &t.writes[t.sent]
+		if w.Basis == "" {
+			w.Basis = t.basis()
+		}
+		t.transmit(&protocol.Write{ID: t.settled + uint64(t.sent) + 1, Settled: t.settled, Ops: w.Ops, Basis: w.Basis})
 	}
 	t.risked = max(t.risked, t.sent)
 }
@@ -94,7 +105,7 @@ func (t *thin) hello() *protocol.Hello {
 	r := &t.user.replica
 	hello := &protocol.Hello{
 		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position,
-		Settled: t.settled, Movable: t.route.Movable(), Deflate: true, Edits: true,
+		Settled: t.settled, Movable: t.route.Movable(), Deflate: true, Edits: true, Line: t.line, Holds: true,
 	}
 	if r.schema != nil {
 		hello.Schema = r.schema.id
@@ -112,6 +123,8 @@ func (t *thin) takeMessage(message protocol.Message) (err error) {
 		return t.takeWelcome(m)
 	case *protocol.Schema:
 		t.node, err = t.user.crowd.told(t.node, m)
+	case *protocol.Line:
+		t.nextLine = m.Line
 	case *protocol.NeedContent:
 		t.socket.send(&protocol.Have{Content: t.user.replica.content(t.route.Brief(true))})
 		t.user.crowd.tally.Event("a node had no use of a record, and asked for the content")
@@ -138,7 +151,7 @@ func (t *thin) takeWelcome(w *protocol.Welcome) (err error) {
 	if t.node, err = t.user.crowd.welcomed(w); err != nil {
 		return err
 	}
-	t.client = w.Client
+	t.client, t.nextLine = w.Client, w.Line
 	for _, m := range t.deferred {
 		t.socket.send(m)
 	}
@@ -156,6 +169,7 @@ func (t *thin) takePatch(frame []byte) error {
 	if err := t.user.patched(&p, t.node, 0); err != nil {
 		return err
 	}
+	t.line, t.version = t.nextLine, p.Version
 	if p.First {
 		t.live, t.sent = true, 0
 		t.route.MarkLive(time.Now())
@@ -184,6 +198,9 @@ func (t *thin) settle(ledger *protocol.Ledger) {
 			if rejection.ID == t.settled+1 {
 				code = rejection.Code
 			}
+		}
+		if code == protocol.WriteHeld { // none of the lab's faults loses a commit that a device has seen
+			t.user.crowd.violation(t.user, check.NoNeedlessNo, "a write was held though nothing was lost", t.writes[0].Basis)
 		}
 		t.settleOne(code)
 	}
