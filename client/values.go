@@ -21,7 +21,7 @@ import (
 // A json.RawMessage is written to a JSON column exactly as it is. SQL's NULL is nil, and JSON's null is JSONNull.
 // Any other json.RawMessage of null could be either, since Row.MarshalJSON spells both so. It leaves a stored JSON null
 // as it is, and is otherwise SQL's NULL. An array that Row.Get has given keeps its bounds and dimensions.
-// A string that spells an object or a list is refused for a JSON column, and a []byte for any column but a bytea.
+// A string is refused for a JSON column, and a []byte for any column but a bytea.
 // A nil slice is NULL too, except that a nil []any is an empty list as a query's param.
 type Values map[string]any
 
@@ -78,19 +78,30 @@ func (v Values) label(op *protocol.Op) {
 	for name, value := range v {
 		if data, _ := value.([]byte); data != nil {
 			set(&op.Types, name, "bytea")
-		} else if text := quotedJSON(op.Row[name]); text != nil && (text[0] == '{' || text[0] == '[') {
-			set(&op.Seen, name, "text") // a driver would store the document, and json.Marshal makes a string
+		} else if label := stringLabel(reflect.ValueOf(value)); label != "" && bytes.ContainsRune(op.Row[name], '"') {
+			set(&op.Seen, name, label) // a driver would store a document, and json.Marshal makes a string
 		}
 	}
 }
 
-// quotedJSON returns the text of a literal that is a string, if that text is itself JSON.
-func quotedJSON(literal []byte) []byte {
-	var text string
-	if !bytes.HasPrefix(literal, []byte(`"`)) || json.Unmarshal(literal, &text) != nil || !json.Valid([]byte(text)) {
-		return nil
+// stringLabel returns the label of a Go string, or of a list with one in it, and "" for any other value.
+func stringLabel(v reflect.Value) string {
+	if !v.IsValid() || v.Type().Implements(reflect.TypeFor[json.Marshaler]()) {
+		return ""
 	}
-	return bytes.TrimSpace([]byte(text))
+	switch v.Kind() {
+	case reflect.String:
+		return row.BareString
+	case reflect.Pointer, reflect.Interface:
+		return stringLabel(v.Elem())
+	case reflect.Slice, reflect.Array:
+		for i := range v.Len() {
+			if stringLabel(v.Index(i)) != "" {
+				return row.BareString + "[]"
+			}
+		}
+	}
+	return ""
 }
 
 // saysMore reports whether a list says more than a plain literal would: its bounds, the kind of a null, or
@@ -146,7 +157,8 @@ func spelled(value any) any {
 	text := exactText(value)
 	raw, _ := value.(json.RawMessage)
 	_, _, likeArray := row.SpelledArray(sent)
-	if _, likeJSON := row.SpelledJSON(sent); likeJSON || likeArray || replica.IsJSONNull(raw) || quotedJSON(raw) != nil || !bytes.Equal(text, sent) {
+	likeString := raw != nil && sent[0] == '"'
+	if _, likeJSON := row.SpelledJSON(sent); likeJSON || likeArray || likeString || replica.IsJSONNull(raw) || !bytes.Equal(text, sent) {
 		return map[string]string{"$json": string(text)}
 	}
 	return json.RawMessage(sent)

@@ -77,8 +77,9 @@ func RawOp(op protocol.Op) Op { return Op{op: op} }
 
 func newOp(op protocol.Op, row Values) Op {
 	var err error
-	op.Row, op.Keep, err = row.written()
-	row.label(&op)
+	if op.Row, op.Keep, err = row.written(); err == nil { // so no value has a cycle
+		row.label(&op)
+	}
 	return Op{op, err}
 }
 

@@ -29,15 +29,59 @@ func TestAGoProgramsTextIsNotMisreadInAColumnThatHasBecomeJSON(t *testing.T) {
 	u.agree(all, "SELECT * FROM profile ORDER BY id")
 	u.refuse(protocol.BadWrite, "json.RawMessage", insert(3, object))
 	u.refuse(protocol.BadWrite, "json.RawMessage", insert(3, "42"))
-	u.save(insert(3, all.Result().Rows[0].Get("settings")), insert(4, json.RawMessage(object)), insert(5, "dark"))
+	u.refuse(protocol.BadWrite, "json.RawMessage", insert(3, "dark"))
+	u.save(insert(3, all.Result().Rows[0].Get("settings")), insert(4, json.RawMessage(object)), insert(5, json.RawMessage(`"dark"`)))
 
 	later := w.connect(2, client.Options{})
-	later.refuse(protocol.BadWrite, "json.RawMessage", insert(6, object))
+	type theme string
+	for _, text := range []any{object, "42", "dark", "", new("42"), theme("42")} {
+		later.refuse(protocol.BadWrite, "json.RawMessage", insert(6, text))
+	}
 	later.refuse(protocol.BadWrite, "bytea", insert(6, []byte(object)))
-	later.save(insert(6, "42"))
-	const want = `"42" {"theme": "dark"} "dark" "42"`
+	later.save(insert(6, json.RawMessage("42")), insert(7, []string{"42"}), insert(8, map[string]string{"a": "42"}))
+	const want = `"42" {"theme": "dark"} "dark" 42 ["42"] {"a": "42"}`
 	if got := w.value("SELECT string_agg(settings::text, ' ' ORDER BY id) FROM profile WHERE id > 2"); got != want {
 		t.Errorf("Postgres has %s", got)
+	}
+}
+
+func TestAnOlderGoProgramsValueIsRejectedOrStoredAsByADriver(t *testing.T) {
+	t.Parallel()
+	midnight, evening := time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC), time.Date(2026, 3, 1, 23, 0, 0, 0, time.FixedZone("", -5*3600))
+	values := map[string][]any{
+		"day": {midnight, "2026-03-01"}, "moment": {midnight, evening}, "local": {midnight, evening},
+		"note": {"42", "true", `"a"`}, "tags": {[]string{"42"}, []any{"42"}},
+	}
+	w := start(t, openTables("CREATE TABLE plan (id int PRIMARY KEY, day date, moment timestamptz, local timestamp, note text, tags text[])", "plan"),
+		devcluster.Options{})
+	running := w.connect(1, client.Options{})
+	plans := running.complete(`{"from": "plan"}`, nil)
+	w.exec(`ALTER TABLE plan ALTER day TYPE timestamptz, ALTER moment TYPE date, ALTER local TYPE timestamptz,
+		ALTER note TYPE jsonb USING note::jsonb, ALTER tags TYPE jsonb[] USING tags::jsonb[]; INSERT INTO plan VALUES (0)`)
+	running.agree(plans, "SELECT * FROM plan")
+	w.db.Reset()
+	id, saved := 0, 0
+	for _, u := range []*user{running, w.connect(2, client.Options{})} {
+		for column, list := range values {
+			for _, value := range list {
+				id++
+				err := u.write(client.Insert("plan", client.Values{"id": id, column: value})).Wait(w.ctx())
+				if codeOf(err) == protocol.BadWrite {
+					continue
+				}
+				w.must(err)
+				u.untilVisible()
+				_, err = w.db.Exec(w.ctx(), "INSERT INTO plan (id, "+column+") VALUES ($1, $2)", -id, value)
+				w.must(err)
+				stored := "SELECT " + column + " FROM plan WHERE id = $1"
+				if saved++; w.value(stored, id) != w.value(stored, -id) {
+					t.Errorf("for %s, %#v is stored as %s, and by pgx as %s", column, value, w.value(stored, id), w.value(stored, -id))
+				}
+			}
+		}
+	}
+	if saved == 0 {
+		t.Error("every write was rejected")
 	}
 }
 

@@ -26,21 +26,23 @@ func (s seenTypes) see(rows *replica.Replica) {
 	}
 }
 
-// label returns a write's operations with their Seen. Only a string can be read in two ways.
+// label returns a write's operations with their Seen, each said only once. Only a string can be read in two ways.
 func (s seenTypes) label(ops []protocol.Op) []protocol.Op {
 	ops = cloneOps(ops)
 	said := protocol.ValueTypes{}
 	for i, op := range ops {
-		known, seen := said.Next(op), map[string]string{}
+		seen := map[string]string{}
 		maps.Copy(seen, op.Seen)
+		op.Seen, ops[i].Seen = nil, nil
+		known := said.Next(op)
 		for column, value := range op.Row {
 			label := s[[2]string{op.Table(), column}]
-			stands := label == "" || label == known.Seen[column] || op.Seen[column] != "" && row.HoldsJSON(label)
+			stands := label == "" || seen[column] != "" && row.HoldsJSON(label)
 			if !stands && known.Types[column] == "" && bytes.ContainsRune(value, '"') {
 				seen[column] = label
 			}
 		}
-		if len(seen) > 0 {
+		if maps.DeleteFunc(seen, func(column, label string) bool { return label == known.Seen[column] }); len(seen) > 0 {
 			ops[i].Seen = seen
 			said.Next(ops[i])
 		}

@@ -38,16 +38,19 @@ func HoldsJSON(label string) bool {
 	return label == "json" || label == "jsonb"
 }
 
+// BareString is the label of a string whose writer has seen no type for its column. Only JSON could take that in two ways:
+// as a string, or as the text of a document.
+const BareString = "(string)"
+
 // CheckSeen refuses a value that may have been made for the type with that label or for this one, if that makes a difference.
 func (t *Type) CheckSeen(label string, value []byte) error {
 	if label == "" || label == t.Label() || !t.inDoubt(label, value, maxDimensions) {
 		return nil
 	}
-	advice := ""
-	if HoldsJSON(t.Label()) {
-		advice = ": in Go, give a json.RawMessage"
+	if HoldsJSON(t.Label()) && !HoldsJSON(label) {
+		return fmt.Errorf("a string for %s could be a document or a JSON string: in Go, give a json.RawMessage", t.Label())
 	}
-	return fmt.Errorf("its value means one thing as %.40s and another as %s%s", label, t.Label(), advice)
+	return fmt.Errorf("its value means one thing as %.40s and another as %s", label, t.Label())
 }
 
 func (t *Type) inDoubt(label string, value []byte, depth int) bool {
@@ -67,10 +70,12 @@ func (t *Type) inDoubt(label string, value []byte, depth int) bool {
 		return false // any other literal means the same for each type that takes it
 	}
 	switch _, exact := SpelledJSON(value); {
+	case label == BareString:
+		return t.Kind == JSON && !exact
 	case label == "bytea" || t.Kind == Bytes:
 		return strings.HasPrefix(text, `\x`)
 	case t.Kind == JSON:
-		return !exact && !HoldsJSON(label) && json.Valid([]byte(text))
+		return !exact && !HoldsJSON(label)
 	}
 	_, same := t.convert(label, value)
 	return !same
