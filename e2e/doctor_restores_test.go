@@ -39,7 +39,9 @@ func TestDoctorsFilterLetsADumpWithoutTheSchemaLevadaBeRestoredWithNoError(t *te
 	filter, run := find(w.doctor(), `(pg_restore --list .*)`)[0], w.postgresPrograms(bin+":"+os.Getenv("PATH"))
 	w.must(w.Nodes[0].Stop())
 	const restore = `pg_restore --single-transaction -d "$APP" app.dump`
-	w.until("the database is empty", func() bool { return run(`test -f app.dump || pg_dump -Fc -N levada -f app.dump "$APP"; ` + freeSlots + afresh + filter) })
+	w.until("the database is empty", func() bool {
+		return run(`test -f app.dump || pg_dump -Fc -N levada -f app.dump "$APP"; ` + freeSlots + afresh + filter)
+	})
 	if run(restore) || !run(restore+" --use-list app.list") {
 		t.Fatal("the filter is needless, or not enough")
 	}

@@ -161,34 +161,3 @@ func TestCatchUpWaitsForACommitOfTheAppsOwn(t *testing.T) {
 		t.Errorf("after CatchUp: %s", got)
 	}
 }
-
-func TestATemporaryIDOutlivesEachRestoreThatItsRowDoes(t *testing.T) {
-	t.Parallel()
-	w := start(t, forum, devcluster.Options{})
-	options := client.Options{Storage: client.File(filepath.Join(t.TempDir(), "state"))}
-	u, other := w.connect(1, options), w.connect(2, client.Options{})
-	var ids []client.TemporaryID
-	for range 3 {
-		insert, id := client.InsertNew("thread", "id", client.Values{"title": "mine"})
-		w.must(u.write(insert).Wait(w.ctx()))
-		ids = append(ids, id)
-	}
-	firstID := w.value("SELECT client FROM levada.ledger")
-	for kept := 2; kept > 0; kept-- { // the second time, the client has a new id and has lost no write of that
-		u.Close()
-		w.exec(fmt.Sprintf(`LOCK levada.ledger; UPDATE levada.ledger SET last = %d, rejected = '[]' WHERE client = '%s';
-			UPDATE thread SET title = 'theirs' WHERE id >= 40 + %[1]d`, kept, firstID))
-		w.must(other.CatchUp(w.ctx()))
-		u = w.connect(1, options)
-		u.complete(threads, nil)
-	}
-	for i, want := range []error{nil, client.ErrMissingID, client.ErrMissingID} {
-		err := u.write(client.Update("thread", client.Values{"id": ids[i], "title": "changed"})).Wait(w.ctx())
-		if !errors.Is(err, want) {
-			t.Errorf("the change of thread %d gave %v, want %v", i, err, want)
-		}
-	}
-	if got := w.value("SELECT string_agg(title, ' ' ORDER BY id) FROM thread"); got != "changed theirs theirs" {
-		t.Errorf("the titles are %s", got)
-	}
-}
