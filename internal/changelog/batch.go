@@ -21,17 +21,19 @@ import (
 //	part     4
 //	history  8
 //	time     8  of the commit at after
-//	epoch    1 and as many bytes
+//	epoch    1, its length
+//	line     1, likewise
+//	names    the epoch, and then the line
 //	body     transactions (codec.go), perhaps compressed with S2
 //
 // A message is one batch or several in a row, except that a part of a commit travels alone.
 const (
-	format     = 2
-	headerSize = 59
+	format     = 3
+	headerSize = 60
 
 	flagMore        = 1
 	flagCompressed  = 2
-	flagNoHeartbeat = 4 // a reader ignores the flags that it does not know; earlier releases set 8
+	flagNoHeartbeat = 4
 
 	maxBody    = 256 << 10 // before compression
 	maxBundle  = 768 << 10 // of batches in one message
@@ -50,6 +52,7 @@ type batch struct {
 	more  bool // parts follow
 
 	history   uint64 // as upstream.Tail.History gives it
+	line      string // of the commit at last, as in row.Transaction
 	afterTime int64  // when the commit at after was made, in microseconds since 1970; 0 in the first batch of a run
 
 	noHeartbeat bool // one of its commits is so marked, as in row.Transaction
@@ -69,7 +72,7 @@ func (b *batch) seal(body []byte) {
 		}
 	}
 	flags := flagIf(b.more, flagMore) | flagIf(b.compressed, flagCompressed) | flagIf(b.noHeartbeat, flagNoHeartbeat)
-	size := headerSize + len(b.epoch) + len(body)
+	size := headerSize + len(b.epoch) + len(b.line) + len(body)
 	e := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(size))
 	e = append(binary.BigEndian.AppendUint64(e, 0), format, flags)
 	e = binary.BigEndian.AppendUint64(e, b.run)
@@ -78,7 +81,8 @@ func (b *batch) seal(body []byte) {
 	e = binary.BigEndian.AppendUint32(e, b.part)
 	e = binary.BigEndian.AppendUint64(e, b.history)
 	e = binary.BigEndian.AppendUint64(e, uint64(b.afterTime))
-	e = append(append(append(e, byte(len(b.epoch))), b.epoch...), body...)
+	e = append(e, byte(len(b.epoch)), byte(len(b.line)))
+	e = append(append(append(e, b.epoch...), b.line...), body...)
 	binary.BigEndian.PutUint64(e[4:], xxhash.Sum64(e[12:]))
 	b.encoded, b.body = e, e[size-len(body):]
 }
@@ -97,12 +101,17 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 	if len(message) < headerSize {
 		return b, nil, errDamaged
 	}
-	size, start := int(binary.BigEndian.Uint32(message)), headerSize+int(message[headerSize-1])
-	if size < start || size > len(message) || binary.BigEndian.Uint64(message[4:]) != xxhash.Sum64(message[12:size]) {
+	size := int(binary.BigEndian.Uint32(message))
+	if size < headerSize || size > len(message) || binary.BigEndian.Uint64(message[4:]) != xxhash.Sum64(message[12:size]) {
 		return b, nil, errDamaged
 	}
 	if message[12] != format {
-		return b, nil, fmt.Errorf("a batch has format %d, and this program reads %d: upgrade it", message[12], format)
+		return b, nil, fmt.Errorf("a batch has format %d, and this program reads %d: upgrade the older process", message[12], format)
+	}
+	line := headerSize + int(message[headerSize-2])
+	start := line + int(message[headerSize-1])
+	if size < start {
+		return b, nil, errDamaged
 	}
 	return batch{
 		more:        message[13]&flagMore != 0,
@@ -114,7 +123,8 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 		part:        binary.BigEndian.Uint32(message[38:]),
 		history:     binary.BigEndian.Uint64(message[42:]),
 		afterTime:   int64(binary.BigEndian.Uint64(message[50:])),
-		epoch:       string(message[headerSize:start]),
+		epoch:       string(message[headerSize:line]),
+		line:        string(message[line:start]),
 		body:        message[start:size],
 		encoded:     message[:size],
 	}, message[size:], nil

@@ -20,6 +20,7 @@ type chain struct {
 	version uint64 // every commit up to here is ready, or has been taken
 	time    int64  // of the commit at version, in microseconds since 1970; 0 if version is a snapshot's
 	history uint64 // of the latest batch that was joined
+	line    string // likewise
 
 	ready     []row.Transaction
 	sizes     []int // of each in ready
@@ -62,7 +63,7 @@ func (c *chain) offer(b *batch) (fit, error) {
 		return afterGap, err
 	}
 	for i := range all {
-		all[i].NoHeartbeat = b.noHeartbeat && len(all[i].Ops) == 0
+		all[i].NoHeartbeat, all[i].Line = b.noHeartbeat && len(all[i].Ops) == 0, b.line
 	}
 	// A batch that spans our version without having that commit is of a history that has forked from ours.
 	ours := func(t row.Transaction) bool { return t.Version == c.version && t.Time.UnixMicro() == c.time }
@@ -77,7 +78,7 @@ func (c *chain) offer(b *batch) (fit, error) {
 			c.ready, c.sizes, c.readySize = append(c.ready, t), append(c.sizes, size), c.readySize+size
 		}
 	}
-	c.version, c.history = b.last, b.history
+	c.version, c.history, c.line = b.last, b.history, b.line
 	c.dropSpool()
 	return joined, nil
 }
@@ -100,7 +101,7 @@ func (c *chain) offerPart(b *batch) (_ fit, err error) {
 		return afterGap, err
 	}
 	if !b.more {
-		c.version, c.history = b.last, b.history // takePieces learns the time, before any further offer
+		c.version, c.history, c.line = b.last, b.history, b.line // takePieces learns the time, before any further offer
 	}
 	return joined, nil
 }
@@ -141,7 +142,7 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		piece.Version = c.version // which an earlier release's tailer may leave out
+		piece.Version, piece.Line = c.version, c.line
 		pieces, size = append(pieces, piece), size+n
 		if !piece.More {
 			c.time = piece.Time.UnixMicro()

@@ -11,6 +11,7 @@ type packer struct {
 
 	after, last         uint64 // body holds the commits between them
 	afterTime, lastTime int64  // when those two were committed
+	line                string // of the commit at last
 	body                []byte
 	large               bool   // body holds the unsent bytes of one large commit instead
 	part                uint32 // the next of that commit
@@ -27,7 +28,7 @@ func (p *packer) add(t *row.Transaction) {
 	}
 	p.noHeartbeat = p.noHeartbeat || t.NoHeartbeat
 	if !t.More {
-		p.last, p.lastTime = t.Version, t.Time.UnixMicro()
+		p.last, p.lastTime, p.line = t.Version, t.Time.UnixMicro(), t.Line
 	}
 	if !p.large {
 		return
@@ -65,7 +66,7 @@ func (p *packer) emitWhole(size int) {
 }
 
 func (p *packer) seal(b batch, body []byte) {
-	b.epoch, b.run, b.history, b.after, b.afterTime = p.epoch, p.run, p.history, p.after, p.afterTime
+	b.epoch, b.run, b.history, b.line, b.after, b.afterTime = p.epoch, p.run, p.history, p.line, p.after, p.afterTime
 	b.seal(body)
 	p.emit(b)
 }

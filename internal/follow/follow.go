@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/pg/sequences"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -66,14 +65,9 @@ var (
 
 // Follower owns a data folder.
 type Follower struct {
-	Lines *Lines
-
 	config           Config
 	logger           *slog.Logger
 	copy             *store.Store
-	marks            *sequences.Marks
-	shown            *lastShown
-	vouching         vouching
 	last             *lastSchema
 	checkpointServer *checkpointServer // nil without PeerListen
 	clock            clock
@@ -84,7 +78,6 @@ type Follower struct {
 	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
 
 	history  atomic.Pointer[History]
-	runs     sync.Map // has the History.ID of each run of Postgres in the database's past
 	outdated atomic.Pointer[finding]
 
 	version, applied, postgresCopies, checkpoints, gaps, repairs, postgresScans, postgresRows atomic.Int64
@@ -101,11 +94,6 @@ func Open(config Config) (*Follower, error) {
 	if f.copy, err = store.OpenWithin(config.Dir, config.Memory); err != nil {
 		return nil, err
 	}
-	if f.marks, err = sequences.Open(filepath.Clean(config.Dir) + ".ids"); err != nil { // beside the copy, which they outlive
-		f.copy.Close()
-		return nil, err
-	}
-	f.Lines = openLines(filepath.Clean(config.Dir) + ".lines")
 	f.last = openLastSchema(filepath.Clean(config.Dir)+".schema", f.copy, f.logger)
 	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
 		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
@@ -115,7 +103,6 @@ func Open(config Config) (*Follower, error) {
 			return nil, err
 		}
 	}
-	f.shown, f.vouching.grew = openLastShown(filepath.Clean(config.Dir)+".shown"), make(chan struct{}, 1)
 	return f, nil
 }
 
@@ -124,8 +111,7 @@ func (f *Follower) Close() error {
 	if f.checkpointServer != nil {
 		f.checkpointServer.close()
 	}
-	_ = f.shown.file.Close()
-	return errors.Join(f.marks.Close(), f.copy.Close())
+	return f.copy.Close()
 }
 
 // Want says which indexes to build in the copy, as store.Store.Want does.
@@ -154,16 +140,9 @@ type History struct {
 	Loaded uint64
 	// Ledger is the one that the copy is of, as upstream.LedgerSQL names it.
 	Ledger uint32
-	// Line is the upstream.Line of the copy, as clients are told it.
+	// Line is the copy's, as in row.Transaction. Its fence has reached every version of this run of ticks, so it holds for a
+	// client that lags too. It alone changes while Postgres runs on.
 	Line string
-	// Era is as it was once the epoch had begun. The Line's cut may be from before that.
-	Era upstream.Era
-}
-
-// KnowsRun reports whether a History.ID is known to be of the database that the node follows.
-func (f *Follower) KnowsRun(id uint64) bool {
-	_, known := f.runs.Load(id)
-	return known
 }
 
 // History returns the copy's. It changes before the Sink gets the first tick that it is about.
@@ -230,11 +209,11 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 
 // follow makes one run of ticks, if it gets so far, and says how long that lasted and why it ended.
 func (f *Follower) follow(ctx context.Context, current *postgresState, defect *error, sink Sink) (time.Duration, error) {
-	releaseCopyLock, kept := func() {}, f.copy.Version()
+	releaseCopyLock := func() {}
 	if why := f.whyReplace(current, *defect); why != nil {
 		f.logger.Info("this node needs a new copy", "reason", why)
 		f.last.note(f.copy.Origin())
-		forked, err := false, f.handDown(ctx, current)
+		forked, err := false, f.recallColumns(ctx, current)
 		if err == nil && f.copy.Err() == nil && !errors.Is(why, store.ErrDamaged) {
 			forked, err = f.fork(ctx, current)
 		}
@@ -244,15 +223,12 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 		if err != nil {
 			return 0, err
 		}
-		*defect, kept = nil, 0
+		*defect = nil
 	}
 	defer releaseCopyLock()
 
 	ctx, interrupt := context.WithCancelCause(ctx)
-	var vouching sync.WaitGroup
-	defer vouching.Wait()
 	defer interrupt(nil)
-	vouching.Go(func() { f.vouching.run(ctx, f.config.Upstream) })
 	t := f.startTicker(current)
 	defer t.close()
 	defer f.repairing.Store(false)
@@ -261,9 +237,6 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 		return 0, err
 	}
 	first, err := t.catchUp(ctx)
-	if err == nil { // only now is it known that a copy which was kept has no lost commit
-		err = f.noteCaughtUp(ctx, current, kept)
-	}
 	if err != nil {
 		return 0, err
 	}
@@ -283,11 +256,9 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	f.interrupt = interrupt
 	f.mu.Unlock()
 	began := time.Now()
-	t.noteShown()
 	sink.Begin(f.copy.Origin().Epoch, first)
 	var watching sync.WaitGroup
 	watching.Go(func() { t.watchStall(ctx) })
-	watching.Go(func() { f.sampleLocked(ctx) })
 	defer watching.Wait()
 	err = t.feed(ctx, sink)
 	interrupt(nil)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -18,8 +20,6 @@ type postgresState struct {
 	origin store.Origin
 	secret []byte
 	ledger uint32
-	cut    uint64
-	era    upstream.Era
 }
 
 // retry asks Postgres until it answers.
@@ -61,7 +61,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			f.config.Identified(identity)
 		}
 		before := identity
-		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger, cut: before.Cut}
+		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger}
 		err := f.retry(ctx, func(ctx context.Context) (err error) {
 			if current.origin.History, err = db.History(ctx); err != nil {
 				return err
@@ -73,7 +73,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			}
 			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 				// Postgres may have been put back to before our copy.
-				err = db.CheckVersion(ctx, ours.Epoch.ID, f.copy.Version())
+				err = db.CheckCopy(ctx, ours.Epoch.ID, f.copy.Line(), f.copy.Version())
 			}
 			if err != nil {
 				return err
@@ -81,14 +81,21 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			return identify(ctx) // a restore may have come during the wait for an epoch
 		})
 		if err != nil || identity.Ledger == before.Ledger && bytes.Equal(identity.Secret, before.Secret) {
-			current.era = identity.Era
-			f.runs.Clear()
-			for _, run := range identity.Runs {
-				f.runs.Store(run, nil)
-			}
 			return current, err
 		}
 	}
+}
+
+// recallColumns tells Postgres which columns were synced, which only this folder may know after a restore. It comes before each
+// new copy.
+func (f *Follower) recallColumns(ctx context.Context, current *postgresState) error {
+	had := f.had(current.origin.Database).Epoch
+	if had.Schema == nil || had.ID == current.origin.Epoch.ID {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error { return upstream.RecallColumns(ctx, conn, had.Schema) })
 }
 
 // Schema returns the last that the folder has had from a database that has passed Check, or nil. It must not be called

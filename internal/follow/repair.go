@@ -112,6 +112,9 @@ func (t *ticker) forked() string {
 }
 
 func (t *ticker) findBase(ctx context.Context) (*upstream.Base, error) {
+	if err := t.checkCopy(ctx); err != nil { // or the repair would keep what Postgres has lost
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	db, version, schema := t.config.Upstream, t.copy.Version(), t.copy.Origin().Epoch.Schema

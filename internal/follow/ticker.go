@@ -29,14 +29,11 @@ const (
 type ticker struct {
 	*Follower
 	epoch         string
-	loaded        uint64        // as in a History
-	ledger        uint32        // likewise
-	line          upstream.Line // of the last tick
-	lineName      string
+	loaded        uint64 // as in a History
+	ledger        uint32 // likewise
 	reader        *changelog.Reader
 	current       *postgresState
 	known         uint64            // a run of Postgres that had the copy's version, or 0
-	hasShown      bool              // the log has led through the commit that was last shown, and its run has not changed since
 	mending       *mending          // nil unless a repair is being applied
 	spent         uint64            // the version of the last difference that the log did not continue
 	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
@@ -59,7 +56,6 @@ func (f *Follower) startTicker(current *postgresState) *ticker {
 	if origin.History == current.origin.History { // Postgres has not restarted since the copy was loaded
 		t.known = origin.History
 	}
-	t.hasShown = f.shown.is(t.epoch, f.copy.Version(), f.copy.Committed())
 	t.openReader()
 	return t
 }
@@ -79,7 +75,6 @@ func (t *ticker) lostAfter(ctx context.Context, version uint64) bool {
 
 // close needs every snapshot to have been released.
 func (t *ticker) close() {
-	t.vouching.dropAll() // the next ticker may follow another history
 	t.reader.Close()
 	if t.mending != nil {
 		t.mending.difference.Release()
@@ -106,14 +101,9 @@ func (t *ticker) read(ctx context.Context) (transactions []row.Transaction, err 
 		}
 	}
 	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
-		t.hasShown = false // the log does not go on from here
-		t.vouching.dropAll()
 		if err = t.repair(ctx, err); err == nil {
 			return t.read(ctx)
 		}
-	}
-	if err == nil {
-		err = t.marks.Note(t.copy.Origin().Epoch.Schema, transactions)
 	}
 	return transactions, err
 }
@@ -140,15 +130,9 @@ func (t *ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 	if err != nil {
 		return store.Tick{}, began, err
 	}
-	t.trace(transactions, t.reader.History())
 	t.known = t.reader.History()
-	if line := (upstream.Line{History: t.known, Cut: t.current.cut}); line != t.line {
-		t.line, t.lineName = line, line.String()
-		t.runs.Store(t.known, nil)
-		t.Lines.note(t.epoch, line)
-	}
-	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.lineName, Era: t.current.era})
 	tick, err := t.apply(transactions)
+	t.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.ledger, Line: t.copy.Line()})
 	t.applied.Add(1)
 	t.needsRollback, t.overgrown = err != nil || tick.More, tick.Overgrown
 	if err == nil {
@@ -225,11 +209,10 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 			tick.Snapshot.Release()
 			t.reached(tick)
 		}
-		if t.known != history {
-			// These commits were made before Postgres last started, and it may have lost them: the log outlives a restore.
-			if err := t.checkVersion(ctx, tick.Version); err != nil {
-				return store.Tick{}, err
-			}
+		// The log and other nodes outlive a restore, so Postgres may have lost what they gave.
+		if err := t.checkCopy(ctx); err != nil {
+			return store.Tick{}, err
+		} else if t.known != history { // these commits were made before Postgres last started
 			continue
 		}
 		took := time.Since(began)
@@ -241,11 +224,11 @@ func (t *ticker) catchUp(ctx context.Context) (store.Tick, error) {
 	}
 }
 
-// checkVersion fails, and ends the epoch, if Postgres has not come as far as a version of the copy.
-func (t *ticker) checkVersion(ctx context.Context, version uint64) error {
+// checkCopy fails, and ends the epoch, if Postgres lacks any commit of the copy.
+func (t *ticker) checkCopy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return t.config.Upstream.CheckVersion(ctx, t.epoch, version)
+	return t.config.Upstream.CheckCopy(ctx, t.epoch, t.copy.Line(), t.copy.Version())
 }
 
 // awaitOtherHistory ends a wait for a position of one server, which the next may not reach for a long time.
@@ -274,9 +257,6 @@ func (t *ticker) feed(ctx context.Context, sink Sink) error {
 		tick, began, err := t.next(ctx)
 		if err != nil {
 			return err
-		}
-		if !tick.More {
-			t.noteShown()
 		}
 		sink.Tick(tick)
 		if t.reached(tick) > skewSuspectAge && began.Sub(t.compared) > compareEvery {

@@ -234,7 +234,7 @@ func (n *Node) openStores() (err error) {
 		SafeWrites: o.Config.SafeWrites(),
 		Retention:  time.Duration(o.Config.LedgerS * float64(time.Second)),
 		Reached:    func() (_, _ uint64) { return n.follower.History().ID, n.engine.State().Version },
-		History:    func() uint64 { return n.follower.WritesIn() },
+		History:    func() uint64 { return n.follower.History().ID },
 		Ledger:     func() uint32 { return n.follower.History().Ledger },
 	})
 	if err != nil {
@@ -294,11 +294,10 @@ func (n *Node) openGateway() error {
 		Alone: !n.log.Shared(), Outage: n.inOutage,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
-		History: n.follower.History, KnowsRun: n.follower.KnowsRun, LineOf: n.follower.Lines.Of, Expiry: n.writer.Expiry,
+		History: n.follower.History, Expiry: n.writer.Expiry,
 		ConfirmEpoch: n.db.ConfirmEpoch, ConfirmPrimary: n.db.ConfirmPrimary,
-		Secret:        func() []byte { return cmp.Or(n.identity.Load(), new(upstream.Identity)).Secret },
-		EarlierSecret: func() []byte { return n.identity.Load().EarlierSecret }, // asked only once there is a secret
-		Writes:        func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
+		Secret: func() []byte { return cmp.Or(n.identity.Load(), new(upstream.Identity)).Secret },
+		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
 	return nil
 }

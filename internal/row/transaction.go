@@ -15,6 +15,8 @@ type Transaction struct {
 	Time    time.Time // the commit's timestamp
 	More    bool      // further pieces of the same commit follow
 	Ops     []Op
+	// Line is one whose fence has reached Version, so that Postgres can later say whether it has this commit and all before it.
+	Line string
 	// NoHeartbeat marks a commit without ops that is the app's, so its Time may be a replication origin's.
 	// The log may mark a heartbeat beside it too.
 	NoHeartbeat bool

@@ -63,9 +63,10 @@ type engine struct {
 	stop      context.CancelFunc
 	workers   sync.WaitGroup
 
-	version atomic.Uint64         // of the last transaction that was applied in full
-	time    atomic.Int64          // of that version, as in a manifest
-	failure atomic.Pointer[error] // once it is set, nothing more is applied or saved
+	version atomic.Uint64          // of the last transaction that was applied in full
+	time    atomic.Int64           // of that version, as in a manifest
+	line    atomic.Pointer[string] // likewise
+	failure atomic.Pointer[error]  // once it is set, nothing more is applied or saved
 
 	// These are counted for Stats.
 	waits, unindexedScans atomic.Int64
@@ -284,6 +285,9 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		if !t.More {
 			e.version.Store(t.Version)
 			e.time.Store(t.Time.UnixMicro())
+			if t.Line != *e.line.Load() {
+				e.line.Store(new(t.Line))
+			}
 		}
 	}
 	tick.Snapshot, tick.Schema = e.snapshot(), schema

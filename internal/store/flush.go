@@ -17,6 +17,7 @@ type flush struct {
 	at      *snapshot
 	version uint64  // to put in the manifest, if whole
 	time    int64   // of that version
+	line    string  // likewise
 	whole   bool    // inside a transaction the runs are written but not named, so a crash forgets them
 	retired []runID // before the snapshot, so its manifest names none of them
 }
@@ -69,7 +70,8 @@ func (fl *flusher) startInto(l *layout, need int) error {
 	at := fl.engine.current.another() // the flush reads only what is frozen
 	fl.engine.maybeHeld = append(fl.engine.maybeHeld, at)
 	fl.underWay = &flush{
-		at: at, version: fl.engine.version.Load(), time: fl.engine.time.Load(), whole: !fl.engine.midTransaction, retired: fl.retired,
+		at: at, version: fl.engine.version.Load(), time: fl.engine.time.Load(), line: *fl.engine.line.Load(),
+		whole: !fl.engine.midTransaction, retired: fl.retired,
 	}
 	fl.retired = nil
 	fl.engine.changed.Broadcast()

@@ -86,7 +86,7 @@ func (f *folder) save(as *flush, runs []*runFile) error {
 			return err
 		}
 	}
-	content := appendManifest(nil, as.version, as.time, as.at.layout.schema, runs, as.at.tick)
+	content := appendManifest(nil, manifest{version: as.version, time: as.time, line: as.line, schema: as.at.layout.schema}, runs, as.at.tick)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -195,7 +195,7 @@ func (l *Loader) Commit(ctx context.Context) (err error) {
 		runs, err = l.buildAll(ctx)
 	}
 	if err == nil {
-		manifest := appendManifest(nil, l.origin.Loaded, 0, l.origin.Epoch.Schema, runs, 0)
+		manifest := appendManifest(nil, manifest{version: l.origin.Loaded, schema: l.origin.Epoch.Schema}, runs, 0)
 		closeRuns(runs)
 		if err = os.RemoveAll(l.path("")); err == nil {
 			err = l.store.adopt(l.origin, manifest)

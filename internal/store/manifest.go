@@ -21,7 +21,7 @@ import (
 // all at once, after the runs that it names are on the disk. The log is the copy's only write-ahead log.
 const (
 	manifestFile  = "manifest"
-	manifestMagic = "levada copy 10\n"
+	manifestMagic = "levada copy 11\n"
 	runSuffix     = ".run"
 )
 
@@ -31,7 +31,8 @@ func (id runID) path(dir string) string {
 
 type manifest struct {
 	version uint64
-	time    int64 // of the commit at version, in microseconds since 1970; 0 for the version of a Load
+	time    int64  // of the commit at version, in microseconds since 1970; 0 for the version of a Load
+	line    string // in which that commit came, as in row.Transaction; empty for the version of a Load
 	schema  *row.Schema
 	runs    []manifestRun
 }
@@ -53,10 +54,10 @@ type runHeader struct {
 	Dead   int64  // as run.Run.DeadCells
 }
 
-func appendManifest(dst []byte, version uint64, time int64, schema *row.Schema, runs []*runFile, tick uint64) []byte {
-	m := manifest{version: version, time: time, schema: schema}
+// appendManifest takes a manifest that lacks its runs.
+func appendManifest(dst []byte, m manifest, runs []*runFile, tick uint64) []byte {
 	for _, r := range runs {
-		t := schema.Heir(r.Table)
+		t := m.schema.Heir(r.Table)
 		header := runHeader{ID: r.id, Table: t.ID, Seal: r.Seal, Filed: r.marks.filed, Dead: r.deadAtCut}
 		named := manifestRun{runHeader: header, marks: r.marks.latest, prunes: r.Prunes.Append(nil, tick)}
 		if outdated(t)(r.Run) {
@@ -72,6 +73,7 @@ func (m manifest) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(m.time))
 	text := m.schema.Text()
 	dst = append(binary.LittleEndian.AppendUint32(dst, uint32(len(text))), text...)
+	dst = append(append(dst, m.line...), '\n')
 	for _, r := range m.runs {
 		r.Older, r.Marks, r.Prunes = uint32(len(r.older)), uint64(len(r.marks)), uint32(len(r.prunes))
 		dst, _ = binary.Append(dst, binary.LittleEndian, r.runHeader) // fails only for a type of no fixed size
@@ -80,8 +82,8 @@ func (m manifest) append(dst []byte) []byte {
 	return dst
 }
 
-// decodeHead takes what follows the magic, which begins alike in every released format, and returns what describes the runs.
-func decodeHead(b []byte, schema *row.Schema) (m manifest, runs []byte, err error) {
+// decodeHead takes what follows the magic, which begins alike in every released format, and returns the rest.
+func decodeHead(b []byte, schema *row.Schema) (m manifest, rest []byte, err error) {
 	const head = 8 + 8 + 4
 	if len(b) < head || int64(binary.LittleEndian.Uint32(b[16:])) > int64(len(b)-head) {
 		return manifest{}, nil, damaged("its manifest is malformed")
@@ -104,6 +106,10 @@ func decodeManifest(b []byte, schema *row.Schema) (m manifest, err error) {
 	}
 	if m, b, err = decodeHead(b, schema); err != nil {
 		return manifest{}, err
+	}
+	line, b, ok := bytes.Cut(b, []byte("\n"))
+	if m.line = string(line); !ok {
+		return manifest{}, damaged("its manifest is malformed")
 	}
 	for len(b) > 0 {
 		var h runHeader
@@ -190,6 +196,7 @@ func openEngine(dir string, origin Origin, tune tuning, wanted *atomic.Pointer[i
 	if err = group.Wait(); err == nil {
 		removeStrays(dir, m)
 		e.time.Store(m.time)
+		e.line.Store(&m.line)
 		err = e.start(m.version, m.schema, runs, wanted)
 	}
 	if err != nil {

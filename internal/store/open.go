@@ -206,6 +206,15 @@ func (s *Store) Committed() time.Time {
 	return time.UnixMicro(e.time.Load())
 }
 
+// Line returns that of the transaction at Version. It is empty if none has been applied since the Load.
+func (s *Store) Line() string {
+	e, err := s.whole()
+	if err != nil {
+		return ""
+	}
+	return *e.line.Load()
+}
+
 // Snapshot returns the copy as it stands, for the caller to release, or nil if there is none.
 func (s *Store) Snapshot() Snapshot {
 	s.mu.Lock()

@@ -98,14 +98,13 @@ func (s *Store) Fork(origin Origin, version uint64) error {
 		return err
 	}
 	s.set(Origin{}, nil, nil)
-	content, m, err := readManifest(s.dir)
+	_, m, err := readManifest(s.dir)
 	if err = cmp.Or(removeOrigin(s.dir, s.durable), err); err != nil {
 		return err
 	}
-	binary.LittleEndian.PutUint64(content[len(manifestMagic):], version)
-	binary.LittleEndian.PutUint64(content[len(manifestMagic)+8:], 0) // its time
+	m.version, m.time, m.line = version, 0, ""
 	origin.Epoch.Schema, origin.Loaded, origin.Draft = m.schema, version, true
-	return s.adopt(origin, content)
+	return s.adopt(origin, m.append(nil))
 }
 
 // writeSealed replaces a file, all or nothing, by content and its checksum.

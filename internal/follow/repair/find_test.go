@@ -404,8 +404,7 @@ func TestACopyThatLacksAnOldRowIsNotRepaired(t *testing.T) {
 	r := newRig(t, tablesSQL, "p")
 	r.mark()
 	r.loseSlot()
-	r.exec("select pg_logical_emit_message(true, 'test', ''), levada.note_delivery()") // covers the version that is made up below
-	r.exec("delete from p where id = 7")                                               // so that the counts agree
+	r.exec("delete from p where id = 7") // so that the counts agree
 	r.retail()
 	p, at := r.copy.Origin().Epoch.Schema.Table("p"), r.copy.Version()
 	r.apply(row.Transaction{Version: at + 1, Ops: []row.Op{{Kind: row.Delete, Table: p.ID, Key: row.Row{}.Append(row.AppendInt(nil, 8))}}})

@@ -184,7 +184,7 @@ func (t *Tail) missed(xid uint32, table *row.Table, key row.Row) error {
 	if err := t.guard.awaitVisible(t.running, xid); err != nil {
 		return err
 	}
-	_, err := t.guard.barriers.conn.Exec(t.running,
+	_, err := t.guard.reader.Exec(t.running,
 		"insert into levada.missed (birth, key) values ($1, $2)", table.Birth, texts)
 	return err
 }

@@ -48,12 +48,17 @@ func (c *committer) commit(ctx context.Context, prefix string, after ...*pgx.Que
 		QueryRow(func(r pgx.Row) error { return r.Scan(&safe) })
 	batch.Queue("commit")
 	batch.QueuedQueries = append(batch.QueuedQueries, after...)
-	c.warned = nil
-	err = c.conn.SendBatch(ctx, &batch).Close()
-	if err = cmp.Or(err, c.warned); err != nil {
+	if err = c.send(ctx, &batch); err != nil {
 		return 0, err
 	}
 	return safe, nil
+}
+
+// send fails unless each commit of the batch has waited for the standbys.
+func (c *committer) send(ctx context.Context, batch *pgx.Batch) error {
+	c.warned = nil
+	err := c.conn.SendBatch(ctx, batch).Close()
+	return cmp.Or(err, c.warned)
 }
 
 // flusher makes a snapshot safe to read. A snapshot shows asynchronous commits, which a backend's crash can take back with no

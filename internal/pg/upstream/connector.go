@@ -36,6 +36,7 @@ var sessionSettings = settings{
 	"timezone":                            "UTC",
 	"search_path":                         "pg_catalog, pg_temp",
 	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
 	"synchronous_commit":                  "on",
 	"statement_timeout":                   "0",
 	"lock_timeout":                        "0",

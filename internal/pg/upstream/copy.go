@@ -170,10 +170,6 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if e, err = c.db.checkEpoch(ctx, control.conn, c.epoch); err != nil {
 		return 0, err
 	}
-	const noteSQL = "update levada.epoch set snapshots = snapshots || $1::int8 where id = $2"
-	if _, err := control.conn.Exec(ctx, noteSQL, int64(position), c.epoch); err != nil {
-		return 0, err
-	}
 	if base := c.options.Base; base != nil && base.History != e.history {
 		return 0, errors.New("the repair has met a restart of Postgres")
 	}

@@ -29,9 +29,8 @@ type ddlPoller struct {
 	conn     *pgx.Conn
 	gathered chan *segment // has room for one, to which gather goes on adding until it is taken
 	messages row.Row       // that have been vouched for
-	recorded uint64        // a standby that has the WAL up to here knows of the last look
 	restEnds time.Time
-	guard    *guard // whose connection for barriers is conn
+	guard    *guard // whose connection for the reader is conn
 
 	// What the catalog last looked like, which spares the next call a whole comparison.
 	stamp   int64
@@ -91,7 +90,7 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 			return nil, ctx.Err()
 		}
 		if len(s.xids) > 0 && p.guard.standbys.Load().Synchronous {
-			if err := p.awaitStandbys(ctx, s); err != nil {
+			if _, err := p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched); err != nil {
 				return nil, err
 			}
 		}
@@ -106,26 +105,13 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 	return message, nil
 }
 
-// awaitStandbys waits for the commits that no snapshot shows until a synchronous standby has them. The look would wait for
-// the segment's too, but could not tell the operator why.
-func (p *ddlPoller) awaitStandbys(ctx context.Context, s *segment) error {
-	shown, err := visible(ctx, p.conn, s.xids...)
-	if err == nil && !shown {
-		err = p.guard.awaitStandbys(ctx, s.position)
-	}
-	if err == nil {
-		_, err = p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched)
-	}
-	return err
-}
-
 // vouch leaves late as it is unless there may be others.
 func (p *ddlPoller) vouch(ctx context.Context, s *segment, late *[]lateNote) error {
 	var all []lateNote
 	began := time.Now()
 	for again := true; again; again = p.stamp == 0 {
-		err := p.conn.QueryRow(ctx, "select *, pg_current_wal_insert_lsn() - '0/0' from levada.vouch($1, $2, $3, $4)",
-			s.position, s.xids, p.stamp, p.watched).Scan(&p.stamp, &p.watched, &all, &p.recorded)
+		err := p.conn.QueryRow(ctx, "select * from levada.vouch($1, $2, $3, $4)",
+			s.position, s.xids, p.stamp, p.watched).Scan(&p.stamp, &p.watched, &all)
 		if err != nil {
 			return err
 		}

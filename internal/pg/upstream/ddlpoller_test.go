@@ -36,7 +36,7 @@ func (f *fixture) stepsUpTo(after, end uint64) (commits []row.Transaction) {
 	for f.version < end {
 		tx, err := f.step()
 		f.must(err)
-		if tx.Version > after {
+		if tx.Line = ""; tx.Version > after { // each Tail has its own
 			commits = append(commits, tx)
 		}
 		values := map[string]bool{}

@@ -23,11 +23,8 @@ type decoder struct {
 	oversized func(table, column string)
 	// written has the names of the tables that clients have written, in all the transactions so far.
 	written  map[string]bool
-	ids      newIDs  // of the transactions that have yet to be delivered
-	keys     newKeys // likewise
-	computed func(*row.Table) []computedColumn
 	chunks   uint64 // how many of backfills have come
-	fenced   bool   // a fence has come; see fencePrefix
+	replaced bool   // the slot has been; see replacedPrefix
 
 	// Of migrations that no event trigger has noted.
 	late    []lateNote        // that have yet to be looked at, in order
@@ -81,8 +78,7 @@ func newDecoder(epoch string, s *state, spool *spool, missed func(uint32, *row.T
 	return &decoder{
 		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
 		missed: missed, oversized: func(string, string) {}, written: map[string]bool{},
-		emptied: emptiedLeaves{}, wrong: map[string]uint64{}, ids: newIDs{},
-		keys: newKeys{}, computed: func(*row.Table) []computedColumn { return nil },
+		emptied: emptiedLeaves{}, wrong: map[string]uint64{},
 	}
 }
 
@@ -148,8 +144,8 @@ func (d *decoder) message(w *stream.Reader) error {
 	case !transactional:
 	case string(prefix) == heartbeatPrefix:
 		d.heartbeat = true
-	case string(prefix) == fencePrefix:
-		d.fenced = true
+	case string(prefix) == replacedPrefix:
+		d.replaced = true
 	case bytes.HasPrefix(prefix, []byte(generatedPrefix)):
 		return d.generated(string(prefix), w.Value())
 	case d.backfilling:
@@ -240,10 +236,6 @@ func (d *decoder) addOp(t *target) error {
 			return err
 		}
 	}
-	if mayBringID(t.table, &op) {
-		d.ids.note(t.table, op.Row)
-	}
-	d.keys.note(d.computed(t.table), t.table, &op)
 	return d.spool.add(op)
 }
 

@@ -150,17 +150,7 @@ func (db *DB) checkEpoch(ctx context.Context, conn *pgx.Conn, id string) (*epoch
 // Tail or a Copy. If Postgres has not, it was put back to an older state of its disk, and CheckVersion ends the epoch.
 // The error is ErrEpochEnded, or ErrNoEpoch while the outcome of a failover is unknown.
 func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) error {
-	conn, err := db.connector.connect(ctx, "control", nil)
-	if err != nil {
-		return err
-	}
-	defer hangUp(conn)
-	e, err := db.checkEpoch(ctx, conn, epoch)
-	if err != nil || version <= e.walEnd {
-		return err
-	}
-	cause := ended(reasonForked)
-	return errors.Join(cause, endEpoch(ctx, conn, epoch, reasonForked))
+	return db.CheckCopy(ctx, epoch, "", version)
 }
 
 const reasonForked = "Postgres has lost commits that were already delivered"

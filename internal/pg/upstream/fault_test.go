@@ -304,9 +304,20 @@ func (f *fixture) commitAlone(standby *localpg.Server) (before uint64) {
 	return before
 }
 
+// awaitStuck returns once a heartbeat waits for a synchronous standby, and so does the Tail: in its fence, or in its look at the
+// catalog.
+func (f *fixture) awaitStuck() {
+	f.Helper()
+	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep' and query = 'commit'")
+	f.await("the tail waits", func() bool {
+		return f.tail.guard.fence.hasWaiting() ||
+			ask[bool](f, "select (wait_event = 'PgSleep') is true from pg_stat_activity where pid = $1", f.tail.guard.reader.PgConn().PID())
+	})
+}
+
 func (f *fixture) failOver(primary, standby *localpg.Server) {
 	before := f.commitAlone(standby)
-	f.awaitSQL("count(*) >= 2 from pg_stat_activity where wait_event = 'SyncRep'") // a heartbeat and a barrier
+	f.awaitStuck()
 	primary.Kill()
 	if ops, _ := f.untilFailure(); f.version > before {
 		f.Fatalf("delivered %+v, which the standby lacks", ops)
@@ -324,7 +335,7 @@ func TestNothingIsShownBeforeTheStandbyHasIt(t *testing.T) {
 	f, primary := followServer(t, localpg.Options{})
 	standby := f.withStandby(primary, nil)
 	before := f.commitAlone(standby)
-	f.awaitSQL("count(*) >= 2 from pg_stat_activity where wait_event = 'SyncRep'")
+	f.awaitStuck()
 	f.exec("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'")
 	if ops, _ := f.untilFailure(); f.version > before {
 		t.Fatalf("a cancelled wait let through %+v", ops)

@@ -17,14 +17,14 @@ import (
 // before the gap gets past it by a repair; see Base.
 
 const (
-	// fencePrefix is that of a message at which a second Tail stops. It would otherwise read on through a gap, and come
+	// replacedPrefix is that of a message at which a second Tail stops. It would otherwise read on through a gap, and come
 	// to another state than the one that the new slot starts with.
-	fencePrefix = "levada.fence"
+	replacedPrefix = "levada.replaced"
 	// noSlotYet is levada.epoch.began while the slot is to be replaced. No slot is so far on, so after a crash that begins again.
 	noSlotYet = "7FFFFFFF/0"
 )
 
-var errFenced = fmt.Errorf("%w, since it has been replaced", ErrRestart)
+var errReplaced = fmt.Errorf("%w, since it has been replaced", ErrRestart)
 
 // replaceSlot goes on in an epoch whose slot is lost, or says why it cannot.
 func (c *slotClaim) replaceSlot(ctx context.Context, e *epochRow, loss string) (whyNot string, err error) {
@@ -51,7 +51,7 @@ func (c *slotClaim) fork(ctx context.Context, e *epochRow, id string) (bool, err
 // renewSlot makes another slot for an epoch, which from then on has an id that may be another.
 func (c *slotClaim) renewSlot(ctx context.Context, e *epochRow, id string, branch uint64) (whyNot string, err error) {
 	_, err = c.conn.Exec(ctx, "update levada.epoch set began = '"+noSlotYet+"'; "+
-		"select pg_logical_emit_message(true, '"+fencePrefix+"', '')")
+		"select pg_logical_emit_message(true, '"+replacedPrefix+"', '')")
 	if err == nil {
 		err = dropSlot(ctx, c.conn)
 	}
@@ -84,33 +84,20 @@ func (c *slotClaim) renewSlot(ctx context.Context, e *epochRow, id string, branc
 			insert into levada.mark select -1, $2, horizon, history from levada.mark where $2 > 0::int8
 			order by position desc limit 1 `+replaceMarkSQL+`)
 		update levada.epoch set began = '0/0'::pg_lsn + start, timeline = $3, id = $4,
-			parent = case id when $4 then parent else id end, parent_schema = case id when $4 then parent_schema else $5 end,
-			skipped = skipped + `+skippedSQL+`
-		from slot`, next.text(), branch, e.nowTimeline, id, was.Number, c.options.seen(e.ID))
+			parent = case id when $4 then parent else id end, parent_schema = case id when $4 then parent_schema else $5 end
+		from slot`, next.text(), branch, e.nowTimeline, id, was.Number)
 	return "", err
 }
 
-// skippedSQL gives the versions from the last delivery of this run up to the new slot's start. A copy that has one is from
-// a history that was lost when the machine was restored with its memory. A second tailer that we have heard, as $6 shows,
-// may yet deliver some.
-const skippedSQL = `coalesce((
-	select int8multirange(int8range(least(greatest(max(position), (select last_value from levada.delivered)), start), start, '()'))
-	from levada.mark where history = ` + HistorySQL + ` and timeline = $3
-		and not ($6 > 0::int8 and exists (select from pg_replication_slots where slot_name = ` + secondNameSQL + `))
-	having count(*) > 0), '{}')`
-
-// commonPast looks for proof that Postgres has every commit that was delivered. After a failover it also returns where
-// the new timeline branched off.
+// commonPast says whether copies may be repaired in this epoch, each once CheckCopy has passed it. After a failover it also
+// returns where the new timeline branched off.
 func (c *slotClaim) commonPast(ctx context.Context, e *epochRow) (branch uint64, whyNot string, err error) {
-	var last, delivered uint64
-	err = c.conn.QueryRow(ctx, `select history, greatest(position, (select last_value from levada.delivered))
-		from levada.mark order by position desc limit 1`).Scan(&last, &delivered)
+	var last uint64
+	err = c.conn.QueryRow(ctx, "select history from levada.mark order by position desc limit 1").Scan(&last)
 	sameRun := last == e.history && e.timeline == e.nowTimeline
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return 0, "the slot is lost, and no tailer has left a mark", nil
-	case sameRun && c.options.seen(e.ID) > delivered: // a machine that is restored with its memory keeps its run
-		return 0, reasonForked, nil
 	case err != nil || sameRun:
 		return 0, "", err
 	case e.timeline == e.nowTimeline:
@@ -202,8 +189,8 @@ type Base struct {
 	horizon uint64 // the copy has the work of every transaction before this one
 }
 
-// FindBase takes a copy's version and schema, and a run of Postgres that had that version, or 0. It returns ErrNoRepair
-// unless a slot was lost since, and the marks show what the copy has. If the copy has what the epoch has left behind, it ends that.
+// FindBase takes a copy's version and schema, and a run of Postgres that had that version, or 0. The copy must have passed
+// CheckCopy. The error is ErrNoRepair unless a slot was lost since, and the marks show what the copy has.
 func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint64, schema *row.Schema) (*Base, error) {
 	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {
@@ -215,21 +202,17 @@ func (db *DB) FindBase(ctx context.Context, epoch string, version, history uint6
 		return nil, err
 	}
 	b := &Base{Schema: schema, History: e.history}
-	var forked, shared bool
+	var shared bool
 	var revisions [][]byte
 	// Once Postgres is known to have the copy's version, the marks of its earlier runs hold for the copy too.
 	err = conn.QueryRow(ctx, `select `+revisionsSQL+`,
-			coalesce(bool_or(history = $2 and number = -1 and position < $1), false)
-				or (select skipped @> $1::int8 and $1 <> all (snapshots) from levada.epoch),
 			coalesce(bool_or(history = $2 and position >= $1), false),
 			coalesce(max(horizon::text::int8) filter (where position <= $1
 				and horizon::text::int8 > `+oldestHorizonSQL+`), 0)
-		from levada.mark`, version, history).Scan(&revisions, &forked, &shared, &b.horizon)
+		from levada.mark`, version, history).Scan(&revisions, &shared, &b.horizon)
 	switch {
 	case err != nil:
 		return nil, err
-	case forked:
-		return nil, errors.Join(ended(reasonForked), endEpoch(ctx, conn, epoch, reasonForked))
 	case version >= e.began:
 		return nil, fmt.Errorf("%w: no slot was lost after its version", ErrNoRepair)
 	case !shared && history != e.history || b.horizon == 0 || len(revisions) == 0:

@@ -3,8 +3,6 @@ package upstream
 import (
 	"cmp"
 	"context"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,36 +14,26 @@ import (
 const (
 	heartbeatInterval = 250 * time.Millisecond
 	watchInterval     = 250 * time.Millisecond
-	barrierGap        = 2 * time.Millisecond   // at least, so that barriers add at most 500 commits a second
-	slowestLook       = 100 * time.Millisecond // between two looks at standbys that are keeping a commit waiting
-	tellOfWaitAfter   = 5 * time.Second
-	tellOfWaitEvery   = time.Minute
 	addressInterval   = 2 * time.Second
 )
 
-// guard does for a Tail what the stream cannot: it commits heartbeats, checks the epoch's footing, and holds
-// commits back until the standbys have them. Its connections are never renewed, so they cannot end up on
+// guard does for a Tail what the stream cannot: it commits heartbeats, checks the epoch's footing, and follows
+// the standbys. Its connections are never renewed, so they cannot end up on
 // another server than the stream's.
 type guard struct {
 	db       *DB
 	epoch    *epochRow
 	second   bool                              // so it records nothing
 	standbys atomic.Pointer[failover.Standbys] // as watch last found them
-	witness  witness
+	fence    *fence
 
 	beats        *committer // only beat uses it
-	watching     sync.Mutex // guards watcher
-	watcher      *pgx.Conn  // watch and recordIDs use it; it never waits for a standby, so it sees why the others do
+	watcher      *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
 	marked       time.Time  // only watch uses it
 	shortfallDue time.Time  // likewise; when to tell of one
 	reconciler   *pgx.Conn  // only the reconciler uses it; nil in a second Tail
 
-	// Only the stream's reader uses these.
-	barriers    *committer
-	safe        uint64
-	lastBarrier time.Time
-	checked     snapshot // the latest in which the event triggers were still on
-	lastCheck   time.Time
+	reader *pgx.Conn // only the stream's reader uses it
 
 	conns []*pgx.Conn // all of the above
 }
@@ -56,7 +44,7 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 		return nil, err
 	}
 	g.conns = append(g.conns, g.watcher)
-	if err := cmp.Or(g.followStandbys(ctx), g.witness.open(ctx, g.watcher, !second)); err != nil {
+	if err := g.followStandbys(ctx); err != nil {
 		g.close()
 		return nil, err
 	}
@@ -71,16 +59,22 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 		g.close()
 		return nil, err
 	}
-	committers := []**committer{&g.barriers}
-	if !second {
-		committers = append(committers, &g.beats)
+	if g.reader, err = db.connector.connect(ctx, "control", nil); err != nil {
+		g.close()
+		return nil, err
 	}
-	for _, c := range committers {
-		if *c, err = db.connector.connectCommitter(ctx, "control"); err != nil {
+	g.conns = append(g.conns, g.reader)
+	if g.fence, err = db.openFence(ctx, epoch, second, g.standbys.Load); err != nil {
+		g.close()
+		return nil, err
+	}
+	g.conns = append(g.conns, g.fence.control.conn)
+	if !second {
+		if g.beats, err = db.connector.connectCommitter(ctx, "control"); err != nil {
 			g.close()
 			return nil, err
 		}
-		g.conns = append(g.conns, (*c).conn)
+		g.conns = append(g.conns, g.beats.conn)
 	}
 	return g, nil
 }
@@ -118,8 +112,6 @@ func (g *guard) beat(ctx context.Context) error {
 func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error, spills *spillWatch) error {
 	recorded := g.epoch.awaited
 	return repeat(ctx, watchInterval, func() error {
-		g.watching.Lock()
-		defer g.watching.Unlock()
 		err := checkStandbyNames(ctx, g.watcher)
 		if err != nil {
 			return err
@@ -145,7 +137,7 @@ func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn)
 	})
 }
 
-// tellOfShortfall speaks for awaitStandbys, which is then stuck in a commit.
+// tellOfShortfall speaks for a fence or a look at the catalog, which is then stuck in Postgres.
 func (g *guard) tellOfShortfall() {
 	switch why, now := g.standbys.Load().Shortfall(), time.Now(); {
 	case why == "" || g.second || g.shortfallDue.IsZero():
@@ -173,97 +165,10 @@ func (g *guard) watchAddress(ctx context.Context) error {
 	return g.db.connector.watchAddress(ctx, g.epoch.history)
 }
 
-// awaitStandbys returns once a failover could not take the version back.
-func (g *guard) awaitStandbys(ctx context.Context, version uint64) (err error) {
-	gap := barrierGap
-	if g.second {
-		gap = secondPause
-	}
-	began := time.Now()
-	for tellAt := tellOfWaitAfter; version > g.safe && g.standbys.Load().Awaited() && err == nil; {
-		waited := time.Since(began)
-		if s := g.standbys.Load(); waited > tellAt && !g.second {
-			tellAt += tellOfWaitEvery
-			g.db.log.Warn(cmp.Or(s.Obstacle(), s.String()), "waited", waited.Round(time.Second))
-		}
-		time.Sleep(time.Until(g.lastBarrier.Add(max(gap, min(waited/4, slowestLook)))))
-		g.lastBarrier = time.Now()
-		g.safe, err = g.replicated(ctx)
-	}
-	return err
-}
-
-// replicated returns a position up to which the standbys have the WAL. A barrier covers every commit made before it.
-func (g *guard) replicated(ctx context.Context) (uint64, error) {
-	var barrier uint64
-	if last := g.standbys.Load(); last.Synchronous {
-		// The barrier also returns when a cluster manager gives up on the standby, and empties the setting.
-		var after pgx.Batch
-		var still bool
-		askForStandbys(&after, &still)
-		g.askForTriggers(&after, new(bool)) // which spares checkTriggers a round trip
-		switch safe, err := g.barriers.commit(ctx, barrierPrefix, after.QueuedQueries...); {
-		case err != nil || still && !last.AwaitsByPosition():
-			return safe, err
-		case still:
-			barrier = safe
-		}
-	}
-	standbys, err := failover.Read(ctx, g.barriers.conn, g.db.FailoverMayLoseWrites)
-	if err != nil || standbys.Synchronous {
-		return min(barrier, standbys.Flushed()), err
-	}
-	return standbys.Flushed(), nil
-}
-
-// snapshot says which transactions a query saw as ended. Its ids lack their high bits, and the zero value shows none.
-type snapshot struct {
-	next uint32
-	open []uint32
-}
-
-func (s snapshot) shows(xid uint32) bool {
-	return s.next != 0 && int32(xid-s.next) < 0 && !slices.Contains(s.open, xid)
-}
-
-// checkTriggers fails if the event triggers have been disabled in or before a transaction of the stream, since a migration
-// may then have no note. One check covers every commit made before it.
-func (g *guard) checkTriggers(ctx context.Context, xid uint32) error {
-	for !g.checked.shows(xid) {
-		time.Sleep(time.Until(g.lastCheck.Add(barrierGap)))
-		g.lastCheck = time.Now()
-		var batch pgx.Batch
-		var unchanged bool
-		g.askForTriggers(&batch, &unchanged)
-		if err := g.barriers.conn.SendBatch(ctx, &batch).Close(); err != nil {
-			return err
-		} else if !unchanged {
-			return ended("the event trigger changed, or %s", replaced)
-		}
-	}
-	return nil
-}
-
-// askForTriggers finds whether the event triggers are as the epoch began with them, and if so moves checked on.
-// It also moves levada.delivered past the commits that this lets through.
-func (g *guard) askForTriggers(batch *pgx.Batch, unchanged *bool) {
-	batch.Queue(`select pg_snapshot_xmax(now)::xid, array(select pg_snapshot_xip(now)::xid),
-			coalesce((select footing->'triggers' from levada.epoch where id = $1) = (select jsonb_agg(xmin::text order by evtname)
-				from pg_event_trigger where evtname in ('levada_ddl', 'levada_start')), false)
-		from pg_current_snapshot() now, levada.note_delivery()`, g.epoch.ID).QueryRow(func(r pgx.Row) error {
-		var now snapshot
-		err := r.Scan(&now.next, &now.open, unchanged)
-		if err == nil && *unchanged {
-			g.checked = now
-		}
-		return err
-	})
-}
-
 // awaitVisible returns once snapshots show a transaction of the stream, which Postgres can send before they do.
 func (g *guard) awaitVisible(ctx context.Context, xid uint32) error {
 	for {
-		if shown, err := visible(ctx, g.barriers.conn, xid); shown || err != nil {
+		if shown, err := visible(ctx, g.reader, xid); shown || err != nil {
 			return err
 		}
 		time.Sleep(time.Millisecond)

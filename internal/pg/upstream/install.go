@@ -90,15 +90,9 @@ const lockForUpgradeSQL = `
 
 // Identity is made once for a database, and outlives epochs, failovers and restores.
 type Identity struct {
-	Database string   // a log or a data folder made under another name belongs to another database
-	Secret   []byte   // 32 random bytes, which sign client ids
-	Ledger   uint32   // as LedgerSQL, so a dump's restore does change this
-	Cut      uint64   // the latest in levada.cut
-	Runs     []uint64 // of Postgres, as HistorySQL, in which this database has been followed
-	Era      Era
-
-	// EarlierSecret, unless it is nil, signed ids that have expired, though the ledger still says which of their writes the synced tables have.
-	EarlierSecret []byte
+	Database string // a log or a data folder made under another name belongs to another database
+	Secret   []byte // 32 random bytes, which sign client ids
+	Ledger   uint32 // as LedgerSQL, so a dump's restore does change this
 
 	// Only Install sets these. If Postgres has no configuration yet, this process's will do, and Schema is its tables,
 	// to check its rules against. Otherwise Differs says whether the stored configuration is another.
@@ -282,12 +276,21 @@ func (in *Installation) runInstall(ctx context.Context, conn *pgx.Conn, why occa
 			err = refuseOutdatedRules(ctx, conn, in, why)
 		}
 		if err == nil && version == 0 {
-			err = seal.Begin(ctx, conn, restored)
+			err = beginSeal(ctx, conn, restored)
 		} else if err == nil && version < firstOwnOrderVersion {
 			err = upgradeTextOrder(ctx, conn, in, why)
 		}
 		return err
 	})
+}
+
+// beginSeal draws a generation, since whatever a device has seen before was another installation's.
+func beginSeal(ctx context.Context, conn *pgx.Conn, restored bool) error {
+	err := seal.Begin(ctx, conn, restored)
+	if err == nil {
+		_, err = conn.Exec(ctx, fmt.Sprintf("select levada.start_generation(); update levada.seal set first = %t", !restored))
+	}
+	return err
 }
 
 var addedColumn = regexp.MustCompile(`(?m)^alter table (levada\.\w+) add if not exists (\w+) .*;$`)

@@ -55,10 +55,7 @@ func (in *Installation) identify(ctx context.Context, conn *pgx.Conn) (Identity,
 	}
 	id, err := readIdentity(ctx, conn)
 	if err == nil {
-		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+", (select coalesce(max(at), 0) from levada.cut), "+
-			"array(select history from levada.cut where history is not null), "+
-			"(select decode(doubt->>'secret', 'base64') from levada.seal where doubt->'in_step' = 'true'), era from levada.meta, levada.applied").
-			Scan(&id.Secret, &id.Ledger, &id.Cut, &id.Runs, &id.EarlierSecret, &id.Era)
+		err = conn.QueryRow(ctx, "select secret, "+LedgerSQL+" from levada.meta").Scan(&id.Secret, &id.Ledger)
 	}
 	return id, err
 }

@@ -21,7 +21,7 @@ type Need struct {
 
 func (n Need) String() string { return n.Why + ". Run: " + n.Command }
 
-// needFinders has one entry for each kind of Need. A finder reads only Postgres, so every process gets the same answer.
+// needFinders has one entry for each kind of Need. A finder asks only Postgres, so every process gets the same answer.
 // It runs every few seconds, and only in a database that has this release's installation.
 var needFinders = []struct {
 	kind string
@@ -32,6 +32,7 @@ var needFinders = []struct {
 	{"rules", closedTablesNeed},
 	{"function", planlessNeed},
 	{"resume", brokenSealNeed},
+	{"fence", fenceNeed},
 }
 
 // NeedKinds lists every Kind that a Need can have.

@@ -22,7 +22,7 @@ func (t *Tail) read() error {
 		previous: t.start, seen: t.options.seen(t.epoch.ID),
 	}
 	defer r.decoder.spool.reset()
-	r.decoder.oversized, r.decoder.computed = t.db.warnOversized, t.guard.witness.streamedOf
+	r.decoder.oversized = t.db.warnOversized
 	unchecked := sendsAnyBytes(t.stream.Postgres)
 	r.decoder.old.unchecked, r.decoder.new.unchecked = unchecked, unchecked
 	for t.running.Err() == nil {
@@ -31,6 +31,7 @@ func (t *Tail) read() error {
 			err = r.decode(message)
 		}
 		if err != nil {
+			t.guard.fence.await(t.running, t.decoded.Load()) // so that the commits before the failure are given
 			return err
 		}
 	}
@@ -48,8 +49,8 @@ func (r *slotReader) next() ([]byte, error) {
 func (r *slotReader) decode(message []byte) error {
 	c, err := r.decoder.decode(message)
 	r.chunks.Store(r.decoder.chunks)
-	if r.second && r.decoder.fenced {
-		return errFenced
+	if r.second && r.decoder.replaced {
+		return errReplaced
 	}
 	if errors.Is(err, errMalformed) && r.db.past.undecoded.repeats(uint64(r.decoder.xid)) {
 		return r.giveUpSlot(r.running, reasonUndecodable, err)
@@ -80,22 +81,11 @@ func (r *slotReader) decode(message []byte) error {
 
 // endEpoch writes down an end that perhaps only the stream shows, before the slot is let go.
 func (r *slotReader) endEpoch(cause error) error {
-	return errors.Join(cause, endEpoch(r.running, r.guard.barriers.conn, r.epoch.ID, reasonOf(cause)))
+	return errors.Join(cause, endEpoch(r.running, r.guard.reader, r.epoch.ID, reasonOf(cause)))
 }
 
 func (r *slotReader) deliver(c commit) error {
-	needed := c.version
-	if r.poller != nil {
-		needed = max(needed, r.poller.recorded)
-	}
-	err := r.guard.awaitStandbys(r.running, needed)
-	if err == nil && r.poller == nil {
-		err = r.guard.checkTriggers(r.running, r.decoder.xid)
-	}
-	if err != nil {
-		return err
-	}
-	r.guard.witness.take(r.decoder.ids, r.decoder.keys)
+	r.guard.fence.add(decodedCommit{c.version, r.decoder.xid, c.state != nil || !r.decoder.spool.empty()})
 	return r.decoder.spool.drain(func(ops []row.Op, more bool) error {
 		return r.enqueue(row.Transaction{
 			Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat,

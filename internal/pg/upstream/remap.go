@@ -225,8 +225,6 @@ func (d *decoder) truncate(w *stream.Reader) error {
 			d.drafted().empty(name, emptied)
 		default:
 			for _, t := range e.tables() {
-				d.ids.note(t, nil)
-				d.keys.note(d.computed(t), t, &row.Op{Kind: row.Truncate})
 				if err := d.spool.add(row.Op{Kind: row.Truncate, Table: t.ID}); err != nil {
 					return err
 				}
@@ -276,8 +274,6 @@ func (d *decoder) chunk(prefix string, w *stream.Reader) (err error) {
 		if w.Short {
 			return errMalformed
 		}
-		d.ids.note(t, cells)
-		d.keys.note(d.computed(t), t, &row.Op{Kind: row.Backfill, Row: cells})
 		if err := d.spool.add(row.Op{Kind: row.Backfill, Table: t.ID, Row: cells}); err != nil {
 			return err
 		}

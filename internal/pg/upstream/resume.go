@@ -303,7 +303,7 @@ func (t *Tail) recordWritten(tables map[string]bool) error {
 		return nil
 	}
 	t.written = len(tables)
-	_, err := t.guard.barriers.conn.Exec(t.running, `insert into levada.written select name
+	_, err := t.guard.reader.Exec(t.running, `insert into levada.written select name
 		from unnest($1::text[]) name, set_config('synchronous_commit', 'local', true) on conflict do nothing`,
 		slices.Sorted(maps.Keys(tables)))
 	return err

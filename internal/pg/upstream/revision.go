@@ -110,7 +110,7 @@ func (t *Tail) recordState(c commit) error {
 		t.db.log.Info("following a migration", "schema", c.state.Number, "version", c.version)
 	}
 	// Once the slot is being replaced, the next state follows from the rows so far, and a second Tail may add none.
-	_, err := t.guard.barriers.conn.Exec(t.running, `
+	_, err := t.guard.reader.Exec(t.running, `
 		with forgotten as (
 			delete from levada.revision where version < (
 				select max(version) from levada.revision where not partial and version <= (
@@ -127,19 +127,14 @@ func (t *Tail) recordState(c commit) error {
 	return t.awaitRevision(c.version)
 }
 
-// awaitRevision returns once a failover could not lose the row of a version, without which no copy of that version could be
-// repaired. Whichever Tail comes first writes it.
+// awaitRevision returns once the row of a version is written, by whichever Tail comes first. The fence then takes it to the
+// standbys. Without it, no copy of that version could be repaired after a failover.
 func (t *Tail) awaitRevision(version uint64) error {
 	for ; t.guard.standbys.Load().Awaited(); time.Sleep(secondPause) {
 		var written bool
-		var flushed uint64
-		err := t.guard.barriers.conn.QueryRow(t.running,
-			"select exists (select from levada.revision where version >= $1), pg_current_wal_flush_lsn() - '0/0'", version).
-			Scan(&written, &flushed)
-		if err != nil {
+		err := t.guard.reader.QueryRow(t.running, "select exists (select from levada.revision where version >= $1)", version).Scan(&written)
+		if err != nil || written {
 			return err
-		} else if written {
-			return t.guard.awaitStandbys(t.running, flushed)
 		}
 	}
 	return nil

@@ -56,7 +56,10 @@ func TestSecondTailGivesTheSameCommitsAndOutlivesTheFirst(t *testing.T) {
 		for ; err == nil && two.Version == 0; two, err = second.step() {
 		}
 		ops += len(one.Ops)
-		if err != nil || !reflect.DeepEqual(one, two) {
+		if one.Line == two.Line {
+			t.Fatalf("both have the line %q", one.Line)
+		}
+		if two.Line = one.Line; err != nil || !reflect.DeepEqual(one, two) {
 			t.Fatalf("the first gave %+v, and the second %+v, %v", one, two, err)
 		}
 	}
@@ -110,7 +113,8 @@ func TestSecondTailWaitsForTheStandbyAndLeavesTheFailoverSlotAlone(t *testing.T)
 	f, primary, standby := followWithFailoverSlot(t)
 	second := f.second()
 	before := second.commitAlone(standby)
-	f.awaitSQL("count(*) >= 3 from pg_stat_activity where wait_event = 'SyncRep'") // a heartbeat and two barriers
+	f.awaitStuck()
+	second.awaitStuck()
 	primary.Kill()
 	if ops, _ := second.untilFailure(); second.version > before {
 		t.Fatalf("delivered %+v, which the standby lacks", ops)

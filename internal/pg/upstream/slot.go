@@ -121,9 +121,6 @@ func createSlot(ctx context.Context, conn *pgx.Conn) error {
 		failover = ", failover => true"
 	}
 	_, err := conn.Exec(ctx, "select pg_create_logical_replication_slot("+slotNameSQL+", 'pgoutput'"+failover+")")
-	if err == nil {
-		_, err = conn.Exec(ctx, witnessAllSQL)
-	}
 	return explainSlot(err)
 }
 
@@ -152,12 +149,6 @@ type slotClaim struct {
 
 // epoch returns the last epoch if it can go on, and otherwise mints one.
 func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
-	if _, err := c.conn.Exec(ctx, "set local synchronous_commit = local; "+BeginRunSQL); err != nil {
-		return nil, explainMissing(err)
-	}
-	if _, err := c.conn.Exec(ctx, "set local synchronous_commit = local; select levada.prove_kept()"); err != nil {
-		return nil, err
-	}
 	reason := "there is none yet"
 	e, err := c.db.readEpoch(ctx, c.conn)
 	justPromoted := err == nil && e.timeline != e.nowTimeline
@@ -167,12 +158,6 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 	}
 	if err == nil && e != nil {
 		if reason, err = c.whyOver(ctx, e); err == nil && reason == "" {
-			if _, err := c.conn.Exec(ctx, KeptRunSQL, c.options.seen(e.ID)); err != nil {
-				return nil, err
-			}
-			if _, err := c.conn.Exec(ctx, enterEraSQL, e.ID); err != nil {
-				return nil, err
-			}
 			return c.db.checkEpoch(ctx, c.conn, e.ID)
 		}
 	}
@@ -180,29 +165,16 @@ func (c *slotClaim) epoch(ctx context.Context) (*epochRow, error) {
 		err = checkMayMint(ctx, c.conn)
 	}
 	lost := strings.Contains(reason, reasonForked)
-	if err == nil && e != nil && (lost || e.ended == "") {
-		_, err = c.conn.Exec(ctx, lostRunSQL, justPromoted && !lost)
-	}
-	if err == nil {
-		var seen uint64
-		if e != nil {
-			seen = c.options.seen(e.ID)
-		}
-		_, err = c.conn.Exec(ctx, settleCutsSQL, seen)
-	}
 	if err == nil && lost { // a machine that is restored with its memory keeps its history
-		_, err = c.conn.Exec(ctx, seal.TurnSQL+"; "+cutInRunSQL)
+		_, err = c.conn.Exec(ctx, seal.TurnSQL)
 	}
-	if err == nil && (justPromoted || reason == reasonRestarted || reason == reasonGoneBack || strings.Contains(reason, reasonForked)) {
+	if err == nil && (justPromoted || reason == reasonRestarted || reason == reasonGoneBack || lost) {
 		err = failover.AskAgain(ctx, c.conn)
-	}
-	id := newID()
-	if err == nil {
-		_, err = c.conn.Exec(ctx, enterEraSQL, id)
 	}
 	if err != nil {
 		return nil, err
 	}
+	id := newID()
 	c.db.log.Info("starting a new epoch, once the transactions now open have ended", "epoch", id, "reason", reason,
 		"open", openTransactions(ctx, c.conn))
 	forked := justPromoted && e.ended == "" && (reason == reasonUnawaited || reason == reasonForked)

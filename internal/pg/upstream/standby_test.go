@@ -22,10 +22,10 @@ func (f *fixture) wantHeldBack(obstacle string) {
 	for range 3 {
 		now := ask[string](f, "select clock_timestamp()::text")
 		f.awaitSQL(fmt.Sprintf("query_start > '%s' and query like '%%jsonb_agg%%' from pg_stat_activity where pid = %d",
-			now, f.tail.guard.barriers.conn.PgConn().PID()))
+			now, f.tail.guard.fence.control.conn.PgConn().PID()))
 	}
-	if decoded := f.tail.decoded.Load(); decoded > before {
-		f.Fatalf("delivered up to %d, though no standby has more than %d", decoded, before)
+	if passed := f.tail.guard.fence.passage().version; passed > before {
+		f.Fatalf("delivered up to %d, though no standby has more than %d", passed, before)
 	}
 	standbys, err := f.db.Standbys(f.ctx, nil)
 	if f.must(err); !strings.Contains(standbys.Obstacle(), obstacle) {
@@ -93,12 +93,12 @@ func TestCommitsStillWaitForAStandbyThatIsNoLongerSynchronous(t *testing.T) {
 	standby := f.withStandby(primary, nil)
 	f.awaitSQL("count(*) = 1 from levada.replica where servers > 0")
 	before := f.commitAlone(standby)
-	f.awaitSQL("count(*) >= 2 from pg_stat_activity where wait_event = 'SyncRep'")
+	f.awaitStuck()
 	f.set("synchronous_standby_names", "")
 	f.awaitSQL(noPhysicalSender)
 	f.wantHeldBack("a standby is away")
-	if decoded := f.tail.decoded.Load(); decoded > before {
-		t.Fatalf("delivered up to %d, though the standby has at most %d", decoded, before)
+	if passed := f.tail.guard.fence.passage().version; passed > before {
+		t.Fatalf("delivered up to %d, though the standby has at most %d", passed, before)
 	}
 }
 
@@ -265,7 +265,7 @@ func TestTheOperatorCanSpeakBeforeTheFirstStartAndWhileCommitsWait(t *testing.T)
 	f.verify()
 
 	f.commitAlone(f.withStandby(primary, nil))
-	f.awaitSQL("count(*) >= 2 from pg_stat_activity where wait_event = 'SyncRep'")
+	f.awaitStuck()
 	f.say(failover.Never, "reports")
 	f.wantAskedToRun("")
 }
@@ -358,7 +358,7 @@ func TestAMigrationWaitsUntilTheStandbysHaveItsRevision(t *testing.T) {
 	f.awaitSQL("max(version) > 0 from levada.revision")
 	version := ask[uint64](f, "select max(version) from levada.revision")
 	for _, reader := range []*fixture{f, second} {
-		if reader.wantHeldBack(""); reader.tail.decoded.Load() >= version {
+		if reader.wantHeldBack(""); reader.tail.guard.fence.passage().version >= version {
 			t.Errorf("it was delivered; by the second tailer: %v", reader == second)
 		}
 	}

@@ -16,10 +16,11 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// These bound the pieces that wait for Next. Beyond them the stream is not read, and the WAL waits in Postgres.
+// These bound the pieces that wait for Next. Beyond them the stream is not read, and the WAL waits in Postgres. One fence
+// covers at most that much, which at 100 ms for a distant standby is still more than Postgres decodes.
 const (
-	maxQueued      = 256
-	maxQueuedBytes = maxQueued * pieceBytes // a piece is longer than pieceBytes if it ends with a long row
+	maxQueued      = 16384
+	maxQueuedBytes = 256 * pieceBytes // a piece is longer than pieceBytes if it ends with a long row
 )
 
 // TailOptions are the choices for a Tail.
@@ -44,7 +45,7 @@ func (o TailOptions) seen(epoch string) uint64 {
 // Tail holds the slot, and gives the commits of one epoch in order. Commits after the last one confirmed are given
 // again by the next Tail, and after a crash of Postgres, some before it too.
 //
-// One goroutine calls Next. Any may call the other methods.
+// One goroutine calls Next and Buffered. Any may call the other methods.
 type Tail struct {
 	db      *DB
 	epoch   *epochRow
@@ -66,7 +67,8 @@ type Tail struct {
 	lastRevision atomic.Pointer[revision] // nil once its row is whole
 
 	queue     chan row.Transaction // closed once the Tail has failed
-	room      *semaphore.Weighted  // for the bytes in queue
+	head      *row.Transaction     // has left the queue, and may have yet to pass the fence; only Next and Buffered use it
+	room      *semaphore.Weighted  // for the bytes in queue and head
 	delivered atomic.Uint64
 	confirmed atomic.Uint64
 	recorded  atomic.Uint64 // in levada.confirmed; the slot is told no more
@@ -194,15 +196,14 @@ func (t *Tail) run() {
 	var group sync.WaitGroup
 	watch := t.watchForSilence()
 	group.Go(func() { t.fail(watch()) })
+	group.Go(func() { t.fail(t.guard.fence.run(t.running)) })
 	if !t.second {
 		group.Go(func() { t.fail(t.guard.beat(t.running)) })
-		group.Go(func() { t.fail(t.guard.recordIDs(t.running)) })
-		group.Go(func() { t.fail(t.guard.readKeys(t.running)) })
 		group.Go(func() { t.fail(t.reconcile()) })
 		group.Go(func() { t.fail(t.dropLeftSlots()) })
 	}
 	if t.epoch.polled {
-		t.poller = &ddlPoller{conn: t.guard.barriers.conn, guard: t.guard, gathered: make(chan *segment, 1)}
+		t.poller = &ddlPoller{conn: t.guard.reader, guard: t.guard, gathered: make(chan *segment, 1)}
 		group.Go(func() { t.fail(t.poller.gather(t.running, t.receive)) })
 	}
 	also := t.recordConfirmed
@@ -242,9 +243,6 @@ func (t *Tail) recordConfirmed(ctx context.Context, conn *pgx.Conn) error {
 	if confirmed <= max(t.start, t.recorded.Load()) {
 		return nil
 	}
-	if err := t.guard.witness.record(ctx, conn); err != nil {
-		return err
-	}
 	_, err := conn.Exec(ctx, "select setval('levada.confirmed', greatest(last_value, $1)) from levada.confirmed", confirmed)
 	if err == nil {
 		t.recorded.Store(confirmed)
@@ -258,9 +256,6 @@ func (t *Tail) recordLast() {
 	defer cancel()
 	if conn, err := t.db.connector.connect(ctx, "control", settings{"synchronous_commit": "local"}); err == nil {
 		defer hangUp(conn)
-		t.guard.watching.Lock()
-		defer t.guard.watching.Unlock()
-		_ = t.guard.witness.record(ctx, conn)
 		_ = t.recordConfirmed(ctx, conn)
 	}
 }
@@ -301,23 +296,44 @@ func (t *Tail) Start() uint64 { return t.start }
 // Next returns the next commit, or the next piece of a large one, for the caller to keep. A heartbeat has no ops.
 // Any error but the context's is final, and can come between two pieces; the slot has then been let go.
 func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
-	select {
-	case tx, ok := <-t.queue:
-		if !ok {
-			return tx, context.Cause(t.running)
+	if t.head == nil {
+		select {
+		case tx, ok := <-t.queue:
+			if !ok {
+				return tx, context.Cause(t.running)
+			}
+			t.head = &tx
+		case <-ctx.Done():
+			return row.Transaction{}, ctx.Err()
 		}
-		t.room.Release(weight(tx.Ops))
-		if !tx.More {
-			t.delivered.Store(tx.Version)
-		}
-		return tx, nil
-	case <-ctx.Done():
-		return row.Transaction{}, ctx.Err()
 	}
+	tx, passed := *t.head, t.guard.fence.passage()
+	for ; passed.version < tx.Version; passed = t.guard.fence.passage() {
+		select {
+		case <-passed.next:
+		case <-t.done:
+			if t.guard.fence.passage().version < tx.Version {
+				return row.Transaction{}, context.Cause(t.running)
+			}
+		case <-ctx.Done():
+			return row.Transaction{}, ctx.Err()
+		}
+	}
+	t.head, tx.Line = nil, passed.line
+	t.room.Release(weight(tx.Ops))
+	if !tx.More {
+		t.delivered.Store(tx.Version)
+	}
+	return tx, nil
 }
 
 // Buffered reports whether Next would return a transaction at once.
-func (t *Tail) Buffered() bool { return len(t.queue) > 0 }
+func (t *Tail) Buffered() bool {
+	if t.head == nil && len(t.queue) > 0 {
+		t.head = new(<-t.queue)
+	}
+	return t.head != nil && t.head.Version <= t.guard.fence.passage().version
+}
 
 // Confirm lets Postgres forget the commits up to a version. It is cheap. It ignores a version that Next has not yet
 // given whole, and one before the last confirmed.

@@ -158,7 +158,10 @@ func TestNextTailStartsAtTheConfirmedVersion(t *testing.T) {
 	f.retail(TailOptions{})
 	again, err := f.tail.Next(f.ctx)
 	f.must(err)
-	if f.tail.Start() != confirmed || !reflect.DeepEqual(again, unconfirmed) {
+	if again.Line == unconfirmed.Line {
+		t.Errorf("the line %q has outlived its Tail", again.Line)
+	}
+	if again.Line = unconfirmed.Line; f.tail.Start() != confirmed || !reflect.DeepEqual(again, unconfirmed) {
 		t.Fatalf("confirmed %d, but started at %d with %+v, not %+v", confirmed, f.tail.Start(), again, unconfirmed)
 	}
 }

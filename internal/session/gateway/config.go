@@ -36,10 +36,6 @@ type Config struct {
 
 	// History returns that of the Engine's copy.
 	History func() follow.History
-	// KnowsRun is as follow.Follower.KnowsRun. If it is nil, every run is known.
-	KnowsRun func(id uint64) bool
-	// LineOf, if set, is as follow.Lines.Of.
-	LineOf func(epoch string, run uint64) string
 	// ConfirmEpoch fails unless Postgres says that this is its current epoch. No commit so far is past walEnd.
 	ConfirmEpoch func(ctx context.Context, id string) (walEnd uint64, err error)
 	// ConfirmPrimary also fails if a standby may have been promoted. If it is nil, ConfirmEpoch stands in.

@@ -1,15 +1,14 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	timerate "golang.org/x/time/rate"
 
+	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/pg/upstream"
-	"github.com/levada-sync/levada/protocol"
 )
 
 // epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
@@ -40,21 +39,16 @@ func newPrimaryCheck(cfg Config) *epochCheck {
 	return check
 }
 
-// isForeign reports whether a client may have followed a promoted standby of this node's Postgres, since it names a run
-// that is not in this one's past.
-func (s *Server) isForeign(node *standing, at protocol.Position, line string) bool {
-	seen := upstream.ParseLine(cmp.Or(line, at.History))
-	if seen.History == 0 || seen.History == node.history.ID || s.cfg.KnowsRun == nil || s.cfg.KnowsRun(seen.History) {
-		return false
-	}
-	if line == "" && s.cfg.LineOf != nil {
-		line = s.cfg.LineOf(at.Epoch, seen.History)
-	}
-	// A restore takes runs out of that past too, and begins an era. Cuts only rise, so no epoch that began on a standby of that
-	// era has a line with an earlier one.
-	era := node.history.Era
-	restored := line != "" && at.Epoch != node.Epoch.ID && !era.Had(at.Epoch) && upstream.ParseLine(line).Cut < era.Cut
-	return !restored
+// isForeign reports whether a client may have followed a promoted standby of this node's Postgres. Each promotion begins a
+// higher timeline.
+func (s *standing) isForeign(line string) bool {
+	return upstream.TimelineOf(line) > upstream.TimelineOf(s.history.Line)
+}
+
+// outlasts reports whether a client that was welcomed to the node may still join it. A new line is no reason to refuse.
+func (s *standing) outlasts(now follow.History) bool {
+	now.Line = s.history.Line
+	return now == s.history
 }
 
 func (e *epochCheck) confirm(ctx context.Context, id string) (walEnd uint64, err error) {

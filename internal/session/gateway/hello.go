@@ -202,7 +202,7 @@ func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 		if at.Epoch == node.Epoch.ID {
 			node.rewinds = rewinds
 		}
-		foreign, check := c.server.isForeign(node, at, line), c.server.epochs
+		foreign, check := node.isForeign(line), c.server.epochs
 		if foreign {
 			check = c.server.primary
 		}
@@ -291,7 +291,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if c.server.cfg.Retire != nil && hello.Settled > 0 && !c.who.SignedOut {
 		c.socket.confirm = confirmLedgerBehind(c.socket, c.credentials, hello.Settled)
 	}
-	if c.server.cfg.History() != node.history {
+	if !node.outlasts(c.server.cfg.History()) {
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
 	}
 	c.socket.Deflate = hello.Deflate && !c.server.cfg.NoCompression

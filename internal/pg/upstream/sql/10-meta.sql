@@ -48,8 +48,7 @@ alter table levada.applied add if not exists copied_at bigint not null default 0
 alter table levada.applied add if not exists resumed_at bigint not null default 0;
 -- When the database got a new name, since a restore took the schema levada away and the first process did not know the former.
 alter table levada.applied add if not exists renamed_at timestamptz;
--- The Era, and the run and the ledger that it is "of".
-alter table levada.applied add if not exists era jsonb not null default '{}';
+alter table levada.applied drop if exists era;
 insert into levada.applied (at) values (0) on conflict do nothing;
 -- A dump from before this table was made, if restored in place, brings back its rules and leaves the later time here.
 update levada.applied set at = 0 from levada.meta where version < 25;

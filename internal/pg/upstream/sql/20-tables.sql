@@ -20,8 +20,6 @@ create table levada.epoch (
   timeline    int not null,
   slot        text not null,
   began       pg_lsn not null default pg_current_wal_insert_lsn(), -- its present slot starts here, or later
-  skipped     int8multirange not null default '{}', -- the versions before its later slots that no tailer has delivered
-  snapshots   int8[] not null default '{}', -- the positions of nodes' copies, which a node may have though they were skipped
   minted      timestamptz, -- when it got its id
   synchronous boolean not null default false, -- commits are held back until a standby has them
   footing     jsonb not null, -- levada.footing()

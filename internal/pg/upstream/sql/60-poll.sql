@@ -72,7 +72,7 @@ begin
     end if;
     select coalesce(jsonb_agg(l order by noted), '[]') into late from levada.late l;
   end if;
-  perform set_config('synchronous_commit', 'local', true); -- the caller waits for the standbys, without the lock
-  perform setval('levada.vouched', greatest(reached, upto)), levada.note_delivery();
+  perform set_config('synchronous_commit', 'off', true); -- the fence that follows takes this to the disk and the standbys
+  perform levada.refuse_earlier_tailer(delivering => true), setval('levada.vouched', greatest(reached, upto));
 end $$;
 

@@ -1,5 +1,5 @@
 -- What every note rests on: an epoch ends when this changes. The tailers of version 28 and before, which never call
--- levada.note_delivery, deliver nothing while it has no key named "enabled".
+-- levada.refuse_earlier_tailer, deliver nothing while it has no key named "enabled".
 create or replace function levada.footing() returns jsonb
 language sql stable set search_path = pg_catalog, pg_temp
 return jsonb_build_object(

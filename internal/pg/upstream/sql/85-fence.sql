@@ -1,27 +1,20 @@
 -- Before a tailer delivers a commit, it commits a row here. So whatever has that row has all of its line up to that version.
-create table if not exists levada.fence (line text collate "C", upto bigint, primary key (line, upto));
+-- A line's last row stays for good. To truncate the table, a vacuum would lock it, and so hold up deliveries.
+create table if not exists levada.fence (line text collate "C", upto bigint, primary key (line, upto)) with (vacuum_truncate = off);
 
 create or replace function levada.generation_of(line text) returns text language sql immutable
 return case when line like '%.%.%' then split_part(line, '.', 1) else '0' end;
 
-create or replace function levada.from_base36(digits text) returns bigint language sql immutable
-return (select sum((strpos('0123456789abcdefghijklmnopqrstuvwxyz', digit) - 1) * 36::numeric ^ (length(digits) - place))
-  from regexp_split_to_table(digits, '') with ordinality d (digit, place) where digits ~ '^[0-9a-z]{1,12}$');
-
 -- Whether this database has every commit that a line had delivered up to a version.
-create or replace function levada.has(of_line text, version bigint) returns boolean language plpgsql stable as $$
-declare
-  run bigint;
+create or replace function levada.has(of_line text, version bigint) returns boolean
+language plpgsql stable set enable_seqscan = off set jit = off as $$
 begin
   if levada.generation_of(of_line) is distinct from (select generation from levada.seal) then
     return false;
   elsif of_line like '%.%.%' then -- the latest row comes first, so dead rows behind an old snapshot cost nothing
     return coalesce((select upto >= version from levada.fence where line = of_line order by upto desc limit 1), false);
   end if;
-  run := levada.from_base36(split_part(of_line, '.', 1));
-  return run is not null and not exists (
-    select from levada.cuts_since(run, coalesce(levada.from_base36(split_part(of_line, '.', 2)), run))
-    where version > past and (until is null or version <= until));
+  return levada.had(of_line, version);
 end $$;
 
 create or replace function levada.start_generation() returns void language sql set search_path = pg_catalog, pg_temp as $$
@@ -29,3 +22,38 @@ create or replace function levada.start_generation() returns void language sql s
   delete from levada.fence;
   delete from levada.cut;
 $$;
+
+-- Moves a line's fence over some commits of the stream, and says how many have passed. "was" is the line's last fence, or null.
+--
+-- The stream can have a commit before snapshots show it. The fence stops there, or a dump could have the fence and lack the
+-- commit. The ids in "xids" lack their high bits.
+--
+-- The row is replaced and not updated, since behind an old snapshot each update would walk all the row's versions. A lock
+-- is not waited for, so that Postgres never ends a restore or an upgrade to break a deadlock.
+create or replace function levada.pass(
+  of_line text, was bigint, versions bigint[], xids bigint[], of_epoch text, ledger bigint, out passed int, out ended text)
+language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set plan_cache_mode = force_generic_plan
+  set lock_timeout = '100ms' as $$
+begin
+  select coalesce(min(place) - 1, cardinality(xids)) into passed
+  from pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next, unnest(xids) with ordinality x (xid, place)
+  where not pg_visible_in_snapshot((next + ((xid - next) << 32 >> 32))::text::xid8, now);
+  perform levada.refuse_earlier_tailer(delivering => true);
+  if not levada.in_place() or levada.ledger_number() <> ledger
+    or levada.generation_of(of_line) is distinct from (select generation from levada.seal)
+  then
+    ended := 'the database was restored, or levada resume was run';
+  elsif not exists (
+    -- Unless the tailer looks at the catalog itself, a migration has no note if the event triggers were off for it.
+    select from levada.epoch e where id = of_epoch and (levada.polled(e) or footing->'triggers' = (
+      select jsonb_agg(xmin::text order by evtname) from pg_event_trigger where evtname in ('levada_ddl', 'levada_start'))))
+  then
+    ended := 'the event trigger changed, or a tailer has replaced it';
+  elsif passed > 0 then
+    delete from levada.fence where line = of_line and upto = was;
+    if was is not null and not found then
+      raise 'levada.fence has lost the row of the last delivery';
+    end if;
+    insert into levada.fence values (of_line, versions[passed]);
+  end if;
+end $$;
