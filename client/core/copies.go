@@ -18,6 +18,13 @@ func (w *pendingWrite) run() string {
 	return cmp.Or(w.Run, run)
 }
 
+// mayStillBeHeld reports whether the ledger has dropped a write's entry, which another copy has acknowledged. If that said
+// "held", this copy may be the last with the contents. So the write is queued again, not to be run, but to ask by its origin.
+func (w *pendingWrite) mayStillBeHeld(entry *protocol.Error) bool {
+	dropped := entry != nil && entry.Code == protocol.Restored && entry.Message == ""
+	return dropped && w.Traced && w.Origin != "" && w.Hold != holdToAsk
+}
+
 // settle finishes the pending writes that the ledger has, or may have. It reports whether the ledger has others too. The
 // client then needs a new id, under which the rest can be sent: a write that a copy has sent is known by its origin.
 func (ws *writes) settle(client string, ledger *protocol.Ledger) (copied bool) {
@@ -30,7 +37,10 @@ func (ws *writes) settle(client string, ledger *protocol.Ledger) (copied bool) {
 		w, sent := &ws.pending[i], i < ws.sentEver
 		switch author := ledger.AuthorOf(ws.settled+1+uint64(i), w.run()); {
 		case author == protocol.ThisRun, author == protocol.Unnamed && !ahead && own == i:
-			own, doubtful, possible = min(i+1, ws.sentEver), i+1, i+1
+			if own, possible = min(i+1, ws.sentEver), i+1; sent || !w.Traced {
+				doubtful = possible
+			}
+			doubtful = max(doubtful, own)
 		case author != protocol.AnotherRun && possible == i && (sent || w.run() == "" && i < ws.restored):
 			if possible++; author != protocol.Forgotten || !w.Traced {
 				doubtful = possible

@@ -80,7 +80,6 @@ type Core struct {
 
 	client   string
 	position protocol.Position
-	run      string // names the origins of its writes
 
 	socket, spare uint64            // the link's, as followLink last saw them
 	welcome       *protocol.Welcome // of the present socket
@@ -105,13 +104,13 @@ func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, driver: driver{now: now, random: config.Rand, link: link.New(config.Addrs, config.Rand, now)}}
 	d := &c.driver
 	c.held = heldRows{driver: d, salt: protocol.Salt(config.Rand.Uint64() | 1)}
-	d.link.EarlyHello, c.run = config.EarlyHello, runName(uint64(c.held.salt), now)
+	d.link.EarlyHello = config.EarlyHello
 	c.token = token{driver: d, refreshAt: now, user: config.User, vouched: config.User != ""}
 	c.queries = queries{
 		driver: d, held: &c.held, retryRefused: config.RetryRefused,
 		open: map[uint32]*openQuery{}, byWire: map[uint32]*openQuery{},
 	}
-	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators, seen: seenTypes{}}
+	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators, seen: seenTypes{}, run: runName(uint64(c.held.salt), now)}
 	c.rooms = rooms{driver: d}
 	return c
 }

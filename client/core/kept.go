@@ -26,6 +26,7 @@ var (
 const (
 	holdForID     = "it uses the temporary id of a held write"
 	holdForExpiry = "it was sent under a client id that has expired, so it may be saved already"
+	holdToAsk     = "it was held before the client's storage was restored"
 )
 
 // KeptWrite is a held or rejected write. Nothing in it may be changed.

@@ -91,7 +91,7 @@ func TestAHeldWriteIsKeptUntilItsRetryWhichHasItsOriginAndTodaysBasis(t *testing
 	h.retry(1)
 	h.keeps("")
 	h.shows(1, "complete")
-	if w := h.sentWrites()[0]; w.ID != 3 || !w.Retry || w.Origin != made.Origin || w.Run != h.run || w.Run == made.Run ||
+	if w := h.sentWrites()[0]; w.ID != 3 || !w.Retry || w.Origin != made.Origin || w.Run != h.writes.run || w.Run == made.Run ||
 		w.Basis != "g.1.b:30" || made.Basis != "g.1.a:10" || w.Ops[0].Delete != "note" {
 		t.Errorf("the write was %+v, and its retry is %+v", made, w)
 	}
@@ -311,4 +311,25 @@ func TestAHeldWriteIsReportedAsSuchAfterACrash(t *testing.T) {
 	if err := c.Take().Settled[0].Err; !errors.Is(err, ErrHeld) {
 		t.Errorf("the outcome is %v", err)
 	}
+}
+
+func TestABackupAsksOnceWhetherAWriteWhoseEntryIsGoneWasHeld(t *testing.T) {
+	h := storedHarness(t)
+	for range 3 {
+		h.write(deleteNote)
+	}
+	dropped := func(last, id uint64) protocol.Patch {
+		return protocol.Patch{Ledger: &protocol.Ledger{Last: last, Rejected: []protocol.Rejection{{ID: id, Code: protocol.Restored}}}}
+	}
+	h.restart("g.1.a", dropped(3, 2))
+	h.settled("[{3 c1 3 <nil>}]")
+	if w := h.sentWrites(); len(w) != 2 || w[0].Hold == "" || w[0].Ops != nil || w[0].Retry || w[0].Run != h.writes.run {
+		t.Fatalf("it sent %+v", w)
+	}
+	p := dropped(5, 4)
+	p.Ledger.Rejected = append(p.Ledger.Rejected, protocol.Rejection{ID: 5, Code: protocol.WriteHeld})
+	if s := h.patch(p, nil).Settled; len(s) != 2 || !errors.Is(s[0].Err, ErrUnknown) || errors.Is(s[0].Err, ErrHeld) {
+		t.Errorf("the outcomes are %v", s)
+	}
+	h.keeps("2:held")
 }

@@ -110,7 +110,7 @@ func isSavedAs(user, saved string) bool {
 
 // forgetGroup leaves what belongs to this process. No write may be pending or held.
 func (ws *writes) forgetGroup() {
-	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, seen: ws.seen}
+	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, seen: ws.seen, run: ws.run}
 }
 
 func anothersToken(user, own string) *protocol.Error {

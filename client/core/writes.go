@@ -48,6 +48,7 @@ type writes struct {
 	held     *heldRows // on which the pending writes are shown
 	mutators map[string]Mutator
 	seen     seenTypes
+	run      string // of the app, which names the origins of its writes
 
 	pending  []pendingWrite
 	settled  uint64
@@ -183,9 +184,9 @@ func (c *Core) queue(w pendingWrite) (ref uint64) {
 		w.Basis = ws.basis()
 	}
 	if w.Traced = c.config.Stored; w.Traced && (w.Barrier || w.Retry) {
-		w.Run = c.run
+		w.Run = ws.run
 	} else if w.Traced {
-		w.Origin = fmt.Sprintf("%s.%d", c.run, w.Ref)
+		w.Origin = fmt.Sprintf("%s.%d", ws.run, w.Ref)
 	}
 	ws.revive(&w)
 	ws.resolve(&w)
@@ -313,18 +314,26 @@ func (w *pendingWrite) verdict(rejection *protocol.Error) (reason *protocol.Erro
 
 // finish removes the first n pending writes, and reports their outcomes: those in the ledger, or without one, unknown.
 func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown error) {
+	var again []pendingWrite
 	for i := range n {
 		if ws.unresolved {
 			ws.resolveAt(i)
 		}
 		w := ws.pending[i]
 		ws.settled++
+		ws.unresolved = ws.unresolved || len(w.Temporary) > 0
 		outcome := Outcome{Ref: w.Ref, Client: client, ID: ws.settled, Err: unknown}
 		var result protocol.Result
-		var reason *protocol.Error
+		var entry, reason *protocol.Error
 		if ledger != nil {
-			result, reason = ledger.Outcome(ws.settled)
-			reason, outcome.Err = w.verdict(reason)
+			result, entry = ledger.Outcome(ws.settled)
+			reason, outcome.Err = w.verdict(entry)
+		}
+		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
+		if w.mayStillBeHeld(entry) {
+			w.Hold, w.Run, w.Recalled = holdToAsk, ws.run, false
+			again = append(again, w)
+			continue
 		}
 		if reason != nil {
 			outcome.Err = failure(reason)
@@ -334,12 +343,10 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 		if reason != nil && !w.Barrier {
 			ws.kept.add(keptWrite{w, reason})
 		}
-		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
-		ws.unresolved = ws.unresolved || len(w.Temporary) > 0
 		ws.driver.out.Settled = append(ws.driver.out.Settled, outcome)
 	}
 	clear(ws.pending[:n])
-	ws.pending, ws.marked = ws.pending[n:], max(ws.marked-n, 0)
+	ws.pending, ws.marked = append(ws.pending[n:], again...), max(ws.marked-n, 0)
 	ws.sentEver, ws.sentHere, ws.restored = max(ws.sentEver-n, 0), max(ws.sentHere-n, 0), max(ws.restored-n, 0)
 }
 
