@@ -2,8 +2,7 @@
  * Tests a session again before the commit, if `levada.claim` has asked for that. A ban that is a new row waits for no lock, and the
  * mutator's snapshot hides it, so only another connection can tell.
  */
-import { LockedLate, RetryLater } from "./failure.ts";
-import type { Locks } from "./locks.ts";
+import { RetryLater, RunAgain } from "./failure.ts";
 import { Session, type Pool } from "./session.ts";
 import { literal } from "./statement.ts";
 
@@ -96,16 +95,19 @@ const lookouts = new WeakMap<Pool, Lookout>();
 /** If earlier mutators have needed the other connection, this takes it before a burst of new ones can take all. */
 export const reserveLookout = (pool: Pool, patienceMs: number) => lookouts.get(pool)?.reserve(patienceMs);
 
-/** Throws unless the session still holds. With no other connection to be had, the mutator runs again, and holds off bans by a lock. */
-export async function lookAgain(pool: Pool, look: string, locks: Locks, patienceMs: number): Promise<void> {
+/**
+ * Throws unless the session still holds. With no other connection to be had, the mutator runs again, and holds off bans by a lock.
+ * That is added to the statements that come `early` in its runs.
+ */
+export async function lookAgain(pool: Pool, look: string, early: Set<string>, patienceMs: number): Promise<void> {
   const { ticket, tables } = JSON.parse(look) as { ticket: string; tables: string[] };
   const lock = `LOCK ${tables} IN SHARE MODE`;
-  if (locks.early.has(lock)) return;
+  if (early.has(lock)) return;
   if (!lookouts.has(pool)) lookouts.set(pool, new Lookout(beside(pool)));
   const holds = await lookouts.get(pool)!.hasSession(ticket, patienceMs);
   if (holds) return;
   if (holds === false)
     throw new RetryLater("the session of this write's user has ended, so the write waits on its device");
-  locks.early.add(lock);
-  throw new LockedLate("no second connection could test the session");
+  early.add(lock);
+  throw new RunAgain("no second connection could test the session");
 }

@@ -30,6 +30,8 @@ export interface Call {
   /** A write that shares its transaction has no ticket of its own. These go into the report of its result instead. */
   readonly origin?: string;
   readonly first_ids?: Json;
+  /** Nor does the claim put its claims into the setting `request.jwt.claims`. This is their text. */
+  readonly jwt?: string;
 }
 
 /** Returns nothing if the text is not a write. */

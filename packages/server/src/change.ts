@@ -18,17 +18,31 @@ let updates = 0;
 
 type Run = (statement: Statement) => Promise<QueryResult>;
 
+/** Makes statements that select a list of expressions, in which the row is called `t`. */
+export interface Locator {
+  /** From the row that has the change's key. */
+  stored(list: string, lock: string): Statement;
+  /** From a row that has nothing but that key. */
+  given(list: string): Statement;
+}
+
+/** Who wrote the present version of a row, if there is one. */
+export type Found = "none" | "own" | "another's";
+
+/** Throws if the row has changed since the mutator read it. See reads.ts. */
+export type Check = (locator: Locator) => Promise<Found>;
+
 /** The statement that makes the change, if no trigger is in the way and no stored value has to be kept. */
 export interface Change extends Statement {
   /**
    * Makes the change in any case. For an insert, it gives the row's serial column as text, if it has one.
    * Unless the transaction has `oneSnapshot`, another's change of the row does not fail it, and could pass for a trigger's.
    */
-  make(run: Run, oneSnapshot: boolean): Promise<string | undefined>;
+  make(run: Run, oneSnapshot: boolean, check?: Check): Promise<string | undefined>;
 }
 
 /** A row that can be seen while its writer is still in progress is this transaction's own. */
-const ownRow = `CASE WHEN age(xmin) <= 0
+export const ownRow = `CASE WHEN age(xmin) <= 0
   THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
 
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
@@ -178,7 +192,25 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
     return undefined;
   }
 
-  async function make(run: Run, oneSnapshot: boolean) {
+  const locator: Locator = {
+    stored: (cells, lock) => statement(`SELECT ${cells} FROM ${target} ${where()} ${lock}`),
+    given: (cells) =>
+      statement(`SELECT ${cells} FROM (SELECT ${list(key, (c) => `${typed(c, value(c))} AS ${quote(c)}`)}
+        FROM (SELECT) one LEFT JOIN ${target} ON false) ${target.alias}`),
+  };
+
+  /** Returns whether that has made the change. A row that does not exist cannot be locked, so another may insert it first. */
+  async function checkFirst(run: Run, check: Check): Promise<boolean> {
+    if ((await check(locator)) !== "none" || verb !== "upsert" || ifNew) return false;
+    if ((await run(statement(`${insert()} ON CONFLICT (${list(key)}) DO NOTHING`))).rowCount !== 0) return true;
+    if ((await check(locator)) === "another's") return false;
+    await judgeUnwritten(run, undefined);
+    return true;
+  }
+
+  async function make(run: Run, oneSnapshot: boolean, check?: Check) {
+    const writes = verb === "delete" || (verb !== "insert" && others.length > 0);
+    if (check && writes && findable && (await checkFirst(run, check))) return undefined;
     if (verb === "update" && oneSnapshot && findable && others.length > 0 && json.length === 0)
       return updateAtOnce(run);
     const place = verb !== "insert" && findable ? await find(run) : undefined;

@@ -1,6 +1,7 @@
 /**
  * Finds the mutators that may share a transaction. A run is plain if it makes a few operations with `tx`, runs no SQL of its own,
- * and waits for nothing else. It then has no way to notice other writes in its transaction, and does not hold them up.
+ * and waits for nothing else. It then has no way to notice other writes in its transaction or to leave them a setting, and does not
+ * hold them up. Work that it leaves running cannot reach them, since its `tx` is closed before the next one begins.
  */
 
 const mostOperations = 16;
@@ -14,48 +15,26 @@ export type Written = { readonly table: string; readonly deletes: boolean };
 /** What one run of a mutator has done. */
 export class Conduct {
   readonly written: Written[] = [];
-  /** Is called once a run that shares its transaction proves not to be plain. Other runs have none. */
-  readonly abandon: (() => void) | undefined;
-  /** The promises that it has made, and that have not settled. */
-  readonly pending = new Set<object>();
-  #watched = false;
+  plain = true;
+  readonly #abandon: (() => void) | undefined;
   #operations = 0;
-  #strayed = false;
 
+  /** A run that shares its transaction is abandoned once it proves not to be plain. */
   constructor(abandon?: () => void) {
-    this.abandon = abandon;
-  }
-
-  /** Without Node's hooks nothing is noted, and so nothing known. */
-  get plain(): boolean {
-    return !this.#strayed && this.#watched;
+    this.#abandon = abandon;
   }
 
   get abandoned(): boolean {
-    return this.#strayed && this.abandon !== undefined;
+    return !this.plain && this.#abandon !== undefined;
   }
 
   stray(): void {
-    this.#strayed = true;
-    this.abandon?.();
+    this.plain = false;
+    this.#abandon?.();
   }
 
   noteOperation(): void {
     if (++this.#operations > mostOperations) this.stray();
-  }
-
-  /** Takes what Node's hook is told of. Writing to the console makes a tick. */
-  noteResource(type: string, resource: object): void {
-    this.#watched = true;
-    if (type === "PROMISE") this.pending.add(resource);
-    else if (type !== "TickObject") this.stray();
-  }
-
-  /** Whether the mutator, which has returned, may have left work running. Unlike `Helpers`, this needs no stack traces. */
-  hasLeftWork(): boolean {
-    const left = this.pending.size > 0;
-    if (left) this.stray();
-    return left;
   }
 }
 

@@ -12,11 +12,24 @@ export class TookTooLong extends RetryLater {}
 /** The mutator may have seen a table as empty that was not. See rewrites.ts. */
 export class TableRewritten extends RetryLater {}
 
-/** The mutator has taken a lock that its snapshot would not heed. See locks.ts. */
-export class LockedLate extends RetryLater {}
+/** The write must run again at once, with locks that this run has shown it to need. */
+export class RunAgain extends RetryLater {}
 
-/** The backend's schema has a name or a type that Postgres lacks. Many writes may wait for that at once, and for long. */
-export class OutOfStep extends RetryLater {}
+/** A row has changed between a read and a write of `tx`, although the read took locks. See reads.ts. */
+export class StaleRead extends RetryLater {}
+
+/** Only a release of the backend, or a migration, can let the write through. Many writes may wait for that at once, and for long. */
+export class NeedsRelease extends RetryLater {}
+
+/** The backend's schema has a name or a type that Postgres lacks. */
+export class OutOfStep extends NeedsRelease {}
+
+/** The mutator's code does what cannot work inside a write. That is no fault of the user's, so the write is kept. */
+export class Mistake extends NeedsRelease {
+  constructor(advice: string) {
+    super(`${advice}. The write waits for the backend's next release`);
+  }
+}
 
 /** A row has a field that this backend's schema lacks. Only a node knows whether that is a column which has been added since. */
 export class UnknownColumn extends TypeError {
@@ -59,12 +72,9 @@ export const isOfLevada = (error: unknown) =>
 
 /** Running the transaction again at once is likely to work. */
 export function isConflict(error: unknown): boolean {
-  if (error instanceof TableRewritten) return true;
+  if (error instanceof TableRewritten || error instanceof StaleRead) return true;
   return isPostgresError(error) && (error.code === "40001" || error.code === "40P01");
 }
-
-/** Only `serializable` has this conflict. It goes by whole pages and tables, so the two transactions may share no row. */
-export const isOverReads = (error: unknown) => isPostgresError(error) && error.file === "predicate.c";
 
 /** PL/pgSQL keeps its plans for the life of a connection, and fails in this way once a type that they read has changed. */
 export const mayBeStalePlan = (error: unknown) =>

@@ -8,22 +8,21 @@ import {
   isConflict,
   isDeadlock,
   isLockedOut,
-  isOverReads,
   isRefusal,
   isTimeout,
   judgesWrite,
   mayBeStalePlan,
   writesInReadOnly,
 } from "./failure.ts";
-import { LockedLate, RetryLater, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
+import { RetryLater, RunAgain, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
 import { asBackend } from "./identity.ts";
 import { expectIsolation, isolationOf } from "./isolation.ts";
-import { Locks } from "./locks.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
+import { Contested } from "./reads.ts";
 import { Rewrites } from "./rewrites.ts";
-import { claim, inSession, lockTimeoutOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
-import type { Claimed, HandlerOptions, Plan } from "./run.ts";
+import { claim, inSession, lockTimeoutOf, reportOf, reportStatement, runMutator, timeoutOf } from "./run.ts";
+import type { Circumstances, Claimed, HandlerOptions, Plan } from "./run.ts";
 import { hasRoom, type Session } from "./session.ts";
 import { expectFresh, StaleConnection } from "./stale.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
@@ -33,7 +32,7 @@ import { Trial } from "./trial.ts";
 export type { HandlerOptions };
 
 type Verdict =
-  | { outcome: "done"; committed?: boolean; leftRunning?: boolean }
+  | { outcome: "done"; committed?: boolean }
   | { outcome: "rejected"; message: string; error: unknown; refused?: boolean };
 
 /** What the node is told. It is about the write after the `committed` ones, if it is a rejection. */
@@ -55,10 +54,6 @@ const longestConflictsMs = 2000;
 /** Postgres fails the loser of a race only once the winner has committed, so the next run finds the row. */
 const mostRaces = 2;
 
-const leftRunningAdvice =
-  "the write was saved while work that its mutator began was still running: " +
-  "await that work, or begin it with setTimeout(work).unref() if it does not use tx";
-
 /** A node keeps only the first 200 characters of a message, and reads only so much of an answer. */
 const longestMessage = 1000;
 
@@ -71,13 +66,12 @@ export function createMutatorHandler<S extends Schema>(
 ): (request: Request) => Promise<Response> {
   if (!options.secret) throw new TypeError("give createMutatorHandler the secret of the nodes' configuration");
   expectIsolation(options);
-  const report = options.onError ?? ((error, write) => console.error(`levada: mutator ${write.mutator}:`, error));
   const budget = new LockBudget();
   const reputations = new Reputations();
 
   /** Runs one write, and gives its answer or the response for a failure. */
   async function serve(call: Call, deadline: number): Promise<Answer | Reply> {
-    const write = { mutator: call.mutator, client: call.client, id: call.id };
+    const report = reportOf(options, call);
     let verdict: Verdict;
     let used: Session | undefined;
     const run = (again: boolean): Promise<Verdict> =>
@@ -92,17 +86,14 @@ export function createMutatorHandler<S extends Schema>(
       await reserveLookout(options.pool, lockTimeoutOf(options));
       verdict = await run(false);
     } catch (error) {
-      report(error, write);
+      report(error);
       const status = used?.claimed && (!used.blameless || isTimeout(error)) ? statusOf(error, used.connected) : 503;
       // Postgres hides from the node what another role's transaction is doing.
       const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
       return { status, headers: { ...headers, ...heedsOptional }, text: "try again" };
     }
-    if (verdict.outcome === "done") {
-      if (verdict.leftRunning) report(new TypeError(leftRunningAdvice), write);
-      return { outcome: "done", committed: verdict.committed ? 1 : 0 };
-    }
-    if (!isRefusal(verdict.error)) report(verdict.error, write);
+    if (verdict.outcome === "done") return { outcome: "done", committed: verdict.committed ? 1 : 0 };
+    if (!isRefusal(verdict.error)) report(verdict.error);
     const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
     const message = verdict.message.slice(0, longestMessage);
     return { outcome: "rejected", message, unknown, refused: verdict.refused || undefined, committed: 0 };
@@ -162,17 +153,17 @@ async function decide<S extends Schema>(
 ): Promise<Verdict> {
   const isolation = isolationOf(options, call.mutator);
   const rewrites = new Rewrites(session, isolation !== "read committed");
-  const locks = new Locks(session, options.mutators[call.mutator] ?? {}, isolation);
+  const early = new Set<string>();
+  const contested = new Contested();
   let conflict: unknown;
   let races = 0;
   const trial = new Trial();
   /** Gives nothing after a conflict. */
   async function run(plan: Plan): Promise<Verdict | undefined> {
     try {
-      const held = [...locks.early, await rewrites.locksToHold(lockTimeoutOf(options))].filter(Boolean).join("; ");
-      const claimed = await claim(options, call.ticket, session, { ...plan, held, isolation: locks.isolation });
+      const held = [...early, await rewrites.locksToHold(lockTimeoutOf(options))].filter(Boolean).join("; ");
+      const claimed = await claim(options, call.ticket, session, { ...plan, held, isolation });
       if (claimed === undefined) return { outcome: "done" };
-      locks.role = claimed.role === "none" ? claimed.login : claimed.role;
       await rewrites.lockLate();
       if (rewrites.tentative) await session.query("SET LOCAL lock_timeout = 1");
       restartClock();
@@ -185,7 +176,7 @@ async function decide<S extends Schema>(
       // A shared transaction has the handler's usual level.
       const mayShare = isolation === options.isolation && !reputations.hasStrayed(call.mutator);
       const conduct = mayShare ? new Conduct() : undefined;
-      const verdict = await attempt(options, call, session, claimed, rewrites, trial, { conduct, locks });
+      const verdict = await attempt(options, call, session, claimed, rewrites, trial, { conduct, contested, early });
       if (conduct && verdict.outcome === "done") reputations.note(call.mutator, conduct.plain);
       if (trial.wanted) return run(plan);
       // The node stops waiting for an answer, and its next request would count the races from 0.
@@ -195,7 +186,7 @@ async function decide<S extends Schema>(
         : verdict;
     } catch (error) {
       const stale = mayBeStalePlan(error) && !session.replans;
-      const again = stale || error instanceof LockedLate;
+      const again = stale || error instanceof RunAgain;
       if (!again && !isConflict(error) && !(rewrites.tentative && isLockedOut(error))) throw error;
       await session.startOver();
       session.replans ||= stale;
@@ -212,8 +203,6 @@ async function decide<S extends Schema>(
     if (verdict) return verdict;
   }
   if (isDeadlock(conflict) || isolation === "read committed" || !budget.free) throw conflict;
-  // The app has asked for a lock on a row, which is no reason to stop every writer of a table.
-  if (isOverReads(conflict) && isolation !== "serializable") throw conflict;
 
   const frozen = conflict instanceof TableRewritten && (await rewrites.tablesToFreeze());
   const settled = frozen && (await budget.spend(timeoutOf(options), () => run({ tables: frozen })));
@@ -270,11 +259,11 @@ async function attempt<S extends Schema>(
   claimed: Claimed,
   rewrites: Rewrites,
   trial: Trial,
-  watchers: { conduct: Conduct | undefined; locks: Locks },
+  { early, ...circumstances }: Circumstances & { early: Set<string> },
 ): Promise<Verdict> {
   let committing = false;
   try {
-    const { result, leftRunning } = await runMutator(options, call, session, trial, watchers);
+    const result = await runMutator(options, call, session, trial, circumstances);
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
@@ -283,10 +272,10 @@ async function attempt<S extends Schema>(
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
     const last = asBackend(claimed, stored && reportStatement(call.ticket, stored));
     await rewrites.failAsCommitDid();
-    if (claimed.look) await lookAgain(options.pool, claimed.look, watchers.locks, lockTimeoutOf(options));
+    if (claimed.look) await lookAgain(options.pool, claimed.look, early, lockTimeoutOf(options));
     committing = true;
     await rewrites.commit(claimed, last);
-    return { outcome: "done", committed: true, leftRunning };
+    return { outcome: "done", committed: true };
   } catch (error) {
     // The claim has written in this transaction, so only the mutator can have made it read-only.
     const barredLedger = session.blameless && writesInReadOnly(session.trouble);

@@ -3,6 +3,6 @@ export type { Isolation, IsolationOptions } from "./isolation.ts";
 export { toNodeHandler } from "./node.ts";
 export { RetryLater } from "./failure.ts";
 export type { Connection, Pool } from "./session.ts";
-export { sql } from "./transaction.ts";
+export { sql, transaction } from "./transaction.ts";
 export { prefetch, type PrefetchOptions } from "./prefetch.ts";
 export { defineBackendMutators, type BackendMutators, type BackendTransaction } from "./mutators.ts";

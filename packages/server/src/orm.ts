@@ -2,33 +2,104 @@
 import { EventEmitter } from "node:events";
 import type { Schema, Transaction } from "@levada/client";
 import pg from "pg";
+import type { Calls } from "./calls.ts";
+import type { Borrower } from "./nested.ts";
 import type { QueryConfig } from "./session.ts";
-import { onBackend, type Borrower } from "./transaction.ts";
+import { onBackend } from "./transaction.ts";
 
 /** A library that takes the pool for `pg`'s options calls this in place of connecting, as the option `Client` or `stream`. */
 function refuseToConnect(): never {
   throw new TypeError(
-    "a library took poolOf(tx) for connection options, as Prisma does if your app has two copies of pg: " +
+    "a library took a mutator's pool for connection options, as Prisma does if your app has two copies of pg: " +
       "run `npm ls pg`, and install the version that the library uses",
   );
 }
 
-/**
- * Returns a pool that runs every statement in this mutator's transaction, and none after the mutator has returned.
- * It opens no connection, and need not be ended.
- *
- *     const db = drizzle(poolOf(tx), { schema: tables });
- */
-export function poolOf(tx: Pick<Transaction<Schema>, "location">): pg.Pool {
-  const transaction = onBackend(tx, "poolOf");
+type Tx = Pick<Transaction<Schema>, "location">;
+
+function newPool(calls: Calls, borrow: () => Borrower): pg.Pool {
   const queryOf = (borrower?: Borrower) => (query: string | QueryConfig, values?: unknown[]) => {
     try {
-      return transaction.query(query, values, borrower);
+      return calls.query(query, values, borrower);
     } catch (error) {
       return Promise.reject(error); // as a driver does
     }
   };
-  const connect = async () => Object.assign(new EventEmitter(), { query: queryOf({}), release() {} });
+  const connect = async () => Object.assign(new EventEmitter(), { query: queryOf(borrow()), release() {} });
   // Drizzle and Prisma tell a pool from their other options by its class.
   return Object.assign(new pg.Pool(), { query: queryOf(), connect, Client: refuseToConnect, stream: refuseToConnect });
+}
+
+/**
+ * Returns a pool that runs every statement in this mutator's transaction, and none after the mutator has returned.
+ * It opens no connection, and need not be ended. For an ORM, use `ormOf`.
+ */
+export function poolOf(tx: Tx): pg.Pool {
+  return newPool(onBackend(tx, "poolOf"), () => ({}));
+}
+
+type Method = (...args: any[]) => any;
+type Orm = Record<string, Method | undefined>;
+
+/** Replaces a method of this one object, if it has that method. */
+function wrap(object: Orm, name: string, around: (call: Method, ...args: any[]) => unknown): Orm {
+  const method = object[name];
+  if (typeof method === "function")
+    object[name] = function (this: unknown, ...args) {
+      return around(method.bind(this), ...args);
+    };
+  return object;
+}
+
+/** Prisma's, Kysely's and Drizzle's methods that give another object for the same database. */
+const deriving = ["$extends", "withSchema", "withPlugin", "withoutPlugins", "withTables"];
+
+/** Has each transaction that takes a callback run in a turn of its own. */
+function adopt(calls: Calls, orm: Orm): Orm {
+  const inTurn = (call: Method, ...args: unknown[]) => calls.takeTurn(async () => await call(...args));
+  // Kysely takes the callback at the end of a chain of options.
+  const adoptBuilder = (builder: Orm): Orm => {
+    for (const name of ["setIsolationLevel", "setAccessMode"])
+      wrap(builder, name, (call, mode) => adoptBuilder(call(mode)));
+    return wrap(builder, "execute", inTurn);
+  };
+  const hasCallback = (args: unknown[]) => args.some((arg) => typeof arg === "function");
+  wrap(orm, "transaction", (call, ...args) =>
+    hasCallback(args) ? inTurn(call, ...args) : adoptBuilder(call(...args)),
+  );
+  wrap(orm, "$transaction", (call, ...args) => (hasCallback(args) ? inTurn(call, ...args) : call(...args)));
+  for (const name of deriving) wrap(orm, name, (call, ...args) => adopt(calls, call(...args)));
+  if ("withPlugin" in orm)
+    wrap(orm, "connection", (call) =>
+      wrap(call(), "execute", (execute, work) => execute((own: Orm) => work(adopt(calls, own)))),
+    );
+  return orm;
+}
+
+/**
+ * Prisma collects the calls of one tick, and sends them all from the context of the first. So a call could end up inside another
+ * part's transaction, or outside its own. It has no option against that, and gets one collector for each turn instead.
+ */
+function batchByTurn(calls: Calls, { _requestHandler: handler }: { _requestHandler?: { dataloader?: any } }): void {
+  if (!handler?.dataloader) return;
+  const { constructor: Loader, options } = handler.dataloader;
+  const loaders = new Map<object, unknown>();
+  const get = () => loaders.get(calls.turn) ?? loaders.set(calls.turn, new Loader(options)).get(calls.turn);
+  Object.defineProperty(handler, "dataloader", { get });
+}
+
+/**
+ * Makes a Drizzle, Kysely or Prisma object that runs every statement in this mutator's transaction. Whatever the callback of one of
+ * its transactions calls is inside that transaction, even through `tx` or the outer object. The mutator's other parts wait meanwhile.
+ *
+ *     const db = ormOf(tx, (pool) => drizzle(pool, { schema: tables }));
+ */
+export function ormOf<T extends object>(tx: Tx, make: (pool: pg.Pool) => T): T {
+  const calls = onBackend(tx, "ormOf");
+  // Prisma also begins transactions by itself, for a batch or a nested write. None of those awaits the app's code.
+  const orm: T = make(newPool(calls, () => ({ accounted: "$transaction" in orm })));
+  if (!("transaction" in orm || "$transaction" in orm))
+    throw new TypeError("the function that is given to ormOf must return the ORM's object itself");
+  batchByTurn(calls, orm as object);
+  return adopt(calls, orm as Orm) as T;
 }

@@ -2,16 +2,17 @@
 import { decodeArgs, type Schema } from "@levada/client";
 import type { Call } from "./call.ts";
 import type { Conduct } from "./conduct.ts";
-import { explainClaim, OutOfStep, TookTooLong } from "./failure.ts";
+import { explainClaim, NeedsRelease, TookTooLong } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import type { Identity } from "./identity.ts";
 import { isolationOf, type Isolation, type IsolationOptions } from "./isolation.ts";
-import type { Locks } from "./locks.ts";
 import { reportIds } from "./made.ts";
 import type { BackendMutators } from "./mutators.ts";
 import { PassedRows } from "./passed.ts";
+import { Contested } from "./reads.ts";
 import { catalogueReads, type Snapshot } from "./rewrites.ts";
 import { Session, type Pool } from "./session.ts";
+import { baselineOf } from "./settings.ts";
 import { literal } from "./statement.ts";
 import { PostgresTransaction } from "./transaction.ts";
 import { conceal, type Trial } from "./trial.ts";
@@ -25,7 +26,7 @@ export interface HandlerOptions<S extends Schema> extends IsolationOptions {
   readonly secret: string;
   /** After this long, the mutator is rolled back and the node sends the write again, until it gives up. By default 20 s. */
   readonly timeoutMs?: number;
-  /** Hears of each failure but a mutator's own refusal, and of work that one leaves running. By default, `console.error`. */
+  /** Hears of each failure but a mutator's own refusal, and of work that uses `tx` or fails after its mutator has returned. By default, `console.error`. */
   readonly onError?: (error: unknown, write: { mutator: string; client: string; id: number }) => void;
 }
 
@@ -34,6 +35,11 @@ const lockTimeoutMs = 2000;
 
 /** Other writers queue behind a wait for a table. It ends before Postgres, after 1 s, would end one of them for a deadlock. */
 const tableTimeoutMs = 500;
+
+export const reportOf =
+  ({ onError }: Pick<HandlerOptions<Schema>, "onError">, { mutator, client, id }: Call) =>
+  (error: unknown) =>
+    onError ? onError(error, { mutator, client, id }) : console.error(`levada: mutator ${mutator}:`, error);
 
 export const timeoutOf = (options: { timeoutMs?: number }) => Math.ceil(options.timeoutMs ?? 20_000);
 export const lockTimeoutOf = (options: { timeoutMs?: number }) =>
@@ -56,19 +62,23 @@ export async function inSession<T>(
     };
   });
   restart();
-  const opening = (async () => new Session(await options.pool.connect()))();
+  const connecting = (async () => options.pool.connect())();
+  const opening = connecting.then((connection) => new Session(connection));
   let started = false;
   let clean = false;
   try {
     const session = await Promise.race([opening, late]);
     started = true;
+    session.baseline = await Promise.race([baselineOf(options.pool, await connecting, session), late]);
     const result = await Promise.race([work(session, () => (restart(), session.restartClock())), late]);
     if (session.skippedStatement) await Promise.race([session.query("SELECT pg_advisory_unlock_all()"), late]);
     clean = true;
     return result;
   } catch (error) {
-    if (error instanceof OutOfStep) {
-      await Promise.race([(await opening).query("ROLLBACK"), late]);
+    if (error instanceof NeedsRelease) {
+      const session = await opening;
+      const unlock = session.skippedStatement ? "; SELECT pg_advisory_unlock_all()" : "";
+      await Promise.race([session.query(`ROLLBACK${unlock}`), late]);
       clean = true;
     }
     throw error;
@@ -84,41 +94,42 @@ export interface Plan {
   readonly rehearsal?: boolean;
   /** These are locked before the snapshot is taken, so that nobody can change them after it. */
   readonly tables?: string;
-  /** Statements that lock tables before the snapshot too: the mutator's own, and those against a rewrite. */
+  /** Statements that lock tables before the snapshot too: against a ban or a rewrite. */
   readonly held?: string;
   readonly isolation?: Isolation;
   readonly lockTimeoutMs?: number;
 }
 
+/** What the runs of one write may differ in. */
+export interface Circumstances {
+  readonly concealed?: Set<string>;
+  readonly conduct?: Conduct | undefined;
+  readonly contested?: Contested;
+}
+
+/** Returns the text for `levada.report`, if there is anything to report. */
 export async function runMutator<S extends Schema>(
   options: HandlerOptions<S>,
   call: Call,
   session: Session,
   trial: Trial,
-  {
-    concealed = new Set(),
-    conduct,
-    locks,
-  }: { concealed?: Set<string>; conduct?: Conduct | undefined; locks?: Locks } = {},
-) {
+  { concealed = new Set(), conduct, contested = new Contested() }: Circumstances = {},
+): Promise<string | undefined> {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
-  const isolation = isolationOf(options, call.mutator);
-  const tx = new PostgresTransaction(
-    options.schema,
-    session,
-    call.claims,
-    isolation,
-    new PassedRows(call, trial),
-    locks,
-  );
+  const tx = new PostgresTransaction(options.schema, session, call.claims, {
+    isolation: isolationOf(options, call.mutator),
+    timeoutMs: timeoutOf(options),
+    passed: new PassedRows(call, trial),
+    report: reportOf(options, call),
+    contested,
+    conduct,
+  });
   const args = decodeArgs(call.args);
   conceal(args, concealed);
-  const start = () => options.mutators[call.mutator]!(tx as never, args as never);
-  const { made, value } = await tx.run(options.mutators[call.mutator]!, start, timeoutOf(options), conduct);
+  const { made, value } = await tx.run(() => options.mutators[call.mutator]!(tx as never, args as never));
   if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
-  const result =
-    value === undefined && made.length === 0 ? undefined : JSON.stringify({ ...reportIds(call.guessed, made), value });
-  return { result, leftRunning: tx.leftRunning };
+  if (value === undefined && made.length === 0) return undefined;
+  return JSON.stringify({ ...reportIds(call.guessed, made), value });
 }
 
 const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
@@ -148,10 +159,11 @@ export async function claim<S extends Schema>(
   session.claimed = false;
   session.fit = new Fit(session);
   const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation);
+  const count = isolation === "read committed" ? "" : `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; `;
   // Postgres keeps the time too, in case this process freezes.
   const results = await session
     .query(
-      `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; BEGIN ISOLATION LEVEL ${isolation};
+      `${count}BEGIN ISOLATION LEVEL ${isolation};
        SET LOCAL statement_timeout = ${timeout};
        SET LOCAL levada.timeout_ms = ${timeout}${holds}${locks}${discard};
        SELECT current_setting('server_encoding') AS encoding, ${identity},
@@ -164,7 +176,7 @@ export async function claim<S extends Schema>(
     .catch(explainClaim);
   const rows = [results].flat().flatMap((result) => result.rows);
   session.claimed = !rows.at(-1)!.refused;
-  if (session.claimed) return (session.identity = { ...rows[0], ...rows.at(-1) } as unknown as Claimed);
+  if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
   await session.query("ROLLBACK");
   return undefined;
 }

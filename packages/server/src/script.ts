@@ -10,8 +10,6 @@ export interface Command {
   readonly name: string;
   /** It asks for locks: on tables, or on rows or advisory ones. */
   readonly locks?: "tables" | "other";
-  /** It is an UPDATE, a DELETE or a MERGE, or a WITH that has one. */
-  readonly changes?: true;
 }
 
 const token =
@@ -43,13 +41,12 @@ export function split(script: string): Command[] {
   let depth = 0; // of parentheses
   let atomic = 0; // of BEGIN ATOMIC, and of each CASE inside that
   let locks: Command["locks"];
-  let changes: Command["changes"];
   const finish = () => {
     const joined = words.join(" ");
     const kind = kinds.find(([pattern]) => pattern.test(joined))?.[1] ?? "other";
     if (words.length > 0)
-      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks, changes });
-    [start, words, locks, changes] = [at, [], undefined, undefined];
+      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks });
+    [start, words, locks] = [at, [], undefined];
   };
   for (const [text, end] of tokensOf(script)) {
     at = end;
@@ -61,8 +58,6 @@ export function split(script: string): Command[] {
     if (text[0] === '"') continue;
     if (word === "lock" && words.length === 1) locks = "tables";
     if (previous === "for" && /^(update|share|no|key)$/.test(word)) locks = "other";
-    const mayBeVerb = words.length === 1 || (words[0] === "with" && !/^([.,]|as|select)$/.test(previous));
-    if (mayBeVerb && /^(update|delete|merge)$/.test(word)) changes = true;
     if (word === "(") depth++;
     else if (word === ")") depth--;
     else if (atomic > 0 ? word === "case" : word === "atomic" && previous === "begin" && words[0] === "create")
@@ -73,31 +68,6 @@ export function split(script: string): Command[] {
   at = script.length;
   finish();
   return commands;
-}
-
-/** Wraps each name that a query computes for `set_config`. A definition stays as it is, since it would keep the wrapper. */
-export function wrapSettingNames(statement: string, wrap: (name: string) => string): string {
-  if (!/set_config/i.test(statement)) return statement;
-  const tokens = [...tokensOf(statement)];
-  const words = tokens.map(([text]) => text.toLowerCase().replace(/^"(\w+)"$/, "$1"));
-  if (!/^(select|with|values|insert|update|delete|merge|\()$/.test(words[0]!)) return statement;
-  let [wrapped, done] = ["", 0];
-  for (const [call, word] of words.entries()) {
-    if (word !== "set_config" || words[call + 1] !== "(") continue;
-    if (words[call - 1] === "." && words[call - 2] !== "pg_catalog") continue;
-    const commas: number[] = [];
-    for (let at = call + 2, depth = 1; at < words.length && depth > 0; at++) {
-      if (/^[([]$/.test(words[at]!)) depth++;
-      else if (/^[)\]]$/.test(words[at]!)) depth--;
-      else if (words[at] === "," && depth === 1) commas.push(at);
-    }
-    const start = tokens[call + 1]![1];
-    const given = /^('[^']*'|\$\d+)(::text)?$/.test(words.slice(call + 2, commas[0]).join(""));
-    if (commas.length !== 2 || given || start < done) continue;
-    const end = tokens[commas[0]! - 1]![1];
-    [wrapped, done] = [wrapped + statement.slice(done, start) + wrap(statement.slice(start, end)), end];
-  }
-  return wrapped + statement.slice(done);
 }
 
 /** Gives each token but spaces and comments, with its end. */

@@ -20,9 +20,14 @@ import { checkAggregate } from "@levada/client/aggregates";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
-/** The statement gives one row, whose `answer` is for `readAnswer`. */
-export function select(schema: Schema, query: QueryAst, claims: Claims): Statement & { sources: Source[] } {
-  const compiler = new Compiler(schema, claims);
+/** The statement gives one row, whose `answer` is for `readAnswer`. It locks the rows that it shows of the tables in `locks`. */
+export function select(
+  schema: Schema,
+  query: QueryAst,
+  claims: Claims,
+  locks?: ReadonlySet<string>,
+): Statement & { sources: Source[] } {
+  const compiler = new Compiler(schema, claims, locks);
   const text = `SELECT ${compiler.answer(query)}::text AS answer`;
   return { text, values: compiler.parameters.values, sources: compiler.sources };
 }
@@ -49,6 +54,18 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
     ]),
   );
   return query.one ? rows[0] : rows;
+}
+
+type ShownRow = { readonly table: string; readonly columns: string[]; readonly cells: Json[] };
+
+/** Lists the rows of an answer, at any depth. */
+export function rowsIn(schema: Schema, query: QueryAst, answer: Json): ShownRow[] {
+  if (query.aggregate) return [];
+  const columns = shownColumns(schema, query);
+  return (answer as Json[][]).flatMap((cells) => [
+    { table: query.from, columns, cells },
+    ...Object.values(query.related ?? {}).flatMap((child, i) => rowsIn(schema, child, cells[columns.length + i]!)),
+  ]);
 }
 
 /** Each group is a list: its columns, the aggregate, and how many values that is of. */
@@ -88,8 +105,10 @@ class Compiler {
   readonly sources: Source[] = [];
   readonly #schema: Schema;
   readonly #claims: Claims;
+  readonly #locks: ReadonlySet<string> | undefined;
 
-  constructor(schema: Schema, claims: Claims) {
+  constructor(schema: Schema, claims: Claims, locks: ReadonlySet<string> | undefined) {
+    this.#locks = locks;
     this.#schema = schema;
     this.#claims = claims;
   }
@@ -108,7 +127,8 @@ class Compiler {
         `${rows.ordered(sort[0])} ${sort[1] === "desc" ? "DESC" : "ASC"} NULLS ${nullsFirst(sort) ? "FIRST" : "LAST"}`,
     );
     const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
-    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}))`;
+    const lock = this.#locks?.has(query.from) ? " FOR NO KEY UPDATE" : "";
+    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}${lock}))`;
   }
 
   #aggregate(query: QueryAst, rows: Source, parent?: Source): string {

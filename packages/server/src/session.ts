@@ -1,9 +1,7 @@
 /** One borrowed connection, for one write. */
 import { followsFailure, isMomentary, isOfLevada, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
-import { writesInReadOnly } from "./failure.ts";
 import { Fit } from "./fit.ts";
-import { now } from "./helpers.ts";
-import type { Identity } from "./identity.ts";
+import type { Baseline } from "./settings.ts";
 
 export interface QueryResult {
   readonly command: string;
@@ -39,6 +37,8 @@ export function hasRoom(pool: Pool): boolean {
   return max - totalCount + idleCount - waitingCount > Math.max(6, max / 4);
 }
 
+const now = performance.now.bind(performance);
+
 /** A borrowed connection that breaks ends the process unless someone listens. Its statements fail all the same. */
 const ignore = () => {};
 
@@ -55,8 +55,8 @@ export class Session {
   lastError: unknown;
   /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
   claimed = false;
-  /** The backend's own, as of the claim. */
-  identity: Identity | undefined;
+  /** The connection's own settings, if it is to run mutators. */
+  baseline: Baseline | undefined;
   /** Each transaction begins by discarding the connection's plans, so that none of them can be stale. */
   replans = false;
   /** A statement has failed in a way that it might not on a new connection. */
@@ -69,8 +69,6 @@ export class Session {
   connected = true;
   /** That of the present transaction. */
   fit = new Fit(this);
-  /** The app has asked that the running statement write nothing. */
-  #readOnly = false;
   #began = now();
   /** The time that the statements which have ended took, and when the one that is running began. */
   #busyMs = 0;
@@ -85,22 +83,13 @@ export class Session {
   }
 
   /** Runs a statement of Levada's own. */
-  query(query: string, values?: unknown[]): Promise<QueryResult> {
+  query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
     return this.#inTurn(() => this.#run(query, values, true));
   }
 
   /** Runs a statement that the mutator has asked for, or one that sets off the app's deferred constraints. */
   forApp(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
     return this.#inTurn(() => this.#run(query, values, false));
-  }
-
-  /** Runs a statement of a `READ ONLY` transaction of the app's. Postgres ends that mode with its savepoint. */
-  async readOnly<T>(send: () => Promise<T>): Promise<T> {
-    await this.query("SAVEPOINT levada_read_only; SET LOCAL transaction_read_only = on");
-    this.#readOnly = true;
-    const result = await send().finally(() => (this.#readOnly = false));
-    await this.query("RELEASE levada_read_only");
-    return result;
   }
 
   /** Notes a failure of Levada's own, and returns the error for which the write waits. */
@@ -132,7 +121,6 @@ export class Session {
       this.lastError ??= error;
       this.skippedStatement ||= !own && followsFailure(error);
       if (own ? !followsFailure(error) : isOfLevada(error)) this.fail(error);
-      if (this.#readOnly && writesInReadOnly(error)) throw error;
       this.doubtsTypes ||= mayBeStaleType(error);
       if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;

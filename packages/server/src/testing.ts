@@ -27,6 +27,7 @@ import type {
   Write,
 } from "@levada/client";
 import pg from "pg";
+import { NeedsRelease } from "./failure.ts";
 import { createMutatorHandler } from "./handler.ts";
 import { expectIsolation, type IsolationOptions } from "./isolation.ts";
 import type { BackendMutators } from "./mutators.ts";
@@ -136,6 +137,13 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
   const clients = new Map<string, AnyClient>();
   let pool: pg.Pool | undefined, databaseUrl: string, url: string;
 
+  /** For each write under way, what ends it if its mutator needs another release. A node would keep it for good. */
+  const waiting = new Set<{ mutator: string; fail(error: unknown): void }>();
+  function onError(error: unknown, { mutator }: { mutator: string }): void {
+    if (!(error instanceof NeedsRelease)) return console.error(`levada: mutator ${mutator}:`, error);
+    for (const write of waiting) if (write.mutator === mutator) write.fail(error);
+  }
+
   async function stop(): Promise<void> {
     await Promise.all(Array.from(clients.values(), (client) => client.close()));
     backend.close().closeAllConnections();
@@ -150,7 +158,7 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
     pool = new pg.Pool({ connectionString: databaseUrl }).on("error", () => {}); // a statement would fail too
     backend.on(
       "request",
-      toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation, isolationFor })),
+      toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation, isolationFor, onError })),
     );
     await once(backend.listen(0, "127.0.0.1"), "listening");
     command.say({ secret, mutators: `http://127.0.0.1:${(backend.address() as AddressInfo).port}` });
@@ -209,10 +217,24 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
     return verdict;
   }
 
+  /** A client whose write cannot go through is given up, with that write. */
+  async function mutate(claims: Claims | null, mutator: string, args: never): Promise<Verdict> {
+    const entry = { mutator, fail: (_: unknown) => {} };
+    const stuck = new Promise<never>((_, reject) => (entry.fail = reject)).catch(async (error) => {
+      const client = clients.get(JSON.stringify(claims));
+      clients.delete(JSON.stringify(claims));
+      void client?.close();
+      throw error;
+    });
+    waiting.add(entry);
+    const saving = write(claims, (client) => client.mutate[mutator]!(args));
+    return Promise.race([stuck, saving]).finally(() => waiting.delete(entry));
+  }
+
   function as(claims: Claims | null): User<Schema, object> {
     const operation = (verb: keyof RowWriter<Schema>) => (table: string, row: object) =>
       write(claims, (client) => client[verb](table, row as never));
-    const mutator = (name: string) => (args: never) => write(claims, (client) => client.mutate[name]!(args));
+    const mutator = (name: string) => (args: never) => mutate(claims, name, args);
     return {
       read: (what: string | AnyQuery) =>
         read(claims, typeof what === "string" ? { ast: { from: what } } : what) as never,

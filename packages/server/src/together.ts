@@ -34,16 +34,22 @@ export async function runTogether<S extends Schema>(
   const options = { ...given, timeoutMs: Math.min(timeoutOf(given), longestMs) };
   const written = new Map<string, Written & { by: Set<string> }>();
   const results: object[] = [];
+  let jwt: string | undefined;
 
   /** A run that strays cannot be stopped. So this throws, and its connection is closed under it. */
   async function runOne(call: Call, session: Session): Promise<boolean> {
+    if (call.jwt !== jwt)
+      await session.query("SELECT set_config('request.jwt.claims', $1, true)", [(jwt = call.jwt) ?? ""]);
     let conduct!: Conduct;
     const ran = await new Promise<{ result: string | undefined } | undefined>((resolve, reject) => {
       conduct = new Conduct(() => {
         reputations.note(call.mutator, false);
         reject(new Error("the mutator is not plain"));
       });
-      runMutator(given, call, session, new Trial(), { conduct }).then(resolve, () => resolve(undefined));
+      runMutator(given, call, session, new Trial(), { conduct }).then(
+        (result) => resolve({ result }),
+        () => resolve(undefined),
+      );
     });
     if (!ran || !conduct.plain || (session.trouble ?? session.lastError)) return false;
     for (const use of conduct.written) {
