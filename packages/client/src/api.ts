@@ -36,7 +36,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly WebSocket?: new (url: string) => unknown;
 }
 
-/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `default_changed`, `late_operation`. */
+/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `default_changed`, `late_operation`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;
@@ -83,7 +83,10 @@ export interface Snapshot {
   >;
 }
 
-/** `unknown` is rare: the write may or may not be applied, and this client will not learn which. */
+/**
+ * `unknown` is rare. With the code `held`, Postgres has not run the write, and it waits in `keptWrites`. With any other, the
+ * write may or may not be applied, and this client will not learn which.
+ */
 export type Outcome<Saved = {}> =
   ({ readonly status: "saved" } & Saved) | ({ readonly status: "rejected" | "unknown" } & Problem);
 
@@ -116,6 +119,20 @@ export interface WriteContents {
 
 /** A write that was not saved, with what it tried to do. */
 export type FailedWrite = Exclude<Outcome, { status: "saved" }> & WriteContents;
+
+/** A write that was held or rejected. It stays on the device, for all the user's tabs, until it is retried or discarded. */
+export type KeptWrite = FailedWrite & {
+  /** The same in every tab, and after a reload. */
+  readonly id: string;
+  /** It was made on something that Postgres has lost or changed since. Its status is then `unknown`, and its code `held`. */
+  readonly held: boolean;
+  /** Postgres cannot tell whether it has some of the write's effects already. Have the user look before a retry. */
+  readonly maybeSaved: boolean;
+  /** Takes it off the list and queues it, in one step. If another call has taken it, the outcome has the code `not_kept`. */
+  retry(): Write;
+  /** Takes it off the list. It rejects with a `LevadaError` if the device's storage fails. */
+  discard(): Promise<void>;
+};
 
 export interface Status {
   /** `connecting` keeps trying by itself. `offline` was asked for. `stopped` waits for the app: see `error`. */
@@ -205,6 +222,10 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S,
   catchUp(): Promise<void>;
   /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
   onFailedWrite(listener: (write: FailedWrite) => void): () => void;
+  /** Every held write and the latest 100 rejected ones, oldest first. It keeps its identity until it changes. */
+  readonly keptWrites: readonly KeptWrite[];
+  /** Calls the listener after each change of `keptWrites`, until the returned function is called. */
+  onKeptWritesChange(listener: () => void): () => void;
 
   readonly status: Live<Status>;
   /** Resolves once what the device had stored is shown. */

@@ -21,6 +21,7 @@ import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { databaseName } from "./storage/namesakes.ts";
+import { keptWritesOf } from "./keeping.ts";
 import { newPagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -87,8 +88,9 @@ function refusal(group: Group, json: string): Problem | undefined {
   // A real id can be four characters longer than the temporary one.
   if (fromText(json).length + 4 * idsIn(json, group.screen.state.ids).length > MAX_BODY_BYTES)
     return { code: "too_large", message: "a write may have at most 1 MiB" };
-  if (group.screen.pending.length < MAX_PENDING_WRITES) return group.ended;
-  return { code: "too_many_writes", message: `${MAX_PENDING_WRITES} writes are pending; wait for some to be settled` };
+  if (group.screen.pending.length + group.screen.kept.held < MAX_PENDING_WRITES) return group.ended;
+  const message = `${MAX_PENDING_WRITES} writes are pending or held; wait for some to be settled, or discard some`;
+  return { code: "too_many_writes", message };
 }
 
 interface Submission {
@@ -266,6 +268,7 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
   const { schema } = options;
   const group = startGroup(options as never);
   const { screen } = group;
+  const keptWrites = keptWritesOf(group);
   const client: Client<Schema, object> = {
     user: group.config.user,
     watch: (query) => screen.watches.get(query.ast, true) as never,
@@ -287,6 +290,10 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       keyof ReturnType<typeof writer>
     >),
     onFailedWrite: (listener) => screen.onFailedWrite(listener, () => group.ended ?? group.wake()),
+    get keptWrites() {
+      return keptWrites();
+    },
+    onKeptWritesChange: screen.kept.subscribe,
 
     status: screen.status,
     loaded: group.loaded,

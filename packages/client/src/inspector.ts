@@ -2,11 +2,11 @@
  * A panel for development that shows a client's queries, rows and pending writes. It needs no framework, and lives in a
  * shadow root, so it neither takes nor gives styles. Rows are users' text, so everything is set as text and never as HTML.
  */
-import type { Client, FailedWrite, InspectedQuery, Inspection, Problem, Status } from "./api.ts";
+import type { Client, FailedWrite, InspectedQuery, Inspection, KeptWrite, Problem, Status } from "./api.ts";
 import { nameOf } from "./write/guess.ts";
 import { remedyFor } from "./report.ts";
 
-type Inspected = Pick<Client, "user" | "status" | "inspect" | "onFailedWrite" | "setOffline">;
+type Inspected = Pick<Client, "user" | "status" | "inspect" | "onFailedWrite" | "keptWrites" | "setOffline">;
 
 const REFRESH_MS = 250;
 const ROWS_SHOWN = 50;
@@ -81,9 +81,14 @@ function writeItem(write: Inspection["writes"][number] | FailedWrite, index: num
   return { key: `${index} ${name}`, kind: "pending", summary: name, details: () => body };
 }
 
-function sections({ queries, tables, writes }: Inspection, failed: readonly FailedWrite[], user: string) {
+function keptItem(write: KeptWrite): Item {
+  const item = writeItem(write, 0);
+  return { ...item, key: write.id, summary: item.summary + (write.maybeSaved ? ", may be saved" : "") };
+}
+
+function sections({ queries, tables, writes }: Inspection, failed: readonly FailedWrite[], client: Inspected) {
   return {
-    Queries: queries.map((query) => queryItem(query, user)),
+    Queries: queries.map((query) => queryItem(query, client.user)),
     "Rows on this device": tables
       .filter(({ rows }) => rows > 0)
       .map(({ name, rows, read }) => ({
@@ -93,13 +98,19 @@ function sections({ queries, tables, writes }: Inspection, failed: readonly Fail
         details: () => listRows(read(ROWS_SHOWN), rows),
       })),
     "Pending writes": writes.map(writeItem),
+    "Kept writes": client.keptWrites.map(keptItem),
     "Failed writes": failed.map(writeItem),
   };
 }
 
-function headline({ connection, error, pendingWrites }: Status, { queries }: Inspection, failed: number): string {
+function headline(
+  { connection, error, pendingWrites }: Status,
+  { queries }: Inspection,
+  failed: number,
+  held: number,
+): string {
   const refused = queries.filter(({ status }) => status === "refused").length;
-  const counts = [`${pendingWrites} pending`, `${refused} refused`, `${failed} failed`];
+  const counts = [`${pendingWrites} pending`, `${held} held`, `${refused} refused`, `${failed} failed`];
   const state = connection + (error ? ` (${error.code})` : "");
   return [`Levada: ${state}`, ...counts.filter((text) => text[0] !== "0")].join(", ");
 }
@@ -139,13 +150,13 @@ export function mountInspector(client: Inspected): () => void {
 
   function draw(): void {
     const [status, inspection] = [client.status.current, client.inspect()];
-    setText(title, headline(status, inspection, failed.length));
+    setText(title, headline(status, inspection, failed.length, client.keptWrites.filter(({ held }) => held).length));
     if (!panel.open) return;
     setText(toggle, status.connection === "offline" ? "Go online" : "Go offline");
     const problems = [status.error, status.storageError, status.outdated].filter((problem) => problem !== undefined);
     const place = `user ${client.user}, storage: ${status.storage}, version ${inspection.position.version}, ${inspection.leader ? "this" : "another"} tab has the socket`;
     setText(facts, [place, ...problems.map(explain)].join("\n"));
-    for (const [name, items] of Object.entries(sections(inspection, failed, client.user))) {
+    for (const [name, items] of Object.entries(sections(inspection, failed, client))) {
       if (!lists.has(name)) {
         add(panel, "h2").textContent = name;
         lists.set(name, Object.assign(add(panel, "section"), { ariaLabel: name }));

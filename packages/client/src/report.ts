@@ -26,6 +26,7 @@ const remedies: Readonly<Record<string, string>> = {
     "It is still sent. On the device, tx.read finds only the rows of open queries: preload those that it needs.",
   gave_up: "The node's log has the cause. Mend that, and make the write again.",
   client_expired: "Check whether the write took effect, and make it again if not.",
+  held: "It waits in client.keptWrites. Offer the user to retry or discard it.",
   restored: "Check whether the write took effect, and make it again if not.",
   storage: "Rows are synced again by themselves. Check any write whose outcome is unknown.",
   closed: "Make a new client.",

@@ -3,8 +3,9 @@
  * device is sent and settled only through the device, and a tab in memory sends none of those and none ahead of them.
  */
 import { cleared, isFull, newDevice, type Device } from "./device.ts";
-import { drain } from "./drain.ts";
-import type { StorageDriver } from "./driver.ts";
+import { drain, type Unkept } from "./drain.ts";
+import type { StorageDriver, StorageTransaction } from "./driver.ts";
+import { dropKept, isHeld } from "./kept.ts";
 import { dropRows, purge } from "./log.ts";
 import { dropReserve, markTold, readPreview, readQueue, readState, takeReserve } from "./records.ts";
 import {
@@ -38,6 +39,9 @@ export function newHome(
   let instead: ReturnType<typeof drain> = inMemory(firstState);
   /** Pending writes that another leader's drain has settled, with their outcomes if it had room for those. */
   const gone = new Map<number, Settlement | undefined>();
+  const unkept: Unkept = new Map();
+  /** Once the tab is in memory, the writes after this number are its own, and the others are the device's. */
+  let leftAt = 0;
   /** A reserve that was given back is taken again only at the next load, so that the room is left to the queue. */
   let wantsReserve = true;
   let rows: "current" | "outdated" | "dropped" = "current";
@@ -64,7 +68,7 @@ export function newHome(
       if (number <= seen.settled) gone.delete(number);
       else if (number <= commit.state.settled) outcomes.set(number, outcome ?? outcomes.get(number) ?? unrecorded);
     }
-    return { ...commit, outcomes };
+    return { ...commit, outcomes, kept: commit.kept.filter(({ number }) => !gone.get(number)) };
   }
 
   async function add(request: Request): Promise<News> {
@@ -131,7 +135,7 @@ export function newHome(
           const deletes = refusal === cleared || (commit && isFull(refusal));
           if (!led || !deletes || device!.doubted.size > 0) throw refusal;
           error = refusal;
-          instead = drain(device!, led, announce);
+          instead = drain(device!, led, announce, unkept);
           news = await instead(request, led);
           home.where = "draining";
         }
@@ -144,6 +148,10 @@ export function newHome(
     } catch (failure) {
       return [undefined, error ?? failure ?? "no reason"];
     }
+  }
+
+  function isDevices(number: number): boolean {
+    return home.where !== "memory" || number <= leftAt;
   }
 
   function goOnInMemory(state: GroupState, behind: () => Promise<boolean>): void {
@@ -208,6 +216,26 @@ export function newHome(
       await device!.run("write", takeReserve).catch(() => {});
     },
 
+    /** The number of the first held write that the device has yet to put on its list. */
+    firstUnkept: () => (home.where === "draining" && [...unkept.values()].find(isHeld)?.number) || Infinity,
+
+    /** Whether a retry would leave its write on the device's list, since this tab no longer stores writes there. */
+    async strands(number: number): Promise<boolean> {
+      if (home.where === "device" || !isDevices(number)) return false;
+      return (await lastQueued().catch((error) => error)) !== cleared;
+    },
+
+    /** Deletes a kept write, also one that a drain has left in the queue. */
+    async discard(number: number): Promise<void> {
+      if (!isDevices(number)) return;
+      async function drop(tx: StorageTransaction) {
+        if ((await readQueue(tx, number - 1, number))[0]) tx.delete("writes", number - 1, number);
+        dropKept(tx, number);
+      }
+      await device!.delete(drop).catch((error) => error === cleared || Promise.reject(error));
+      unkept.delete(number);
+    },
+
     /** Whether the device has a queue. It is undefined if that is not certain. */
     hasQueue: () => lastQueued().then(Boolean, mayHaveQueue),
     noted,
@@ -230,7 +258,8 @@ export function newHome(
         return upTo !== 0;
       }
       const sent = Math.max(last, state.settled);
-      goOnInMemory({ ...state, client: "", inserts: undefined, sent, offset: state.settled }, isBehind);
+      if (home.where !== "memory") leftAt = sent;
+      goOnInMemory({ ...state, client: "", sent, offset: state.settled }, isBehind);
       await isBehind();
     },
   };

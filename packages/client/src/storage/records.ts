@@ -1,11 +1,14 @@
 /**
  * How a group lies in a driver's three stores. `meta` has its state, `log` the changes to its rows, and `writes` each
- * queued write as a string, which its outcome later replaces. Every function here is the work of one transaction.
+ * queued write as a string, which its outcome later replaces. Above those lie the kept writes (kept.ts). Every function here is
+ * the work of one transaction.
  */
 import { attempt } from "../attempt.ts";
 import { withSpan } from "../write/ids.ts";
 import { hash } from "../replica/bytes.ts";
 import type { StorageTransaction } from "./driver.ts";
+import { upgraded } from "./earlier.ts";
+import { KEPT, putKept, readKept, withKept, type KeptList } from "./kept.ts";
 import { END, dropRows, putEntry, readLog } from "./log.ts";
 import {
   OUTCOMES_KEPT,
@@ -37,25 +40,8 @@ export function checksum(value: unknown, seed = 0): number {
   return Object.entries(value).reduce((sum, [k, v]) => (k === "check" ? sum : sum ^ checksum(v, hash(seed, k))), 0);
 }
 
-/** With `own`, the true `client` and `sent` are there. They hold only until an earlier release stores the state. */
-type StoredState = GroupState & { own?: readonly [commits: number, client: string, sent: number] };
-
-/**
- * An earlier release's tab would send doubted writes without their doubt. So it is shown a queue that has lost its client's
- * id, whose sent writes every release gives up.
- */
-function hideDoubted(state: GroupState): StoredState {
-  const { commits, client, sent, settled, doubt: [last] = [0] } = state;
-  return last > settled ? { ...state, client: "", sent: Math.max(sent, last), own: [commits, client, sent] } : state;
-}
-
-function revealDoubted({ own, ...state }: StoredState): GroupState {
-  return own?.[0] === state.commits && !state.client ? { ...state, client: own[1], sent: own[2] } : state;
-}
-
 export function putState(tx: StorageTransaction, state: GroupState): void {
-  const stored = hideDoubted(state);
-  tx.put("meta", "state", { ...stored, check: checksum(stored) });
+  tx.put("meta", "state", { ...state, check: checksum(state) });
 }
 
 /** An earlier release stored no checksum, or one that holds only for the commit that it names. */
@@ -72,7 +58,7 @@ export function isState(stored: unknown): stored is GroupState {
 
 export async function readState(tx: StorageTransaction): Promise<GroupState> {
   const stored = await tx.get("meta", "state");
-  return isState(stored) ? revealDoubted(stored) : firstState;
+  return isState(stored) ? upgraded(stored) : firstState;
 }
 
 export type StoredPreview = readonly [rows: Preview, claims: string];
@@ -93,7 +79,7 @@ const isOutcome = (record: unknown, number: number): record is [number, Settleme
   Array.isArray(record) && record[0] === number;
 
 /** The queued writes with `after < number <= upTo`. */
-export async function readQueue(tx: StorageTransaction, after: number, upTo = END) {
+export async function readQueue(tx: StorageTransaction, after: number, upTo = KEPT) {
   const records = await tx.range("writes", after, upTo);
   return records.filter((record): record is [number: number, json: string] => typeof record[1] === "string");
 }
@@ -114,7 +100,7 @@ export async function markTold(
   }
 }
 
-/** The way of most patches. Its writes do not wait for its one read, which aborts them if another tab has committed. */
+/** The way of most patches, which leave the kept writes alone. Its writes do not wait for its one read, which aborts them if another tab has committed. */
 export async function justCommit(request: Request, commit: Commit, tx: StorageTransaction): Promise<News> {
   const { seen } = request;
   const before = tx.get("meta", "state") as Promise<GroupState>;
@@ -124,22 +110,40 @@ export async function justCommit(request: Request, commit: Commit, tx: StorageTr
   return { ...commit, writes: new Map(), last: seen.last, unread: true };
 }
 
+/** Takes the retried writes off the list, and puts the commit's on it. A commit also gives it back a stamp that it has lost. */
+function changeList(tx: StorageTransaction, list: KeptList, taken: ReadonlySet<number>, commit: Commit | undefined) {
+  const { writes, stamp } = list;
+  if (taken.size === 0 && !(commit && (commit.kept[0] || (writes[0] && !stamp)))) return undefined;
+  const rest = writes.filter(({ number }) => !taken.has(number));
+  return putKept(tx, writes, withKept(rest, commit?.kept ?? []));
+}
+
 /** It can be repeated after a commit in doubt: a write is known by its name, and a commit by its number. */
 export async function readAndWrite(request: Request, tx: StorageTransaction): Promise<News> {
-  const { seen, adds, commit } = request;
+  const { seen, adds, takes, commit } = request;
   const news = await read(request, tx);
   const conflict = commit && commit.state.commits !== news.state.commits + 1;
   const [writes, present] = [new Map(news.writes), new Set(news.writes.values())];
   let { last } = news;
+  const before = news.list ?? request.listed;
+  const listed = new Set(takes.size > 0 ? before.writes.map(({ number }) => number) : []);
+  const [taken, late] = [new Set<number>(), [] as string[]];
   for (const json of adds) {
+    const retried = takes.get(json);
     if (present.has(json)) continue;
+    if (retried && !listed.delete(retried)) {
+      late.push(json);
+      continue;
+    }
+    if (retried) taken.add(retried);
     writes.set(++last, json);
     tx.put("writes", last, json);
   }
   if (adds.length > 0) tx.put("meta", "last", last);
   const given = request.given?.reduce(withSpan, news.given!);
   if (given && given !== news.given) tx.put("meta", "given", given);
-  if (!commit || conflict) return { ...news, writes, last, conflict };
+  const list = changeList(tx, before, taken, conflict ? undefined : commit) ?? news.list;
+  if (!commit || conflict) return { ...news, writes, last, list, late, conflict };
   write(request, commit, news.state.settled, tx);
   const behind = seen.commits < news.state.commits;
   const changes = commit.snapshot && behind ? [commit.snapshot] : [...news.changes, ...commit.changes];
@@ -147,6 +151,8 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
     ...news,
     writes,
     last,
+    list,
+    late,
     state: commit.state,
     changes,
     outcomes: commit.outcomes,
@@ -155,12 +161,13 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
   };
 }
 
-async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
-  const [stored, counter, changes, writes, given, queries] = await Promise.all([
+async function read({ seen, listed, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
+  const [stored, counter, changes, writes, list, given, queries] = await Promise.all([
     tx.get("meta", "state"),
     tx.get("meta", "last"),
     readLog(tx, seen.commits),
-    tx.range("writes", seen.last, END),
+    tx.range("writes", seen.last, KEPT),
+    readKept(tx, listed.stamp),
     tx.get("meta", "given"),
     wantQueries && tx.get("meta", "queries"),
   ]);
@@ -168,7 +175,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
   const damaged = !sound && (stored !== undefined || changes.length > 0 || seen.commits > 0);
   const last = Math.max(Number(counter) || 0, writes.at(-1)?.[0] ?? 0, seen.last, sound ? stored.settled : 0);
   // Without the client's id, no pending write can safely be sent again.
-  const state = sound ? revealDoubted(stored) : { ...firstState, sent: damaged ? last : 0 };
+  const state = sound ? upgraded(stored) : { ...firstState, sent: damaged ? last : 0 };
   const pending = new Map<number, string | undefined>();
   for (const [number, body] of writes) {
     if (number > state.settled && !isOutcome(body, number))
@@ -198,6 +205,7 @@ async function read({ seen, wantQueries }: Request, tx: StorageTransaction): Pro
     outcomes,
     untold,
     writes: pending,
+    list,
     last,
     queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
     given: Array.isArray(given) ? given.filter((span) => span?.length === 2) : [],

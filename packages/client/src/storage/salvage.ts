@@ -125,7 +125,7 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
     const best = values.find((json) => isState(parse(json))) ?? values[0];
     const value = isWrite && values.length > 1 ? undefined : best;
     unread ||= value === undefined;
-    queued ||= isWrite && values.some((json) => json[0] === '"');
+    queued ||= isWrite && values.some((json) => json[0] === '"' || json[0] === "{"); // or kept
     records.push([place.name, place.store, place.key, value ?? "null"]); // the client reports a write that is null
   }
   try {

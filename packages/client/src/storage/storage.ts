@@ -7,9 +7,8 @@ import type { RealIds, SettledIds, Span } from "../write/ids.ts";
 import type { TableTypes } from "../write/types.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
-import type { Insert, LostRows } from "../sync/lost.ts";
 import type { Verdict } from "../sync/patch.ts";
-import type { Makers } from "../sync/survivors.ts";
+import { withKept, type Kept, type KeptList } from "./kept.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
 export const OUTCOMES_KEPT = 20_000;
@@ -52,21 +51,16 @@ export interface GroupState {
   preview?: number;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
-  /** Which write made each block of `ids` that has real ids. */
-  makers?: Makers;
-  /** The latest that were saved under this client's id, oldest first. It too is replaced, and never changed. */
-  inserts?: readonly Insert[];
-  /** Set after a restore, until the writes that were made on the old rows are settled. */
-  lost?: LostRows;
-  /** The writes up to this number are sent again under this `doubt` of the protocol. */
-  doubt?: readonly [last: number, doubt: string];
+  /** The real ids that `ids` had when Postgres went back. Writes still get them, but the app is not shown them. */
+  hiddenIds?: SettledIds;
+  /** By block, the basis of the patch that brought its real ids. */
+  idBases?: Readonly<Record<string, string>>;
+  /** The numbers of the writes that are to be held, since Postgres cannot tell whether it has saved them. */
+  unsure?: readonly number[];
   /** That of the last patch, if its node named one. */
   line?: string | undefined;
-  /**
-   * The last write and the rows from before the line changed. Those stand in for a write's `basis` if it was made before the
-   * stored rows were read, or by an earlier release.
-   */
-  earlier?: readonly [last: number, seen: string];
+  /** For a write that was stored without a basis, the first of these that reaches its number. The first patch sets it. */
+  bases?: readonly (readonly [last: number, basis: string])[];
   /** The types that the stored schema had when writes without any were found, which an earlier release had queued. */
   formerTypes?: TableTypes | undefined;
 }
@@ -107,6 +101,8 @@ export interface Commit {
   readonly preview?: Preview | undefined;
   /** Of the writes that the state newly settles; the others were saved, and have nothing more to tell. */
   readonly outcomes: ReadonlyMap<number, Settlement>;
+  /** Those of them that go on the list of kept writes. */
+  readonly kept: readonly Kept[];
   /** The open queries, if they may have changed. */
   readonly queries: readonly string[] | undefined;
 }
@@ -116,6 +112,10 @@ export interface Request {
   readonly seen: { readonly commits: number; readonly settled: number; readonly last: number };
   /** New writes, as JSON. */
   readonly adds: readonly string[];
+  /** For each of those that is a retry, the number of the kept write. It is added only if it takes that off the list. */
+  readonly takes: ReadonlyMap<string, number>;
+  /** The kept writes, as the tab has them. */
+  readonly listed: KeptList;
   /** The temporary ids that the page has given out, if there are new ones. */
   readonly given?: readonly Span[] | undefined;
   readonly commit: Commit | undefined;
@@ -138,6 +138,10 @@ export interface News {
   readonly writes: ReadonlyMap<number, string | undefined>;
   /** The number of the last write. */
   readonly last: number;
+  /** The kept writes, unless they are as the tab has them. */
+  readonly list?: KeptList | undefined;
+  /** The retries that were not added, since their writes had left the list. */
+  readonly late?: readonly string[];
   readonly queries?: readonly string[];
   /** Writes that the state has as pending, and that a drain has settled, with their outcomes if it had room for those. */
   readonly gone?: ReadonlyMap<number, Settlement | undefined>;
@@ -153,9 +157,12 @@ export interface News {
 
 /** Storage for a tab that is a group by itself. It has seen everything, so there is nothing to keep but the state. */
 export function inMemory(state: GroupState) {
-  return async ({ seen, adds, commit }: Request): Promise<News> => {
+  return async ({ seen, adds, takes, listed, commit }: Request): Promise<News> => {
     state = commit?.state ?? state;
     const writes = new Map(adds.map((json, i) => [seen.last + 1 + i, json]));
-    return { state, changes: [], outcomes: new Map(), ...commit, writes, last: seen.last + adds.length };
+    const taken = new Set(adds.flatMap((json) => takes.get(json) ?? []));
+    const rest = () => listed.writes.filter(({ number }) => !taken.has(number));
+    const list = taken.size > 0 || commit?.kept[0] ? { writes: withKept(rest(), commit?.kept ?? []) } : undefined;
+    return { state, changes: [], outcomes: new Map(), ...commit, list, writes, last: seen.last + adds.length };
   };
 }

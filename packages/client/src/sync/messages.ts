@@ -13,16 +13,12 @@ export interface Welcome {
   readonly beat_ms: number;
   readonly quick_beat_ms?: number;
   readonly presence?: boolean;
-  readonly former?: Readonly<Record<string, number>>;
 }
 
 export interface NodeError extends Problem {
   readonly action: "retry" | "resync" | "stop";
   readonly retry_ms: number;
   readonly try?: string;
-  readonly lost_from?: number;
-  readonly resend_from?: number;
-  readonly in_doubt?: { readonly from: number; readonly name: string };
   readonly no_session?: boolean;
 }
 

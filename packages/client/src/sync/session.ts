@@ -14,6 +14,7 @@ import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
+import { hideRealIds } from "./realids.ts";
 import { Held } from "./held.ts";
 import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
@@ -178,13 +179,13 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       protocol: 1,
       subset: true,
       edits: true,
+      holds: true,
       once: config.once,
       client: client || undefined,
       schema: held && schemaId,
       position,
       line: state.line,
       settled: outbox.acknowledged(stored),
-      former: outbox.former,
       movable: link.movable || undefined,
       deflate: canDeflate() || undefined,
     });
@@ -267,11 +268,11 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (held) void inSlices(held.keying());
     const named = !state.client;
     state.client = welcome.client;
-    if (outbox.hear(welcome.former) || named) touch();
+    if (named) touch();
   }
 
   function receiveError(received: NodeError): void {
-    const { code, message, action, retry_ms, try: suggested, lost_from } = received;
+    const { code, message, action, retry_ms, try: suggested } = received;
     const error = { code, message };
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
@@ -280,13 +281,13 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       return link.hangUp(error, false, REPLACED_WAIT_MS);
     }
     if (code === "new_epoch") held?.forget(state.position.step);
-    if (code === "ledger_behind" || code === "client_expired") outbox.forgetIds(lost_from);
+    if (code === "ledger_behind" || code === "client_expired") hideRealIds(state);
+    if (code === "client_expired") outbox.expire();
     if (code === "unauthorized" && retry_ms) {
       elsewhere = true;
       if (++refusals <= 2 || refusals % REFUSALS_PER_TOKEN === 0) tokens.discard();
     } else if (code === "token_expired") tokens.discard();
-    else if (code === "ledger_behind") newGroup();
-    else if (code === "client_expired") newGroup(received);
+    else if (code === "ledger_behind" || code === "client_expired") newGroup();
     else if (action === "resync") held = undefined;
     else if (action === "stop") stopped = true;
     else elsewhere = code !== "slow" && code !== "write_gap";
@@ -304,9 +305,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     touch();
   }
 
-  /** With a reason, the writes that may have been applied are given up. */
-  function newGroup(reason?: Problem & Partial<NodeError>): void {
-    if (reason) outbox.expire(reason);
+  function newGroup(): void {
     outbox.renumber();
     held?.forget(state.position.step);
     touch();
@@ -314,7 +313,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function receivePatch(patch: Patch): void {
     const change = applyRows(patch);
-    outbox.follow(welcome!.line);
+    state.line = welcome!.line;
     state.position = {
       epoch: welcome!.epoch,
       history: welcome!.history,
@@ -394,7 +393,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   if (start.replica) void inSlices(holding(start.replica)).then(touch);
   if (!state.client && state.sent > state.settled) {
     const message = "storage failed while this write was pending; it may have been sent, or may be after a reload";
-    newGroup({ code: "storage", message });
+    outbox.abandon(state.sent, { code: "storage", message });
+    newGroup();
   }
   if (!state.client) outbox.skipDeleted();
 
@@ -463,10 +463,11 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       state.commits++;
       outbox.forgetOldIds();
       const preview = compaction.previewFor(changes, patched && !queued ? held : undefined, host.shown);
-      const { outcomes } = outbox;
-      const commit = { state: { ...state }, changes, snapshot, purges, preview, outcomes, queries: open };
+      const { outcomes, kept } = outbox;
+      const commit = { state: { ...state }, changes, snapshot, purges, preview, outcomes, kept, queries: open };
       changes = [];
       outbox.outcomes = new Map();
+      outbox.kept = [];
       unstoredBytes = 0;
       dirty = false;
       return commit;

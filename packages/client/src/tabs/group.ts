@@ -38,6 +38,8 @@ export interface Group {
   nextName(): string | undefined;
   /** Has the loop trade with storage. With `look`, another tab may have stored something. */
   wake(look?: boolean): void;
+  /** Deletes a kept write from the device, and tells the other tabs. */
+  discard(number: number): Promise<void>;
   /** Writes that were made are stored first. */
   close(reason: Problem): Promise<void>;
   logout(): Promise<void>;
@@ -187,6 +189,10 @@ export function joinGroup(config: GroupConfig): Group {
     wake,
     close,
     logout,
+    async discard(number) {
+      await home.discard(number);
+      lead.stored("writes");
+    },
     replaceable: () => !wipes.get(user) && performance.now() >= replaceableAt,
     nextName: () => driver && run.name(),
   };

@@ -6,18 +6,19 @@ import { fromText } from "../replica/bytes.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
 import { OUTCOMES_KEPT, unrecorded, type Failure, type News } from "../storage/storage.ts";
-import { MAX_BODY_BYTES } from "../sync/limits.ts";
+import { notKept } from "../storage/kept.ts";
+import { MAX_MESSAGE_BYTES } from "../sync/limits.ts";
 import type { Drained } from "./drained.ts";
 
 type Parse = (number: number, json: string | undefined) => PendingWrite;
 
-/** A stored write that a node would close the socket for must not be sent, or it would be for ever. */
+/** A stored write that no message could hold, or that has no shape of a write, is damaged. */
 function readWrite(fromSql: Schema, number: number, json: string | undefined): PendingWrite {
   const seenAt = new Date();
   try {
     const body: WriteBody = JSON.parse(json!);
     const wellFormed = json![0] === "{" && (typeof body.mutator === "string" || body.ops!.every((op) => op.row));
-    if (wellFormed && fromText(json!).length <= MAX_BODY_BYTES) {
+    if (wellFormed && fromText(json!).length <= MAX_MESSAGE_BYTES) {
       for (const { row, serial } of body.ops ?? []) if (serial) give(Number(row[serial]));
       return { number, json, body: sqlWrite(fromSql, body), seenAt };
     }
@@ -33,6 +34,7 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
   let fromSql: Schema | undefined;
   const parse: Parse = (number, json) => readWrite((fromSql ??= reversed(schema)), number, json);
   takeWrites(screen, parse, news, durable);
+  screen.kept.take(news.list, state.line, ({ number, json }) => parse(number, json).body);
   for (const [number, [json, logged]] of news.untold ?? []) {
     if (screen.pending.some((write) => write.number === number)) continue;
     screen.miss(number, parse(number, json).body, news.outcomes.get(number) as Failure, logged);
@@ -55,7 +57,8 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
 }
 
 /** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */
-function takeWrites(screen: Screen, parse: Parse, { writes, last }: News, durable: boolean): void {
+function takeWrites(screen: Screen, parse: Parse, { writes, last, late }: News, durable: boolean): void {
+  if (late?.[0]) screen.settle(({ json }) => (late.includes(json!) ? notKept : undefined));
   const own = screen.pending.filter((write) => write.number === undefined).reverse();
   const theirs: PendingWrite[] = [];
   for (const [number, json] of writes) {

@@ -12,7 +12,7 @@ import type { PendingWrite, Screen } from "../view/screen.ts";
 import { readNews } from "./news.ts";
 import { cleared, isFull } from "../storage/device.ts";
 import { superseded } from "../storage/drain.ts";
-import type { Commit, News, Request } from "../storage/storage.ts";
+import { basisOf, type Commit, type News, type Request } from "../storage/storage.ts";
 import { RETRY_MS, type Home } from "../storage/home.ts";
 import type { StorageDriver } from "../storage/driver.ts";
 import type { Lead } from "./lead.ts";
@@ -23,6 +23,9 @@ const overtakes = problem(
   "the device's storage failed, and earlier writes may wait there that would undo this one: make room or reload, or delete the storage if it is damaged",
 );
 const paused = problem("sync waits for the device's storage, which has queued writes: make room or reload");
+const stranding = problem(
+  "the device's storage failed, and still lists the write: make room or reload, and retry it then",
+);
 const damaged = problem("the stored data was damaged, and is being synced anew");
 
 /** What the app is told when the device has failed with this error. */
@@ -51,6 +54,8 @@ export function newTrader(
   let committer: object | undefined;
   /** The number of the last stored write that is on the screen, or was. */
   let last = 0;
+  /** The same, after the first trade. */
+  let inherited = 0;
   let wasPaused = false;
   /** Set for a while after a failure. Until then, what was refused is offered only together with a new write. */
   let retry: ReturnType<typeof setTimeout> | undefined;
@@ -75,6 +80,7 @@ export function newTrader(
     report(error, adding.length > 0);
     if (!error) given = request.given ?? given;
     if (news) {
+      if (first) inherited = news.last;
       await take(request, news);
       traded(home.where === "device");
     } else if (first) {
@@ -101,16 +107,26 @@ export function newTrader(
     // With no tab to send the queue, a write that waited for it would wait until it was lost.
     const stranded = blocked && fresh[0]!.waits && config.driver!.sharedByTabs && (await isLeaderless(config.name));
     const reasons = await Promise.all(
-      fresh.map(({ body, waits, objection }) =>
-        blocked && !body.barrier && (!waits || stranded) ? overtakes : objection,
-      ),
+      fresh.map(async ({ body, waits, objection, takes }) => {
+        if (takes && (await home.strands(takes))) return stranding;
+        return blocked && !body.barrier && (!waits || stranded) ? overtakes : objection;
+      }),
     );
     await reject(fresh, reasons);
     if (fresh.some(({ open }) => open)) await screen.idle(() => fresh.forEach((write) => (write.open = false)));
     const admitted = fresh.filter((_, i) => !reasons[i]);
+    for (const write of admitted) giveBasis(write);
     if (!blocked || admitted.every(({ body }) => body.barrier)) return admitted;
     retryLater();
     return [];
+  }
+
+  /** A write that was made before the tab showed any rows gets the stored ones' basis. One that was offered must stay as it is. */
+  function giveBasis(write: PendingWrite): void {
+    const basis = !write.body.basis && !write.waits && basisOf(screen.state);
+    if (!basis) return;
+    write.json = JSON.stringify({ ...JSON.parse(write.json!), basis });
+    Object.assign(write, { body: { ...write.body, basis } });
   }
 
   async function reject(writes: readonly PendingWrite[], reasons: readonly (Problem | undefined)[]): Promise<void> {
@@ -127,12 +143,15 @@ export function newTrader(
     const resting = first || (retry && adding.length === 0);
     if (first || given !== givenSpans()) shareSpansWithTab();
     const { commits, settled } = screen.state;
+    const commit = leading ? (owed ?? session?.take(adding.length)) : undefined;
     return {
       seen: { commits: screen.sound ? commits : 0, settled, last },
       adds: adding.map((write) => write.json!),
+      takes: new Map(adding.flatMap(({ json, takes }) => (takes ? [[json!, takes]] : []))),
+      listed: { writes: screen.kept.all(), stamp: screen.kept.stamp },
       given: resting || given === givenSpans() ? undefined : givenSpans(),
-      commit: leading ? (owed ?? session?.take(adding.length)) : undefined,
-      look: look || !session,
+      commit,
+      look: look || !session || !!commit?.kept[0],
       // A new leader starts from what it reads after it has won, since the last one may have committed until then.
       wantQueries: leading && !session,
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
@@ -190,6 +209,9 @@ export function newTrader(
   function startSession(news: News): void {
     lead.startSession(news, {
       last: () => last,
+      inherited,
+      kept: screen.kept.all,
+      firstUnkept: home.firstUnkept,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
       misassumes: (ops) => sqlWrite(reversed(config.schema), { ops }).ops.some((op) => isOutdated(screen.replica, op)),
@@ -211,7 +233,7 @@ export function newTrader(
       awaitsLeader || (!stalled && (lead.leading ? draining || error === cleared || isFull(error) : sentByOthers));
     if (awaitsLeader) lead.ask();
     for (const write of refused) {
-      write.waits ||= moving || write.body.barrier || home.doubts(write.json!);
+      write.waits ||= (moving && !write.takes) || write.body.barrier || home.doubts(write.json!);
       write.promises?.queued(false);
     }
     if (refused.some(({ waits }) => waits)) status.set({ storage: "memory" });
@@ -219,7 +241,7 @@ export function newTrader(
     if (stalled) lead.pause(paused);
     await reject(
       refused,
-      refused.map(({ waits }) => (waits ? undefined : overtakes)),
+      refused.map(({ waits, takes }) => (waits ? undefined : takes ? stranding : overtakes)),
     );
     status.tell();
     if (stalled || !draining) retryLater();

@@ -14,6 +14,8 @@ import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { idsIn } from "../write/ids.ts";
 import type { GuessedRow } from "../write/match.ts";
 import { Replica } from "../replica/replica.ts";
+import { newKeptWrites } from "./kept.ts";
+import { notKept } from "../storage/kept.ts";
 import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
 import { inSlices } from "../slices.ts";
@@ -35,6 +37,8 @@ export interface PendingWrite extends Guessable {
   open?: boolean;
   /** Storage has refused it, and it waits in this tab for its turn. */
   waits?: boolean;
+  /** If it is this tab's retry, the number of the kept write that storage is to take off the list. */
+  readonly takes?: number;
   /** Unset until it is stored. */
   number?: number;
   /** Set once it is settled, which may be before it can be reported. */
@@ -77,6 +81,7 @@ export class Screen {
   basis: string | undefined;
   /** Those that are stored, in order, and then this tab's that are not yet. */
   pending: PendingWrite[] = [];
+  readonly kept = newKeptWrites();
   ended = false;
   readonly #app: App;
   readonly #floor = newFloor(this);
@@ -89,6 +94,8 @@ export class Screen {
   #claims: Claims;
   /** The real ids that guesses use. A saved row that is still shown as a guess keeps its temporary id. */
   #ids: GroupState["ids"];
+  /** The same, without the failed first tries of the retries that have been laid. */
+  #laidIds: GroupState["ids"];
   /** Set while a mutator is running. */
   #replay: Promise<void> | undefined;
   #outcomes: (readonly [PendingWrite, Settlement])[] = [];
@@ -215,6 +222,7 @@ export class Screen {
     this.settle(() => ({ status: "unknown", ...reason }));
     this.#failureListeners.clear();
     if (wipe) this.#empty();
+    if (wipe) this.kept.clear();
     this.status.set({ connection: "stopped", error: reason });
     this.show();
   }
@@ -227,12 +235,17 @@ export class Screen {
       if (replica.laid && differ({ ids }, { ids: this.#ids })) replica.rebase();
       this.#ids = ids;
     }
+    if (!replica.laid) this.#laidIds = this.#ids;
     while (!this.#replay && replica.laid < this.pending.length) {
       // Set first, since a mutator's first statements run at once and could make another write.
       this.#replay = Promise.resolve();
       const write = this.pending[replica.laid++]!;
+      if (this.#laidIds?.[write.body.block!] === null) {
+        const { [write.body.block!]: _failed, ...rest } = this.#laidIds;
+        this.#laidIds = rest;
+      }
       const keepGuessed = (rows: GuessedRow[]) => addGuessed(write, rows);
-      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#ids, keepGuessed }, write)?.then(() => {
+      this.#replay = guess({ ...this.#app, replica, claims, ids: this.#laidIds, keepGuessed }, write)?.then(() => {
         this.#replay = undefined;
         this.show();
       });
@@ -242,13 +255,15 @@ export class Screen {
     const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
     const outcomes = this.#outcomes.splice(0);
     this.status.set({ pendingWrites: this.pending.length });
+    this.kept.update();
     callEach(firstToHear, () => {});
     tell();
     this.status.tell();
+    this.kept.tell();
     for (const [{ promises, body, number }, outcome] of outcomes) {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.
-      if (outcome.status === "saved" || this.ended) continue;
+      if (outcome.status === "saved" || outcome === notKept || this.ended) continue;
       // An app that has never listened here learns of this page's own writes by their outcomes.
       if (number && (!promises || this.#hadListener)) this.miss(number, body, outcome);
       else this.report(body, outcome);
@@ -278,7 +293,8 @@ export class Screen {
   }
 
   report(body: WriteBody, failure: Failure, logged?: boolean): void {
-    const what = failure.status === "rejected" ? "was rejected" : "may not have been saved";
+    const unknown = failure.code === "held" ? "was held" : "may not have been saved";
+    const what = failure.status === "rejected" ? "was rejected" : unknown;
     if (!logged) this.#app.report(`the write "${nameOf(body)}" ${what}`, failure);
     callEach(this.#failureListeners, () => ({ ...failure, ...contentsOf(body) }));
   }

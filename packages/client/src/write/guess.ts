@@ -48,6 +48,8 @@ export interface WriteBody {
   readonly assumed?: Assumed | undefined;
   /** Names the rows that the tab showed when the write was made. */
   readonly basis?: string | undefined;
+  /** Set if it is the retry of a held write, which had this origin, and may have been saved if it is `unsure`. */
+  readonly again?: { readonly origin?: string | undefined; readonly unsure?: boolean | undefined } | undefined;
 }
 
 /** A write as the app is shown it. */

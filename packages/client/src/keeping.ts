@@ -1,0 +1,86 @@
+/** The app's face on the list of held and rejected writes. */
+import { LevadaError, type KeptWrite, type Outcome, type Write } from "./api.ts";
+import { notKept } from "./storage/kept.ts";
+import type { Group } from "./tabs/group.ts";
+import type { Listed } from "./view/kept.ts";
+import type { PendingWrite } from "./view/screen.ts";
+import { contentsOf, type WriteBody } from "./write/guess.ts";
+
+const refused = (outcome: Outcome): Write => ({ queued: Promise.resolve(false), outcome: Promise.resolve(outcome) });
+
+/**
+ * A retry is a new write on today's rows. A held write's keeps its origin, so that Postgres runs it at most once however
+ * many copies of the device retry it. A person has seen that write, so the defaults that it was made on no longer count.
+ */
+function retried<Body extends WriteBody>(body: Body, { held, origin, maybeSaved }: Listed, fresh: WriteBody): Body {
+  const again = held ? { origin, unsure: maybeSaved || undefined } : undefined;
+  return { ...body, ...(held && { assumed: undefined, defaults: undefined }), ...fresh, again };
+}
+
+function retry(group: Group, kept: Listed): Write {
+  const { screen } = group;
+  if (group.ended) return refused({ status: "rejected", ...group.ended });
+  if (!screen.kept.has(kept.number)) return refused(notKept);
+  if (!kept.body.ops && !kept.body.mutator) return refused({ status: "rejected", code: "storage", message: DAMAGED });
+  const name = group.nextName();
+  const fresh = { name, traced: !!name || undefined, basis: screen.basis };
+  const unhide = screen.kept.hide(kept);
+  const promises = {} as NonNullable<PendingWrite["promises"]>;
+  const write: Write = {
+    queued: new Promise((resolve) => (promises.queued = (durable) => (unhide(), resolve(durable)))),
+    outcome: new Promise((resolve) => {
+      promises.outcome = (outcome) => resolve(outcome.status === "saved" ? { status: "saved" } : outcome);
+    }),
+  };
+  const json = JSON.stringify(retried(JSON.parse(kept.json), kept, fresh));
+  screen.add({ json, body: retried(kept.body, kept, fresh), seenAt: new Date(), promises, takes: kept.number });
+  group.wake();
+  return write;
+}
+
+const DAMAGED = "its contents were damaged on the device, so it can only be discarded";
+
+async function discard(group: Group, kept: Listed): Promise<void> {
+  const { screen } = group;
+  if (group.ended) throw new LevadaError(group.ended);
+  if (!screen.kept.has(kept.number)) return;
+  const unhide = screen.kept.hide(kept);
+  screen.show();
+  try {
+    await group.discard(kept.number);
+    screen.kept.drop(kept.number);
+  } catch (error) {
+    throw new LevadaError({ code: "storage", message: `the device's storage failed, and keeps the write: ${error}` });
+  } finally {
+    unhide();
+    screen.show();
+  }
+}
+
+/** Returns what gives the list. That, and each write on it, keeps its identity until it changes. */
+export function keptWritesOf(group: Group): () => readonly KeptWrite[] {
+  const faces = new WeakMap<Listed, KeptWrite>();
+  let [shown, list]: [readonly Listed[], readonly KeptWrite[]] = [[], []];
+
+  function faceOf(kept: Listed): KeptWrite {
+    const { failure, body, number, held, maybeSaved } = kept;
+    const face = faces.get(kept) ?? {
+      ...failure,
+      ...contentsOf(body),
+      id: body.name ?? String(number),
+      held,
+      maybeSaved,
+      // A later generation may have made it uncertain since the app read it.
+      retry: () => retry(group, group.screen.kept.all().find((one) => one.number === number) ?? kept),
+      discard: () => discard(group, kept),
+    };
+    faces.set(kept, face);
+    return face;
+  }
+
+  return () => {
+    const now = group.screen.kept.shown();
+    if (now !== shown && now.length + shown.length > 0) [shown, list] = [now, now.map(faceOf)];
+    return list;
+  };
+}

@@ -1,0 +1,82 @@
+/** A tab's copy of the list of held and rejected writes. It changes in the same step as the pending writes. */
+import { isHeld, type Kept, type KeptList } from "../storage/kept.ts";
+import { generationOf } from "../sync/basis.ts";
+import { liveRecord } from "../live.ts";
+import type { WriteBody } from "../write/guess.ts";
+
+export interface Listed extends Kept {
+  readonly body: WriteBody;
+  readonly held: boolean;
+  readonly maybeSaved: boolean;
+}
+
+export function newKeptWrites() {
+  const shown = liveRecord({ writes: [] as readonly Listed[] });
+  let all: readonly Listed[] = [];
+  let generation = generationOf();
+  /** Those that this tab has retried or discarded, and that storage has yet to take off. */
+  const leaving = new Set<number>();
+  /** A list that was read just before a discard may still have its write. */
+  const discarded = new Set<number>();
+  let changed = false;
+
+  /** Within a generation, Postgres knows whether a write was saved. */
+  const mayBeSaved = (kept: Kept) => !!kept.unsure || (isHeld(kept) && generationOf(kept.basis) !== generation);
+
+  const kept = {
+    /** That of the stored list, as this tab last read it. */
+    stamp: undefined as number | undefined,
+    /** How many of those that are shown are held. */
+    held: 0,
+    all: () => all,
+    shown: () => shown.current.writes,
+    subscribe: (listener: () => void) => shown.subscribe(() => listener()),
+    tell: shown.tell,
+
+    /** Takes the stored list, unless that is as before, and the line of the stored rows. */
+    take(list: KeptList | undefined, line: string | undefined, bodyOf: (kept: Kept) => WriteBody): void {
+      if (!list && generationOf(line) === generation) return;
+      generation = generationOf(line);
+      const known = new Map(all.map((one) => [one.number, one]));
+      all = (list?.writes ?? all)
+        .filter(({ number }) => !discarded.has(number))
+        .map((one) => {
+          const [old, maybeSaved] = [known.get(one.number), mayBeSaved(one)];
+          if (old?.json === one.json && old.maybeSaved === maybeSaved) return old;
+          return { ...one, body: bodyOf(one), held: isHeld(one), maybeSaved };
+        });
+      if (list) kept.stamp = list.stamp;
+      changed = true;
+    },
+
+    clear(): void {
+      [all, changed] = [[], true];
+    },
+
+    /** Whether a write is on the list, and not on its way off. */
+    has: (number: number) => !leaving.has(number) && all.some((one) => one.number === number),
+
+    /** Hides a write until the returned function is called. By then, storage has taken it off, or refused to. */
+    hide({ number, held }: Listed): () => void {
+      leaving.add(number);
+      if (held) kept.held--;
+      changed = true;
+      return () => void (changed = leaving.delete(number) || changed);
+    },
+
+    drop(number: number): void {
+      discarded.add(number);
+      all = all.filter((one) => one.number !== number);
+    },
+
+    /** Makes what has changed current. `tell` then calls the listeners. */
+    update(): void {
+      if (!changed) return;
+      changed = false;
+      const [before, writes] = [kept.shown(), all.filter(({ number }) => !leaving.has(number))];
+      kept.held = writes.filter(({ held }) => held).length;
+      if (writes.length !== before.length || writes.some((one, i) => one !== before[i])) shown.current = { writes };
+    },
+  };
+  return kept;
+}
