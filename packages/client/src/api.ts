@@ -36,7 +36,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly WebSocket?: new (url: string) => unknown;
 }
 
-/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `default_changed`, `late_operation`. */
+/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `late_operation`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;

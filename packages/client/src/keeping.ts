@@ -10,11 +10,11 @@ const refused = (outcome: Outcome): Write => ({ queued: Promise.resolve(false), 
 
 /**
  * A retry is a new write on today's rows. A held write's keeps its origin, so that Postgres runs it at most once however
- * many copies of the device retry it. A person has seen that write, so the defaults that it was made on no longer count.
+ * many copies of the device retry it.
  */
 function retried<Body extends WriteBody>(body: Body, { held, origin, maybeSaved }: Listed, fresh: WriteBody): Body {
   const again = held ? { origin, unsure: maybeSaved || undefined } : undefined;
-  return { ...body, ...(held && { assumed: undefined, defaults: undefined }), ...fresh, again };
+  return { ...body, assumed: undefined, ...fresh, again };
 }
 
 function retry(group: Group, kept: Listed): Write {

@@ -20,7 +20,6 @@ const remedies: Readonly<Record<string, string>> = {
   late_operation: "None of its operations was saved.",
   missing_id:
     "See whether the write that was to make that row failed. If the row is there, use the id that a query shows.",
-  default_changed: "Make the edit again, and write only the fields that change.",
   mutator: "Your mutator threw. If it was not meant to, see your backend's log.",
   no_guess:
     "It is still sent. On the device, tx.read finds only the rows of open queries: preload those that it needs.",

@@ -146,9 +146,12 @@ describe.each<Platform>([chromium, firefox, sqlite])("storage in $name", (platfo
             changes: [],
             snapshot: undefined,
             outcomes: new Map(),
+            kept: [],
             queries: [],
           },
           adds: [],
+          takes: new Map(),
+          listed: { writes: [] },
           look,
           wantQueries: false,
         });

@@ -4,7 +4,6 @@
  */
 import { attempt } from "../attempt.ts";
 import type { Problem } from "../api.ts";
-import { markOf } from "../write/assumed.ts";
 import type { WriteBody } from "../write/guess.ts";
 import { idsIn, needsOf, wasGiven, withRealIds, type RealIds } from "../write/ids.ts";
 import { tableOf, type Op } from "../write/op.ts";
@@ -18,7 +17,7 @@ import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../sto
 import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
-import { DAMAGED, FORMER_DEFAULT, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
+import { DAMAGED, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
 import { authorOf, runOfName } from "./runs.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_BODY_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
@@ -26,6 +25,7 @@ import { MAX_BODY_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
 const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
 
 const NEEDS_HELD = "it uses the id of a row that a held write was to insert";
+const FORMER_DEFAULT = "it repeats a default that has changed";
 const MAYBE_SAVED = "it was sent before, and Postgres can no longer tell whether it was saved";
 
 /** The stored writes, as this tab last read them. */
@@ -122,9 +122,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (awaitsId(number, blocks.possible)) return undefined;
     if (blocks.used.some((block) => awaitsRetry(number, block))) return plainMessage(head, { hold: NEEDS_HELD });
     const { assumed } = body;
-    if (assumed && between(0, number - 1).some((earlier) => markOf(earlier) === assumed.after)) return undefined;
+    if (assumed && between(0, number - 1).length > 0) return undefined;
     if (assumed && attempt(() => writes.misassumes(JSON.parse(withRealIds(json, state.ids)!).assumed.ops)))
-      return plainMessage(head, standIn(FORMER_DEFAULT));
+      return plainMessage(head, { hold: FORMER_DEFAULT });
     return messageOf(head, json, blocks, state);
   }
 

@@ -10,7 +10,6 @@ export const standIn = (reason: string) => ({ ops: [{ delete: reason, row: {} }]
 export const DAMAGED = "(a write that was damaged on the device)";
 export const LACKS_ID = "(a write that lacks an id)";
 export const TOO_LARGE = "(a write that has grown too large)";
-export const FORMER_DEFAULT = "(a write that repeats a former default)";
 
 const byStandIn: Readonly<Record<string, Problem>> = {
   [LACKS_ID]: {
@@ -18,10 +17,6 @@ const byStandIn: Readonly<Record<string, Problem>> = {
     message: "it uses the id of a row that was not saved, or whose real id is no longer known",
   },
   [TOO_LARGE]: { code: "too_large", message: "with the real ids that it uses, it has over 1 MiB" },
-  [FORMER_DEFAULT]: {
-    code: "default_changed",
-    message: "it saves a new row whole, with a value that the device showed as the default, and that no longer is",
-  },
 };
 
 export const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };

@@ -37,7 +37,15 @@ const guest = {
   async storedOutcomes(): Promise<Line[]> {
     const storage = newDevice(indexedDBStorage, (await indexedDB.databases())[0]!.name!, () => {});
     const seen = { commits: 0, settled: 0, last: 0 };
-    const news = await storage.exchange({ seen, adds: [], takes: new Map(), listed: { writes: [] }, commit: undefined, look: true, wantQueries: false });
+    const news = await storage.exchange({
+      seen,
+      adds: [],
+      takes: new Map(),
+      listed: { writes: [] },
+      commit: undefined,
+      look: true,
+      wantQueries: false,
+    });
     return Array.from({ length: news.state.settled }, (_, i) => {
       const { status = "saved", code }: { status?: Line["outcome"]; code?: string } = news.outcomes.get(i + 1) ?? {};
       return { kind: "reported", write: i + 1, outcome: status, code };
