@@ -21,7 +21,7 @@ import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { databaseName } from "./storage/namesakes.ts";
-import { keptWritesOf } from "./keeping.ts";
+import { keptWritesOf, queueFull } from "./keeping.ts";
 import { newPagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -32,8 +32,6 @@ import { reporter } from "./report.ts";
 import type { Settlement } from "./storage/storage.ts";
 import { MAX_BODY_BYTES } from "./sync/limits.ts";
 import { SIGNED_OUT } from "./sync/token.ts";
-
-const MAX_PENDING_WRITES = 10_000;
 
 /**
  * Work that waits for no I/O comes to its first operation within so many microtasks. A timer would wait for more, but
@@ -88,9 +86,7 @@ function refusal(group: Group, json: string): Problem | undefined {
   // A real id can be four characters longer than the temporary one.
   if (fromText(json).length + 4 * idsIn(json, group.screen.state.ids).length > MAX_BODY_BYTES)
     return { code: "too_large", message: "a write may have at most 1 MiB" };
-  if (group.screen.pending.length + group.screen.kept.held < MAX_PENDING_WRITES) return group.ended;
-  const message = `${MAX_PENDING_WRITES} writes are pending or held; wait for some to be settled, or discard some`;
-  return { code: "too_many_writes", message };
+  return queueFull(group) ?? group.ended;
 }
 
 interface Submission {

@@ -1,10 +1,20 @@
 /** The app's face on the list of held and rejected writes. */
-import { LevadaError, type KeptWrite, type Outcome, type Write } from "./api.ts";
+import { LevadaError, type KeptWrite, type Outcome, type Problem, type Write } from "./api.ts";
 import { notKept } from "./storage/kept.ts";
 import type { Group } from "./tabs/group.ts";
 import type { Listed } from "./view/kept.ts";
 import type { PendingWrite } from "./view/screen.ts";
 import { contentsOf, type WriteBody } from "./write/guess.ts";
+
+const MAX_PENDING_WRITES = 10_000;
+const DAMAGED = "its contents were damaged on the device, so it can only be discarded";
+
+/** A held write is never dropped, so it keeps its place in the queue's count. */
+export function queueFull({ screen }: Group): Problem | undefined {
+  if (screen.pending.length + screen.kept.held < MAX_PENDING_WRITES) return undefined;
+  const message = `${MAX_PENDING_WRITES} writes are pending or held; wait for some to be settled, or discard some`;
+  return { code: "too_many_writes", message };
+}
 
 const refused = (outcome: Outcome): Write => ({ queued: Promise.resolve(false), outcome: Promise.resolve(outcome) });
 
@@ -22,6 +32,8 @@ function retry(group: Group, kept: Listed): Write {
   if (group.ended) return refused({ status: "rejected", ...group.ended });
   if (!screen.kept.has(kept.number)) return refused(notKept);
   if (!kept.body.ops && !kept.body.mutator) return refused({ status: "rejected", code: "storage", message: DAMAGED });
+  const full = !kept.held && queueFull(group);
+  if (full) return refused({ status: "rejected", ...full });
   const name = group.nextName();
   const fresh = { name, traced: !!name || undefined, basis: screen.basis };
   const unhide = screen.kept.hide(kept);
@@ -37,8 +49,6 @@ function retry(group: Group, kept: Listed): Write {
   group.wake();
   return write;
 }
-
-const DAMAGED = "its contents were damaged on the device, so it can only be discarded";
 
 async function discard(group: Group, kept: Listed): Promise<void> {
   const { screen } = group;

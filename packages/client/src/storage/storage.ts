@@ -8,6 +8,7 @@ import type { TableTypes } from "../write/types.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
+import type { IdSource } from "../sync/realids.ts";
 import { withKept, type Kept, type KeptList } from "./kept.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
@@ -51,10 +52,10 @@ export interface GroupState {
   preview?: number;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
-  /** The real ids that `ids` had when Postgres went back. Writes still get them, but the app is not shown them. */
+  /** The real ids that `ids` had, and that Postgres may have lost. Writes still get them, with their bases. */
   hiddenIds?: SettledIds;
-  /** By block, the basis of the patch that brought its real ids. */
-  idBases?: Readonly<Record<string, string>>;
+  /** For each block that has real ids, oldest first. */
+  idSources?: Readonly<Record<string, IdSource>>;
   /** The numbers of the writes that are to be held, since Postgres cannot tell whether it has saved them. */
   unsure?: readonly number[];
   /** That of the last patch, if its node named one. */

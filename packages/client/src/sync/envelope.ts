@@ -36,7 +36,7 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
   const { name: _name, traced: _traced, basis: _basis, again: _again, ...contents }: WriteBody = JSON.parse(json);
   const text = JSON.stringify(contents);
   const ids = realIdsOf(state, blocks.possible);
-  const ofIds = blocks.possible.flatMap((block) => (ids[block] && state.idBases?.[block]) || []);
+  const ofIds = blocks.possible.flatMap((block) => (ids[block] && state.idSources?.[block]?.[0]) || []);
   const all = latestBases(head.basis ? [head.basis, ...ofIds] : ofIds).filter((basis) => basis !== head.basis);
   const bases = all.length > 0 ? all : undefined;
   const body = blocks.used.every((block) => ids[block]) && withRealIds(text, ids);

@@ -13,12 +13,14 @@ export interface Welcome {
   readonly beat_ms: number;
   readonly quick_beat_ms?: number;
   readonly presence?: boolean;
+  readonly former?: Readonly<Record<string, number>>;
 }
 
 export interface NodeError extends Problem {
   readonly action: "retry" | "resync" | "stop";
   readonly retry_ms: number;
   readonly try?: string;
+  readonly lost_from?: number;
   readonly no_session?: boolean;
 }
 

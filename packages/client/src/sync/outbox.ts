@@ -84,8 +84,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   /** This storage, or a copy of it, may send a write under another id, so Postgres must know it again. */
   const originOf = ({ name, again }: WriteBody) => again?.origin ?? (writes.onDevice ? name : undefined);
 
+  /** A barrier changes nothing, so it is never held. */
   function basisFor(number: number, { basis, barrier }: WriteBody): string | undefined {
-    return barrier ? basisOf(state) : (basis ?? (state.bases?.find(([last]) => number <= last)?.[1] || undefined));
+    return barrier ? undefined : (basis ?? (state.bases?.find(([last]) => number <= last)?.[1] || undefined));
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
@@ -150,14 +151,16 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
   /** Remembers what became of the ids of the writes after a number, which have just been settled. */
   function keepIds(after: number): void {
-    const fresh = between(after, state.settled).flatMap(({ number, body: { block } }): [number, RealIds | null][] => {
+    const fresh: [number, RealIds | null, number][] = [];
+    for (const { number, body } of between(after, state.settled)) {
+      const { block } = body;
       // A leader whose device was full has stored the ids, and the ledger may have forgotten them since.
-      if (!block || state.ids?.[block] || state.hiddenIds?.[block]) return [];
+      if (!block || state.ids?.[block] || state.hiddenIds?.[block]) continue;
       const ids = idsMadeBy(outbox.outcomes.get(number!));
       // A guess may have given out ids for rows that the backend did not make.
-      return [[block, hasAny(ids) || !wasGiven(block) ? ids : null]];
-    });
-    if (fresh.length > 0) addRealIds(state, Object.fromEntries(fresh));
+      fresh.push([block, hasAny(ids) || !wasGiven(block) ? ids : null, number! - state.offset]);
+    }
+    if (fresh.length > 0) addRealIds(state, fresh);
   }
 
   /** Looks at the whole queue, so it runs once for each commit. A queue that uses temporary ids needs a patch for each id. */

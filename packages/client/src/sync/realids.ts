@@ -1,11 +1,20 @@
 /**
  * What the temporary ids of settled writes stand for. A real id keeps the basis of the patch that brought it, and a write
  * that gets the id is sent with that basis. So Postgres holds the write if a restore may have given the id to another row.
+ *
+ * What the app reads passes no such test. So it is shown a real id only while the ledger has the write that inserted the row.
+ * Under the client's present id, a node says `ledger_behind` if that is not so. Under former ids, each hello asks.
  */
 import { mapValues } from "../query/ast.ts";
 import type { RealIds, SettledIds } from "../write/ids.ts";
 import { basisOf, type GroupState } from "../storage/storage.ts";
 import { BLOCKS_KEPT } from "./limits.ts";
+
+/** A node answers for so many former ids. */
+const MAX_FORMER = 16;
+
+/** Where a block's real ids came from: the patch, and the write in the ledger. */
+export type IdSource = readonly [basis: string, client: string, write: number];
 
 export const hasAny = (ids: RealIds | null | undefined) => Object.keys(ids ?? {}).length > 0;
 
@@ -14,19 +23,33 @@ function only<T>(byBlock: Readonly<Record<string, T>> = {}, keep: (block: string
   return kept.length > 0 ? Object.fromEntries(kept) : undefined;
 }
 
-/** Adds the blocks that the latest patch has settled. A retry has the block of its first try, and takes that one's place. */
-export function addRealIds(state: GroupState, fresh: SettledIds): void {
-  state.ids = { ...only(state.ids, (block) => !(block in fresh)), ...fresh };
-  const [real, basis] = [only(fresh, (_, ids) => hasAny(ids)), basisOf(state)];
-  if (real && basis) state.idBases = { ...state.idBases, ...mapValues(real, () => basis) };
+/** Adds the writes that the latest patch has settled. A retry has the block of its first try, and takes that one's place. */
+export function addRealIds(state: GroupState, fresh: readonly [block: number, RealIds | null, write: number][]): void {
+  const ids = Object.fromEntries(fresh);
+  const sources = fresh
+    .filter(([, real]) => hasAny(real))
+    .map(([block, , write]): [number, IdSource] => [block, [basisOf(state) ?? "", state.client, write]]);
+  state.ids = { ...only(state.ids, (block) => !(block in ids)), ...ids };
+  if (sources[0]) state.idSources = { ...state.idSources, ...Object.fromEntries(sources) };
 }
 
-/** Postgres may have lost any of these rows, and only a write's bases can ask which. So the app is no longer shown their ids. */
-export function hideRealIds(state: GroupState): void {
-  const real = only(state.ids, (_, ids) => hasAny(ids));
-  if (!real) return;
-  state.hiddenIds = { ...state.hiddenIds, ...real };
-  state.ids = { ...state.ids, ...mapValues(real, () => null) };
+/** The client ids that a hello asks about, newest first. */
+export function formerClients({ client, ids, idSources = {} }: GroupState): string[] | undefined {
+  const makers = Object.entries(idSources).flatMap(([block, [, maker]]) => (ids?.[block] ? maker : []));
+  const former = [...new Set(makers.reverse())].filter((maker) => maker !== client);
+  return former.length > 0 ? former.slice(0, MAX_FORMER) : undefined;
+}
+
+/** Stops showing the real ids of the writes that the ledger lacks. Returns whether there were any. */
+export function hideLostIds(state: GroupState, inLedger: (client: string, write: number) => boolean): boolean {
+  const lost = only(state.ids, (block, ids) => {
+    const source = state.idSources?.[block];
+    return ids && source && !inLedger(source[1], source[2]);
+  });
+  if (!lost) return false;
+  state.hiddenIds = { ...state.hiddenIds, ...lost };
+  state.ids = { ...state.ids, ...mapValues(lost, () => null) };
+  return true;
 }
 
 /** Keeps the latest blocks, and those that are `needed`. */
@@ -35,7 +58,7 @@ export function pruneRealIds(state: GroupState, needed: ReadonlySet<number>): vo
   const keep = (block: string) => latest.has(block) || needed.has(Number(block));
   state.ids = only(state.ids, keep);
   state.hiddenIds = only(state.hiddenIds, keep);
-  state.idBases = only(state.idBases, keep);
+  state.idSources = only(state.idSources, keep);
 }
 
 /** What is known of some blocks, for a write that is about to be sent. */

@@ -67,8 +67,6 @@ export function outcomeOf(entry: Problem, body: WriteBody | undefined): Settleme
   if (code === "client_expired") return { status: "unknown", ...entry };
   // A damaged write has lost its origin, so Postgres cannot say whether it was saved under another id.
   if (!body && (!message || code === "held" || message.includes(DAMAGED))) return { status: "unknown", ...damaged };
-  // A barrier asks only for the patch that settles it.
-  if (code === "held" && body!.barrier) return { status: "saved" };
   if (code === "held") return { status: "unknown", code, message: message || "it was made on rows that have changed" };
   return { status: "rejected", ...(Object.entries(byStandIn).find(([text]) => message.includes(text))?.[1] ?? entry) };
 }

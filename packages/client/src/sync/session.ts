@@ -14,7 +14,7 @@ import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
-import { hideRealIds } from "./realids.ts";
+import { formerClients, hideLostIds } from "./realids.ts";
 import { Held } from "./held.ts";
 import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
@@ -186,6 +186,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       position,
       line: state.line,
       settled: outbox.acknowledged(stored),
+      former: formerClients(state),
       movable: link.movable || undefined,
       deflate: canDeflate() || undefined,
     });
@@ -268,11 +269,13 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (held) void inSlices(held.keying());
     const named = !state.client;
     state.client = welcome.client;
-    if (named) touch();
+    const inLedger = (client: string, write: number) =>
+      client === state.client || write <= (message.former?.[client] ?? 0);
+    if (hideLostIds(state, inLedger) || named) touch();
   }
 
   function receiveError(received: NodeError): void {
-    const { code, message, action, retry_ms, try: suggested } = received;
+    const { code, message, action, retry_ms, try: suggested, lost_from } = received;
     const error = { code, message };
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
@@ -281,7 +284,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       return link.hangUp(error, false, REPLACED_WAIT_MS);
     }
     if (code === "new_epoch") held?.forget(state.position.step);
-    if (code === "ledger_behind" || code === "client_expired") hideRealIds(state);
+    // If the node names no first lost write, the ledger vouches for nothing.
+    if (code === "ledger_behind" || code === "client_expired")
+      hideLostIds(state, (client, write) => !!lost_from && (client !== state.client || write < lost_from));
     if (code === "client_expired") outbox.expire();
     if (code === "unauthorized" && retry_ms) {
       elsewhere = true;
