@@ -4,13 +4,14 @@ import { promisify } from "node:util";
 import { binary } from "../../testing/dev.ts";
 import type { Rig } from "./rig.ts";
 
-const levada = (rig: Rig, ...args: string[]) => promisify(execFile)(binary, [...args, "--upstream", rig.upstream]);
+const levada = (rig: Rig, ...args: string[]) =>
+  promisify(execFile)(binary, [...args, "--upstream", rig.upstream, "--config", `${rig.files}/levada.json`]);
 
 /** Runs SQL in the place of a restore of some rows. That starts a generation, so every earlier write is held. */
 export async function restoreRows(rig: Rig, sql = "SELECT"): Promise<void> {
   await levada(rig, "pause");
   await rig.sql(sql);
-  await levada(rig, "resume", "--rows-only", "--skip-ids", "0", "--config", `${rig.files}/levada.json`);
+  await levada(rig, "resume", "--rows-only", "--skip-ids", "0");
   await rig.caughtUp();
 }
 

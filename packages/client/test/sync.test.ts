@@ -428,7 +428,7 @@ test("after a restore that loses the ledger, pending writes go to a new group", 
   expect(await rig.saved("SELECT status FROM issue WHERE id = 700")).toEqual(["2"]);
 });
 
-test("when the group has expired, a write that may have been sent is unknown, and one that was not is saved", async () => {
+test("when the group has expired, a write that may have been sent is held, and one that was not is saved", async () => {
   let expire = false;
   class Forgetful extends HelloInAFrame {
     override send(frame: string) {
@@ -447,9 +447,11 @@ test("when the group has expired, a write that may have been sent is unknown, an
     if (error?.code === "client_expired") expire = false;
     else if (error && !unsent) queueMicrotask(() => (unsent ??= client.update("issue", { id: 702, title: "unsent" })));
   });
-  expect(await sent.outcome).toMatchObject({ status: "unknown", code: "client_expired" });
+  expect(await sent.outcome).toMatchObject({ status: "unknown", code: "held" });
+  expect(client.keptWrites).toMatchObject([{ maybeSaved: true }]);
   expect(await unsent!.outcome).toEqual({ status: "saved" });
   expect(await rig.saved("SELECT title FROM issue WHERE id IN (701, 702) ORDER BY id")).toEqual(["issue 1", "unsent"]);
+  expect(await client.keptWrites[0]!.retry().outcome).toEqual({ status: "saved" });
 });
 
 test("a new epoch with other columns replaces the rows and keeps pending writes", async () => {

@@ -49,10 +49,10 @@ export function drain(device: Device, state: GroupState, announce: (commit: Comm
   }
 
   async function record(tx: StorageTransaction, after: GroupState): Promise<boolean> {
-    const { client, offset, ids, idSources, hiddenIds } = after;
+    const { client, offset, ids, idSources } = after;
     const stored = await readState(tx);
     if (stored.commits !== commits) return false;
-    putState(tx, { ...stored, ...(client && { client, offset }), ids, idSources, hiddenIds });
+    putState(tx, { ...stored, ...(client && { client, offset }), ids, idSources });
     for (const [number, outcome] of unrecorded) tx.put("writes", number, [number, outcome]);
     return true;
   }

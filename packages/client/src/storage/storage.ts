@@ -52,9 +52,7 @@ export interface GroupState {
   preview?: number;
   /** Unset until a write that may have temporary ids is settled. It is replaced, and never changed. */
   ids?: SettledIds;
-  /** The real ids that `ids` had, and that Postgres may have lost. Writes still get them, with their bases. */
-  hiddenIds?: SettledIds;
-  /** For each block that has real ids, oldest first. */
+  /** For each block that has had real ids, oldest first. */
   idSources?: Readonly<Record<string, IdSource>>;
   /** The numbers of the writes that are to be held, since Postgres cannot tell whether it has saved them. */
   unsure?: readonly number[];

@@ -5,7 +5,6 @@ import { fromText } from "../replica/bytes.ts";
 import type { GroupState } from "../storage/storage.ts";
 import { latestBases } from "./basis.ts";
 import { MAX_MESSAGE_BYTES } from "./limits.ts";
-import { realIdsOf } from "./realids.ts";
 import { LACKS_ID, TOO_LARGE, standIn } from "./results.ts";
 
 /** The fields of a `write` message that say which write it is, and what its device had seen. */
@@ -19,8 +18,8 @@ export interface Head {
 }
 
 /** The other writes' blocks whose ids a write has, or may have. */
-export function blocksIn(json: string, { uses = [], block }: WriteBody, { ids, hiddenIds }: GroupState) {
-  const numbers = [ids, ...(hiddenIds ? [hiddenIds] : [])].flatMap((known) => idsIn(json, known)).map(Number);
+export function blocksIn(json: string, { uses = [], block }: WriteBody, { ids }: GroupState) {
+  const numbers = idsIn(json, ids).map(Number);
   const others = (blocks: number[]) => [...new Set(blocks)].filter((other) => other !== block);
   // The page that made the write may not yet have read which ids earlier pages gave out.
   const used = others([...uses.map(namedBlock), ...numbers.filter(wasGiven).map(blockOf)]);
@@ -35,8 +34,10 @@ const ifFits = (message: string) => fromText(message).length <= MAX_MESSAGE_BYTE
 export function messageOf(head: Head, json: string, blocks: ReturnType<typeof blocksIn>, state: GroupState): string {
   const { name: _name, traced: _traced, basis: _basis, again: _again, ...contents }: WriteBody = JSON.parse(json);
   const text = JSON.stringify(contents);
-  const ids = realIdsOf(state, blocks.possible);
-  const ofIds = blocks.possible.flatMap((block) => (ids[block] && state.idSources?.[block]?.[0]) || []);
+  // This leaves out the write's own block, which a retry's first try has left without ids.
+  const known = blocks.possible.filter((block) => state.ids?.[block] !== undefined);
+  const ids = Object.fromEntries(known.map((block) => [block, state.ids![block]!]));
+  const ofIds = blocks.possible.flatMap((block) => state.idSources?.[block]?.[0] || []);
   const all = latestBases(head.basis ? [head.basis, ...ofIds] : ofIds).filter((basis) => basis !== head.basis);
   const bases = all.length > 0 ? all : undefined;
   const body = blocks.used.every((block) => ids[block]) && withRealIds(text, ids);
@@ -47,5 +48,8 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
   // Postgres may know ids that this device had no room for. If it does not, the stand-in runs.
   const lacks = blocks.used.map(blockName).filter((name) => !contents.uses?.includes(name));
   const asking = plainMessage(head, { bases, lacks, ...standIn(LACKS_ID) }).slice(0, -1);
-  return ifFits(`${asking},"unresolved":${withRealIds(text, ids, true)}}`) || plainMessage(head, standIn(LACKS_ID));
+  return (
+    ifFits(`${asking},"unresolved":${withRealIds(text, ids, true)}}`) ||
+    plainMessage(head, { bases, ...standIn(LACKS_ID) })
+  );
 }

@@ -155,7 +155,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     for (const { number, body } of between(after, state.settled)) {
       const { block } = body;
       // A leader whose device was full has stored the ids, and the ledger may have forgotten them since.
-      if (!block || state.ids?.[block] || state.hiddenIds?.[block]) continue;
+      if (!block || state.ids?.[block]) continue;
       const ids = idsMadeBy(outbox.outcomes.get(number!));
       // A guess may have given out ids for rows that the backend did not make.
       fresh.push([block, hasAny(ids) || !wasGiven(block) ? ids : null, number! - state.offset]);

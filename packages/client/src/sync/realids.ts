@@ -2,11 +2,11 @@
  * What the temporary ids of settled writes stand for. A real id keeps the basis of the patch that brought it, and a write
  * that gets the id is sent with that basis. So Postgres holds the write if a restore may have given the id to another row.
  *
- * What the app reads passes no such test. So it is shown a real id only while the ledger has the write that inserted the row.
+ * What the app reads passes no such test. So the device keeps a real id only while the ledger has the write that inserted the row.
  * Under the client's present id, a node says `ledger_behind` if that is not so. Under former ids, each hello asks.
  */
 import { mapValues } from "../query/ast.ts";
-import type { RealIds, SettledIds } from "../write/ids.ts";
+import type { RealIds } from "../write/ids.ts";
 import { basisOf, type GroupState } from "../storage/storage.ts";
 import { BLOCKS_KEPT } from "./limits.ts";
 
@@ -40,14 +40,13 @@ export function formerClients({ client, ids, idSources = {} }: GroupState): stri
   return former.length > 0 ? former.slice(0, MAX_FORMER) : undefined;
 }
 
-/** Stops showing the real ids of the writes that the ledger lacks. Returns whether there were any. */
-export function hideLostIds(state: GroupState, inLedger: (client: string, write: number) => boolean): boolean {
+/** Forgets the real ids of the writes that the ledger lacks, and keeps their bases. Returns whether there were any. */
+export function forgetLostIds(state: GroupState, inLedger: (client: string, write: number) => boolean): boolean {
   const lost = only(state.ids, (block, ids) => {
     const source = state.idSources?.[block];
     return ids && source && !inLedger(source[1], source[2]);
   });
   if (!lost) return false;
-  state.hiddenIds = { ...state.hiddenIds, ...lost };
   state.ids = { ...state.ids, ...mapValues(lost, () => null) };
   return true;
 }
@@ -57,12 +56,5 @@ export function pruneRealIds(state: GroupState, needed: ReadonlySet<number>): vo
   const latest = new Set(Object.keys(only(state.ids, (_, ids) => !ids || hasAny(ids)) ?? {}).slice(-BLOCKS_KEPT));
   const keep = (block: string) => latest.has(block) || needed.has(Number(block));
   state.ids = only(state.ids, keep);
-  state.hiddenIds = only(state.hiddenIds, keep);
   state.idSources = only(state.idSources, keep);
-}
-
-/** What is known of some blocks, for a write that is about to be sent. */
-export function realIdsOf({ ids, hiddenIds }: GroupState, blocks: readonly number[]): SettledIds {
-  const known = blocks.filter((block) => ids?.[block] !== undefined);
-  return Object.fromEntries(known.map((block) => [block, ids![block] ?? hiddenIds?.[block] ?? null]));
 }

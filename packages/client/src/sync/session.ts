@@ -14,7 +14,7 @@ import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
-import { formerClients, hideLostIds } from "./realids.ts";
+import { formerClients, forgetLostIds } from "./realids.ts";
 import { Held } from "./held.ts";
 import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
@@ -271,7 +271,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     state.client = welcome.client;
     const inLedger = (client: string, write: number) =>
       client === state.client || write <= (message.former?.[client] ?? 0);
-    if (hideLostIds(state, inLedger) || named) touch();
+    if (forgetLostIds(state, inLedger) || named) touch();
   }
 
   function receiveError(received: NodeError): void {
@@ -286,7 +286,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (code === "new_epoch") held?.forget(state.position.step);
     // If the node names no first lost write, the ledger vouches for nothing.
     if (code === "ledger_behind" || code === "client_expired")
-      hideLostIds(state, (client, write) => !!lost_from && (client !== state.client || write < lost_from));
+      forgetLostIds(state, (client, write) => !!lost_from && (client !== state.client || write < lost_from));
     if (code === "client_expired") outbox.expire();
     if (code === "unauthorized" && retry_ms) {
       elsewhere = true;
