@@ -119,6 +119,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 }
 
 func requestFor(t ticket, p pending, hinted mutator.Tables) mutator.Request {
+	t.Claims = sqlgen.ClaimsText(p.claims)
 	return mutator.NewRequest(p.write, p.claims, t.Client, t.String(), hinted)
 }
 

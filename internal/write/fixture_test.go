@@ -86,6 +86,8 @@ type fixture struct {
 	*testing.T
 	url  string
 	conn *pgx.Conn
+
+	schema *row.Schema // of an installed fixture
 }
 
 func newFixture(t *testing.T, ddl ...string) *fixture {

@@ -52,6 +52,7 @@ func Install(ctx context.Context, url string) error {
 		"{{restored_message}}", ledger.ErrRestored.Message,
 		"{{held_message}}", ledger.ErrHeld.Message,
 		"{{most_held}}", strconv.Itoa(ledger.MostHeld),
+		"{{claims_setting}}", sqlgen.ClaimsSetting,
 		"{{verdict_state}}", verdictState,
 		"{{blocks_kept}}", strconv.Itoa(blocksKept),
 		"{{blocks_kept_queued}}", strconv.Itoa(blocksKeptQueued),

@@ -28,7 +28,7 @@ func (w *Writer) mutateAtOnce(ctx context.Context, b *batch, policy *sqlgen.Poli
 	m := member{batch: b, ctx: ctx}
 	for _, p := range b.writes {
 		request := mutator.NewRequest(p.write, p.claims, b.ticket.Client, "", w.describeHinted(p))
-		request.Origin, request.FirstIDs = ledger.OriginOf(p.write), firstIDs(p.write)
+		request.Origin, request.FirstIDs, request.JWT = ledger.OriginOf(p.write), firstIDs(p.write), string(sqlgen.ClaimsText(p.claims))
 		text, err := json.Marshal(request)
 		session, doubt := w.sessionCall(ctx, p, false)
 		if m.posted += len(text) + len(session); err != nil || doubt != nil || m.posted > mostMoreBytes || sqlgen.CheckArgs(p.write.Args) != nil {

@@ -7,6 +7,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -30,6 +31,7 @@ type Ticket struct {
 	History     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
+	Claims      []byte // the value of sqlgen.ClaimsSetting for a mutator, or nil
 	Session     []byte // the argument of levada.has_session, or nil
 
 	Premise Premise // of all the writes for which it stands
@@ -97,7 +99,7 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
-	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x", t.FirstIDs, t.Session, t.Premise.text()), "~")
+	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x~%s", t.FirstIDs, t.Session, t.Premise.text(), base64.StdEncoding.EncodeToString(t.Claims)), "~")
 	if t.History == 0 {
 		return text
 	}

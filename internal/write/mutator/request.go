@@ -39,11 +39,13 @@ type Request struct {
 	More []string `json:"more"`
 
 	// Together has the requests of plain mutators, to be run in one transaction that claims Tickets. The request then has no
-	// Ticket, so a backend that does not know this form can claim nothing. Each of those has the next two fields in its place.
+	// Ticket, so a backend that does not know this form can claim nothing. Each of those has the next three fields in its place.
 	Together []string        `json:"together,omitempty"`
 	Tickets  string          `json:"tickets,omitempty"`
 	Origin   string          `json:"origin,omitempty"`
 	FirstIDs json.RawMessage `json:"first_ids,omitempty"`
+	// JWT is what the backend must put in the setting request.jwt.claims, before the first statement of this mutator.
+	JWT string `json:"jwt,omitempty"`
 }
 
 // NewRequest returns the request for a client's write, which the ticket lets the backend claim.

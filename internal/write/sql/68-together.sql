@@ -1,3 +1,8 @@
+-- In a transaction that mutators share, the backend sets each one's claims for its statements. At other times the setting is no
+-- JSON, so whatever reads it fails, and the mutators are then run singly. An empty setting would pass for a signed-out user.
+CREATE OR REPLACE FUNCTION levada.withhold_claims() RETURNS text LANGUAGE sql
+RETURN set_config('{{claims_setting}}', 'this transaction is shared by several users', true);
+
 -- claim_together is levada.claim for mutators that share a transaction. ledger.Together describes its argument.
 CREATE OR REPLACE FUNCTION levada.claim_together(tickets jsonb) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -16,6 +21,7 @@ BEGIN
       PERFORM levada.expect('no_session');
     END IF;
   END LOOP;
+  PERFORM levada.withhold_claims();
   RETURN true;
 END $$;
 
@@ -27,6 +33,7 @@ DECLARE
   name    text;
   deletes boolean;
 BEGIN
+  PERFORM levada.withhold_claims();
   FOR name, deletes IN SELECT value->>'table', value->'deletes' FROM jsonb_array_elements(report->'written') LOOP
     IF levada.is_active(name::regclass, CASE WHEN deletes THEN 'delete' ELSE 'insert' END)
       OR name::regclass IN (SELECT to_regclass(value) FROM jsonb_array_elements_text(tickets->'guarded'))

@@ -1,6 +1,6 @@
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin, client and runs.
 -- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session,
--- and after a third its premise.
+-- and after a third its premise. After a fourth come its token's claims, in base 64 since those can be long.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
@@ -75,7 +75,8 @@ BEGIN
   THEN
     RETURN false;
   END IF;
-  unused := levada.limit_time()::text;
+  unused := concat(levada.limit_time(),
+    set_config('{{claims_setting}}', convert_from(decode(split_part(ticket, '~', 5), 'base64'), 'UTF8'), true));
   IF levada.ticket_part(ticket, 2) IS NOT NULL THEN
     PERFORM levada.expect_session(levada.ticket_part(ticket, 2)::text[]);
   END IF;

@@ -18,11 +18,13 @@ const VerdictNoSession = "no_session"
 // guardSessions opens a transaction with the test of each user's session.
 func (t *transaction) guardSessions(writes []Write) {
 	for i, w := range writes {
-		if i == 0 || t.guarded && !maps.EqualFunc(w.Claims, writes[i-1].Claims, slices.Equal) {
+		if i == 0 || t.guarded && !sameClaims(w, writes[i-1]) {
 			t.guardSession(w.Claims)
 		}
 	}
 }
+
+func sameClaims(a, b Write) bool { return maps.EqualFunc(a.Claims, b.Claims, slices.Equal) }
 
 // guardSession adds the test of the session rule, which must then hold to the end as a write rule must (granted.go).
 func (t *transaction) guardSession(claims query.Values) {

@@ -56,7 +56,7 @@ type Statement struct {
 
 	Early   bool       // it runs the deferred triggers before the commit
 	Enters  bool       // it comes from operation.enter
-	Guards  bool       // it is part of the test of a session, so its failure says nothing of the write
+	Guards  bool       // it tests a session or sets its claims, so its failure says nothing of the write
 	Relies  bool       // a rule of the write has read other rows by now
 	Upserts bool       // it is an upsert's change
 	Table   *row.Table // the operation's, if it is its check, its change or a look at that
@@ -130,7 +130,7 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 // Compile returns the statements of a transaction, or why one of its writes is rejected whatever the database holds. The
 // claim opens it, and takes their ids in the ledger. Only Manner.Hopeful allows several writes; those of a client are adjacent.
 func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statement, *protocol.Error) {
-	t := transaction{policy: p, grants: grants{Manner: how}, statements: append(make([]Statement, 0, 4+3*len(writes)), claim)}
+	t := transaction{policy: p, grants: grants{Manner: how}, statements: append(make([]Statement, 0, 4+4*len(writes)), claim)}
 	if how.LockWait > 0 {
 		t.statements = append(t.statements, Statement{
 			SQL: "SELECT" + mark + "pg_catalog.set_config('lock_timeout', $1, true)", Args: [][]byte{fmt.Append(nil, how.LockWait.Milliseconds())},
@@ -141,6 +141,9 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 	for i, w := range writes {
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
 		from := len(t.statements)
+		if i == 0 || !sameClaims(w, writes[i-1]) {
+			t.statements = append(t.statements, showClaims(w.Claims))
+		}
 		if rejection := t.add(w, &ids); rejection != nil {
 			return nil, rejection
 		}
