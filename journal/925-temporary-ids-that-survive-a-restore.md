@@ -1,5 +1,7 @@
 # 925. Temporary ids that survive a restore
 
+Replaced by [2060](2060-the-go-client-keeps-what-postgres-holds.md).
+
 ## The problem
 
 A client shows a new row under a temporary id until Postgres has made the real one, and then puts the real id into later writes. A restore can lose the insert, and the sequence then gives that id to another row. So a client that was told of a restore gave up all its real ids.

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"encoding/json"
 	"strconv"
 	"strings"
 )
@@ -13,12 +12,6 @@ type Line struct {
 }
 
 func (*Line) messageType() string { return "line" }
-
-// Original is a write's body as the app made it, before real ids took the place of temporary ones.
-type Original struct {
-	Ops  []Op            `json:"ops,omitempty"`
-	Args json.RawMessage `json:"args,omitempty"`
-}
 
 // Basis returns Write.Basis for a replica, given the line of its last patch if that had one.
 func Basis(line string, at Position) string {
@@ -49,6 +42,3 @@ func GenerationOf(line string) string {
 	generation, _, _ := strings.Cut(line, ".")
 	return generation
 }
-
-// AsMade returns the body whose ids are all from the rows that Basis names.
-func (w *Write) AsMade() *Original { return cmp.Or(w.Original, &Original{w.Ops, w.Args}) }

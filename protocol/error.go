@@ -82,17 +82,8 @@ type Error struct {
 	LostFrom uint64 `json:"lost_from,omitempty"`
 	// ResendFrom may come with ClientExpired. No write from this id on was applied, or can be, so the client sends those again.
 	ResendFrom uint64 `json:"resend_from,omitempty"`
-	// Doubt may come in its place. A client that looks for it under "doubt" sends no filler, and must not find it.
-	Doubt *Doubt `json:"in_doubt,omitempty"`
 	// NoSession may come with Unauthorized. The token fails the session rule, so the client empties its replica.
 	NoSession bool `json:"no_session,omitempty"`
-}
-
-// Doubt says that the ledger lacks a client's writes from an id on, though a table that a restore has left may have them.
-// The client sends those again, each with the Name as its Write.Doubt.
-type Doubt struct {
-	From uint64 `json:"from"`
-	Name string `json:"name"`
 }
 
 // Errorf makes an Error with the action that belongs to its code.

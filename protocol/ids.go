@@ -14,8 +14,8 @@ const (
 	idSlots     = IDsPerBlock / MaxGeneratedIDs
 )
 
-// JSONToken matches an escape, a quote, or a run of digits.
-var JSONToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
+// jsonToken matches an escape, a quote, or a run of digits.
+var jsonToken = regexp.MustCompile(`\\u....|\\.|"|\d+`)
 
 // Unresolved is the body of a write that has temporary ids of earlier writes, whose real ids its client lacks.
 type Unresolved struct {
@@ -86,7 +86,7 @@ func ReplaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 	}
 	var replaced []byte
 	done, quoted := 0, false
-	for _, at := range JSONToken.FindAllIndex(text, -1) {
+	for _, at := range jsonToken.FindAllIndex(text, -1) {
 		token := text[at[0]:at[1]]
 		quoted = quoted != (token[0] == '"')
 		if !quoted && (len(token) != idDigits || at[0] > 0 && text[at[0]-1] == '.') {

@@ -119,17 +119,14 @@ type Write struct {
 	Origin string `json:"origin,omitempty"`
 	// Run is the RUN of the write's origin, whether or not that is sent. See Ledger.Runs.
 	Run string `json:"run,omitempty"`
-	// Basis names the rows that the device had when the write was made. Original is needed only if Postgres may have lost those.
-	Basis    string    `json:"basis,omitempty"`
-	Original *Original `json:"original,omitempty"`
+	// Basis names the rows that the device had when the write was made.
+	Basis string `json:"basis,omitempty"`
 	// Bases are those of the patches that brought the real ids in the write. Postgres must have these too.
 	Bases []string `json:"bases,omitempty"`
 	// Retry says that the write with this Origin was held, and that the app wants it run on today's rows.
 	Retry bool `json:"retry,omitempty"`
 	// Hold is why the client wants the write settled as WriteHeld, without being run.
 	Hold string `json:"hold,omitempty"`
-	// Doubt is the Name of the Doubt under which the write is sent again.
-	Doubt string `json:"doubt,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in
 	// which its mutator can make ids.
 	Block  int64    `json:"block,omitempty"`
