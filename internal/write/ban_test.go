@@ -23,11 +23,16 @@ func claimUnlessBanned(t *testing.T, f *fixture, isolation, client string) strin
 	return claimUnless(t, f, `["author", "=", {"auth": "sub"}]`, isolation, client)
 }
 
-func claimUnless(t *testing.T, f *fixture, ban, isolation, client string) string {
-	banning := testSchema.With(testSchema.Tables, json.RawMessage(
+// banning returns the test's schema with a rule that ends a session if a notice meets a condition.
+func banning(ban string) *row.Schema {
+	return testSchema.With(testSchema.Tables, json.RawMessage(
 		strings.Replace(testRules, `"notice": {`, `"notice": {"session": {"unless": `+ban+`}, `, 1)))
+}
+
+func claimUnless(t *testing.T, f *fixture, ban, isolation, client string) string {
+	schema := banning(ban)
 	f.exec("DELETE FROM notice")
-	call, err := f.node(Config{}).sessionCall(t.Context(), pending{claims: personOne, schema: func() *row.Schema { return banning }}, false)
+	call, err := f.node(Config{}).sessionCall(t.Context(), pending{claims: personOne, schema: func() *row.Schema { return schema }}, false)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +45,7 @@ func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
 		CREATE CONSTRAINT TRIGGER hurry AFTER INSERT ON event INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hurry()`)
 	backend := pgtest.Connect(t, f.url)
 	for _, isolation := range isolationLevels {
-		claim := claimUnlessBanned(t, f, isolation, "a")
+		claim := strings.Replace(claimUnlessBanned(t, f, isolation, "a"), ";", "; SET LOCAL levada.looks_again = on;", 1)
 		for _, work := range []string{
 			"", "SET CONSTRAINTS ALL IMMEDIATE", "SET LOCAL session_replication_role = replica", "SET LOCAL ROLE pg_monitor",
 			"SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",

@@ -178,6 +178,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		var o outcome
 		p.write, o.retry = w.resolve(ctx, t.Owner, p, patient)
 		t = w.renew(t, p.write, schema)
+		t.KeepsFailing = failed.all >= unprobedErrors
 		if failed.verdict != nil {
 			o = outcome{rejection: failed.verdict}
 		} else if o == (outcome{}) {

@@ -37,6 +37,8 @@ type Ticket struct {
 	Premise Premise // of all the writes for which it stands
 	Holds   bool    // the client can hold a write
 
+	KeepsFailing bool // the write has been tried several times
+
 	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.
 	Run, RunBefore string
 
@@ -99,7 +101,11 @@ func (t Ticket) String() string {
 		whose += "/" + t.Origin
 	}
 	text := fmt.Sprintf("%d:%d:%d:%d/%s:%s", t.ID, t.Settled, t.Issued.Unix(), t.MostRows, whose, t.Client)
-	text += strings.TrimRight(fmt.Sprintf("~%x~%x~%x~%s", t.FirstIDs, t.Session, t.Premise.text(), base64.StdEncoding.EncodeToString(t.Claims)), "~")
+	text += fmt.Sprintf("~%x~%x~%x~%s~", t.FirstIDs, t.Session, t.Premise.text(), base64.StdEncoding.EncodeToString(t.Claims))
+	if t.KeepsFailing {
+		text += "again"
+	}
+	text = strings.TrimRight(text, "~")
 	if t.History == 0 {
 		return text
 	}

@@ -54,13 +54,21 @@ END $$;
 
 -- No lock holds off a ban that is a new row, so such a rule is tested again at the commit. A row of levada.look that has a call
 -- queues that test. No row outlives its statement.
-CREATE UNLOGGED TABLE IF NOT EXISTS levada.look (id xid8 UNIQUE, call text[], tested_at timestamptz);
+CREATE UNLOGGED TABLE IF NOT EXISTS levada.look (id xid8 UNIQUE, call text[], tested_at timestamptz, mark int);
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'levada.look'::regclass AND attname = 'mark') THEN
+    SET LOCAL lock_timeout = '200ms';
+    ALTER TABLE levada.look ADD mark int;
+  END IF;
+END $$;
 
 -- A mutator's own snapshot hides the ban. But Postgres runs a cascade in the latest snapshot, and a stable trigger reads in that.
 -- So to delete a row of levada.look that has an id runs look_anew. This table stays empty, and so makes no serializable run fail.
 CREATE UNLOGGED TABLE IF NOT EXISTS levada.look_cascade (id xid8 REFERENCES levada.look (id) ON DELETE CASCADE);
 
-CREATE OR REPLACE FUNCTION levada.queue_look(call text[], tested_at timestamptz) RETURNS void
+DROP FUNCTION IF EXISTS levada.queue_look(text[], timestamptz);
+CREATE OR REPLACE FUNCTION levada.queue_look(call text[], tested_at timestamptz, mark int = NULL) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
   place tid;
@@ -68,7 +76,7 @@ BEGIN
   IF queue_look.call <> '{}' THEN
     SET CONSTRAINTS levada.look_due DEFERRED;
   END IF;
-  INSERT INTO levada.look VALUES (NULL, queue_look.call, queue_look.tested_at) RETURNING ctid INTO place;
+  INSERT INTO levada.look VALUES (NULL, queue_look.call, queue_look.tested_at, queue_look.mark) RETURNING ctid INTO place;
   DELETE FROM levada.look WHERE ctid = place;
 END $$;
 
@@ -79,17 +87,65 @@ BEGIN
   RETURN current_setting('levada.look') = 'answered';
 END $$;
 
--- The look at the commit sees the mutator's own changes, which can cover a ban, as when it leaves a team that has been banned.
--- So the backend also claims the ticket in the setting levada.second_look on another connection. That has the rule's tables too.
-CREATE OR REPLACE FUNCTION levada.expect_session(call text[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+-- ban_tables returns the tables of a rule that is tested again at the commit, and none for any other.
+CREATE OR REPLACE FUNCTION levada.ban_tables(call text[]) RETURNS SETOF regclass LANGUAGE plpgsql STABLE AS $$
 BEGIN
+  RETURN QUERY SELECT to_regclass(t) FROM levada.session_test, jsonb_array_elements_text(test::jsonb) t
+  WHERE name = call[1] || '.tables' ORDER BY 1;
+END $$;
+
+CREATE OR REPLACE FUNCTION levada.wrote_ban_tables(call text[]) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM levada.ban_tables(call) t,
+      unnest(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock'))) locked
+    WHERE locked = t OR t IN (SELECT relid FROM pg_partition_ancestors(locked)));
+END $$;
+
+-- The look at the commit sees the mutator's own changes, which can cover a ban, as when it leaves a team that has been banned.
+-- So a mutator that has written the rule's tables may not commit, and its next run locks them first. Only a sequence can tell that
+-- run, since nothing else survives the rollback. It has the time of the latest refusal in seconds, above the 31 bits of that
+-- write's mark. Another refusal may replace the mark, so a write that keeps failing also locks while there are such refusals.
+-- None of this decides whether a mutator may commit, but only how soon.
+CREATE SEQUENCE IF NOT EXISTS levada.covered;
+
+CREATE OR REPLACE FUNCTION levada.refuse_cover(mark int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM setval('levada.covered', (extract(epoch FROM clock_timestamp())::bigint % (1::bigint << 32) << 31) | mark);
+  RAISE lock_not_available USING MESSAGE = 'the mutator has written a table of the session rule, so it must run again with that locked';
+END $$;
+
+-- expect_session takes a number that stands for the write. A backend that sets levada.looks_again is spared refuse_cover. It
+-- promises to claim the ticket in the setting levada.second_look on another connection, which sees only what is committed.
+DROP FUNCTION IF EXISTS levada.expect_session(text[]);
+CREATE OR REPLACE FUNCTION levada.expect_session(call text[], mark int, keeps_failing boolean) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '2s' AS $$
+DECLARE
+  tables      CONSTANT jsonb := (SELECT test FROM levada.session_test WHERE name = call[1] || '.tables');
+  looks_again CONSTANT boolean := coalesce(current_setting('levada.looks_again', true) = 'on', false);
+  locks       boolean := false;
+BEGIN
+  IF jsonb_array_length(tables) > 0 AND NOT looks_again THEN
+    SELECT is_called AND (last_value & x'7fffffff'::int = mark
+      OR keeps_failing AND last_value >> 31 > extract(epoch FROM clock_timestamp()) - 10) INTO locks FROM levada.covered;
+  END IF;
+  IF locks THEN
+    EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', (SELECT string_agg(t::text, ', ') FROM levada.ban_tables(call) t));
+  END IF;
   IF NOT levada.has_session(call) THEN
     PERFORM levada.wait_for_session();
+  ELSIF locks THEN -- no ban can come now, but a snapshot may hide one that came before the lock
+    IF (CASE WHEN levada.has_snapshot() THEN levada.latest_standing(call) <> 'holds' END) THEN
+      PERFORM levada.wait_for_session();
+    END IF;
+  ELSIF tables IS NOT NULL THEN
+    PERFORM levada.queue_look(call, NULL, CASE WHEN NOT looks_again THEN mark END),
+      set_config('levada.second_look', jsonb_build_object('ticket', '?' || call::text, 'tables', tables)::text, true);
   END IF;
-  PERFORM levada.queue_look(call, NULL),
-    set_config('levada.second_look', jsonb_build_object('ticket', '?' || call::text, 'tables', test::jsonb)::text, true)
-  FROM levada.session_test WHERE name = call[1] || '.tables';
 END $$;
+
+CREATE OR REPLACE FUNCTION levada.has_snapshot() RETURNS boolean LANGUAGE sql STABLE
+RETURN current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
 
 -- standing is 'holds', 'banned' by another transaction's row, or 'ended' in a way that this one may have brought about.
 CREATE OR REPLACE FUNCTION levada.standing(call text[]) RETURNS text LANGUAGE sql STABLE
@@ -122,7 +178,7 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.retest_session() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-  blind    CONSTANT boolean := current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+  blind    CONSTANT boolean := levada.has_snapshot();
   standing text;
   passes   boolean;
 BEGIN
@@ -137,15 +193,15 @@ BEGIN
   IF standing = 'ended' AND blind THEN
     passes := NOT levada.still_has_session(NEW.call, '.again');
   ELSIF standing = 'ended' THEN
-    passes := EXISTS (
-      SELECT FROM pg_locks, jsonb_array_elements_text((SELECT test::jsonb FROM levada.session_test WHERE name = NEW.call[1] || '.tables')) t
-      WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = to_regclass(t));
+    passes := levada.wrote_ban_tables(NEW.call);
   END IF;
   IF NOT passes THEN
     PERFORM levada.wait_for_session();
+  ELSIF NEW.mark IS NOT NULL AND levada.wrote_ban_tables(NEW.call) THEN
+    PERFORM levada.refuse_cover(NEW.mark);
   ELSIF NEW.tested_at IS DISTINCT FROM statement_timestamp() OR levada.looks_at_once() THEN
     -- More work may come. Only a commit runs what is queued now in the same statement, and while it is still deferred.
-    PERFORM levada.queue_look(NEW.call, statement_timestamp());
+    PERFORM levada.queue_look(NEW.call, statement_timestamp(), NEW.mark);
   END IF;
   RETURN NULL;
 END $$;

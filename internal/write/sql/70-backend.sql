@@ -1,6 +1,7 @@
 -- read_ticket returns a ticket's write id, settled id, time of issue, most rows, owner, origin, client and runs.
 -- What follows a "~" is the write's first temporary ids, as JSON in hexadecimal. After a second comes the test of its session,
--- and after a third its premise. After a fourth come its token's claims, in base 64 since those can be long.
+-- and after a third its premise. After a fourth come its token's claims, in base 64 since those can be long, and after a fifth
+-- anything says that the write keeps failing.
 CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
@@ -78,7 +79,8 @@ BEGIN
   unused := concat(levada.limit_time(),
     set_config('{{claims_setting}}', convert_from(decode(split_part(ticket, '~', 5), 'base64'), 'UTF8'), true));
   IF levada.ticket_part(ticket, 2) IS NOT NULL THEN
-    PERFORM levada.expect_session(levada.ticket_part(ticket, 2)::text[]);
+    PERFORM levada.expect_session(levada.ticket_part(ticket, 2)::text[],
+      mark => hashtext(parts[1] || ':' || parts[7]) & x'7fffffff'::int, keeps_failing => split_part(ticket, '~', 6) <> '');
   END IF;
   RETURN true;
 END $$;
@@ -102,6 +104,6 @@ END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
   levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
-  levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
+  levada.refuse_cover, levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
   levada.claim_together, levada.report_together, levada.note_held, levada.objection,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;
