@@ -1,5 +1,7 @@
 # A write carries its basis, and Postgres judges its ids
 
+Replaced by [2020](2020-postgres-holds-a-write-inside-its-claim.md).
+
 ## The problem
 
 After a restore, a queued "update row 7" must not reach a new row 7. [Moving the sequences](901-move-the-sequences-on.md) made that depend on a node which had seen the id, still had its folder, knew the table, and came before the app.

@@ -1,5 +1,7 @@
 # 1510. Run a doubted write again, and look at what it wrote
 
+Replaced by [2020](2020-postgres-holds-a-write-inside-its-claim.md).
+
 **The problem.** A restore in place takes the ledger back, and leaves the tables that its dump lacks. Those may have writes that the ledger has lost, so every sent write ended as `unknown`
 ([CK3](bugs/CK3-a-dump-without-an-unsynced-table-drops-writes.md)). Nearly all had only waited.
 

@@ -1,5 +1,7 @@
 # 1570. At most once comes before saving every write that waited
 
+Replaced by [2020](2020-postgres-holds-a-write-inside-its-claim.md).
+
 **The problem.** After a restore that leaves a table, clients [send their writes again under a doubt](1510-run-a-doubted-write-again.md). That applied a write twice if a trigger wrote such a table
 ([CK7](bugs/CK7-a-trigger-writes-twice-after-a-restore.md)), or if an earlier release ignored the doubt ([CK6](bugs/CK6-an-earlier-release-ignores-a-doubt.md)).
 

@@ -1,5 +1,7 @@
 # N11. A mutator committed after a ban that was a new row
 
+What stayed open was ended by [2022](../2022-a-mutator-that-may-cover-a-ban-runs-again.md).
+
 **Found by.** An independent tester of the known limits.
 
 **How it showed.** Under `unless`, a ban committed while a mutator waited for a service. The mutator was then saved.
