@@ -1,6 +1,6 @@
 # LB1. A hidden row decides which query is over its user's budget
 
-**Fixed for queries that a client opens together. Open for the rest.**
+Replaced by [2201](../2201-queries-take-turns-at-the-budget.md).
 
 **Found by.** `TestHiddenRowsChangeNothing` on the new seed 3110001, as a control of `make mutants`.
 

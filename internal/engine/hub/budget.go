@@ -163,31 +163,52 @@ func (a *audit) overLimit(at registry.Stamp) bool {
 	if a.recount(); !a.count(at.Tick) {
 		return true
 	}
-	if more := g.usage.counted - g.usage.bytes; more > 0 && !g.usage.waived && g.user.exceeds(g.hub, more) {
+	if more := g.usage.counted - g.usage.bytes; (more > 0 || g.queries.mayAnswer()) && !g.usage.waived && g.user.exceeds(g.hub, more) {
 		if a.postponed = g.awaitsRoom(more); a.postponed {
 			return true
-		}
-		// A new query is refused rather than one that the client already has, and a large one rather than a small one.
-		isNew := func(s *subscription) int64 { return bit(s.bytes > 0 && !s.complete) }
-		culprit := slices.MaxFunc(g.queries.all, func(a, b *subscription) int {
-			return cmp.Or(cmp.Compare(isNew(a), isNew(b)), a.bytes-b.bytes)
-		})
-		closed := len(g.queries.closed)
-		if err := g.user.makeRoom(g, more, culprit); len(g.queries.closed) < closed {
-			return true
-		} else if ready, unknown := g.queries.unanswered(at.Tick); err != nil && more-g.user.left(g.hub) <= min(ready, unknown.weight) {
-			// The refusal of a query that is not ready may yet make room. Until that is known, the others get no answer.
-			g.user.setBytes(g, g.usage.counted-ready)
-			g.usage.overSince = 0
-			return false
-		} else if err != nil {
-			culprit.refuse(err)
-			return true
+		} else if g.user.exceeds(g.hub, more) {
+			return a.makeRoom(at.Tick)
 		}
 	}
 	g.user.setBytes(g, g.usage.counted)
 	g.usage.overSince = 0
 	return false
+}
+
+// withheldMemory is what a user's views may take while some of its queries wait for their turn.
+func (l Limits) withheldMemory() int { return max(3*l.UserBytes, 1<<20) }
+
+// makeRoom ends a query of a user who has no room for all of the group's, and otherwise withholds some. It reports as overLimit does.
+func (a *audit) makeRoom(tick int64) bool {
+	g := a.group
+	if len(g.queries.closed) > 0 {
+		g.queries.closed[0].drop()
+		return true
+	}
+	loser, undecided := a.loser()
+	switch {
+	case loser != nil:
+	case !undecided: // the excess was only in charges that are out of date
+		g.user.setBytes(g, g.usage.counted)
+		g.usage.overSince = 0
+		return false
+	case !a.withhold(tick):
+		loser = slices.MaxFunc(g.queries.all, func(x, y *subscription) int { return x.bytes - y.bytes })
+	default:
+		g.usage.overSince = 0
+		i := slices.IndexFunc(g.queries.all, func(s *subscription) bool { return s.withheld })
+		if i >= 0 && g.user.Memory > g.hub.config.Limits.withheldMemory() {
+			g.queries.all[i].refuse(errWithheldMemory) // its client tries again
+			return true
+		}
+		a.postponed = i >= 0 && g.state == loading // a first patch answers every query
+		return a.postponed
+	}
+	if loser.group != g {
+		g.user.forgetRows(loser)
+	}
+	loser.refuse(userHoldsTooMuch(g.hub.config.Limits.UserBytes))
+	return true
 }
 
 // awaitsRoom reports whether a group that needs more bytes than its user has left is to wait for the patches of the user's other
@@ -223,30 +244,12 @@ func (a *audit) count(tick int64) bool {
 		case a.isSpent():
 			return false
 		default:
+			s.withheld = false
 			count, bytes := a.size(s, tick)
 			s.setBytes(bytes + rowOverhead*count)
 		}
 	}
 	return true
-}
-
-// makeRoom returns an error unless the user may hold so many more bytes for a subscription. If it may not, but the group
-// has another query in its grace period, that is dropped first. So are those of the user's other groups.
-func (u *user) makeRoom(g *Group, more int, needy *subscription) error {
-	limit := g.hub.config.Limits.UserBytes
-	if u.exceeds(g.hub, more) {
-		u.dropClosedOfOthers(g, more)
-	}
-	for u.bytes+more > limit && u.takeFromLargest(g, held, more, userHoldsTooMuch(limit)) {
-	}
-	if u.bytes+more <= limit {
-		return nil
-	}
-	if i := slices.IndexFunc(g.queries.closed, func(s *subscription) bool { return s != needy }); i >= 0 {
-		g.queries.closed[i].drop()
-		return nil
-	}
-	return userHoldsTooMuch(limit)
 }
 
 // dropClosedOfOthers cuts short the grace periods of the user's other groups, until it may hold so many more bytes.
@@ -259,20 +262,13 @@ func (u *user) dropClosedOfOthers(g *Group, more int) {
 	}
 }
 
-// held returns the group's part of what counts against Limits.UserBytes.
-func held(g *Group) int { return g.usage.bytes + g.usage.weight }
-
-// takeFromLargest ends the largest query of the user's largest client, by some measure, if that client has over twice
-// what this one would have with so much more. So a tab that fills its user's limit does not lock out the other devices.
-func (u *user) takeFromLargest(g *Group, measure func(*Group) int, more int, reason error) bool {
-	if g.state == rehearsing {
+// takeFromHeaviest ends the largest query of the user's client whose queries weigh most, if those weigh over twice as much as this one's.
+func (u *user) takeFromHeaviest(g *Group, reason error) bool {
+	other := slices.MaxFunc(u.groups, func(a, b *Group) int { return a.usage.weight - b.usage.weight })
+	if g.state == rehearsing || other.usage.weight <= 2*g.usage.weight || len(other.queries.all) == 0 {
 		return false
 	}
-	other := slices.MaxFunc(u.groups, func(a, b *Group) int { return measure(a) - measure(b) })
-	if measure(other) <= 2*(measure(g)+more) || len(other.queries.all) == 0 {
-		return false
-	}
-	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return int(a.weight-b.weight) + a.bytes - b.bytes })
+	largest := slices.MaxFunc(other.queries.all, func(a, b *subscription) int { return int(a.weight - b.weight) })
 	if u.forgetRows(largest); largest.expires != 0 {
 		largest.drop()
 	} else {
@@ -308,8 +304,7 @@ func (u *user) mayWeigh(g *Group, most int, needy *subscription) bool {
 	for i := 0; u.weight > most && i < len(u.groups); i++ {
 		cutShort(u.groups[i])
 	}
-	weight := func(g *Group) int { return g.usage.weight }
-	for u.weight > most && u.takeFromLargest(g, weight, 0, queriesWeighTooMuch(g.hub.config.Limits.mostWeight())) {
+	for u.weight > most && u.takeFromHeaviest(g, queriesWeighTooMuch(g.hub.config.Limits.mostWeight())) {
 	}
 	return u.weight <= most
 }

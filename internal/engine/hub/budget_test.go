@@ -160,6 +160,16 @@ func TestQueriesCountAgainstTheirUserAsTheyBecomeReady(t *testing.T) {
 			for _, d := range devices {
 				d.busy = false
 				n.wait(5 * time.Second)
+			}
+			for _, d := range devices {
+				for id := range uint32(len(d.queries)) {
+					if d.states[id].Code == protocol.Overloaded { // as a client does
+						d.open(firstNotices, -1)
+						n.wait(time.Second)
+					}
+				}
+			}
+			for _, d := range devices {
 				complete += d.complete()
 			}
 			atMost(t, "the most bytes held", most, 4*limit)

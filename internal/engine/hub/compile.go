@@ -136,11 +136,8 @@ func (c *compilation) apply() {
 			g.patcher.tables = g.patcher.tables.With(t.ID)
 		}
 	}
-	if c.err == nil && !s.complete {
-		c.err = g.user.makeRoom(g, 0, s)
-		if most := g.hub.config.Limits.mostWeight(); c.err == nil && c.text != nil && !g.user.mayWeigh(g, 2*most, s) {
-			c.err = queriesWeighTooMuch(most) // they can weigh several times more once they are parsed
-		}
+	if most := g.hub.config.Limits.mostWeight(); c.err == nil && !s.complete && c.text != nil && !g.user.mayWeigh(g, 2*most, s) {
+		c.err = queriesWeighTooMuch(most) // they can weigh several times more once they are parsed
 	}
 	switch {
 	case c.err != nil:

@@ -30,15 +30,13 @@ func (a *audit) estimate(tick int64) bool {
 			add(h.views.View(ss.ids[i]))
 		}
 	}
-	largestNew := 0 // which must be within mostToAnswer
 	for i := 0; g.queries.mayAnswer() && i < len(g.queries.all); i++ {
-		if s, before := g.queries.all[i], size; s.answerable(tick) {
+		if s := g.queries.all[i]; s.answerable(tick) {
 			s.views(add)
-			largestNew = max(largestNew, size-before)
+			s.withheld = false
 		}
 	}
-	total, limit := g.user.bytes-g.usage.bytes+size, h.config.Limits.UserBytes
-	if large || total > limit/estimatedShare || total+largestNew*g.queries.count.unanswered > limit {
+	if large || g.user.bytes-g.usage.bytes+size > h.config.Limits.UserBytes/estimatedShare {
 		return false
 	}
 	g.user.setBytes(g, size)

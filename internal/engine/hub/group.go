@@ -110,6 +110,7 @@ func (h *Hub) newGroup(u *user, claims query.Values, a *arrival) *Group {
 // Open subscribes the group to queries.
 func (g *Group) Open(queries []protocol.Query) {
 	most := g.hub.config.Limits.Queries
+	g.user.openings++
 	for _, q := range queries {
 		if old := g.queries.find(q.ID); old != nil && old.state == dormant {
 			old.end() // the client has used the id again
@@ -128,7 +129,7 @@ func (g *Group) Open(queries []protocol.Query) {
 		case !g.user.mayWeigh(g, g.hub.config.Limits.mostWeight(), nil):
 			g.refuse(q.ID, queriesWeighTooMuch(g.hub.config.Limits.mostWeight()))
 		default:
-			g.subscribe(&subscription{id: q.ID, text: &q})
+			g.subscribe(&subscription{id: q.ID, opening: g.user.openings, text: &q})
 		}
 	}
 }

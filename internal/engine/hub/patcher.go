@@ -265,9 +265,8 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 	p.hub.waits.endPatchWait(p.group)
 	step := p.newPatchStep(p.group.schema.Client, at.Version)
 	step.tables = p.tables
-	most := audit{group: p.group}.mostToAnswer(at.Tick)
 	for i := 0; p.group.queries.mayAnswer() && i < len(p.group.queries.all); i++ {
-		if s := p.group.queries.all[i]; s.answerable(at.Tick) && s.bytes <= most {
+		if s := p.group.queries.all[i]; s.answerable(at.Tick) && !s.withheld {
 			s.setComplete(true)
 			p.slots.assign(s)
 			step.patch.Queries = append(step.patch.Queries, protocol.QueryState{ID: s.id, State: protocol.Complete})

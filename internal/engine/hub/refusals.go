@@ -24,6 +24,9 @@ var errNoMemory = fmt.Errorf("%w: its queries hold more memory than budget.node_
 var errUserMemory = fmt.Errorf("%w: this user's queries take over four times budget.user_mib of its memory, with those "+
 	"that have no answer yet; open fewer at once, or raise budget.user_mib", errOverloaded)
 
+var errWithheldMemory = fmt.Errorf("%w: this user's queries that have no answer yet need several times budget.user_mib; "+
+	"open fewer at once, or raise budget.user_mib", errOverloaded)
+
 func tooManyQueries(most int) error {
 	return fmt.Errorf("%w: a client may have %d queries open; close some, or raise budget.queries", ivm.ErrOverBudget, most)
 }

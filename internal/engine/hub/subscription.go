@@ -34,6 +34,9 @@ type subscription struct {
 	complete bool
 	// bound says that its views were chosen for the group's present claims.
 	bound bool
+	// withheld says that it is ready, and waits for its turn at its user's budget. Opening gives that turn. See share.go.
+	withheld bool
+	opening  uint32
 
 	text    *protocol.Query // until it has been parsed
 	request query.Request
@@ -103,7 +106,9 @@ func (s *subscription) become(next subscriptionState) {
 	}
 	g.hub.Stats.Waiting += bit(next.unready()) - bit(s.state.unready())
 	g.queries.update(s, next, s.complete)
-	s.passedOver = 0
+	if s.passedOver = 0; !next.unready() {
+		g.user.reviewWithheld()
+	}
 	if next == compiling || next == choosing {
 		g.enqueue(g.bindingClass())
 	}

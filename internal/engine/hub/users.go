@@ -27,6 +27,9 @@ type user struct {
 	bytes  int
 	weight int  // the part of bytes that is the queries themselves
 	absent bool // it is among users.absent
+	// openings counts the messages that have opened queries. Withholds says that some query may be withheld.
+	openings  uint32
+	withholds bool
 	// lastWait is its latest long wait, if any.
 	lastWait *Wait
 }

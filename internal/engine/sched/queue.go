@@ -157,6 +157,9 @@ func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration
 			b.lastDue = due
 		}
 	}
+	if class == Opening || class == Arriving { // in the order of opening, which is also that of their turns at the user's budget
+		due += time.Duration(payer.Tasks())
+	}
 	return due
 }
 
