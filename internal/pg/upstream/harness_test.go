@@ -41,6 +41,7 @@ type fixture struct {
 	schema  *row.Schema
 	copy    rows
 	version uint64
+	line    string // of the commit at version; empty for a snapshot
 }
 
 // rows holds a copy by table and key.
@@ -171,6 +172,7 @@ func (f *fixture) recopy() {
 	f.Helper()
 	var err error
 	f.copy, f.schema, f.version, err = f.snapshot()
+	f.line = ""
 	f.must(err)
 	if f.tail.Start() > f.version {
 		f.Fatalf("the tail starts at %d, after the copy at %d", f.tail.Start(), f.version)
@@ -252,7 +254,7 @@ func (f *fixture) apply(tx row.Transaction) {
 		}
 	}
 	if !tx.More {
-		f.version = tx.Version
+		f.version, f.line = tx.Version, tx.Line
 	}
 }
 
@@ -363,6 +365,7 @@ func (f *fixture) wantGap(options TailOptions) {
 	if f.tail.Epoch().ID != old.ID || f.tail.Start() <= f.version {
 		f.Fatalf("epoch %s goes on from %d, after %d in %s", f.tail.Epoch().ID, f.tail.Start(), f.version, old.ID)
 	}
+	f.must(f.db.CheckCopy(f.ctx, old.ID, f.line, f.version))
 	_, err := f.db.FindBase(f.ctx, old.ID, f.version, history, f.schema)
 	f.must(err)
 	f.recopy()
@@ -378,6 +381,7 @@ func (f *fixture) wantSameEpoch() {
 	if f.tail.Epoch().ID != old.ID {
 		f.Fatal("the epoch ended")
 	}
+	f.must(f.db.CheckCopy(f.ctx, old.ID, f.line, f.version))
 	if f.tail.Start() > f.version {
 		f.Fatalf("the tail starts at %d, after the copy at %d", f.tail.Start(), f.version)
 	}

@@ -38,8 +38,12 @@ func (l line) carries(changes bool, now time.Time) bool {
 	if l.name == "" || l.idle {
 		return l.idle && !changes
 	}
-	age, byWallClock := now.Sub(l.drawn), now.Round(0).Sub(l.drawn.Round(0))
-	return age < lineAge && (byWallClock-age).Abs() < clockStep
+	return isYoung(now.Sub(l.drawn), now.Round(0).Sub(l.drawn.Round(0)))
+}
+
+// isYoung takes a line's age by both clocks, since a restored machine has its monotonic one back and may set only the other.
+func isYoung(monotonic, wall time.Duration) bool {
+	return monotonic < lineAge && (wall-monotonic).Abs() < clockStep
 }
 
 // TimelineOf returns the timeline of Postgres on which a line was drawn. It takes any text, and returns 0 if that names none.

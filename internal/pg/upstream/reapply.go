@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,26 +40,33 @@ func (s *state) configuration() *configuration {
 	return c
 }
 
-// goneBackSQL says whether the database of the identity $1 has lost a configuration that was applied at $2 in the place
-// $3. A copy has the identity too. But a database that was already in its own place at that time never had the
-// configuration: it is the original, say, and the configuration is of a copy for staging. That is not so if the
-// configuration came from this very address ($4): the database has then been put back in that copy's place.
+// goneBackSQL says whether the database of the identity $1 lacks a configuration that was applied at $2 in the place $3, and
+// whether it is known to have lost that. A copy has the identity too, so a database that was already in its own place at
+// that time may be the original, and the configuration that of a copy for staging. That is not so if the configuration came
+// from this very address ($4): the database has then been put back in that copy's place.
 //
 // The time is in levada.applied and the rules are in levada.synced, which may have been restored alone. The ledger's note
 // then names another configuration than levada.meta does, and its own time counts.
 const goneBackSQL = `select database = $1 and (at < $2 or exists (
 		select from levada.synced where name = 'levada.ledger' and note->>'applied' is distinct from meta.applied
-		and coalesce((note->>'appliedAt')::int8, 0) < $2))
-	and ($4 or levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `))
+		and coalesce((note->>'appliedAt')::int8, 0) < $2)),
+	$4 or levada.place() = $3 or copied_at > $2 or exists (select from levada.epoch where ` + elsewhereSQL + `)
 	from levada.meta, levada.applied`
 
 const reasonGoneBack = "Postgres has gone back to earlier tables or rules, so those that differ are closed"
+
+// ErrLaterRules says that a folder from another address knows later rules than this database has. Either the folder has
+// strayed from a copy for staging, and must close nothing here, or a restore has been undone, and these rules must not be served.
+var ErrLaterRules = errors.New("this node's folder comes from another address, and knows later tables or rules than this database has: " +
+	"if you have gone back to this database, run levada resume or levada apply with the file that is right for it; " +
+	"otherwise correct --upstream or --data")
 
 // FollowedHere says that the schema which the node has had came from this address.
 func (in *Installation) FollowedHere() { in.followedHere.Store(true) }
 
 // CloseIfGoneBack takes a schema that a node has had from the database of that identity. If Postgres has gone back to an
 // earlier configuration, it closes the tables that differ. That ends the epoch, and the error is then ErrEpochEnded.
+// If it may merely be another database, nothing is closed, and the error is ErrLaterRules.
 func (in *Installation) CloseIfGoneBack(ctx context.Context, database string, had *row.Schema) error {
 	var c configuration
 	if had == nil || json.Unmarshal(had.Stored, &c) != nil { // an earlier release made the schema
@@ -69,9 +77,13 @@ func (in *Installation) CloseIfGoneBack(ctx context.Context, database string, ha
 		return err
 	}
 	defer hangUp(conn)
-	goneBack := func() (back bool, err error) {
-		err = conn.QueryRow(ctx, goneBackSQL, database, c.AppliedAt, c.AppliedIn, in.followedHere.Load()).Scan(&back)
-		return back, err
+	goneBack := func() (bool, error) {
+		var lacks, lost bool
+		err := conn.QueryRow(ctx, goneBackSQL, database, c.AppliedAt, c.AppliedIn, in.followedHere.Load()).Scan(&lacks, &lost)
+		if lacks && !lost {
+			return false, ErrLaterRules
+		}
+		return lacks, err
 	}
 	if back, err := goneBack(); err != nil || !back {
 		return err

@@ -140,11 +140,11 @@ func TestALaterConfigurationOfACopyClosesNothingInTheOriginal(t *testing.T) {
 		return &row.Schema{Stored: stored}
 	}
 	before := appliedElsewhere()
-	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, database, before))
+	f.wantError(f.db.Installation.CloseIfGoneBack(f.ctx, database, before), ErrLaterRules)
 
 	f.exec("update levada.epoch set system_id = 'as in a dump'")
 	f.wantNewEpoch(TailOptions{})
-	f.must(f.db.Installation.CloseIfGoneBack(f.ctx, database, appliedElsewhere()))
+	f.wantError(f.db.Installation.CloseIfGoneBack(f.ctx, database, appliedElsewhere()), ErrLaterRules)
 	f.wantClosed()
 	if err := f.db.Installation.CloseIfGoneBack(f.ctx, database, before); !errors.Is(err, ErrEpochEnded) {
 		t.Fatalf("the epoch goes on: %v", err)
