@@ -155,7 +155,7 @@ func TestAStagingFolderThatStraysToTheOriginalClosesNothing(t *testing.T) {
 	w.must(node.Stop())
 	_, err = job.Exec(w.ctx(), "ROLLBACK")
 	w.must(err)
-	w.restart(node)
+	w.startUnready(node)
 	w.wantNothingClosed(original)
 }
 
@@ -177,6 +177,6 @@ func TestAFolderThatComesBackFromStagingClosesNothing(t *testing.T) {
 	w.must(node.Start())
 	w.until("the node has given up", func() bool { return !node.Running() })
 	pointAt(original, bank)
-	w.restart(node)
+	w.startUnready(node)
 	w.wantNothingClosed(original)
 }

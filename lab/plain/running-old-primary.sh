@@ -12,7 +12,8 @@ trap 'for name in a b; do as_owner pg_ctl -D "$standbys/$name" -m immediate stop
 sql "$APP" "CREATE TABLE book (title text)"
 for name in a b; do
 	as_owner pg_basebackup -d "$APP" -D "$standbys/$name" -R -c fast
-	mkdir -m 777 "$standbys/$name.socket"
+	echo "local all all trust" >>"$standbys/$name/pg_hba.conf"
+	as_owner mkdir "$standbys/$name.socket"
 	as_owner pg_ctl -D "$standbys/$name" -l "$standbys/$name.log" -w start \
 		-o "-p 5432 -c cluster_name=$name -c listen_addresses= -k $standbys/$name.socket"
 done

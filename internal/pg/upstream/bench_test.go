@@ -49,15 +49,16 @@ func BenchmarkCopy(b *testing.B) {
 	}
 }
 
-// BenchmarkTail measures from a commit's timestamp to Next, at 3,000 commits a second.
+// BenchmarkTail measures from a commit's timestamp to Next, at 3,000 commits a second. For a slow disk, see scripts/slowflush.c.
 func BenchmarkTail(b *testing.B) {
 	const writers, perSecond, seconds = 30, 3000, 10
 	for _, kind := range []string{"plain", "standby", "no-trigger"} {
 		b.Run(kind, func(b *testing.B) {
-			f, primary := followServer(b, localpg.Options{})
+			flushing := map[string]string{"fsync": "on"}
+			f, primary := followServer(b, localpg.Options{Settings: flushing})
 			switch kind {
 			case "standby":
-				f.withStandby(primary, nil)
+				f.withStandby(primary, flushing)
 			case "no-trigger":
 				f.exec("drop event trigger levada_ddl")
 				f.retail(TailOptions{})
@@ -97,9 +98,9 @@ func BenchmarkTail(b *testing.B) {
 // BenchmarkDrain measures how fast a Tail catches up, and what each commit costs this process.
 func BenchmarkDrain(b *testing.B) {
 	const commits = 200_000
-	f := follow(b, pgtest.Database(b, simpleTable), tables("t"))
+	f, _ := followServer(b, localpg.Options{Settings: map[string]string{"fsync": "on"}})
 	f.tail.Close()
-	f.exec(fmt.Sprintf(`do $$ begin for i in 1..%d loop
+	f.exec("set synchronous_commit = off", fmt.Sprintf(`do $$ begin for i in 1..%d loop
 		insert into t values (10 + i, md5(i::text)); commit; end loop; end $$`, commits))
 	began, cpu := time.Now(), cpuTime()
 	f.retail(TailOptions{})

@@ -108,12 +108,13 @@ func TestACopyFromPastAFailoversBranchEndsTheEpoch(t *testing.T) {
 	f.tail.Close()
 	primary.Kill()
 	f.must(standby.Promote(f.ctx))
-	old, history, version, schema := f.tail.Epoch().ID, f.tail.History(), f.version, f.schema
+	old, history, line, version, schema := f.tail.Epoch().ID, f.tail.History(), f.line, f.version, f.schema
 	f = newFixture(t, standby.URL("postgres"), tables("t"))
 	f.retail(TailOptions{SeenEpoch: old, SeenVersion: version})
+	f.must(f.db.CheckCopy(f.ctx, old, line, version))
 	_, err := f.db.FindBase(f.ctx, old, version, history, schema)
 	f.must(err)
-	_, err = f.db.FindBase(f.ctx, old, ask[uint64](f, "select position + 1 from levada.mark where number = -1"), history, schema)
+	err = f.db.CheckCopy(f.ctx, old, line, ask[uint64](f, "select position + 1 from levada.mark where number = -1"))
 	f.wantError(err, ErrEpochEnded, reasonForked)
 	f.wantNewEpoch(TailOptions{})
 }
