@@ -213,6 +213,9 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if o.ledger == string(protocol.ClientExpired) {
 			w.issues.doubt()
 		}
+		if o.ledger == ledger.VerdictHeld && p.queue != nil {
+			p.queue.stayAlone(aloneTime) // its next writes are likely to be held too, and would fail all that shared their claim
+		}
 		if o.ledger == ledger.VerdictHeld && !t.Holds {
 			return errCannotHold
 		} else if o.retry == nil {
