@@ -145,10 +145,11 @@ func TestAWriteCannotBeAppliedUnderAnIDThatItsClientHasLeft(t *testing.T) {
 	old := u.Snapshot().Client
 
 	w.Nodes[0].Kill()
+	third := u.write(client.Upsert("tally", client.Values{"person": 1, "n": 3}))
 	restore()
 	w.skipWAL(1)
 	w.restart(w.Nodes[0])
-	u.save(client.Upsert("tally", client.Values{"person": 1, "n": 3}))
+	u.saveByRetry(third)
 	if !strings.Contains(u.closed(), string(protocol.LedgerBehind)) {
 		t.Errorf("the client's sockets ended with %s", u.closed())
 	}

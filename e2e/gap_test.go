@@ -234,9 +234,12 @@ func TestASecondLostSlotAmidARepairLosesNothing(t *testing.T) {
 func TestARestoreWithoutASlotIsNotRepaired(t *testing.T) {
 	t.Parallel()
 	bin := postgresWithPgDump(t)
-	for name, script := range map[string]string{
-		"in place":     inPlace,
-		"of only rows": emptyAll + rowsOf + "levada && " + rowsOf + "public",
+	for name, c := range map[string]struct {
+		script string
+		told   protocol.Code
+	}{
+		"in place":     {inPlace, protocol.LedgerBehind},
+		"of only rows": {emptyAll + rowsOf + "levada && " + rowsOf + "public", protocol.ClientExpired}, // in a new generation
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -251,10 +254,10 @@ func TestARestoreWithoutASlotIsNotRepaired(t *testing.T) {
 				t.FailNow()
 			}
 			u.save(client.Insert("note", note(1002, 1, "lost")))
-			w.dropSlotDuring(func() { w.until("the restore is through", func() bool { return run(script) }) })
+			w.dropSlotDuring(func() { w.until("the restore is through", func() bool { return run(c.script) }) })
 			w.untilResumeIsAskedFor()
 			w.resume()
-			w.until("the client is told", func() bool { return strings.Contains(u.closed(), string(protocol.LedgerBehind)) })
+			w.until("the client is told", func() bool { return strings.Contains(u.closed(), string(c.told)) })
 			u.agree(notes, notesOfTeam, 1)
 			if w.value(theEpoch) == epoch || w.stat("copy_repairs") > 0 {
 				t.Errorf("%d copies were repaired, in epoch %s", w.stat("copy_repairs"), epoch)

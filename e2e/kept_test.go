@@ -15,6 +15,18 @@ func isHeld(err error) bool {
 	return errors.Is(err, client.ErrHeld) && errors.Is(err, client.ErrUnknown) && reason.Code == protocol.WriteHeld
 }
 
+// saveByRetry demands that a write is held, and that its retry is saved.
+func (u *user) saveByRetry(write *client.Write) {
+	u.world.Helper()
+	if err := write.Wait(u.world.ctx()); !isHeld(err) {
+		u.world.Fatalf("the write was not held, but ended with %v", err)
+	}
+	retry, err := u.KeptWrites()[0].Retry()
+	u.world.must(err)
+	u.world.must(retry.Wait(u.world.ctx()))
+	u.untilVisible()
+}
+
 // loseBooks returns a device that is offline, and has seen books that a restore of the files has since lost.
 func (w *world) loseBooks() *device {
 	w.exec(keptBook)

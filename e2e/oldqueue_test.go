@@ -44,7 +44,8 @@ func (c lateClosing) Close() error {
 func TestANodeThatWasCutOffAcrossARestoreAppliesNoWriteAgain(t *testing.T) {
 	t.Parallel()
 	var toPostgres, toLog *valve
-	w := start(t, bank, devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2,
+	// The write is not held, so only the ledger keeps the first node from applying it.
+	w := start(t, bank.with("apply_after_restore", "true"), devcluster.Options{LogServers: 1, Tailers: 1, Nodes: 2,
 		ViaLog: func(p *devcluster.Process, servers []string) []string {
 			if p.Name != "node0" {
 				return servers

@@ -105,8 +105,7 @@ func TestForkedHistoryStartsANewEpoch(t *testing.T) {
 	pending := u.write(client.Insert("note", note(1003, 1, "pending")))
 	rewind()
 	restart()
-	w.must(pending.Wait(w.ctx()))
-	u.untilVisible()
+	u.saveByRetry(pending)
 	u.agree(notes, notesOfTeam, 1)
 	got := w.value("SELECT string_agg(body, ' ' ORDER BY id) FROM note WHERE id > 1000")
 	if got != "kept pending" || !strings.Contains(u.closed(), string(protocol.LedgerBehind)) {
