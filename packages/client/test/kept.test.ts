@@ -11,6 +11,7 @@ async function afterLoss(storage: StorageDriver | "memory", ...memos: string[]) 
   const world = await startMemos();
   const restore = await backUp(world.rig, "memo");
   await world.rig.sql("INSERT INTO memo (name) VALUES ('lost')");
+  await world.rig.caughtUp();
   const client = await world.offline(storage);
   const writes = memos.map((name) => client.insert("memo", { name }));
   await Promise.all(writes.map(({ queued }) => queued));
@@ -179,13 +180,33 @@ test("a backup of the device cannot retry a write again", async () => {
 
   const second = await online(connect({ storage: listed.storage() }));
   for (const _ of [1, 2]) {
-    expect(await second.keptWrites[0].retry().outcome).toMatchObject({ status: "unknown", code: "restored" });
+    second.setOffline(true);
+    const writes = [second.update("memo", { id: 1, name: "once" }), second.keptWrites[0].retry()];
+    second.setOffline(false);
+    expect(await codesOf(writes)).toEqual(["saved", "restored"]);
     expect(listOf(second)).toEqual(["once held?"]);
   }
   await second.close();
   const third = await online(connect({ storage: unsettled.storage() }));
   await codesOf(third.keptWrites.map((write: any) => write.retry()));
   expect(await names()).toEqual(["once"]);
+});
+
+test("a backup of the device finds its held write, though the device had acknowledged that", async () => {
+  const phone = newPhone();
+  const { client, connect, names } = await afterLoss(phone.storage(), "held");
+  const backups = [phone.copy()];
+  await online(client);
+  client.setOffline(true);
+  await client.insert("memo", { name: "saved" }).queued;
+  backups.push(phone.copy());
+  await online(client);
+  await client.close();
+  for (const backup of backups) {
+    const restored = await online(connect({ storage: backup.storage() }));
+    expect([listOf(restored), await names()]).toEqual([["held held"], ["saved"]]);
+    await restored.close();
+  }
 });
 
 test("a held write may be saved from the next generation on, and stays so when it is held again", async () => {

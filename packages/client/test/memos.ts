@@ -20,7 +20,7 @@ export async function startMemos(config?: object) {
     /** Starts a client that has had a patch, and is offline. */
     async offline(storage: StorageDriver | "memory") {
       const client = world.connect({ storage });
-      await client.catchUp();
+      await client.fetch(world.q.memo.limit(1));
       client.setOffline(true);
       await expect.poll(() => client.status.current.connection).toBe("offline");
       return client;

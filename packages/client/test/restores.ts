@@ -8,7 +8,7 @@ const levada = (rig: Rig, ...args: string[]) =>
   promisify(execFile)(binary, [...args, "--upstream", rig.upstream, "--config", `${rig.files}/levada.json`]);
 
 /** Runs SQL in the place of a restore of some rows. That starts a generation, so every earlier write is held. */
-export async function restoreRows(rig: Rig, sql = "SELECT"): Promise<void> {
+export async function restoreRows(rig: Rig, sql = "SELECT 1"): Promise<void> {
   await levada(rig, "pause");
   await rig.sql(sql);
   await levada(rig, "resume", "--rows-only", "--skip-ids", "0");

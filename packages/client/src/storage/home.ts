@@ -216,6 +216,8 @@ export function newHome(
       await device!.run("write", takeReserve).catch(() => {});
     },
 
+    isGone: (number: number) => gone.has(number),
+
     /** The number of the first held write that the device has yet to put on its list. */
     firstUnkept: () => (home.where === "draining" && [...unkept.values()].find(isHeld)?.number) || Infinity,
 

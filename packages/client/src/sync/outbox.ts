@@ -41,6 +41,8 @@ export interface StoredWrites {
   kept(): readonly { readonly held: boolean; readonly body: WriteBody }[];
   /** The number of the first held write that a full device could not put on its list, or Infinity. */
   firstUnkept(): number;
+  /** Whether a full device has settled a write by deleting it. */
+  isGone(number: number): boolean;
   /** Whether, by the stored rows and layout, any of a write's assumed defaults is out of date. */
   misassumes(ops: readonly Op[]): boolean;
 }
@@ -54,6 +56,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   let pruned = state.ids;
   /** A held write is still pending until its outcome is stored, and only then on the list. */
   const justHeld = new WeakSet<PendingWrite>();
+
+  /** What a former id's ledger said of writes that are sent again, and that Postgres will only call `restored`. */
+  const foreknown = new Map<number, Settlement>();
 
   /** Takes the layout of the stored rows. The first patch may replace that, and writes are sent only afterwards. */
   function noteFormerTypes(layout: string | undefined): void {
@@ -83,6 +88,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
   /** This storage, or a copy of it, may send a write under another id, so Postgres must know it again. */
   const originOf = ({ name, again }: WriteBody) => again?.origin ?? (writes.onDevice ? name : undefined);
+
+  const isTraced = ({ body }: PendingWrite) => !!(body.traced && originOf(body));
 
   /** A barrier changes nothing, so it is never held. */
   function basisFor(number: number, { basis, barrier }: WriteBody): string | undefined {
@@ -207,6 +214,20 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     return [own, doubtful];
   }
 
+  /**
+   * A copy of the storage has acknowledged entries that this one never saw. If one said `held`, this may be the last copy of
+   * that write. So the writes go to a new id, under which Postgres tells by their origins. Returns whether they can.
+   */
+  function asksAgain({ entries }: Ledger, dropped: number, upTo: number): boolean {
+    const unsettled = between(state.settled, upTo).filter(({ number }) => !writes.isGone(number!));
+    if (!(unsettled[0]?.number! - state.offset <= dropped) || !unsettled.every(isTraced)) return false;
+    for (const { number, body } of unsettled) {
+      const [id, entry] = [number! - state.offset, entries.get(number! - state.offset)];
+      if (id > dropped) foreknown.set(number!, entry ? outcomeOf(entry, body) : { status: "saved" });
+    }
+    return true;
+  }
+
   const outbox = {
     /** Not yet stored, by number. */
     outcomes: new Map<number, Settlement>(),
@@ -274,9 +295,14 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const { last, entries } = ledger;
       const [before, reached] = [state.settled, last + state.offset];
       const [own, doubtful] = inLedger(ledger);
-      const take = (number: number, entry: Problem) => conclude(number, outcomeOf(entry, writeAt(number)?.body));
-      // The ledger drops entries once they are acknowledged, which a state that came from a backup does not remember.
-      const dropped = Math.max(...[...entries].map(([id, { code }]) => (code === "restored" ? id : 0)));
+      const take = (number: number, entry: Problem) => {
+        const known = entry.code === "restored" && foreknown.get(number);
+        conclude(number, known && known.status !== "unknown" ? known : outcomeOf(entry, writeAt(number)?.body));
+      };
+      // The ledger drops entries once they are acknowledged, and then begins with the last one's id and no message.
+      const first = Math.min(...[...entries.keys()].filter(Boolean));
+      const dropped = entries.get(first)?.code === "restored" && !entries.get(first)!.message ? first : 0;
+      if (own === doubtful && asksAgain(ledger, dropped, own)) return false;
       while (state.settled < Math.min(own, state.sent)) {
         const id = ++state.settled - state.offset;
         const entry = entries.get(id) ?? (id < dropped && restored);
@@ -302,8 +328,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
     /** The ledger has forgotten the client's id. Postgres still knows each write that always had its origin, and holds the rest. */
     expire(): void {
-      const untraced = ({ body }: PendingWrite) => !body.barrier && !(body.traced && originOf(body));
-      const unsure = between(state.settled, state.sent).filter(untraced);
+      const unsure = between(state.settled, state.sent).filter((write) => !write.body.barrier && !isTraced(write));
       if (unsure[0]) state.unsure = [...new Set([...(state.unsure ?? []), ...unsure.map(({ number }) => number!)])];
     },
 

@@ -212,6 +212,7 @@ export function newTrader(
       inherited,
       kept: screen.kept.all,
       firstUnkept: home.firstUnkept,
+      isGone: home.isGone,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
       misassumes: (ops) => sqlWrite(reversed(config.schema), { ops }).ops.some((op) => isOutdated(screen.replica, op)),
