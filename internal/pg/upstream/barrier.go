@@ -19,8 +19,8 @@ const (
 	HeartbeatSQL = "pg_logical_emit_message(true, '" + heartbeatPrefix + "', '')"
 )
 
-// committer is a connection that commits logical messages, which leave no dead rows behind. Its commits wait for the
-// synchronous standbys, so each proves that they have all before it, by Postgres's own rules and with no privilege.
+// committer is a connection whose commits wait for the synchronous standbys. So each proves that they have all before it,
+// by Postgres's own rules and with no privilege.
 type committer struct {
 	conn   *pgx.Conn
 	warned error
@@ -37,14 +37,14 @@ func (k *connector) connectCommitter(ctx context.Context, purpose string) (_ *co
 	return c, err
 }
 
-// commit returns a position up to which the standbys have the WAL: the end of the WAL just before this commit. It ignores
+// barrier returns a position up to which the standbys have the WAL: the end of the WAL just before this commit. It ignores
 // the position that pg_logical_emit_message returns, which is reported to be an unrelated one on Aurora.
 //
 // The queries in after run once the commit has returned, in the same round trip.
-func (c *committer) commit(ctx context.Context, prefix string, after ...*pgx.QueuedQuery) (safe uint64, err error) {
+func (c *committer) barrier(ctx context.Context, after ...*pgx.QueuedQuery) (safe uint64, err error) {
 	var batch pgx.Batch
 	batch.Queue("begin")
-	batch.Queue("select pg_current_wal_insert_lsn() - '0/0' from pg_logical_emit_message(true, $1, '')", prefix).
+	batch.Queue("select pg_current_wal_insert_lsn() - '0/0' from pg_logical_emit_message(true, $1, '')", barrierPrefix).
 		QueryRow(func(r pgx.Row) error { return r.Scan(&safe) })
 	batch.Queue("commit")
 	batch.QueuedQueries = append(batch.QueuedQueries, after...)

@@ -25,7 +25,7 @@ func TestThePositionThatAMessageClaimsIsIgnored(t *testing.T) {
 	defer hangUp(c.conn)
 	const endSQL = "select pg_current_wal_insert_lsn() - '0/0'"
 	before := ask[uint64](f, endSQL)
-	safe, err := c.commit(f.ctx, barrierPrefix)
+	safe, err := c.barrier(f.ctx)
 	f.must(err)
 	if after := ask[uint64](f, endSQL); safe < before || safe >= after {
 		t.Fatalf("a barrier between %d and %d vouches for %d", before, after, safe)

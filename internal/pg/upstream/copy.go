@@ -158,7 +158,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	}
 	// The snapshot can show commits that are still waiting for a standby, and the epoch may outlive a failover that loses them.
 	awaitStandbys := func() error {
-		end, err := control.commit(ctx, barrierPrefix)
+		end, err := control.barrier(ctx)
 		if err != nil {
 			return err
 		}

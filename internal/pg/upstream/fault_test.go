@@ -141,9 +141,9 @@ func TestATailEndsWhenAFirewallForgetsOneOfItsConnections(t *testing.T) {
 		return &forgetful{Conn: conn}, err
 	})
 	for name, connOf := range map[string]func() net.Conn{
-		"stream":     func() net.Conn { return f.tail.stream.Socket },
-		"heartbeats": func() net.Conn { return f.tail.guard.beats.conn.PgConn().Conn() },
-		"watcher":    func() net.Conn { return f.tail.guard.watcher.PgConn().Conn() },
+		"stream":  func() net.Conn { return f.tail.stream.Socket },
+		"fence":   func() net.Conn { return f.tail.guard.fence.control.conn.PgConn().Conn() },
+		"watcher": func() net.Conn { return f.tail.guard.watcher.PgConn().Conn() },
 	} {
 		f.wantSameEpoch()
 		watched(connOf()).Conn.(*forgetful).forgotten.Store(true)
@@ -304,15 +304,10 @@ func (f *fixture) commitAlone(standby *localpg.Server) (before uint64) {
 	return before
 }
 
-// awaitStuck returns once a heartbeat waits for a synchronous standby, and so does the Tail: in its fence, or in its look at the
-// catalog.
+// awaitStuck returns once the Tail's fence waits for a synchronous standby.
 func (f *fixture) awaitStuck() {
 	f.Helper()
-	f.awaitSQL("count(*) > 0 from pg_stat_activity where wait_event = 'SyncRep' and query = 'commit'")
-	f.await("the tail waits", func() bool {
-		return f.tail.guard.fence.hasWaiting() ||
-			ask[bool](f, "select (wait_event = 'PgSleep') is true from pg_stat_activity where pid = $1", f.tail.guard.reader.PgConn().PID())
-	})
+	f.awaitSQL(fmt.Sprint("(wait_event = 'SyncRep') is true from pg_stat_activity where pid = ", f.tail.guard.fence.control.conn.PgConn().PID()))
 }
 
 func (f *fixture) failOver(primary, standby *localpg.Server) {

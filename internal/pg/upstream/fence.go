@@ -219,7 +219,7 @@ func (f *fence) replicated(ctx context.Context) (uint64, error) {
 		var after pgx.Batch
 		var still bool
 		askForStandbys(&after, &still)
-		switch safe, err := f.control.commit(ctx, barrierPrefix, after.QueuedQueries...); {
+		switch safe, err := f.control.barrier(ctx, after.QueuedQueries...); {
 		case err != nil || still && !last.AwaitsByPosition():
 			return safe, err
 		case still:

@@ -76,7 +76,7 @@ func confirmEpoch(ctx context.Context, db *DB, epoch string, awaitMore func(cont
 	} else if restarted {
 		return 0, errors.New("no tailer has followed Postgres since it restarted")
 	}
-	position, err := control.commit(ctx, barrierPrefix)
+	position, err := control.barrier(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -13,7 +13,6 @@ import (
 
 const (
 	heartbeatInterval = 250 * time.Millisecond
-	watchInterval     = 250 * time.Millisecond
 	addressInterval   = 2 * time.Second
 )
 
@@ -27,11 +26,10 @@ type guard struct {
 	standbys atomic.Pointer[failover.Standbys] // as watch last found them
 	fence    *fence
 
-	beats        *committer // only beat uses it
-	watcher      *pgx.Conn  // only watch uses it; it never waits for a standby, so it sees why the others do
-	marked       time.Time  // only watch uses it
-	shortfallDue time.Time  // likewise; when to tell of one
-	reconciler   *pgx.Conn  // only the reconciler uses it; nil in a second Tail
+	watcher      *pgx.Conn // only watch uses it; it never waits for a standby, so it sees why the others do
+	marked       time.Time // only watch uses it
+	shortfallDue time.Time // likewise; when to tell of one
+	reconciler   *pgx.Conn // only the reconciler uses it; nil in a second Tail
 
 	reader *pgx.Conn // only the stream's reader uses it
 
@@ -69,13 +67,6 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 		return nil, err
 	}
 	g.conns = append(g.conns, g.fence.control.conn)
-	if !second {
-		if g.beats, err = db.connector.connectCommitter(ctx, "control"); err != nil {
-			g.close()
-			return nil, err
-		}
-		g.conns = append(g.conns, g.beats.conn)
-	}
 	return g, nil
 }
 
@@ -99,24 +90,25 @@ func repeat(ctx context.Context, interval time.Duration, step func() error) erro
 	}
 }
 
-// beat commits heartbeats however busy the app is. They give the caller something to confirm while only other tables
+// beat commits a heartbeat however busy the app is. Those give the caller something to confirm while only other tables
 // are written, which is what bounds the slot's WAL.
 func (g *guard) beat(ctx context.Context) error {
-	return repeat(ctx, heartbeatInterval, func() error {
-		_, err := g.beats.commit(ctx, heartbeatPrefix)
-		return err
-	})
+	if g.second {
+		return nil
+	}
+	_, err := g.watcher.Exec(ctx, "select "+HeartbeatSQL)
+	return err
 }
 
-// watch follows the standbys, and the epoch's footing. It lends its connection to also and to spills.
+// watch commits heartbeats, and follows the standbys and the epoch's footing. It lends its connection to also and to spills.
 func (g *guard) watch(ctx context.Context, also func(context.Context, *pgx.Conn) error, spills *spillWatch) error {
 	recorded := g.epoch.awaited
-	return repeat(ctx, watchInterval, func() error {
+	return repeat(ctx, heartbeatInterval, func() error {
 		err := checkStandbyNames(ctx, g.watcher)
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(g.followStandbys(ctx), g.mark(ctx), also(ctx, g.watcher), spills.look(ctx, g.watcher)); err != nil {
+		if err := cmp.Or(g.beat(ctx), g.followStandbys(ctx), g.mark(ctx), also(ctx, g.watcher), spills.look(ctx, g.watcher)); err != nil {
 			return err
 		}
 		g.tellOfShortfall()

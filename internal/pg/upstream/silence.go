@@ -126,7 +126,7 @@ func (t *Tail) watchForSilence() func() error {
 	}
 	var asked time.Time // a Postgres that is only slow is not asked too often
 	return func() error {
-		return repeat(t.running, watchInterval, func() error {
+		return repeat(t.running, heartbeatInterval, func() error {
 			if time.Since(asked) < askTimeout {
 				return nil
 			}

@@ -198,7 +198,6 @@ func (t *Tail) run() {
 	group.Go(func() { t.fail(watch()) })
 	group.Go(func() { t.fail(t.guard.fence.run(t.running)) })
 	if !t.second {
-		group.Go(func() { t.fail(t.guard.beat(t.running)) })
 		group.Go(func() { t.fail(t.reconcile()) })
 		group.Go(func() { t.fail(t.dropLeftSlots()) })
 	}
