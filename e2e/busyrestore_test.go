@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -21,13 +23,14 @@ func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testi
 	t.Parallel()
 	bin := postgresWithPgDump(t)
 	for name, c := range map[string]struct {
-		dump   string
-		steps  []string
-		polled bool
+		dump           string
+		steps          []string
+		polled, paused bool
 	}{
-		"in parallel":                     {"", []string{inPlace + " -j 4"}, false},
-		"of a schema by an ordinary role": {"-n public", []string{inPlace + " --section pre-data", inPlace}, true},
-		"of only rows, Levada's first":    {"", []string{emptyAll + rowsOf + "levada", rowsOf + "public"}, false},
+		"in parallel":                        {"", []string{inPlace + " -j 4"}, false, false},
+		"of a schema by an ordinary role":    {"-n public", []string{inPlace + " --section pre-data", inPlace}, true, false},
+		"of only rows, Levada's first":       {"", []string{emptyAll + rowsOf + "levada", rowsOf + "public"}, false, false},
+		"of only the app's rows, in a pause": {"-t note", []string{`psql "$APP" -c 'TRUNCATE note' && ` + rowsOf + "public"}, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,6 +50,9 @@ func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testi
 			// The others may all be waiting to hear of a write that was committed after the publication was dropped.
 			latecomer, waiting := w.connect(9, client.Options{}), []*client.Write{}
 			latecomer.complete(myTally, nil)
+			if c.paused {
+				w.pause()
+			}
 			for n, step := range c.steps {
 				w.until("the step is through", func() bool { return run(step) }) // it may deadlock with the tailer
 				w.untilResumeIsAskedFor()
@@ -57,9 +63,7 @@ func TestBusyWritersLoseNoPendingWriteInARestoreAndAreToldOfTheLostOnes(t *testi
 			writers.restored.Store(true)
 			w.resume()
 			writers.check()
-			for _, write := range waiting {
-				w.must(write.Wait(w.ctx()))
-			}
+			latecomer.saveHeld(waiting...)
 			if w.value("SELECT count(*) FROM tally WHERE person = 9 AND n = $1", len(c.steps)-1) != "1" {
 				t.Error("the last write that waited is not in Postgres")
 			}
@@ -99,6 +103,9 @@ func (w *world) startNoteWriters(count int) *noteWriters {
 				if err == nil {
 					err = write.Wait(ctx)
 				}
+				if errors.Is(err, client.ErrHeld) {
+					err = u.retryOnlyHeld(ctx)
+				}
 				if u.notes, u.failure = append(u.notes, id), err; all.restored.Load() {
 					late++
 				}
@@ -107,6 +114,19 @@ func (w *world) startNoteWriters(count int) *noteWriters {
 		})
 	}
 	return all
+}
+
+// retryOnlyHeld fails if the note is there already, since its key is then taken.
+func (u *noteWriter) retryOnlyHeld(ctx context.Context) error {
+	s, err := u.Wait(ctx, func(s *client.Snapshot) bool { return len(s.KeptWrites()) == 1 })
+	if err != nil {
+		return err
+	}
+	retry, err := s.KeptWrites()[0].Retry()
+	if err != nil {
+		return err
+	}
+	return retry.Wait(ctx)
 }
 
 func (all *noteWriters) untilMoreAreSaved() {

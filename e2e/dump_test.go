@@ -74,7 +74,7 @@ func TestNothingIsWrittenWhileADumpIsBeingRestored(t *testing.T) {
 		t.Fatal("the node has changed a database that is half restored")
 	}
 	w.exec("ALTER TABLE note ADD CHECK (body <> 'bad'); CREATE PUBLICATION levada")
-	w.resume()
+	w.resume("--whole")
 	if err := bad.Wait(w.ctx()); err == nil || !strings.Contains(err.Error(), string(protocol.Constraint)) {
 		t.Errorf("the write's outcome is %v", err)
 	}
@@ -138,7 +138,7 @@ func TestANodeThatNeverHadTheSlotKeepsTheBackendsGrantsToo(t *testing.T) {
 	w.Nodes[1].Pause()
 	w.Nodes[0].Kill()
 	w.restore("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name LIKE 'levada-%'; " + dropLevada)
-	w.resume("--wait=0")
+	w.resume()
 	w.Nodes[1].Resume()
 	w.until("the backend may claim", func() bool {
 		return w.value("SELECT has_function_privilege('backend', 'levada.claim(text)', 'execute')") == "true"
@@ -160,7 +160,7 @@ func TestANodeWithAnEmptyFolderSyncsNoColumnThatARestoreBringsBack(t *testing.T)
 			w.must(w.Nodes[1].Stop())
 			w.must(w.Nodes[0].Wipe())
 			w.restore(dropLevada + "ALTER TABLE note ADD salary int DEFAULT 1")
-			w.resume("--wait=0")
+			w.resume()
 			w.restart(w.Nodes[0])
 			u := w.connect(1, client.Options{Addrs: w.Addrs()[:1]})
 			notes := u.open(teamNotes, u.team())
@@ -184,7 +184,7 @@ func TestARestoredTableThatNoCopyHasStaysClosedUntilItHasAList(t *testing.T) {
 	w.must(w.Nodes[0].Stop())
 	w.restore(dropLevada + `CREATE TABLE person (id int PRIMARY KEY, reset_token text);
 		INSERT INTO person VALUES (1, 'secret'); INSERT INTO mark VALUES (2, 0)`)
-	w.resume("--wait=0")
+	w.resume()
 	w.restart(w.Nodes[0])
 	u.agree(marks, "SELECT id, n FROM mark ORDER BY id")
 	u.refused(u.open(`{"from": "person", "limit": 1}`, nil), protocol.Migrating, "levada apply")
@@ -268,8 +268,13 @@ func TestClientsAreToldOfARestoreInPlaceAndLoseNoWriteThatWaited(t *testing.T) {
 				}
 				w.resume(c.flags...)
 			}
-			w.must(second.Wait(w.ctx()))
-			w.must(first.Wait(w.ctx()))
+			if c.told {
+				u.saveHeld(second)
+				newcomer.saveHeld(first)
+			} else {
+				w.must(second.Wait(w.ctx()))
+				w.must(first.Wait(w.ctx()))
+			}
 			u.agree(notes, notesOfTeam, 1)
 			if told := strings.Contains(u.closed(), string(protocol.ClientExpired)); told != c.told {
 				t.Fatalf("its sockets ended with %q", u.closed())
@@ -289,7 +294,7 @@ func TestQueriesAndWritesWaitWhileATableIsDroppedForARestore(t *testing.T) {
 	w.untilTried(waiting)
 	w.restore("CREATE TABLE note (LIKE backup INCLUDING ALL); INSERT INTO note TABLE backup")
 	w.resume()
-	w.must(waiting.Wait(w.ctx()))
+	u.saveHeld(waiting)
 	u.await("it is served again", startsAt(notes, 1))
 	u.agree(notes, notesOfTeam, 1)
 }

@@ -78,13 +78,13 @@ func TestAFolderWithoutItsCopyClosesNothingInOrdinaryUse(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*world){
 		"an apply":       func(w *world) { w.apply(bank) },
-		"a resume":       func(w *world) { w.resume("--wait=0") },
+		"a resume":       func(w *world) { w.resume() },
 		"a changed file": func(*world) {},
 		"an uninstall": func(w *world) {
 			w.levada("uninstall", "--upstream", w.Upstream).want(0)
 			w.lose("upstream", "log")
 		},
-		"a restore without the schema": func(w *world) { w.restore(dropLevada); w.resume("--wait=0") },
+		"a restore without the schema": func(w *world) { w.restore(dropLevada); w.resume() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
@@ -21,10 +20,12 @@ CREATE TABLE bare (n int);`,
 	config: `{"tables": {"post": {"columns": ["id", "slug"]}}, "queries": {"posts": {"from": "post"}}, "rules": {"post": ` + anybody + `}}`,
 }
 
+const inPlaceByPsql = `pg_restore --clean --if-exists -f - dump | psql "$APP"`
+
 // stoppedRestore is one that a reader of another table stops while every synced table still has its key.
 type stoppedRestore struct {
 	dump, restore, read string
-	triggered           bool
+	triggered, paused   bool
 	post                client.Values // which a client inserts meanwhile
 }
 
@@ -35,6 +36,9 @@ func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
 	u.save(client.Insert("post", client.Values{"id": 1}))
 	if !run(`pg_dump -Fc -f dump "$APP" ` + c.dump) {
 		t.FailNow()
+	}
+	if c.paused {
+		w.pause()
 	}
 	reader := pgtest.Connect(t, w.Upstream)
 	_, err := reader.Exec(w.ctx(), "BEGIN; TABLE "+c.read)
@@ -50,8 +54,9 @@ func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
 	<-ended
 	w.resume()
 	// Without event triggers, it can be committed between a partition's return and the tailer's next look.
-	mayBeUnknown := !c.triggered && c.read == "bare"
-	if err := write.Wait(w.ctx()); !mayBeUnknown || !errors.Is(err, client.ErrUnknown) {
+	if c.triggered || c.read != "bare" || w.value("SELECT count(*) FROM post WHERE id = 2") == "0" {
+		u.saveHeld(write)
+	} else if err := write.Wait(w.ctx()); !isHeld(err) {
 		w.must(err)
 	}
 	if slug := w.value("SELECT slug FROM post WHERE id = 2"); slug != "2" {
@@ -62,10 +67,12 @@ func (c stoppedRestore) wantSavedAfterwards(t *testing.T) {
 func TestWritesWaitFromTheFirstStepOfARestore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]stoppedRestore{
-		"that needs a trigger":             {"-n public", inPlace, "indexed", true, client.Values{"id": 2}},
-		"that needs a trigger, polled":     {"-n public", inPlace, "indexed", false, client.Values{"id": 2}},
-		"that needs its partition":         {"-t post_1 -t bare", inPlace, "bare", true, client.Values{"id": 2}},
-		"that needs its partition, polled": {"-t post_1 -t bare", inPlace, "bare", false, client.Values{"id": 2}},
+		"that needs a trigger":              {"-n public", inPlace, "indexed", true, false, client.Values{"id": 2}},
+		"that needs a trigger, polled":      {"-n public", inPlace, "indexed", false, false, client.Values{"id": 2}},
+		"that needs its partition":          {"-t post_1 -t bare", inPlace, "bare", true, false, client.Values{"id": 2}},
+		"that needs its partition, polled":  {"-t post_1 -t bare", inPlace, "bare", false, false, client.Values{"id": 2}},
+		"that psql would have had rejected": {"-n public", inPlaceByPsql, "indexed", true, true, client.Values{"id": 2}},
+		"that would have evaded a trigger":  {"-n public", inPlace, "indexed", true, true, client.Values{"id": 2, "slug": "own"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

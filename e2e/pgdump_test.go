@@ -69,10 +69,10 @@ func TestPostgresOwnProgramsRestoreUnderARunningNode(t *testing.T) {
 			w.untilResumeIsAskedFor()
 			w.untilTried(waiting)
 			w.resume()
-			w.must(waiting.Wait(w.ctx()))
+			u.saveHeld(waiting)
 			w.exec("INSERT INTO note (team, body) VALUES (1, 'new')")
 			u.agree(notes, notesOfTeam, 1)
-			if ids := w.value("SELECT array_agg(id) FROM note WHERE id > 1000"); ids != "{1002}" {
+			if ids := w.value("SELECT array_agg(id) FROM note WHERE id > 1000"); ids != "{1001001}" {
 				t.Errorf("the new notes are %s", ids)
 			}
 		})

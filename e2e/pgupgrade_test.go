@@ -20,8 +20,12 @@ func TestPostgresIsUpgradedAsTheGuideSays(t *testing.T) {
 	u := w.connect(1, client.Options{})
 	notes := u.complete(`{"from": "note"}`, nil)
 	u.save(client.Insert("note", client.Values{"id": 1}))
+	w.exec("TRUNCATE mark") // as if a dump had left out its rows
+	w.must(w.Nodes[0].Stop())
+	queued := u.write(client.Insert("note", client.Values{"id": 2}))
 	w.upgradePostgres(postgres)
-	u.save(client.Insert("note", client.Values{"id": 2}))
+	w.must(queued.Wait(w.ctx()))
+	u.untilVisible()
 	u.agree(notes, "SELECT id FROM note ORDER BY id")
 	if got := w.value("SELECT count(*) FROM note"); got != "2" {
 		t.Errorf("the upgraded database has %s notes", got)
@@ -57,6 +61,6 @@ func (w *world) upgradePostgres(postgres localpg.Options) {
 	w.must(os.Rename(target.DataDir(), w.Postgres.DataDir()))
 	w.must(w.Postgres.Restart(w.ctx()))
 	w.db.Reset()
-	w.resume("--wait=0")
+	w.resume("--skip-ids", "0")
 	w.restart(w.Nodes[0])
 }

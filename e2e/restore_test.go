@@ -98,8 +98,7 @@ func TestClientsAreResumedCorrectlyAfterEverythingIsRestored(t *testing.T) {
 			before := reader.Snapshot().Position
 			online.Store(true)
 
-			w.must(pending.Wait(w.ctx()))
-			writer.untilVisible()
+			writer.saveHeld(pending)
 			for u, q := range notes {
 				u.agree(q, notesOfTeam, 1)
 				// Notes 1, 5 and 9 differ, and the pending write may have come first.
@@ -193,8 +192,7 @@ func TestAWriteMayNameAColumnThatWasAddedAfterAFailoverLostCommits(t *testing.T)
 	write := u.write(client.Update("note", client.Values{"id": 1, "pinned": true}))
 	w.until("the node has asked Postgres how far it is", func() bool { return w.stat("write_round_trips") > 0 })
 	w.restart(w.Tailers[0])
-	w.must(write.Wait(w.ctx()))
-	u.untilVisible()
+	u.saveHeld(write)
 	u.agree(notes, notesOfTeam, 1)
 }
 

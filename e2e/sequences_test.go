@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
-	"github.com/levada-sync/levada/internal/dev/localpg"
-	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 func numberedBank() app {
@@ -16,63 +13,43 @@ func numberedBank() app {
 	return a
 }
 
-func TestAQueuedWriteDoesNotReachTheRowThatFollowsALostOne(t *testing.T) {
+func TestResumeSkipsTheIDsThatRestoredFilesHaveLost(t *testing.T) {
 	t.Parallel()
-	const lose = "DELETE FROM note WHERE id > 1000; "
-	for name, restore := range map[string]func(w *world, files func()){
-		"files": func(_ *world, files func()) { files() },
-		"files, with the node killed": func(w *world, files func()) {
-			w.Nodes[0].Kill()
-			files()
-			w.restart(w.Nodes[0])
-		},
-		"a table": func(w *world, _ func()) {
-			w.restore(lose + replaceTable("note"))
-			w.levada("resume", "--upstream", w.Upstream, "--wait=1m").want(0, "has moved the sequences")
-		},
-		"a dump without the schema levada, with the node killed": func(w *world, _ func()) {
-			w.Nodes[0].Kill()
-			w.restore(dropLevada + lose + replaceTable("note"))
-			w.levada("resume", "--upstream", w.Upstream, "--wait=0").want(0, "start a node that has its data folder")
-			w.restart(w.Nodes[0])
-		},
+	w := start(t, restoredLines, devcluster.Options{})
+	restore := w.snapshotDisks()
+	w.exec(addLine)
+	w.Nodes[0].Kill()
+	restore()
+	resume := func(flags ...string) outcome {
+		return w.levada(append([]string{"resume", "--upstream", w.Upstream}, flags...)...)
+	}
+	resume("--skip-ids=-1").want(1, "from 0 to")
+	resume("--skip-ids=5", "--migrated").want(1, "migrated")
+	for _, step := range []struct{ flag, says, next string }{
+		{"--wait=1m", "Skipped 1000000 ids in 3 of", "1000001"},
+		{"--skip-ids=10", "Skipped 10 ids", "1000012"},
+		{"--skip-ids=0", "", "1000013"},
+		{"--migrated", "", "1000014"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := start(t, numberedBank(), devcluster.Options{})
-			files := w.snapshotDisks()
-			var online atomic.Bool
-			online.Store(true)
-			u := w.connectWhile(1, &online)
-			notes := u.complete(teamNotes, u.team())
-			w.exec("INSERT INTO note (team, body) VALUES (1, 'lost'), (1, 'deleted'); DELETE FROM note WHERE id = 1002")
-			u.agree(notes, notesOfTeam, 1)
-			online.Store(false)
-			restore(w, files)
-			w.connect(5, client.Options{}).save(client.Upsert("tally", client.Values{"person": 5, "n": 1}))
-			w.exec("INSERT INTO note (team, body) VALUES (1, 'new')")
-			removal := u.write(client.Delete("note", client.Values{"id": 1001}))
-			online.Store(true)
-			_ = removal.Wait(w.ctx()) // its row is gone
-			if id := w.value("SELECT coalesce(max(id), 0) FROM note WHERE body = 'new'"); id != "1003" {
-				t.Errorf("the new row has the id %s", id)
-			}
-		})
+		resume(step.flag).want(0, step.says)
+		w.exec(addLine)
+		if next := w.value("SELECT max(line.id) FROM line JOIN account USING (id)"); next != step.next {
+			t.Errorf("after %s, the next id is %s", step.flag, next)
+		}
 	}
 }
 
-func TestAFailoverThatLosesRowsMovesTheSequencesOn(t *testing.T) {
+// So it is with no Levada, as lab/plain/computed-key.sh shows.
+func TestAComputedKeyIsGivenAgainButResumeNamesItsSequenceAndAWriteToItIsHeld(t *testing.T) {
 	t.Parallel()
-	w, moveName := startAtMovableName(t, numberedBank())
-	u := w.connect(1, client.Options{})
-	notes := u.complete(teamNotes, u.team())
-	next := pgtest.Standby(t, w.Postgres, "next", localpg.Options{})
-	w.must(next.Promote(w.ctx()))
-	w.exec("INSERT INTO note (team, body) VALUES (1, 'lost')")
-	u.agree(notes, notesOfTeam, 1)
-	w.settled()
-	w.Postgres.Kill()
-	moveName(next)
-	w.must(u.write(client.Upsert("tally", client.Values{"person": 1, "n": 1})).Wait(w.ctx()))
-	w.must(next.Exec(w.ctx(), "app", "DO $$ BEGIN ASSERT nextval('note_id_seq') > 1001; END $$"))
+	w := start(t, openTables("CREATE SEQUENCE s; CREATE TABLE line (id text PRIMARY KEY DEFAULT 'INV-' || nextval('s'))", "line"), devcluster.Options{})
+	restore := w.snapshotDisks()
+	w.exec("INSERT INTO line DEFAULT VALUES")
+	queued := w.queueOffline(1, client.Delete("line", client.Values{"id": "INV-1"}))
+	restore()
+	w.levada("resume", "--upstream", w.Upstream).want(0, "Skipped no id of public.s: public.line.id is computed")
+	w.exec("INSERT INTO line DEFAULT VALUES")
+	if queued.wantOutcome("held"); w.value("SELECT id FROM line") != "INV-1" {
+		t.Errorf("the new line is %q", w.value("SELECT id FROM line"))
+	}
 }

@@ -9,87 +9,24 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
-	"github.com/levada-sync/levada/protocol"
 )
 
-func TestAWriteOutwaitsTheRestoreOfADumpWithoutAnUnsyncedTable(t *testing.T) {
+func TestWritesThatOutwaitADumpThatLacksATableAreHeldAndThenSavedOnce(t *testing.T) {
 	t.Parallel()
 	w, run := startLibrary(t)
+	w.exec("CREATE TABLE audit (n int);" + auditBooks)
 	u := w.connect(1, client.Options{})
-	insert, temporary := client.InsertNew("book", "id", nil)
-	u.save(insert)
-	w.exec(`CREATE TABLE audit (n int PRIMARY KEY); INSERT INTO audit VALUES (1);
-		CREATE FUNCTION once() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END';
-		CREATE TRIGGER once AFTER INSERT ON loan FOR EACH ROW EXECUTE FUNCTION once()`)
-	run(`pg_dump -Fc -f dump "$APP" -T audit`)
+	w.must(insertBook(u).Wait(w.ctx()))
+	run(`pg_dump -Fc -f dump "$APP" -T audit -T 'shelf*'`)
+	w.pause()
 	run(inPlace)
-
-	writes := []*client.Write{
-		u.runSQL("INSERT INTO shelf DEFAULT VALUES", 0),
-		u.write(client.Update("book", client.Values{"id": temporary, "title": "edited"})),
-	}
-	loan, _ := client.InsertNew("loan", "id", nil)
-	refused := u.write(loan)
+	writes := []*client.Write{insertBook(u), u.runSQL("INSERT INTO audit VALUES (1); INSERT INTO shelf DEFAULT VALUES; RESET ALL", 0)}
 	w.untilTried(writes...)
 	w.resume()
-	for _, write := range writes {
-		if err := write.Wait(w.ctx()); err != nil {
-			t.Errorf("a write that had only waited was dropped: %v", err)
-		}
+	u.saveHeld(writes...)
+	if got := w.value("SELECT concat((SELECT count(*) FROM book), (SELECT count(*) FROM audit), (SELECT count(*) FROM shelf))"); got != "231" {
+		t.Errorf("the numbers of books, audits and shelves are %s", got)
 	}
-	if err := refused.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) {
-		t.Errorf("an insert whose trigger may have met its own row has the outcome %v", err)
-	}
-}
-
-func TestWritesOutwaitTheRestoreOfADumpThatLacksOtherTables(t *testing.T) {
-	t.Parallel()
-	w, run := startLibrary(t)
-	u := w.connect(1, client.Options{})
-	w.exec(`CREATE TABLE audit (n int PRIMARY KEY); INSERT INTO audit VALUES (1); CREATE TABLE late (n int);
-		CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM audit; RETURN NULL; END';
-		CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
-		CREATE FUNCTION shelve() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO shelf DEFAULT VALUES; RETURN NULL; END';
-		CREATE CONSTRAINT TRIGGER shelve AFTER INSERT ON loan INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION shelve()`)
-	insert := func(table, title string) *client.Write {
-		op, _ := client.InsertNew(table, "id", client.Values{"title": title})
-		return u.write(op)
-	}
-	w.must(insert("book", "100").Wait(w.ctx()))
-	run(`pg_dump -Fc -f dump "$APP" -T audit -T 'shelf*'`)
-	w.must(insert("book", "101").Wait(w.ctx()))
-	run(inPlace)
-
-	cases := []struct {
-		name  string
-		write *client.Write
-		want  error
-	}{
-		{"a mutator", u.runSQL("INSERT INTO book (title) VALUES (102)", 0), nil},
-		{"a mutator that writes such a table", u.runSQL("INSERT INTO book (title) VALUES (0); INSERT INTO audit VALUES (2)", 0), client.ErrUnknown},
-		{"a mutator that only reads it", u.runSQL("INSERT INTO book (title) SELECT 102 + n FROM audit", 0), client.ErrUnknown},
-		{"a mutator that resets its settings", u.runSQL("INSERT INTO audit VALUES (3); RESET ALL", 0), client.ErrUnknown},
-		{"a mutator that may have met its own row", u.runSQL("INSERT INTO audit VALUES (1)", 0), client.ErrUnknown},
-		{"a mutator whose deferred trigger writes it", u.runSQL("INSERT INTO late VALUES (1)", 0), client.ErrUnknown},
-		{"a mutator that checks early", u.runSQL("SET CONSTRAINTS ALL IMMEDIATE; TRUNCATE audit", 0), client.ErrUnknown},
-		{"an insert", insert("book", "104"), nil},
-		{"an insert into such a table", insert("shelf", "1"), client.ErrUnknown},
-		{"an insert whose deferred trigger writes it", insert("loan", "1"), client.ErrUnknown},
-		{"a later insert", insert("book", "105"), nil},
-	}
-	w.untilTried(cases[0].write)
-	w.resume()
-	for _, c := range cases {
-		if err := c.write.Wait(w.ctx()); !errors.Is(err, c.want) {
-			t.Errorf("%s has the outcome %v", c.name, err)
-		}
-	}
-	const rows = "SELECT concat(array(SELECT title FROM book ORDER BY 1), array(TABLE audit), array(SELECT id FROM shelf))"
-	if got := w.value(rows); got != "{100,102,104,105}{1}{}" {
-		t.Errorf("the tables have %s", got)
-	}
-	w.must(u.runSQL("INSERT INTO audit VALUES (2)", 0).Wait(w.ctx()))
-	w.must(insert("shelf", "1").Wait(w.ctx()))
 }
 
 func TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks(t *testing.T) {
@@ -100,7 +37,7 @@ func TestATableThatADumpMakesEarlyIsNotTakenForOneThatItLacks(t *testing.T) {
 	run(`pg_dump -Fc -f dump "$APP"`)
 	run(inPlace)
 	said := w.levada("resume", "--upstream", w.Upstream)
-	if said.want(0); strings.Contains(said.text, string(protocol.ClientExpired)) {
+	if said.want(0); strings.Contains(said.text, "is held") {
 		t.Error(said.text)
 	}
 }
@@ -158,50 +95,9 @@ func TestWithoutMutatorsATriggerDoesNotWriteAgainToATableThatTheDumpLacks(t *tes
 			w.exec("CREATE TABLE audit (n int);" + ddl.later)
 			w.wantOneRowAfter("audit", func() *client.Write { return insertBook(u) }, func() {
 				run(inPlace)
-				w.resume("--wait=0")
+				w.resume()
 				w.exec(ddl.later)
 			})
-		})
-	}
-}
-
-func TestATemporaryIDOutlastsADumpWithoutATableThatNoClientWrites(t *testing.T) {
-	t.Parallel()
-	catalogued := app{
-		ddl: "CREATE TABLE book (id serial PRIMARY KEY, title text); CREATE TABLE catalog (id int PRIMARY KEY)",
-		config: `{"tables": {"book": {"columns": ["id", "title"]}, "catalog": {"columns": ["id"]}},
-			"queries": {"books": ` + books + `}, "rules": {"book": ` + anybody + `, "catalog": {"read": true}}}`,
-	}
-	for name, c := range map[string]struct {
-		function string
-		expires  bool
-	}{
-		"beside a function of the app's": {"public.touch", true},
-		"beside one of the relay's":      {"levada_relay.touch", false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			bin := postgresWithPgDump(t)
-			w := start(t, catalogued, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
-			run := w.mustRunPrograms(bin)
-			w.exec("CREATE SCHEMA IF NOT EXISTS levada_relay; CREATE FUNCTION " + c.function + "() RETURNS void LANGUAGE plpgsql AS 'BEGIN END'")
-			var online atomic.Bool
-			u := w.connectWhile(1, &online)
-			insert, temporary := client.InsertNew("book", "id", nil)
-			u.save(insert)
-			online.Store(false)
-			w.Nodes[0].Kill()
-			u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
-			edit := u.write(client.Update("book", client.Values{"id": temporary, "title": "edited"}))
-			run(`pg_dump -Fc -f dump "$APP" -T catalog`)
-			run(inPlace)
-			said := w.levada("resume", "--wait=0", "--upstream", w.Upstream)
-			if said.want(0); strings.Contains(said.text, string(protocol.ClientExpired)) != c.expires {
-				t.Error(said.text)
-			}
-			w.restart(w.Nodes[0])
-			online.Store(true)
-			w.must(edit.Wait(w.ctx()))
 		})
 	}
 }
@@ -221,7 +117,7 @@ func restoreWithoutATableOf(t *testing.T, table, restore string, send func(*user
 	w.exec("CREATE TABLE IF NOT EXISTS " + table + " (n int)")
 	w.wantOneRowAfter(table, func() *client.Write { return send(u) }, func() {
 		run(restore)
-		w.resume("--wait=0")
+		w.resume()
 	})
 }
 
@@ -246,7 +142,7 @@ func (w *world) wantOneRowAfter(table string, send func() *client.Write, restore
 
 	restore()
 	w.restart(w.Nodes[0])
-	if err := write.Wait(w.ctx()); !errors.Is(err, client.ErrUnknown) || w.value("SELECT count(*) FROM "+table) != "1" {
+	if err := write.Wait(w.ctx()); !errors.Is(err, client.ErrHeld) || w.value("SELECT count(*) FROM "+table) != "1" {
 		w.Errorf("its outcome is %v, and there are %s rows", err, w.value("SELECT count(*) FROM "+table))
 	}
 }

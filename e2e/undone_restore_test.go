@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -26,47 +25,9 @@ func (w *world) restoreBeside(run func(script string)) (swapBack func()) {
 	w.must(w.Nodes[0].Stop())
 	run(`psql "$SERVER" -c "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'app'" -c 'CREATE DATABASE other TEMPLATE app'`)
 	run(swapNames)
-	w.resume("--wait=0")
+	w.resume()
 	w.restart(w.Nodes[0])
 	return func() { run(swapNames) }
-}
-
-// undoRestore has a device queue updates of row 1, which both databases have, and of row 100, which only the copy has.
-// Once the node follows the original again, "back" resumes there and makes another row 100.
-func undoRestore(t *testing.T, back func(w *world, insert func())) {
-	t.Parallel()
-	w, run := startWithSQLMutators(t, openTables("CREATE TABLE line (id serial PRIMARY KEY, n int)", "line"))
-	w.exec("INSERT INTO line DEFAULT VALUES")
-	w.untilWitnessed("line", 1)
-	swapBack := w.restoreBeside(run)
-	var online atomic.Bool
-	u := w.connectWhile(1, &online)
-	shown := u.complete(`{"from": "line"}`, nil)
-	insert := func() { w.exec("INSERT INTO line (id) VALUES (setval('line_id_seq', 100))") }
-	insert()
-	u.agree(shown, "SELECT * FROM line ORDER BY id")
-	online.Store(false)
-	w.must(w.Nodes[0].Stop())
-	u.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
-	sound := u.write(client.Update("line", client.Values{"id": 1, "n": 1}))
-	astray := u.write(client.Update("line", client.Values{"id": 100, "n": 1}))
-
-	swapBack()
-	w.lose("*") // or the node would move the sequence on
-	w.restart(w.Nodes[0])
-	w.must(w.connect(2, client.Options{}).write(client.Update("line", client.Values{"id": 1, "n": 0})).Wait(w.ctx()))
-	back(w, insert)
-	online.Store(true)
-	if err := sound.Wait(w.ctx()); err != nil {
-		t.Errorf("a write to a row of the original: %v", err)
-	}
-	if err := astray.Wait(w.ctx()); codeOf(err) != protocol.MissingID {
-		t.Errorf("a write to a row of the copy has reached a new one: %v", err)
-	}
-}
-
-func TestAQueuedWriteReachesNoNewRowOnceARestoreIsUndone(t *testing.T) {
-	undoRestore(t, func(w *world, insert func()) { w.resume(); insert() })
 }
 
 func TestADatabaseThatIsPutBackDoesNotBringBackItsRules(t *testing.T) {

@@ -30,6 +30,7 @@ CREATE FUNCTION levada.expect_no_restorer() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_sealed(regclass) RETURNS boolean RETURN true;
 CREATE FUNCTION levada.is_sealed(regclass) RETURNS boolean IMMUTABLE RETURN true;
 CREATE FUNCTION levada.gone_tables() RETURNS text RETURN '';
+CREATE FUNCTION levada.expect_unbroken() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.expect_seal() RETURNS boolean RETURN true;
 CREATE FUNCTION levada.ledger_number() RETURNS bigint RETURN to_regclass('levada.ledger')::oid::bigint;
 CREATE TABLE levada.ledger (client text PRIMARY KEY, last bigint NOT NULL, rejected jsonb NOT NULL DEFAULT '[]',

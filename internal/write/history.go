@@ -45,11 +45,18 @@ func (h *historyGuard) ledger() uint32 {
 	return h.ledgerOID()
 }
 
-// expectLedger fails unless the ledger is the one that the node follows, and the seal holds. A connection can outlive a ledger.
-func (h *historyGuard) expectLedger() statement {
+// expectLedger fails unless the ledger is the one that the node follows, and the seal lets writes in. A connection can outlive a ledger.
+func (h *historyGuard) expectLedger() statement { return h.expectLedgerAnd("levada.expect_seal()") }
+
+// expectUnbroken is expectLedger for what a hello may need, since clients connect during a pause.
+func (h *historyGuard) expectUnbroken() statement {
+	return h.expectLedgerAnd("levada.expect_unbroken()")
+}
+
+func (h *historyGuard) expectLedgerAnd(check string) statement {
 	return statement{
 		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
-			"FROM levada.expect_seal()",
+			"FROM " + check,
 		args: [][]byte{strconv.AppendUint(nil, uint64(h.ledger()), 10)},
 	}
 }
@@ -173,7 +180,7 @@ func (h *historyGuard) awaitLog(ctx context.Context, user string, needless func(
 // client, which is LedgerBehind only once no write can be applied under that id any more, not even after a failover.
 func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol.Error {
 	t := w.ticket(s, 0, min(settled, math.MaxInt64))
-	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.history.expectLedger(), {
+	r := w.pool.run(ctx, attempt{user: s.User, statements: []statement{w.history.expectUnbroken(), {
 		sql: "SELECT levada.retire($1, $2, $3, $4, $5)",
 		args: [][]byte{
 			[]byte(t.Client), strconv.AppendUint(nil, t.Settled, 10), strconv.AppendInt(nil, t.Issued.Unix(), 10),
@@ -199,7 +206,7 @@ func (w *Writer) Retire(ctx context.Context, s Socket, settled uint64) *protocol
 
 // nextID returns the id of a client's first write that the ledger lacks.
 func (h *historyGuard) nextID(ctx context.Context, s Socket) (uint64, error) {
-	r := h.pool.run(ctx, attempt{user: s.User, statements: []statement{h.expectLedger(), {
+	r := h.pool.run(ctx, attempt{user: s.User, statements: []statement{h.expectUnbroken(), {
 		sql:  "SELECT coalesce((SELECT last FROM levada.ledger WHERE client = $1), 0) + 1",
 		args: [][]byte{[]byte(s.Client)},
 	}}})

@@ -24,7 +24,7 @@ func (w *Writer) newKeeper() ledger.Keeper {
 	return ledger.Keeper{
 		Retention: w.config.Retention, RunsPerMinute: w.config.RunsPerMinute,
 		Ask: func(ctx context.Context, user string, s ledger.Statement) (string, error) {
-			r := w.pool.run(ctx, attempt{user: user, statements: []statement{w.history.expectLedger(), ofLedger(s)}})
+			r := w.pool.run(ctx, attempt{user: user, statements: []statement{w.history.expectUnbroken(), ofLedger(s)}})
 			return r.verdict, r.err
 		},
 		Tidy: func(ctx context.Context, s ledger.Statement) (string, error) {

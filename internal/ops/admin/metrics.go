@@ -110,7 +110,8 @@ var metrics = []metric{
 	one("burst_pace", "burst_pace", "The writes a second that the node has really made in bursts; 0 if it has had none."),
 	one("sockets_queued", "sockets_queued", "Sockets with frames that wait to be sent."),
 
-	by("writes_total", "outcome", "writes_", "saved rejected repeated", "Clients' writes, by their outcome."),
+	by("writes_total", "outcome", "writes_", "saved rejected held repeated", "Clients' writes, by their outcome."),
+	one("older_clients_waiting", "older_clients_waiting", "Clients too old to hold a write after a restore, which wait for an upgrade."),
 	one("write_retries_total", "write_retries", "Attempts at a write that failed for a passing reason."),
 	one("writes_paced_total", "writes_paced", "Writes that waited because their user had written very long rows, or had too many rejected."),
 	one("writes_given_up_total", "writes_given_up", "Of the rejected, those that kept failing or timing out."),

@@ -45,6 +45,7 @@ func (s *Status) String() string {
 		fmt.Fprintf(&b, "log   %s of %s, which is the last %v; copies: %d\n",
 			Bytes(log.Bytes), Bytes(log.MaxBytes), log.Span.Round(time.Second), log.Replicas)
 	}
+	s.writeHeld(&b)
 	for _, problem := range s.Problems {
 		fmt.Fprintf(&b, "\n! %s", problem)
 	}
@@ -59,6 +60,20 @@ func (s *Status) String() string {
 		b.WriteString("\nAll is well.")
 	}
 	return b.String() + "\n"
+}
+
+// writeHeld says what a restore has left for users to do. That is no problem of the cluster's.
+func (s *Status) writeHeld(b *strings.Builder) {
+	var held, waiting float64
+	for _, n := range s.Nodes {
+		held, waiting = held+n.Latest["writes_held"], waiting+n.Latest["older_clients_waiting"]
+	}
+	if held > 0 {
+		fmt.Fprintf(b, "held  writes since the nodes started: %.0f; their users must retry or discard them\n", held)
+	}
+	if waiting > 0 {
+		fmt.Fprintf(b, "held  clients too old to hold a write: %.0f; their writes wait until you release your app with the new client\n", waiting)
+	}
 }
 
 // writeIndexes has one line for all the nodes on which an index is in the same state, with the largest of their costs.

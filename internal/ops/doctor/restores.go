@@ -37,8 +37,10 @@ func (d *doctor) adviseOnRestores(ctx context.Context, db *upstream.DB, schema *
 		return
 	}
 	var written, candidates []string
+	safe := d.config.SafeWrites()
 	for _, t := range schema.Tables[row.LedgerTable+1:] {
-		if slices.ContainsFunc([]query.Verb{query.Insert, query.Update, query.Delete}, func(v query.Verb) bool { return rules.Writes.Allows(t, v) }) {
+		allows := func(v query.Verb) bool { return rules.Writes.Allows(t, v) }
+		if !safe.All && !slices.Contains(safe.Names, t.Name) && slices.ContainsFunc([]query.Verb{query.Insert, query.Update, query.Delete}, allows) {
 			written = append(written, t.Name)
 		}
 	}

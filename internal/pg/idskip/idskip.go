@@ -43,7 +43,7 @@ type sequence struct {
 	Obstacle string
 }
 
-// Skip has each sequence pass over so many values. The connection must be in no transaction.
+// Skip has each sequence pass over so many values. It needs the schema levada, and a connection that is in no transaction.
 func Skip(ctx context.Context, conn *pgx.Conn, margin int64) (r Report, _ error) {
 	if margin == 0 {
 		return r, nil

@@ -14,7 +14,8 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 
 func connect(t *testing.T, url string) *pgx.Conn {
 	conn := pgtest.Connect(t, url)
-	exec(t, conn, "set search_path = pg_catalog")
+	exec(t, conn, `set search_path = pg_catalog; create schema if not exists levada; grant usage on schema levada to public;
+		create or replace function levada.legible(text) returns boolean return true`)
 	return conn
 }
 

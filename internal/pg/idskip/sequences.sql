@@ -27,14 +27,16 @@ with recursive
       when direct and exists (select from pg_trigger join pg_proc p on p.oid = tgfoid where tgrelid = relation and tgtype & 7 = 7
         and pronamespace::regnamespace::text not in ('levada', 'levada_relay')) then ' is seen by a BEFORE INSERT trigger' end)
     from reached r join pg_attribute a on (a.attrelid, a.attnum) = (relation, r.attnum) group by sequence)
-select seqrelid::regclass::text, seqincrement, case when seqincrement > 0 then least(seqmax, most) else greatest(seqmin, -most) end, case
+select case when levada.legible(name) then name else seqrelid::text end, seqincrement,
+  case when seqincrement > 0 then least(seqmax, most) else greatest(seqmin, -most) end, case
+  when not levada.legible(concat(name, obstacle)) then 'its name or its column''s is no UTF-8'
   when seqcycle then 'it cycles, and so reuses its values anyway'
   when sequence is null then 'no column owns it or has it in its default, so its uses are unknown'
   when obstacle is not null then obstacle || ', so a larger value might not fit'
   when not (has_schema_privilege(relnamespace, 'usage') and has_sequence_privilege(seqrelid, 'select')
     and has_sequence_privilege(seqrelid, 'update')) then 'this role lacks SELECT or UPDATE on it'
   else '' end
-from pg_sequence join pg_class c on c.oid = seqrelid left join used on sequence = seqrelid
+from pg_sequence join pg_class c on c.oid = seqrelid left join used on sequence = seqrelid, cast(seqrelid::regclass as text) name
 where relpersistence <> 't' and relnamespace::regnamespace::text <> 'levada'
   and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'e'))
 order by 1

@@ -166,6 +166,8 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 		`+unmarkSQL+`;
 		update levada.synced set note = note - 'held'
 		where note->'held' = 'true' and (note->'blind' = 'true') is not true;
+		delete from levada.filled where (namespace, relation) in (
+			select namespace, relation from levada.filled_now() where not levada.may_have_rows(id));
 		delete from levada.sealed; delete from levada.sealed_part;
 		insert into levada.sealed select s.*
 		from levada.synced, levada.seal_of(note->'wanted', (levada.table_shape(note->'wanted')->>'oid')::oid) s
@@ -175,10 +177,9 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // StartGeneration follows Renew in its transaction, if ledger and tables may be from different moments. Every write that was
-// made before is then held, and every client id expires. The former secrets still tell those ids from forged ones.
+// made before is then held, and every client id expires.
 func StartGeneration(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `select levada.start_generation();
-		update levada.seal set former = secret || former[:15] from levada.meta;
 		update levada.meta set secret = sha256(secret || uuid_send(gen_random_uuid()) || uuid_send(gen_random_uuid()))`)
 	return err
 }

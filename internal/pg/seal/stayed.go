@@ -14,7 +14,8 @@ import (
 // same goes for one that is older than levada.claim: a dump makes the functions before all tables but those that they need.
 // So in a schema that has stayed, a table that is needed early counts unless it has indexes, and all were made after levada.claim.
 func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []string, _ error) {
-	err := conn.QueryRow(ctx, `select array(select oid::regclass::text from pg_class c
+	err := conn.QueryRow(ctx, `select array(select case when levada.legible(oid::regclass::text) then oid::regclass::text else oid::text end
+		from pg_class c
 		where relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384
 			and (relnamespace <> 'levada'::regnamespace or relname = 'fence')
 			and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e'))
@@ -26,6 +27,13 @@ func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []string, _ e
 					and (select coalesce(min(indexrelid), 0) from pg_index where indrelid = c.oid) < `+restoredFromSQL+` end
 		order by 1)`, s.Moved).Scan(&stayed)
 	return stayed, err
+}
+
+// Unfilled names the synced tables and partitions that have had rows, and to which the restore of a dump has brought none.
+func (s State) Unfilled(ctx context.Context, conn *pgx.Conn) (names []string, _ error) {
+	err := conn.QueryRow(ctx, `select array(select case when levada.legible(name) then name else '?' end
+		from levada.unfilled($1) name order by 1)`, s.NewLedger).Scan(&names)
+	return names, err
 }
 
 // schemaStayedSQL says whether the schema levada is older than the restore. It takes State.Moved.

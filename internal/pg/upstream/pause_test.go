@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
@@ -92,4 +93,37 @@ func TestTwoResumesAtOnceStartOneGeneration(t *testing.T) {
 	if <-started == <-started {
 		t.Error("both or neither have started one")
 	}
+}
+
+func TestPauseAndResumeFailUntilTheAwaitedStandbyHasThem(t *testing.T) {
+	t.Parallel()
+	f, primary := followServer(t, localpg.Options{})
+	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
+	f.awaitSQL(standbyFollows)
+	const state = "select concat(paused, generation) from levada.seal"
+	for _, command := range []func(time.Duration) error{
+		func(patience time.Duration) error { return Pause(f.ctx, f.db, patience) },
+		func(patience time.Duration) error {
+			_, err := f.resume(Resumption{StandbyPatience: patience})
+			return err
+		},
+	} {
+		standby.Kill()
+		err := command(0)
+		f.wantError(err, err, "run this again")
+		done := ask[string](f, state)
+		f.must(standby.Restart(f.ctx))
+		if f.must(command(time.Minute)); ask[string](f, state) != done {
+			t.Error("the repeat has changed the pause or the generation")
+		}
+	}
+}
+
+func TestResumeTakesNamesThatAreNoUTF8(t *testing.T) {
+	t.Parallel()
+	f := follow(t, pgtest.DatabaseWith(t, "template template0 encoding 'SQL_ASCII' locale 'C' locale_provider libc", sealedDDL,
+		`do $$ begin execute format('create table %I (id serial)', convert_from('\xe9', 'SQL_ASCII')); end $$`), sealedTables())
+	f.tail.Close()
+	f.exec(replaceAll)
+	f.wantResumed(Resumption{SkipIDs: 1}, true)
 }

@@ -13,6 +13,7 @@ type slotReader struct {
 
 	previous uint64 // the last version
 	seen     uint64 // as in TailOptions
+	looked   bool   // at which tables have rows
 }
 
 func (t *Tail) read() error {
@@ -70,7 +71,7 @@ func (r *slotReader) decode(message []byte) error {
 		err = r.recordState(c)
 	}
 	if err == nil && c.version != 0 {
-		err = r.recordWritten(r.decoder.written)
+		err = errors.Join(r.recordWritten(r.decoder.written), r.recordFilled(c))
 	}
 	if err == nil && c.version != 0 {
 		r.previous, err = c.version, r.deliver(c)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -161,16 +159,18 @@ func (r Resumption) renew(ctx context.Context, db *DB, conn *pgx.Conn) (why stri
 		return "", err
 	}
 	s, err := seal.Read(ctx, conn)
-	if err == nil {
-		why, err = r.whyApart(ctx, conn, s)
-	}
-	if err == nil {
-		_, err = storeTables(ctx, conn, db.Wanted.sources)
-	}
 	if err != nil {
 		return "", err
 	}
-	if r.Migrated && !s.Foreign() && len(s.Replaced) == 0 {
+	onlyApplies := r.Migrated && !s.Foreign() && len(s.Replaced) == 0
+	if !onlyApplies {
+		if why, err = r.whyApart(ctx, conn, s); err != nil {
+			return "", err
+		}
+	}
+	if _, err := storeTables(ctx, conn, db.Wanted.sources); err != nil {
+		return "", err
+	} else if onlyApplies {
 		return "", seal.Unpause(ctx, conn)
 	}
 	if _, err := conn.Exec(ctx, "update levada.seal set blind = false where $1", r.Reset); err != nil {
@@ -205,17 +205,21 @@ func (r Resumption) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) 
 	case r.RowsOnly || s.Emptied:
 		return "only rows were restored", nil
 	case s.NewLedger:
-		stayed, err := s.Stayed(ctx, conn)
-		if len(stayed) == 0 {
-			return "", err
+		if stayed, err := s.Stayed(ctx, conn); err != nil || len(stayed) > 0 {
+			return "the backup lacks these tables: " + strings.Join(stayed, ", "), err
 		}
-		return "the backup lacks these tables: " + strings.Join(stayed, ", "), err
 	case len(s.Replaced) > 0:
 		return "these tables were replaced, and the ledger was not: " + strings.Join(s.Replaced, ", "), nil
 	case s.Paused:
 		return "any rows may have been restored during the pause", nil
+	case !s.Moved: // a dump can get the same OIDs on another server
+		return "", nil
 	}
-	return "", nil
+	unfilled, err := s.Unfilled(ctx, conn)
+	if len(unfilled) == 0 {
+		return "", err
+	}
+	return "the backup may have left out the rows of " + strings.Join(unfilled, ", "), nil
 }
 
 // WithConn lends a connection to the app's database, with Levada's settings.
@@ -295,16 +299,4 @@ func checkInstalled(ctx context.Context, conn *pgx.Conn) error {
 // CheckInstalled fails while nothing may be added to the schema levada, because it is missing or is being restored.
 func (db *DB) CheckInstalled(ctx context.Context) error {
 	return WithConn(ctx, db, func(conn *pgx.Conn) error { return checkInstalled(ctx, conn) })
-}
-
-// recordWritten adds to levada.written, before any client is told that its write to one of these tables is saved.
-func (t *Tail) recordWritten(tables map[string]bool) error {
-	if t.second || len(tables) == t.written {
-		return nil
-	}
-	t.written = len(tables)
-	_, err := t.guard.reader.Exec(t.running, `insert into levada.written select name
-		from unnest($1::text[]) name, set_config('synchronous_commit', 'local', true) on conflict do nothing`,
-		slices.Sorted(maps.Keys(tables)))
-	return err
 }

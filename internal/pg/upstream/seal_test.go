@@ -27,6 +27,7 @@ const (
 	replaceRate   = "drop table rate; create table rate (id int primary key)"
 	replaceAll    = replaceLedger + "; drop table report.item; " + replaceItem + "; " + replaceEvent + "; " + replaceRate
 	replaceFence  = "; alter table levada.fence rename to stayed; create table levada.fence (like levada.stayed including all)"
+	noRows        = "; delete from levada.filled" // as in a dump from before the first
 	secretSQL     = "select secret::text from levada.meta"
 
 	// beginWrite is what a mutator's claim does, as far as the seal goes.
@@ -106,8 +107,9 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 		"of one that a mutator wrote":               {replaceEvent, true},
 		"by renaming":                               {"alter table item rename to old; create table item (like old including all)", true},
 		"that pauses after a commit":                {"drop publication levada; " + replaceItem + "; create index on item (n); commit", true},
-		"of the ledger too":                         {replaceAll + replaceFence, false},
-		"of the ledger, but not of the fence":       {replaceAll, true},
+		"of the ledger too":                         {replaceAll + replaceFence + noRows, false},
+		"of the ledger, but not of a table's rows":  {replaceAll + replaceFence, true},
+		"of the ledger, but not of the fence":       {replaceAll + noRows, true},
 		"of the ledger, but not of every table":     {replaceItem + "; " + replaceLedger, true},
 		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal, item, event; insert into levada.seal table saved", true},
 		"into another database":                     {"update levada.seal set place = '1 1'", false},

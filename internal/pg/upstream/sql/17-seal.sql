@@ -17,12 +17,10 @@ create table if not exists levada.seal (
   place  text not null,
   ledger oid not null,                   -- 0 if the backup had no fence, so that nothing vouches for its rows
   turn   bigint not null default 0,      -- changes whenever commits may have been lost though the ledger has stayed
-  former bytea[] not null default '{}',  -- the latest secrets that levada resume has replaced
   named  boolean not null default true,  -- levada.meta.database is final; until then the first node may give its own
-  blind  boolean not null default false, -- it was installed over a backup, and levada resume has yet to close the tables without a list
-  moved  boolean not null default true   -- a node has moved the sequences on since the last levada resume
+  blind  boolean not null default false  -- it was installed over a backup, and levada resume has yet to close the tables without a list
 );
-alter table levada.seal add if not exists doubt jsonb;
+alter table levada.seal drop if exists former, drop if exists moved, drop if exists doubt;
 -- The generation changes when the tables and the ledger may be from different moments. An upgraded installation's is '0'.
 alter table levada.seal add if not exists generation text not null default '0';
 alter table levada.seal add if not exists first boolean not null default true; -- levada resume has started no generation
@@ -217,15 +215,21 @@ begin
   end if;
 end $$;
 
--- Every claim of a write id calls this. It goes by the notes, so its cost does not grow with the number of tables.
---
--- Whoever changes the seal then waits for the ledger's lock, so a write either ends first or sees the change. Its snapshot may
--- be older than that. So currtid2 says whether the row has a later version, and the write then runs again.
-create or replace function levada.expect_seal() returns void language plpgsql as $$
+-- This goes by the notes, so its cost does not grow with the number of tables.
+create or replace function levada.expect_unbroken() returns void language plpgsql as $$
 begin
   if not levada.in_place() or (select min(name) from levada.sealed where replaced) is not null then
     perform levada.wait_for_operator();
   end if;
+end $$;
+
+-- Every claim of a write id calls this. Whoever changes the seal also waits for the ledger's lock, so a write either ends first
+-- or sees the change. Its snapshot may be older than that. So currtid2 says whether the row has a later version, and the
+-- write then runs again.
+create or replace function levada.expect_seal() returns void language plpgsql as $$
+declare
+  unused constant text := levada.expect_unbroken(); -- an assignment needs no executor, unlike PERFORM
+begin
   lock levada.ledger in row exclusive mode;
   if (select paused or xmax <> '0' and currtid2('levada.seal', ctid) <> ctid from levada.seal) then
     raise lock_not_available using message = 'writes are paused, or were a moment ago; levada resume ends a pause';
