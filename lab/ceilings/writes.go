@@ -24,7 +24,7 @@ var (
 	delay     = flag.Duration("delay", 0, "writes: added to each round trip to Postgres, by a proxy that also counts them")
 	unlimited = flag.Bool("unlimited", false, "writes: lift limits.writes_per_second")
 	mutators  = flag.Bool("mutators", false, "writes: use a named mutator in @levada/server")
-	isolation = flag.String("isolation", "repeatable read", "writes: that of the mutator")
+	isolation = flag.String("isolation", "read committed", "writes: that of the mutator")
 	writers   = flag.Int("writers", 500, "writes: users who write at once")
 	draggers  = flag.Int("draggers", 1, "writes: users who drag at once")
 	kindName  = flag.String("kind", "cell", "writes: cell, subquery, trigger, serial or hot")

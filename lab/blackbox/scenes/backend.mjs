@@ -1,7 +1,7 @@
 // The mutators of writes.mjs and shared.mjs. On a device they do nothing. Started as a process, this is their backend.
 import { createServer } from "node:http";
 import { SECRET, levada, need, sleep } from "../app.mjs";
-const { createMutatorHandler, sql, toNodeHandler } = await levada("server"),
+const { createMutatorHandler, sql, toNodeHandler, transaction } = await levada("server"),
   { poolOf } = await levada("server", "orm"),
   { queries } = await levada("client");
 const { role, url, port, plant } = process.send ? JSON.parse(process.argv[2]) : {};
@@ -50,9 +50,16 @@ export const KINDS = {
   savepoint: [
     [1, 3],
     saved,
-    (tx, t) => orm(tx, t, "begin", 1, "savepoint sp1", 2, "rollback to savepoint sp1", 3, "commit"),
+    async (tx, t) => {
+      const own = await poolOf(tx).connect();
+      await by((_, text) => own.query(text))(tx, t, "begin", 1, "savepoint sp1", 2, "rollback to savepoint sp1", 3, "commit");
+    },
   ],
-  releases: [[1, 2, 3], saved, (tx, t) => plain(tx, t, 1, "SAVEPOINT a", 2, "RELEASE SAVEPOINT a", 3)],
+  releases: [
+    [1, 2, 3],
+    saved,
+    (tx, t) => Promise.all([plain(tx, t, 1), transaction(tx, () => plain(tx, t, 2)), plain(tx, t, 3)]),
+  ],
   swallowsAConstraint: [[], rejected, (tx, t) => plain(tx, t, 1, -1).catch(() => {})],
   /** It reads and then updates one row that all contend for. */
   counts: [
@@ -100,7 +107,8 @@ if (role === "backend") {
       mutators,
       pool,
       secret: SECRET,
-      isolation: "repeatable read",
+      isolation: "read committed",
+      isolationFor: { shelves: "repeatable read" },
       onError: (error) => console.error(new Date().toISOString(), String(error)),
     }),
   );

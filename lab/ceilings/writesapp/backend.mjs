@@ -1,7 +1,7 @@
 // The mutator backend of the measure "writes". It runs beside a generated schema.
 import { createServer } from "node:http";
 import { createMutatorHandler, toNodeHandler } from "@levada/server";
-import { poolOf } from "@levada/server/orm";
+import { ormOf } from "@levada/server/orm";
 import pg from "pg";
 import { mutators as plain } from "./mutators.mjs";
 import { schema } from "./schema.mjs";
@@ -16,7 +16,7 @@ async function withDrizzle() {
   const tables = Object.fromEntries(Object.keys(schema).map((name) => [name, pgTable(name, columns())]));
   return {
     async save(tx, { table, row }) {
-      const [db, t] = [drizzle(poolOf(tx)), tables[table]];
+      const [db, t] = [ormOf(tx, (pool) => drizzle(pool)), tables[table]];
       await (row.id ? db.update(t).set({ n: row.n }).where(eq(t.id, row.id)) : db.insert(t).values(row));
     },
   };

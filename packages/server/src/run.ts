@@ -164,7 +164,7 @@ export async function claim<S extends Schema>(
   const results = await session
     .query(
       `${count}BEGIN ISOLATION LEVEL ${isolation};
-       SET LOCAL statement_timeout = ${timeout};
+       SET LOCAL statement_timeout = ${timeout}; SET LOCAL levada.looks_again = on;
        SET LOCAL levada.timeout_ms = ${timeout}${holds}${locks}${discard};
        SELECT current_setting('server_encoding') AS encoding, ${identity},
          pg_snapshot_xmin(pg_current_snapshot())::text AS oldest,

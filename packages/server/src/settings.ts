@@ -34,8 +34,9 @@ const namesIn = (bodies: string) => String.raw`
 
 const ofApp = `SELECT body FROM (${functions}) f WHERE NOT own`;
 
-const ofLevada = `SELECT DISTINCT split_part(call, '''', 1) FROM (${functions}) f,
-  unnest((string_to_array(body, 'set_config('''))[2:]) call WHERE own AND starts_with(call, 'levada.')`;
+/** The settings that Levada's functions make or read, among a few names of tables. */
+const ofLevada = `SELECT 'levada.' || split_part(rest, '''', 1) FROM (${functions}) f,
+  unnest((string_to_array(body, '(''levada.'))[2:]) rest WHERE own`;
 
 /** Postgres lists only its own settings. Those of the transaction itself are neither reset nor can they be set. */
 const listed = `SELECT lower(name) AS name FROM pg_catalog.pg_show_all_settings()
@@ -129,7 +130,7 @@ export class Settings {
     if (!this.#own) {
       const { rows } = await this.#session.query(`${namesIn(ofApp)} UNION ${ofLevada}`);
       const names = [...rows.map(({ name }) => name as string), ...this.#session.baseline!.names];
-      this.#own = ["levada.timeout_ms", ...names.filter((name) => name.startsWith("levada."))];
+      this.#own = names.filter((name) => name.startsWith("levada."));
       for (const name of names) this.#names.add(name);
     }
     const asked = [...this.#names, ...this.#candidates].filter((name) => !name.startsWith("levada."));

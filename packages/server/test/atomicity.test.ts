@@ -1,5 +1,4 @@
 /** Whatever a mutator sends or forgets to await, its write is saved whole or not at all, and only its own faults end it. */
-import { spawnSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -10,8 +9,9 @@ import pg from "pg";
 import { afterAll, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
 import { schema } from "../../../internal/dev/typescript/testdata/shop.ts";
 import { root, secret, startDev, type Dev } from "../../testing/dev.ts";
-import { createMutatorHandler, sql, type HandlerOptions } from "../src/index.ts";
-import { poolOf } from "../src/orm.ts";
+import { createMutatorHandler, sql, transaction, type HandlerOptions } from "../src/index.ts";
+import { ormOf, poolOf } from "../src/orm.ts";
+import { undone } from "./undone.ts";
 
 type Shop = typeof schema;
 type It = Mutator<Shop, any>;
@@ -54,7 +54,8 @@ async function post(...args: Parameters<typeof respond>) {
 
 /** Gives a write's outcome and what Postgres has afterwards, and checks that the ledger agrees. */
 async function effect(it: It) {
-  const { outcome } = await post(it);
+  const answer = await post(it);
+  const outcome = answer.outcome ?? answer;
   expect((await pool.query("SELECT FROM levada.ledger")).rowCount).toBe(outcome === "done" ? 1 : 0);
   const { rows } = await pool.query("SELECT message FROM outbox ORDER BY 1");
   return `${outcome}: ${rows.map((row) => row.message)}`;
@@ -101,7 +102,8 @@ describe.each(Object.entries(ways))("through %s", (_, send) => {
   });
 });
 
-describe("a savepoint", () => {
+describe("a rollback", () => {
+  const drizzleOf = (tx: Tx) => ormOf(tx, (pool) => drizzle(pool));
   const addIfGood = (db: NodePgDatabase, item: string, meanwhile?: () => unknown) =>
     db.transaction((outer) =>
       outer
@@ -113,108 +115,83 @@ describe("a savepoint", () => {
         .catch(() => {}),
     );
 
-  test("undoes its own part, in one transaction after another", async () => {
-    const it: It = async (tx) => {
-      for (const item of ["good", "bad", "fine"]) await addIfGood(drizzle(poolOf(tx)), item);
-    };
+  test.each<[string, (tx: Tx) => NodePgDatabase]>([
+    ["ormOf", drizzleOf],
+    ["poolOf", (tx) => drizzle(poolOf(tx))],
+  ])("undoes only its own part, beside other transactions, with %s", async (_, open) => {
+    const it: It = (tx) => Promise.all(["good", "bad", "fine"].map((item) => addIfGood(open(tx), item, pause)));
     expect(await effect(it)).toBe("done: fine,good");
   });
 
-  test("may be released beside another's", async () => {
-    const it: It = (tx) => Promise.all(["good", "fine"].map((item) => addIfGood(drizzle(poolOf(tx)), item)));
-    expect(await effect(it)).toBe("done: fine,good");
+  test("undoes what its callback has done through tx", async () => {
+    const inside = (tx: Tx) => Promise.all([sql(tx, add("inside")), tx.insert("users", { id: 7 })]);
+    expect(await effect((tx) => addIfGood(drizzleOf(tx), "bad", () => inside(tx)))).toBe("done: ");
+    expect((await pool.query("SELECT FROM users WHERE id = 7")).rowCount).toBe(0);
   });
 
-  test.each<[string, It]>([
-    ["another transaction", (tx) => Promise.all(["good", "bad"].map((item) => addIfGood(drizzle(poolOf(tx)), item)))],
-    ["a plain statement", (tx) => addIfGood(drizzle(poolOf(tx)), "bad", () => sql(tx, add("good")))],
-    ["an operation", (tx) => addIfGood(drizzle(poolOf(tx)), "bad", () => tx.insert("users", { id: 7 }))],
-    [
-      "what was begun beside it",
-      (tx) => Promise.all([sql(tx, "SAVEPOINT a").then(() => sql(tx, "ROLLBACK TO a")), sql(tx, add("good"))]),
-    ],
-  ])("rejects the write if it undoes %s", async (_, it) => {
-    expect(await effect(it)).toBe("rejected: ");
-  });
-
-  const undoing = async (tx: Tx, work: () => Promise<unknown>) => {
-    await sql(tx, "SAVEPOINT a");
-    await work();
-    await sql(tx, "ROLLBACK TO a");
-  };
-
-  test.each<[string, (tx: Tx, opened: () => boolean) => Promise<unknown>]>([
-    ["a read", (tx) => tx.read({ ast: { from: "users" } } as never)],
-    [
-      "calls to another service",
-      async (_, opened) => {
-        while (!opened()) await pause();
-      },
-    ],
-  ])("made with sql rejects the write if it undoes what another part did after %s", async (_, first) => {
-    const it: It = (tx) => {
-      let opened = false;
-      const work = () => ((opened = true), other);
-      const own = undoing(tx, work);
-      const other = first(tx, () => opened).then(() => sql(tx, add("good")));
-      return Promise.all([own, other]);
-    };
-    expect(await effect(it)).toBe("rejected: ");
-  });
-
-  test("made with sql rejects the write if it is taken for another of the same name", async () => {
+  test("does not undo what another part has asked for meanwhile", async () => {
     const it: It = async (tx) => {
-      let [begun, done] = [false, false];
+      let [opened, asked] = [false, false];
       const until = async (condition: () => boolean) => {
         while (!condition()) await pause();
       };
-      const other = async () => {
-        await until(() => begun);
-        await sql(tx, `SAVEPOINT a; ${add("good")}`);
-        done = true;
-      };
-      await Promise.all([other(), undoing(tx, () => ((begun = true), until(() => done)))]);
+      const other = until(() => opened).then(() => ((asked = true), sql(tx, add("good"))));
+      await undone(tx, () => sql(tx, add("bad")).then(() => ((opened = true), until(() => asked))));
+      await other;
     };
-    expect(await effect(it)).toBe("rejected: ");
+    expect(await effect(it)).toBe("done: good");
   });
 
-  test("made with sql may be rolled back to by the caller of the function that made it", async () => {
-    const attempt = (tx: Tx) => sql(tx, `SAVEPOINT a; ${add("a")}`).then(pause);
-    expect(await effect((tx) => attempt(tx).then(() => sql(tx, `ROLLBACK TO a; ${add("b")}`)))).toBe("done: b");
-  });
-
-  test("made with sql undoes its own part, whatever that waits for", async () => {
+  test("undoes its own part, whatever that waits for", async () => {
     const it: It = async (tx) => {
       const addLater = (item: string) => pause().then(() => drizzle(poolOf(tx)).execute(add(item)));
       await addLater("before");
-      await undoing(tx, async () => {
+      await undone(tx, async () => {
         for (const item of ["a", "b"]) await addLater(item);
         await Promise.all(["c", "d"].map(addLater));
-        await undoing(tx, () => addLater("e"));
-        await addIfGood(drizzle(poolOf(tx)), "bad", pause);
-        await sql(tx, "RELEASE a");
-        await addLater("f").then(pause);
+        await undone(tx, () => addLater("e"));
+        await addIfGood(drizzleOf(tx), "good", pause);
+        await transaction(tx, () => addLater("f").then(pause));
       });
       await addLater("later");
     };
     expect(await effect(it)).toBe("done: before,later");
   });
 
-  test("may be made and rolled back to in one text", async () => {
-    expect(await effect((tx) => sql(tx, `SAVEPOINT a; ${add("a")}; ROLLBACK TO a; ${add("b")}`))).toBe("done: b");
+  test("leaves nothing of the parts of its transaction that are still running", async () => {
+    let late: PromiseSettledResult<unknown>[] = [];
+    const it: It = async (tx) => {
+      let [parts, resume]: [Promise<unknown>[], () => void] = [[], () => {}];
+      const resumed = new Promise<void>((resolve) => (resume = resolve));
+      await transaction(tx, () => {
+        const addLater = () => resumed.then(() => sql(tx, add("late")));
+        parts = [addLater(), transaction(tx, () => sql(tx, add("early")).then(addLater))];
+        return Promise.all([...parts, pause().then(() => Promise.reject(new Error("skip it")))]);
+      }).catch(resume);
+      late = await Promise.allSettled(parts);
+      await sql(tx, add("good"));
+    };
+    expect(await effect(it)).toBe("done: good");
+    expect(late.map(({ status }) => status)).toEqual(["rejected", "rejected"]);
+  });
+
+  test("is what the commit of a transaction does, and says, whose callback has caught an error", async () => {
+    const hiding = (tx: Tx) => transaction(tx, () => sql(tx, `${add("bad")}; SELECT 1 / 0`).catch(() => {}));
+    expect(await effect(hiding)).toBe("rejected: ");
+    expect(await effect((tx) => hiding(tx).catch(() => sql(tx, add("instead"))))).toBe("done: instead");
   });
 
   test("takes back the ids of the rows that it undoes", async () => {
     const tickets = { ticket: { key: ["id"], columns: { id: { kind: "int", serial: true } } } };
     const it: It = async (tx) => {
-      await sql(tx, "SAVEPOINT a");
-      await tx.insert("ticket" as never, {} as never);
-      await sql(tx, "ROLLBACK TO a");
-      await tx.insert("ticket" as never, {} as never);
+      const insert = async () => void (await (tx.insert as Function)("ticket", {}, "the ticket"));
+      await undone(tx, insert);
+      await addIfGood(drizzleOf(tx), "bad", insert);
+      await insert();
     };
     expect(await post(it, { schema: tickets as never })).toEqual({ outcome: "done" });
     const { rows } = await pool.query("SELECT rejected->0->>'message' AS result FROM levada.ledger");
-    expect(JSON.parse(rows[0].result).ids).toEqual([["ticket", "2"]]);
+    expect(JSON.parse(rows[0].result).ids.map((made: string[]) => made.slice(0, 2))).toEqual([["ticket", "3"]]);
   });
 });
 
@@ -259,10 +236,10 @@ describe("what the mutator does not await", () => {
     expect(await effect(it)).toBe("done: late");
   });
 
-  test("rejects the write if it is half of a library's transaction", async () => {
+  test("saves nothing if it is half of a library's transaction", async () => {
     const it: It = (tx) =>
       void drizzle(poolOf(tx)).transaction((inner) => inner.execute(add("half")).then(() => new Promise(() => {})));
-    expect(await effect(it)).toBe("rejected: ");
+    expect(await effect(it)).toBe("503: ");
   });
 
   test("unlike a failure that it catches", async () => {
@@ -295,19 +272,6 @@ describe("what the mutator does not await", () => {
       await sql(tx, add("mine"));
     };
     expect(await effect(it)).toBe("done: mine");
-  });
-
-  test.each([
-    ["throw", "1 ended"],
-    ["none", "0 went on"],
-  ])("and Node treats that as ever, with --unhandled-rejections=%s", (mode, expected) => {
-    const script = `import { Trace } from "${root}packages/server/dist/trace.js";
-      setTimeout(() => Promise.reject(new Error("elsewhere")));
-      await new Trace().run(() => new Promise((resolve) => setTimeout(() => setTimeout(resolve))));
-      console.log("went on");`;
-    const flags = [`--unhandled-rejections=${mode}`, "--input-type=module", "-e", script];
-    const { status, stdout, stderr } = spawnSync(process.execPath, flags, { encoding: "utf8" });
-    expect(`${status} ${stderr.includes("Error: elsewhere") ? "ended" : stdout.trim()}`).toBe(expected);
   });
 });
 

@@ -5,25 +5,29 @@ import { onTestFinished } from "vitest";
 import { createMutatorHandler, type HandlerOptions } from "../src/index.ts";
 import { startDev } from "../../testing/dev.ts";
 
+type Options = Partial<HandlerOptions<{}>>;
+
+export const readCommitted = { isolation: "read committed" } as const;
+
 /** Starts a database for one test. `post` sends one client's first write, and returns its outcome or the status. */
 export async function startBackend(
   ddl: string,
   it: Mutator<{}, never>,
-  options: Partial<HandlerOptions<{}>> = {},
-  create = createMutatorHandler,
+  options: Options | ((databaseUrl: string) => Options) = {},
 ) {
   const dev = await startDev();
   const pool = new pg.Pool({ connectionString: dev.upstream }).on("error", () => {});
   onTestFinished(() => pool.end().finally(() => dev.stop()));
   await pool.query(ddl);
-  const handler = create({
+  const errors: unknown[] = [];
+  const handler = createMutatorHandler({
     schema: {},
     mutators: { it },
     pool,
     secret: "s",
     isolation: "repeatable read",
-    onError() {},
-    ...options,
+    onError: (error) => errors.push(error),
+    ...(typeof options === "function" ? options(dev.upstream) : options),
   });
   const [usual, issued] = [randomUUID(), Math.floor(Date.now() / 1000)];
   async function post(client: string = usual, fields = {}): Promise<string | number> {
@@ -40,5 +44,5 @@ export async function startBackend(
     const response = await handler(new Request("http://backend/", init));
     return response.ok ? (await response.json()).outcome : response.status;
   }
-  return { pool, post };
+  return { pool, post, errors };
 }

@@ -18,19 +18,25 @@ test("a deferred trigger sees what a library's transaction has set locally", asy
   expect(await rig.saved("SELECT who FROM audit")).toEqual(["42"]);
 });
 
-test("a transaction with settings runs its own deferred triggers, and nobody else's", async () => {
-  const { run, audit } = await startScripted(audited);
+test("deferred triggers run when a transaction begins and when it commits, and keys at the end", async () => {
+  const { run, audit } = await startScripted(`${audited}; CREATE TABLE seat (n int UNIQUE INITIALLY DEFERRED)`);
   const [debit, credit] = ["INSERT INTO entry VALUES (-5)", "INSERT INTO entry VALUES (5)"];
-  expect(await run(debit, writing(1), writing(2, "ROLLBACK"), writing(3), writing(4), credit)).toBe("done");
-  expect(await audit()).toEqual(["1:1", "3:3", "4:4"]);
-  expect(await run(`BEGIN; ${debit}; COMMIT`, writing(1, `${debit}; ${credit}; COMMIT`), writing(2), credit)).toBe(
+  const papers = ["INSERT INTO paper VALUES (0)", writing(1), writing(2, "ROLLBACK"), writing(3)];
+  expect(await run(debit, credit, ...papers, writing(4, `${debit}; ${credit}; COMMIT`), debit, credit)).toBe("done");
+  expect(await audit()).toEqual(["0:", "1:1", "3:3", "4:4"]);
+  expect(await run(debit, writing(1), credit)).toBe("rejected");
+  expect(await run(`BEGIN; ${debit}; COMMIT`, credit)).toBe("rejected");
+  expect(await run("INSERT INTO seat VALUES (1), (1)", writing(1), "DELETE FROM seat")).toBe("done");
+});
+
+test("so does one that the transaction's role cannot name", async () => {
+  const { run, audit } = await startScripted(`${audited}; CREATE SCHEMA hidden; CREATE TABLE hidden.paper (id int);
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON hidden.paper INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit();
+    CREATE VIEW shown AS TABLE hidden.paper; GRANT ALL ON shown, audit TO PUBLIC`);
+  expect(await run(writing(1).replace("INSERT INTO paper", "SET LOCAL ROLE pg_monitor; INSERT INTO shown"))).toBe(
     "done",
   );
-  expect(await audit()).toEqual(["1:1", "2:2"]);
-  expect(await run(debit, writing(1))).toBe("rejected");
-
-  expect(await run("INSERT INTO paper VALUES (0)", writing(1))).toBe("done");
-  expect(await audit()).toEqual(["0:", "1:1"]);
+  expect(await audit()).toEqual(["1:1"]);
 });
 
 test("a deferred trigger sees each row with the settings under which it was written", async () => {
@@ -65,10 +71,16 @@ test("SET CONSTRAINTS ends with its transaction, and gives no trigger another's 
   expect(await run("SET LOCAL app.who = 1; INSERT INTO paper VALUES (1)", writing(2, flush), balance)).toBe("done");
   expect(await audit()).toEqual(["1:1", "2:2", "3:2"]);
   const named = writing(4, "SET CONSTRAINTS audit IMMEDIATE; DELETE FROM paper; COMMIT");
-  expect([await run(named), await run("INSERT INTO paper VALUES (1)", named)]).toEqual(["done", "rejected"]);
+  expect(await run("INSERT INTO paper VALUES (5)", named)).toBe("done");
+  expect(await audit()).toEqual(["4:4", "5:"]);
   const twice = "INSERT INTO paper VALUES (7), (7); DELETE FROM paper";
   expect(await run(`BEGIN; SET CONSTRAINTS ALL DEFERRED; ${twice}; COMMIT`)).toBe("done");
   expect(await run("BEGIN; SET CONSTRAINTS ALL DEFERRED; COMMIT", twice)).toBe("rejected");
+  for (const own of ["ALL", "paper_id_key"]) {
+    const [insert, remove] = twice.split(";") as [string, string];
+    const inner = "BEGIN; SET CONSTRAINTS audit IMMEDIATE; COMMIT";
+    expect(await run(`SET CONSTRAINTS ${own} DEFERRED`, insert, inner, insert, remove), own).toBe("done");
+  }
 });
 
 test("a transaction may name a trigger that has run for all earlier rows", async () => {

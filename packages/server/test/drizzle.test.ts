@@ -46,7 +46,7 @@ beforeAll(async () => {
   });
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
   const backend = createServer(
-    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "repeatable read" })),
+    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "read committed" })),
   );
   await once(backend.listen(port, "127.0.0.1"), "listening");
   return () => (backend.close(), pool.end().then(rig.stop).then(project.remove));

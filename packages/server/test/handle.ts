@@ -18,7 +18,7 @@ export async function startHandler(sql: string, tables: string[], config?: objec
       mutators,
       pool,
       secret: "s",
-      isolation: "repeatable read",
+      isolation: "read committed",
       onError() {},
     });
     const client = randomUUID();

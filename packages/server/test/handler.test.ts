@@ -220,9 +220,9 @@ test("a database that is down, or has no ledger, means retry", async () => {
 });
 
 test("a tx cannot be used once its connection may be another's", async () => {
-  let late = () => {};
-  await post((tx) => void (late = () => void tx.delete("users", { id: 1 })));
-  expect(late).toThrow("an await is missing");
+  let late = async () => {};
+  await post((tx) => void (late = () => tx.delete("users", { id: 1 })));
+  await expect(late()).rejects.toThrow("an await is missing");
 });
 
 test("over HTTP, only the secret is let in", async () => {

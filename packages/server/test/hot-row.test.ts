@@ -46,7 +46,7 @@ async function locksOfRuns(statements: string, outcome = "done", ddl = "") {
   const { pool, post } = await startBackend(
     `CREATE TABLE hot (id int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0);
      CREATE TABLE maker (id int PRIMARY KEY); INSERT INTO maker VALUES (1); CREATE TABLE log (maker int REFERENCES maker);
-     ${ddl}`,
+     CREATE FUNCTION lock_hot() RETURNS int LANGUAGE sql AS 'SELECT id FROM hot FOR UPDATE'; ${ddl}`,
     async (tx) => {
       const locks = await sql<{ name: string }>(
         tx,
@@ -70,7 +70,7 @@ test("it locks no table in which it only inserts, nor one that a foreign key ref
 });
 
 test("unless a row that it only locks is the hot one", async () => {
-  const locks = await locksOfRuns("UPDATE maker SET id = 1; SELECT FROM hot FOR UPDATE");
+  const locks = await locksOfRuns("UPDATE maker SET id = 1; SELECT lock_hot()");
   expect(locks).toEqual(new Set(["maker", "hot,maker"]));
 });
 
@@ -80,7 +80,7 @@ test("the hot row may be one that a deferred trigger changes", async () => {
   expect(await locksOfRuns("INSERT INTO log VALUES (1)", "done", ddl)).toEqual(new Set(["hot"]));
 });
 
-test.each(["UPDATE hot SET n = 0", "SELECT FROM hot FOR UPDATE"])(
+test.each(["UPDATE hot SET n = 0", "SELECT lock_hot()"])(
   "a mutator that breaks a constraint after %s is rejected",
   async (first) => {
     expect([...(await locksOfRuns(`${first}; INSERT INTO log VALUES (2)`, "rejected"))].join()).toContain("hot");

@@ -1,13 +1,11 @@
 /** What a mutator does after a wait for a lock goes by the commit that it waited for. */
-import { drizzle } from "drizzle-orm/node-postgres";
 import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
-import { poolOf } from "../src/orm.ts";
-import { startBackend } from "./backend.ts";
-import { addBesideStranger } from "./stranger.ts";
+import { readCommitted, startBackend } from "./backend.ts";
 
 const ddl = `CREATE TABLE ward (id int); INSERT INTO ward VALUES (1);
-  CREATE TABLE doctor (id int PRIMARY KEY, on_call bool); INSERT INTO doctor VALUES (1, true), (2, true)`;
+  CREATE TABLE doctor (id int PRIMARY KEY, on_call bool); INSERT INTO doctor VALUES (1, true), (2, true);
+  CREATE FUNCTION lock_ward() RETURNS int LANGUAGE sql AS 'SELECT id FROM ward FOR UPDATE'`;
 
 /** Runs a statement in a transaction, which commits once all the writes are waiting. */
 async function behind({ pool, post }: Awaited<ReturnType<typeof startBackend>>, statement: string, writes: number) {
@@ -28,14 +26,19 @@ test.each([
   "LOCK ward",
   "SELECT pg_advisory_xact_lock(1)",
   "SELECT FROM ward FOR UPDATE",
+  "SELECT lock_ward()",
 ])("under %s, only one of two doctors goes off call", async (lock) => {
   const doctors = new Map<unknown, number>();
-  const backend = await startBackend(ddl, async (tx, client) => {
-    if (!doctors.has(client)) doctors.set(client, doctors.size + 1);
-    await sql(tx, lock);
-    if ((await sql(tx, "SELECT FROM doctor WHERE on_call")).length < 2) throw new Error("you are the last");
-    await sql(tx, "UPDATE doctor SET on_call = false WHERE id = $1", [doctors.get(client)]);
-  });
+  const backend = await startBackend(
+    ddl,
+    async (tx, client) => {
+      if (!doctors.has(client)) doctors.set(client, doctors.size + 1);
+      await sql(tx, lock);
+      if ((await sql(tx, "SELECT FROM doctor WHERE on_call")).length < 2) throw new Error("you are the last");
+      await sql(tx, "UPDATE doctor SET on_call = false WHERE id = $1", [doctors.get(client)]);
+    },
+    readCommitted,
+  );
   expect(await behind(backend, lock, 2)).toEqual(["done", "rejected"]);
 });
 
@@ -49,111 +52,87 @@ test.each(["DELETE FROM doctor", "UPDATE doctor SET id = id + 2"])(
   },
 );
 
-test("a mutator's transactions that run at once heed each other's locks", async () => {
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    const add = (n: number) =>
-      drizzle(poolOf(tx)).transaction(async (db) => {
-        const { rows } = await db.execute<{ id: number }>("SELECT id FROM ward FOR UPDATE");
-        await db.execute(`UPDATE ward SET id = ${rows[0]!.id + n}`);
-      });
-    await Promise.all([10, 20, 30].map(add));
-  });
-  expect([await post(), (await pool.query("TABLE ward")).rows]).toEqual(["done", [{ id: 61 }]]);
-});
+test.each(["LOCK ward", "SELECT pg_advisory_xact_lock(1)", "SELECT FROM ward FOR UPDATE"])(
+  "%s also guards other rows against a writer that is no mutator",
+  async (lock) => {
+    const backend = await startBackend(
+      ddl,
+      async (tx) => {
+        await sql(tx, lock);
+        if ((await sql(tx, "SELECT FROM doctor WHERE on_call")).length < 2) throw new Error("you are the last");
+        await sql(tx, "UPDATE doctor SET on_call = false WHERE id = 1");
+      },
+      readCommitted,
+    );
+    expect(await behind(backend, `${lock}; UPDATE doctor SET on_call = false WHERE id = 2`, 1)).toEqual(["rejected"]);
+  },
+);
 
-test("a transaction that has locked can await another that only reads, with WITH", async () => {
-  const { post } = await startBackend(ddl, async (tx) => {
-    const db = drizzle(poolOf(tx));
-    await db.transaction(async (outer) => {
-      await outer.execute("SELECT FROM ward FOR UPDATE");
-      await db.transaction((inner) => inner.execute("WITH d AS (SELECT 'update' AS delete FROM doctor) TABLE d"));
-    });
-  });
-  expect(await post()).toBe("done");
-});
-
-test("whatever changes a row waits for a transaction that has locked", async () => {
-  let add!: (db: any, tx: any) => Promise<unknown>;
-  const bump = "UPDATE stock SET n = n + 50";
+test("it does so too if that writer commits before the mutator asks for the lock", async () => {
+  const [lock, book] = ["SELECT FROM ward FOR UPDATE", "INSERT INTO booking SELECT WHERE NOT EXISTS (TABLE booking)"];
   const { pool, post } = await startBackend(
-    `CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 0); CREATE TABLE delivery (id int PRIMARY KEY);
-     CREATE FUNCTION bump() RETURNS void LANGUAGE sql AS '${bump}';
-     CREATE FUNCTION deliver() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ${bump}; RETURN NULL; END';
-     CREATE TRIGGER deliver AFTER INSERT ON delivery EXECUTE FUNCTION deliver()`,
-    async (tx) => {
-      const db = drizzle(poolOf(tx));
-      let asked!: () => void;
-      const take = db.transaction(async (own) => {
-        const reading = own.execute<{ n: number }>("SELECT n FROM stock FOR UPDATE").then(({ rows }) => rows[0]!.n);
-        setImmediate(() => asked());
-        await own.execute(`UPDATE stock SET n = ${(await reading) - 5}`);
-      });
-      await Promise.all([take, new Promise<void>((resolve) => (asked = resolve)).then(() => add(db, tx))]);
+    `${ddl}; CREATE TABLE booking ()`,
+    async (tx): Promise<void> => {
+      await pool.query(`${lock}; ${book}`);
+      await sql(tx, `${lock}; ${book}`);
     },
-    { schema: { delivery: { key: ["id"], columns: { id: { kind: "int", name: "int4" } } } } },
+    readCommitted,
   );
-  const statements = [
-    bump,
-    "INSERT INTO stock VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = stock.n + 50",
-    "WITH gone AS (DELETE FROM stock RETURNING n) INSERT INTO stock SELECT 1, n + 50 FROM gone",
-    `WITH many AS (SELECT 1, 2, 3, 4, 5, 6, 7, 8, 9) ${bump}`,
-    "SELECT bump()",
-  ];
-  const ways = statements.flatMap((text): (typeof add)[] => [
-    (db) => db.execute(text),
-    (db) => db.transaction((own: any) => own.execute(text)),
-    (_, tx) => sql(tx, text),
-  ]);
-  for (add of [...ways, (_: unknown, tx: any) => tx.insert("delivery", { id: 1 })]) {
-    await pool.query("UPDATE stock SET n = 100");
-    const effect = [await post(crypto.randomUUID()), (await pool.query("SELECT n FROM stock")).rows];
-    expect(effect, `way ${ways.indexOf(add)}`).toEqual(["done", [{ n: 145 }]]);
+  expect([await post(), (await pool.query("TABLE booking")).rowCount]).toEqual(["done", 1]);
+});
+
+test("mutators that lock different rows do not fail each other", async () => {
+  const count = (id: number) =>
+    `SELECT FROM doctor WHERE id = ${id} FOR UPDATE; SELECT FROM shift WHERE doctor = ${id}`;
+  let runs = 0;
+  const { pool, post } = await startBackend(
+    `${ddl}; CREATE TABLE shift (doctor int)`,
+    async (tx): Promise<void> => {
+      runs++;
+      await sql(tx, count(1));
+      const [mine] = await sql(tx, "SHOW transaction_isolation");
+      await pool.query(
+        `BEGIN ISOLATION LEVEL ${mine!.transaction_isolation}; ${count(2)}; INSERT INTO shift VALUES (2); COMMIT`,
+      );
+      await sql(tx, "INSERT INTO shift VALUES (1)");
+    },
+    readCommitted,
+  );
+  expect([await post(), runs]).toEqual(["done", 1]);
+});
+
+test("an advisory lock of the session is not left on the connection, however the mutator ends", async () => {
+  let statement = "";
+  const { pool, post } = await startBackend(
+    ddl,
+    async (tx) => {
+      await sql(tx, "SELECT pg_try_advisory_lock(42)");
+      await sql(tx, statement).finally(() => sql(tx, "SELECT pg_advisory_unlock(42)"));
+    },
+    readCommitted,
+  );
+  for (const [text, outcome] of [
+    ["SELECT", "done"],
+    ["SELECT 1 / 0", "rejected"],
+    ["SAVEPOINT a", 503],
+  ] as const) {
+    statement = text;
+    expect(await post(crypto.randomUUID())).toBe(outcome);
+    expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 42")).rowCount).toBe(0);
   }
 });
 
-test("a transaction that awaits its lock together with a read can then await an update outside itself", async () => {
-  const { post } = await startBackend(ddl, async (tx) => {
-    await drizzle(poolOf(tx)).transaction(async (own) => {
-      await Promise.all([own.execute("SELECT FROM doctor FOR UPDATE"), own.execute("TABLE ward")]);
-      await sql(tx, "UPDATE ward SET id = id + 1");
-    });
-  });
-  expect(await post()).toBe("done");
-});
-
-test("a mutator that frees its advisory lock of the session leaves none on its connection", async () => {
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    await sql(tx, "SELECT pg_try_advisory_lock(42)");
-    await sql(tx, "SELECT pg_advisory_unlock(42)");
-  });
-  expect(await post()).toBe("done");
-  expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 42")).rowCount).toBe(0);
-});
-
-test("nor does one whose unlock has followed a conflict", async () => {
+test("nor after a conflict", async () => {
   let bumped = false;
-  const { pool, post } = await startBackend(ddl, async (tx): Promise<void> => {
-    await sql(tx, "SELECT pg_try_advisory_lock(43)");
-    if (!bumped) bumped = Boolean(await pool.query("UPDATE ward SET id = id + 10"));
-    await sql(tx, "UPDATE ward SET id = id + 1").finally(() => sql(tx, "SELECT pg_advisory_unlock(43)"));
-  });
+  const { pool, post } = await startBackend(
+    ddl,
+    async (tx): Promise<void> => {
+      await sql(tx, "SELECT pg_try_advisory_lock(43)");
+      if (!bumped) bumped = Boolean(await pool.query("UPDATE ward SET id = id + 10"));
+      await sql(tx, "UPDATE ward SET id = id + 1").finally(() => sql(tx, "SELECT pg_advisory_unlock(43)"));
+    },
+    { isolation: "serializable" },
+  );
   expect(await post()).toBe("done");
   expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 43")).rowCount).toBe(0);
-});
-
-test("a mutator that has locked one row loses no update of another", async () => {
-  let bumped = false;
-  const { pool, post } = await startBackend(ddl, async (tx): Promise<void> => {
-    await sql(tx, "SELECT FROM doctor FOR UPDATE");
-    const [ward] = await sql<{ id: number }>(tx, "TABLE ward");
-    if (!bumped) bumped = Boolean(await pool.query("UPDATE ward SET id = id + 10"));
-    await sql(tx, "UPDATE ward SET id = $1", [ward!.id + 1]);
-  });
-  expect([await post(), (await pool.query("TABLE ward")).rows]).toEqual(["done", [{ id: 12 }]]);
-});
-
-test("a mutator that has locked a row locks no table for its conflicts with strangers", async () => {
-  const { modes } = await addBesideStranger();
-  expect(modes).toContain("RowExclusiveLock");
-  expect(modes).not.toContain("ExclusiveLock");
 });

@@ -4,7 +4,7 @@ import { WebSocket } from "ws";
 import { tokenFor } from "../../client/test/rig.ts";
 import { schema } from "../../client/test/tracker.ts";
 import { RetryLater } from "../src/index.ts";
-import { startBackend } from "./real-backend.ts";
+import { sleep, startBackend } from "./real-backend.ts";
 
 test("a queue that drains is replayed in step with the time that takes, and not once for each write", async () => {
   const { rig, stop } = await startBackend("", { add() {} });
@@ -35,4 +35,14 @@ test("a long queue that is stuck delays nothing that the client is shown", async
     .poll(() => client.fetch(queries(schema).person.where("id", "=", 1).one()))
     .toMatchObject({ name: "new" });
   expect(timers, "a patch waited a millisecond for each write").not.toHaveBeenCalledWith(expect.anything(), 237);
+});
+
+test("a client's mutators run one after another, in order, even if each waits for another service", async () => {
+  const steps: string[] = [];
+  const ask = async (_: unknown, n: number) => void (steps.push(`begin ${n}`), await sleep(5), steps.push(`end ${n}`));
+  const { connect, stop } = await startBackend("", { ask });
+  onTestFinished(stop);
+  const [client, numbers] = [connect(1), Array.from({ length: 50 }, (_, n) => n)];
+  await Promise.all(numbers.map((n) => client.mutate.ask!(n).outcome));
+  expect(steps).toEqual(numbers.flatMap((n) => [`begin ${n}`, `end ${n}`]));
 });

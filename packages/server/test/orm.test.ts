@@ -1,7 +1,9 @@
 /** The examples of docs/orms.md, and the handler's contract through each ORM, against a real Postgres and node. */
+import { AsyncResource } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { createClient, type Mutator, type Mutators, type Schema } from "@levada/client";
 import { PrismaPg } from "@prisma/adapter-pg";
@@ -15,8 +17,8 @@ import { secret, tokenFor, type Rig } from "../../client/test/rig.ts";
 import { freePort, root, run } from "../../testing/dev.ts";
 import { checkTypes, projectOf, scratchFolder, startTodos, writeFiles } from "../../testing/examples.ts";
 // The examples import the built package, and a pool is only given for that copy's transactions.
-import { createMutatorHandler, toNodeHandler, type HandlerOptions } from "@levada/server";
-import { poolOf } from "@levada/server/orm";
+import { createMutatorHandler, sql, toNodeHandler, transaction, type HandlerOptions } from "@levada/server";
+import { ormOf, poolOf } from "@levada/server/orm";
 
 let rig: Rig, pool: pg.Pool, folder: string, schema: Schema;
 let handler: (request: Request) => Promise<Response>;
@@ -57,11 +59,24 @@ function connect(mutators: Mutators<Schema>, options: Partial<HandlerOptions<Sch
   return { call: (args = {}) => client.mutate.it(args).outcome, errors };
 }
 
+/** The write waits, and the backend's log says why. It is saved once a release has another mutator. */
+async function expectToWait(it: Mutator<Schema>, advice: string, options: Partial<HandlerOptions<Schema>> = {}) {
+  const { call, errors } = connect({ it }, { timeoutMs: 600_000, ...options });
+  const outcome = call();
+  await expect.poll(() => String(errors[0])).toContain(advice);
+  expect(await outbox()).toEqual([]);
+  connect({ it: (tx) => sql(tx, add("released")).then(() => {}) });
+  expect([await outcome, await outbox()]).toEqual([saved, ["released"]]);
+}
+
 const outbox = () => rig.saved("SELECT message FROM outbox ORDER BY id");
+const readCommitted = { isolation: "read committed" } as const;
+const patient = { maxWait: 60_000, timeout: 60_000 };
 const saved = { status: "saved" };
 const rejected = (message: string) => ({ status: "rejected", code: "mutator", message });
 const bug = rejected("the mutator failed; the backend's log says why");
 
+type Tx = Parameters<Mutator<Schema>>[0];
 type Execute = (text: string) => Promise<unknown>;
 
 /** What the tests need of an ORM. */
@@ -70,9 +85,12 @@ interface Orm {
   transaction(work: (execute: Execute) => Promise<unknown>, serializable?: boolean): Promise<unknown>;
 }
 
-const orms: Record<string, (pool: pg.Pool) => Orm> = {
-  drizzle(pool) {
-    const db = drizzle(pool);
+const kysely = (pool: pg.Pool) => new Kysely<any>({ dialect: new PostgresDialect({ pool }) });
+const prisma = (pool: pg.Pool) => new PrismaClient({ adapter: new PrismaPg(pool) });
+
+const orms: Record<string, (adopt: <T extends object>(make: (pool: pg.Pool) => T) => T) => Orm> = {
+  drizzle(adopt) {
+    const db = adopt((pool) => drizzle(pool));
     return {
       execute: async (text) => db.execute(drizzleSql.raw(text)),
       transaction: (work, serializable) =>
@@ -82,8 +100,8 @@ const orms: Record<string, (pool: pg.Pool) => Orm> = {
         ),
     };
   },
-  kysely(pool) {
-    const db = new Kysely({ dialect: new PostgresDialect({ pool }) });
+  kysely(adopt) {
+    const db = adopt(kysely);
     return {
       execute: (text) => kyselySql.raw(text).execute(db),
       transaction: (work, serializable) =>
@@ -92,15 +110,14 @@ const orms: Record<string, (pool: pg.Pool) => Orm> = {
         ),
     };
   },
-  prisma(pool) {
-    const db = new PrismaClient({ adapter: new PrismaPg(pool) });
+  prisma(adopt) {
+    const db = adopt(prisma);
     return {
       execute: async (text) => db.$executeRawUnsafe(text),
       transaction: (work, serializable) =>
         db.$transaction((inner: any) => work(async (text) => inner.$executeRawUnsafe(text)), {
           isolationLevel: serializable ? "Serializable" : undefined,
-          maxWait: 60_000,
-          timeout: 60_000,
+          ...patient,
         }),
     };
   },
@@ -109,8 +126,12 @@ const orms: Record<string, (pool: pg.Pool) => Orm> = {
 const add = (message: string) => `INSERT INTO outbox (message) VALUES ('${message}')`;
 
 describe.each(Object.entries(orms))("%s", (name, open) => {
-  const using = (work: (orm: Orm) => Promise<unknown>) => ({
-    it: (async (tx) => void (await work(open(poolOf(tx))))) satisfies Mutator<Schema>,
+  const using = (work: (orm: Orm, tx: Tx) => Promise<unknown>, withOrmOf = true) => ({
+    it: async (tx: Tx) =>
+      void (await work(
+        open((make) => (withOrmOf ? ormOf(tx, make) : make(poolOf(tx)))),
+        tx,
+      )),
   });
 
   test("the example saves both changes, or neither, and tells the user only the constraint's name", async () => {
@@ -150,7 +171,7 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
       });
       await other;
     }
-    expect([await connect(using(both)).call(), await outbox()]).toEqual([saved, ["abcd"]]);
+    expect([await connect(using(both), readCommitted).call(), await outbox()]).toEqual([saved, ["abcd"]]);
   });
 
   test("its transaction that asks for an isolation level can lock, and await an update of the mutator's", async () => {
@@ -198,21 +219,51 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect(await connect(using(twice)).call()).toEqual(rejected('it violates the constraint "outbox_message_key"'));
   });
 
-  test("a rollback that would undo another part's work rejects the write, even if the mutator catches that", async () => {
-    const { call, errors } = connect(
-      using((orm) => fail(orm, "a", () => orm.transaction((execute) => execute(add("b"))))),
+  test("whatever its transaction calls shares its settings and its rollback", async () => {
+    const note =
+      "INSERT INTO outbox (message) VALUES (gen_random_uuid() || ' ' || coalesce(current_setting('app.who', true), ''))";
+    const everyWay = (orm: Orm, tx: Tx) =>
+      Promise.all([
+        orm.execute(note),
+        sql(tx, note),
+        orm.transaction((execute) => execute(note)),
+        transaction(tx, () => sql(tx, note)),
+      ]);
+    const { call } = connect(
+      using(async (orm, tx) => {
+        await fail(orm, "a", () => everyWay(orm, tx));
+        await orm.transaction((execute) => execute("SET LOCAL app.who = 'in'").then(() => everyWay(orm, tx)));
+        await orm.execute(note);
+      }),
     );
-    expect(await call()).toEqual(bug);
-    expect(inspect(errors)).toContain("one after the other");
-    expect(await outbox()).toEqual([]);
+    expect(await call()).toEqual(saved);
+    expect((await outbox()).map((message) => message!.split(" ")[1])).toEqual(["in", "in", "in", "in", ""]);
   });
+
+  test.each([true, false])(
+    "its transactions at once lose no update, and no rollback (with ormOf: %s)",
+    async (withOrmOf) => {
+      await rig.sql(add("a"));
+      const append = (text: string) => `UPDATE outbox SET message = message || '${text}'`;
+      const all = (orm: Orm) =>
+        Promise.all([
+          ...["b", "c"].map((text) =>
+            orm.transaction((execute) => execute(append(text)).then(() => execute(append(text)))),
+          ),
+          fail(orm, "never"),
+        ]);
+      expect(await connect(using(all, withOrmOf)).call()).toEqual(saved);
+      expect([["abbcc"], ["accbb"]]).toContainEqual(await outbox());
+    },
+  );
+
+  test("without ormOf, a call from inside its transaction makes the write wait for a release", () =>
+    expectToWait(using((orm, tx) => fail(orm, "a", () => sql(tx, add("b"))), false).it, "ormOf"));
 
   test("it is never given a weaker isolation level than it asks for", async () => {
     const mutators = using((orm) => orm.transaction((execute) => execute(add("a")), true));
-    const { call, errors } = connect(mutators);
-    expect(await call()).toEqual(bug);
-    expect(inspect(errors)).toContain('isolation: "serializable"');
-    expect(await connect(mutators, { isolation: "serializable" }).call()).toEqual(saved);
+    await expectToWait(mutators.it, 'isolation: "serializable"');
+    expect(await connect(mutators, { isolationFor: { it: "serializable" } }).call()).toEqual(saved);
   });
 
   test("a conflict runs the mutator again, although the ORM wraps the error and the mutator hides it", async () => {
@@ -228,30 +279,22 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     expect([runs, ...(await outbox())]).toEqual([2, "abc"]);
   });
 
-  test("what it does inside a savepoint is undone with that", async () => {
-    const it: Mutator<Schema> = async (tx) => {
-      const orm = open(poolOf(tx));
-      await orm.execute("SAVEPOINT s");
-      await Promise.all([orm.execute(add("a")), orm.transaction((execute) => execute(add("b")))]);
-      await orm.execute(add("c"));
-      await orm.execute("ROLLBACK TO s");
-      await orm.execute(add("d"));
-    };
-    expect(await connect({ it }).call()).toEqual(saved);
-    expect(await outbox()).toEqual(["d"]);
+  test("what it does inside transaction(tx) is undone with that", async () => {
+    const { call } = connect(
+      using(async (orm, tx) => {
+        await transaction(tx, async () => {
+          await Promise.all([orm.execute(add("a")), orm.transaction((execute) => execute(add("b")))]);
+          await orm.execute(add("c"));
+          throw new Error("skip it");
+        }).catch(() => orm.execute(add("d")));
+      }),
+    );
+    expect([await call(), await outbox()]).toEqual([saved, ["d"]]);
   });
 
-  test("a rollback that cannot be done alone is forgiven only by a rollback to a savepoint from before its transaction", async () => {
-    const entangled = (orm: Orm, text: string) => fail(orm, text, () => orm.execute(add(`beside ${text}`)));
-    const inSavepoint = async (orm: Orm) => {
-      await orm.execute("SAVEPOINT s");
-      await entangled(orm, "a");
-      await orm.execute("ROLLBACK TO s");
-    };
-    expect(await connect(using((orm) => entangled(orm, "b").then(() => inSavepoint(orm)))).call()).toEqual(bug);
-    expect(await connect(using((orm) => inSavepoint(orm).then(() => entangled(orm, "b")))).call()).toEqual(bug);
-    expect(await connect(using((orm) => inSavepoint(orm).then(() => orm.execute(add("c"))))).call()).toEqual(saved);
-    expect(await outbox()).toEqual(["c"]);
+  test("the write has its transaction that the mutator does not await", async () => {
+    const late = async (orm: Orm) => void orm.transaction((execute) => sleep(20).then(() => execute(add("a"))));
+    expect([await connect(using(late)).call(), await outbox()]).toEqual([saved, ["a"]]);
   });
 
   test("it cannot be used once its connection may be another's", async () => {
@@ -264,7 +307,7 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
 
 test("a mutator may catch the error of a batch for which Prisma opens a transaction", async () => {
   const it: Mutator<Schema> = async (tx) => {
-    const db = new PrismaClient({ adapter: new PrismaPg(poolOf(tx)) });
+    const db = ormOf(tx, prisma);
     const create = (message: string) => db.outbox.create({ data: { message } });
     await db.$transaction([create("a"), create("a")]).catch(() => create("b"));
   };
@@ -272,9 +315,143 @@ test("a mutator may catch the error of a batch for which Prisma opens a transact
   expect(await outbox()).toEqual(["b"]);
 });
 
+/** Runs a mutator, and returns the messages that it has saved. */
+async function savedBy(it: (tx: Tx) => Promise<unknown>) {
+  const { call, errors } = connect({ it: async (tx) => void (await it(tx)) });
+  expect([await call(), errors]).toEqual([saved, []]);
+  return outbox();
+}
+
+test("Prisma's batches wait for its interactive transactions, or are inside them", async () => {
+  const messages = await savedBy(async (tx) => {
+    const db = ormOf(tx, prisma);
+    const batch = (...texts: string[]) =>
+      db.$transaction(texts.map((message) => db.outbox.create({ data: { message } })));
+    let open!: () => void;
+    const beside = new Promise<void>((resolve) => (open = resolve)).then(() => batch("a", "b"));
+    const failing = db.$transaction(async (own: any) => {
+      await own.outbox.create({ data: { message: "x" } });
+      open();
+      await batch("y", "z");
+      throw new Error("skip it");
+    }, patient);
+    await Promise.all([failing.catch(() => {}), beside]);
+    await Promise.all([batch("c", "d"), sleep(1).then(() => batch("e", "f"))]);
+  });
+  expect(messages.sort()).toEqual(["a", "b", "c", "d", "e", "f"]);
+});
+
+test("Prisma does not join calls from inside a transaction and from beside it", async () => {
+  for (const insideFirst of [true, false]) {
+    let found: unknown[] = [];
+    await savedBy(async (tx) => {
+      const db = ormOf(tx, prisma);
+      let open!: () => void;
+      const opened = new Promise<void>((resolve) => (open = resolve));
+      const find = () => opened.then(() => db.outbox.findUnique({ where: { message: "x" } }));
+      let [inside, beside]: Promise<unknown>[] = [];
+      const bound = AsyncResource.bind(() => (beside = find()));
+      await transaction(tx, async () => {
+        await sql(tx, add("x"));
+        for (const isInside of [insideFirst, !insideFirst]) void (isInside ? (inside = find()) : bound());
+        await (open(), inside);
+        throw new Error("skip it");
+      }).catch(() => {});
+      found = await Promise.all([inside, beside]);
+    });
+    expect(found).toMatchObject([{ message: "x" }, null]);
+  }
+});
+
+test("Prisma's wait for its turn does not count against maxWait, in an extended client too", async () => {
+  const messages = await savedBy(async (tx) => {
+    const db = ormOf(tx, (pool) => prisma(pool).$extends({})).$extends({});
+    const slow = transaction(tx, () => sleep(2500));
+    await Promise.all([
+      slow,
+      db.$transaction((own: any) => sql(tx, add("a")).then(() => own.outbox.count()), { timeout: 60_000 }),
+    ]);
+  });
+  expect(messages).toEqual(["a"]);
+});
+
+test("Prisma's nested transaction undoes only its part", async () => {
+  const messages = await savedBy((tx) =>
+    ormOf(tx, prisma).$transaction(async (outer: any) => {
+      const create = (db: any, message: string) => db.outbox.create({ data: { message } });
+      await outer.$transaction((inner: any) => create(inner, "a"));
+      const twice = (inner: any) => sql(tx, add("x")).then(() => create(inner, "a"));
+      await outer.$transaction(twice).catch(() => create(outer, "b"));
+    }, patient),
+  );
+  expect(messages).toEqual(["a", "b"]);
+});
+
+test("Prisma's extension for row security gives each call its own tenant", async () => {
+  const who = "INSERT INTO outbox (message) VALUES ('by ' || current_setting('app.who'))";
+  const messages = await savedBy(async (tx) => {
+    const db = ormOf(tx, prisma);
+    const as = (user: string) =>
+      db.$extends({
+        query: {
+          $executeRawUnsafe: async ({ args, query }: any) =>
+            (await db.$transaction([db.$executeRaw`SELECT set_config('app.who', ${user}, true)`, query(args)]))[1],
+        },
+      });
+    await Promise.all(["ada", "ben"].map((user) => as(user).$executeRawUnsafe(who)));
+    await sql(tx, who);
+  });
+  expect(messages.sort()).toEqual(["by ", "by ada", "by ben"]);
+});
+
+test("Kysely's derived objects and connections have transactions like its own", async () => {
+  const messages = await savedBy(async (tx) => {
+    const db = ormOf(tx, kysely);
+    const inside = (from: Kysely<any>, text: string) =>
+      from
+        .transaction()
+        .setAccessMode("read write")
+        .setIsolationLevel("read committed")
+        .execute(() => sql(tx, add(text)));
+    await inside(db.withSchema("public").withoutPlugins().withTables(), "a");
+    await db.connection().execute((own) => inside(own, "b"));
+  });
+  expect(messages).toEqual(["a", "b"]);
+});
+
+describe("Kysely's controlled transaction", () => {
+  const insert = (db: Kysely<any>, message: string) => db.insertInto("outbox").values({ message }).execute();
+  async function controlled(db: Kysely<any>, text: string, end: "commit" | "rollback") {
+    const own = await db.startTransaction().execute();
+    await insert(own, text);
+    const saved = await own.savepoint("s").execute();
+    await insert(own, text).catch(() => saved.rollbackToSavepoint("s").execute());
+    await saved.releaseSavepoint("s").execute();
+    await sleep(1);
+    await own[end]().execute();
+  }
+
+  test("commits, rolls back and makes savepoints, also beside others", async () => {
+    const messages = await savedBy(async (tx) => {
+      const db = ormOf(tx, kysely);
+      await Promise.all([controlled(db, "a", "commit"), controlled(db, "x", "rollback"), insert(db, "b")]);
+      const wrapped = (text: string) => transaction(tx, () => controlled(db, text, "commit"));
+      await Promise.all([wrapped("c"), sleep(1).then(() => wrapped("d"))]);
+    });
+    expect(messages.sort()).toEqual(["a", "b", "c", "d"]);
+  });
+
+  test("makes the write wait for a release if another object is used meanwhile", () =>
+    expectToWait(async (tx) => {
+      const own = await ormOf(tx, kysely).startTransaction().execute();
+      await sql(tx, add("a"));
+      await own.commit().execute();
+    }, "use only its own object"));
+});
+
 test("a savepoint undoes only its part", async () => {
   const it: Mutator<Schema> = (tx) =>
-    drizzle(poolOf(tx)).transaction(async (outer) => {
+    ormOf(tx, (pool) => drizzle(pool)).transaction(async (outer) => {
       await outer.execute(add("a"));
       await outer.transaction((inner) => inner.execute(add("a"))).catch(() => outer.execute(add("b")));
     });
@@ -285,7 +462,7 @@ test("a savepoint undoes only its part", async () => {
 test("a mutator that outlasts Prisma's limit on a transaction has timed out, and is tried again", async () => {
   let runs = 0;
   const it: Mutator<Schema> = async (tx) => {
-    const db = new PrismaClient({ adapter: new PrismaPg(poolOf(tx)) });
+    const db = ormOf(tx, prisma);
     const work = async (inner: any) => {
       await inner.$executeRawUnsafe(add("a"));
       while (runs === 1) await inner.$executeRawUnsafe("SELECT pg_sleep(0.01)");
@@ -306,8 +483,11 @@ test("a value that the driver cannot send rejects the write, and is not taken fo
 test("the examples pass the compiler", () => checkTypes(folder));
 
 test.each<[string, (options: object) => Promise<unknown>]>([
-  ["Prisma", (options) => orms.prisma!(options as pg.Pool).execute(add("a"))],
-  ["Prisma's transaction", (options) => orms.prisma!(options as pg.Pool).transaction((execute) => execute(add("a")))],
+  ["Prisma", (options) => orms.prisma!((make) => make(options as pg.Pool)).execute(add("a"))],
+  [
+    "Prisma's transaction",
+    (options) => orms.prisma!((make) => make(options as pg.Pool)).transaction((execute) => execute(add("a"))),
+  ],
   ["a pg.Client", (options) => new pg.Client(options).connect()],
 ])("%s opens no connection if it takes the pool for options, and the log says why", async (_, open) => {
   // A copy is no `pg.Pool`, just as the pool is none to another copy of `pg`.

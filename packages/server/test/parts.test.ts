@@ -1,14 +1,36 @@
-/** Ordinary ways for a mutator to run transactions beside each other. */
+/** The parts of a mutator that run at once end as they would one after the other. */
+import { setTimeout as sleep } from "node:timers/promises";
 import { drizzle } from "drizzle-orm/node-postgres";
 import { expect, test } from "vitest";
-import { sql } from "../src/index.ts";
-import { poolOf } from "../src/orm.ts";
-import { startBackend } from "./backend.ts";
+import { sql, transaction } from "../src/index.ts";
+import { ormOf, poolOf } from "../src/orm.ts";
+import { readCommitted, startBackend } from "./backend.ts";
 
-const ddl = `CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 100), (2, 100);
-  CREATE TABLE sale (stock int REFERENCES stock)`;
+const bump = "UPDATE stock SET n = n + 50";
+const ddl = `CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 100);
+  CREATE TABLE delivery (id int PRIMARY KEY); CREATE TABLE note (owner text, seen text);
+  CREATE FUNCTION lock_stock() RETURNS int LANGUAGE sql AS 'SELECT n FROM stock FOR UPDATE';
+  CREATE FUNCTION enter(key text, value text) RETURNS text LANGUAGE sql RETURN set_config('app.' || key, value, true);
+  CREATE FUNCTION bump() RETURNS void LANGUAGE sql AS '${bump}';
+  CREATE FUNCTION deliver() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ${bump}; RETURN NULL; END';
+  CREATE TRIGGER deliver AFTER INSERT ON delivery EXECUTE FUNCTION deliver()`;
+const schema = { delivery: { key: ["id"], columns: { id: { kind: "int", name: "int4" } } } };
 
-const addTo = (id: number, n: number) => `UPDATE stock SET n = n + ${n} WHERE id = ${id}`;
+const drizzleOf = (tx: any) => ormOf(tx, (pool) => drizzle(pool));
+const first = async (result: PromiseLike<{ rows: any[] }>): Promise<number> => (await result).rows[0].n;
+
+/** Returns a function that runs a mutator on a stock of 100, and gives its outcome and the stock. */
+async function start(options = {}) {
+  let it!: (tx: any) => Promise<unknown>;
+  const all = { schema, ...readCommitted, ...options };
+  const { pool, post, errors } = await startBackend(ddl, async (tx) => void (await it(tx)), all);
+  async function effect(mutator: typeof it) {
+    it = mutator;
+    await pool.query("UPDATE stock SET n = 100");
+    return `${await post(crypto.randomUUID())} ${await first(pool.query("TABLE stock"))}`;
+  }
+  return { pool, effect, errors };
+}
 
 /** Stands for the answer of another service, which the test decides when to give. */
 function service(): [answered: Promise<void>, answer: () => void] {
@@ -16,50 +38,116 @@ function service(): [answered: Promise<void>, answer: () => void] {
   return [new Promise((resolve) => (answer = resolve)), () => void setImmediate(answer)];
 }
 
-test("a part that starts after a transaction's BEGIN, and runs beside it, waits for its lock", async () => {
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    const own = await poolOf(tx).connect();
-    await own.query("BEGIN");
-    const [[locked, tellLocked], [asked, tellAsked]] = [service(), service()];
-    async function sell() {
-      const { rows } = await own.query("SELECT n FROM stock WHERE id = 1 FOR UPDATE");
-      tellLocked();
-      await asked;
-      await own.query(`UPDATE stock SET n = ${rows[0].n - 5} WHERE id = 1`);
-      await own.query("COMMIT");
-      own.release();
+test("transactions heed each other's locks, however they take them", async () => {
+  const { effect } = await start();
+  for (const lock of [
+    "SELECT n FROM stock FOR UPDATE",
+    "SELECT lock_stock() AS n",
+    "UPDATE stock SET n = n RETURNING n",
+  ])
+    for (const open of [drizzleOf, (tx: any) => drizzle(poolOf(tx))]) {
+      const take = (tx: any, n: number) =>
+        open(tx).transaction(async (db) => db.execute(`UPDATE stock SET n = ${(await first(db.execute(lock))) - n}`));
+      expect(await effect((tx) => Promise.all([1, 2, 4].map((n) => take(tx, n)))), lock).toBe("done 93");
     }
-    await Promise.all([sell(), locked.then(() => (tellAsked(), sql(tx, addTo(1, 50))))]);
-  });
-  expect(await post()).toBe("done");
-  expect((await pool.query("SELECT n FROM stock WHERE id = 1")).rows).toEqual([{ n: 145 }]);
 });
 
-test("an advisory lock around transactions that run at once is freed", async () => {
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    const restock = (id: number) =>
-      drizzle(poolOf(tx)).transaction(async (own) => {
-        for (const n of [1, 2, 3]) await own.execute(addTo(id, n));
+test("whatever changes a row waits for a transaction that is open", async () => {
+  const { effect } = await start();
+  const ways = [bump, "SELECT bump()"].flatMap((text): ((tx: any) => PromiseLike<unknown>)[] => [
+    (tx) => drizzleOf(tx).execute(text),
+    (tx) => drizzleOf(tx).transaction((own) => own.execute(text)),
+    (tx) => transaction(tx, () => sql(tx, text)),
+    (tx) => sql(tx, text),
+  ]);
+  for (const [way, add] of [...ways, (tx: any) => tx.insert("delivery", { id: 1 })].entries()) {
+    const [[locked, tellLocked], [asked, tellAsked]] = [service(), service()];
+    const sell = (tx: any) =>
+      drizzleOf(tx).transaction(async (own) => {
+        const n = await first(own.execute("SELECT lock_stock() AS n"));
+        await (tellLocked(), asked);
+        await own.execute(`UPDATE stock SET n = ${n - 5}`);
       });
-    await sql(tx, "SELECT pg_advisory_lock(44)");
-    await Promise.all([1, 2].map(restock)).finally(() => sql(tx, "SELECT pg_advisory_unlock(44)"));
-  });
-  expect(await post()).toBe("done");
-  expect((await pool.query("SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 44")).rowCount).toBe(0);
+    const both = (tx: any) => Promise.all([sell(tx), locked.then(() => (tellAsked(), add(tx)))]);
+    expect(await effect(both), `way ${way}`).toBe("done 145");
+  }
 });
 
-test("transactions that update different rows can await one that only reads", async () => {
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    const [db, [answered, answer]] = [drizzle(poolOf(tx)), service()];
-    const demand = answered.then(() => db.transaction((own) => own.execute("TABLE sale")));
-    const restock = (id: number) =>
-      db.transaction(async (own) => {
-        await own.execute(addTo(id, 1));
-        answer();
-        await demand;
-        await own.execute(addTo(id, 1));
-      });
-    await Promise.all([1, 2].map(restock));
-  });
-  expect([await post(), (await pool.query("SELECT n FROM stock")).rows]).toEqual(["done", [{ n: 102 }, { n: 102 }]]);
+test("a transaction can await its lock together with a timer or a read, and then update through tx", async () => {
+  const { effect } = await start();
+  const it = (tx: any) =>
+    drizzleOf(tx).transaction(async (own) => {
+      await Promise.all([own.execute("SELECT FROM stock FOR UPDATE"), own.execute("TABLE note"), sleep(20)]);
+      await sql(tx, bump);
+    });
+  expect(await effect(it)).toBe("done 150");
+});
+
+test("work that a transaction begins, and leaves to the mutator, runs after its commit", async () => {
+  const { effect } = await start();
+  async function it(tx: any) {
+    const [committed, tell] = service();
+    const { rest } = await transaction(tx, () => ({ rest: committed.then(() => sql(tx, bump)) }));
+    await (tell(), rest);
+  }
+  expect(await effect(it)).toBe("done 150");
+});
+
+test("a connection may send a whole transaction without waiting for its answers", async () => {
+  const { effect } = await start();
+  async function pipelined(tx: any, end: string) {
+    const own = await poolOf(tx).connect();
+    await Promise.all(["BEGIN", bump, "SAVEPOINT s", bump, "ROLLBACK TO s", end].map((text) => own.query(text)));
+  }
+  const all = (tx: any) => Promise.all(["COMMIT", "ROLLBACK", "COMMIT"].map((end) => pipelined(tx, end)));
+  expect(await effect(all)).toBe("done 200");
+});
+
+test("a transaction that awaits a part which waits for it makes the write wait, and the log says why", async () => {
+  const { effect, errors } = await start({ timeoutMs: 4000 });
+  function it(tx: any) {
+    const [opened, tell] = service();
+    const outside = opened.then(() => sql(tx, bump));
+    return transaction(tx, () => (tell(), outside));
+  }
+  expect(await effect(it)).toBe("503 100");
+  expect(String(errors)).toContain("begun outside it");
+});
+
+test("random parts with timers, rollbacks and tenants lose no update and leak no tenant", async () => {
+  const { pool, effect } = await start({ timeoutMs: 100_000 });
+  let seed = 1;
+  const random = (below: number) => (seed = (seed * 48271) % 2147483647) % below;
+  type Part = { kind: number; waits: number[]; fails: boolean; parts: Part[] };
+  const draw = (depth: number): Part[] =>
+    Array.from({ length: depth > 0 ? 1 + random(3) : 0 }, () => ({
+      kind: random(2),
+      waits: [random(4), random(4)],
+      fails: random(4) === 0,
+      parts: draw(depth - 1 - random(2)),
+    }));
+  const kept = (parts: Part[]): number => parts.reduce((n, part) => n + (part.fails ? 0 : 1 + kept(part.parts)), 0);
+
+  const runAll = (tx: any, parts: Part[], path: string): Promise<unknown> =>
+    Promise.all(parts.map((part, i) => run(tx, part, `${path}${i}`).catch((error) => expect(error).toBe("skip"))));
+  async function run(tx: any, { kind, waits, fails, parts }: Part, name: string) {
+    async function work() {
+      await sql(tx, "SELECT enter('who', $1), set_config('app.who', $1, true)", [name]);
+      const n = await first(drizzleOf(tx).execute("SELECT lock_stock() AS n"));
+      await sleep(waits[1]);
+      await sql(tx, "UPDATE stock SET n = $1", [n + 1]);
+      await runAll(tx, parts, name);
+      await sql(tx, "INSERT INTO note VALUES ($1, current_setting('app.who'))", [name]);
+      if (fails) throw "skip";
+    }
+    await sleep(waits[0]);
+    await (kind ? transaction(tx, work) : drizzleOf(tx).transaction(work));
+  }
+  let notes = 0;
+  for (let round = 0; round < 25; round++) {
+    const parts = draw(3);
+    notes += kept(parts);
+    expect(await effect((tx) => runAll(tx, parts, "p"))).toBe(`done ${100 + kept(parts)}`);
+  }
+  expect((await pool.query("SELECT FROM note WHERE owner = seen")).rowCount).toBe(notes);
 });

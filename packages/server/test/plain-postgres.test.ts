@@ -3,6 +3,7 @@ import { randomUUID } from "node:crypto";
 import { expect, onTestFinished, test, vi } from "vitest";
 import pg from "pg";
 import { sql } from "../src/index.ts";
+import { poolOf } from "../src/orm.ts";
 import { startBackend } from "./backend.ts";
 import { gated } from "./gated.ts";
 import { startHandler } from "./handle.ts";
@@ -44,7 +45,12 @@ const circumstances: Record<string, { migrations?: number; before?: string; afte
 
 test("a transaction misses the rows that a migration adds meanwhile, and a mutator fares no worse", async () => {
   let work!: (send: Send) => Promise<void>;
-  const { pool, post } = await startBackend(`CREATE ROLE ${role}`, (tx) => work((text) => sql(tx, text)));
+  const { pool, post } = await startBackend(`CREATE ROLE ${role}`, async (tx) => {
+    const db = await poolOf(tx).connect();
+    await db.query("BEGIN");
+    await work(async (text) => [await db.query(text)].flat().at(-1)!.rows);
+    await db.query("COMMIT");
+  });
   const plain = await pool.connect();
   onTestFinished(() => plain.release());
   async function withoutLevada() {

@@ -21,7 +21,7 @@ export async function startBackend(sql: string, mutators: Mutators<Tracker>, poo
     mutators,
     pool,
     secret,
-    isolation: "repeatable read",
+    isolation: "read committed",
     onError: (error) => errors.push(error),
   };
   const server = createServer(toNodeHandler(createMutatorHandler(options))).listen(port, "127.0.0.1");

@@ -2,7 +2,8 @@
 import { randomUUID } from "node:crypto";
 import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
-import { startBackend } from "./backend.ts";
+import { readCommitted, startBackend } from "./backend.ts";
+import { undone } from "./undone.ts";
 
 type Tx = Parameters<typeof sql>[0];
 
@@ -48,8 +49,8 @@ test.for<[string, (tx: Tx, from: string) => Promise<unknown>]>([
   [
     "a read that is rolled back",
     async (tx, from) => {
-      const rows = await sql(tx, `SAVEPOINT s; SELECT FROM ${from}`);
-      await sql(tx, `ROLLBACK TO s; INSERT INTO seen VALUES (${rows.length})`);
+      const rows = await undone(tx, () => sql(tx, `SELECT FROM ${from}`));
+      await sql(tx, `INSERT INTO seen VALUES (${rows.length})`);
     },
   ],
   [
@@ -159,10 +160,14 @@ test("a deferred trigger may create a partition or a view, under the same name i
 
 test("a mutator that locks a table which has just been swapped in sees its row", async () => {
   let due = "CREATE TABLE next AS TABLE item; DROP TABLE item CASCADE; ALTER TABLE next RENAME TO item";
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    await pool.query(`SET LOCAL search_path = app; ${due}`);
-    due = "";
-    await sql(tx, "LOCK app.item; INSERT INTO app.seen SELECT count(*) FROM app.item");
-  });
+  const { pool, post } = await startBackend(
+    ddl,
+    async (tx) => {
+      await pool.query(`SET LOCAL search_path = app; ${due}`);
+      due = "";
+      await sql(tx, "LOCK app.item; INSERT INTO app.seen SELECT count(*) FROM app.item");
+    },
+    readCommitted,
+  );
   expect([await post(), (await pool.query("TABLE app.seen")).rows]).toEqual(["done", [{ n: 1 }]]);
 });

@@ -3,6 +3,7 @@ import { randomUUID } from "node:crypto";
 import { expect, test } from "vitest";
 import { sql } from "../src/index.ts";
 import { startBackend } from "./backend.ts";
+import { undone } from "./undone.ts";
 
 type Tx = Parameters<typeof sql>[0];
 
@@ -31,10 +32,7 @@ const byIndex = async (tx: Tx) =>
   (await sql(tx, "SET LOCAL enable_seqscan = off; SELECT FROM item WHERE id = 1")).length;
 const events = async (tx: Tx) => (await sql(tx, "SELECT FROM event WHERE id = 1")).length;
 const orRefuse = (read: typeof count) => async (tx: Tx) => (await read(tx)) || Promise.reject(new Error("it is gone"));
-const rolledBack = (read: typeof count) => async (tx: Tx) => {
-  await sql(tx, "SAVEPOINT s");
-  return read(tx).finally(() => sql(tx, "ROLLBACK TO s"));
-};
+const rolledBack = (read: typeof count) => (tx: Tx) => undone(tx, () => read(tx));
 
 /** The migration commits between the snapshot and the first statement of the first run. */
 test.for<[string, string, (tx: Tx) => Promise<number>]>([
@@ -42,14 +40,7 @@ test.for<[string, string, (tx: Tx) => Promise<number>]>([
   ["a read, after ALTER TYPE", "ALTER TABLE item ALTER id TYPE int8", count],
   ["a read, after TRUNCATE", "TRUNCATE item, line; INSERT INTO item VALUES (1)", count],
   ["a read, after a swap", swap, count],
-  [
-    "a read that is rolled back",
-    addColumn,
-    async (tx) => {
-      await sql(tx, "SAVEPOINT s");
-      return count(tx).finally(() => sql(tx, "ROLLBACK TO s"));
-    },
-  ],
+  ["a read that is rolled back", addColumn, rolledBack(count)],
   ["a refusal", swap, async (tx) => (await count(tx)) || Promise.reject(new Error("it is gone"))],
   ["a read, after a move to an older table", moveTo("ready"), count],
   ["a read, after a move to a partitioned table", moveTo("parted"), count],

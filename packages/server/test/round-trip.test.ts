@@ -62,7 +62,7 @@ async function start() {
   };
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
   const server = createServer(
-    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "repeatable read" })),
+    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "read committed" })),
   );
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));

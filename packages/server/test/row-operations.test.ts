@@ -34,7 +34,7 @@ test("a mutator's operation is saved if, and only if, its row shows it", async (
   const mutators = { save: async (tx: any, { verb, table, row }: any) => void (await tx[verb](table, row)) };
   const pool = new pg.Pool({ connectionString: rig.upstream }).on("error", () => {});
   const server = createServer(
-    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "repeatable read", onError() {} })),
+    toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation: "read committed", onError() {} })),
   );
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));

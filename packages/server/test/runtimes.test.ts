@@ -1,4 +1,5 @@
-/** The handler works, and keeps a write whole, where Node's hooks are missing or do nothing. */
+/** The handler works, and keeps a write whole, on a runtime that has nothing of Node but `AsyncLocalStorage`. */
+import * as hooks from "node:async_hooks";
 import { createContext, runInContext } from "node:vm";
 import { build } from "esbuild";
 import { expect, test } from "vitest";
@@ -9,26 +10,26 @@ const bundle = build({
   platform: "browser",
   globalName: "server",
   bundle: true,
+  external: ["node:async_hooks"],
   write: false,
 });
 
-const idle = { enable: () => idle, disable: () => idle };
-const withHooks = (createHook: () => unknown) => ({ process: { getBuiltinModule: () => ({ createHook }) } });
-
 test.each<[string, object]>([
   ["no process", {}],
-  ["no modules of Node's", { process: { env: {} } }],
-  ["hooks that do nothing", withHooks(() => idle)],
-  ["hooks that throw", withHooks(() => JSON.parse("not implemented"))],
+  ["a process without events", { process: { env: {} } }],
 ])("a runtime with %s", async (_, globals) => {
-  const context = createContext({ setTimeout, clearTimeout, Response, TextEncoder, TextDecoder, ...globals });
-  const { createMutatorHandler, sql } = runInContext(
+  const require = () => ({ AsyncLocalStorage: hooks.AsyncLocalStorage });
+  const web = { setTimeout, clearTimeout, performance, Response, TextEncoder, TextDecoder };
+  const context = createContext({ ...web, require, ...globals });
+  const { createMutatorHandler, sql, transaction } = runInContext(
     `${(await bundle).outputFiles[0]!.text}; server`,
     context,
   ) as typeof Server;
+  const log: string[] = [];
 
-  async function outcomeOf(it: (send: (text: string) => Promise<unknown>) => Promise<unknown>) {
+  async function outcomeOf(it: (tx: { location: "server" }) => Promise<unknown>) {
     const query = async (sent: { text: string }) => {
+      log.push(...((sent.text ?? sent).match(/^(INSERT \w+|SAVEPOINT|ROLLBACK TO)/g) ?? []));
       if (sent.text === "FAIL")
         throw Object.assign(runInContext("new Error()", context), { code: "22012", severity: "ERROR" });
       const row = { encoding: "UTF8", oldest: "3", login: "app", role: "none" };
@@ -36,7 +37,7 @@ test.each<[string, object]>([
     };
     const handler = createMutatorHandler({
       schema: {},
-      mutators: { it: async (tx) => void (await it((text) => sql(tx, text))) },
+      mutators: { it: async (tx) => void (await it(tx)) },
       pool: { connect: async () => ({ query, release() {}, on() {}, off() {}, removeListener() {} }) } as never,
       secret: "s",
       isolation: "repeatable read",
@@ -47,16 +48,14 @@ test.each<[string, object]>([
     return (await (await handler(new Request("http://backend/", init))).json()).outcome;
   }
 
-  const undoingItsOwn = outcomeOf(async (send) => {
-    for (const text of ["INSERT", "SAVEPOINT a", "INSERT", "ROLLBACK TO a"]) {
-      await send(text);
+  const beside = outcomeOf((tx) => {
+    const failing = transaction(tx, async () => {
       await new Promise((resolve) => setTimeout(resolve));
-    }
+      await sql(tx, "INSERT inside");
+      throw new Error("skip it");
+    });
+    return Promise.all([failing.catch(() => {}), sql(tx, "INSERT beside")]);
   });
-  expect(await undoingItsOwn).toBe("done");
-  const undoingAnothers = outcomeOf((send) =>
-    Promise.all([send("SAVEPOINT a").then(() => send("ROLLBACK TO a")), send("INSERT")]),
-  );
-  expect(await undoingAnothers).toBe("rejected");
-  expect(await outcomeOf(async (send) => void send("FAIL"))).toBe("rejected");
+  expect([await beside, ...log]).toEqual(["done", "SAVEPOINT", "INSERT inside", "ROLLBACK TO", "INSERT beside"]);
+  expect(await outcomeOf(async (tx) => void sql(tx, "FAIL"))).toBe("rejected");
 });

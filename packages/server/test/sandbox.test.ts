@@ -3,6 +3,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { delimiter, dirname } from "node:path";
 import type { Schema } from "@levada/client";
+import { sql } from "@levada/server";
 import { startSandbox, type Sandbox } from "@levada/server/testing";
 import pg from "pg";
 import { beforeAll, expect, onTestFinished, test } from "vitest";
@@ -78,6 +79,16 @@ test("a user who was refused in one test is served in the next, without the refu
   await expect(ada.update("post", { id: 1, title: "banned" } as never)).rejects.toMatchObject({ code: "unauthorized" });
   await other.sql("UPDATE post SET published = true");
   expect(await ada.read("post")).toMatchObject([{ title: "Hello" }]);
+});
+
+test("mutators need their isolation, and one that would wait for a release fails its test at once", async () => {
+  const mutators = { locks: (tx: any) => sql(tx, "LOCK post"), adds: (tx: any) => sql(tx, "SELECT").then(() => {}) };
+  await expect(startSandbox({ schema, mutators, root: folder, binary })).rejects.toThrow("Choose one");
+  const other = await startSandbox({ schema, mutators, isolation: "repeatable read", root: folder, binary });
+  onTestFinished(() => other.stop());
+  const ada = other.as({ sub: 1 });
+  await expect(ada.mutate.locks()).rejects.toThrow('give it the isolation "read committed"');
+  expect(await ada.mutate.adds()).toBe("saved");
 });
 
 const leftOnServer = async () =>

@@ -15,12 +15,16 @@ export const writing = (who: number, end = "COMMIT") =>
   `BEGIN; SET LOCAL app.who = ${who}; INSERT INTO paper VALUES (${who}); ${end}`;
 
 /** `run` makes one write of some texts of SQL. `audit` empties that table, and returns what it had. */
-export async function startScripted(ddl: string) {
+export async function startScripted(ddl: string, options = {}) {
   let script: string[] = [];
-  const { pool, post } = await startBackend(ddl, async (tx) => {
-    const db = await poolOf(tx).connect();
-    for (const text of script) await db.query(text);
-  });
+  const { pool, post } = await startBackend(
+    ddl,
+    async (tx) => {
+      const db = await poolOf(tx).connect();
+      for (const text of script) await db.query(text);
+    },
+    options,
+  );
   const taken = "WITH a AS (DELETE FROM audit RETURNING *) SELECT concat(id, ':', who) AS line FROM a ORDER BY id";
   return {
     run: (...texts: string[]) => ((script = texts), post(crypto.randomUUID())),

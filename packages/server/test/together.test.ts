@@ -1,5 +1,7 @@
-import { expect, test } from "vitest";
-import { sql } from "../src/index.ts";
+import pg from "pg";
+import { expect, onTestFinished, test } from "vitest";
+import { tokenFor } from "../../client/test/rig.ts";
+import { sql, transaction } from "../src/index.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 const ddl = `CREATE TABLE entry (id serial PRIMARY KEY, who int, n int CHECK (n <> 140));
@@ -43,7 +45,7 @@ test("a mutator that could notice other writes, or hold them up, is saved whole 
   const mutators = {
     raw: straying(1, (tx) => sql(tx, "INSERT INTO entry (n) VALUES (60)")),
     waits: straying(2, late),
-    forgets: straying(3, (tx) => void late(tx)),
+    nests: straying(3, (tx) => transaction(tx, () => {}).then(() => tx.insert("entry", { n: 60 }))),
     triggers: async (tx: any, n: number) => void (await tx.insert("watched", { n })),
   };
   const { rig, connect } = await startWorldWithBackend(ddl, ["entry", "watched"], mutators);
@@ -59,14 +61,48 @@ test("a mutator that could notice other writes, or hold them up, is saved whole 
   expect(await rig.saved("SELECT count(DISTINCT xmin::text) FROM watched")).toEqual(["70"]);
 });
 
-test("a timer of a run that was abandoned does not end the backend", async () => {
+test("each mutator of a shared transaction has its own claims in Postgres, and loses no other's count", async () => {
+  const secured = `${ddl}; CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0);
+    CREATE TABLE own (id int PRIMARY KEY); INSERT INTO own VALUES (1), (2), (3); ALTER TABLE own ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own ON own USING (id = (current_setting('request.jwt.claims')::json->>'sub')::int);
+    CREATE ROLE app; GRANT ALL ON entry, entry_id_seq, tally, own TO app`;
+  function asApp({ options }: pg.Pool) {
+    const pool = new pg.Pool({ ...options, options: "-c role=app" }).on("error", () => {});
+    onTestFinished(() => pool.end());
+    return pool;
+  }
+  async function add(tx: any) {
+    const [own] = await tx.read({ ast: { from: "own" } });
+    await tx.insert("entry", { who: tx.claims.sub, n: own.id });
+  }
+  async function count(tx: any) {
+    const [{ n }] = await tx.read({ ast: { from: "tally" } });
+    await tx.update("tally", { id: 1, n: n + 1 });
+  }
+  const { rig, connect } = await startWorldWithBackend(secured, ["entry", "tally", "own"], { add, count }, {}, asApp);
+  await rig.sql("GRANT USAGE ON SCHEMA levada TO app; GRANT EXECUTE ON FUNCTION levada.claim, levada.report TO app");
+  const clients = [1, 2, 3].map((user) => connect({ user, token: tokenFor(user), mutators: { add() {}, count() {} } }));
+  const all = (name: string) => Promise.all(clients.map((client) => client.mutate[name]().outcome));
+  const mixed = "SELECT 1 FROM entry GROUP BY xmin::text HAVING count(DISTINCT who) > 1";
+  do await all("add");
+  while ((await rig.saved(mixed)).length === 0);
+  expect(await rig.saved("SELECT id FROM entry WHERE who <> n")).toEqual([]);
+  await Promise.all(upTo(60).map(() => all("count")));
+  expect(await rig.saved("SELECT n FROM tally")).toEqual(["180"]);
+});
+
+test("work that a sharing mutator leaves running reaches no other write, and does not end the backend", async () => {
+  const resumers: (() => void)[] = [];
   const { rig, connect } = await startWorldWithBackend(ddl, ["entry", "watched"], {
     async add(tx: any, n: number) {
       await tx.insert("entry", { n });
-      if (n === 60) setTimeout(() => tx.insert("entry", { n }), 50);
+      const resumed = new Promise<void>((resolve) => resumers.push(resolve));
+      void resumed.then(() => tx.insert("entry", { n: -1 }));
+      resumers.at(-2)?.();
     },
   });
   const client: any = connect({ mutators: { add() {} } });
   await Promise.all(upTo(70).map((n) => client.mutate.add(n).outcome));
-  expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["71"]);
+  expect(await rig.saved("SELECT n FROM entry ORDER BY id")).toEqual(upTo(70).map(String));
+  expect(Number(await rig.saved("SELECT count(DISTINCT xmin::text) FROM entry"))).toBeLessThan(70);
 });

@@ -27,7 +27,7 @@ export async function startWorldWithBackend(
       mutators,
       pool: poolFor(pool),
       secret,
-      isolation: "repeatable read",
+      isolation: "read committed",
       onError: (error) => errors.push(error),
     });
   let handler = handlerFor(world.schema);

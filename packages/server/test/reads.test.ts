@@ -1,0 +1,151 @@
+/** At read committed, a write of `tx` never overwrites a change that `tx.read` had not seen. */
+import { queries } from "@levada/client";
+import { expect, test } from "vitest";
+import { sql } from "../src/index.ts";
+import { readCommitted, startBackend } from "./backend.ts";
+import { undone } from "./undone.ts";
+
+const int = { kind: "int", name: "int4" } as const;
+const schema = {
+  counter: { key: ["id"], columns: { id: int, n: int, other: int } },
+  coupon: { key: ["id"], columns: { id: { kind: "uuid", name: "uuid" }, counter: int } },
+  day: { key: ["at"], columns: { at: { kind: "timestamp", name: "timestamptz" }, n: int } },
+} as const;
+const q: any = queries(schema);
+const uuid = "abcdef00-0000-4000-8000-000000000000";
+const rows = `DELETE FROM counter; DELETE FROM day; INSERT INTO counter VALUES (1, 0, 0);
+  INSERT INTO coupon VALUES ('${uuid}', 1); INSERT INTO day VALUES ('2026-01-01Z', 0)`;
+
+async function start() {
+  let it!: (tx: any, client: string) => Promise<unknown>;
+  const { pool, post, errors } = await startBackend(
+    `CREATE TABLE counter (id int PRIMARY KEY, n int, other int); CREATE TABLE day (at timestamptz PRIMARY KEY, n int);
+     CREATE TABLE coupon (id uuid PRIMARY KEY, counter int REFERENCES counter ON DELETE CASCADE)`,
+    async (tx, client) => void (await it(tx, client)),
+    { schema, ...readCommitted },
+  );
+  /** Gives the outcome, the number of runs and the counters. Another writer comes wherever the first run calls `meanwhile`. */
+  async function effect(mutator: (tx: any, meanwhile: (text: string) => unknown) => Promise<unknown>) {
+    let runs = 0;
+    it = (tx) => (runs++, mutator(tx, (text) => runs === 1 && pool.query(text)));
+    await pool.query(rows);
+    const outcome = await post(crypto.randomUUID());
+    const { rows: left } = await pool.query("SELECT n FROM counter ORDER BY id");
+    return `${outcome} in ${runs}: ${left.map(({ n }) => n)}`;
+  }
+  return { pool, post, errors, effect, use: (mutator: typeof it) => (it = mutator) };
+}
+
+const counter = (tx: any, id: number) => tx.read(q.counter.where("id", "=", id).one());
+const addTen = "UPDATE counter SET n = n + 10";
+
+test("a mutator runs again if a row that it has read and writes has changed, gone or come meanwhile", async () => {
+  const { effect } = await start();
+  const add = (verb: string, id: number, other: string) => async (tx: any, meanwhile: Function) => {
+    const row = await counter(tx, id);
+    await meanwhile(other);
+    await tx[verb]("counter", { id, n: (row?.n ?? 100) + 1 });
+  };
+  expect(await effect(add("update", 1, "SELECT"))).toBe("done in 1: 1");
+  expect(await effect(add("update", 1, addTen))).toBe("done in 2: 11");
+  expect(await effect(add("upsert", 1, addTen))).toBe("done in 2: 11");
+  expect(await effect(add("upsert", 1, "DELETE FROM counter"))).toBe("done in 2: 101");
+  expect(await effect(add("upsert", 2, "SELECT"))).toBe("done in 1: 0,101");
+  expect(await effect(add("upsert", 2, "INSERT INTO counter VALUES (2, 10)"))).toBe("done in 2: 0,11");
+});
+
+test("a coupon is spent once, however the mutator has read it and spells its key", async () => {
+  const { effect } = await start();
+  const related = { from: "counter", related: { coupons: { from: "coupon", on: { counter: "id" } } } };
+  for (const find of [
+    (tx: any) => tx.read(q.coupon),
+    async (tx: any) => (await tx.read({ ast: related }))[0].coupons,
+  ]) {
+    const outcome = await effect(async (tx, meanwhile) => {
+      if ((await find(tx)).length === 0) throw new Error("it has been spent");
+      await meanwhile("DELETE FROM coupon");
+      await tx.delete("coupon", { id: uuid.toUpperCase() });
+    });
+    expect(outcome).toBe("rejected in 2: 0");
+  }
+});
+
+test("a second read, the mutator's own SQL, a rollback or another time zone hides no change", async () => {
+  const { pool, effect } = await start();
+  for (const between of [
+    (tx: any) => counter(tx, 1),
+    (tx: any) => sql(tx, "UPDATE counter SET other = 1"),
+    (tx: any) => undone(tx, () => sql(tx, "UPDATE counter SET other = 1")),
+  ]) {
+    const outcome = await effect(async (tx, meanwhile) => {
+      const { n } = await counter(tx, 1);
+      await meanwhile(addTen);
+      await between(tx);
+      await tx.update("counter", { id: 1, n: n + 1 });
+    });
+    expect(outcome).toBe("done in 2: 11");
+  }
+  const afterRollback = await effect(async (tx, meanwhile) => {
+    const { n } = await counter(tx, 1);
+    await undone(tx, () => tx.update("counter", { id: 1, other: 1 }));
+    await sql(tx, "SELECT"); // the rollback frees its locks with the next statement
+    await meanwhile(addTen);
+    await tx.update("counter", { id: 1, n: n + 1 });
+  });
+  expect(afterRollback).toBe("done in 2: 11");
+  await effect(async (tx, meanwhile) => {
+    const [{ at, n }] = await tx.read(q.day);
+    await meanwhile("UPDATE day SET n = 10");
+    await sql(tx, "SET LOCAL TimeZone = 'Asia/Tokyo'");
+    await tx.update("day", { at, n: n + 1 });
+  });
+  expect((await pool.query("SELECT n FROM day")).rows).toEqual([{ n: 11 }]);
+});
+
+test("it runs once for its own writes, and for changes to what it did not read", async () => {
+  const { effect } = await start();
+  const outcome = await effect(async (tx, meanwhile) => {
+    await tx.read(q.counter.where("id", "=", 1).select("n"));
+    await meanwhile("UPDATE counter SET other = 1; INSERT INTO counter VALUES (2, 0)");
+    for (const n of [1, 2]) for (const id of [1, 2, 3]) await tx.upsert("counter", { id, n });
+    await tx.delete("counter", { id: 1 });
+    await tx.upsert("counter", { id: 1, n: 3 });
+  });
+  expect(outcome).toBe("done in 1: 3,2,2");
+});
+
+test("it is saved although its own cascade or rollback changes a row that it has read, or it may not lock that", async () => {
+  const { pool, effect } = await start();
+  await pool.query("GRANT SELECT, DELETE ON counter, coupon TO pg_monitor; GRANT SELECT (at) ON day TO pg_monitor");
+  const cascading = (role: string) => async (tx: any) => {
+    await sql(tx, `SET LOCAL ROLE ${role}`);
+    await Promise.all([tx.read(q.coupon), tx.read(q.counter), tx.read(q.day.select("at"))]);
+    await tx.delete("counter", { id: 1 });
+    await tx.delete("coupon", { id: uuid });
+  };
+  expect(await effect(cascading("NONE"))).toBe("done in 2: ");
+  expect(await effect(cascading("pg_monitor"))).toBe("done in 3: ");
+  const outcome = await effect(async (tx) => {
+    await undone(tx, () => sql(tx, addTen).then(() => counter(tx, 1)));
+    await tx.update("counter", { id: 1, n: 1 });
+  });
+  expect(outcome).toBe("done in 3: 1");
+});
+
+test("many clients that count in one new row lose nothing, and each runs at most three times", async () => {
+  const { pool, post, use } = await start();
+  const runs = new Map<string, number>();
+  use(async (tx, client) => {
+    runs.set(client, (runs.get(client) ?? 0) + 1);
+    await tx.upsert("counter", { id: 1, n: ((await counter(tx, 1))?.n ?? 0) + 1 });
+  });
+  async function count() {
+    for (let i = 0; i < 25; i++) {
+      const client = crypto.randomUUID();
+      while ((await post(client)) !== "done") runs.delete(client); // a wait for the lock may time out
+    }
+  }
+  await Promise.all(Array.from({ length: 8 }, count));
+  expect((await pool.query("SELECT n FROM counter")).rows).toEqual([{ n: 200 }]);
+  expect(Math.max(...runs.values())).toBeLessThanOrEqual(3);
+});
