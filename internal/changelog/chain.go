@@ -123,6 +123,11 @@ func (c *chain) take() ([]row.Transaction, error) {
 	if len(c.ready) == 0 && c.spool.complete() {
 		return c.takePieces()
 	}
+	return c.takeReady(), nil
+}
+
+// takeReady returns whole commits.
+func (c *chain) takeReady() []row.Transaction {
 	n, size := 0, 0
 	for ; n < len(c.ready) && size < maxTake; n++ {
 		size += c.sizes[n]
@@ -133,7 +138,7 @@ func (c *chain) take() ([]row.Transaction, error) {
 	if len(c.ready) == 0 {
 		c.ready = nil
 	}
-	return taken, nil
+	return taken
 }
 
 func (c *chain) takePieces() (pieces []row.Transaction, _ error) {

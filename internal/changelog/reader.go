@@ -96,25 +96,35 @@ func (r *Reader) Close() {
 // with More, the rest of its commit is already here. The reader never touches what it has returned.
 // After any error but ErrOtherEpoch and the context's, the reader is of no more use.
 func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
+	if err := r.await(ctx); err != nil {
+		return nil, err
+	}
+	taken, err := r.chain.take()
+	if err != nil {
+		return nil, fmt.Errorf("reading back a large transaction: %w", err)
+	}
+	return taken, nil
+}
+
+// await returns once the chain has something to take.
+func (r *Reader) await(ctx context.Context) error {
 	r.awaited = r.announced.Load()
 	if err := r.putOff; err != nil {
 		r.putOff = nil
-		return nil, err
+		return err
 	}
 	for ctx.Err() == nil {
 		r.joinAhead()
 		for n := len(r.live); n > 0 && !r.chain.full(); n-- {
 			r.receive(<-r.live)
 		}
-		if taken, err := r.chain.take(); err != nil {
-			return nil, fmt.Errorf("reading back a large transaction: %w", err)
-		} else if len(taken) > 0 {
-			return taken, nil
+		if len(r.chain.ready) > 0 || r.chain.blocked() {
+			return nil
 		}
 		now := time.Now()
 		if r.otherEpoch && now.Sub(r.otherEpochTold) > epochPause {
 			r.otherEpoch, r.otherEpochTold = false, now
-			return nil, ErrOtherEpoch
+			return ErrOtherEpoch
 		}
 		if !now.Before(r.fillAt) {
 			fill := r.fill
@@ -122,7 +132,7 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 				fill = r.fillUntilLive
 			}
 			if err := fill(ctx); err != nil {
-				return nil, err
+				return err
 			}
 			continue
 		}
@@ -134,11 +144,11 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 		case <-ctx.Done():
 		}
 	}
-	return nil, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
-// AppendBacklog adds to what Next has just returned the later commits that are known to exist. It stops at a large
-// commit, or when nothing has come for as long as its patience.
+// AppendBacklog adds to what Next has just returned the later commits that are known to exist. It stops when nothing has
+// come for as long as its patience, and before a large commit, whose first pieces would keep clients from seeing all the rest.
 func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, patience time.Duration) []row.Transaction {
 	known, before := max(r.heard, r.chain.version, r.awaited), r.chain.takenSize
 	goesOn := func() bool {
@@ -147,14 +157,14 @@ func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, pat
 	}
 	for goesOn() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
-		more, err := r.Next(ctx)
+		err := r.await(ctx)
 		if err != nil && err != context.Cause(ctx) {
 			r.putOff = err
 		}
-		if cancel(); err != nil {
+		if cancel(); err != nil || len(r.chain.ready) == 0 {
 			break
 		}
-		taken = append(taken, more...)
+		taken = append(taken, r.chain.takeReady()...)
 	}
 	return taken
 }

@@ -383,7 +383,7 @@ func TestABacklogIsTakenAsOneUpToALargeCommit(t *testing.T) {
 			t.Fatalf("Next gave %d of %d commits: %v", len(first), len(small), err)
 		}
 		all := r.AppendBacklog(t.Context(), first, time.Minute)
-		if len(all) < len(small) || len(all) > len(small)+1 {
+		if len(all) != len(small) {
 			t.Fatalf("the backlog has %d transactions, of %d small ones", len(all), len(small))
 		}
 		rest, err := readThrough(t, r, 6000)
@@ -391,5 +391,31 @@ func TestABacklogIsTakenAsOneUpToALargeCommit(t *testing.T) {
 			t.Fatal(err)
 		}
 		wantSame(t, append(all, rest...), append(small, later...))
+	})
+}
+
+// A job in batches is such a stream. Clients are shown only a tick that ends at a commit.
+func TestEachOfManyLargeCommitsEndsATick(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
+		const batches = 5
+		for i := range uint64(batches) {
+			s.send(pieces(10+i, 3, maxTake)...)
+		}
+		awaitStored(t, l, 10+batches-1)
+		var ends []uint64
+		for len(ends) == 0 || ends[len(ends)-1] < 10+batches-1 {
+			tick, err := r.Next(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.awaited = 10 + batches - 1 // as after any later heartbeat
+			if tick = r.AppendBacklog(t.Context(), tick, time.Minute); !tick[len(tick)-1].More {
+				ends = append(ends, tick[len(tick)-1].Version)
+			}
+		}
+		if len(ends) != batches {
+			t.Errorf("of %d commits, ticks end only at %v", batches, ends)
+		}
 	})
 }
