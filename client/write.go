@@ -231,11 +231,15 @@ func (t Tx) Apply(op Op) error {
 	return t.tx.Apply(op.op)
 }
 
-// InsertNew shows a row whose id Postgres will make. The id that it returns stays with that row each time that the Mutator
-// is shown. It stands for the backend's row with the same values, as docs/writes.md says.
-func (t Tx) InsertNew(table, column string, row Values) (TemporaryID, error) {
-	id := TemporaryID(t.tx.NewID(table))
-	return id, t.Apply(insertAs(id, table, column, row))
+// InsertNew shows a row whose id Postgres will make. The id that it returns stands for the row that the backend inserts into
+// that table with the same label, such as the id of what the row is made from. It fails if the Mutator has used the label.
+func (t Tx) InsertNew(table, column string, row Values, label string) (TemporaryID, error) {
+	op := insertAs(0, table, column, row)
+	if op.err != nil {
+		return 0, op.err
+	}
+	id, err := t.tx.InsertNew(op.op, label)
+	return TemporaryID(id), err
 }
 
 // Query answers a query from the rows that the replica holds.

@@ -107,7 +107,7 @@ func TestAMutatorReturnsAValueAndItsIDsCanBeUsedAtOnce(t *testing.T) {
 				return err
 			}
 			_, err := tx.Exec(r.Context(), `WITH made AS (INSERT INTO thread (title) VALUES ($2) RETURNING id)
-				SELECT levada.report($1, json_build_object('ids', array[array['thread', id::text]], 'value', '#' || id)::text)
+				SELECT levada.report($1, json_build_object('ids', array[array['thread', id::text, 'the thread']], 'value', '#' || id)::text)
 				FROM made`, request.Ticket, request.Args)
 			return err
 		}))
@@ -122,7 +122,7 @@ func TestAMutatorReturnsAValueAndItsIDsCanBeUsedAtOnce(t *testing.T) {
 	guessed := make(chan client.TemporaryID, 100)
 	u := w.connect(1, client.Options{Mutators: map[string]client.Mutator{
 		"open": func(tx client.Tx, title json.RawMessage) error {
-			id, err := tx.InsertNew("thread", "id", client.Values{"title": title})
+			id, err := tx.InsertNew("thread", "id", client.Values{"title": title}, "the thread")
 			guessed <- id
 			return err
 		},

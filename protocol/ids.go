@@ -30,35 +30,6 @@ type Unresolved struct {
 	Uses []int64 `json:"uses,omitempty"`
 }
 
-// GuessedRow is a row that a mutator has shown under a temporary id. README.md says how it is matched to a saved one.
-type GuessedRow struct {
-	Table string `json:"table"`
-	// Values has a short text for each column, or as a float64 the place of the guessed row whose id the column has.
-	Values map[string]any `json:"values"`
-	// Firm names the columns that must agree. It is nil if the mutator had read nothing by then.
-	Firm []string `json:"firm,omitzero"`
-	// Distinct says that more than its values tells it from an equal row.
-	Distinct bool `json:"distinct,omitempty"`
-}
-
-// GuessedRows reads Write.Guessed. It returns none of a list that is damaged.
-func GuessedRows(guessed json.RawMessage) (rows []GuessedRow) {
-	if json.Unmarshal(guessed, &rows) != nil {
-		return nil
-	}
-	return rows
-}
-
-// WithoutValues shortens Write.Guessed, so that only a table's sole row can be matched.
-func WithoutValues(guessed json.RawMessage) json.RawMessage {
-	rows := []GuessedRow{}
-	for _, row := range GuessedRows(guessed) {
-		rows = append(rows, GuessedRow{Table: row.Table, Values: map[string]any{}, Firm: row.Firm[:0], Distinct: true})
-	}
-	text, _ := json.Marshal(rows) // cannot fail
-	return text
-}
-
 // IsTemporaryID reports whether some digits have the form of a temporary id.
 func IsTemporaryID(digits []byte) bool {
 	return len(digits) == idDigits && '5' <= digits[0] && digits[0] <= '8' && hasLongNumber(digits)

@@ -3,10 +3,13 @@ package core
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode/utf16"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/row"
@@ -14,7 +17,7 @@ import (
 )
 
 // Each temporary id of a mutator stays with its row. The first run that inserts any rows is kept in the write, as Guessed.
-// A replay may insert other rows, or the same in another order, so its ids follow from a match with those.
+// A replay may insert other rows, or the same in another order. It gives a guessed row's id only to the row with its label.
 
 // Guess is a Mutator's transaction.
 type Guess struct {
@@ -22,90 +25,109 @@ type Guess struct {
 	writes *writes
 	write  *pendingWrite
 
-	guessed []protocol.GuessedRow
-	counts  map[string]int   // of those, by table
-	given   map[string][]int // the places in write.Temporary of this run's ids
-	made    []madeRow
-	rows    []protocol.GuessedRow // the same, as they would be kept
-	byID    map[string]int        // places in those
-	hasRead bool
+	counts map[string]int   // by table, how many of write.Temporary are taken: by guessed rows, and then by this run's others
+	ids    []string         // of the guessed rows, which in the first run are its own
+	byName map[rowName]int  // places in ids
+	former []formerRow      // the guessed rows that have no label, and whose ids this run has yet to give
+	labels map[rowName]bool // that this run has used
+	rows   [][2]any         // the first run's, as they are kept
 }
 
-var errMisplaced = errors.New("a row has the temporary id of another")
+type rowName struct{ table, label string }
 
-// guess shows a mutator. If its order changes from run to run, no row gets the id of a guessed one.
+// formerRow was stored by a release that had no labels. It is the same as a row with all the same values.
+type formerRow struct {
+	table, id string
+	values    map[string]string
+}
+
+// guess shows a mutator.
 func (ws *writes) guess(w *pendingWrite, mutator Mutator) {
-	guessed, counts := protocol.GuessedRows(w.Guessed), map[string]int{}
-	for _, row := range guessed {
-		counts[row.Table]++
-	}
-	for tries, err := 0, errMisplaced; err == errMisplaced; tries++ {
-		err = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error {
-			tx.Now = w.shownAt
-			g := &Guess{tx: tx, writes: ws, write: w, guessed: guessed, counts: counts, given: map[string][]int{}, byID: map[string]int{}}
-			if err := mutator(g, w.Args); err != nil || len(g.rows) == 0 || tries == 2 {
-				return err
-			}
-			text, _ := json.Marshal(g.rows) // cannot fail
-			if w.Guessed == nil {
-				ws.keepGuessed(w, text)
-				return nil
-			} else if w.places == nil && bytes.Equal(text, w.Guessed) {
-				return nil
-			}
-			due, wrong := g.duePlaces()
-			if !wrong {
-				return nil
-			} else if w.places = due; tries > 0 {
-				clear(w.places)
-			}
-			return errMisplaced
-		})
-	}
+	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
+		tx.Now = w.shownAt
+		g := &Guess{tx: tx, writes: ws, write: w, counts: map[string]int{}, byName: map[rowName]int{}, labels: map[rowName]bool{}}
+		for _, guessed := range protocol.GuessedRows(w.Guessed) {
+			g.expect(guessed)
+		}
+		err := mutator(g, w.Args)
+		if err == nil && len(g.rows) > 0 {
+			ws.keepGuessed(w, g.rows)
+		}
+		return err
+	})
 }
 
-// keepGuessed leaves out what does not fit in the write.
-func (ws *writes) keepGuessed(w *pendingWrite, text json.RawMessage) {
+// keepGuessed keeps no rows if they do not fit in the write.
+func (ws *writes) keepGuessed(w *pendingWrite, rows [][2]any) {
 	ws.driver.out.Save = true
-	for _, w.Guessed = range []json.RawMessage{text, protocol.WithoutValues(text), noRows} {
-		if size, err := measure(*w); err == nil && size+ws.growth(w) <= maxBodyBytes {
-			return
-		}
+	w.Guessed, _ = json.Marshal(rows) // cannot fail
+	if size, err := measure(*w); err != nil || size+ws.growth(w) > maxBodyBytes {
+		w.Guessed = noRows
 	}
 }
 
 var noRows = json.RawMessage("[]")
 
-// duePlaces returns what pendingWrite.places should have been for this run, and whether that makes a difference.
-func (g *Guess) duePlaces() (due map[string][]int, wrong bool) {
-	places, before := slices.Repeat([]int{-1}, len(g.made)), map[string]int{}
-	found := matchRows(g.guessed, g.made)
-	for i, row := range g.guessed {
-		if made, ok := found[i]; ok {
-			places[made] = before[row.Table]
+func (g *Guess) expect(guessed protocol.GuessedRow) {
+	id := g.nextID(guessed.Table)
+	if guessed.Label != nil {
+		g.byName[rowName{guessed.Table, g.join(guessed.Label...)}] = len(g.ids)
+	} else if guessed.Values != nil {
+		values := map[string]string{}
+		for column, part := range guessed.Values {
+			values[column] = g.join(part)
 		}
-		before[row.Table]++
+		g.former = append(g.former, formerRow{guessed.Table, id, values})
 	}
-	due = map[string][]int{}
-	for i, row := range g.made {
-		had := g.given[row.table][len(due[row.table])]
-		wrong = wrong || had != places[i] && (had < g.counts[row.table] || places[i] >= 0)
-		due[row.table] = append(due[row.table], places[i])
-	}
-	return due, wrong
+	g.ids = append(g.ids, id)
 }
 
-// NewID returns the temporary id of the next row that the mutator inserts into a table. A row has the same in each run
-// that is shown.
-func (g *Guess) NewID(table string) int64 {
-	w, earlier := g.write, g.given[table]
-	place := len(earlier)
-	if due := w.places[table]; place < len(due) && due[place] >= 0 {
-		place = due[place]
-	} else if w.places != nil {
-		place = slices.Max(append([]int{g.counts[table] - 1}, earlier...)) + 1
+// join spells a label or a value with the temporary ids that this run sees.
+func (g *Guess) join(parts ...any) string {
+	var text strings.Builder
+	for _, part := range parts {
+		switch part := part.(type) {
+		case string:
+			text.WriteString(part)
+		case float64:
+			if place := int(part); 0 <= place && place < len(g.ids) {
+				text.WriteString(g.ids[place])
+			}
+		case map[string]any:
+			text.Write(idOfRead(fmt.Sprint(part["read"])))
+		}
 	}
-	for place >= len(w.Temporary[table]) {
+	return text.String()
+}
+
+// split undoes join, and returns a label as it is kept.
+func (g *Guess) split(label string) any {
+	var parts []any
+	rest := label
+	quoted, _ := json.Marshal(label) // cannot fail
+	protocol.ReplaceIDs(quoted, func(id []byte) []byte {
+		var part any
+		if place := slices.Index(g.ids, string(id)); place >= 0 {
+			part = place
+		} else if g.writes.hasGiven(id) {
+			n, _ := strconv.ParseInt(string(id), 10, 64) // it has 16 digits
+			part = map[string]string{"read": strconv.FormatInt(n, 36)}
+		} else {
+			return id
+		}
+		before, after, _ := strings.Cut(rest, string(id))
+		parts, rest = append(parts, before, part), after
+		return nil
+	})
+	if parts == nil {
+		return label
+	}
+	return slices.DeleteFunc(append(parts, rest), func(part any) bool { return part == "" })
+}
+
+func (g *Guess) nextID(table string) string {
+	w, place := g.write, g.counts[table]
+	for g.counts[table]++; place >= len(w.Temporary[table]); {
 		if g.writes.lastID == 0 {
 			g.writes.lastID = FirstTemporaryID(g.writes.driver.random.Uint64())
 		}
@@ -113,68 +135,104 @@ func (g *Guess) NewID(table string) int64 {
 		w.introduce(table, strconv.FormatInt(g.writes.lastID, 10))
 		g.writes.driver.out.Save = true
 	}
-	text := w.Temporary[table][place]
-	g.given[table], g.byID[text] = append(earlier, place), len(g.made)
-	g.made = append(g.made, madeRow{table, text, map[string]string{}})
-	g.rows = append(g.rows, protocol.GuessedRow{Table: table, Values: map[string]any{}})
-	id, _ := strconv.ParseInt(text, 10, 64) // introduce was given a number
+	return w.Temporary[table][place]
+}
+
+// InsertNew shows an insert whose Serial column is left to Postgres, and returns the row's temporary id. A label has the
+// same id in each run.
+func (g *Guess) InsertNew(op protocol.Op, label string) (int64, error) {
+	name := rowName{op.Insert, label}
+	if len(utf16.Encode([]rune(label))) > protocol.MaxLabelLength {
+		return 0, fmt.Errorf("a new row's label may have %d characters", protocol.MaxLabelLength)
+	} else if g.labels[name] {
+		return 0, fmt.Errorf("two new rows of %s have the label %q; give each its own", op.Insert, label)
+	}
+	g.labels[name] = true
+	id := g.idFor(name, op)
+	op.Row = maps.Clone(op.Row)
+	op.Row[op.Serial] = json.RawMessage(id)
+	n, _ := strconv.ParseInt(id, 10, 64) // introduce was given a number
+	return n, g.tx.Apply(op)
+}
+
+func (g *Guess) idFor(name rowName, op protocol.Op) string {
+	if place, guessed := g.byName[name]; guessed {
+		return g.ids[place]
+	}
+	if len(g.former) > 0 {
+		values := map[string]string{}
+		for column, literal := range op.Row {
+			values[column] = brief(literal)
+		}
+		delete(values, op.Serial)
+		same := func(r formerRow) bool { return r.table == name.table && maps.Equal(r.values, values) }
+		if i := slices.IndexFunc(g.former, same); i >= 0 {
+			id := g.former[i].id
+			g.former = slices.Delete(g.former, i, i+1)
+			return id
+		}
+	}
+	id := g.nextID(name.table)
+	if g.write.Guessed == nil {
+		g.rows, g.ids = append(g.rows, [2]any{name.table, g.split(name.label)}), append(g.ids, id)
+	}
 	return id
+}
+
+// brief returns a literal as the values of a formerRow have it.
+func brief(literal json.RawMessage) string {
+	if exact, _ := row.SpelledJSON(literal); bytes.HasPrefix(exact, []byte(`"`)) {
+		literal = exact
+	}
+	text := string(literal)
+	_ = json.Unmarshal(literal, &text) // any other literal than a string stays as it is
+	if len(text) <= 24 {
+		return text
+	}
+	return "#" + strconv.FormatUint(uint64(protocol.Hash(0, []byte(text))), 36) + " " + strconv.Itoa(len(text))
 }
 
 // Query answers a query from the rows shown.
 func (g *Guess) Query(text []byte, params replica.Values) ([]replica.Row, error) {
-	g.hasRead = true
 	return g.tx.Query(text, params)
 }
 
 // Apply shows a row operation.
-func (g *Guess) Apply(op protocol.Op) error {
-	for column, literal := range op.Row {
-		protocol.ReplaceIDs(literal, func(id []byte) []byte {
-			if at, own := g.byID[string(id)]; own && column != op.Serial {
-				g.rows[at].Distinct = true
-			}
-			return id
-		})
-	}
-	if at, own := g.byID[string(op.Row[op.Serial])]; own {
-		g.describe(at, op)
-	}
-	return g.tx.Apply(op)
+func (g *Guess) Apply(op protocol.Op) error { return g.tx.Apply(op) }
+
+// A label may have the temporary id of a row that its mutator has only read. In digits, that would doom the write if the
+// row is not saved. So the part is kept in base 36 until the row has a real id. A quote in a string is escaped, so
+// readPart matches no text.
+var readPart = regexp.MustCompile(`\{"read":"(\w+)"\}`)
+
+func idOfRead(read string) []byte {
+	id, _ := strconv.ParseInt(read, 36, 64) // 0 is no temporary id
+	return strconv.AppendInt(nil, id, 10)
 }
 
-func (g *Guess) describe(at int, op protocol.Op) {
-	guess, passed, naming := &g.rows[at], []string{}, []string{}
-	for _, column := range slices.Sorted(maps.Keys(op.Row)) {
-		if column == op.Serial {
-			continue
-		}
-		literal := op.Row[column]
-		text := brief(literal)
-		g.made[at].values[column], guess.Values[column] = text, text
-		// Another write's temporary id is replaced by the real one. The write must not come to wait for one that it has only read.
-		protocol.ReplaceIDs(literal, func(id []byte) []byte {
-			if parent, own := g.byID[text]; own {
-				guess.Values[column] = float64(parent)
-			} else if string(id) != text || !bytes.Contains(g.write.Args, id) {
-				delete(guess.Values, column)
-				guess.Distinct = true
-			}
-			return id
-		})
-		c := g.tx.Column(op.Insert, column)
-		if c.Type.Kind == row.Text && text != "" && text != "null" && bytes.Contains(g.write.Args, literal) {
-			passed = append(passed, column)
-		}
-		isMoment := c.Type.Kind == row.Date || c.Type.Kind == row.Timestamp // which a backend spells otherwise
-		if c.Type.Kind == row.Text || c.Type.Kind == row.Enum || c.Refers && !isMoment {
-			naming = append(naming, column)
-		}
+// readIDs returns the temporary ids of those parts.
+func (w *pendingWrite) readIDs() (ids [][]byte) {
+	for _, match := range readPart.FindAllSubmatch(w.Guessed, -1) {
+		ids = append(ids, idOfRead(string(match[1])))
 	}
-	// What was read may have decided which row this is. Its text from the arguments names it, or else all its text and parents do.
-	if g.hasRead && len(passed) > 0 {
-		guess.Firm = passed
-	} else if g.hasRead {
-		guess.Firm = naming
+	return ids
+}
+
+// spellReadIDs puts in digits those that have real ids.
+func (ws *writes) spellReadIDs(w *pendingWrite) {
+	if !readPart.Match(w.Guessed) {
+		return
 	}
+	w.Guessed = readPart.ReplaceAllFunc(w.Guessed, func(part []byte) []byte {
+		if id := idOfRead(string(readPart.FindSubmatch(part)[1])); ws.realIDs[string(id)].Real != "" {
+			return fmt.Appendf(nil, `"%s"`, id)
+		}
+		return part
+	})
+}
+
+// hasGiven reports whether a number is a temporary id of this client.
+func (ws *writes) hasGiven(id []byte) bool {
+	_, settled := ws.realIDs[string(id)]
+	return settled || ws.kept.heldIDs[string(id)] || ws.forgotten.has(id) || anyMakes(ws.pending, id)
 }

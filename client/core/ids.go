@@ -121,7 +121,7 @@ func (ws *writes) growth(w *pendingWrite) (n int) {
 		}
 		return id
 	})
-	return n + len(ids)*maxBasisBytes
+	return n + (len(ids)+len(w.readIDs()))*maxBasisBytes
 }
 
 // temporaryIDs yields those of the write's inserts.
@@ -166,6 +166,7 @@ func anyMakes(pending []pendingWrite, id []byte) bool {
 // resolve puts in a write the real ids that are known. It holds the write if one waits for a retry, and dooms it if one
 // will never be known.
 func (ws *writes) resolve(w *pendingWrite) {
+	ws.spellReadIDs(w)
 	w.rewrite(func(id []byte) []byte {
 		made, settled := ws.realIDs[string(id)]
 		if made.Real != "" {
@@ -194,7 +195,7 @@ func (ws *writes) waits(place int) (waits bool) {
 		waits = waits || anyMakes(ws.pending[:place], id)
 		return id
 	})
-	return waits
+	return waits || slices.ContainsFunc(ws.pending[place].readIDs(), func(id []byte) bool { return anyMakes(ws.pending[:place], id) })
 }
 
 // learn remembers what became of the last settled write's temporary ids, and returns the real ones by the temporary.

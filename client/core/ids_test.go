@@ -69,8 +69,9 @@ func TestAGuessGetsTheSameIDsInEachRunAndTheyFollowTheirTable(t *testing.T) {
 	h := liveHarness(t)
 	var runs []int64
 	h.config.Mutators["create"] = func(tx *Guess, _ json.RawMessage) error {
-		runs = append(runs, tx.NewID("note"))
-		return nil
+		id, err := insertNew(tx, "note", "")
+		runs = append(runs, id)
+		return err
 	}
 	if _, err := h.Mutate("create", nil); err != nil {
 		t.Fatal(err)

@@ -95,8 +95,6 @@ type pendingWrite struct {
 	Temporary map[string][]string `json:"temporary,omitempty"`
 	// Guessed is as in protocol.Write. A mutator's temporary ids beyond those rows stand for none.
 	Guessed json.RawMessage `json:"guessed,omitempty"`
-	// places has, by table, which guessed row each insert of the last run was, or -1. It is nil while the order is the first run's.
-	places map[string][]int
 	// Doomed says that it uses the id of a row that was not saved. It is not shown, and a barrier uses up its id.
 	Doomed bool `json:"doomed,omitempty"`
 	// Recalled says that it was doomed after it may have been sent under the present id, so it may be saved all the same.

@@ -36,14 +36,6 @@ func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
 	return write(&Tx{replica: r, claims: claims})
 }
 
-// Column returns a column as the replica has it, or else the zero value.
-func (tx *Tx) Column(table, column string) row.Column {
-	if t := tx.replica.whole.Table(table); t != nil && t.Column(column) >= 0 {
-		return t.Columns[t.Column(column)]
-	}
-	return row.Column{}
-}
-
 // Query answers a query from the rows shown, this write's own changes included.
 func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 	q, err := tx.replica.Compile(text, params, tx.claims)

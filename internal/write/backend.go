@@ -97,9 +97,9 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 		answer = kept.Answer
 	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted), patient); err != nil {
 		if status, _ := errors.AsType[mutator.StatusError](err); status.Status == http.StatusRequestEntityTooLarge {
-			shorter := *p.write
-			if shorter.Guessed = protocol.WithoutValues(shorter.Guessed); len(shorter.Guessed) < len(p.write.Guessed) {
-				p.write = &shorter
+			if shorter := *p.write; len(shorter.Guessed) > len("[]") { // the mutator is saved, though its rows match none
+				shorter.Guessed = []byte("[]")
+				p.write, t.FirstIDs = &shorter, firstIDs(&shorter)
 				return b.run(ctx, t, p, hinted, patient)
 			}
 		}

@@ -2,10 +2,12 @@ package write
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -25,19 +27,55 @@ func firstIDs(write *protocol.Write) []byte {
 		first[table] = id
 	}
 	if write.Guessed != nil {
-		counts, afterRead := map[string]int{}, map[string]bool{}
-		for _, row := range protocol.GuessedRows(write.Guessed) {
-			if counts[row.Table]++; row.Firm != nil {
-				afterRead[row.Table] = true
-			}
-		}
-		first[""] = map[string]any{"rows": counts, "read": afterRead}
+		first[""] = namesOfRows(protocol.GuessedRows(write.Guessed))
 	}
 	if len(first) == 0 {
 		return nil
 	}
 	text, _ := json.Marshal(first) // cannot fail
 	return text
+}
+
+// namesOfRows returns the argument of levada.match_ids: for each guessed row, its table and what tells it among the
+// backend's. That is its label, in parts whose texts are in hexadecimal, since a database need not be able to hold them.
+// An earlier release's row has none. If its mutator had read nothing, it followed from the arguments alone, and a backend
+// reported such rows in the device's order. So that row has its position in its table.
+func namesOfRows(rows []protocol.GuessedRow) [][2]any {
+	if len(rows) > protocol.MaxGeneratedIDs {
+		rows = nil
+	}
+	unordered, counts := map[string]bool{}, map[string]int{}
+	for _, row := range rows {
+		unordered[row.Table] = unordered[row.Table] || row.Values == nil || row.AfterRead
+	}
+	names := make([][2]any, len(rows))
+	for i, row := range rows {
+		if names[i] = [2]any{row.Table, labelParts(row.Label, i)}; !unordered[row.Table] {
+			names[i][1] = counts[row.Table]
+		}
+		counts[row.Table]++
+	}
+	return names
+}
+
+// labelParts returns nil for a label that no row can have. It may have the ids of so many earlier rows.
+func labelParts(label []any, earlier int) (parts []any) {
+	length := 0
+	for _, part := range label {
+		text, isText := part.(string)
+		place, isPlace := part.(float64)
+		switch length += max(utf8.RuneCountInString(text), 1); {
+		case length > protocol.MaxLabelLength:
+			return nil
+		case isText:
+			parts = append(parts, hex.EncodeToString([]byte(text)))
+		case isPlace && 0 <= place && place < float64(earlier):
+			parts = append(parts, int(place))
+		default:
+			return nil
+		}
+	}
+	return parts
 }
 
 // withBody returns a write with its unresolved body in the place of its own.

@@ -92,46 +92,75 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.undisguised(part json) RETURNS text LANGUAGE sql IMMUTABLE
 RETURN replace(replace(part::text, E'\\/u', E'\\u'), E'\\//', E'\\/');
 
--- vet_ids takes the result of a backend that has not matched its rows to the device's. Their order is believed only for a table
--- of which both made as many rows: one, or several that followed from the arguments alone. The other ids are marked as unmatched.
-CREATE OR REPLACE FUNCTION levada.vet_ids(result json, guessed jsonb) RETURNS json LANGUAGE plpgsql AS $$
+-- match_ids takes the result of a backend that has not matched its rows to the device's, and the names of those. It puts the id of
+-- the row with the same label in the place of each, and marks the others as unmatched. It keeps the backend's labels from the client.
+DROP FUNCTION IF EXISTS levada.vet_ids;
+CREATE OR REPLACE FUNCTION levada.match_ids(result json, guessed jsonb) RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
-  pairs   CONSTANT jsonb := levada.undisguised(result->'ids');
-  doubted text[];
+  made    jsonb;
+  by_name jsonb; -- the position in made of the one row that has a table and a name
+  spare   jsonb; -- by table, how many more rows the backend has made than the device
+  places   int[] := '{}';
+  name    text;
 BEGIN
-  IF guessed IS NULL OR result->>'matched' = 'true' OR jsonb_typeof(pairs) IS DISTINCT FROM 'array' THEN
+  IF result->>'matched' = 'true' OR json_typeof(result->'ids') IS DISTINCT FROM 'array' THEN
     RETURN result;
   END IF;
-  doubted := ARRAY(SELECT pair->>0 FROM jsonb_array_elements(pairs) pair GROUP BY 1
-    HAVING to_jsonb(count(*)) IS DISTINCT FROM guessed->'rows'->(pair->>0) OR count(*) > 1 AND guessed->'read' ? (pair->>0));
-  RETURN CASE WHEN doubted = '{}' THEN result ELSE concat('{"ids":', (
-    SELECT jsonb_agg(pair ORDER BY place) FROM (
-      SELECT jsonb_build_array(name, NULL), 0 FROM unnest(doubted) name, generate_series(1, (guessed->'rows'->name)::int)
-      UNION ALL SELECT CASE WHEN pair->>0 = ANY(doubted) THEN jsonb_build_array(pair->0, pair->1, false) ELSE pair END, place
-      FROM jsonb_array_elements(pairs) WITH ORDINALITY made (pair, place)) vetted (pair, place)),
-    ',"value":' || (result->'value')::text, '}')::json END;
+  made := levada.undisguised(result->'ids');
+  IF jsonb_typeof(guessed) = 'object' THEN -- the ticket is from a node that is yet to be upgraded
+    guessed := '[]';
+  END IF;
+  SELECT jsonb_object_agg(key, place) INTO by_name FROM (
+    SELECT key, min(place) - 1 AS place
+    FROM (SELECT *, row_number() OVER (PARTITION BY pair->>0 ORDER BY place) - 1 AS nth
+          FROM jsonb_array_elements(made) WITH ORDINALITY pairs (pair, place)) numbered,
+      unnest(ARRAY['#' || nth, encode(convert_to(nullif(pair->2, 'false') #>> '{}', 'UTF8'), 'hex')]) AS names (named),
+      LATERAL (SELECT named || ' ' || (pair->>0) AS key) keys
+    WHERE key IS NOT NULL GROUP BY key HAVING count(*) = 1) sole;
+  SELECT jsonb_object_agg(target, more) INTO spare FROM (
+    SELECT pair->>0 AS target, sum(one) AS more FROM (
+      SELECT jsonb_array_elements(made), 1 UNION ALL SELECT jsonb_array_elements(guessed), -1) sides (pair, one)
+    WHERE pair->>0 IS NOT NULL GROUP BY 1) counted;
+  FOR i IN 0..coalesce(jsonb_array_length(guessed), 0) - 1 LOOP
+    name := NULL;
+    IF jsonb_typeof(guessed->i->1) = 'number' AND spare->(guessed->i->>0) = '0' THEN
+      name := '#' || (guessed->i->>1);
+    -- With more rows than the backend, a client could try many labels against a row that it may not read.
+    ELSIF jsonb_typeof(guessed->i->1) = 'array' AND spare->(guessed->i->>0) >= '0' THEN
+      SELECT string_agg(CASE WHEN jsonb_typeof(part) = 'string' THEN part #>> '{}'
+        ELSE coalesce(encode(convert_to(made->(places[part::int + 1])->>1, 'UTF8'), 'hex'), '?') END, '' ORDER BY place)
+      INTO name FROM jsonb_array_elements(guessed->i->1) WITH ORDINALITY parts (part, place);
+    END IF;
+    places := places || (by_name->>(name || ' ' || (guessed->i->>0)))::int;
+  END LOOP;
+  RETURN concat('{"ids":', coalesce((
+    SELECT jsonb_agg(pair ORDER BY unmatched, place) FROM (
+      SELECT jsonb_build_array(pair->0, made->(places[place])->1), false, place
+      FROM jsonb_array_elements(guessed) WITH ORDINALITY pairs (pair, place)
+      UNION ALL
+      SELECT jsonb_build_array(pair->0, pair->1) || CASE WHEN guessed IS NULL THEN '[]' ELSE '[false]' END::jsonb, true, place
+      FROM jsonb_array_elements(made) WITH ORDINALITY pairs (pair, place) WHERE array_position(places, place::int - 1) IS NULL
+    ) matched (pair, unmatched, place)), '[]'), ',"value":' || (result->'value')::text, '}')::json;
 END $$;
 
 -- keep_result adds the result of the write that this transaction has claimed to its ledger row. The result is stored as
 -- a string, so that jsonb neither expands its numbers nor refuses its escapes. It gains the write's origin, by which a
 -- device that could not store that it had sent the write knows the result for its own.
--- Given the temporary id of the first row of each table, it also remembers the result's ids. Under "" is the argument of vet_ids.
+-- Given the temporary id of the first row of each table, it also remembers the result's ids. Under "" is the argument of match_ids.
 DROP FUNCTION IF EXISTS levada.keep_result(text, bigint, text);
 CREATE OR REPLACE FUNCTION levada.keep_result(who text, id bigint, result text, first_ids jsonb = NULL) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   origin CONSTANT text := current_setting('levada.origin', true);
   whose  text;
-  vetted json;
+  matched json;
 BEGIN
   IF octet_length(result) > {{most_result_bytes}} THEN
     RAISE program_limit_exceeded USING MESSAGE = 'the result of a write may have {{most_result_bytes}} bytes';
   END IF;
   -- To take out one field, Postgres reads the escapes of all. It refuses some, so they are disguised meanwhile.
-  IF first_ids IS NOT NULL THEN
-    vetted := levada.vet_ids(replace(replace(result, E'\\/', E'\\//'), E'\\u', E'\\/u')::json, first_ids->'');
-    result := levada.undisguised(vetted);
-  END IF;
+  matched := levada.match_ids(replace(replace(result, E'\\/', E'\\//'), E'\\u', E'\\/u')::json, first_ids->'');
+  result := levada.undisguised(matched);
   IF origin <> '' THEN
     result := regexp_replace(result, '^[[:space:]]*[{](?=[[:space:]]*")', '{"origin":' || to_json(origin) || ',');
   END IF;
@@ -144,5 +173,5 @@ BEGIN
   ELSIF first_ids IS NULL THEN
     RETURN;
   END IF;
-  PERFORM levada.remember_ids(ARRAY[levada.made_row(who, id, first_ids - '', levada.undisguised(vetted->'ids')::jsonb)], ARRAY[whose]);
+  PERFORM levada.remember_ids(ARRAY[levada.made_row(who, id, first_ids - '', levada.undisguised(matched->'ids')::jsonb)], ARRAY[whose]);
 END $$;

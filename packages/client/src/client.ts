@@ -10,9 +10,8 @@ import {
   type Result,
   type Write,
 } from "./api.ts";
-import { fieldOf, mapValues, own } from "./query/ast.ts";
-import { assumedBy, type Saved } from "./write/assumed.ts";
-import { hintsFor, objectsIn } from "./write/hints.ts";
+import { mapValues } from "./query/ast.ts";
+import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
@@ -120,7 +119,6 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
-  if (body.assumed) body = { ...body, assumed: sqlWrite(schema, body.assumed) };
   const name = group.nextName();
   body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
@@ -160,20 +158,15 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
     const [ops, block] = [[] as Op[], newBlock()];
-    const saved: Saved[] = [];
     let over = false;
     const { replica } = group.screen;
-    const rows = rowWriter(schema, replica, idsOf({ block }), (make, row) => {
+    const rows = rowWriter(schema, replica, idsOf({ block }), (make) => {
       if (over) {
         tooLate?.();
         throw new TypeError(late.message);
       }
       const op = replica.shown(make);
       ops.push(op);
-      const table = op.update ?? op.upsert ?? op.insert;
-      // A copy, since the app may use one object for several operations.
-      if (table)
-        saved.push([table, mapValues(own(schema, table)?.columns ?? {}, (_, name) => fieldOf(row, name)), !op.update]);
       return insertedId(schema, op);
     });
     try {
@@ -185,8 +178,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     } finally {
       over = true;
     }
-    const assumed = assumedBy(schema, replica, saved, group.screen.pending);
-    return { body: { ops, assumed, block: ops.some((op) => op.serial) ? block : undefined } };
+    return { body: { ops, block: ops.some((op) => op.serial) ? block : undefined } };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
     submit(
@@ -218,18 +210,11 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
       const args = encodeArgs(given);
-      const { replica, pending } = group.screen;
-      const hints = hintsFor(schema, replica, args);
-      const rows = Object.keys(schema).flatMap((table) =>
-        replica.table(table).defaulted.size > 0
-          ? objectsIn(args).map((object) => [table, decodeArgs(object) as object, true] as const)
-          : [],
-      );
+      const hints = hintsFor(schema, group.screen.replica, args);
       const body = {
         mutator,
         args,
         hints,
-        assumed: assumedBy(schema, replica, rows, pending),
         ...(tables.length > 0 && { block: newBlock(), tables, guessed: [] }),
       };
       const saved: Submission["saved"] = ({ value }) =>

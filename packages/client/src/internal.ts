@@ -11,4 +11,5 @@ export { formatTime, parseTime } from "./replica/time.ts";
 export { trimScale } from "./view/tally.ts";
 export * as words from "./view/words.ts";
 export { average } from "./view/aggregate.ts";
-export { brief, matchRows, type GuessedRow, type MadeRow } from "./write/match.ts";
+export { brief, guessedKey, guessedTable, keysOf, labelText, repeatedLabel, valueText } from "./write/labels.ts";
+export type { GuessedRow, NewRow } from "./write/labels.ts";

@@ -69,17 +69,17 @@ export function types(client: Client<typeof schema, typeof mutators>) {
   type Page = NonNullable<Answer<typeof page>>;
   type Person = { readonly id: bigint; readonly name: string };
   expectTypeOf<undefined>().toExtend<Answer<typeof page>>();
-  expectTypeOf<Page["assignee_id"]>().toEqualTypeOf<bigint | null>();
+  expectTypeOf<Page["assignee_id"]>().toEqualTypeOf<bigint | null | undefined>();
   expectTypeOf<Page["status"]>().toEqualTypeOf<number>();
   expectTypeOf<Page["assignee"]>().toEqualTypeOf<Person | undefined>();
   expectTypeOf<Page["comments"][number]["author"]>().toEqualTypeOf<Person | undefined>();
   expectTypeOf(client.watch(q.person).current.data).toEqualTypeOf<readonly Person[]>();
   expectTypeOf(client.pages(q.person.limit(9)).current.data).toEqualTypeOf<readonly Person[]>();
 
-  client.insert("issue", { id: 1, project_id: 2n, title: "", updated_at: new Date() });
+  client.insert("issue", { id: 1, project_id: 2n, title: "", status: 0, updated_at: new Date() });
   client.mutate.advance({ id: 1n });
   // @ts-expect-error the title has no default
-  client.insert("issue", { id: 1, project_id: 2n });
+  client.insert("issue", { id: 1, project_id: 2n, status: 0 });
   // @ts-expect-error an update names the key
   client.update("issue", { title: "" });
   // @ts-expect-error the argument is a bigint

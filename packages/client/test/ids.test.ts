@@ -42,11 +42,11 @@ const topics = queries(schema).topic.related("replies");
 const mutators = defineMutators(schema, {
   async open(tx, title: string) {
     // A row of another table that only the backend inserts must not shift the ids.
-    if (tx.location === "server") await tx.insert("reply", { thread: 0, body: "opened" });
-    const number = await tx.insert("topic", { title });
+    if (tx.location === "server") await tx.insert("reply", { thread: 0, body: "opened" }, "opened");
+    const number = await tx.insert("topic", { title }, "topic");
     return { number, where: tx.location, large: 2n ** 60n };
   },
-  answer: (tx, { thread, body }: { thread: number; body: string }) => tx.insert("reply", { thread, body }),
+  answer: (tx, { thread, body }: { thread: number; body: string }) => tx.insert("reply", { thread, body }, "reply"),
   async edit(tx, id: bigint) {
     await tx.update("reply", { id, body: "edited" });
   },

@@ -21,12 +21,12 @@ const table = {
 const schema = defineSchema({ members: table, audit_log: table, note: table });
 const mutators = defineMutators(schema, {
   async invite(tx, name: string) {
-    if (tx.location === "server") await tx.insert("audit_log", { name });
-    return await tx.insert("members", { name });
+    if (tx.location === "server") await tx.insert("audit_log", { name }, name);
+    return await tx.insert("members", { name }, name);
   },
   async findOrCreate(tx, name: string) {
     const found = await tx.read(queries(schema).members.where("name", "=", name).one());
-    return found ? found.id : await tx.insert("members", { name });
+    return found ? found.id : await tx.insert("members", { name }, name);
   },
 });
 

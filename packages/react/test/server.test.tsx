@@ -46,7 +46,7 @@ const render = (client: ReturnType<typeof clientOf>, snapshot?: Snapshot) =>
 test("a client made on a server asks for no token, opens no socket, and keeps no query or write", async () => {
   const [token, Socket] = [vi.fn(() => tokenFor(1)), vi.fn()];
   const client = clientOf(1, { token, WebSocket: Socket });
-  const write = client.insert("issue", { id: 3, project_id: 1, title: "left by another request" });
+  const write = client.insert("issue", { id: 3, project_id: 1, title: "left by another request", status: 0 });
   await expect(client.fetch(issues)).rejects.toMatchObject({ code: "on_server" });
   expect(await write.outcome).toMatchObject({ status: "rejected", code: "on_server" });
   client.refreshToken();

@@ -14,7 +14,7 @@ import type {
   AnyQuery,
   Claims,
   Client,
-  Insert,
+  PartialInsert,
   Mutators,
   PartialUpsert,
   RowChanger,
@@ -55,7 +55,7 @@ type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : 
 /** Reads and writes as one user's client does. A write that is malformed throws, so that it cannot pass for a denial. */
 export interface User<S extends Schema, M> extends Omit<RowChanger<S, Promise<Verdict>>, "upsert"> {
   upsert<T extends TableName<S>>(table: T, row: PartialUpsert<S, T>): Promise<Verdict>;
-  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Promise<Verdict>;
+  insert<T extends TableName<S>>(table: T, row: PartialInsert<S, T>): Promise<Verdict>;
   /** Gives all the rows of a table that the user may read, in the order of their keys. */
   read<T extends TableName<S>>(table: T): Promise<readonly SavedRow<S, T>[]>;
   /** Gives the user's answer to any query, declared or not. */

@@ -1,12 +1,12 @@
 /** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
 import { encodeArgs, type AnyQuery, type Claims, type Json, type Schema, type Transaction } from "@levada/client";
-import { MAX_IDS, serialColumn, writtenFields, type MadeRow } from "@levada/client/internal";
+import { MAX_IDS, serialColumn, writtenFields, type NewRow } from "@levada/client/internal";
 import { Calls, type CallOptions } from "./calls.ts";
 import { change, type Locator, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import type { Isolation } from "./isolation.ts";
-import { describeRow } from "./made.ts";
+import { describeRow, refuseRepeat, type MadeRow } from "./made.ts";
 import type { Borrower } from "./nested.ts";
 import type { PassedRows } from "./passed.ts";
 import { Reads, type Contested } from "./reads.ts";
@@ -104,14 +104,15 @@ export class PostgresTransaction implements Transaction<Schema> {
     return rows.map((row) => row.before);
   }
 
-  readonly insert = (table: string, row: object): Promise<never> => {
+  readonly insert = (table: string, row: object, label?: unknown): Promise<never> => {
     const serial = serialColumn(this.#schema, table);
     // The mutator may have changed the object by the time that it is inserted.
-    const made = serial !== undefined && leftOut(row, serial) && describeRow(this.#schema, table, row);
-    return this.#change("insert", table, row, (id) => {
+    const made = serial && leftOut(row, serial) ? describeRow(this.#schema, table, row, label) : undefined;
+    const read = (id: string | undefined) => {
       if (made && this.#ids.length < MAX_IDS) this.#ids.push({ ...made, id: id! });
       return (serial && fromJson(this.#schema[table]!.columns[serial]!, id!)) as never;
-    });
+    };
+    return this.#change("insert", table, row, read, made);
   };
   readonly update = this.#operation("update");
   readonly upsert = this.#operation("upsert");
@@ -122,7 +123,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */
-  #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T): Promise<T> {
+  #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T, made?: NewRow): Promise<T> {
     const target = new Source(this.#schema, table);
     this.#session.fit.note([target.using(writtenFields(target.table, verb, row).map(([field]) => field))]);
     const { make } = change(this.#schema, verb, table, row, this.#passed);
@@ -130,6 +131,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     const run = (statement: Statement) => this.#generated(statement, [target]);
     const check = (locator: Locator) => this.#reads!.check(verb, table, locator);
     return this.calls.operate(async () => {
+      if (made) refuseRepeat(this.#ids, made); // only now, since a rollback frees a label
       try {
         return read(await make(run, !this.#reads, this.#reads?.has(table) ? check : undefined));
       } catch (error) {

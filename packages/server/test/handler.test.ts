@@ -10,7 +10,7 @@ import { schema as shop } from "../../../internal/dev/typescript/testdata/shop.t
 import { freePort, root, secret, startDev, type Dev } from "../../testing/dev.ts";
 import { createMutatorHandler, RetryLater, sql, toNodeHandler, type HandlerOptions } from "../src/index.ts";
 
-const schema = withPartialUpserts(shop, "profile");
+const schema = withPartialUpserts(shop, "profile", "users");
 type Shop = typeof schema;
 const q = queries(schema);
 const done = { outcome: "done" };

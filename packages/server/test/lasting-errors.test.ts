@@ -29,7 +29,7 @@ beforeAll(async () => {
 afterAll(() => backend.stop());
 
 type Client = ReturnType<typeof backend.connect>;
-const raise = (code: string) => (c: Client) => c.insert("issue", { id: BigInt(user), project_id: 1n, title: code });
+const raise = (code: string) => (c: Client) => c.insert("issue", { id: BigInt(user), project_id: 1n, title: code, status: 0 });
 
 test.concurrent.for<[string, (client: Client) => unknown]>([
   ["the control: Drizzle inserts 9,000 rows", (c) => c.mutate.importRows!(9_000)],
@@ -41,7 +41,7 @@ test.concurrent.for<[string, (client: Client) => unknown]>([
   const client = backend.connect(++user);
   const id = BigInt(1000 + user);
   write(client);
-  const next = client.insert("issue", { id, project_id: 1n, title: "the next" });
+  const next = client.insert("issue", { id, project_id: 1n, title: "the next", status: 0 });
   const others = setInterval(() => backend.connect(1000).mutate.importRows!(1), 5000); // the backend runs other writes
   const outcome = await Promise.race([next.outcome, sleep(60_000)]);
   clearInterval(others);

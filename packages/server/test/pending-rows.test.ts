@@ -206,8 +206,10 @@ test("neither a foreign key nor Levada's own trigger makes a value absent", asyn
   const sql = `CREATE TABLE post (id int PRIMARY KEY, parent int REFERENCES post, twice int GENERATED ALWAYS AS (2 * id) STORED)`;
   const { q, connect } = await startWorldWithBackend(sql, ["post"], {});
   const client = connect();
+  const orphans = client.watch(q.post.where("parent", "is", null));
+  await client.preload(q.post.where("parent", "is", null)).complete;
   client.insert("post", { id: 1 });
-  expect(client.watch(q.post.one()).current.data).toStrictEqual({ id: 1, parent: null });
+  expect(orphans.current).toMatchObject({ data: [{ id: 1 }], status: "complete" });
 });
 
 test("what a backend's own mutator reads has no undefined for a value that Postgres makes", () => {

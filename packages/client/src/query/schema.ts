@@ -54,8 +54,8 @@ export interface ColumnSchema extends ColumnType {
   /** It is in the key, and is `serial` or an identity. An insert that leaves it out is shown under a temporary id. */
   readonly serial?: boolean;
   /**
-   * Postgres fills the column in, so an insert may leave it out. Until the write is settled, the row shows `value`
-   * (a literal). For `true`, only Postgres knows the value, and the row lacks the column until then.
+   * Postgres fills the column in. If an insert leaves it out, the row lacks it until the write is settled, and is filtered
+   * and sorted by `value` (a literal). For `true`, only Postgres knows the value.
    */
   readonly default?: true | { readonly value: Json };
   /** A trigger may set the column. If an insert leaves it out, the row lacks it until the write is settled. */
@@ -202,17 +202,17 @@ type ColumnsLike<S extends Schema, T extends keyof S, Trait> = {
   [C in keyof S[T]["columns"]]: S[T]["columns"][C] extends Trait ? C : never;
 }[keyof S[T]["columns"]];
 
-type Unforeseen = { default: true } | { generated: true } | { triggered: true } | { partial: true };
+type MayLack = { nullable: true } | { default: true } | { generated: true } | { triggered: true } | { partial: true };
 
 /** The columns that a pending row may lack. A row is shown only with its whole key. */
-type Absent<S extends Schema, T extends keyof S> = Exclude<ColumnsLike<S, T, Unforeseen>, S[T]["key"][number]>;
+type Absent<S extends Schema, T extends keyof S> = Exclude<ColumnsLike<S, T, MayLack>, S[T]["key"][number]>;
 
 /** A row as Postgres has it. */
 export type SavedRow<S extends Schema, T extends keyof S> = {
   readonly [C in keyof S[T]["columns"]]: Value<S[T]["columns"][C]> | Hidden<S[T]["columns"][C]>;
 } & {};
 
-/** A row as a client shows it. While its insert is pending, a value that Postgres has yet to make is `undefined`. */
+/** A row as a client shows it. While its insert is pending, a column that the insert left out is `undefined`. */
 export type Row<S extends Schema, T extends keyof S> = Flat<
   Omit<SavedRow<S, T>, Absent<S, T>> & Partial<Pick<SavedRow<S, T>, Absent<S, T>>>
 >;
@@ -229,8 +229,8 @@ export type Saved<S extends Schema, Data> = Data extends Uint8Array | string | n
       : Data;
 
 /**
- * Lets upserts of these tables leave out any column that an insert may. If the device lacks the row, it cannot know what
- * Postgres has in such a column, so the types of these tables' rows then allow `undefined` there.
+ * Lets inserts and upserts of these tables leave out any column that Postgres can fill in. A pending row lacks such a
+ * column, so the types of these tables' rows then allow `undefined` there.
  *
  *     export const schema = withPartialUpserts(generated, "preference");
  */
@@ -263,21 +263,28 @@ export type PartialUpsert<S extends Schema, T extends keyof S> = Flat<
   Update<S, T> & Pick<Inputs<S, T>, Needed<S[T]["columns"]>>
 >;
 
-/**
- * The key, and every column whose type does not allow `undefined`: a device that lacks the row shows just the values that
- * the upsert gives. To leave out more, use `withPartialUpserts`.
- */
-export type Upsert<S extends Schema, T extends keyof S> = Flat<
-  PartialUpsert<S, T> & Omit<Inputs<S, T>, ColumnsLike<S, T, Unforeseen | { guarded: true }>>
+/** The columns whose types do not allow `undefined`. A pending row shows just the values that its write gives. */
+type Promised<S extends Schema, T extends keyof S> = Omit<
+  Inputs<S, T>,
+  ColumnsLike<S, T, MayLack | { guarded: true }> | S[T]["key"][number]
 >;
+
+/** The key, and every column whose type does not allow `undefined`. To leave out more, use `withPartialUpserts`. */
+export type Upsert<S extends Schema, T extends keyof S> = Flat<PartialUpsert<S, T> & Promised<S, T>>;
 
 type Serial<Columns> = { [C in keyof Columns]: Columns[C] extends { serial: true } ? C : never }[keyof Columns];
 
+/** The name of the serial or identity column in a table's key, if it has one. */
+export type SerialColumn<S extends Schema, T extends keyof S> = Serial<S[T]["columns"]>;
+
 /** The key but for a serial or identity column, and every column that Postgres cannot fill in. */
-export type Insert<S extends Schema, T extends keyof S> = Flat<
+export type PartialInsert<S extends Schema, T extends keyof S> = Flat<
   Partial<Inputs<S, T>> &
     Pick<Inputs<S, T>, Exclude<S[T]["key"][number], Serial<S[T]["columns"]>> | Needed<S[T]["columns"]>>
 >;
+
+/** As `Upsert`, but it may leave out a serial or identity column of the key. */
+export type Insert<S extends Schema, T extends keyof S> = Flat<PartialInsert<S, T> & Promised<S, T>>;
 
 /** The value of the serial or identity column in a table's key. A table without one has `undefined`. */
 export type Id<S extends Schema, T extends keyof S> = [Serial<S[T]["columns"]>] extends [never]

@@ -76,12 +76,6 @@ export function guessLayout(schema: Schema): string {
   return JSON.stringify({ tables });
 }
 
-/** Whether the app's types promise a value, NULL or a constant default, where an insert has left out the column. */
-export function isForeseen(column: ColumnSchema | undefined): boolean {
-  if (!column || column.generated || column.triggered) return false;
-  return column.default ? column.default !== true : Boolean(column.nullable);
-}
-
 /** Two types give the app the same kind of value just if this is the same. */
 const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"} ${type.elem && shape(type.elem)}`;
 
@@ -101,7 +95,6 @@ export function findMisfit(schema: Schema, tables: readonly TableLayout[], subse
         found.type.labels?.some((l) => !type.labels?.includes(l));
       if (shape(found.type) !== shape(type)) return `${name}.${column} has another type`;
       if (wider) return `${name}.${column} allows new values`;
-      if (found.default === true && isForeseen(type) && !type.guarded) return `Postgres now fills in ${name}.${column}`;
     }
   }
   return undefined;

@@ -29,8 +29,6 @@ export class Replica {
   round = 0;
   /** Rises with each `rebase`. In between, guesses are only added, and the confirmed rows beneath them stay. */
   rebases = 0;
-  /** `rebases` at the last `takeMoves`. */
-  #prunedAt = 0;
   /** So many pending writes are laid on the rows. */
   laid = 0;
   /** Set if it is a preview: the keys of the only queries that it may answer. */
@@ -79,7 +77,7 @@ export class Replica {
   adopt(preview: Replica): void {
     for (const { layout, rows } of preview.layout === this.layout ? preview.tables : []) {
       const table = this.table(layout.id);
-      for (const [id, row] of rows) if (!row.absent && table.rows.get(id)?.bytes === row.bytes) table.swap(id, row);
+      for (const [id, row] of rows) if (row.equals(table.rows.get(id))) table.swap(id, row);
     }
   }
 
@@ -215,19 +213,14 @@ export class Replica {
     }
     this.#edits = [];
     this.round++;
-    // Not at the rebase, since the app may write while the guesses are being laid again.
-    if (this.#prunedAt !== this.rebases)
-      for (const { defaulted, beneath } of this.allTables)
-        for (const id of defaulted.keys()) if (!beneath.has(id) || beneath.get(id)) defaulted.delete(id);
-    this.#prunedAt = this.rebases;
     const moves = new Map<Table, Move[]>();
     for (const [table, rows] of first) {
       const list: Move[] = [];
       for (const [id, before] of rows) {
         const after = table.rows.get(id);
-        if (before?.bytes !== after?.bytes || before?.absent?.join() !== after?.absent?.join())
-          list.push([before, after]);
-        else if (before !== after) table.swap(id, before);
+        if (before?.equals(after)) {
+          if (before !== after) table.swap(id, before);
+        } else if (before || after) list.push([before, after]);
       }
       if (list.length > 0) moves.set(table, list);
     }

@@ -7,7 +7,7 @@
  */
 import { attempt } from "../attempt.ts";
 import { fieldOf, own, toLiteral } from "../query/ast.ts";
-import type { ColumnType, Json, TableSchema } from "../query/schema.ts";
+import type { ColumnType, TableSchema } from "../query/schema.ts";
 import { Reader, byteAt, cell, detach, splitCells, type Bytes } from "./bytes.ts";
 import { appValue, sortable, storedIn, type Sortable } from "./decode.ts";
 import type { TableLayout } from "./layout.ts";
@@ -36,11 +36,26 @@ export class Row {
    * and where a query lists the row. Nothing else may read them.
    */
   readonly absent: readonly number[] | undefined;
+  /**
+   * The columns that a pending insert left to a constant default, or to NULL. Queries go by their cells. The app is not shown
+   * those: it could save one as its own choice, after the default has changed.
+   */
+  readonly omitted: readonly number[] | undefined;
 
-  constructor(types: readonly ColumnType[], bytes: Bytes, absent?: readonly number[]) {
+  constructor(types: readonly ColumnType[], bytes: Bytes, absent?: readonly number[], omitted?: readonly number[]) {
     this.#types = types;
     this.bytes = bytes;
     this.absent = absent;
+    this.omitted = omitted;
+  }
+
+  /** Whether queries and the app can make no difference between the two. */
+  equals(other: Row | undefined): boolean {
+    return (
+      this.bytes === other?.bytes &&
+      this.absent?.join() === other.absent?.join() &&
+      this.omitted?.join() === other.omitted?.join()
+    );
   }
 
   /** A cell as queries compare it. It is made once. */
@@ -63,11 +78,6 @@ export function knownCells(row: Row | undefined): Cells {
 export function combine(cells: Cells, columns: readonly number[]): Sortable {
   if (columns.length === 1) return cells.at(columns[0]!)!;
   return columns.map((column) => cells.at(column) ?? "\u0101").join("\u0100");
-}
-
-export interface Defaulted {
-  readonly by: string;
-  readonly defaults: ReadonlyMap<number, Json>;
 }
 
 type Index = Map<Sortable, Row[]>;
@@ -117,15 +127,6 @@ export class Table {
   /** In the order of the guesses. It is only added to, and is replaced when guesses are taken back. */
   unknowns: Unknown[] = [];
 
-  /** For each row that a pending write inserts: that write's mark, and by column the defaults that no write has replaced. */
-  readonly defaulted = new Map<Sortable, Defaulted>();
-  /** By column, the latest default that a pending row has shown, and that row's id. It counts while `defaulted` has the id. */
-  readonly latestDefaults = new Map<number, readonly [literal: Json, id: Sortable]>();
-  /** The columns that any new pending row has been without. */
-  readonly everAbsent = new Set<number>();
-  /** The sets of columns in which the app has been given rows. */
-  readonly selections = new Map<string, readonly number[]>();
-
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;
 
@@ -169,8 +170,8 @@ export class Table {
     return column;
   }
 
-  parse(bytes: Bytes, absent?: readonly number[]): Row {
-    return new Row(this.types, bytes, absent);
+  parse(bytes: Bytes, absent?: readonly number[], omitted?: readonly number[]): Row {
+    return new Row(this.types, bytes, absent, omitted);
   }
 
   idOf(row: Row): Sortable {
@@ -189,25 +190,18 @@ export class Table {
     return this.idOfKey(key.map(cellAt).join(""));
   }
 
-  noteDefaults(id: Sortable, row: Row, shown: Defaulted): void {
-    this.defaulted.set(id, shown);
-    row.absent?.forEach((at) => this.everAbsent.add(at));
-    shown.defaults.forEach((literal, at) => this.latestDefaults.set(at, [literal, id]));
-  }
-
   valueOf(row: Row): object {
     return (row.value ??= this.pick(row));
   }
 
-  /** Makes a new value with some of a row's columns, or all. It lacks those that are absent, or whose family is not held. */
+  /** Makes a new value with some of a row's columns, or all. It lacks those that are absent or omitted, or whose family is not held. */
   pick(row: Row, columns?: readonly number[]): object {
     row.read = true;
-    if (!this.selections.has(`${columns}`)) this.selections.set(`${columns}`, columns ?? [...this.types.keys()]);
     const fields: [PropertyKey, unknown][] = [];
     splitCells(row.bytes).forEach((bytes, i) => {
       const { name, type } = this.layout.columns[i]!;
       const shown = name && (columns?.includes(i) ?? true) && this.#has(row, this.familyOf(i));
-      if (!shown || row.absent?.includes(i)) return;
+      if (!shown || row.absent?.includes(i) || row.omitted?.includes(i)) return;
       const value = appValue(type, bytes);
       if (this.#readValues[i] && !unconverted.get(row)?.includes(i)) {
         this.#readValues[i].add(fingerprint(value));
@@ -284,7 +278,7 @@ export class Table {
   /** A cell of JSON as the device last had it. */
   lastKnown(id: Sortable, column: number): Bytes | null | undefined {
     const [row, family] = [this.rows.get(id), this.familyOf(column)];
-    const held = this.#has(row, family) && !row!.absent?.includes(column);
+    const held = this.#has(row, family) && !row!.absent?.includes(column) && !row!.omitted?.includes(column);
     return splitCells(held ? row!.bytes : (this.#departed.get(`${family} ${id}`) ?? ""))[column];
   }
 

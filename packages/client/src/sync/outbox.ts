@@ -5,7 +5,8 @@
 import { attempt } from "../attempt.ts";
 import type { Problem } from "../api.ts";
 import type { WriteBody } from "../write/guess.ts";
-import { idsIn, needsOf, wasGiven, withRealIds, type RealIds } from "../write/ids.ts";
+import { blockOf, idsIn, needsOf, wasGiven, withRealIds, type RealIds } from "../write/ids.ts";
+import { readIds, withReadIds } from "../write/labels.ts";
 import { tableOf, type Op } from "../write/op.ts";
 import { lacksTypes, typesIn, withTypes } from "../write/types.ts";
 import { sqlTable } from "../query/names.ts";
@@ -125,7 +126,8 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     };
     if (!write) return plainMessage(head, standIn(DAMAGED));
     if (state.unsure?.includes(number)) return plainMessage(head, { hold: MAYBE_SAVED });
-    const json = jsonOf(write);
+    if (awaitsId(number, readIds(body.guessed).map(blockOf))) return undefined;
+    const json = withReadIds(jsonOf(write), body.guessed, state.ids);
     const blocks = blocksIn(json, body, state);
     if (awaitsId(number, blocks.possible)) return undefined;
     if (blocks.used.some((block) => awaitsRetry(number, block))) return plainMessage(head, { hold: NEEDS_HELD });
@@ -175,7 +177,11 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (state.ids === pruned) return;
     const leaving = new Set(outbox.kept.map(({ number }) => number));
     const unsaved = writes.pending().filter(({ number }) => number! > state.settled || leaving.has(number!));
-    pruneRealIds(state, new Set([...unsaved, ...writes.kept()].flatMap(needsOf)));
+    const wanted = [...unsaved, ...writes.kept()].flatMap((write) => [
+      ...needsOf(write),
+      ...readIds(write.body.guessed).map(blockOf),
+    ]);
+    pruneRealIds(state, new Set(wanted));
     pruned = state.ids;
   }
 

@@ -5,7 +5,7 @@
  */
 import type { Problem, Status } from "../api.ts";
 import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "../write/ids.ts";
-import { isOutdated } from "../write/assumed.ts";
+import { repeatsFormerDefault } from "../write/omitted.ts";
 import { reversed, sqlWrite } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
@@ -215,7 +215,7 @@ export function newTrader(
       isGone: home.isGone,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
-      misassumes: (ops) => sqlWrite(reversed(config.schema), { ops }).ops.some((op) => isOutdated(screen.replica, op)),
+      misassumes: (ops) => sqlWrite(reversed(config.schema), { ops }).ops.some((op) => repeatsFormerDefault(screen.replica, op)),
     });
   }
 

@@ -12,7 +12,7 @@ import { parseClaims } from "../replica/literal.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { idsIn } from "../write/ids.ts";
-import type { GuessedRow } from "../write/match.ts";
+import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
 import { notKept } from "../storage/kept.ts";
@@ -51,10 +51,10 @@ export interface PendingWrite extends Guessable {
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
 }
 
-/** A write that an earlier release has stored has no `guessed`, and gets it in memory. Values that do not fit are left out. */
+/** A write that an earlier release has stored has no `guessed`, and gets it in memory. Rows that do not fit match none. */
 function addGuessed(write: PendingWrite, rows: GuessedRow[]): void {
   if (!write.open && write.body.guessed) return;
-  for (const guessed of [rows, rows.map(({ table }) => ({ table, values: {}, distinct: true }))]) {
+  for (const guessed of [rows, rows.map((row) => [guessedTable(row), null])]) {
     const json = JSON.stringify({ ...write.body, guessed });
     if (fromText(json).length + 4 * idsIn(json).length <= MAX_BODY_BYTES)
       return void Object.assign(write, { json, body: JSON.parse(json) });

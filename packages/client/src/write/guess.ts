@@ -2,13 +2,12 @@
 import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
-import { markOf, type Assumed } from "./assumed.ts";
 import type { Hints } from "./hints.ts";
-import { followInserts, type Places } from "./inserts.ts";
-import type { GuessedRow } from "./match.ts";
+import { followInserts } from "./inserts.ts";
+import type { GuessedRow } from "./labels.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
 import { Plan } from "../view/plan.ts";
-import { lacksZone, omitted } from "./omitted.ts";
+import { lacksZone, leftOut } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
 import { changesMeaning, converted } from "./types.ts";
 import { relatedFields, sqlTable } from "../query/names.ts";
@@ -18,7 +17,7 @@ import { storedIn, type Sortable } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
-import type { Defaulted, Row, Table } from "../replica/table.ts";
+import type { Row, Table } from "../replica/table.ts";
 import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
@@ -44,8 +43,8 @@ export interface WriteBody {
   readonly name?: string;
   /** It is never sent from a device without that origin, as an earlier release's write may have been. */
   readonly traced?: boolean | undefined;
-  /** The defaults that it repeats of pending rows. */
-  readonly assumed?: Assumed | undefined;
+  /** Only an earlier release stored this: the defaults that it may have copied from pending rows. */
+  readonly assumed?: { readonly ops: readonly Op[] } | undefined;
   /** Names the rows that the tab showed when the write was made. */
   readonly basis?: string | undefined;
   /** Set if it is the retry of a held write, which had this origin, and may have been saved if it is `unsure`. */
@@ -71,8 +70,6 @@ export interface Guessable {
   stuck?: boolean;
   /** Its mutator has been run, so any further run is a replay. */
   ran?: boolean;
-  /** Set if its last run inserted other rows than its first, or in another order. */
-  places?: Places;
   /** Is told what its mutator returned, after each run. */
   readonly guessed?: (value: unknown) => void;
 }
@@ -99,15 +96,15 @@ export function writtenFields(table: TableSchema | undefined, verb: string, row:
 }
 
 /**
- * The four row operations, each of which hands its `Op` to `run`. `newId` gives a temporary id for a table as Postgres names it.
+ * The four row operations, each of which hands its `Op` to `run`, with any label. `newId` gives a temporary id for a table as Postgres names it.
  */
 export function rowWriter<Returns>(
   schema: Schema,
   replica: Replica,
   newId: NewId,
-  run: (op: () => Op, row: object) => Returns,
-): Record<Verb, (table: string, row: object) => Returns> {
-  const verb = (name: string) => (table: string, row: object) =>
+  run: (op: () => Op, label: unknown) => Returns,
+): Record<Verb, (table: string, row: object, label?: unknown) => Returns> {
+  const verb = (name: string) => (table: string, row: object, label?: unknown) =>
     run(() => {
       const columns = own(schema, table)?.columns;
       const given = writtenFields(own(schema, table), name, row);
@@ -135,7 +132,7 @@ export function rowWriter<Returns>(
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
       if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep, types };
       return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial, types };
-    }, row);
+    }, label);
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
 }
 
@@ -147,7 +144,7 @@ export function insertedId(schema: Schema, { insert = "", row }: Op): number | b
 }
 
 /** The row of each insert that has been shown. It depends on no other row, and a long queue is replayed often. */
-const inserted = new WeakMap<Op, [Table, Sortable, Row, Defaulted]>();
+const inserted = new WeakMap<Op, [Table, Sortable, Row]>();
 
 /**
  * An update of a row that is not held shows nothing, and is no error: the row may well exist outside the replica.
@@ -158,10 +155,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   const table = replica.find(name);
   if (!table) return; // a tab with a later version of the app may have made the write
   const shown = inserted.get(op);
-  if (shown?.[0] === table && !table.forGuess(shown[1])) {
-    table.noteDefaults(shown[1], shown[2]!, shown[3]);
-    return replica.guess(table, shown[1], shown[2]);
-  }
+  if (shown?.[0] === table && !table.forGuess(shown[1])) return replica.guess(table, shown[1], shown[2]);
   const { key, columns } = table.layout;
   const literalOf = (column: string, type: ColumnType) => converted(type, own(types, column), op.row[column]!);
   const zoneless = columns.map((column) => lacksZone(column.type, own(op.row, column.name)));
@@ -190,8 +184,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
     return zoneless[at] || (given.has(at) && given.get(at) !== before![at]);
   };
   const absent: number[] = [];
-  const earlier = old && table.defaulted.get(id);
-  const defaults = new Map([...(earlier?.defaults ?? [])].filter(([at]) => !changes(columns[at]!.name)));
+  const omitted = old?.omitted?.filter((at) => !given.has(at) && !zoneless[at]) ?? [];
   const cells = columns.map((column, at) => {
     if (given.has(at)) return given.get(at)!;
     if (zoneless[at]) {
@@ -202,25 +195,22 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
       if (old.absent?.includes(at) || column.sources?.some(changes)) absent.push(at);
       return before[at]!;
     }
-    const left = omitted(column, own(declared, column.name), write.seenAt);
+    const left = leftOut(column, own(declared, column.name), write.seenAt);
     // An upsert's row may exist outside the replica, with any values.
     if (op.upsert || left.absent) absent.push(at);
-    else defaults.set(at, left.value);
+    else if (column.name) omitted.push(at);
     return parseLiteral(column.type, left.value);
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const lacks = absent.some((at) => columns[at]!.name);
-  const row = table.parse(cells.map(cell).join(""), lacks ? absent : undefined);
+  const row = table.parse(cells.map(cell).join(""), lacks ? absent : undefined, omitted.length > 0 ? omitted : undefined);
   const asGiven = columns.flatMap(({ name: column, type }, at) => {
     if (!given.has(at)) return unconverted.get(old!)?.includes(at) ? at : [];
     const label = own(types, column);
     return label && label !== labelOf(type) && changesMeaning(type, label, op.row[column]!) ? at : [];
   });
   if (asGiven.length > 0) unconverted.set(row, asGiven);
-  const defaulted = { by: earlier?.by ?? markOf(write), defaults };
-  if (earlier) table.defaulted.set(id, defaulted);
-  if (!old) table.noteDefaults(id, row, defaulted);
-  if (op.insert) inserted.set(op, [table, id, row, defaulted]);
+  if (op.insert) inserted.set(op, [table, id, row]);
   replica.guess(table, id, row, unseen);
 }
 
@@ -234,7 +224,7 @@ function copyOf(value: unknown): unknown {
 }
 
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */
-export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> | undefined {
+export function guess(scene: Scene, write: Guessable): Promise<void> | undefined {
   const { replica, claims } = scene;
   const mark = replica.mark;
   // A write that uses the id of a row that was not saved is going to be rejected, and shows nothing.
@@ -259,20 +249,17 @@ export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> 
     if (over) throw new Error("a mutator may wait for nothing but its transaction");
     return action();
   };
-  const inserts = followInserts(scene.schema, body, write.places);
-  let hasRead = false;
+  const inserts = followInserts(scene.schema, body, scene.ids);
   const apply = (op: Op) => {
-    inserts.note(op, hasRead);
     applyOp(scene, op, write);
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, replica, inserts.newId, (op) => during(() => apply(op()))),
+    ...rowWriter(scene.schema, replica, () => 0, (op, label) => during(() => apply(inserts.identify(op(), label)))),
     location: "client",
     claims: copyOf(claims) as Claims,
     read: (query) =>
       during(() => {
-        hasRead = true;
         return copyOf(new View(new Plan(replica, query.ast, claims).forGuess()).answer) as never;
       }),
   };
@@ -288,14 +275,6 @@ export function guess(scene: Scene, write: Guessable, tries = 0): Promise<void> 
         replica.rewind(mark);
         if (reports)
           scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
-      } else if (body.guessed?.[0]) {
-        const places = tries < 2 && inserts.misplaced();
-        if (places) {
-          // If the order changes from run to run, no row gets the id of a guessed one.
-          write.places = tries ? new Map() : places;
-          replica.rewind(mark);
-          return resolve(guess(scene, write, tries + 1));
-        }
       } else if (inserts.rows[0]) scene.keepGuessed?.(inserts.rows);
       resolve(); // first, so that whoever awaits the guess finds it shown
       write.guessed?.(value);

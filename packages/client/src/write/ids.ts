@@ -137,8 +137,8 @@ export const needsOf = (write: { body: { block?: number; uses?: readonly number[
     ...idsIn(JSON.stringify(write.body)).map(blockOf),
   ].filter((block) => block !== write.body.block));
 
-/** Returns a write's next temporary id, or the one at a place, for a table as Postgres names it. */
-export type NewId = (table: string, place?: number) => number;
+/** Returns a write's next temporary id for a table as Postgres names it. */
+export type NewId = (table: string) => number;
 
 /**
  * Each table has a slot of its own in the block: the first free one from its hash. `tables` take theirs first, so those
@@ -147,7 +147,7 @@ export type NewId = (table: string, place?: number) => number;
 export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: readonly string[] }): NewId {
   const slots = new Map<string, number>();
   const counts = new Map<number, number>();
-  return (table, place) => {
+  return (table) => {
     for (const name of slots.size > 0 ? [table] : [...tables, table]) {
       if (slots.has(name) || slots.size === SLOTS) continue;
       let slot = (hash(0, fromText(name)) >>> 0) % SLOTS;
@@ -156,7 +156,7 @@ export function idsOf({ block = 0, tables = [] }: { block?: number; tables?: rea
       counts.set(slot, 0);
     }
     const slot = slots.get(table)!;
-    const count = counts.has(slot) ? (place ?? counts.get(slot)!) : MAX_IDS;
+    const count = counts.has(slot) ? counts.get(slot)! : MAX_IDS;
     if (count >= MAX_IDS) throw new RangeError(`a write may have Postgres make ${MAX_IDS} ids`);
     counts.set(slot, count + 1);
     return give(block + slot * MAX_IDS + count);

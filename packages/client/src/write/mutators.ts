@@ -4,9 +4,18 @@ import type { AnyQuery } from "../query/query.ts";
 import { toArray } from "../replica/bytes.ts";
 import { checkJson } from "../replica/json.ts";
 import { hexBytes, type Claims } from "../replica/literal.ts";
-import type { Id, Insert, Json, Key, Schema, TableName, Update, Upsert } from "../query/schema.ts";
+import type { Id, Insert, Json, Key, Schema, SerialColumn, TableName, Update, Upsert } from "../query/schema.ts";
+import type { Label } from "./labels.ts";
 
-export type { Claims };
+export type { Claims, Label };
+
+/** The compiler shows this name to whoever has left out the label. */
+type NeedsALabelWithout<Column extends string> = { [C in Column]: {} };
+
+/** What a mutator's insert takes after the table: the row, and a label if the row leaves its id to Postgres. */
+export type Labelled<S extends Schema, T extends keyof S, R> = [SerialColumn<S, T>] extends [never]
+  ? [row: R]
+  : [row: R & NeedsALabelWithout<SerialColumn<S, T> & string>] | [row: R, label: Label];
 
 /** The row operations that name the whole key. The fourth is `insert`, which also gives the row's id. */
 export interface RowChanger<S extends Schema, Returns> {
@@ -27,10 +36,10 @@ export interface RowWriter<S extends Schema> extends RowChanger<S, void> {
 /** All that a mutator may use. On the client it is the replica, and on the backend a Postgres transaction. */
 export interface Transaction<S extends Schema> extends RowChanger<S, Promise<void>> {
   /**
-   * Gives the row's id. One that is left to Postgres is temporary on the client, where the nth such row of a table stands
-   * for the nth that the mutator inserts into that table on the backend.
+   * Gives the row's id. One that is left to Postgres is temporary on the client, and the row then needs a label, such as the id
+   * of what it is made from. The temporary id stands for the row that the backend inserts into that table with the same label.
    */
-  insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Promise<Id<S, T>>;
+  insert<T extends TableName<S>>(table: T, ...row: Labelled<S, T, Insert<S, T>>): Promise<Id<S, T>>;
   readonly location: "client" | "server";
   readonly claims: Claims;
   /** Answers a query, with this transaction's own changes. On the client, only from the rows that happen to be held. */

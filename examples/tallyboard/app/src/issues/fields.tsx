@@ -60,7 +60,7 @@ export function AssigneeField({ issue, wide }: Props) {
     >
       <PersonMenu
         project={issue.project_id}
-        chosen={[issue.assignee_id]}
+        chosen={[issue.assignee_id ?? null]}
         onChoose={(person) => assign(issue.id, person)}
       />
     </Picker>
