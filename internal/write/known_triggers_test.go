@@ -18,11 +18,3 @@ func TestAValueThatDiffersInEachRunIsJudgedThoughATriggerTruncates(t *testing.T)
 		t.Errorf("a valid insert was rejected: %v", got)
 	}
 }
-
-func TestBesideARuleAClashTellsNoStrangerOfAHiddenValueIfATriggerKnowsItsTable(t *testing.T) {
-	f := newFixture(t, pagesWith(`IF pg_typeof(NEW) = 'public.page'::regtype THEN NEW.owner := 'you'; END IF;`),
-		"CREATE RULE ignore AS ON INSERT TO page WHERE NEW.id < 0 DO INSTEAD NOTHING")
-	if got := f.writePage(f.node(Config{}), `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`); got != "forbidden" {
-		t.Errorf("a stranger was told %s", got)
-	}
-}

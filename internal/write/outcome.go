@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
@@ -74,6 +75,8 @@ func judge(statements []sqlgen.Statement, r result) outcome {
 		}
 	}
 	switch {
+	case r.verdict == sqlgen.VerdictLikely && !(r.failed < len(statements) && failsByItself(failure, statements[r.failed].Table)):
+		return outcome{rejection: sqlgen.RejectOp(op, protocol.Constraint, "a constraint or a trigger refused it")}
 	case verdict == string(protocol.Forbidden), verdict == sqlgen.VerdictBlind, r.verdict == sqlgen.VerdictUnchecked:
 		return outcome{rejection: forbidden(op)}
 	case r.hidden && collides(r.err) && !nested(failure): // where ON CONFLICT would have met that row
@@ -86,6 +89,17 @@ func judge(statements []sqlgen.Statement, r result) outcome {
 		return outcome{rejection: sqlgen.RejectOp(op, protocol.NotFound, "there is no such row")}
 	}
 	return outcome{rejection: explain(op, failure)}
+}
+
+// failsByItself reports whether a row of a table has failed a CHECK or a NOT NULL, which Postgres tests before it looks at other rows.
+func failsByItself(failure *pgconn.PgError, t *row.Table) bool {
+	return t != nil && failure.Routine == "ExecConstraints" && !nested(failure) &&
+		strings.TrimPrefix(failure.SchemaName+"."+failure.TableName, "public.") == t.Name
+}
+
+// unchecked reports whether the user may be a stranger to the operation that ran last.
+func (r result) unchecked() bool {
+	return r.verdict == sqlgen.VerdictUnchecked || r.verdict == sqlgen.VerdictLikely
 }
 
 // raisedVerdict returns the verdict for which levada.expect has ended a transaction, or "".
@@ -106,7 +120,7 @@ func mayMissPartition(failed sqlgen.Statement, r result) bool {
 		return failed.Relies
 	}
 	failure, ok := errors.AsType[*pgconn.PgError](r.err)
-	return ok && failure.Routine == "ExecPartitionCheckEmitError" && r.verdict != sqlgen.VerdictUnchecked
+	return ok && failure.Routine == "ExecPartitionCheckEmitError" && !r.unchecked()
 }
 
 // transient reports whether an error may say more about the moment than about the write.
@@ -254,7 +268,7 @@ func refusesForm(r result) bool {
 	}
 	// The second error comes only if no row has the key, which a further run would tell a stranger.
 	return failure.Code == "0A000" && failure.Routine == "RewriteQuery" ||
-		failure.Code == "55000" && failure.Routine == "ExecCheckIndexConstraints" && r.verdict != sqlgen.VerdictUnchecked
+		failure.Code == "55000" && failure.Routine == "ExecCheckIndexConstraints" && !r.unchecked()
 }
 
 // untranslatable reports whether Postgres refused a text because the database's encoding lacks one of its characters.

@@ -18,13 +18,17 @@ func pagesWith(statements string) string {
 		CREATE TRIGGER own BEFORE INSERT OR UPDATE ON page FOR EACH ROW EXECUTE FUNCTION own()`
 }
 
+// nameless is what writePage returns for the code constraint, if the message says no more.
+const nameless = "nameless"
+
 // writePage returns the code of an operation's outcome.
 func (f *fixture) writePage(w *Writer, op string) string {
 	schema := row.NewSchema([]*row.Table{row.Ledger(), table("page", 1, "id int8", "owner text", "name text")})
 	schema.Rules = []byte(`{"page": {` + allColumns + `, "read": ["owner", "=", "me"], "write": ["owner", "=", "me"]}}`)
 	f.exec("DELETE FROM levada.ledger; ALTER SEQUENCE runs RESTART")
 	f.send(w, schema, ops(1, op))
-	return f.value("SELECT coalesce(rejected->0->>'code', 'saved') FROM levada.ledger")
+	return f.value(`SELECT CASE WHEN rejected->0->>'message' LIKE '%a constraint or a trigger refused it' THEN '` + nameless + `'
+		ELSE coalesce(rejected->0->>'code', 'saved') END FROM levada.ledger`)
 }
 
 // The rule holds as the row is given, or by its default, but the trigger lets the user write no row at all.
@@ -143,11 +147,11 @@ func TestADuplicateTellsNoStrangerOfAHiddenKeyIfATriggerKnowsItsTable(t *testing
 		pagesWith(`IF is_page(NEW) AND NEW.name <> 'mine' THEN NEW.owner := 'you'; END IF;`))
 	w := f.node(Config{})
 	for op, want := range map[string]string{
-		`{"insert": "page", "row": {"id": 2, "owner": "me", "name": "new"}}`:   "forbidden",
-		`{"insert": "page", "row": {"id": 3, "owner": "me", "name": "new"}}`:   "forbidden",
-		`{"insert": "page", "row": {"id": 3, "name": "taken"}}`:                "forbidden",
-		`{"upsert": "page", "row": {"id": 2, "owner": "me", "name": "taken"}}`: "forbidden",
-		`{"upsert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`: "forbidden",
+		`{"insert": "page", "row": {"id": 2, "owner": "me", "name": "new"}}`:   nameless,
+		`{"insert": "page", "row": {"id": 3, "owner": "me", "name": "new"}}`:   nameless,
+		`{"insert": "page", "row": {"id": 3, "name": "taken"}}`:                nameless,
+		`{"upsert": "page", "row": {"id": 2, "owner": "me", "name": "taken"}}`: nameless,
+		`{"upsert": "page", "row": {"id": 3, "owner": "me", "name": "taken"}}`: nameless,
 		`{"insert": "page", "row": {"id": 2, "owner": "me", "name": "mine"}}`:  "constraint",
 	} {
 		if got := f.writePage(w, op); got != want {
@@ -170,7 +174,7 @@ func TestAClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule(t *testing.T) {
 			f := newFixture(t, pagesWith(`IF pg_typeof(NEW)::text ~ '^page' AND NEW.name <> 'mine' THEN NEW.owner := 'you'; END IF;`),
 				ddl, "INSERT INTO page VALUES (9, 'you', 'mine')")
 			w, runs := f.node(Config{}), map[string]string{}
-			for name, want := range map[string]string{"taken": "forbidden", "free": "forbidden", "mine": "constraint"} {
+			for name, want := range map[string]string{"taken": nameless, "free": nameless, "mine": "constraint"} {
 				if got := f.writePage(w, `{"insert": "page", "row": {"id": 3, "owner": "me", "name": "`+name+`"}}`); got != want {
 					t.Errorf("the name %s was told %s", name, got)
 				}
@@ -184,17 +188,42 @@ func TestAClashIsToldOnlyToAUserWhoseRealRowMeetsTheRule(t *testing.T) {
 	}
 }
 
-func TestAUserWhoMeetsTheRuleLearnsWhatPostgresHasRefused(t *testing.T) {
+// The real row cannot be seen here if its name is taken. One trigger spoils a row only on the real table,
+// and the other mends a row only on the stand-in.
+func TestAStrangerIsToldTheSameOfATakenAndAFreeValueIfATriggerKnowsItsTable(t *testing.T) {
+	const isReal = "pg_typeof(NEW) = 'public.page'::regtype"
+	for statements, forms := range map[string][]string{
+		"IF " + isReal + " THEN NEW.owner := 'you'; END IF;": {
+			`{"insert": "page", "row": {"id": 3, "owner": "me", "name": %q}}`, `{"upsert": "page", "row": {"id": 3, "name": %q}}`,
+		},
+		"IF NOT " + isReal + " THEN NEW.owner := 'me'; END IF;": {
+			`{"insert": "page", "row": {"id": 3, "owner": "you", "name": %q}}`, `{"upsert": "page", "row": {"id": 3, "owner": "you", "name": %q}}`,
+		},
+	} {
+		t.Run(statements, func(t *testing.T) {
+			f := newFixture(t, pagesWith(statements), `CREATE RULE ignore AS ON INSERT TO page WHERE NEW.id < 0 DO INSTEAD NOTHING`)
+			w := f.node(Config{})
+			for _, form := range forms {
+				taken, free := f.writePage(w, fmt.Sprintf(form, "taken")), f.writePage(w, fmt.Sprintf(form, "free"))
+				if taken != free || free != nameless && free != "forbidden" {
+					t.Errorf("%s was told %s for a taken name, and %s for a free one", form, taken, free)
+				}
+			}
+		})
+	}
+}
+
+func TestAUserWhoMeetsTheRuleIsToldOfAConstraintThoughItsRealRowCannotBeSeen(t *testing.T) {
 	const keeps = `CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
 		CREATE TRIGGER keep BEFORE DELETE ON page FOR EACH ROW EXECUTE FUNCTION keep()`
 	for name, c := range map[string]struct{ ddl, beside, name, want string }{
-		"a locked row":         {excludesNames, "BEGIN; SELECT FROM page FOR KEY SHARE", `"taken"`, "constraint"},
-		"a trigger on deletes": {excludesNames + keeps, "", `"taken"`, "constraint"},
-		"a rule instead":       {"CREATE RULE ignore AS ON INSERT TO page WHERE NEW.id < 0 DO INSTEAD NOTHING", "", `"taken"`, "constraint"},
-		"an index that fails":  {"ALTER TABLE page DROP CONSTRAINT page_name_key, ADD EXCLUDE USING gist (int8range(id, 2) WITH &&)", "", `"free"`, "bad_write"},
+		"a locked row":         {excludesNames, "BEGIN; SELECT FROM page FOR KEY SHARE", `"taken"`, nameless},
+		"a trigger on deletes": {excludesNames + keeps, "", `"taken"`, nameless},
+		"a rule instead":       {"CREATE RULE ignore AS ON INSERT TO page WHERE NEW.id < 0 DO INSTEAD NOTHING", "", `"taken"`, nameless},
+		"an index that fails":  {"ALTER TABLE page DROP CONSTRAINT page_name_key, ADD EXCLUDE USING gist (int8range(id, 2) WITH &&)", "", `"free"`, nameless},
 		"nulls that clash": {`DROP TABLE page; CREATE TABLE page (id int8 PRIMARY KEY, owner text, name text) PARTITION BY LIST (id);
 			CREATE TABLE pages PARTITION OF page (UNIQUE NULLS NOT DISTINCT (name)) DEFAULT; INSERT INTO page VALUES (1, 'you');
-			CREATE TRIGGER own BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION own()`, "", "null", "constraint"},
+			CREATE TRIGGER own BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION own()`, "", "null", nameless},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, pagesWith(""), c.ddl)

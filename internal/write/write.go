@@ -354,7 +354,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.Plain, p.manner.Apart = append(p.manner.Plain, failed.Table), append(p.manner.Apart, failed.Table)
 			continue
 		}
-		if failed.Op > p.manner.DoubtedOp && r.verdict != sqlgen.VerdictUnchecked && !raisedByApp(r.err) {
+		if failed.Op > p.manner.DoubtedOp && !r.unchecked() && !raisedByApp(r.err) {
 			doubted, err := w.mayOverwrite(ctx, failed, attempt{patient: patient, user: p.user()})
 			if err != nil {
 				return outcome{retry: err}, false
@@ -372,7 +372,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.BansItself = true
 		case o.rejection != nil && lacksPrivilege(r.err) && !p.manner.Denied:
 			p.manner.Denied = true
-		case failed.Upserts && r.verdict != sqlgen.VerdictUnchecked && collides(r.err) && collisions[failed.Op] < mostCollisions:
+		case failed.Upserts && !r.unchecked() && collides(r.err) && collisions[failed.Op] < mostCollisions:
 			collisions[failed.Op]++
 		case raisedVerdict(r.err) == sqlgen.VerdictUncompared && !p.manner.Compares:
 			p.manner.Compares = true

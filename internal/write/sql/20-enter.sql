@@ -2,7 +2,7 @@
 -- write without waiting for any answer.
 CREATE OR REPLACE FUNCTION levada.expect(verdict text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  IF verdict OPERATOR(pg_catalog.=) ANY('{ok,unchecked}'::pg_catalog.text[]) THEN
+  IF verdict OPERATOR(pg_catalog.=) ANY('{ok,unchecked,likely}'::pg_catalog.text[]) THEN
     RETURN verdict;
   END IF;
   RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = pg_catalog.textcat('levada: ', verdict);

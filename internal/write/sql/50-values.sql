@@ -156,8 +156,8 @@ END $$;
 -- ones, in an insert or else in an update of the stored row. Postgres does not show a row that it refuses, so this writes to
 -- a stand-in that has no constraints, and undoes all that. It returns no row if there is no trigger, if that fails, or if a
 -- trigger could tell the stand-in from the table. An update that moves a row to another partition also inserts it.
--- No search of a trigger's source finds every way to tell them apart, so the row on the real table counts, if that can be seen.
--- A caller that compares the written row afterwards may ask for a guess, and then gets whichever row can be made.
+-- No search of a trigger's source finds every way to tell them apart, so it also returns the row on the real table, if that can
+-- be seen. The stand-in's has the key "". A caller that compares the written row afterwards may ask for a guess, and gets one of them.
 -- If it fails with the SQLSTATE in the setting levada.failure, it raises that error, which owes nothing to the table's rows.
 DROP FUNCTION IF EXISTS levada.with_triggers(regclass, jsonb, text[], text), levada.before_insert(regclass),
   levada.with_triggers(regclass, jsonb, text[], text, text);
@@ -212,8 +212,9 @@ BEGIN
   RAISE no_data_found;
 EXCEPTION WHEN OTHERS OR assert_failure THEN
   IF guess OR made IS NOT NULL THEN
-    seen := coalesce(CASE WHEN inserts THEN levada.real_row(target, packed, wanted, apps_path, whole) END, made);
-    RETURN QUERY SELECT seen WHERE seen IS NOT NULL;
+    seen := CASE WHEN inserts THEN levada.real_row(target, packed, wanted, apps_path, whole) END;
+    RETURN QUERY SELECT one FROM unnest(CASE WHEN guess THEN ARRAY[coalesce(seen, made)] ELSE ARRAY[seen, made || '{"": true}'] END) one
+      WHERE one IS NOT NULL;
   ELSIF SQLSTATE = current_setting('levada.failure', true) THEN
     RAISE;
   END IF;

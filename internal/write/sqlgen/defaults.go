@@ -40,30 +40,45 @@ func (b *checkBuilder) checkOnceMade(rule *query.Cond, given []int, stored func(
 		}
 	}
 	target, wantedArg := b.target(), b.arg(arrayText(&row.Type{Kind: row.Text}, wanted))
-	whenHolds := func(function string, known []int, more string) {
+	call := func(function string, known []int, more string) string {
+		return function + "(" + target + ", " + b.packed(s, known) + ", " + wantedArg + ", " + more + ")"
+	}
+	whenHolds := func(rows string) {
 		b.add(" WHEN EXISTS (SELECT")
-		made := b.fromPacked(b.table, function+"("+target+", "+b.packed(s, known)+", "+wantedArg+", "+more+")")
+		made := b.fromPacked(b.table, rows)
 		b.add(" WHERE ")
 		b.cond(rule, made)
 		b.add(") THEN ")
 	}
 	b.add("CASE")
-	whenHolds("levada.with_defaults", columns, strconv.FormatBool(!inserts || b.givable)+", "+appsPath)
+	whenHolds(call("levada.with_defaults", columns, strconv.FormatBool(!inserts || b.givable)+", "+appsPath))
 	if inserts {
 		b.okUnlessOverwritten()
 	} else {
 		b.add(sqlOK)
 	}
-	switch {
-	case b.number != b.grants.FailedOp || !b.checking:
-	case inserts:
-		whenHolds("levada.with_triggers", given, appsPath)
-		b.add(sqlOK)
-	default:
-		whenHolds("levada.with_triggers", given, appsPath+", "+textOf("r.*"))
+	triggered := b.number == b.grants.FailedOp && b.checking
+	if triggered && !inserts { // the user may write this row, and so may learn that a value is taken
+		whenHolds(call("levada.with_triggers", given, appsPath+", "+textOf("r.*")))
 		b.add(sqlOK)
 	}
-	b.add(" ELSE '", VerdictUnchecked, "' END")
+	if b.add(" ELSE "); triggered && inserts {
+		b.judgeTriggered(rule, call("levada.with_triggers", given, appsPath))
+	} else {
+		b.add("'", VerdictUnchecked, "'")
+	}
+	b.add(" END")
+}
+
+// judgeTriggered adds the verdict on a new row, by a call of levada.with_triggers. Whether the real row can be seen may depend
+// on hidden rows. So unless that row is seen to meet the rule, the stand-in's alone decides.
+func (b *checkBuilder) judgeTriggered(rule *query.Cond, call string) {
+	b.add("(SELECT CASE pg_catalog.bool_and(p.packed", builtin("?"), "'') WHEN false THEN ", sqlOK,
+		" WHEN true THEN '", VerdictLikely, "' ELSE '", VerdictUnchecked, "' END")
+	made := b.fromPacked(b.table, call)
+	b.add(" WHERE ")
+	b.cond(rule, made)
+	b.add(")")
 }
 
 // okUnlessOverwritten adds the verdict on a new row that meets its rule before the triggers have run. Unless it is
@@ -79,11 +94,9 @@ func (b *checkBuilder) okUnlessOverwritten() {
 		s.values[column] = b.value(column)
 	}
 	b.add("CASE WHEN pg_catalog.set_config('levada.failure', ", b.arg([]byte(b.grants.Failure)), ", true) IS NULL THEN NULL")
-	b.add(" WHEN EXISTS (SELECT")
-	made := b.fromPacked(b.table, "levada.with_triggers("+b.target()+", "+b.packed(s, b.columns)+", "+b.namesRead(b.fresh)+", "+appsPath+")")
-	b.add(" WHERE ")
-	b.cond(b.fresh, made)
-	b.add(") THEN ", sqlOK, " ELSE '", VerdictUnchecked, "' END")
+	b.add(" ELSE ")
+	b.judgeTriggered(b.fresh, "levada.with_triggers("+b.target()+", "+b.packed(s, b.columns)+", "+b.namesRead(b.fresh)+", "+appsPath+")")
+	b.add(" END")
 }
 
 // target returns the SQL of the operation's table, as a regclass.

@@ -88,6 +88,8 @@ const (
 	// The rule needs a value that Postgres or a trigger makes, so the row can be checked only after Postgres has accepted it.
 	// Until then the user may be anybody, and no error may say more than a failed rule would.
 	VerdictUnchecked = "unchecked"
+	// Unchecked, but the rule holds on a stand-in for the table. A failure that may be due to other rows is told as a nameless constraint's.
+	VerdictLikely = "likely"
 	// Forbidden, in the way of an unchecked operation that fails: a trigger has skipped one, or has kept an upsert from
 	// meeting its hidden row.
 	VerdictBlind = "blind"
