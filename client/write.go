@@ -200,7 +200,7 @@ func (w *Write) ID(ctx context.Context, temporary TemporaryID) (int64, error) {
 	}
 	id, made := w.outcome.IDs[int64(temporary)]
 	if !made {
-		return 0, fmt.Errorf("the write was saved, but inserted no row for the temporary id %d", temporary)
+		return 0, fmt.Errorf("the write was saved, but inserted no row with an integer key for the temporary id %d", temporary)
 	}
 	return id, nil
 }

@@ -35,6 +35,13 @@ func IsTemporaryID(digits []byte) bool {
 	return len(digits) == idDigits && '5' <= digits[0] && digits[0] <= '8' && hasLongNumber(digits)
 }
 
+var realID = regexp.MustCompile(`^(0|-?[1-9]\d{0,18}|"[ !#-\[\]-~]{1,64}")$`)
+
+// IsRealID reports whether a text is an id as a Result has it: an integer, or another key in quotes.
+func IsRealID(text string) bool { return realID.MatchString(text) }
+
+const bigintTag = `{"$bigint":"`
+
 func hasLongNumber(text []byte) bool {
 	run := 0
 	for _, b := range text {
@@ -48,7 +55,7 @@ func hasLongNumber(text []byte) bool {
 }
 
 // ReplaceIDs passes through replace all that could be a temporary id in some JSON: a whole number, or any 16 digits of a
-// string. The digits of an escape do not count.
+// string. The digits of an escape do not count. An id in quotes makes a string of a number, and loses its quotes in a string.
 func ReplaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 	if !hasLongNumber(text) {
 		return text
@@ -68,9 +75,18 @@ func ReplaceIDs(text []byte, replace func(id []byte) []byte) []byte {
 			if from < done || !IsTemporaryID(id) {
 				continue
 			}
-			if real := replace(id); !bytes.Equal(real, id) {
-				replaced, done = append(append(replaced, text[done:from]...), real...), from+idDigits
+			real, before, end := replace(id), text[done:from], from+idDigits
+			if bytes.Equal(real, id) {
+				continue
 			}
+			if quoted && bytes.HasPrefix(real, []byte(`"`)) {
+				if rest, tagged := bytes.CutSuffix(before, []byte(bigintTag)); tagged && bytes.HasPrefix(text[end:], []byte(`"}`)) {
+					before, end = rest, end+len(`"}`)
+				} else {
+					real = real[1 : len(real)-1]
+				}
+			}
+			replaced, done = append(append(replaced, before...), real...), end
 		}
 	}
 	return append(replaced, text[done:]...)

@@ -29,7 +29,7 @@ type Rejection struct {
 
 // Result is what a saved write tells its client.
 type Result struct {
-	// IDs has a table and an id, in decimal, for each row whose id Postgres made, in the order of the inserts.
+	// IDs has a table and an id, as IsRealID takes it, for each row whose id Postgres made, in the order of the inserts.
 	// If the write had Guessed, a table's first entries are in that order, and the id is empty for a row that has no match.
 	IDs   [][2]string     `json:"ids,omitempty"`
 	Value json.RawMessage `json:"value,omitempty"` // that a mutator returned

@@ -167,10 +167,12 @@ func anyMakes(pending []pendingWrite, id []byte) bool {
 // will never be known.
 func (ws *writes) resolve(w *pendingWrite) {
 	ws.spellReadIDs(w)
+	isText := false // such an id can be longer than growth has allowed for
 	w.rewrite(func(id []byte) []byte {
 		made, settled := ws.realIDs[string(id)]
 		if made.Real != "" {
 			w.addBasis(made.Basis)
+			isText = isText || made.Real[0] == '"'
 			return []byte(made.Real)
 		} else if ws.kept.heldIDs[string(id)] && !w.makes(id) {
 			w.Hold = holdForID
@@ -179,6 +181,10 @@ func (ws *writes) resolve(w *pendingWrite) {
 		w.Doomed = w.Doomed || settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id)
 		return id
 	})
+	if isText {
+		_, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed})
+		w.Doomed = w.Doomed || err != nil
+	}
 }
 
 // resolveAt resolves a pending write. If the saved state has it as sent, only the ledger can tell that it was doomed.
@@ -214,12 +220,15 @@ func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]
 		copy(real, made[table])
 		for i, temporary := range w.Temporary[table] {
 			entry := madeID{Temporary: temporary}
-			if id, err := strconv.ParseInt(real[i], 10, 64); err == nil {
+			if protocol.IsRealID(real[i]) {
+				entry.Real, entry.Basis = real[i], ws.basis()
+			}
+			if id, err := strconv.ParseInt(entry.Real, 10, 64); err == nil {
 				if ids == nil {
 					ids = map[int64]int64{}
 				}
 				key, _ := strconv.ParseInt(temporary, 10, 64) // introduce was given a number
-				ids[key], entry.Real, entry.Basis = id, strconv.FormatInt(id, 10), ws.basis()
+				ids[key] = id
 			}
 			ws.remember(entry)
 		}

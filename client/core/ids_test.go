@@ -54,6 +54,20 @@ func TestAWriteWaitsForTheRealIDThatItUses(t *testing.T) {
 	h.shows(1, "partial 2:b")
 }
 
+func TestAKeyThatIsNoIntegerTakesTheTemporaryIDsPlaceAsAText(t *testing.T) {
+	h := liveHarness(t)
+	h.write(newNote)
+	h.write(editNote)
+	if _, err := h.Mutate("edit", []byte(`[`+temporary+`,{"$bigint":"`+temporary+`"},"#`+temporary+`"]`)); err != nil {
+		t.Fatal(err)
+	}
+	if ids := h.patch(savedWith(1, "note", `"007"`), nil).Settled[0].IDs; len(ids) > 0 {
+		t.Errorf("the outcome has the integers %v", ids)
+	}
+	h.sentText(`{"id":"007","text":"see 007"}`)
+	h.sentText(`["007","007","#007"]`)
+}
+
 func TestAWriteThatUsesTheIDOfARejectedRowIsRejectedAndNeverSent(t *testing.T) {
 	h := liveHarness(t)
 	h.write(newNote)

@@ -164,9 +164,14 @@ func TestAQueuedInsertGetsItsIDOnceItsKeyIsRetyped(t *testing.T) {
 		"char":                       {"bpchar(9)", "", told, "1"},
 		"text beside a rule":         {"text", rule, told, "1"},
 		"varchar beside a rule":      {"varchar(9)", rule, told, "1"},
-		"a fraction":                 {"numeric", "ALTER TABLE club ALTER id SET DEFAULT 1.5", "is no integer", "0"},
-		"a padded key":               {"text", padded, "is no integer", "0"},
-		"a padded key beside a rule": {"text", rule + padded, "is no integer", "0"},
+		"a fraction":                 {"numeric", "ALTER TABLE club ALTER id SET DEFAULT 1.5", `[[club "1.5"]]`, "1"},
+		"a padded key":               {"text", padded, `[[club "007"]]`, "1"},
+		"a padded key beside a rule": {"text", rule + padded, `[[club "007"]]`, "1"},
+		"a key with separators":      {"bpchar(12)", "ALTER TABLE club ALTER id SET DEFAULT 'x,[7]: ^'", `[[club "x,[7]: ^"]]`, "1"},
+		"a key beyond int8":          {"numeric", "ALTER TABLE club ALTER id SET DEFAULT 9223372036854775808", `[[club "9223372036854775808"]]`, "1"},
+		"a key with a quote":         {"text", `ALTER TABLE club ALTER id SET DEFAULT '"7"'`, "no temporary id can stand", "0"},
+		"a key with a backslash":     {"text", `ALTER TABLE club ALTER id SET DEFAULT '\7'`, "no temporary id can stand", "0"},
+		"a long key":                 {"text", "ALTER TABLE club ALTER id SET DEFAULT repeat('x', 65)", "no temporary id can stand", "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, `CREATE TABLE club (id serial PRIMARY KEY, author int8); ALTER TABLE club ALTER id TYPE `+c.to+`;

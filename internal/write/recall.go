@@ -112,9 +112,11 @@ func (w *Writer) resolve(ctx context.Context, owner string, p pending, patient b
 		if _, used := slices.BinarySearch(blocks, temporary/protocol.IDsPerBlock); !used {
 			return id
 		}
-		n, err := strconv.ParseInt(real[string(id)], 10, 64)
-		missing = missing || err != nil
-		return strconv.AppendInt(nil, n, 10)
+		if !protocol.IsRealID(real[string(id)]) {
+			missing = true
+			return id
+		}
+		return []byte(real[string(id)])
 	}
 	resolved := withBody(*p.write, u)
 	resolved.Args, resolved.Ops = protocol.ReplaceIDs(u.Args, replace), slices.Clone(u.Ops)

@@ -5,6 +5,27 @@ BEGIN
   PERFORM set_config('levada.ids', concat(current_setting('levada.ids', true), ',', temporary, ':', id), true);
 END $$;
 
+-- told_id returns a key as a result has it: an integer as it is, and another text in quotes, so that no client reads 007 as 7.
+-- It returns NULL for a text that is long, or that would need escapes inside other text.
+CREATE OR REPLACE FUNCTION levada.told_id(key text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN CASE WHEN key COLLATE "C" ~ '^(0|-?[1-9][0-9]{0,18})$' THEN key::numeric BETWEEN -9223372036854775808 AND 9223372036854775807 END THEN key
+  WHEN key COLLATE "C" ~ '^[] !#-[^-~]{1,64}$' THEN '"' || key || '"' END;
+
+-- note_key is note_id for a key of another type. It keeps a text in hexadecimal, which real_id refuses.
+CREATE OR REPLACE FUNCTION levada.note_key(temporary text, key text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF levada.told_id(key) <> key THEN
+    key := 'x' || encode(convert_to(key, 'UTF8'), 'hex');
+  END IF;
+  PERFORM set_config('levada.ids', concat(current_setting('levada.ids', true), ',', temporary, ':', key), true);
+END $$;
+
+-- real_key is real_id for a column that can hold any key.
+CREATE OR REPLACE FUNCTION levada.real_key(temporary text) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT CASE WHEN starts_with(noted, 'x') THEN convert_from(decode(substr(noted, 2), 'hex'), 'UTF8') ELSE noted::bigint::text END
+  FROM split_part(split_part(coalesce(current_setting('levada.ids', true), ''), ',' || temporary || ':', 2), ',', 1) noted);
+
 -- next_id returns what an insert would give a serial or identity column.
 DROP FUNCTION IF EXISTS levada.next_id_sql;
 CREATE OR REPLACE FUNCTION levada.next_id(target text, name text) RETURNS bigint LANGUAGE sql
@@ -64,7 +85,7 @@ BEGIN
     pairs := '{}';
     FOR place IN 0..coalesce(jsonb_array_length(write->'inserted'), 0) - 1 LOOP
       pairs := pairs || jsonb_build_array(write#>ARRAY['inserted', place::text, '0'],
-        levada.real_id(write#>>ARRAY['inserted', place::text, '1'])::text);
+        levada.told_id(levada.real_key(write#>>ARRAY['inserted', place::text, '1'])));
     END LOOP;
     result := concat('{', '"origin":' || (write->'origin')::text || ',',
       coalesce(substr(write->>'result', 2), concat('"ids":', to_jsonb(pairs),
@@ -135,10 +156,10 @@ BEGIN
   END LOOP;
   RETURN concat('{"ids":', coalesce((
     SELECT jsonb_agg(pair ORDER BY unmatched, place) FROM (
-      SELECT jsonb_build_array(pair->0, made->(places[place])->1), false, place
+      SELECT jsonb_build_array(pair->0, levada.told_id(made->(places[place])->>1)), false, place
       FROM jsonb_array_elements(guessed) WITH ORDINALITY pairs (pair, place)
       UNION ALL
-      SELECT jsonb_build_array(pair->0, pair->1) || CASE WHEN guessed IS NULL THEN '[]' ELSE '[false]' END::jsonb, true, place
+      SELECT jsonb_build_array(pair->0, levada.told_id(pair->>1)) || CASE WHEN guessed IS NULL THEN '[]' ELSE '[false]' END::jsonb, true, place
       FROM jsonb_array_elements(made) WITH ORDINALITY pairs (pair, place) WHERE array_position(places, place::int - 1) IS NULL
     ) matched (pair, unmatched, place)), '[]'), ',"value":' || (result->'value')::text, '}')::json;
 END $$;

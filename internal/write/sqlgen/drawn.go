@@ -39,7 +39,7 @@ func (b *changeBuilder) draw() {
 	for _, column := range b.drawn {
 		name := b.arg([]byte(b.table.Columns[column].Name)) + "::text"
 		if b.generates(column) {
-			b.add(", levada.note_id(", b.arg(b.generated.temporary), ", ", b.drawID(name), ")")
+			b.drawID(name)
 		} else {
 			pairs = append(pairs, name, "levada.draw_default("+b.target()+", "+name+")")
 		}
@@ -51,11 +51,12 @@ func (b *changeBuilder) draw() {
 	b.add(" THEN pg_catalog.jsonb_object(ARRAY[", strings.Join(pairs, ", "), "]::text[])::text ELSE '{}' END, true)")
 }
 
-func (b *changeBuilder) drawID(name string) string {
+func (b *changeBuilder) drawID(name string) {
 	if b.table.Type(b.generated.column).Kind == row.Int {
-		return "levada.next_id(" + b.arg([]byte(b.name)) + ", " + name + ")"
+		b.add(", levada.note_id(", b.arg(b.generated.temporary), ", levada.next_id(", b.arg([]byte(b.name)), ", ", name, "))")
+	} else {
+		b.noteTextID("levada.draw_default(" + b.target() + ", " + name + ")")
 	}
-	return b.spelledID("levada.draw_default(" + b.target() + ", " + name + ")")
 }
 
 // drawnValue is the SQL of a drawn default, in the column's base type.

@@ -106,34 +106,33 @@ func (o *operation) generates(column int) bool {
 func (b *changeBuilder) noteID() {
 	if g := b.generated; g != nil && !b.mute() {
 		id := b.row.column(g.column)
-		if b.table.Type(g.column).Kind != row.Int {
-			id = b.spelledID(textOf(id))
+		if b.table.Type(g.column).Kind == row.Int {
+			b.add(", levada.note_id(", b.arg(g.temporary), ", ", id, ")")
+		} else {
+			b.noteTextID(textOf(id))
 		}
-		b.add(", levada.note_id(", b.arg(g.temporary), ", ", id, ")")
 	}
 }
 
-// spelledID returns the SQL of the integer that a made key's text spells. It refuses a key such as 007, since later writes
-// would name another row by that integer.
-func (b *changeBuilder) spelledID(text string) string {
-	padding := ""
+// noteTextID is noteID for the text of a key that a migration has given another type. It refuses one that no client can be told.
+func (b *changeBuilder) noteTextID(text string) {
 	if t := b.table.Type(b.generated.column); t.Kind == row.Numeric {
-		padding = "([.]0+)?"
+		text = "pg_catalog.regexp_replace(" + text + ", '[.]0+$', '')"
 	} else if t.Name == "bpchar" {
-		padding = " *"
+		text = "pg_catalog.rtrim(" + text + ")"
 	}
-	refusal := b.refusal(RejectOp(b.number, protocol.BadWrite, "the key that Postgres now makes is no integer, so no temporary id can stand for it"))
-	return `(SELECT CASE WHEN made COLLATE pg_catalog."C"` + builtin("~") + "'^(0|-?[1-9][0-9]*)" + padding + "$' THEN made ELSE levada.expect(" + refusal +
-		") END::pg_catalog.numeric::pg_catalog.int8 FROM pg_catalog.unnest(ARRAY[" + text + "]) made)"
+	refusal := b.refusal(RejectOp(b.number, protocol.BadWrite,
+		"no temporary id can stand for the key that Postgres now makes: it may have 64 characters of ASCII, but no quote or backslash"))
+	b.add(", (SELECT levada.note_key(", b.arg(b.generated.temporary), ", CASE WHEN levada.told_id(made) IS NULL THEN levada.expect(", refusal,
+		") ELSE made END) FROM pg_catalog.unnest(ARRAY[", text, "]) made)")
 }
 
 // realID returns the SQL of the id that a temporary one stands for, as a value for a column.
 func (b *rowBuilder) realID(temporary string, column int) string {
-	id := "levada.real_id(" + temporary + ")"
-	if b.table.Type(column).Kind == row.Text {
-		return b.readAs(textOf(id), column)
+	if b.table.Type(column).Kind == row.Int {
+		return "levada.real_id(" + temporary + ")"
 	}
-	return id
+	return b.readAs("levada.real_key("+temporary+")", column)
 }
 
 // makesPlainID reports whether Postgres makes the id with no sequence of the column's, as after a migration that the write has missed.

@@ -147,8 +147,9 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
   return write;
 }
 
-/** A real id has the temporary one's type, unless a number would round it, as after its column was widened. */
+/** A real id has the temporary one's type, unless a number would round it, as after its column was widened, or it is a text. */
 function inPlaceOfId(id: number | bigint, real = String(id)): number | bigint {
+  if (real[0] === '"') return JSON.parse(real);
   return typeof id === "bigint" || Math.abs(+real) >= 2 ** 53 ? BigInt(real) : Number(real);
 }
 

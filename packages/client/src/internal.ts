@@ -2,7 +2,7 @@
 export { nullsFirst, own, reference, toLiteral, totalOrder } from "./query/ast.ts";
 export { writtenFields } from "./write/guess.ts";
 export { bare, objectsIn, type Hints } from "./write/hints.ts";
-export { MAX_IDS, serialColumn } from "./write/ids.ts";
+export { isRealId, MAX_IDS, serialColumn } from "./write/ids.ts";
 export { checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";
 export { literalText, longNumber, parseJson, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";

@@ -225,7 +225,8 @@ test.for([
 });
 
 /** A long value keeps the column hidden, as a rewrite does for a while. */
-const backfill = "ALTER TABLE post ALTER audience SET DEFAULT 'private'; INSERT INTO post VALUES (2, '', repeat('x', 33 << 20))";
+const backfill =
+  "ALTER TABLE post ALTER audience SET DEFAULT 'private'; INSERT INTO post VALUES (2, '', repeat('x', 33 << 20))";
 
 test("a whole row brings back no former default of a column that is being backfilled", async () => {
   const { rig, q, connect } = await startWorld(posts, ["post"]);

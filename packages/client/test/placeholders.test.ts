@@ -106,7 +106,12 @@ test("no page ends at a row that lacks a column of the order", () => {
 test("the types allow undefined just where a pending row may lack a value", () => {
   const { client } = start();
   type Known = { readonly id: number; readonly lang: string };
-  type Made = { readonly note: string | null; readonly created: string; readonly team_id: number; readonly length: number };
+  type Made = {
+    readonly note: string | null;
+    readonly created: string;
+    readonly team_id: number;
+    readonly length: number;
+  };
   expectTypeOf<Row<typeof schema, "doc">>().branded.toEqualTypeOf<Known & Partial<Made>>();
   expectTypeOf<Row<typeof schema, "pref">["lang"]>().toEqualTypeOf<string | undefined>();
   expectTypeOf<Row<typeof schema, "pref">["theme"]>().toEqualTypeOf<string>();

@@ -40,7 +40,9 @@ describe.each<Platform>([chromium, firefox, sqlite])("storage in $name", (platfo
 
   test("keeps a write made before the device ever reached a node", async () => {
     const page = await load(await blank(), { cutOff: true });
-    await page.evaluate(() => tab.follow(tab.client.insert("issue", { id: 950, project_id: 9, title: "early", status: 0 })));
+    await page.evaluate(() =>
+      tab.follow(tab.client.insert("issue", { id: 950, project_id: 9, title: "early", status: 0 })),
+    );
     await load(page, { cutOff: true, project: 9 });
     expect(await texts(page, 9)).toEqual(["early"]);
     await drained(await load(page));

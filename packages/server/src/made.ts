@@ -1,6 +1,15 @@
 /** Reports the ids that Postgres has made for a mutator, each in the place of the row that the device showed for it. */
 import type { Schema } from "@levada/client";
-import { brief, guessedKey, guessedTable, keysOf, labelText, own, repeatedLabel } from "@levada/client/internal";
+import {
+  brief,
+  guessedKey,
+  guessedTable,
+  isRealId,
+  keysOf,
+  labelText,
+  own,
+  repeatedLabel,
+} from "@levada/client/internal";
 import { valueText, writtenFields, writtenLiteral, type GuessedRow, type NewRow } from "@levada/client/internal";
 
 export interface MadeRow extends NewRow {
@@ -51,11 +60,18 @@ export function matchRows(guessed: readonly GuessedRow[], made: readonly MadeRow
   return matches;
 }
 
+/** A key that is no integer goes in quotes, so that no client reads 007 as 7. */
+function told(row: MadeRow | undefined): string | null {
+  if (!row) return null;
+  const id = /^(0|-?[1-9]\d{0,18})$/.test(row.id) ? row.id : JSON.stringify(row.id);
+  return isRealId(id) ? id : null;
+}
+
 /** The `ids` of a result. */
 export function reportIds(guessed: readonly GuessedRow[] | undefined, made: readonly MadeRow[]) {
-  if (!guessed || made.length === 0) return { ids: made.map(({ table, id }) => [table, id]) };
+  if (!guessed || made.length === 0) return { ids: made.map((row) => [row.table, told(row)]) };
   const matches = matchRows(guessed, made);
   const matched = new Set(matches);
-  const others = made.filter((row) => !matched.has(row)).map(({ table, id }) => [table, id, false]);
-  return { matched: true, ids: [...guessed.map((row, i) => [guessedTable(row), matches[i]?.id ?? null]), ...others] };
+  const others = made.filter((row) => !matched.has(row)).map((row) => [row.table, told(row), false]);
+  return { matched: true, ids: [...guessed.map((row, i) => [guessedTable(row), told(matches[i])]), ...others] };
 }

@@ -1,5 +1,15 @@
 /** The types of mutators that run only on the backend, where no row is pending. */
-import type { AnyQuery, Id, Labelled, PartialInsert, PartialUpsert, Saved, Schema, TableName, Transaction } from "@levada/client";
+import type {
+  AnyQuery,
+  Id,
+  Labelled,
+  PartialInsert,
+  PartialUpsert,
+  Saved,
+  Schema,
+  TableName,
+  Transaction,
+} from "@levada/client";
 
 /** A `tx` that is known to be Postgres's. It can be passed to a mutator that clients share. */
 export type BackendTransaction<S extends Schema> = {

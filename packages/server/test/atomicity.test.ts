@@ -2,17 +2,18 @@
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import type { Mutator } from "@levada/client";
+import { withPartialUpserts, type Mutator } from "@levada/client";
 import { drizzle, type NodePgDatabase } from "drizzle-orm/node-postgres";
 import { Kysely, PostgresDialect } from "kysely";
 import pg from "pg";
 import { afterAll, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
-import { schema } from "../../../internal/dev/typescript/testdata/shop.ts";
+import { schema as shop } from "../../../internal/dev/typescript/testdata/shop.ts";
 import { root, secret, startDev, type Dev } from "../../testing/dev.ts";
 import { createMutatorHandler, sql, transaction, type HandlerOptions } from "../src/index.ts";
 import { ormOf, poolOf } from "../src/orm.ts";
 import { undone } from "./undone.ts";
 
+const schema = withPartialUpserts(shop, "users");
 type Shop = typeof schema;
 type It = Mutator<Shop, any>;
 type Tx = Parameters<It>[0];

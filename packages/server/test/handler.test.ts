@@ -76,7 +76,7 @@ const untouched = { counted: 0, claimed: 0 };
 
 const count: Mutator<Shop, unknown> = async (tx) => {
   const user = await tx.read(q.users.where("id", "=", 1).one());
-  await tx.update("users", { id: 1, large: user!.large + 1n });
+  await tx.update("users", { id: 1, large: user!.large! + 1n });
 };
 
 const countAnd =

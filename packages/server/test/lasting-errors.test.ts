@@ -29,7 +29,8 @@ beforeAll(async () => {
 afterAll(() => backend.stop());
 
 type Client = ReturnType<typeof backend.connect>;
-const raise = (code: string) => (c: Client) => c.insert("issue", { id: BigInt(user), project_id: 1n, title: code, status: 0 });
+const raise = (code: string) => (c: Client) =>
+  c.insert("issue", { id: BigInt(user), project_id: 1n, title: code, status: 0 });
 
 test.concurrent.for<[string, (client: Client) => unknown]>([
   ["the control: Drizzle inserts 9,000 rows", (c) => c.mutate.importRows!(9_000)],

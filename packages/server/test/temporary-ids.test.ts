@@ -4,7 +4,8 @@ import { defineMutators, defineSchema } from "@levada/client";
 import type { GuessedRow } from "@levada/client/internal";
 import { expect, test } from "vitest";
 import { groups } from "../../client/src/tabs/group.ts";
-import { matchRows } from "../src/made.ts";
+import { matchRows, reportIds } from "../src/made.ts";
+import { transaction } from "../src/index.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 const ddl = `CREATE TABLE task (id serial PRIMARY KEY, title text, luck float8);
@@ -171,12 +172,58 @@ test.for([
   expect(await rig.saved("SELECT amount::text FROM payment")).toEqual([amount]);
 });
 
+test("a label is free again once its row has been rolled back", async () => {
+  const { rig, connect } = await startWorldWithBackend(ddl, ["task"], {
+    async add(tx): Promise<number> {
+      const fails = async () => Promise.reject(await tx.insert("task", { title: "undone" }, "task"));
+      if (tx.location === "server") await transaction(tx, fails).catch(() => {});
+      return tx.insert("task", { title: "kept" }, "task");
+    },
+  });
+  const client = connect();
+  const id = await client.mutate.add().guess;
+  expect(await client.update("task", { id, title: "edited" }).outcome).toEqual({ status: "saved" });
+  expect(await rig.saved("SELECT title FROM task")).toEqual(["edited"]);
+});
+
+test("queued writes reach their new row after a migration has made its key a padded text", async () => {
+  const sql =
+    "CREATE TABLE club (id bigserial PRIMARY KEY, name text); CREATE TABLE fan (id int PRIMARY KEY, club int8)";
+  const { rig, q, connect } = await startWorldWithBackend(sql, ["club", "fan"], { echo: (_, args) => args });
+  const client = connect();
+  await client.fetch(q.club);
+  client.setOffline(true);
+  const club = client.insert("club", { name: "new" });
+  const writes = [
+    client.update("club", { id: club.id, name: `see ${club.id}` }),
+    client.insert("fan", { id: 1, club: club.id }),
+    client.mutate.echo([club.id, Number(club.id)]),
+  ];
+  await rig.sql(`ALTER TABLE club ALTER id TYPE text, ALTER id SET DEFAULT lpad(nextval('club_id_seq')::text, 3, '0');
+    ALTER TABLE fan ALTER club TYPE text; INSERT INTO club VALUES ('1', 'other')`);
+  client.setOffline(false);
+  const saved = { status: "saved" };
+  expect(await club.outcome).toEqual({ ...saved, id: "001" });
+  expect(await Promise.all(writes.map(({ outcome }) => outcome))).toEqual([
+    saved,
+    saved,
+    { ...saved, value: ["001", "001"] },
+  ]);
+  expect(client.realId(club.id)).toBe("001");
+  expect(await rig.saved("SELECT name FROM club ORDER BY name")).toEqual(["other", "see 001"]);
+  expect(await rig.saved("SELECT club FROM fan")).toEqual(["001"]);
+});
+
 type Case = { name: string; guessed: GuessedRow[]; made: [string, string, string?][]; want: (string | null)[] };
 const cases: Case[] = JSON.parse(readFileSync(new URL("../../../testdata/labels.json", import.meta.url), "utf8"));
 
 test.each(cases)("rows are matched as in Postgres, with $name", ({ guessed, made, want }) => {
   const rows = made.map(([table, id, label]) => ({ table, id, label, values: {} }));
-  expect(matchRows(guessed, rows).map((row) => row?.id ?? null)).toEqual(want);
+  expect(
+    reportIds(guessed, rows)
+      .ids.slice(0, guessed.length)
+      .map(([, id]) => id),
+  ).toEqual(want);
 });
 
 const former = (values: Record<string, string>, distinct = false) => ({ table: "t", values, distinct });

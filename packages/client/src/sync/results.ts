@@ -2,7 +2,7 @@
 import type { Problem } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import type { WriteBody } from "../write/guess.ts";
-import { idsOf, type RealIds } from "../write/ids.ts";
+import { idsOf, isRealId, type RealIds } from "../write/ids.ts";
 import type { Settlement } from "../storage/storage.ts";
 
 /** A write that cannot be sent must still use up its id. The node rejects a stand-in in its place, and quotes the reason. */
@@ -43,7 +43,7 @@ function readResult(text: string, body: WriteBody = {}): Settlement {
     const next = idsOf(body);
     for (const [table, id, guessed = true] of made) {
       const temporary = guessed && next(table);
-      if (temporary && id !== null) ids[temporary] = String(BigInt(id));
+      if (temporary && isRealId(`${id}`)) ids[temporary] = `${id}`;
     }
     if (skipped !== true) return { status: "saved", ids, value };
     const outcome: Settlement = { status: "unknown", ...skippedInsert };

@@ -203,7 +203,11 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const lacks = absent.some((at) => columns[at]!.name);
-  const row = table.parse(cells.map(cell).join(""), lacks ? absent : undefined, omitted.length > 0 ? omitted : undefined);
+  const row = table.parse(
+    cells.map(cell).join(""),
+    lacks ? absent : undefined,
+    omitted.length > 0 ? omitted : undefined,
+  );
   const asGiven = columns.flatMap(({ name: column, type }, at) => {
     if (!given.has(at)) return unconverted.get(old!)?.includes(at) ? at : [];
     const label = own(types, column);
@@ -255,7 +259,12 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     return insertedId(scene.schema, op) as never;
   };
   const tx: Transaction<Schema> = {
-    ...rowWriter(scene.schema, replica, () => 0, (op, label) => during(() => apply(inserts.identify(op(), label)))),
+    ...rowWriter(
+      scene.schema,
+      replica,
+      () => 0,
+      (op, label) => during(() => apply(inserts.identify(op(), label))),
+    ),
     location: "client",
     claims: copyOf(claims) as Claims,
     read: (query) =>

@@ -21,7 +21,10 @@ const SPANS_KEPT = 2000;
 const SPAN_GAP = 1000 * BLOCK;
 const TAB_KEY = "levada ids";
 
-/** The real ids of one write, in decimal, by the temporary ones. */
+/** An id as a result has it: an integer, or in quotes a key that a migration has made a text. Each is its own JSON. */
+export const isRealId = (text: string): boolean => /^(0|-?[1-9]\d{0,18}|"[ !#-[\]-~]{1,64}")$/.test(text);
+
+/** The real ids of one write, by the temporary ones. */
 export type RealIds = Readonly<Record<string, string>>;
 
 /** What became of the ids of settled writes, by block, oldest first. A write none of whose ids stands for a row has null. */
@@ -109,14 +112,15 @@ export function give(id: number): number {
 function replaceIds(json: string, replace: (id: string) => string, settled?: SettledIds): string {
   if (!/\d{16}/.test(json)) return json;
   let quoted = false;
+  const put = (id: string) => (quoted ? replace(id).replaceAll('"', "") : replace(id));
   return json.replace(/\\u....|\\.|"|\d+/g, (token, at: number) => {
     if (token === '"') quoted = !quoted;
-    if (/^[5-8]\d{15}$/.test(token)) return quoted || json[at - 1] !== "." ? replace(token) : token;
+    if (/^[5-8]\d{15}$/.test(token)) return quoted || json[at - 1] !== "." ? put(token) : token;
     let [replaced, done] = ["", 0];
     for (let from = 0; quoted && from + 16 <= token.length; from++) {
       const id = token.slice(from, from + 16);
       if (from < done || !/^[5-8]/.test(id) || !(wasGiven(Number(id)) || settled?.[blockOf(id)]?.[id])) continue;
-      replaced += token.slice(done, from) + replace(id);
+      replaced += token.slice(done, from) + put(id);
       done = from + 16;
     }
     return replaced + token.slice(done);
@@ -171,7 +175,8 @@ export function withRealIds(json: string, settled: SettledIds = {}, mayStay?: bo
     missing ||= ids !== undefined && !ids?.[id];
     return ids?.[id] ?? id;
   };
-  const replaced = replaceIds(json, real, settled);
+  const untagged = json.replace(/\{"\$bigint":"(\d{16})"\}/g, (tag, id: string) => (real(id)[0] === '"' ? id : tag));
+  const replaced = replaceIds(untagged, real, settled);
   return missing && !mayStay ? undefined : replaced;
 }
 

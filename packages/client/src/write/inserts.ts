@@ -40,10 +40,12 @@ export function followInserts(schema: Schema, body: MutatorBody, settled?: Settl
     const keys = keysOf(row);
     if (label !== undefined && labels.has(keys[0]!)) throw repeatedLabel(row);
     labels.add(keys[0]!);
-    const id = keys.reduce<number | undefined>((found, key) => found ?? unused.get(key)?.shift(), undefined) ?? newId(table);
+    const id =
+      keys.reduce<number | undefined>((found, key) => found ?? unused.get(key)?.shift(), undefined) ?? newId(table);
     if (guessed.length === 0) {
       const split = (text: string) => inParts(text, (own) => places.get(own));
-      const identity = label === undefined ? mapValues(texts, (text) => split(text) ?? brief(text)) : (split(label) ?? label);
+      const identity =
+        label === undefined ? mapValues(texts, (text) => split(text) ?? brief(text)) : (split(label) ?? label);
       places.set(`${id}`, rows.push([table, identity]) - 1);
     }
     return { ...op, row: { ...op.row, [serial]: id } };

@@ -48,7 +48,8 @@ export function labelText(label: unknown): string | undefined {
 export const repeatedLabel = ({ table, label }: NewRow): TypeError =>
   new TypeError(`two new rows of ${table} have the label ${JSON.stringify(label)}; give each its own`);
 
-export const valueText = (literal: unknown): string => (typeof literal === "string" ? literal : JSON.stringify(literal));
+export const valueText = (literal: unknown): string =>
+  typeof literal === "string" ? literal : JSON.stringify(literal);
 
 export function brief(text: string): string {
   const bytes = fromText(text);
@@ -95,7 +96,7 @@ const idOfRead = (read: string) => `${parseInt(read, 36)}`;
 
 /** The id under which the device now shows the row that a part has read. */
 export const shownId = ({ read }: { read: string }, settled?: SettledIds): string =>
-  withRealIds(idOfRead(read), settled, true)!;
+  withRealIds(idOfRead(read), settled, true)!.replaceAll('"', "");
 
 /** A quote inside a string of JSON is escaped, so this matches no text. */
 const readParts = /\{"read":"(\w+)"\}/g;
@@ -104,7 +105,10 @@ const readParts = /\{"read":"(\w+)"\}/g;
 export function readIds(guessed: readonly GuessedRow[] | undefined): number[] {
   if (!guessed?.length) return [];
   if (!readIdsOf.has(guessed))
-    readIdsOf.set(guessed, Array.from(JSON.stringify(guessed).matchAll(readParts), ([, read]) => Number(idOfRead(read!))));
+    readIdsOf.set(
+      guessed,
+      Array.from(JSON.stringify(guessed).matchAll(readParts), ([, read]) => Number(idOfRead(read!))),
+    );
   return readIdsOf.get(guessed)!;
 }
 
