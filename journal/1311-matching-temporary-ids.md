@@ -1,5 +1,7 @@
 # Matching a mutator's temporary ids by the rows' values
 
+Replaced by [2130](2130-a-new-row-has-a-label.md).
+
 **Problem.** Position does not identify a row across a mutator's runs ([WR8](bugs/WR8-temporary-ids-by-position.md)). Nor does equality: times, random values and the next free number differ in ordinary use.
 
 **Options.**
