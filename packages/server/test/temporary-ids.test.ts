@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { defineMutators, defineSchema } from "@levada/client";
 import type { GuessedRow } from "@levada/client/internal";
 import { expect, test } from "vitest";
+import { outcomeOf } from "../../client/src/sync/results.ts";
 import { groups } from "../../client/src/tabs/group.ts";
 import { matchRows, reportIds } from "../src/made.ts";
 import { transaction } from "../src/index.ts";
@@ -224,6 +225,12 @@ test.each(cases)("rows are matched as in Postgres, with $name", ({ guessed, made
       .ids.slice(0, guessed.length)
       .map(([, id]) => id),
   ).toEqual(want);
+});
+
+test("an earlier release's backend gives a labelled row no id, and still gives its value", () => {
+  const message = '{"matched":true,"ids":[[null,null],["t","7",false]],"value":1}';
+  const outcome = outcomeOf({ code: "saved", message }, { block: 5e15, tables: ["t"], guessed: [["t", "a"]] });
+  expect(outcome).toEqual({ status: "saved", ids: {}, value: 1 });
 });
 
 const former = (values: Record<string, string>, distinct = false) => ({ table: "t", values, distinct });

@@ -42,7 +42,8 @@ function readResult(text: string, body: WriteBody = {}): Settlement {
     const { ids: made = [], value, skipped } = JSON.parse(text);
     const next = idsOf(body);
     for (const [table, id, guessed = true] of made) {
-      const temporary = guessed && next(table);
+      // An earlier release's backend finds no table in a labelled row, and so matches none.
+      const temporary = guessed && table !== null && next(table);
       if (temporary && isRealId(`${id}`)) ids[temporary] = `${id}`;
     }
     if (skipped !== true) return { status: "saved", ids, value };
