@@ -23,7 +23,9 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly storage?: "device" | "memory" | StorageDriver;
   /** Is told of each refused query, failed write and stop, with its remedy. The default is `console.warn`. */
   readonly log?: (message: string, problem: Problem) => void;
-  /** Keeps apart the data of several apps on one origin. A `logout` covers all names that share a `url`. */
+  /** Keeps apart the data of several apps on one origin, or in one SQLite file. A `logout` covers one app. */
+  readonly app?: string;
+  /** Gives the user a further replica and queue in this app, such as one for each organisation. A `logout` covers all names. */
   readonly name?: string;
   // connectOnServer gains a live client outside a browser, and no speed. It is off because a build once put one user's rows
   // into static HTML. Turn it on only as the next comment says. See journal/561-no-rows-on-a-server-but-this-requests.md.
@@ -238,8 +240,11 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S,
   refreshToken(): void;
   /** Ends this client. What is stored stays, pending writes included. */
   close(): Promise<void>;
-  /** Ends the user's client in every tab, and wipes their rows and pending writes from the device. */
-  logout(): Promise<void>;
+  /**
+   * Ends all of the user's clients in this `app`, in every tab, and deletes their rows and unsaved writes from the device. If
+   * another `name` has unsaved writes, it changes nothing and rejects with the code `unsaved_writes`, unless they may be discarded.
+   */
+  logout(options?: { readonly discard?: boolean }): Promise<void>;
 }
 
 export class LevadaError extends Error implements Problem {

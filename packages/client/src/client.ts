@@ -19,8 +19,8 @@ import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
-import { databaseName } from "./storage/namesakes.ts";
 import { keptWritesOf, queueFull } from "./keeping.ts";
+import { databaseName } from "./storage/place.ts";
 import { newPagedList } from "./view/pages.ts";
 import { isServer, onServer } from "./platform.ts";
 import { fromText } from "./replica/bytes.ts";
@@ -56,11 +56,13 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>> & Pick<Grou
   const token = options.user === null ? SIGNED_OUT : options.token;
   if (token === undefined) throw new TypeError("give a token, or user: null for a signed-out client");
   const user = String(options.user ?? "");
-  const name = databaseName(options.name ?? "", user);
+  const database = databaseName({ app: options.app ?? "", user, name: options.name ?? "" });
   const config = {
     urls,
     Socket,
-    name,
+    database,
+    // A tab of format 1 may still hold the lock that has the database's bare name.
+    name: `${database} 2`,
     driver: driverOf(options),
     schema,
     token,

@@ -1,5 +1,6 @@
 /** Storage in SQLite, for React Native and Node. It needs one function from your driver, so it works with any. */
 import type { StorageDriver, StorageTransaction, TransactionMode } from "./storage/driver.ts";
+import { formerOf, mayBeFormer, storeOf } from "./storage/place.ts";
 import {
   differsFromCopy,
   dropDamaged,
@@ -18,11 +19,15 @@ export type Execute = (sql: string, params: (string | number)[]) => readonly unk
 const JOURNAL_BYTES = 1 << 20;
 
 /** It has a table of its own, since `PRAGMA user_version` may be the app's. */
-const FORMAT = 1;
-/** A file with no number has the tables of format 1. So it is whole also if there is no room to number it yet. */
+const FORMAT = 2;
+/**
+ * Format 1 has the same tables, and so has a file with no number. So either is whole also if there is no room to number it
+ * yet. The number shuts out earlier releases, which would make a second queue in the place of one that has moved.
+ */
 const addFormat = [
   "CREATE TABLE IF NOT EXISTS levada_format (version INTEGER NOT NULL)",
   `INSERT INTO levada_format SELECT ${FORMAT} WHERE NOT EXISTS (SELECT 1 FROM levada_format)`,
+  `UPDATE levada_format SET version = ${FORMAT} WHERE version < ${FORMAT}`,
 ];
 
 // `key` has no type, so that numbers sort as numbers and names stay names.
@@ -124,44 +129,95 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     throw Object.assign(new Error(message), { name: "VersionError" });
   }
 
+  /** A transaction that meets a malformed page runs again once the queues are salvaged. */
+  const transaction = <T>(name: string, mode: TransactionMode, work: Work<T>) =>
+    inTurn(() =>
+      transact(execute, name, mode, work).catch(async (error) => {
+        const damaged = isMalformed(error) || (isTooLarge(error) && (await differsFromCopy(execute)));
+        if (!damaged || !(await salvage(execute, createTable))) throw error;
+        return transact(execute, name, mode, work);
+      }),
+    );
+
+  /**
+   * Gives the name under which a database's records are, and its token. With no room for a token, or to move the records of
+   * a lone database, they are used as they are.
+   */
+  async function enter(name: string, numbered: boolean): Promise<readonly [records: string, token?: unknown]> {
+    const look = () =>
+      transaction(
+        name,
+        "read",
+        async (tx, query) => [await recordsOf(query, name), await tx.get("meta", "token")] as const,
+      );
+    const found = await look();
+    if (found[1] || !numbered) return found;
+    const entered = transaction(name, "write", async (tx, query) => {
+      if ((await recordsOf(query, name)) !== name)
+        await query("UPDATE levada SET name = ? WHERE name = ?", name, formerOf(name));
+      if (!(await tx.get("meta", "token"))) tx.put("meta", "token", `${Date.now()} ${Math.random()}`);
+      return [name, await tx.get("meta", "token")] as const;
+    });
+    return entered.catch(look); // the commit may stand
+  }
+
+  async function beginLogout(): Promise<void> {
+    execute = waitingForLocks(withoutWaiting); // a logout is worth a full wait, even just after one in vain
+    await inTurn(readFormat);
+    await run(setUp);
+  }
+
+  let location: Promise<string> | undefined;
+
   return {
     sharedByTabs: false,
+    location: () => (location ??= locate(execute)),
     queueNote: {
       set: (name, value) => void queued.set(name, value),
       // No later start can read a file that was beyond salvage. One that "is not a database" may only lack its key.
       get: (name, error) => (isMalformed(error) ? false : queued.get(name)),
     },
-    async open(name, _wiped, visit) {
+    async open(name, wiped) {
       const format = await inTurn(readFormat).catch(rethrow);
       await keepJournal().catch(() => {});
       await run(setUp).catch(rethrow);
-      if (!format) await run(addFormat).catch(() => {});
+      const numbered =
+        format === FORMAT ||
+        (await run(addFormat).then(
+          () => true,
+          () => false,
+        ));
       await inTurn(() => dropDamaged(execute)).catch(() => {});
       await inTurn(() => keepCopy(execute)).catch(() => {}); // on a full disk, the next start tries again
       await inTurn(async () => (await differsFromCopy(execute)) && salvage(execute, createTable)).catch(rethrow);
+      const [records, token] = await enter(name, numbered);
       if (open.has(name)) throw new Error("another client of this user has the database open; close that one first");
-      if (!visit) open.add(name);
+      open.add(name);
+      /** A logout by another process has deleted the token. One that is damaged reads as null, and says nothing. */
+      async function checkToken(tx: StorageTransaction): Promise<void> {
+        const stored = token && (await tx.get("meta", "token"));
+        if (stored === token || stored === null) return;
+        wiped();
+        throw new Error("the user has logged out");
+      }
       return {
-        transaction: (mode, work) =>
-          inTurn(() =>
-            transact(execute, name, mode, work).catch(async (error) => {
-              const damaged = isMalformed(error) || (isTooLarge(error) && (await differsFromCopy(execute)));
-              if (!damaged || !(await salvage(execute, createTable))) throw error;
-              return transact(execute, name, mode, work);
-            }),
-          ),
-        close: () => void (visit || open.delete(name)),
+        transaction: (mode, work) => transaction(records, mode, (tx) => checkToken(tx).then(() => work(tx))),
+        close: () => void open.delete(name),
       };
     },
-    async databases() {
-      const rows = await inTurn(async () => execute("SELECT DISTINCT name FROM levada", []));
-      return rows.map((row) => (row as { name: string }).name);
+    async readOthers(name, work) {
+      await beginLogout();
+      const others = await transaction(name, "read", async (_, query) => {
+        const own = await recordsOf(query, name);
+        return (await storeAndLone(query, name)).filter((other) => other !== own);
+      });
+      for (const other of others) await transaction(other, "read", work);
     },
     async wipe(name) {
-      execute = waitingForLocks(withoutWaiting); // a logout is worth a full wait, even just after one in vain
-      await inTurn(readFormat);
-      await run(setUp);
-      await inTurn(async () => execute("DELETE FROM levada WHERE name = ?", [name]));
+      await beginLogout();
+      await transaction(name, "durable write", async (_, query) => {
+        for (const other of await storeAndLone(query, name)) await query("DELETE FROM levada WHERE name = ?", other);
+      });
       await inTurn(() => dropDamaged(execute, true));
       // Deleted rows would otherwise stay readable in free pages, and in the journal or a write-ahead log.
       await run([
@@ -176,23 +232,50 @@ export function sqliteStorage(execute: Execute): StorageDriver {
   };
 }
 
-async function transact<T>(
-  execute: Execute,
-  name: string,
-  mode: TransactionMode,
-  work: (tx: StorageTransaction) => T | Promise<T>,
-) {
+/** A database in memory has no path, and is one connection's alone. */
+async function locate(execute: Execute): Promise<string> {
+  const databases = (await execute("PRAGMA database_list", [])) as readonly { name: string; file: string }[];
+  const path = databases.find(({ name }) => name === "main")?.file;
+  if (path) return path;
+  await execute("CREATE TEMP TABLE IF NOT EXISTS levada_connection AS SELECT hex(randomblob(16)) AS id", []);
+  return JSON.stringify(await execute("SELECT id FROM levada_connection", []));
+}
+
+/** Runs a statement in the transaction. */
+type Query = <Row>(sql: string, ...params: (string | number)[]) => Promise<readonly Row[]>;
+type Work<T> = (tx: StorageTransaction, query: Query) => T | Promise<T>;
+
+/** A database that a store has taken in has a token. */
+const HAS_TOKEN = "EXISTS (SELECT 1 FROM levada WHERE name = listed.name AND store = 'meta' AND key = 'token')";
+
+/** The name that a database's records have: its own, or still that of the lone database which it takes over. */
+async function recordsOf(query: Query, name: string): Promise<string> {
+  const former = formerOf(name);
+  if (former === name || (await query("SELECT 1 FROM levada WHERE name = ? LIMIT 1", name))[0]) return name;
+  const listed = "(SELECT name FROM levada WHERE name = ? LIMIT 1) AS listed";
+  return (await query(`SELECT 1 FROM ${listed} WHERE NOT ${HAS_TOKEN}`, former))[0] ? former : name;
+}
+
+/** The databases of a store, and its user's lone ones. */
+async function storeAndLone(query: Query, database: string): Promise<string[]> {
+  const sql = `SELECT name, ${HAS_TOKEN} AS taken FROM (SELECT DISTINCT name FROM levada) AS listed`;
+  return (await query<{ name: string; taken: number }>(sql))
+    .filter(({ name, taken }) => storeOf(name) === storeOf(database) || (!taken && mayBeFormer(name, database)))
+    .map(({ name }) => name);
+}
+
+async function transact<T>(execute: Execute, name: string, mode: TransactionMode, work: Work<T>) {
   // Once a statement has failed, none runs: SQLite may have rolled back, and the next would then commit by itself.
   let last: Promise<readonly unknown[]> = Promise.resolve([]);
-  function next(sql: string, ...params: (string | number)[]) {
+  function next<Row = { key: number; value: string }>(sql: string, ...params: (string | number)[]) {
     last = last.then(() => execute(sql, params));
     last.catch(() => {});
-    return last as Promise<readonly { key: number; value: string }[]>;
+    return last as Promise<readonly Row[]>;
   }
   const inRange = "FROM levada WHERE name = ? AND store = ? AND key > ? AND key <= ?";
   try {
     void next(mode === "read" ? "BEGIN" : "BEGIN IMMEDIATE");
-    const value = await work({
+    const tx: StorageTransaction = {
       async get(store, key) {
         const [row] = await next("SELECT value FROM levada WHERE name = ? AND store = ? AND key = ?", name, store, key);
         return row && parse(row.value);
@@ -204,7 +287,8 @@ async function transact<T>(
       put: (store, key, value) =>
         void next("REPLACE INTO levada VALUES (?, ?, ?, ?)", name, store, key, JSON.stringify(value)),
       delete: (store, after, upTo) => void next(`DELETE ${inRange}`, name, store, after, upTo),
-    });
+    };
+    const value = await work(tx, next);
     await next("COMMIT");
     return value;
   } catch (error) {

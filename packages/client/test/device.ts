@@ -19,6 +19,7 @@ interface TabOptions {
   broken?: boolean;
   /** IndexedDB does not list its databases. */
   unlisted?: boolean;
+  app?: string;
   name?: string;
 }
 
@@ -51,7 +52,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
 
   /** Loads the app in a tab, or reloads it. */
   async function load(page: T, options: TabOptions = {}) {
-    const { project = 1, user = 1, name, cutOff = false, serial, without, broken, unlisted } = options;
+    const { project = 1, user = 1, app, name, cutOff = false, serial, without, broken, unlisted } = options;
     await page.goto(site.url);
     if (without)
       await page.evaluate(
@@ -67,7 +68,15 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
     }
     if (unlisted) await page.evaluate(() => void (indexedDB.databases = () => Promise.reject(new Error("no room"))));
     const token = cutOff ? undefined : tokenFor(user);
-    await page.evaluate((options) => tab.start(options), { url: rig.addresses, user, name, token, project, serial });
+    await page.evaluate((options) => tab.start(options), {
+      url: rig.addresses,
+      user,
+      app,
+      name,
+      token,
+      project,
+      serial,
+    });
     return page;
   }
   /** Opens a tab, and waits until it has its project. */

@@ -45,21 +45,26 @@ describe.each(browsers)("a logout in $name", ({ launch }) => {
     expect(await logOutBeside("open", [false])).toEqual({ queued: [false], writes: [0], notes: [] });
   });
 
-  test("does not make another name's database anew", async () => {
+  test("does not make a lone database anew", async () => {
     const { device, own } = await twoTabs();
     expect([await own.evaluate(() => held.logoutBesideWipe()), device.errors]).toEqual([[], []]);
   });
 
-  test("leaves no row that another name's tab stores before it ends", async () => {
-    const { own, other } = await twoTabs();
-    await other.evaluate(() => held.storeLate().then(held.listen));
-    await own.evaluate(() => held.logout("other"));
-    await other.evaluate(() => held.late().then(held.finish));
-    expect(await other.evaluate(() => held.stored("log"))).toEqual([0]);
+  test("leaves nothing of another name's closing and waiting clients", async () => {
+    const left = await logOutBeside("transaction", [true, false], "other");
+    expect(left).toEqual({ queued: [false, false], writes: [], notes: [] });
   });
 
-  test("keeps the writes of another name's closing and waiting clients", async () => {
-    const kept = await logOutBeside("transaction", [true, false], "other");
-    expect(kept).toMatchObject({ queued: [true, true], writes: [2] });
-  });
+  test.each(["queue", "writeInMemory"] as const)(
+    "is held up by another name's write in another tab: %s",
+    async (how) => {
+      const { own, other } = await twoTabs();
+      await other.evaluate((how) => held[how](), how);
+      expect(await own.evaluate(() => held.logout("other"))).toBe("unsaved_writes");
+      for (const page of [own, other]) expect(await page.evaluate(() => held.connections())).toEqual(["connecting"]);
+      expect(await own.evaluate(() => held.logout("other", true))).toBeUndefined();
+      await expect.poll(() => other.evaluate(() => held.connections())).toEqual(["stopped"]);
+      expect(await own.evaluate(async () => [await indexedDB.databases(), localStorage.length])).toEqual([[], 0]);
+    },
+  );
 });

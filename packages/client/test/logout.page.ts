@@ -22,14 +22,14 @@ const storage: StorageDriver = {
 const clients: ReturnType<typeof createClient<typeof schema>>[] = [];
 const writes: Promise<boolean>[] = [];
 
-function start(name: string) {
+function start(name: string, where: StorageDriver | "memory" = storage) {
   const client = createClient({
     url: "127.0.0.1:1",
     schema,
     name,
     user: 1,
     token: () => new Promise(() => {}),
-    storage,
+    storage: where,
   });
   clients.push(client);
   return client;
@@ -39,27 +39,27 @@ const result = <T>(request: IDBRequest<T>) =>
   new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
 
 const app = {
-  logout: (name = "") => start(name).logout(),
-  /** Logs out, while another name's database is deleted just after it was listed. Gives the databases that are left. */
+  logout: (name = "", discard = false) =>
+    start(name)
+      .logout({ discard })
+      .catch(({ code }) => code),
+  /** Logs out, while a lone database is deleted just after it was listed. Gives the databases that are left. */
   async logoutBesideWipe() {
-    const other = start("other");
-    await other.loaded;
-    await other.close();
-    storage.databases = () =>
-      indexedDBStorage.databases!().finally(() => indexedDBStorage.wipe('levada ["other","1"]'));
+    const lone = 'levada ["other","1"]';
+    (await result(indexedDB.open(lone))).close();
+    const list = indexedDB.databases.bind(indexedDB);
+    indexedDB.databases = () => list().finally(() => result(indexedDB.deleteDatabase(lone)));
     await app.logout();
-    return indexedDB.databases();
+    return list();
   },
-  /** Starts a client, and stores a row behind it once a logout has ended, as a busy tab stores its last patch. */
-  async storeLate() {
-    const client = start("");
-    await client.loaded;
-    const db = await indexedDBStorage.open('levada ["","1"]', () => {});
-    heldAt = "transaction";
-    app.late = () => db.transaction("write", (tx) => tx.put("log", 1e9, "a row"));
+  /** Has a client write that keeps everything in memory. */
+  async writeInMemory() {
+    await start("", "memory").insert("person", { id: 0, name: "in memory" }).queued;
+    while (!(await navigator.locks.query()).held!.length);
   },
-  late: async () => {},
+  connections: () => clients.map(({ status }) => status.current.connection),
   hold: (step: typeof heldAt) => void (heldAt = step),
+  queue: () => start("").insert("person", { id: 0, name: "queued" }).queued,
   /** Starts a client that makes a write, and resolves once storage is held up. */
   async write(closes: boolean) {
     const client = start("");
@@ -69,7 +69,7 @@ const app = {
   },
   /** Lets storage go on after a logout, and gives whether each write was queued. A page's later channels hear later. */
   listen() {
-    const heard = new Promise((resolve) => (new BroadcastChannel("levada logout").onmessage = resolve));
+    const heard = new Promise((resolve) => (new BroadcastChannel('levada ["","1"] logout').onmessage = resolve));
     app.finish = async () => {
       await heard;
       release();

@@ -1,8 +1,8 @@
 /** A logout on SQLite, beside other clients that begin and end. */
 import { DatabaseSync } from "@photostructure/sqlite";
-import { expect, onTestFinished, test, vi } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
-import { clientPerUser, createClient, type Client } from "../src/index.ts";
+import { createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import type { StorageDriver } from "../src/storage/driver.ts";
 import { tokenFor } from "./rig.ts";
@@ -48,31 +48,23 @@ test("a logout leaves no write of a closing client that has the database open, a
   expect([await queued, queue()]).toEqual([true, ["person 3"]]);
 });
 
-test("a logout keeps the write of another name's closing client", async () => {
+test("a logout is held up by the write of another name's closing client", async () => {
   const { start, queue } = newFile();
   const [own, other] = [start(), start("other")];
   const queued = other.add(1);
-  await Promise.all([other.close(), own.logout()]);
+  await Promise.all([other.close(), expect(own.logout()).rejects.toMatchObject({ code: "unsaved_writes" })]);
   expect([await queued, queue()]).toEqual([true, ["person 1"]]);
 });
 
-test("a client of another name gets its storage while a logout deletes its rows", async () => {
-  let queued: Promise<boolean> | undefined;
-  const { start, queue } = newFile((sqlite) => ({
-    ...sqlite,
-    async open(name, ...rest) {
-      const db = await sqlite.open(name, ...rest);
-      if (loggingOut && !queued && name.includes("other")) await (queued = start("other").add(2));
-      return db;
-    },
-  }));
-  let loggingOut = false;
+test("a client of another name that is made during a logout starts anew, and keeps its writes", async () => {
+  const { start, queue } = newFile();
   const other = start("other");
   await other.add(1);
   await other.close();
-  loggingOut = true;
-  await start().logout();
-  expect([await queued, queue()]).toEqual([true, ["person 1", "person 2"]]);
+  const ended = start().logout({ discard: true });
+  const queued = start("other").add(2);
+  await ended;
+  expect([await queued, queue()]).toEqual([true, ["person 2"]]);
 });
 
 test("a client waits for the one before, which another name's logout is ending", async () => {
@@ -87,29 +79,9 @@ test("a client waits for the one before, which another name's logout is ending",
   const [own, other] = [start(), start("other")];
   await Promise.all([own.loaded, other.add(1)]);
   gate = new Promise(setImmediate); // this SQLite needs only microtasks
-  const ended = own.logout();
+  const ended = own.logout({ discard: true });
   expect(await start("other").add(2)).toBe(true);
   await ended;
-});
-
-test.each([
-  ["its own client's", (client: Pick<Client, "logout">) => client],
-  ["another name's", (_: unknown, other: () => Pick<Client, "logout">) => other()],
-])("clientPerUser makes no client during %s logout, however long that takes", async (_, pick) => {
-  let finish: (() => void) | undefined;
-  const wipe = () => new Promise<void>((resolve) => (finish = resolve));
-  const { start } = newFile((sqlite) => ({ ...sqlite, wipe }));
-  Object.assign(process, { type: "renderer" }); // a server keeps no client
-  onTestFinished(() => void (Reflect.deleteProperty(process, "type"), vi.restoreAllMocks()));
-  const clientFor = clientPerUser((_user: number) => start());
-  const client = clientFor(1);
-  const ended = pick(client, () => start("other")).logout();
-  await expect.poll(() => finish).toBeDefined();
-  vi.spyOn(performance, "now").mockReturnValue(performance.now() + 60_000);
-  const during = clientFor(1);
-  finish!();
-  await ended;
-  expect([during === client, clientFor(1) === client]).toEqual([true, false]);
 });
 
 test("clients of one file take turns also if each has its own driver", async () => {

@@ -56,15 +56,17 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
     async start(options: {
       url: string[];
       user: number;
+      app?: string;
       name?: string;
       token?: TokenSource;
       project?: number;
       serial?: boolean;
     }) {
-      const { url, user, name, token = () => new Promise<string>(() => {}), project } = options;
+      const { url, user, app, name, token = () => new Promise<string>(() => {}), project } = options;
       tab.client = createClient({
         url,
         user,
+        app,
         name,
         token,
         schema: options.serial ? withSerial : schema,

@@ -9,7 +9,7 @@ import { tokenFor } from "./rig.ts";
 describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platform) => {
   const { open, load, blank, origin, rig, applied, withQueuedWrites } = setUpDevice(platform);
 
-  test("are logged out and lose their rows under each of their user's names", async () => {
+  test("are logged out and leave nothing under each of their user's names", async () => {
     await (await open({ name: "closed" })).close();
     const [first, second, stranger] = [
       await open({ name: "a" }),
@@ -20,24 +20,8 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     await first.evaluate(() => tab.client.logout());
     for (const page of [second, inMemory])
       await expect.poll(() => status(page)).toMatchObject({ error: { code: "logged_out" } });
-    const hasRows = () =>
-      first.evaluate(async () => {
-        const result = <T>(request: IDBRequest<T>) =>
-          new Promise<T>((resolve) => (request.onsuccess = () => resolve(request.result)));
-        const byName: Record<string, boolean> = {};
-        for (const { name } of await indexedDB.databases()) {
-          const db = await result(indexedDB.open(name!));
-          byName[name!] = (await result(db.transaction("log").objectStore("log").count())) > 0;
-          db.close();
-        }
-        return byName;
-      });
-    expect(await hasRows()).toEqual({
-      'levada ["closed","1"]': false,
-      'levada ["b","1"]': false,
-      'levada ["b","2"]': expect.any(Boolean),
-    });
-    await expect.poll(hasRows).toMatchObject({ 'levada ["b","2"]': true }); // a tab may show rows before it stores them
+    const left = await first.evaluate(async () => (await indexedDB.databases()).map(({ name }) => name).sort());
+    expect(left).toEqual(['levada ["","2"]', 'levada ["b","2"]']);
     await drained(stranger);
   });
 

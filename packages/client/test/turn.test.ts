@@ -5,7 +5,7 @@ import { WebSocket } from "ws";
 import { createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import type { StorageDriver } from "../src/storage/driver.ts";
-import { awaitTurn, passTurn } from "../src/tabs/turn.ts";
+import { awaitTurn, passTurn, tenantOf } from "../src/tabs/turn.ts";
 import { tokenFor } from "./rig.ts";
 import { schema } from "./tracker.ts";
 
@@ -72,9 +72,15 @@ test("a client whose close hangs loses the storage, and stores nothing behind th
 test("the time for which the app was suspended does not count against a closing client", async () => {
   vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"] });
   onTestFinished(() => void vi.useRealTimers());
-  const [driver, evict] = [sqliteStorage(() => []), vi.fn()];
-  passTurn(driver, "name", undefined, new Promise(() => {}), evict);
-  void awaitTurn(driver, "name");
+  const [tenant, evict] = [
+    tenantOf(
+      "name",
+      sqliteStorage(() => []),
+    ),
+    vi.fn(),
+  ];
+  passTurn(tenant, undefined, new Promise(() => {}), evict);
+  void awaitTurn(tenant);
   await vi.advanceTimersByTimeAsync(0);
   await vi.runOnlyPendingTimersAsync(); // as on waking, when every timer is due
   expect(evict).not.toHaveBeenCalled();
@@ -92,28 +98,11 @@ test("a client that is made during a logout keeps its writes", async () => {
   }
   const [other, first] = [start("other"), start("own")];
   await Promise.all([other.queued, first.queued]);
-  const loggedOut = first.client.logout();
+  const loggedOut = first.client.logout({ discard: true });
   const { queued } = start("own");
   await loggedOut;
   expect(await queued).toBe(true);
   expect(JSON.stringify(db.prepare("SELECT value FROM levada WHERE store = 'writes'").all())).toMatch(/"own\b/);
-});
-
-test("a client that is made during the logout of a closing one does not outwait the wipe of a shared database", async () => {
-  const names: string[] = [];
-  const wipe = async (name: string) => void names.push(name);
-  const storage: StorageDriver = { ...sqliteStorage(() => []), sharedByTabs: true, wipe };
-  const options = { url: "127.0.0.1:1", schema, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true };
-  const start = () => createClient({ ...options, storage, log() {} });
-  await start().logout();
-  const client = start();
-  void client.close();
-  const loggedOut = client.logout();
-  expect(awaitTurn(storage, names[0]!)).toBeUndefined();
-  void start().close();
-  expect(awaitTurn(storage, names[0]!)).toBeUndefined();
-  await loggedOut;
-  expect(names).toHaveLength(2);
 });
 
 test("another user's client does not wait", async () => {

@@ -12,15 +12,13 @@ type Work<T> = (tx: StorageTransaction) => T | Promise<T>;
 
 export type Device = ReturnType<typeof newDevice>;
 
-/** `nodes` are the client's addresses. They are stored for a logout under another name: see namesakes.ts. */
-export function newDevice(driver: StorageDriver, name: string, wiped: () => void, nodes: readonly string[] = []) {
+export function newDevice(driver: StorageDriver, name: string, wiped: () => void) {
   /** The writes of a commit that threw and may stand, until the database has been read again. */
   const doubted = new Set<string>();
   let db: StorageDatabase | undefined;
   let opening: Promise<StorageDatabase> | undefined;
   let mayOpen = true;
   let isCleared = false;
-  let hasNodes = false;
   /** What this tab has read. A database has a random `id` once a tab has had room to give it one. */
   let known: { id: unknown; commits: number; last: number } | undefined;
 
@@ -74,7 +72,7 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
     let news: News | undefined;
     // Only the database can say that a queue has ended, since another tab may have added to it.
     const endsQueue = seen.last > seen.settled && commit?.state.settled === seen.last;
-    const mustRead = look || endsQueue || given || adds.length > 0 || doubted.size > 0 || isCleared || !id || !hasNodes;
+    const mustRead = look || endsQueue || given || adds.length > 0 || doubted.size > 0 || isCleared || !id;
     if (commit?.state.commits === seen.commits + 1 && !mustRead)
       news = await db?.transaction(mode, (tx) => justCommit(request, commit, tx)).catch(() => undefined);
     const reachedCommit: boolean[] = []; // by attempt
@@ -84,7 +82,6 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
         const [storedId, news] = await Promise.all([tx.get("meta", "id"), readAndWrite(request, tx)]);
         id = storedId;
         if (!id && mode !== "read") tx.put("meta", "id", (id = `${Date.now()} ${Math.random()}`));
-        if (!hasNodes && mode !== "read") tx.put("meta", "nodes", nodes);
         reachedCommit[attempt] = true;
         return news;
       });
@@ -94,7 +91,6 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
       throw error;
     }
     doubted.clear();
-    hasNodes ||= mode !== "read";
     known = { id, commits: news.state.commits, last: news.last };
     return news;
   }

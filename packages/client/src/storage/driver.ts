@@ -10,14 +10,22 @@ export interface StorageDriver {
    */
   readonly sharedByTabs: boolean;
   /**
-   * Opens one user's database, or makes it. If another tab wipes it later, close it and call `wiped`. A `visit` is for one
-   * transaction of a logout: it should make no database, and keep no client from opening this one.
+   * Tells this file from all others, however many drivers an app makes for it. Without it, a new client waits for its
+   * user's closing clients on any driver, and in Node a logout ends only the clients of the same driver object.
    */
-  open(name: string, wiped: () => void, visit?: boolean): Promise<StorageDatabase>;
-  /** Deletes a database, at a logout. This client has closed it. */
+  location?(): Promise<string>;
+  /**
+   * Opens a database, or makes it. There is one for each `app`, `user` and `name`, and those of one app and user are that
+   * user's store. If another tab or process wipes it later, close it and call `wiped`.
+   */
+  open(name: string, wiped: () => void): Promise<StorageDatabase>;
+  /** Deletes the whole store that has this database, at a logout. The clients of this page or process have closed it. */
   wipe(name: string): Promise<void>;
-  /** Gives the names of all databases. Without it, a logout does not find the user's data under another `name`. */
-  databases?(): Promise<readonly string[]>;
+  /**
+   * Runs `work` in a reading transaction on each other database that `wipe(name)` would delete, so that a logout can spare
+   * unsaved writes. It must make no database, and keep no client from opening one.
+   */
+  readOthers?(name: string, work: (tx: StorageTransaction) => Promise<void>): Promise<void>;
   /**
    * A note, kept apart from the database, of whether writes are queued in it. A client that cannot read the database
    * rejects its own writes while there are, since those would later undo them. Without a note it must assume so.

@@ -168,8 +168,8 @@ export function newHome(
     exchange,
 
     /** After a logout it stays in memory, since the database may be one that was made after the wipe. */
-    async open(wiped: () => void, nodes: readonly string[]): Promise<void> {
-      const opened = newDevice(driver!, name, wiped, nodes);
+    async open(wiped: () => void): Promise<void> {
+      const opened = newDevice(driver!, name, wiped);
       if (!loggedOut) await opened.open();
       if (loggedOut) return opened.close();
       device = opened;
@@ -179,12 +179,8 @@ export function newHome(
 
     preview: () => device!.run("read", readPreview),
 
-    /**
-     * From now on nothing is made on the device that would outlast its wiping. Another name's logout wipes nothing here,
-     * and may have deleted the rows before this tab stored its last.
-     */
-    logout(ofAnotherName?: boolean): void {
-      if (ofAnotherName && !loggedOut) rows = "outdated";
+    /** From now on nothing is made on the device that would outlast its wiping. */
+    logout(): void {
       loggedOut = true;
       device?.stop();
     },

@@ -1,24 +1,17 @@
-/** Storage in a browser: one IndexedDB database for each user, with an object store for each store. */
+/** Storage in a browser: one IndexedDB database for each user's store. */
 import { attempt } from "../attempt.ts";
 import { onSleep } from "../sleep.ts";
+import { adopt } from "./adopt.ts";
 import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
+import { FORMAT, STORES, abort, connect, errorOf, keyIn, result, visit } from "./idb.ts";
+import { formerOf, mayBeFormer, placeOf, storeOf } from "./place.ts";
 
-const FORMAT = 1;
-const STORES = ["meta", "log", "writes"];
-const OPEN_PATIENCE_MS = 10_000;
 /** How long a transaction waits behind a silent one. A tab that is stopped inside one, as in a debugger, holds up all others. */
 const TURN_PATIENCE_S = 15;
 
 const heldUp = new Error("another tab holds the database, and does not answer");
 /** The databases in which a transaction of this page has waited in vain, until they are free. No other waits meanwhile. */
 const held = new Set<string>();
-
-function result<T>(request: IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
 
 /** The errors with which a database could not be made, as on a full disk. A page that starts with one has no queue before it. */
 const neverMade = new WeakSet<object>();
@@ -36,7 +29,8 @@ const queueNote: NonNullable<StorageDriver["queueNote"]> = {
     attempt(() => localStorage.removeItem(tentativeKey(name)));
   },
   get(name, error) {
-    const note = attempt(() => localStorage.getItem(tentativeKey(name)) ?? localStorage.getItem(name));
+    const read = (key: string) => attempt(() => localStorage.getItem(tentativeKey(key)) ?? localStorage.getItem(key));
+    const note = read(name) ?? read(formerOf(name));
     if (note) return note !== "0";
     if (neverMade.has(error as object)) return false;
     // The app may have cleared the note, so a queue is assumed, unless IndexedDB is missing or forbidden.
@@ -44,60 +38,95 @@ const queueNote: NonNullable<StorageDriver["queueNote"]> = {
   },
 };
 
+/** The databases that have a note. Every one in which a write was ever queued has. */
+const noted = () => attempt(() => Object.keys(localStorage).map((key) => key.replace(/ adding$/, ""))) ?? [];
+
+const listed = async () => (await indexedDB.databases?.().catch(() => {}))?.map((db) => db.name!);
+
 /** On a full disk Chromium cannot list a site's databases, but still tells how much room they take. */
-async function exists(name: string): Promise<boolean> {
-  const all = await indexedDB.databases?.().catch(() => {});
-  if (all) return all.some((db) => db.name === name);
+async function exists(names: readonly string[]): Promise<boolean> {
+  const all = await listed();
+  if (all) return all.some((name) => names.includes(name));
   const estimate = await navigator.storage?.estimate?.().catch(() => {});
   return !!(estimate as { usageDetails?: { indexedDB?: number } } | undefined)?.usageDetails?.indexedDB;
 }
 
-async function connect(name: string, visit?: boolean): Promise<IDBDatabase> {
+async function openStore(database: string, wiped: () => void): Promise<IDBDatabase> {
+  const db = await connect(storeOf(database));
+  db.onversionchange = ({ newVersion }) => {
+    db.close();
+    if (newVersion === null) wiped();
+  };
   try {
-    const request = indexedDB.open(name, FORMAT);
-    request.onupgradeneeded = () =>
-      visit ? abort(request.transaction!) : STORES.forEach((store) => request.result.createObjectStore(store));
-    return await result(request);
+    // The store is open first, so that a logout in another tab fails the move, and nothing comes back after it.
+    if (formerOf(database) !== db.name) await adopt(db, database);
+    return db;
   } catch (error) {
-    if (globalThis.indexedDB && !(await exists(name))) neverMade.add(Object(error));
+    db.close();
     throw error;
   }
+}
+
+/** The names that have records in a store, but for the empty one. */
+async function namesIn(db: IDBDatabase): Promise<string[]> {
+  const tx = begin(db, "read");
+  const keys = await transact(tx, "", () => result(tx.objectStore("meta").getAllKeys(IDBKeyRange.lowerBound([]))));
+  return [...new Set(keys.map((key) => (key as string[])[0]!))];
+}
+
+/** The user's lone databases, but for those that another app has claimed. */
+async function loneDatabases(database: string): Promise<string[]> {
+  const found = new Set([formerOf(database), ...noted().map(formerOf), ...((await listed()) ?? [])]);
+  const isOurs = (db: IDBDatabase) =>
+    db.version < FORMAT || Array.from(db.objectStoreNames, storeOf).includes(storeOf(database));
+  const lone = [...found].filter((other) => mayBeFormer(other, database));
+  const ours = await Promise.all(lone.map((other) => visit(other, isOurs).catch(() => true)));
+  return lone.filter((_, i) => ours[i]);
 }
 
 export const indexedDBStorage: StorageDriver = {
   sharedByTabs: true,
   queueNote,
 
-  async open(name, wiped, visit) {
-    if (held.has(name)) throw heldUp;
-    let late = false;
-    const db = await new Promise<IDBDatabase>((resolve, reject) => {
-      const timer = setTimeout(() => {
-        late = true;
-        reject(new Error("IndexedDB does not answer"));
-      }, OPEN_PATIENCE_MS);
-      connect(name, visit)
-        .then((opened) => (late ? opened.close() : resolve(opened)), reject)
-        .finally(() => clearTimeout(timer));
-    });
-    db.onversionchange = ({ newVersion }) => {
-      db.close();
-      if (newVersion === null) wiped();
-    };
-    return connection(db);
+  async open(database, wiped) {
+    if (held.has(storeOf(database))) throw heldUp;
+    try {
+      return connection(await openStore(database, wiped), placeOf(database)?.name ?? "");
+    } catch (error) {
+      const absent = globalThis.indexedDB && !(await exists([storeOf(database), formerOf(database)]));
+      if (absent) neverMade.add(Object(error));
+      throw error;
+    }
   },
 
-  databases: async () => (await indexedDB.databases()).map((db) => db.name!),
+  async readOthers(database, work) {
+    if (!globalThis.indexedDB) return;
+    const [store, own] = [storeOf(database), placeOf(database)?.name ?? ""];
+    const read = (db: IDBDatabase, name: string) => transact(begin(db, "read"), name, work);
+    /** A database that cannot be read holds up a logout only if the notes say that another name has used it. */
+    const unless = (used: (other: string) => boolean) => (error: unknown) => {
+      if (noted().some((other) => other !== database && used(other))) throw error;
+    };
+    // The lone databases come first, since their records may be on the move to the store.
+    for (const lone of await loneDatabases(database))
+      if (lone !== formerOf(database)) await visit(lone, (db) => read(db, "")).catch(unless((other) => other === lone));
+    await visit(store, async (db) => {
+      for (const name of ["", ...(await namesIn(db))]) if (name !== own) await read(db, name);
+    }).catch(unless((other) => storeOf(other) === store));
+  },
 
-  async wipe(name) {
-    queueNote.set(name, false);
-    const remove = () => result(indexedDB.deleteDatabase(name));
+  async wipe(database) {
+    const store = storeOf(database);
+    const all = [store, ...(globalThis.indexedDB ? await loneDatabases(database) : [])];
+    const notes = () => noted().filter((other) => storeOf(other) === store || all.includes(other));
+    for (const other of notes()) queueNote.set(other, false);
+    const remove = (name: string) => result(indexedDB.deleteDatabase(name));
     try {
       // A browser aborts the requests that it has while it clears the site's data.
-      if (globalThis.indexedDB) await remove().catch(remove);
+      if (globalThis.indexedDB) await Promise.all(all.map((name) => remove(name).catch(() => remove(name))));
     } finally {
       // Only now has every tab stopped setting them.
-      for (const key of [name, tentativeKey(name)]) attempt(() => localStorage.removeItem(key));
+      for (const key of notes().flatMap((other) => [other, tentativeKey(other)])) localStorage.removeItem(key);
     }
   },
 };
@@ -106,7 +135,7 @@ export const indexedDBStorage: StorageDriver = {
  * A page that sleeps gives up its connection, which would hold up the other tabs' transactions and their logout. Its own
  * transactions fail only once it wakes, when the client runs them again on a new connection.
  */
-function connection(db: IDBDatabase): StorageDatabase {
+function connection(db: IDBDatabase, name: string): StorageDatabase {
   const open = new Map<IDBTransaction, (error: Error) => void>();
   let sleep: Promise<void> | undefined;
   let wake = () => {};
@@ -123,7 +152,7 @@ function connection(db: IDBDatabase): StorageDatabase {
       new Promise<T>((resolve, reject) => {
         const tx = begin(db, mode);
         open.set(tx, reject);
-        void transact(tx, work)
+        void transact(tx, name, work)
           .then(resolve, reject)
           .then(() => open.delete(tx));
       }).catch(async (error) => {
@@ -144,9 +173,6 @@ function begin(db: IDBDatabase, mode: TransactionMode): IDBTransaction {
   return db.transaction(STORES, mode === "read" ? "readonly" : "readwrite", { durability });
 }
 
-/** Returns false if the transaction is ending by itself. */
-const abort = (tx: IDBTransaction) => attempt(() => (tx.abort(), true)) ?? false;
-
 function markHeld(db: IDBDatabase): void {
   const next = begin(db, "write");
   held.add(db.name);
@@ -154,7 +180,7 @@ function markHeld(db: IDBDatabase): void {
   next.objectStore("meta").get("last");
 }
 
-async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) => T | Promise<T>) {
+async function transact<T>(tx: IDBTransaction, name: string, work: (tx: StorageTransaction) => T | Promise<T>) {
   let late: Error | undefined;
   let waited = 0; // in ticks, so that the time for which this tab itself was stopped does not count
   let hasTurn = false;
@@ -179,33 +205,29 @@ async function transact<T>(tx: IDBTransaction, work: (tx: StorageTransaction) =>
   let value: T;
   try {
     tx.objectStore("meta").get("last").onsuccess = () => (hasTurn = true);
-    value = await work(operations(tx));
+    value = await work(operations(tx, name));
   } catch (error) {
     abort(tx);
     throw late ?? tx.error ?? error;
   }
-  if (!(await committed)) throw late ?? errorOf(tx) ?? new Error("the transaction was aborted");
+  if (!(await committed)) throw late ?? errorOf(tx);
   return value;
 }
 
-/** Chromium keeps a long value in a file, and aborts with a `DataError` if that does not fit. A bad key would throw at once. */
-function errorOf({ error }: IDBTransaction) {
-  return error?.name === "DataError" ? new DOMException(error.message, "QuotaExceededError") : error;
-}
-
-function operations(tx: IDBTransaction): StorageTransaction {
+function operations(tx: IDBTransaction, name: string): StorageTransaction {
+  const between = (after: number, upTo: number) => IDBKeyRange.bound(keyIn(name, after), keyIn(name, upTo), true);
   return {
     fractionalKeys: true,
-    get: (store, key) => result(tx.objectStore(store).get(key)),
+    get: (store, key) => result(tx.objectStore(store).get(keyIn(name, key))),
     async range(store, after, upTo) {
       if (after >= upTo) return [];
-      const [records, range] = [tx.objectStore(store), IDBKeyRange.bound(after, upTo, true)];
+      const [records, range] = [tx.objectStore(store), between(after, upTo)];
       const [keys, values] = await Promise.all([result(records.getAllKeys(range)), result(records.getAll(range))]);
-      return keys.map((key, i) => [key as number, values[i]]);
+      return keys.map((key, i) => [(name ? (key as number[])[1] : key) as number, values[i]]);
     },
-    put: (store, key, value) => void tx.objectStore(store).put(value, key),
+    put: (store, key, value) => void tx.objectStore(store).put(value, keyIn(name, key)),
     delete(store, after, upTo) {
-      if (after < upTo) tx.objectStore(store).delete(IDBKeyRange.bound(after, upTo, true));
+      if (after < upTo) tx.objectStore(store).delete(between(after, upTo));
     },
   };
 }

@@ -10,16 +10,16 @@ import { throwLater } from "../live.ts";
 import type { StorageDriver } from "../storage/driver.ts";
 import { newLead, type Lead } from "./lead.ts";
 import type { SessionConfig } from "../sync/session.ts";
-import { SIGN_OUT_MS, loggedOut, onLogout, tellLogout } from "./logout.ts";
+import { SIGN_OUT_MS, loggedOut, logOut, onLogout, showUnsaved } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
-import { awaitTurn, dropTurn, passTurn } from "./turn.ts";
+import { awaitTurn, passTurn, tenantOf } from "./turn.ts";
 import { newHome } from "../storage/home.ts";
-import { clearNamesakes } from "../storage/namesakes.ts";
 import type { StoredPreview } from "../storage/records.ts";
 
 export interface GroupConfig extends App, SessionConfig {
-  /** Of the database and the locks. */
+  readonly database: string;
+  /** Of the tabs' locks and channel. */
   readonly name: string;
   /** Unset for a group in memory. */
   readonly driver: StorageDriver | undefined;
@@ -42,7 +42,7 @@ export interface Group {
   discard(number: number): Promise<void>;
   /** Writes that were made are stored first. */
   close(reason: Problem): Promise<void>;
-  logout(): Promise<void>;
+  logout(options?: { readonly discard?: boolean }): Promise<void>;
 }
 
 /** By a client's `close`, which an app's wrapper passes on. */
@@ -52,41 +52,41 @@ export const groups = new WeakMap<object, Group>();
 const wipes = new Map<string, number>();
 
 export function joinGroup(config: GroupConfig): Group {
-  const { name, driver, user } = config;
+  const { database, name, driver, user } = config;
   const run = newRun();
-  const dropped = (from = name) => driver!.sharedByTabs && postOnce(from, { type: "dropped" });
-  const home = newHome(
-    name,
-    driver,
-    (commit) => lead.announce(commit),
-    () => dropped(),
-  );
+  const dropped = () => driver!.sharedByTabs && postOnce(name, { type: "dropped" });
+  const home = newHome(database, driver, (commit) => lead.announce(commit), dropped);
   const screen: Screen = new Screen(config, run.tab, () => lead.setInterests());
   const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
-  const hasUnstored = () =>
-    screen.pending.some(({ number, body }) => !body.barrier && (!number || home.where !== "device"));
-  const stopHearing = onLogout(config, hearLogout, hasUnstored);
+  const tenant = tenantOf(database, driver);
+  const hasUnsaved = () => screen.pending.some(({ body }) => !body.barrier);
+  const stopHearing = onLogout(tenant, hearLogout, hasUnsaved);
+  const stopShowing = showUnsaved(database, screen.status, hasUnsaved);
   /** Another tab may have stored something. */
   let hinted = false;
   let wanted = false;
   let closing: Promise<void> | undefined;
+  /** Waits for the close, but not for ever. */
+  let awaitClose: (() => Promise<void>) | undefined;
   let replaceableAt = Infinity;
 
   const retryNow = () => lead.session?.retryNow();
-  const turn = driver && awaitTurn(driver, name);
+  const turn = driver && awaitTurn(tenant);
 
   function close(reason: Problem): Promise<void> {
     if (closing) return closing;
     closing = end(reason);
-    if (driver && !(driver.sharedByTabs && reason === loggedOut)) passTurn(driver, name, turn, closing, home.evict);
+    if (driver) awaitClose = passTurn(tenant, turn, closing, home.evict);
     return closing;
   }
 
-  /** A close that has begun may hang, so a logout does not await it here. */
-  function hearLogout(ofAnotherName?: boolean) {
-    home.logout(ofAnotherName);
-    return !closing && close(loggedOut);
+  /** The wipe of a shared database closes it by itself, so it need not wait for a close that had begun, and may hang. */
+  function hearLogout(): Promise<void> | undefined {
+    const begun = closing;
+    home.logout();
+    void close(loggedOut);
+    return begun && driver?.sharedByTabs ? undefined : (awaitClose?.() ?? closing);
   }
 
   function wake(look = false): void {
@@ -120,7 +120,7 @@ export function joinGroup(config: GroupConfig): Group {
       if (lockless) throw new Error("Web Locks are missing; they need HTTPS or localhost");
       if (turn) await turn;
       if (lead.stopped && !screen.pending[0]) return; // it closed as it waited, and would only hold up the next
-      await home.open(hearLogout, config.urls);
+      await home.open(hearLogout);
       if (home.where !== "device") return;
       await Promise.all([
         home
@@ -147,32 +147,16 @@ export function joinGroup(config: GroupConfig): Group {
     await home.tidy(false, screen.heard, screen.missed);
     await home.close();
     stopHearing();
+    stopShowing();
     lead.leave();
     await screen.idle(() => screen.end(reason, reason === loggedOut));
     replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
   }
 
-  /** A wipe ends a shared database's clients, so a new one must not wait. In any other it would only take that one's writes. */
-  async function logout(): Promise<void> {
-    const last = driver && !driver.sharedByTabs && awaitTurn(driver, name);
+  async function logout({ discard = false } = {}): Promise<void> {
     const count = (more: number) => wipes.set(user, (wipes.get(user) ?? 0) + more);
     count(1);
-    const wiped = wipe(last).finally(() => count(-1));
-    if (driver?.sharedByTabs) dropTurn(driver, name, wiped);
-    else if (driver) passTurn(driver, name, last, wiped, home.evict);
-    await wiped;
-  }
-
-  /** `last` is the wait for the closing clients that a wipe would not end. */
-  async function wipe(last: unknown): Promise<void> {
-    await Promise.all([close(loggedOut), tellLogout(config), last]);
-    const clearOthers = () => driver && user && clearNamesakes(driver, config, dropped);
-    if (!driver?.sharedByTabs) await clearOthers(); // only a wipe takes deleted rows out of a file
-    try {
-      await driver?.wipe(name);
-    } finally {
-      if (driver?.sharedByTabs) await clearOthers();
-    }
+    await logOut(tenant, discard, hearLogout).finally(() => count(-1));
     replaceableAt = 0;
   }
 

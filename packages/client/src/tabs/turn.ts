@@ -1,49 +1,65 @@
 /** The clients that a page has for one database, one after another. Each opens it only once the one before has closed. */
 import type { StorageDriver } from "../storage/driver.ts";
+import { storeOf } from "../storage/place.ts";
 
 /** Longer than a driver waits for a lock or another tab, so a close that outlasts it has hung. */
 const CLOSE_PATIENCE_S = 45;
 
-/** A client that is closing. One with no `wait` is a wipe, during which nobody waits. */
-type Hold = readonly [database: string, wait?: () => Promise<void>];
-const holds = new Set<Hold>();
-
-/** An app may make a driver for each client, so only the name can tell that two clients have different databases. */
-const databaseOf = (driver: StorageDriver, name: string) => name + driver.sharedByTabs;
-const holdsOn = (database: string) => [...holds].filter((hold) => hold[0] === database);
-
-/** Puts a hold in force until `ended` settles. */
-function impose(hold: Hold, ended: Promise<void>) {
-  if (!hold[1] || holdsOn(hold[0]).every(([, wait]) => wait)) holds.add(hold);
-  const forget = () => void holds.delete(hold);
-  return [ended.then(forget, forget), forget] as const;
+/** A client's place on a device. */
+export interface Tenant {
+  readonly database: string;
+  readonly store: string;
+  readonly driver: StorageDriver | undefined;
+  /** Of the driver's file, if it can tell. */
+  readonly location: Promise<string | undefined> | undefined;
 }
 
-/** Returns a promise if a new client has to wait. */
-export function awaitTurn(driver: StorageDriver, name: string): Promise<unknown> | undefined {
-  const waits = holdsOn(databaseOf(driver, name)).flatMap(([, wait]) => wait?.() ?? []);
+/** The location is asked for at once, since a connection that later waits for a lock would not answer. */
+export function tenantOf(database: string, driver: StorageDriver | undefined): Tenant {
+  return { database, store: storeOf(database), driver, location: driver?.location?.().catch(() => undefined) };
+}
+
+/** Whether two clients have the same file. It is undefined if a driver cannot tell. */
+export async function shareFile(one: Tenant, other: Tenant): Promise<boolean | undefined> {
+  if (one.driver === other.driver) return true;
+  if (one.driver?.sharedByTabs !== other.driver?.sharedByTabs) return false;
+  const [here, there] = await Promise.all([one.location, other.location]);
+  return here && there ? here === there : undefined;
+}
+
+/** A client that is closing, or a logout, which holds the whole store. */
+interface Hold {
+  readonly tenant: Tenant;
+  readonly wholeStore: boolean;
+  readonly over: Promise<void>;
+  wait(): Promise<void>;
+}
+const holds = new Set<Hold>();
+
+/** Returns a promise if a new client may have to wait. */
+export function awaitTurn(next: Tenant): Promise<unknown> | undefined {
+  const waits = [...holds]
+    .filter(({ tenant, wholeStore }) => (wholeStore ? tenant.store === next.store : tenant.database === next.database))
+    .map(({ tenant, over, wait }) =>
+      Promise.race([over, shareFile(tenant, next).then((same) => (same === false ? undefined : wait()))]),
+    );
   return waits[0] && Promise.all(waits);
 }
 
-/** Lets new clients open at once, until the database is `wiped`. */
-export function dropTurn(driver: StorageDriver, name: string, wiped: Promise<void>): void {
-  for (const hold of holdsOn(databaseOf(driver, name))) if (hold[1]) holds.delete(hold);
-  impose([databaseOf(driver, name)], wiped);
-}
-
 /**
- * Has new clients wait until one has `closed`. Their patience runs from that client's own `turn`. At its end they call
- * `evict`, after which that client must begin no transaction.
+ * Has new clients wait until one has `closed`, and returns that wait. Their patience runs from that client's own `turn`. At
+ * its end they call `evict`, after which that client must begin no transaction.
  */
 export function passTurn(
-  driver: StorageDriver,
-  name: string,
-  turn: Promise<unknown> | false | undefined,
+  tenant: Tenant,
+  turn: Promise<unknown> | undefined,
   closed: Promise<void>,
   evict: () => void,
-): void {
+  wholeStore = false,
+): () => Promise<void> {
   let waiting: Promise<void> | undefined;
-  const [over, forget] = impose([databaseOf(driver, name), () => (waiting ??= wait())], closed);
+  const forget = () => void holds.delete(hold);
+  const hold: Hold = { tenant, wholeStore, over: closed.then(forget, forget), wait: () => (waiting ??= wait()) };
   async function wait(): Promise<void> {
     await turn;
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -51,7 +67,9 @@ export function passTurn(
     const late = new Promise(function tick(resolve) {
       timer = setTimeout(--left ? tick : resolve, 1000, resolve);
     });
-    await Promise.race([over, late.then(evict).then(forget, forget)]);
+    await Promise.race([hold.over, late.then(evict).then(forget, forget)]);
     clearTimeout(timer);
   }
+  holds.add(hold);
+  return hold.wait;
 }
