@@ -27,13 +27,18 @@ afterAll(() => Promise.all([rig.stop(), ...Array.from(launched.values(), (browse
 
 async function buildApp(framework: Framework, folder: string) {
   const files = await projectOf("frameworks.md", framework.page);
-  files["src/levada.ts"] = files["src/levada.ts"]!.replace("127.0.0.1:7700", rig.addresses[0]!);
+  files["src/levada.ts"] = files["src/levada.ts"]!.replace("127.0.0.1:7700", rig.addresses[0]!)
+    // The test makes the client early, and the provider then takes it.
+    .replace(
+      "(user: string) => createClient(",
+      "(user: string) => Object(globalThis).harness ? (Object(globalThis).harness.client as never) : createClient(",
+    );
   await writeFiles(folder, files);
   const common = { absWorkingDir: folder, bundle: true, conditions: ["development"], logLevel: "silent" as const };
   const script = async (entry: string, user: string) => {
-    const contents = `import { clientFor } from "./src/levada.ts";
+    const contents = `import { createAppClient } from "./src/levada.ts";
       import { queries } from "./src/queries.ts";
-      globalThis.harness = { todos: queries.todos({ done: false }), client: clientFor(${user}), start: () => import("./src/${entry}").then(() => {}) };`;
+      globalThis.harness = { todos: queries.todos({ done: false }), client: createAppClient(${user}), start: () => import("./src/${entry}").then(() => {}) };`;
     const stdin = { contents, resolveDir: folder };
     return (await build({ ...common, ...framework.options(false), stdin, write: false })).outputFiles[0]!.text;
   };

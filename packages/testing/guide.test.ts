@@ -191,10 +191,11 @@ test("the tutorial leads to a live list, a migration and a mutator", { timeout: 
   await page.getByRole("textbox").fill("Written offline");
   await page.keyboard.press("Enter");
   await expect.poll(shown).toEqual(["Written offline (Ada)", "Changed in psql (Ada)"]);
-  // Writes are stored in order, so once a later one is on the device, these two are.
-  await page.evaluate(
-    `import("/src/levada.ts").then(({ clientFor }) => clientFor("1").delete("todo", { id: crypto.randomUUID() }).queued)`,
-  );
+  // A second client reads the device's queue, as another tab would.
+  await page.evaluate(`import("/src/levada.ts").then(async ({ createAppClient }) => {
+    const other = createAppClient("1");
+    await new Promise((stored) => other.status.subscribe(({ pendingWrites }) => pendingWrites >= 2 && stored()));
+  })`);
   await page.reload();
   await expect.poll(shown).toEqual(["Written offline (Ada)", "Changed in psql (Ada)"]);
   await reader.follow(steps[3]!.filter(({ target }) => target === "keep-running"));

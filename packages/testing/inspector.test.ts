@@ -22,10 +22,11 @@ beforeAll(async () => {
 afterAll(() => Promise.all([browser.close(), rig.stop()]));
 
 async function bundle(mode: "development" | "production") {
-  const contents = `import "./src/inspect.ts";
-    import { clientFor } from "./src/levada.ts";
+  const contents = `import { inspect } from "./src/inspect.ts";
+    import { createAppClient } from "./src/levada.ts";
     import { queries } from "./src/queries.ts";
-    globalThis.harness = { client: clientFor("1"), todos: queries.todos({ done: false }) };
+    globalThis.harness = { client: createAppClient("1"), todos: queries.todos({ done: false }) };
+    inspect(harness.client);
     harness.client.watch(harness.todos).subscribe(() => {});`;
   const { outputFiles } = await build({
     stdin: { contents, resolveDir: folder },

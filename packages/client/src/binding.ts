@@ -5,28 +5,19 @@
  * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
  * on a server: a client there may be shared by all requests, so its rows must never reach a page.
  */
-import type { Client, FailedWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
+import type { FailedWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
 import { own, queryKey } from "./query/ast.ts";
 import { floors } from "./view/floor.ts";
 import { firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
+import type { Scope } from "./provider.ts";
 import type { Query } from "./query/query.ts";
 import { withMemory } from "./replica/stored.ts";
 import type { PagedList } from "./view/pages.ts";
 import { noAnswer } from "./view/view.ts";
 
 export { queryKey };
-export { holdClient, lookingBack } from "./per-user.ts";
-
-/** What a binding needs of a client, whatever its schema. */
-export type AnyClient = Pick<Client, "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite" | "inspect">;
-
-/** What a provider gives to the components below it. */
-export interface Scope {
-  readonly client: AnyClient;
-  /** What `prefetch` read for this request, if the page is rendered on a server. */
-  readonly snapshot?: Snapshot | undefined;
-}
+export * from "./provider.ts";
 
 /** Making a source has no effect. The client is first used when `current` is read or `subscribe` is called. */
 export interface Source<T> extends Live<T> {
@@ -39,14 +30,7 @@ export interface Source<T> extends Live<T> {
  * Whether a new component may show live values before it is mounted. One that may be `hydrating` must first repeat the
  * server's HTML.
  */
-export const startsLive = ({ snapshot }: Scope, hydrating = true): boolean => !(snapshot && hydrating) && !isServer();
-
-/** A provider may leave out the client or the snapshot, and then passes on that of the provider above it. */
-export function innerScope(outer: Scope | undefined, given: Partial<Scope>): Scope {
-  const { client = outer?.client, snapshot = outer?.snapshot } = given;
-  if (!client) throw new Error("Levada's outermost provider needs a client");
-  return { client, snapshot };
-}
+export const startsLive = (scope: Scope, hydrating = true): boolean => !(hydrating && scope.snapshot) && !isServer();
 
 /** An aggregate of no rows is 0 or null. */
 export function isEmpty({ data }: Result<unknown>): boolean {
@@ -99,19 +83,18 @@ export function failureSource({ client }: Scope, listener: (write: FailedWrite) 
 
 /**
  * For frameworks that run a function again whenever its inputs change. The returned function gives the same source until
- * the client or the meaning of the query changes, so that a list which the user has scrolled keeps its pages.
+ * the meaning of the query changes, so that a list which the user has scrolled keeps its pages.
  */
 export function reusing<Q extends Query | undefined, S>(
   make: (scope: Scope, query: Q) => S,
-  getScope: () => Scope,
+  scope: Scope,
   getQuery: () => Q,
 ): () => S {
-  let kept: { client: AnyClient; key: string | undefined; source: S } | undefined;
+  let kept: { key: string | undefined; source: S } | undefined;
   return () => {
-    const [scope, query] = [getScope(), getQuery()];
+    const query = getQuery();
     const key = query && queryKey(query.ast);
-    if (kept?.client !== scope.client || kept.key !== key)
-      kept = { client: scope.client, key, source: make(scope, query) };
+    if (!kept || kept.key !== key) kept = { key, source: make(scope, query) };
     return kept.source;
   };
 }
@@ -268,27 +251,5 @@ export function followLatestWrite(report: (state: WriteState) => void): (write: 
     report({ status: "pending" });
     void write.outcome.then((outcome) => latest === write && report(outcome));
     return write;
-  };
-}
-
-/** A component's latest write. A component can outlast its user, and the next user must not see that write's outcome. */
-export interface LatestWrite {
-  stateFor(client: Pick<Client, "user">): WriteState;
-}
-
-export const noWrite: LatestWrite = { stateFor: () => idle };
-
-/** Like `followLatestWrite`, but each write is given with the client that made it. */
-export function followUsersWrite(
-  report: (latest: LatestWrite) => void,
-): (client: Pick<Client, "user">, write: Write) => Write {
-  let writer: string;
-  const follow = followLatestWrite((state) => {
-    const owner = writer;
-    report({ stateFor: ({ user }) => (user === owner ? state : idle) });
-  });
-  return ({ user }, write) => {
-    writer = user;
-    return follow(write);
   };
 }

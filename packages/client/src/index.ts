@@ -5,6 +5,5 @@ export * from "./query/schema.ts";
 export type { Param } from "./query/param.ts";
 export * from "./query/declare.ts";
 export * from "./client.ts";
-export { clientPerUser } from "./per-user.ts";
 export * from "./api.ts";
 export type * from "./storage/driver.ts";

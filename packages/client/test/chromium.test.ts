@@ -86,25 +86,17 @@ describe("a logout", () => {
     await expect.poll(async () => [(await status(b)).connection, (await shown(b)).issues]).toEqual(["stopped", 0]);
   });
 
-  test("has clientPerUser make a new client, but only once it is over", async () => {
-    const page = await blank();
-    await page.goto(origin());
+  test("lets the user's next client start anew, though it is made before the logout is over", async () => {
+    const page = await open();
     const seen = await page.evaluate(
       async (options) => {
-        const clientFor = tab.clientPerUser((user: number) => (void tab.start({ ...options, user }), tab.client));
-        const first = clientFor(1);
-        await first.catchUp();
-        const meanwhile: boolean[] = [];
-        first.status.subscribe(() => meanwhile.push(clientFor(1) === first));
-        await first.logout();
-        const second = clientFor(1);
-        const write = await second.update("issue", { id: 100, title: "back again" }).outcome;
-        await second.close();
-        return [[...new Set(meanwhile)], write.status, clientFor(1) === second];
+        await Promise.all([tab.client.logout(), tab.start(options)]);
+        const write = tab.client.update("issue", { id: 100, title: "back again" });
+        return [await write.queued, (await write.outcome).status];
       },
       { url: rig().addresses, user: 1, token: tokenFor(1) },
     );
-    expect(seen).toEqual([[true], "saved", false]);
+    expect(seen).toEqual([true, "saved"]);
   });
 });
 

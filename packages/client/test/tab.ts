@@ -1,6 +1,5 @@
 /** What a tab or a process runs in the tests of storage: a client that shows one project, and notes all that passes. */
 import {
-  clientPerUser,
   createClient,
   type Client,
   type FailedWrite,
@@ -49,7 +48,6 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
   let db: StorageDatabase;
   const storage: StorageDriver = { ...driver, open: async (name, wiped) => (db = await driver.open(name, wiped)) };
   const tab = Object.assign(state, {
-    clientPerUser,
     firstState,
     view,
     /** Without a token, it is cut off from the network. */

@@ -12,74 +12,35 @@ import {
   type PagedResult,
   type Query,
   type Result,
-  type Snapshot,
   type Status,
   type Write,
 } from "@levada/client";
 import {
-  followUsersWrite,
-  holdClient,
-  innerScope,
-  noWrite,
+  followLatestWrite,
+  idle,
   isDisconnected,
   isEmpty,
   pagesSource,
   queryKey,
   querySource,
   statusSource,
-  type AnyClient,
-  type Scope,
   type Source,
   type WriteState,
 } from "@levada/client/binding";
-import {
-  createContext,
-  createElement,
-  useCallback,
-  useContext,
-  useEffect,
-  useMemo,
-  useRef,
-  useState,
-  useSyncExternalStore,
-  type ReactElement,
-  type ReactNode,
-} from "react";
+import { useCallback, useEffect, useMemo, useRef, useState, useSyncExternalStore } from "react";
+import { useScope } from "./provider.ts";
 
+export { LevadaProvider, type ProviderProps } from "./provider.ts";
 export type { WriteState };
 
 /**
  * Names the app's client type once, for `useClient`:
  *
- *     declare module "@levada/react" { interface Register { client: typeof client } }
+ *     declare module "@levada/react" { interface Register { client: ReturnType<typeof createAppClient> } }
  */
 export interface Register {}
 
 type AppClient = Register extends { client: infer C } ? C : Client;
-
-const Context = createContext<Scope | undefined>(undefined);
-
-export interface ProviderProps {
-  /** The app makes and closes the client. It may be left out below another provider, to give just a snapshot. */
-  readonly client?: AnyClient;
-  /** What `prefetch` read for this request. */
-  readonly snapshot?: Snapshot;
-  readonly children?: ReactNode;
-}
-
-/** Gives the hooks below it a client, and on a page that a server renders, that request's rows. */
-export function LevadaProvider(props: ProviderProps): ReactElement {
-  const { client, snapshot } = innerScope(useContext(Context), props);
-  useEffect(() => holdClient(client), [client]);
-  const value = useMemo(() => ({ client, snapshot }), [client, snapshot]);
-  return createElement(Context.Provider, { value }, props.children);
-}
-
-function useScope(): Scope {
-  const scope = useContext(Context);
-  if (!scope) throw new Error("Levada's hooks need a <LevadaProvider> above them");
-  return scope;
-}
 
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): AppClient {
@@ -219,13 +180,10 @@ export function useWrite<Args extends unknown[]>(
 ): [run: (...args: Args) => Write, state: WriteState] {
   const client = useClient();
   const latestMake = useLatest(make);
-  const [latest, setLatest] = useState(noWrite);
-  const [follow] = useState(() => followUsersWrite(setLatest));
-  const run = useCallback(
-    (...args: Args) => follow(client, latestMake.current(client, ...args)),
-    [client, follow, latestMake],
-  );
-  return [run, latest.stateFor(client)];
+  const [state, setState] = useState(idle);
+  const [follow] = useState(() => followLatestWrite(setState));
+  const run = useCallback((...args: Args) => follow(latestMake.current(client, ...args)), [client, follow, latestMake]);
+  return [run, state];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */

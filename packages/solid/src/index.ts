@@ -6,10 +6,9 @@
 import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
-  followUsersWrite,
+  followLatestWrite,
   gettersFor,
-  innerScope,
-  noWrite,
+  idle,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -23,94 +22,32 @@ import {
   type Source,
   type WriteState,
 } from "@levada/client/binding";
-import {
-  createComponent,
-  createContext,
-  createMemo,
-  createSignal,
-  getOwner,
-  onCleanup,
-  runWithOwner,
-  untrack,
-  useContext,
-  type Accessor,
-  type ParentComponent,
-} from "solid-js";
+import { createMemo, createSignal, onCleanup, untrack, type Accessor } from "solid-js";
+import { useScope } from "./provider.ts";
 import { isHydrating, onMount } from "./versions.ts";
 
+export { LevadaProvider } from "./provider.ts";
 export type { WriteState };
 
 /**
  * Names the app's client type once, for `useClient` and `useWrite`:
  *
- *     declare module "@levada/solid" { interface Register { client: typeof client } }
+ *     declare module "@levada/solid" { interface Register { client: ReturnType<typeof createAppClient> } }
  */
 export interface Register {}
 
 type AppClient = Register extends { client: infer C } ? C : Client;
 
-type GetScope = Accessor<Scope> | null;
-
-const Context = createContext<GetScope>(null);
-
-// In Solid 2, a context is its own provider.
-const Provider = (Reflect.get(Context, "Provider") ?? Context) as ParentComponent<{ value: GetScope }>;
-
-/** Gives the components below it a client, a snapshot, or both. */
-export const LevadaProvider: ParentComponent<Partial<Scope>> = (props) => {
-  const outer = useContext(Context);
-  return createComponent(Provider, {
-    value: createMemo(() => innerScope(outer?.(), props)),
-    get children() {
-      return props.children;
-    },
-  });
-};
-
-function useScope(): Accessor<Scope> {
-  const scope = useContext(Context);
-  if (!scope) throw new Error("Levada's primitives need a <LevadaProvider> above them");
-  return scope;
-}
-
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): Accessor<AppClient> {
-  const scope = useScope();
-  const leaving = useClientOfCleanups(scope);
-  return () => (leaving() ?? scope().client) as AppClient;
-}
-
-/**
- * While a component's cleanups run, this is the client that it last had: the provider may have the next user's by then.
- * It is unset at any other time, since a handler can outlast the component.
- */
-function useClientOfCleanups(scope: Accessor<Scope>): () => Scope["client"] | undefined {
-  let owner = getOwner();
-  let leaving: Scope["client"] | undefined;
-  let runs = 0;
-  function followClient(): void {
-    const run = ++runs; // Solid 2 may clean one run up after the next has begun
-    leaving = undefined;
-    const { client } = scope();
-    onCleanup(() => run === runs && (leaving = client));
-  }
-  // Solid disposes of an owner's latest child first, and runs the owner's own cleanups last. In `onMount`, Solid 2 would warn.
-  onMount(() => queueMicrotask(() => owner && runWithOwner(owner, () => createMemo(followClient))));
-  try {
-    onCleanup(() => {
-      owner = null;
-      leaving = undefined;
-    });
-  } catch {
-    owner = null; // in development, Solid 2 allows no cleanup or child inside `onSettled`
-  }
-  return () => leaving;
+  const { client } = useScope();
+  return () => client as AppClient;
 }
 
 const changes = sharedSignal(...createSignal(undefined, { equals: false }));
 
-function useSource<T>(scope: Accessor<Scope>, getSource: Accessor<Source<T>>): Accessor<T> {
-  const [live, setLive] = createSignal(startsLive(untrack(scope), !!isHydrating()));
+function useSource<T>(scope: Scope, getSource: Accessor<Source<T>>): Accessor<T> {
+  const [live, setLive] = createSignal(untrack(() => startsLive(scope, !!isHydrating())));
   onMount(() => void setLive(true));
   let latest: Source<T>;
   const memo = createMemo(() => (latest = getSource()));
@@ -149,7 +86,7 @@ export function usePreload(query: Accessor<Query>): void {
 /** The state of the connection, of storage, and of pending writes. */
 export function useStatus(): Accessor<Status> {
   const scope = useScope();
-  return useSource(scope, () => statusSource(scope()));
+  return useSource(scope, () => statusSource(scope));
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */
@@ -157,13 +94,13 @@ export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Accessor<WriteState>] {
   const client = useClient();
-  const [latest, setLatest] = createSignal(noWrite);
-  const follow = followUsersWrite(setLatest);
-  return [(...args) => follow(client(), make(client(), ...args)), () => latest().stateFor(client())];
+  const [state, setState] = createSignal(idle);
+  const follow = followLatestWrite(setState);
+  return [(...args) => follow(make(client(), ...args)), state];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
 export function useFailedWrites(listener: (write: FailedWrite) => void): void {
   const scope = useScope();
-  useSource(scope, () => failureSource(scope(), listener));
+  useSource(scope, () => failureSource(scope, listener));
 }

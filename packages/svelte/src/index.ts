@@ -6,11 +6,11 @@
 import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
-  followUsersWrite,
+  expectSame,
+  followLatestWrite,
   gettersFor,
+  idle,
   innerScope,
-  lookingBack,
-  noWrite,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -26,7 +26,7 @@ import {
 import { getContext, onMount, setContext } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
 import { fromStore, writable } from "svelte/store";
-import { follow, isCleanup } from "./effects.ts";
+import { follow } from "./effects.ts";
 import { mayBeHydrating } from "./hydrating.ts";
 
 export type { Scope, WriteState };
@@ -34,7 +34,7 @@ export type { Scope, WriteState };
 /**
  * Names the app's client type once, for `useClient` and `useWrite`:
  *
- *     declare module "@levada/svelte" { interface Register { client: typeof client } }
+ *     declare module "@levada/svelte" { interface Register { client: ReturnType<typeof createAppClient> } }
  */
 export interface Register {}
 
@@ -51,35 +51,38 @@ const key = Symbol("levada");
 const rootKey = Symbol("levada root");
 type Root = { hydrated: boolean };
 
-/** Gives this component and those below it a client, a snapshot, or both. */
+/** Gives this component and those below it a client that never changes, a snapshot, or both. */
 export function provideLevada(scope: () => Partial<Scope>): void {
-  const outer = getContext<(() => Scope) | undefined>(key);
-  const own = lookingBack(scope, isCleanup);
-  setContext(key, () => innerScope(outer?.(), own()));
+  const outer = getContext<Scope | undefined>(key);
+  const first = scope().client;
+  follow(scope, ({ client }) => expectSame(first, client));
+  setContext(
+    key,
+    innerScope(outer, first, () => scope().snapshot),
+  );
   if (outer) return;
   const root = setContext<Root>(rootKey, { hydrated: !mayBeHydrating() });
   onMount(() => void (root.hydrated = true));
 }
 
-function useScope(): () => Scope {
-  const scope = getContext<(() => Scope) | undefined>(key);
-  if (!scope) throw new Error("Levada's bindings need provideLevada in this component or one above it");
+function useScope(): Scope {
+  const scope = getContext<Scope | undefined>(key);
+  if (!scope) throw new Error("Levada's bindings need a <LevadaProvider> above them");
   return scope;
 }
 
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): Current<AppClient> {
-  const scope = useScope();
-  return gettersFor(() => ({ current: scope().client as AppClient }), ["current"]);
+  return { current: useScope().client as AppClient };
 }
 
 /** Runes need the compiler, and this package is plain JavaScript. */
 const state = <T>(first: T) => fromStore(writable(first));
 
 /** The source is subscribed to for as long as a template or an effect reads the returned function. */
-function useSource<T>(scope: () => Scope, getSource: () => Source<T>): () => T {
+function useSource<T>(scope: Scope, getSource: () => Source<T>): () => T {
   const root = getContext<Root>(rootKey);
-  const live = state(startsLive(scope(), !root.hydrated));
+  const live = state(startsLive(scope, !root.hydrated));
   onMount(() => void (live.current = root.hydrated = true));
   const trackers = new WeakMap<Source<T>, () => void>();
   return () => {
@@ -124,14 +127,16 @@ export function usePreload(query: () => Query): void {
   useSubscription(reusing(preloadSource, useScope(), query));
 }
 
+function useCurrent<T>(make: (scope: Scope) => Source<T>): Current<T> {
+  const scope = useScope();
+  const source = make(scope);
+  const read = useSource(scope, () => source);
+  return gettersFor(() => ({ current: read() }), ["current"]);
+}
+
 /** The state of the connection, of storage, and of pending writes. */
 export function useStatus(): Current<Status> {
-  const scope = useScope();
-  const read = useSource(
-    scope,
-    reusing(statusSource, scope, () => undefined),
-  );
-  return gettersFor(() => ({ current: read() }), ["current"]);
+  return useCurrent(statusSource);
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */
@@ -139,16 +144,13 @@ export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Current<WriteState>] {
   const client = useClient();
-  const latest = state(noWrite);
-  const followWrite = followUsersWrite((next) => (latest.current = next));
-  return [
-    (...args) => followWrite(client.current, make(client.current, ...args)),
-    gettersFor(() => ({ current: latest.current.stateFor(client.current) }), ["current"]),
-  ];
+  const latest = state(idle);
+  const followWrite = followLatestWrite((next) => (latest.current = next));
+  return [(...args) => followWrite(make(client.current, ...args)), latest];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
 export function useFailedWrites(listener: (write: FailedWrite) => void): void {
   const scope = useScope();
-  useSubscription(() => failureSource(scope(), listener));
+  useSubscription(() => failureSource(scope, listener));
 }

@@ -5,9 +5,8 @@
 import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
-  followUsersWrite,
-  innerScope,
-  noWrite,
+  followLatestWrite,
+  idle,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -23,33 +22,26 @@ import {
 } from "@levada/client/binding";
 import {
   computed,
-  effectScope,
   getCurrentInstance,
-  inject,
-  onBeforeUnmount,
   onMounted,
-  onScopeDispose,
-  onUnmounted,
-  provide,
   shallowRef,
   toRaw,
   toValue,
   triggerRef,
   watchEffect,
-  watchPostEffect,
   type ComputedRef,
-  type InjectionKey,
   type MaybeRefOrGetter,
-  type Plugin,
   type Ref,
 } from "vue";
+import { useScope } from "./provider.ts";
 
+export { LevadaProvider, levada, provideLevada } from "./provider.ts";
 export type { Scope, WriteState };
 
 /**
  * Names the app's client type once, for `useClient` and `useWrite`:
  *
- *     declare module "@levada/vue" { interface Register { client: typeof client } }
+ *     declare module "@levada/vue" { interface Register { client: ReturnType<typeof createAppClient> } }
  */
 export interface Register {}
 
@@ -58,73 +50,10 @@ type AppClient = Register extends { client: infer C } ? C : Client;
 /** Each field as a ref, so that the object can be destructured. */
 export type Refs<T> = { readonly [K in keyof T]-?: ComputedRef<T[K]> };
 
-const key: InjectionKey<() => Scope> = Symbol("levada");
-
-function scopeOf(outer: (() => Scope) | undefined, given: MaybeRefOrGetter<Partial<Scope>>): () => Scope {
-  // A failure is kept for each reader. Vue would throw it at whatever first checks for a change, and hide it from the rest.
-  const outcome = computed((): Scope | { error: unknown } => {
-    try {
-      const { client, snapshot } = innerScope(outer?.(), toValue(given));
-      return { client: toRaw(client), snapshot: toRaw(snapshot) };
-    } catch (error) {
-      return { error };
-    }
-  });
-  return () => {
-    if ("error" in outcome.value) throw outcome.value.error;
-    return outcome.value;
-  };
-}
-
-/** Gives the whole app a client: `app.use(levada, { client })`. Pass a getter if the user can change. */
-export const levada: Plugin<[MaybeRefOrGetter<Scope>]> = {
-  install: (app, scope) => void app.provide(key, scopeOf(undefined, scope)),
-};
-
-/** Gives the components below this one a client, a snapshot, or both. */
-export function provideLevada(scope: MaybeRefOrGetter<Partial<Scope>>): void {
-  provide(key, scopeOf(inject(key, undefined), scope));
-}
-
-function useScope(): () => Scope {
-  const scope = inject(key, undefined);
-  if (!scope) throw new Error("Levada's composables need app.use(levada, { client }), or provideLevada above them");
-  return scope;
-}
-
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): ComputedRef<AppClient> {
-  const scope = useScope();
-  const leaving = useClientOfCleanups(scope);
-  return computed(() => (leaving.value ?? scope().client) as AppClient);
-}
-
-/**
- * While a component's cleanups run, this is the client that it was last shown with: the provider may have the next user's
- * by then. It is unset at any other time, since a store or a handler can outlast the component.
- */
-function useClientOfCleanups(scope: () => Scope): Ref<Scope["client"] | undefined> {
-  const leaving = shallowRef<Scope["client"]>();
-  if (!getCurrentInstance()) return leaving;
-  let shown: Scope["client"] | undefined;
-  function noteShown(): void {
-    try {
-      shown = scope().client;
-    } catch {
-      shown = undefined; // a provider may fail while nobody is signed in, and nothing uses the client
-    }
-  }
-  const [begin, end] = [() => (leaving.value = shown), () => (leaving.value = undefined)];
-  onBeforeUnmount(begin);
-  onUnmounted(begin);
-  // What is registered only now runs after all that the component's setup has registered.
-  onMounted(() => {
-    noteShown();
-    watchPostEffect(noteShown);
-    effectScope().run(() => onScopeDispose(end));
-    onUnmounted(end);
-  });
-  return leaving;
+  const { client } = useScope();
+  return computed(() => client as AppClient);
 }
 
 const changed = shallowRef();
@@ -133,11 +62,11 @@ const changes = sharedSignal(
   () => triggerRef(changed),
 );
 
-function useSource<T>(scope: () => Scope, getSource: () => Source<T>): ComputedRef<T> {
+function useSource<T>(scope: Scope, getSource: () => Source<T>): ComputedRef<T> {
   // Outside a component, as in a store, nothing hydrates and nothing is ever mounted.
   const component = getCurrentInstance();
   const hydrating = !!component?.vnode.el; // only a component that hydrates has an element so early
-  const live = shallowRef(startsLive(scope(), hydrating));
+  const live = shallowRef(startsLive(scope, hydrating));
   if (component) onMounted(() => (live.value = true));
   const source = computed(getSource);
   if (hydrating) source.value.hydrate?.();
@@ -189,7 +118,7 @@ export function usePreload(query: MaybeRefOrGetter<Query>): void {
 /** The state of the connection, of storage, and of pending writes. */
 export function useStatus(): ComputedRef<Status> {
   const scope = useScope();
-  return useSource(scope, () => statusSource(scope()));
+  return useSource(scope, () => statusSource(scope));
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */
@@ -197,14 +126,13 @@ export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Readonly<Ref<WriteState>>] {
   const client = useClient();
-  const latest = shallowRef(noWrite);
-  const follow = followUsersWrite((next) => (latest.value = next));
-  const state = computed(() => latest.value.stateFor(client.value));
-  return [(...args) => follow(client.value, make(client.value, ...args)), state];
+  const state = shallowRef(idle);
+  const follow = followLatestWrite((next) => (state.value = next));
+  return [(...args) => follow(make(client.value, ...args)), state];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
 export function useFailedWrites(listener: (write: FailedWrite) => void): void {
   const scope = useScope();
-  useSource(scope, () => failureSource(scope(), listener));
+  useSource(scope, () => failureSource(scope, listener));
 }

@@ -10,7 +10,7 @@ import { throwLater } from "../live.ts";
 import type { StorageDriver } from "../storage/driver.ts";
 import { newLead, type Lead } from "./lead.ts";
 import type { SessionConfig } from "../sync/session.ts";
-import { SIGN_OUT_MS, loggedOut, logOut, onLogout, showUnsaved } from "./logout.ts";
+import { loggedOut, logOut, onLogout, showUnsaved } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
 import { awaitTurn, passTurn, tenantOf } from "./turn.ts";
@@ -32,8 +32,6 @@ export interface Group {
   readonly loaded: Promise<void>;
   /** Why the client has ended. */
   ended?: Problem;
-  /** It has ended, and a new client of its user would not undo a logout that is still under way. */
-  replaceable(): boolean;
   /** A name that no other write of the user has. Only a write that is stored needs one. */
   nextName(): string | undefined;
   /** Has the loop trade with storage. With `look`, another tab may have stored something. */
@@ -48,11 +46,8 @@ export interface Group {
 /** By a client's `close`, which an app's wrapper passes on. */
 export const groups = new WeakMap<object, Group>();
 
-/** For each user, the number of logouts that are under way in this page, under whatever name. */
-const wipes = new Map<string, number>();
-
 export function joinGroup(config: GroupConfig): Group {
-  const { database, name, driver, user } = config;
+  const { database, name, driver } = config;
   const run = newRun();
   const dropped = () => driver!.sharedByTabs && postOnce(name, { type: "dropped" });
   const home = newHome(database, driver, (commit) => lead.announce(commit), dropped);
@@ -69,7 +64,6 @@ export function joinGroup(config: GroupConfig): Group {
   let closing: Promise<void> | undefined;
   /** Waits for the close, but not for ever. */
   let awaitClose: (() => Promise<void>) | undefined;
-  let replaceableAt = Infinity;
 
   const retryNow = () => lead.session?.retryNow();
   const turn = driver && awaitTurn(tenant);
@@ -150,14 +144,10 @@ export function joinGroup(config: GroupConfig): Group {
     stopShowing();
     lead.leave();
     await screen.idle(() => screen.end(reason, reason === loggedOut));
-    replaceableAt = reason === loggedOut ? performance.now() + SIGN_OUT_MS : 0;
   }
 
   async function logout({ discard = false } = {}): Promise<void> {
-    const count = (more: number) => wipes.set(user, (wipes.get(user) ?? 0) + more);
-    count(1);
-    await logOut(tenant, discard, hearLogout).finally(() => count(-1));
-    replaceableAt = 0;
+    await logOut(tenant, discard, hearLogout);
   }
 
   globalThis.addEventListener?.("online", retryNow);
@@ -177,7 +167,6 @@ export function joinGroup(config: GroupConfig): Group {
       await home.discard(number);
       lead.stored("writes");
     },
-    replaceable: () => !wipes.get(user) && performance.now() >= replaceableAt,
     nextName: () => driver && run.name(),
   };
   return group;

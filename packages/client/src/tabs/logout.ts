@@ -6,8 +6,6 @@ import { hasUnsaved } from "../storage/unsaved.ts";
 import { passTurn, shareFile, type Tenant } from "./turn.ts";
 
 export const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
-/** After another tab's logout, this is the time that the app has to stop asking for the user's client. */
-export const SIGN_OUT_MS = 2000;
 
 const unsavedWrites: Problem = {
   code: "unsaved_writes",

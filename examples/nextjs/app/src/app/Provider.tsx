@@ -1,13 +1,15 @@
 "use client";
-import { LevadaProvider, type ProviderProps } from "@levada/react";
-import { clientFor } from "../levada.ts";
+import type { Snapshot } from "@levada/client";
+import { LevadaProvider } from "@levada/react";
+import type { ReactNode } from "react";
+import { createAppClient } from "../levada.ts";
 
-export function Provider({ user, ...props }: ProviderProps & { user: string }) {
-  return <LevadaProvider client={clientFor(user)} {...props} />;
+export function Provider(props: { user: string; snapshot?: Snapshot; children: ReactNode }) {
+  return <LevadaProvider create={createAppClient} {...props} />;
 }
 
 declare module "@levada/react" {
   interface Register {
-    client: ReturnType<typeof clientFor>;
+    client: ReturnType<typeof createAppClient>;
   }
 }

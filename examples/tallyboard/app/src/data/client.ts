@@ -12,7 +12,7 @@ export const me = BigInt(sessionStorage.getItem("user") ?? 1);
 
 export const client = createClient({
   url: LEVADA_ADDRS,
-  name: "tallyboard",
+  app: "tallyboard",
   schema,
   mutators,
   user: me,

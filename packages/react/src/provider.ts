@@ -1,0 +1,135 @@
+"use client";
+/**
+ * React may throw a render away, with all the state that it made. So a client is made only below a component that is already
+ * committed, which keeps it for the next attempt and closes it if there is none.
+ */
+import {
+  closeSoon,
+  expectSame,
+  innerScope,
+  keyOf,
+  makeClient,
+  type AnyClient,
+  type OwnedClient,
+  type ProviderOptions,
+  type Scope,
+  type User,
+} from "@levada/client/binding";
+import * as React from "react";
+import {
+  createContext,
+  createElement,
+  useContext,
+  useEffect,
+  useInsertionEffect,
+  useLayoutEffect,
+  useMemo,
+  useState,
+  useSyncExternalStore,
+  type ReactElement,
+  type ReactNode,
+} from "react";
+
+const Context = createContext<Scope | undefined>(undefined);
+
+export function useScope(): Scope {
+  const scope = useContext(Context);
+  if (!scope) throw new Error("Levada's hooks need a <LevadaProvider> above them");
+  return scope;
+}
+
+export type ProviderProps<U extends User = User> = ProviderOptions<U> & { readonly children?: ReactNode };
+
+/** Gives the hooks below it a client, and on a page that a server renders, that request's rows. */
+export function LevadaProvider<U extends User>(props: ProviderProps<U>): ReactElement {
+  const owns = props.create || props.user !== undefined;
+  return owns ? createElement(Users, props as ProviderProps) : createElement(Provide, props);
+}
+
+type ProvideProps = Partial<Scope> & { readonly children?: ReactNode };
+
+function Provide({ client, snapshot, children }: ProvideProps): ReactElement {
+  const outer = useContext(Context);
+  const [first] = useState<AnyClient | undefined>(client);
+  expectSame(first, client);
+  const value = useMemo(() => innerScope(outer, client, () => snapshot), [outer, client, snapshot]);
+  return createElement(Context.Provider, { value }, children);
+}
+
+/** Has the client of a render that is not committed. */
+function newSpare() {
+  let kept: { readonly key: string; readonly client: OwnedClient } | undefined;
+  const spare = {
+    clientFor(options: ProviderOptions): OwnedClient {
+      if (kept?.key !== keyOf(options)) spare.drop();
+      return (kept ??= { key: keyOf(options), client: makeClient(options)! }).client;
+    },
+    commit(client: OwnedClient): void {
+      if (kept?.client === client) kept = undefined;
+    },
+    drop(): void {
+      if (kept) closeSoon(kept.client);
+      kept = undefined;
+    },
+  };
+  return spare;
+}
+type Spare = ReturnType<typeof newSpare>;
+
+/** Hydration cannot wait for a commit. React tells nobody that it has given an attempt up, but lets go of its state. */
+let abandoned: FinalizationRegistry<Spare> | undefined;
+
+function firstState(hydrating: boolean) {
+  const state = { spare: newSpare(), ready: hydrating };
+  if (hydrating) (abandoned ??= new FinalizationRegistry((spare) => spare.drop())).register(state, state.spare);
+  return state;
+}
+
+const never = () => () => {};
+
+function Users(props: ProviderProps): ReactElement {
+  const hydrating = useSyncExternalStore(
+    never,
+    () => false,
+    () => true,
+  );
+  const [{ spare, ready }, setState] = useState(() => firstState(hydrating));
+  useEffect(() => {
+    spare.drop();
+    return spare.drop;
+  });
+  if (!ready) return createElement(BeforePaint, { run: () => setState({ spare, ready: true }) });
+  return createElement(Owner, { key: keyOf(props), props, spare });
+}
+
+function BeforePaint({ run }: { readonly run: () => void }): null {
+  useLayoutEffect(run, [run]);
+  return null;
+}
+
+/**
+ * StrictMode and a hidden `Activity` clean up effects without unmounting, but not insertion effects. A React that has no
+ * `Activity` skips an insertion effect's cleanup while Suspense hides it, so there the client must not wait for that.
+ */
+const canHide = "Activity" in React;
+
+/** Gives a function that keeps the client open until what it returns is called. */
+function holder(client: OwnedClient): () => () => void {
+  let holds = 0;
+  return () => {
+    holds++;
+    // The children's effects are cleaned up after their parent's, in the same turn.
+    return () => void (--holds === 0 && queueMicrotask(() => holds === 0 && void client.close()));
+  };
+}
+
+function Owner({ props, spare }: { readonly props: ProviderProps; readonly spare: Spare }): ReactElement {
+  const [client] = useState(() => spare.clientFor(props));
+  const [hold] = useState(() => holder(client));
+  useInsertionEffect(() => {
+    spare.commit(client);
+    return canHide ? hold() : undefined;
+  }, [client, hold, spare]);
+  useEffect(hold, [hold]);
+  return createElement(Provide, { client, snapshot: props.snapshot }, props.children);
+}
