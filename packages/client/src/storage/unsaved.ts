@@ -1,13 +1,14 @@
 /** What a logout would cost. */
 import { attempt } from "../attempt.ts";
 import type { StorageTransaction } from "./driver.ts";
-import { END } from "./log.ts";
+import { KEPT, isHeld, readKept } from "./kept.ts";
 import { readState } from "./records.ts";
 
-/** Whether a database has writes that Postgres may lack. A record that cannot be read counts as one. */
+/** Whether a database has pending or held writes. A record that cannot be read counts as one. */
 export async function hasUnsaved(tx: StorageTransaction): Promise<boolean> {
-  const records = await tx.range("writes", (await readState(tx)).settled, END);
-  return records.some(([, record]) => !Array.isArray(record) && !isBarrier(record));
+  const records = await tx.range("writes", (await readState(tx)).settled, KEPT);
+  if (records.some(([, record]) => !Array.isArray(record) && !isBarrier(record))) return true;
+  return (await readKept(tx))!.writes.some(isHeld);
 }
 
 function isBarrier(record: unknown): boolean {

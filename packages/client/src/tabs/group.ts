@@ -55,9 +55,9 @@ export function joinGroup(config: GroupConfig): Group {
   const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
   const tenant = tenantOf(database, driver);
-  const hasUnsaved = () => screen.pending.some(({ body }) => !body.barrier);
+  const hasUnsaved = () => screen.kept.held > 0 || screen.pending.some(({ body }) => !body.barrier);
   const stopHearing = onLogout(tenant, hearLogout, hasUnsaved);
-  const stopShowing = showUnsaved(database, screen.status, hasUnsaved);
+  const stopShowing = showUnsaved(database, screen, hasUnsaved);
   /** Another tab may have stored something. */
   let hinted = false;
   let wanted = false;

@@ -1,8 +1,9 @@
 /** A logout: it spares the unsaved writes of other names, ends every client of the user's store, and deletes that. */
-import { LevadaError, type Live, type Problem, type Status } from "../api.ts";
+import { LevadaError, type Problem } from "../api.ts";
 import { isServer } from "../platform.ts";
 import { formerOf, storeOf } from "../storage/place.ts";
 import { hasUnsaved } from "../storage/unsaved.ts";
+import type { Screen } from "../view/screen.ts";
 import { passTurn, shareFile, type Tenant } from "./turn.ts";
 
 export const loggedOut: Problem = { code: "logged_out", message: "the user logged out" };
@@ -50,17 +51,21 @@ const UNSAVED = " unsaved";
 const locks = () => (isServer() ? undefined : globalThis.navigator?.locks);
 
 /** Holds a lock while a client has writes that are only in memory, where another tab's logout could not find them. */
-export function showUnsaved(database: string, status: Live<Status>, hasUnsaved: () => boolean): () => void {
+export function showUnsaved(database: string, { status, kept }: Screen, hasUnsaved: () => boolean): () => void {
   let release: (() => void) | undefined;
-  const stop = status.subscribe(({ storage }) => {
-    if (storage !== "memory" || !hasUnsaved()) return void (release = void release?.());
-    if (release) return;
-    const released = new Promise<void>((resolve) => (release = resolve));
-    locks()
-      ?.request(database + UNSAVED, { mode: "shared" }, () => released)
-      .catch(() => {});
-  });
-  return () => (stop(), release?.());
+  function update(): void {
+    if (status.current.storage !== "memory" || !hasUnsaved()) {
+      release?.();
+      release = undefined;
+    } else if (!release) {
+      const released = new Promise<void>((resolve) => (release = resolve));
+      locks()
+        ?.request(database + UNSAVED, { mode: "shared" }, () => released)
+        .catch(() => {});
+    }
+  }
+  const stops = [status.subscribe(update), kept.subscribe(update), () => release?.()];
+  return () => stops.forEach((stop) => stop());
 }
 
 /** Whether another name has unsaved writes in another tab's memory, or on the device. */
