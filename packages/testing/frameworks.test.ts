@@ -168,6 +168,29 @@ describe.each(pairs)("$framework.name in $browser", ({ framework, browser }) => 
     expect(alerts).toEqual([expect.stringContaining("todo_title_check")]);
   });
 
+  test("a rejected write is listed, also after a reload, until it is retried or discarded", async (context) => {
+    const page = await mount(context);
+    page.on("dialog", (dialog) => dialog.dismiss());
+    const check = (rule: string) => `ALTER TABLE todo ADD CONSTRAINT todo_title_check_too CHECK (${rule}) NOT VALID`;
+    await rig.sql(check("title NOT IN ('x', 'xy')"));
+    context.onTestFinished(() => rig.sql("ALTER TABLE todo DROP CONSTRAINT IF EXISTS todo_title_check_too").then());
+    for (const letter of "xy") {
+      await page.type("div > input", letter);
+      await click(page, "Add");
+    }
+    const rejected = expect.stringContaining("todo_title_check_too");
+    await texts(page, "label, q").toEqual(["a", "b", rejected, rejected]);
+    await page.goto(await page.evaluate(() => location.href));
+    await page.evaluate(() => harness.start());
+    await texts(page, "label, q").toEqual(["a", "b", rejected, rejected]);
+    await click(page, "Discard");
+    await texts(page, "q").toEqual([rejected]);
+    await rig.sql("ALTER TABLE todo DROP CONSTRAINT todo_title_check_too");
+    await click(page, "Retry");
+    await texts(page, "label, q, footer").toEqual(["a", "b", "xy", "online, 0 unsaved"]);
+    expect(await rig.saved("SELECT title FROM todo WHERE person_id = 1 AND title > 'w'")).toEqual(["xy"]);
+  });
+
   async function serverRendered(context: TestContext) {
     const user = ++lastUser;
     await seed(user);

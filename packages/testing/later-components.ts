@@ -33,7 +33,6 @@ export async function startPages(absWorkingDir = root) {
     const options = { stdin, alias, absWorkingDir, conditions, define, plugins };
     const { outputFiles } = await build({ ...options, bundle: true, write: false });
     const page = await (await browser.newDevice()).newTab();
-    await page.exposeFunction("collectGarbage", () => page.requestGC());
     return page.evaluate((script) => new Function(`${script}; return first`)(), edit(outputFiles[0]!.text));
   };
 }

@@ -5,7 +5,7 @@
  * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
  * on a server: a client there may be shared by all requests, so its rows must never reach a page.
  */
-import type { FailedWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
+import type { FailedWrite, KeptWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
 import { own, queryKey } from "./query/ast.ts";
 import { floors } from "./view/floor.ts";
 import { firstToHear, listen } from "./live.ts";
@@ -140,12 +140,25 @@ export const pagedFields = ["data", "status", "reason", "hasMore"] as const;
 
 const starting: Status = { connection: "connecting", behindMs: 0, pendingWrites: 0, storage: "loading" };
 
-export function statusSource({ client: { status } }: Scope): Source<Status> {
+export function statusSource({ client }: Scope): Source<Status> {
   return {
     rendered: starting,
-    subscribe: status.subscribe,
+    subscribe: (listener) => client.status.subscribe(listener),
     get current() {
-      return status.current;
+      return client.status.current;
+    },
+  };
+}
+
+const noneKept: readonly KeptWrite[] = [];
+
+/** The held and rejected writes. They are the device's, so a server's HTML has none. */
+export function keptSource({ client }: Scope): Source<readonly KeptWrite[]> {
+  return {
+    rendered: noneKept,
+    subscribe: (listener) => client.onKeptWritesChange(() => listener(client.keptWrites)),
+    get current() {
+      return client.keptWrites;
     },
   };
 }
@@ -177,7 +190,7 @@ function handOver<T extends Result<unknown>>(
   /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
   const goneLive = answer && (superseded.get(snapshot!) ?? new Set<string>());
   if (goneLive) superseded.set(snapshot!, goneLive);
-  const floor = floors.get(client.status);
+  const floor = () => floors.get(client.status);
   let opened: Live<T> | undefined;
   /**
    * Set while this component has the snapshot's rows on the page, whatever others show. It has them as partial, for a client
@@ -195,7 +208,7 @@ function handOver<T extends Result<unknown>>(
     const ahead = epoch === position?.epoch ? version - position.version : wasOnline ? 1 : -1;
     const pending = status.pendingWrites > 0;
     const hasItsOwn =
-      (pending && (wasOnline || floor?.answered())) ||
+      (pending && (wasOnline || floor()?.answered())) ||
       (ahead >= 0 && isDisconnected(status) && (pending || !isEmpty(live)));
     const shutOut = status.connection === "stopped" || status.error?.code === "unauthorized";
     if (live.status !== "partial" || hasItsOwn || (shutOut && (ahead >= 0 || isEmpty(live)))) return undefined;
@@ -206,10 +219,10 @@ function handOver<T extends Result<unknown>>(
     rendered,
 
     get current(): T {
-      if (!opened && position) floor?.raise(position);
+      if (!opened && position) floor()?.raise(position);
       let live = (opened ??= open()).current;
       if (!goneLive) return live;
-      if (live.status === "complete" && floor?.isBehind(position)) {
+      if (live.status === "complete" && floor()?.isBehind(position)) {
         if (early?.complete !== live) early = { complete: live, partial: { ...live, status: "partial" } };
         live = early.partial;
       }

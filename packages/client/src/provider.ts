@@ -3,7 +3,10 @@ import type { Client, ClientOptions, Snapshot } from "./api.ts";
 import type { Schema } from "./query/schema.ts";
 
 /** What a binding needs of a client, whatever its schema. */
-export type AnyClient = Pick<Client, "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite" | "inspect">;
+export type AnyClient = Pick<
+  Client,
+  "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite" | "keptWrites" | "onKeptWritesChange" | "inspect"
+>;
 
 /** A client that its provider closes. */
 export type OwnedClient = AnyClient & Pick<Client, "close">;

@@ -8,6 +8,7 @@ import {
   LevadaError,
   type Client,
   type FailedWrite,
+  type KeptWrite,
   type Live,
   type PagedResult,
   type Query,
@@ -20,6 +21,7 @@ import {
   idle,
   isDisconnected,
   isEmpty,
+  keptSource,
   pagesSource,
   queryKey,
   querySource,
@@ -158,7 +160,14 @@ export function usePreload(query: Query): void {
 
 /** The state of the connection, of storage, and of pending writes. */
 export function useStatus(): Status {
-  return useSource(statusSource(useScope()));
+  const { client } = useScope();
+  return useSource(useMemo(() => statusSource({ client }), [client]));
+}
+
+/** The held and rejected writes of all the user's tabs, oldest first, each with `retry` and `discard`. */
+export function useKeptWrites(): readonly KeptWrite[] {
+  const { client } = useScope();
+  return useSource(useMemo(() => keptSource({ client }), [client]));
 }
 
 /** Keeps the function of the last committed render, so that callers need no memo. */

@@ -9,7 +9,6 @@ import {
   innerScope,
   keyOf,
   makeClient,
-  type AnyClient,
   type OwnedClient,
   type ProviderOptions,
   type Scope,
@@ -43,17 +42,21 @@ export type ProviderProps<U extends User = User> = ProviderOptions<U> & { readon
 /** Gives the hooks below it a client, and on a page that a server renders, that request's rows. */
 export function LevadaProvider<U extends User>(props: ProviderProps<U>): ReactElement {
   const owns = props.create || props.user !== undefined;
-  return owns ? createElement(Users, props as ProviderProps) : createElement(Provide, props);
+  return owns ? createElement(Users, props as ProviderProps) : createElement(Given, props);
 }
 
-type ProvideProps = Partial<Scope> & { readonly children?: ReactNode };
+type GivenProps = Partial<Scope> & { readonly children?: ReactNode };
 
-function Provide({ client, snapshot, children }: ProvideProps): ReactElement {
+function useProvided({ client, snapshot, children }: GivenProps): ReactElement {
   const outer = useContext(Context);
-  const [first] = useState<AnyClient | undefined>(client);
-  expectSame(first, client);
   const value = useMemo(() => innerScope(outer, client, () => snapshot), [outer, client, snapshot]);
   return createElement(Context.Provider, { value }, children);
+}
+
+function Given(props: GivenProps): ReactElement {
+  const [first] = useState(props.client);
+  expectSame(first, props.client);
+  return useProvided(props);
 }
 
 /** Has the client of a render that is not committed. */
@@ -76,13 +79,23 @@ function newSpare() {
 }
 type Spare = ReturnType<typeof newSpare>;
 
-/** Hydration cannot wait for a commit. React tells nobody that it has given an attempt up, but lets go of its state. */
-let abandoned: FinalizationRegistry<Spare> | undefined;
-
-function firstState(hydrating: boolean) {
-  const state = { spare: newSpare(), ready: hydrating };
-  if (hydrating) (abandoned ??= new FinalizationRegistry((spare) => spare.drop())).register(state, state.spare);
-  return state;
+/**
+ * Hydration cannot wait for a commit, and React tells nobody that it has given an attempt up. The hooks read no client while
+ * they hydrate, so this one is made only when it is first used.
+ */
+function lazyClient(options: ProviderOptions): OwnedClient {
+  let made: OwnedClient | undefined;
+  const client = () => (made ??= makeClient(options)!);
+  return new Proxy({} as OwnedClient, {
+    get: (_, name) => (name === "user" ? String(options.user ?? "") : Reflect.get(client(), name)),
+    set: (_, name, value) => Reflect.set(client(), name, value),
+    has: (_, name) => name in client(),
+    ownKeys: () => Reflect.ownKeys(client()),
+    getOwnPropertyDescriptor(_, name) {
+      const property = Reflect.getOwnPropertyDescriptor(client(), name);
+      return property && { ...property, configurable: true };
+    },
+  });
 }
 
 const never = () => () => {};
@@ -93,13 +106,14 @@ function Users(props: ProviderProps): ReactElement {
     () => false,
     () => true,
   );
-  const [{ spare, ready }, setState] = useState(() => firstState(hydrating));
+  const [spare] = useState(newSpare);
+  const [ready, setReady] = useState(hydrating);
   useEffect(() => {
     spare.drop();
     return spare.drop;
   });
-  if (!ready) return createElement(BeforePaint, { run: () => setState({ spare, ready: true }) });
-  return createElement(Owner, { key: keyOf(props), props, spare });
+  if (!ready) return createElement(BeforePaint, { run: () => setReady(true) });
+  return createElement(Owner, { key: keyOf(props), props, spare, hydrating });
 }
 
 function BeforePaint({ run }: { readonly run: () => void }): null {
@@ -123,13 +137,16 @@ function holder(client: OwnedClient): () => () => void {
   };
 }
 
-function Owner({ props, spare }: { readonly props: ProviderProps; readonly spare: Spare }): ReactElement {
-  const [client] = useState(() => spare.clientFor(props));
+function Owner({ props, spare, hydrating }: { props: ProviderProps; spare: Spare; hydrating: boolean }): ReactElement {
+  const [client] = useState(() => (hydrating ? lazyClient(props) : spare.clientFor(props)));
   const [hold] = useState(() => holder(client));
   useInsertionEffect(() => {
     spare.commit(client);
     return canHide ? hold() : undefined;
   }, [client, hold, spare]);
-  useEffect(hold, [hold]);
-  return createElement(Provide, { client, snapshot: props.snapshot }, props.children);
+  useEffect(() => {
+    void client.status; // a lazy client starts now, so that it sends its queue whatever the page reads
+    return hold();
+  }, [client, hold]);
+  return useProvided({ ...props, client });
 }

@@ -6,14 +6,15 @@ import { fakeClients } from "../../testing/user-apps.ts";
 /** Runs each step, and expects the page's text and the users of the open clients that follow it. */
 async function expectSteps(steps: [step: string, seen: string][], made: string[]) {
   const script = `${fakeClients}
-    import { LevadaProvider, useClient } from "@levada/react";
+    import { LevadaProvider, useClient, useQuery, useStatus } from "@levada/react";
     import { Activity, createElement as h, startTransition, StrictMode, Suspense, use } from "react";
     import { createRoot, hydrateRoot } from "react-dom/client";
     let arrive, root;
     const data = new Promise((resolve) => (arrive = resolve));
     function Page() {
-      const { user, open } = useClient();
-      return user === "2" && use(data), open ? user : "closed";
+      const { user } = useClient();
+      useQuery(query), useStatus();
+      return user === "2" && use(data), user;
     }
     const app = (user) => h(LevadaProvider, { user, create }, h(Page));
     const render = (page) => (root ??= createRoot(target)).render(h(StrictMode, null, page));
@@ -85,13 +86,14 @@ test("a page hydrates with one client", () =>
     ["1"],
   ));
 
-test("the client of a hydration that fails is closed once React has let go of it", () => {
-  const collect = `(async () => { while (seen() !== "1: 1") await collectGarbage(); })()`;
-  return expectSteps(
+test("a hydration that fails makes no client of its own", () =>
+  expectSteps([[`hydrate("1", "other")`, "1: 1"]], ["1"]));
+
+test("a hydration that suspends makes one client, once it goes through", () =>
+  expectSteps(
     [
-      [`hydrate("1", "other")`, "1: 1,1"],
-      [`(root.render(app("1")), ${collect})`, "1: 1"],
+      [`hydrate("2", "2")`, "2: "],
+      ["arrive()", "2: 2"],
     ],
-    ["1", "1"],
-  );
-});
+    ["2"],
+  ));

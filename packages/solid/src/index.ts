@@ -3,12 +3,13 @@
  * reactive, so read `todos.data` where it is needed instead of destructuring it. On a server and during hydration they
  * read only the provider's snapshot, and never the client.
  */
-import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import type { Client, FailedWrite, KeptWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
   followLatestWrite,
   gettersFor,
   idle,
+  keptSource,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -87,6 +88,12 @@ export function usePreload(query: Accessor<Query>): void {
 export function useStatus(): Accessor<Status> {
   const scope = useScope();
   return useSource(scope, () => statusSource(scope));
+}
+
+/** The held and rejected writes of all the user's tabs, oldest first, each with `retry` and `discard`. */
+export function useKeptWrites(): Accessor<readonly KeptWrite[]> {
+  const scope = useScope();
+  return useSource(scope, () => keptSource(scope));
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */

@@ -3,7 +3,7 @@
  * and gives an object whose fields are reactive, so read `todos.data` where it is needed instead of destructuring it.
  * On a server and during hydration they read only the provider's snapshot, and never the client.
  */
-import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import type { Client, FailedWrite, KeptWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
   expectSame,
@@ -11,6 +11,7 @@ import {
   gettersFor,
   idle,
   innerScope,
+  keptSource,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -137,6 +138,11 @@ function useCurrent<T>(make: (scope: Scope) => Source<T>): Current<T> {
 /** The state of the connection, of storage, and of pending writes. */
 export function useStatus(): Current<Status> {
   return useCurrent(statusSource);
+}
+
+/** The held and rejected writes of all the user's tabs, oldest first, each with `retry` and `discard`. */
+export function useKeptWrites(): Current<readonly KeptWrite[]> {
+  return useCurrent(keptSource);
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */

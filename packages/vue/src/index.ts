@@ -2,11 +2,12 @@
  * Vue composables for Levada. Each takes a query, a ref or a getter, and stops when its component or effect scope does.
  * On a server and during hydration they read only the provider's snapshot, and never the client.
  */
-import type { Client, FailedWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import type { Client, FailedWrite, KeptWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
 import {
   failureSource,
   followLatestWrite,
   idle,
+  keptSource,
   pagedFields,
   pagesSource,
   preloadSource,
@@ -119,6 +120,12 @@ export function usePreload(query: MaybeRefOrGetter<Query>): void {
 export function useStatus(): ComputedRef<Status> {
   const scope = useScope();
   return useSource(scope, () => statusSource(scope));
+}
+
+/** The held and rejected writes of all the user's tabs, oldest first, each with `retry` and `discard`. */
+export function useKeptWrites(): ComputedRef<readonly KeptWrite[]> {
+  const scope = useScope();
+  return useSource(scope, () => keptSource(scope));
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */
