@@ -1,5 +1,7 @@
 # Clients of one database take turns
 
+Replaced by [2110](2110-one-store-for-each-user.md), as to logouts and telling files apart.
+
 **Problem.** An app can make a user's next client while the last one is closing. Writes were then reordered ([TF5](bugs/TF5-a-closing-client-was-overtaken.md)), or the new client had no SQLite storage ([TF6](bugs/TF6-a-closing-client-kept-the-sqlite-file.md)).
 
 **Options.** Only the last was built.

@@ -1,5 +1,7 @@
 # A cleanup in Svelte gets a closed client
 
+Replaced by [2111](2111-a-provider-owns-one-client.md).
+
 Svelte runs a cleanup on the former values of state. So a read there had the provider call `clientFor(formerUser)`, which closed the present user's client ([TF1](bugs/TF1-a-cleanup-asked-for-the-former-user.md)).
 
 | option | result |

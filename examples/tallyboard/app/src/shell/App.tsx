@@ -18,7 +18,8 @@ export function App() {
   const { data: memberships } = useQuery(queries.myProjects);
 
   useFailedWrites(({ status, code, message }) => {
-    toast.error(status === "rejected" ? "Your change was rejected" : "Your change may not have been saved", {
+    const unsure = code === "held" ? "Your change is held" : "Your change may not have been saved";
+    toast.error(status === "rejected" ? "Your change was rejected" : unsure, {
       description: code === "forbidden" ? "You are not allowed to do that, so it has been taken back." : message,
     });
   });

@@ -7,6 +7,7 @@ import { queries } from "../data/queries.ts";
 import { OpenNewIssue } from "../issues/NewIssue.tsx";
 import { Avatar, Emblem } from "../ui/badges.tsx";
 import { Menu, Picker } from "../ui/Picker.tsx";
+import { KeptWrites } from "./KeptWrites.tsx";
 import { SyncPanel } from "./SyncPanel.tsx";
 
 export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
@@ -52,6 +53,7 @@ export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
             ),
         )}
       </nav>
+      <KeptWrites />
       <SyncPanel />
       <Picker
         label="Switch user"
