@@ -288,6 +288,33 @@ test("a rejected write is taken back, and never shows again", async () => {
   expect(await tab.panel()).toMatch(/Pending\s+0\s/);
 });
 
+test("held and rejected writes wait in every tab, to be retried or discarded", async () => {
+  const { id, path } = await newIssue("Written during a restore");
+  const device = await newDevice();
+  const tab = await Tab.open(device, ben, path);
+  await tab.button("Try a forbidden write").click();
+  await expect.poll(tab.kept).toEqual(["Rejectedupdate project"]);
+  await tab.button("Go offline").click();
+  await expect.poll(tab.panel).toMatch(/^Offline/);
+  await tab.comment("Held back");
+  await expect.poll(tab.panel).toMatch(/Pending\s+1\s/);
+
+  const flags = ["--upstream", world.dev.upstream, "--config", `${world.dev.files}/levada.json`];
+  for (const command of [["pause"], ["resume", "--rows-only", "--skip-ids", "0"]])
+    execFileSync(binary, [...command, ...flags], { stdio: "pipe" });
+  await tab.button("Go online").click();
+  await expect.poll(tab.kept).toEqual(["Rejectedupdate project", expect.stringMatching(/^Held/)]);
+  await expect.poll(tab.comments).toEqual([]);
+
+  const sibling = await Tab.open(device, ben, path);
+  await expect.poll(sibling.kept).toHaveLength(2);
+  await sibling.button("Discard").first().click();
+  await expect.poll(tab.kept).toEqual([expect.stringMatching(/^Held/)]);
+  await tab.button("Retry").click();
+  await expect.poll(() => savedComments(id)).toEqual(["Held back"]);
+  for (const each of [tab, sibling]) await expect.poll(each.kept).toEqual([]);
+});
+
 test("users on one device share nothing, and a wipe leaves nothing", async () => {
   const { path } = await newIssue("Only for the team");
   const device = await newDevice();

@@ -98,6 +98,7 @@ export class Tab {
 
   readonly comments = () => this.page.locator(".comment p").allTextContents();
   readonly panel = () => this.page.getByRole("region", { name: "Sync" }).innerText();
+  readonly kept = () => this.page.locator(".kept header").allTextContents();
   /** All since the page was loaded, in no order. */
   readonly toasts = () => this.page.evaluate<string[]>("[...toasts].map((toast) => toast.textContent)");
   readonly headline = () => this.page.locator(".company p").textContent();
@@ -112,7 +113,8 @@ export class Tab {
     this.page.evaluate(async () => {
       const result = <T>(request: IDBRequest<T>) =>
         new Promise<T>((done) => (request.onsuccess = () => done(request.result)));
-      const db = await result(indexedDB.open((await indexedDB.databases())[0]!.name!));
+      const store = (await indexedDB.databases()).find(({ name }) => name!.endsWith('"tallyboard"]'));
+      const db = await result(indexedDB.open(store!.name!));
       return result(db.transaction("writes").objectStore("writes").count()).finally(() => db.close());
     });
 

@@ -15,7 +15,7 @@ export function KeptWrites() {
   return (
     <section className="panel kept" aria-label="Unsaved changes">
       {writes.map((write) => (
-        <article key={write.id}>
+        <div key={write.id}>
           <header>
             <span className={write.held ? "light" : "light bad"} />
             <strong>{write.held ? "Held" : "Rejected"}</strong>
@@ -31,7 +31,7 @@ export function KeptWrites() {
           <button className="action" onClick={() => write.discard()}>
             Discard
           </button>
-        </article>
+        </div>
       ))}
     </section>
   );
