@@ -204,6 +204,8 @@ func (r Resumption) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) 
 		return "", nil
 	case r.RowsOnly || s.Emptied:
 		return "only rows were restored", nil
+	case s.Paused && s.NewLedger: // the pause is the backup's own
+		return "the backup was made during a pause, in which any rows may have been restored", nil
 	case s.NewLedger:
 		if stayed, err := s.Stayed(ctx, conn); err != nil || len(stayed) > 0 {
 			return "the backup lacks these tables: " + strings.Join(stayed, ", "), err
