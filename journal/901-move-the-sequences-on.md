@@ -1,5 +1,7 @@
 # Nodes remember the highest ids, and move the sequences past them
 
+Replaced by [2041](2041-resume-skips-ids.md).
+
 ## The problem
 
 A restore, or a failover that loses commits, puts sequences back. A device may have queued "delete row 7", and row 7 is now somebody else's (H62, H143).
