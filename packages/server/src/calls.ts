@@ -66,7 +66,7 @@ export class Calls implements Run {
       if (this.#unhandled.size > 0) throw this.#unhandled.values().next().value;
       if (this.#nested.doom) throw this.#nested.doom;
       if (this.#turns.owner !== this.#turns.root)
-        throw this.#session.fail(new Mistake("a transaction inside the mutator has not ended: an await is missing"));
+        throw this.mistake("a transaction inside the mutator has not ended: an await is missing");
       this.#state = "over";
       await this.#nested.finishRollback();
       if (!this.#session.lastError) await this.#nested.commitBare();
@@ -81,7 +81,7 @@ export class Calls implements Run {
 
   unhandled(error: unknown, promise: Promise<unknown>): void {
     if (this.#state === "running" || this.#state === "returned") this.#unhandled.set(promise, error);
-    else if (this.#state === "over" && error !== this.#late) this.#options.report(error);
+    else if (error !== this.#late) this.#options.report(error);
   }
 
   handled(promise: Promise<unknown>): void {
@@ -115,17 +115,22 @@ export class Calls implements Run {
   takeTurn<T>(work: () => Promise<T>): Promise<T> {
     this.#options.conduct?.stray();
     const outer = this.#turnOf(undefined);
-    const taking = this.#add({ turn: outer }, async () => {
+    const taking = this.#add({ turn: outer, opens: true }, async () => {
       if (outer().state === "undone") throw rolledBack();
       return Object.assign(this.#turns.open(), { scoped: true, reserved: true });
     });
     const result = (async () => {
       const turn = await taking;
+      // The end of its transaction has closed it, unless it had none, or was a library's savepoint.
+      const close = (state: "ended" | "undone") =>
+        turn.state === "open" ? this.#add({ turn: () => turn }, () => this.#close(turn, state)) : undefined;
       try {
-        return await within(this, turn, work);
-      } finally {
-        // The end of its transaction has closed it, unless it had none, or was a library's savepoint.
-        if (turn.state === "open") await this.#add({ turn: () => turn }, () => this.#close(turn));
+        const value = await within(this, turn, work);
+        await close("ended");
+        return value;
+      } catch (error) {
+        await close("undone");
+        throw error;
       }
     })();
     const ended: Promise<unknown> = result.then(ignore, ignore).then(() => this.#callbacks.delete(ended));
@@ -133,8 +138,8 @@ export class Calls implements Run {
     return this.#operation((settle) => settle(result));
   }
 
-  async #close(turn: Turn): Promise<void> {
-    if (turn.state === "open") await this.#nested.commitBare().finally(() => this.#turns.close(turn, "ended"));
+  async #close(turn: Turn, state: "ended" | "undone"): Promise<void> {
+    if (turn.state === "open") await this.#nested.commitBare().finally(() => this.#turns.close(turn, state));
   }
 
   #script<T>(
@@ -158,6 +163,11 @@ export class Calls implements Run {
     });
   }
 
+  /** Spoils the run, even if the mutator catches this. */
+  mistake(advice: string): unknown {
+    return this.#session.fail(new Mistake(advice));
+  }
+
   /** The turn of the running code. */
   get turn(): Turn {
     return turnIn(this) ?? this.#turns.root;
@@ -169,13 +179,10 @@ export class Calls implements Run {
     return () => (by?.turn && !ofCode.live.isWithin(by.turn) ? by.turn : ofCode.live);
   }
 
-  #add<T>(job: Pick<Job, "turn" | "unwinds">, work: () => Promise<T>): Promise<T> {
+  #add<T>(job: Pick<Job, "turn" | "unwinds" | "opens">, work: () => Promise<T>): Promise<T> {
     return this.#operation((settle) => {
       const fail = (error: unknown) => settle(Promise.reject(error));
-      const refuse = (advice: string) => (
-        (this.#session.skippedStatement = true),
-        fail(this.#session.fail(new Mistake(advice)))
-      );
+      const refuse = (advice: string) => ((this.#session.skippedStatement = true), fail(this.mistake(advice)));
       if (this.#state === "over" || this.#state === "failed" || this.#options.conduct?.abandoned)
         return fail(this.#tooLate());
       if (!job.unwinds && this.#turns.isAmbiguous(job.turn())) return refuse(ambiguous);

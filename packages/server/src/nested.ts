@@ -69,6 +69,8 @@ export class NestedTransactions {
   /** Runs one statement, or stands in for it. Unless it is a ROLLBACK, its `turn` owns the connection or has been undone. */
   async run(command: Command, config: QueryConfig, values: unknown[] | undefined, turn: Turn, by?: Borrower) {
     const { kind, words } = command;
+    if (by?.turn && /^(commit|rollback)$/.test(kind) && words.endsWith(" and chain"))
+      this.#refuse("a transaction inside a mutator cannot be chained: send another BEGIN");
     if (kind === "rollback") return this.#rollBack(by);
     if (turn.state === "undone") throw rolledBack();
     await this.finishRollback();

@@ -54,7 +54,7 @@ function wrap(object: Orm, name: string, around: (call: Method, ...args: any[]) 
 /** Prisma's, Kysely's and Drizzle's methods that give another object for the same database. */
 const deriving = ["$extends", "withSchema", "withPlugin", "withoutPlugins", "withTables"];
 
-/** Has each transaction that takes a callback run in a turn of its own. */
+/** Has each transaction that is a single call run in a turn of its own. */
 function adopt(calls: Calls, orm: Orm): Orm {
   const inTurn = (call: Method, ...args: unknown[]) => calls.takeTurn(async () => await call(...args));
   // Kysely takes the callback at the end of a chain of options.
@@ -63,11 +63,13 @@ function adopt(calls: Calls, orm: Orm): Orm {
       wrap(builder, name, (call, mode) => adoptBuilder(call(mode)));
     return wrap(builder, "execute", inTurn);
   };
-  const hasCallback = (args: unknown[]) => args.some((arg) => typeof arg === "function");
-  wrap(orm, "transaction", (call, ...args) =>
-    hasCallback(args) ? inTurn(call, ...args) : adoptBuilder(call(...args)),
+  // Drizzle gives its callback an object whose own transactions are savepoints.
+  wrap(orm, "transaction", (call, work, ...options) =>
+    typeof work === "function"
+      ? inTurn(call, (inner: Orm) => work(adopt(calls, inner)), ...options)
+      : adoptBuilder(call(work, ...options)),
   );
-  wrap(orm, "$transaction", (call, ...args) => (hasCallback(args) ? inTurn(call, ...args) : call(...args)));
+  wrap(orm, "$transaction", inTurn);
   for (const name of deriving) wrap(orm, name, (call, ...args) => adopt(calls, call(...args)));
   if ("withPlugin" in orm)
     wrap(orm, "connection", (call) =>
@@ -96,10 +98,12 @@ function batchByTurn(calls: Calls, { _requestHandler: handler }: { _requestHandl
  */
 export function ormOf<T extends object>(tx: Tx, make: (pool: pg.Pool) => T): T {
   const calls = onBackend(tx, "ormOf");
-  // Prisma also begins transactions by itself, for a batch or a nested write. None of those awaits the app's code.
-  const orm: T = make(newPool(calls, () => ({ accounted: "$transaction" in orm })));
-  if (!("transaction" in orm || "$transaction" in orm))
-    throw new TypeError("the function that is given to ormOf must return the ORM's object itself");
+  let accounted = false;
+  const orm = make(newPool(calls, () => ({ accounted })));
+  // Prisma also begins transactions by itself, as for a nested write. None of those awaits the app's code.
+  accounted = "$transaction" in orm;
+  if (!accounted && !("transaction" in orm))
+    throw calls.mistake("the function that is given to ormOf must return the ORM's object itself");
   batchByTurn(calls, orm as object);
   return adopt(calls, orm as Orm) as T;
 }

@@ -5,13 +5,15 @@
  * What was in force before is then set again: for the connection, what it had when the pool first lent it; and until the commit,
  * the mutator's own and Levada's. Names are needed only for that. They come from the mutator's statements and the app's definitions.
  */
+import { nextTask } from "./context.ts";
 import { split } from "./script.ts";
 import type { Connection, Pool, QueryConfig, Session } from "./session.ts";
 import { literal } from "./statement.ts";
 
 export type Values = ReadonlyMap<string, string>;
 
-const dotted = String.raw`[a-z_\u0080-\uffff][\w$\u0080-\uffff]*(?:\.[a-z_\u0080-\uffff][\w$\u0080-\uffff]*)+`;
+/** Its parts are bounded, since it is also sought in users' values. */
+const dotted = String.raw`[a-z_\u0080-\uffff][\w$\u0080-\uffff]{0,62}(?:\.[a-z_\u0080-\uffff][\w$\u0080-\uffff]{0,62})+`;
 const mention = String.raw`(?:['"$]|\bset\s+(?:(?:local|session)\s+)?)(${dotted})`;
 const [inText, asValue] = [new RegExp(mention, "gi"), new RegExp(`^${dotted}$`, "i")];
 
@@ -102,6 +104,7 @@ async function recordGreeting(pool: Pool, connection: Connection): Promise<Query
     // It may miss the rows of an answer. What it has set by then is all that can be known.
     await (async () => hook?.(standIn, () => {}))().catch(() => {});
   }
+  await nextTask(); // a listener need not return its promise
   return statements;
 }
 

@@ -1,8 +1,9 @@
 /**
  * Decides whose call runs next on a mutator's one connection. A transaction inside the mutator has a turn, and owns the connection
- * until it ends. Calls from inside it run one at a time, and all others wait in order. So parts that run at once cannot lose each
+ * until it ends. Calls from inside it run one at a time, and all others wait. So parts that run at once cannot lose each
  * other's updates, see each other's settings, or be undone by each other's rollbacks.
  */
+import { nextTask } from "./context.ts";
 
 export class Turn {
   state: "open" | "ended" | "undone" = "open";
@@ -35,6 +36,8 @@ export interface Job {
   turn(): Turn;
   /** It rolls its turn back, and so need not wait for the turns inside that. */
   readonly unwinds?: boolean;
+  /** It opens a turn for a callback. */
+  readonly opens?: boolean;
   /** Never rejects. */
   start(): Promise<unknown>;
   /** It will not run, since the mutator has failed, or it has waited for a transaction that seems to wait for it. */
@@ -98,16 +101,17 @@ export class Turns {
     for (const job of this.#waiting.splice(0)) job.drop(reason);
   }
 
-  #next(): void {
+  #next(quiet = false): void {
     if (this.#busy) return;
-    const at = this.#waiting.findIndex(
-      (job) => job.unwinds || job.turn() === this.#owner || job.turn().state === "undone",
-    );
     clearTimeout(this.#stall);
-    if (at >= 0) {
+    const ready = (job: Job) => job.unwinds || job.turn() === this.#owner || job.turn().state === "undone";
+    // The next transaction may await what another part is asking for, as through a cache. So that goes first, while it keeps coming.
+    const job = this.#waiting.find((job) => !job.opens && ready(job)) ?? this.#waiting.find(ready);
+    if (job) {
       this.#busy = true;
-      const ran = this.#waiting.splice(at, 1)[0]!.start();
-      return void ran.then(() => ((this.#busy = false), this.#next()));
+      const yields = job.opens && !quiet;
+      if (!yields) this.#waiting.splice(this.#waiting.indexOf(job), 1);
+      return void (yields ? nextTask() : job.start()).then(() => ((this.#busy = false), this.#next(yields)));
     }
     // A transaction can still await a promise that was made outside it. No rule can tell that from a slow service.
     if (this.#waiting[0]) this.#stall = setTimeout(() => this.dropAll("stalled"), (this.#deadline - Date.now()) / 2);

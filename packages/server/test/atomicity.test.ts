@@ -166,8 +166,9 @@ describe("a rollback", () => {
       const resumed = new Promise<void>((resolve) => (resume = resolve));
       await transaction(tx, () => {
         const addLater = () => resumed.then(() => sql(tx, add("late")));
-        parts = [addLater(), transaction(tx, () => sql(tx, add("early")).then(addLater))];
-        return Promise.all([...parts, pause().then(() => Promise.reject(new Error("skip it")))]);
+        return new Promise((_, fail) => {
+          parts = [addLater(), transaction(tx, () => sql(tx, add("early")).then(fail).then(addLater))];
+        });
       }).catch(resume);
       late = await Promise.allSettled(parts);
       await sql(tx, add("good"));

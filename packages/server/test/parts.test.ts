@@ -103,6 +103,33 @@ test("a connection may send a whole transaction without waiting for its answers"
   expect(await effect(all)).toBe("done 200");
 });
 
+test("a transaction can await the queries of a part that was begun together with it", async () => {
+  const { effect } = await start();
+  function it(tx: any) {
+    let cached: Promise<number> | undefined;
+    const load = () => (cached ??= sql(tx, "SELECT").then(() => first(drizzleOf(tx).execute("TABLE stock"))));
+    const double = drizzleOf(tx).transaction(async (own) => own.execute(`UPDATE stock SET n = ${2 * (await load())}`));
+    return Promise.all([double, load()]);
+  }
+  expect(await effect(it)).toBe("done 200");
+});
+
+test("Drizzle's nested transactions undo only their own parts, although they run at once", async () => {
+  const { effect } = await start();
+  const it = (tx: any) =>
+    drizzleOf(tx).transaction((outer) => {
+      const [opened, tell] = service();
+      const failing = outer.transaction(async (inner) => {
+        await inner.execute(bump);
+        await (tell(), sleep(20));
+        inner.rollback();
+      });
+      const others = [opened.then(() => sql(tx, bump)), outer.transaction((inner) => inner.execute(bump))];
+      return Promise.all([failing.catch(() => {}), ...others]);
+    });
+  expect(await effect(it)).toBe("done 200");
+});
+
 test("a transaction that awaits a part which waits for it makes the write wait, and the log says why", async () => {
   const { effect, errors } = await start({ timeoutMs: 4000 });
   function it(tx: any) {

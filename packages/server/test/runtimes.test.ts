@@ -49,12 +49,15 @@ test.each<[string, object]>([
   }
 
   const beside = outcomeOf((tx) => {
+    let open!: () => void;
+    const opened = new Promise<void>((resolve) => (open = resolve));
     const failing = transaction(tx, async () => {
+      open();
       await new Promise((resolve) => setTimeout(resolve));
       await sql(tx, "INSERT inside");
       throw new Error("skip it");
     });
-    return Promise.all([failing.catch(() => {}), sql(tx, "INSERT beside")]);
+    return Promise.all([failing.catch(() => {}), opened.then(() => sql(tx, "INSERT beside"))]);
   });
   expect([await beside, ...log]).toEqual(["done", "SAVEPOINT", "INSERT inside", "ROLLBACK TO", "INSERT beside"]);
   expect(await outcomeOf(async (tx) => void sql(tx, "FAIL"))).toBe("rejected");

@@ -81,13 +81,16 @@ test("each mutator of a shared transaction has its own claims in Postgres, and l
   }
   const { rig, connect } = await startWorldWithBackend(secured, ["entry", "tally", "own"], { add, count }, {}, asApp);
   await rig.sql("GRANT USAGE ON SCHEMA levada TO app; GRANT EXECUTE ON FUNCTION levada.claim, levada.report TO app");
-  const clients = [1, 2, 3].map((user) => connect({ user, token: tokenFor(user), mutators: { add() {}, count() {} } }));
+  // Writes of different clients share only while all the places for groups are taken.
+  const clients = upTo(36).map((n) =>
+    connect({ user: 1 + (n % 3), token: tokenFor(1 + (n % 3)), mutators: { add() {}, count() {} } }),
+  );
   const all = (name: string) => Promise.all(clients.map((client) => client.mutate[name]().outcome));
   const mixed = "SELECT 1 FROM entry GROUP BY xmin::text HAVING count(DISTINCT who) > 1";
   do await all("add");
   while ((await rig.saved(mixed)).length === 0);
   expect(await rig.saved("SELECT id FROM entry WHERE who <> n")).toEqual([]);
-  await Promise.all(upTo(60).map(() => all("count")));
+  await Promise.all(upTo(5).map(() => all("count")));
   expect(await rig.saved("SELECT n FROM tally")).toEqual(["180"]);
 });
 
