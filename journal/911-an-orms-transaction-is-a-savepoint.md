@@ -1,5 +1,7 @@
 # 911. An ORM's transaction in a mutator is a savepoint
 
+Replaced by [2090](2090-a-mutators-connection-has-one-owner.md).
+
 A mutator commits together with its entry in the ledger, so an ORM inside it must not commit. The handler used to drop the ORM's `BEGIN` and `COMMIT`, and to reject the write after a `ROLLBACK`.
 Prisma opens a transaction by itself for a nested write, so a mutator could not catch the error of such a call (H305).
 
