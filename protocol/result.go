@@ -11,8 +11,8 @@ const MaxGeneratedIDs = 1000
 // Saved is the code of a ledger's entry that is no rejection: the write was saved, and the message is a Result in JSON.
 const Saved Code = "saved"
 
-// Ledger settles every write up to Last. All were saved except those in Rejected. An entry with the code Restored also
-// stands for each earlier write that has none: their entries may have been acknowledged, and dropped.
+// Ledger settles every write up to Last. All were saved except those in Rejected. A first entry with the code Restored
+// and no message also stands for each earlier write: their entries may have been acknowledged, and dropped.
 type Ledger struct {
 	Last     uint64
 	Rejected []Rejection
@@ -74,7 +74,7 @@ func (l *Ledger) Outcome(id uint64) (result Result, rejection *Error) {
 	}
 	if i := slices.IndexFunc(l.Results, named); i >= 0 {
 		_ = json.Unmarshal([]byte(l.Results[i].Message), &result) // the write is saved, whatever its backend reported
-	} else if slices.ContainsFunc(l.Rejected, func(r Rejection) bool { return r.Code == Restored && r.ID > id }) {
+	} else if r := l.Rejected; len(r) > 0 && r[0].Code == Restored && r[0].Message == "" && r[0].ID > id {
 		return result, &Error{Code: Restored}
 	}
 	return result, nil

@@ -246,6 +246,17 @@ func TestARetryThatPostgresCannotClearStaysOnTheListWithItsOrigin(t *testing.T) 
 	}
 }
 
+func TestARefusedRetrySaysNothingOfTheWritesBeforeIt(t *testing.T) {
+	h := storedHarness(t)
+	h.write(deleteNote)
+	h.patch(settling(protocol.WriteHeld, 1, 1), nil)
+	h.write(deleteNote)
+	h.retry(1)
+	if s := h.patch(settling(protocol.Restored, 3, 3), nil).Settled; len(s) != 2 || s[0].Err != nil {
+		t.Errorf("the outcomes are %v", s)
+	}
+}
+
 func TestHeldWritesFillTheQueueAndOnlyRejectedOnesAreDropped(t *testing.T) {
 	h := liveHarness(t)
 	fill := func(n int) {
