@@ -218,6 +218,8 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
     if (verb === "upsert" && place && others.length === 0) return undefined;
     // Postgres would want a whole row for an INSERT, and one without a column that is GENERATED ALWAYS AS IDENTITY.
     const { rowCount, rows } = await run(statement(sql[verb === "upsert" && place ? "update" : verb]()));
+    // A role that may only delete could not lock the row, so another may have been quicker.
+    if (verb === "delete" && rowCount === 0 && findable) await check?.(locator);
     return (rowCount === 0 ? await judgeUnwritten(run, place) : rows[0])?.id as string | undefined;
   }
 

@@ -96,7 +96,8 @@ export class Reads {
     const columns = [...new Set([...source.table.key, ...table.columns])];
     const find = (lock: string) => look(columns, (cells) => locator.stored(`${cells}, ${ownRow} AS own`, lock));
     const mayLock = verb !== "delete" || (await this.#mayLock(source.qualified));
-    const now = (mayLock && (await find("FOR NO KEY UPDATE"))) || (verb === "delete" && (await find("")));
+    const locked = mayLock && (await find("FOR NO KEY UPDATE"));
+    const now = locked || (verb === "delete" && (await find("")));
 
     if (!now) {
       const key = table.rows.size > 0 && (await look(source.table.key, locator.given))!.key;
@@ -107,7 +108,7 @@ export class Reads {
     const differs = read && [...read].some(([column, value]) => now.cells.get(column) !== value);
     if (differs || (!read && verb === "upsert" && !now.own && (await this.#wouldRead(table, now.key))))
       this.#spoil(name, now.key);
-    this.#held.add(now.key);
+    if (locked) this.#held.add(now.key);
     return now.own ? "own" : "another's";
   }
 

@@ -1,6 +1,6 @@
 /** At read committed, a write of `tx` never overwrites a change that `tx.read` had not seen. */
 import { queries } from "@levada/client";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { sql } from "../src/index.ts";
 import { readCommitted, startBackend } from "./backend.ts";
 import { undone } from "./undone.ts";
@@ -68,6 +68,22 @@ test("a coupon is spent once, however the mutator has read it and spells its key
     });
     expect(outcome).toBe("rejected in 2: 0");
   }
+});
+
+test("so it is by a role that may only delete it, and has waited for the other spender", async () => {
+  const { pool, effect } = await start();
+  await pool.query("GRANT SELECT, DELETE ON coupon TO pg_monitor");
+  const other = await pool.connect();
+  onTestFinished(() => other.release());
+  const outcome = effect(async (tx) => {
+    await sql(tx, "SET LOCAL ROLE pg_monitor");
+    if ((await tx.read(q.coupon)).length === 0) throw new Error("it has been spent");
+    await other.query("BEGIN; DELETE FROM coupon");
+    await tx.delete("coupon", { id: uuid });
+  });
+  await expect.poll(async () => (await pool.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount).toBe(1);
+  await other.query("COMMIT");
+  expect(await outcome).toBe("rejected in 2: 0");
 });
 
 test("a second read, the mutator's own SQL, a rollback or another time zone hides no change", async () => {
