@@ -108,16 +108,17 @@ BEGIN
   END IF;
 END $$;
 
--- An earlier build made these. The table's lock would wait behind a pg_dump.
+-- Earlier builds made these. A table's lock would wait behind a pg_dump.
 DO $$
 BEGIN
-  IF to_regclass('levada.testimony') IS NOT NULL THEN
+  IF coalesce(to_regclass('levada.testimony'), to_regclass('levada.turn')) IS NOT NULL THEN
     SET LOCAL lock_timeout = '200ms';
-    DROP TABLE levada.testimony;
+    DROP TABLE IF EXISTS levada.testimony, levada.turn;
   END IF;
 END $$;
 DROP FUNCTION IF EXISTS levada.testify(uuid, text), levada.await_witness(jsonb, interval), levada.lock_bans(text[]),
-  levada.expect_readable(text[]), levada.changes(text[], boolean), levada.family(text[]);
+  levada.expect_readable(text[]), levada.changes(text[], boolean), levada.family(text[]),
+  levada.mark_turn(int), levada.repeat_turn(), levada.begin_turn(), levada.anyone_may_set(text);
 
 -- in_progress says whether the transaction with an id is under way. SQL cannot ask which id is next, and an id that is
 -- yet to be given is an error.

@@ -103,13 +103,3 @@ REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levad
   levada.refuse_cover, levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
   levada.claim_together, levada.report_together, levada.note_held, levada.objection,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;
-
--- An earlier release made these. The table's lock would wait behind a pg_dump.
-DO $$
-BEGIN
-  IF to_regclass('levada.turn') IS NOT NULL THEN
-    SET LOCAL lock_timeout = '200ms';
-    DROP TABLE levada.turn;
-  END IF;
-END $$;
-DROP FUNCTION IF EXISTS levada.mark_turn(int), levada.repeat_turn(), levada.begin_turn(), levada.anyone_may_set(text);

@@ -1,4 +1,5 @@
 /** Whatever a mutator sends or forgets to await, its write is saved whole or not at all, and only its own faults end it. */
+import { AsyncResource } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -266,7 +267,7 @@ describe("what the mutator does not await", () => {
 
   test("unlike a failure elsewhere in the process, which the app hears of", async () => {
     let fail!: (error: Error) => void;
-    void new Promise((_, reject) => (fail = reject));
+    void new Promise((_, reject) => (fail = AsyncResource.bind(reject)));
     const it: It = async (tx) => {
       const heard = once(process, "unhandledRejection");
       fail(new Error("elsewhere"));

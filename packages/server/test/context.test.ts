@@ -14,7 +14,7 @@ async function notesOf(script: string, flags: string[] = []) {
     const run = { unhandled: (error) => notes.push("rejected " + error.message), handled() {} };
     const mutate = (work, inside = within) => inside(run, {}, async () => (await work(), turns()));
     const { promise, reject } = ((own) => ({ promise: new Promise((_, reject) => (own = reject)), reject: own }))();
-    const failElsewhere = () => reject(new Error("elsewhere"));
+    const failElsewhere = (await import("node:async_hooks")).AsyncResource.bind(() => reject(new Error("elsewhere")));
     const failHere = () => void Promise.reject(new Error("here"));
     ${script};
     await turns();
