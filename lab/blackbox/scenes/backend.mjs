@@ -58,7 +58,7 @@ export const KINDS = {
   releases: [
     [1, 2, 3],
     saved,
-    (tx, t) => Promise.all([plain(tx, t, 1), transaction(tx, () => plain(tx, t, 2)), plain(tx, t, 3)]),
+    (tx, t) => Promise.all([plain(tx, t, 1), transaction(tx, () => plain(tx, t, 2))]).then(() => plain(tx, t, 3)),
   ],
   swallowsAConstraint: [[], rejected, (tx, t) => plain(tx, t, 1, -1).catch(() => {})],
   /** It reads and then updates one row that all contend for. */

@@ -33,7 +33,7 @@ export function refuseRepeat(made: readonly MadeRow[], row: NewRow): void {
 
 function grouped<T>(items: readonly T[], keys: (item: T) => string[]): Map<string, T[]> {
   const groups = new Map<string, T[]>();
-  for (const item of items) for (const key of keys(item)) groups.get(key)?.push(item) ?? groups.set(key, [item]);
+  for (const item of items) for (const key of keys(item)) (groups.get(key) ?? groups.set(key, []).get(key)!).push(item);
   return groups;
 }
 

@@ -128,7 +128,10 @@ export class NestedTransactions {
     this.#turns.owner.reserved = false;
     if (kind === "savepoint") savepoints.push({ name, forget: this.#markAll() });
     else if (kind === "release") savepoints.length = at;
-    else (savepoints.splice(at + 1), savepoints[at]!.forget());
+    else {
+      savepoints.length = at + 1;
+      savepoints[at]!.forget();
+    }
   }
 
   #markAll(): () => void {

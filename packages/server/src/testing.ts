@@ -219,7 +219,7 @@ export async function startSandbox<S extends Schema, M extends BackendMutators<S
 
   /** A client whose write cannot go through is given up, with that write. */
   async function mutate(claims: Claims | null, mutator: string, args: never): Promise<Verdict> {
-    const entry = { mutator, fail: (_: unknown) => {} };
+    const entry = { mutator, fail(_error: unknown) {} };
     const stuck = new Promise<never>((_, reject) => (entry.fail = reject)).catch(async (error) => {
       const client = clients.get(JSON.stringify(claims));
       clients.delete(JSON.stringify(claims));
