@@ -24,7 +24,7 @@ test("a query of a table that was dropped for a restore is served again", async 
   await seen().toEqual(["complete", ["restored"]]);
 });
 
-test("a write that was sent during a restore is saved under the client's next id, also in a second restore", async () => {
+test("a write that was sent during a restore is held, and saved by its retry, also in a second restore", async () => {
   const { rig, connect } = await startWorld(`${memo}; CREATE TABLE other (id int PRIMARY KEY)`, ["memo", "other"]);
   const client = connect();
   const told: string[] = [];
@@ -37,49 +37,28 @@ test("a write that was sent during a restore is saved under the client's next id
     const waiting = client.insert("other", { id });
     await expect.poll(retries).toBeGreaterThan(before);
     await rig.ask({ do: "levada resume" });
-    expect(await waiting.outcome).toMatchObject({ status: "saved" });
+    expect(await waiting.outcome).toMatchObject({ status: "unknown", code: "held" });
     expect(told.splice(0)).toContain("client_expired");
+    expect(await client.keptWrites[0].retry().outcome).toEqual({ status: "saved" });
   }
+  expect(await rig.saved("SELECT id FROM other ORDER BY id")).toEqual(["1", "2"]);
 });
 
-test("after a restore that leaves a table, only the sent writes to that table are given up", async () => {
-  const { rig, connect } = await startWorld(`${memo}; CREATE TABLE other (id int PRIMARY KEY)`, ["memo", "other"]);
-  const client = connect();
-  await client.insert("memo", { id: 1 }).outcome;
-  const before = await retriesOf(rig.admin);
-  await rig.sql(`DROP TABLE memo; ${memo}; UPDATE levada.seal SET ledger = 0`);
-  const writes = [
-    client.insert("memo", { id: 2 }),
-    client.insert("other", { id: 1 }),
-    client.insert("memo", { id: 3 }),
-  ];
-  await expect.poll(() => retriesOf(rig.admin)).toBeGreaterThan(before);
-  await rig.ask({ do: "levada resume" });
-  expect(await Promise.all(writes.map(({ outcome }) => outcome))).toMatchObject([
-    { status: "saved" },
-    { status: "unknown", code: "client_expired" },
-    { status: "saved" },
-  ]);
-  expect(await client.insert("other", { id: 1 }).outcome).toMatchObject({ status: "saved" });
-});
-
-test.each([
-  ["after the sequences have been moved on, a queued delete of a lost row leaves its row alone", false, ["new"]],
-  ["before levada resume, a queued delete of a lost row reaches its row", true, []],
-])("if the app inserts %s", async (_, early, left) => {
-  const numbered = "CREATE TABLE memo (id serial PRIMARY KEY, name text)";
-  const insert = "INSERT INTO memo (name) VALUES ('new')";
-  const { rig, connect } = await startWorld(numbered, ["memo"]);
-  const client = connect();
-  const { id } = await client.insert("memo", { name: "lost" }).outcome;
-  await client.catchUp();
-  client.setOffline(true);
-  const removal = client.delete("memo", { id });
-  await rig.sql(`DROP TABLE memo; ${numbered}; ${early ? insert : ""}`);
-  await rig.ask({ do: "levada resume" });
-  await expect.poll(() => rig.sql("SELECT moved FROM levada.seal")).toEqual(["t"]);
-  if (!early) await rig.sql(insert);
-  client.setOffline(false);
-  await removal.outcome;
-  expect((await rig.saved("SELECT name FROM memo")) ?? []).toEqual(left);
-});
+test.for(["after", "before"])(
+  "if the app inserts %s levada resume, a queued delete of a lost row leaves the new row alone",
+  async (when) => {
+    const numbered = "CREATE TABLE memo (id serial PRIMARY KEY, name text)";
+    const insert = "INSERT INTO memo (name) VALUES ('new')";
+    const { rig, connect } = await startWorld(numbered, ["memo"]);
+    const client = connect();
+    const { id } = await client.insert("memo", { name: "lost" }).outcome;
+    client.setOffline(true);
+    const removal = client.delete("memo", { id });
+    await rig.sql(`DROP TABLE memo; ${numbered}; ${when === "before" ? insert : ""}`);
+    await rig.ask({ do: "levada resume" });
+    if (when === "after") await rig.sql(insert);
+    client.setOffline(false);
+    expect(await removal.outcome).toMatchObject({ code: "held" });
+    expect(await rig.saved("SELECT name FROM memo")).toEqual(["new"]);
+  },
+);

@@ -1,7 +1,7 @@
 /** Reads a state that an earlier release has stored. The next commit stores it in today's form. */
-import { hasAny, type IdSource } from "../sync/realids.ts";
+import { hasAny } from "../sync/realids.ts";
 import { END } from "./log.ts";
-import { basisOf, type GroupState } from "./storage.ts";
+import { basisOf, type GroupState, type IdSource } from "./storage.ts";
 
 interface EarlierState extends GroupState {
   /** The true `client` and `sent`, which were hidden from still earlier releases. They hold only for that commit. */

@@ -2,9 +2,11 @@
  * The writes that need a person: those that were held or rejected. They lie in `writes`, above every queued one. A write
  * moves between the queue and this list in one transaction, so it is always in exactly one of them.
  */
+import type { Outcome } from "../api.ts";
 import type { StorageTransaction } from "./driver.ts";
 import { END } from "./log.ts";
-import type { Failure } from "./storage.ts";
+
+export type Failure = Exclude<Outcome, { status: "saved" }>;
 
 /** A kept write's key is its number plus this. */
 export const KEPT = 2 ** 52;

@@ -8,13 +8,13 @@ import type { TableTypes } from "../write/types.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
-import type { IdSource } from "../sync/realids.ts";
-import { withKept, type Kept, type KeptList } from "./kept.ts";
+import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
 export const OUTCOMES_KEPT = 20_000;
 
-export type Failure = Exclude<Outcome, { status: "saved" }>;
+/** Where a block's real ids came from: the patch, and the write in the ledger. */
+export type IdSource = readonly [basis: string, client: string, write: number];
 
 /** An outcome as it is stored. `value` is what a mutator returned, as `encodeArgs` left it. */
 export type Settlement = Outcome<{ readonly ids?: RealIds; readonly value?: Json }>;

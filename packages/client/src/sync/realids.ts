@@ -7,14 +7,11 @@
  */
 import { mapValues } from "../query/ast.ts";
 import type { RealIds } from "../write/ids.ts";
-import { basisOf, type GroupState } from "../storage/storage.ts";
+import { basisOf, type GroupState, type IdSource } from "../storage/storage.ts";
 import { BLOCKS_KEPT } from "./limits.ts";
 
 /** A node answers for so many former ids. */
 const MAX_FORMER = 16;
-
-/** Where a block's real ids came from: the patch, and the write in the ledger. */
-export type IdSource = readonly [basis: string, client: string, write: number];
 
 export const hasAny = (ids: RealIds | null | undefined) => Object.keys(ids ?? {}).length > 0;
 

@@ -5,8 +5,8 @@ import { reversed, sqlWrite } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
-import { OUTCOMES_KEPT, unrecorded, type Failure, type News } from "../storage/storage.ts";
-import { notKept } from "../storage/kept.ts";
+import { OUTCOMES_KEPT, unrecorded, type News } from "../storage/storage.ts";
+import { notKept, type Failure } from "../storage/kept.ts";
 import { MAX_MESSAGE_BYTES } from "../sync/limits.ts";
 import type { Drained } from "./drained.ts";
 

@@ -15,7 +15,7 @@ import { idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
-import { notKept } from "../storage/kept.ts";
+import { notKept, type Failure } from "../storage/kept.ts";
 import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
 import { inSlices } from "../slices.ts";
@@ -24,7 +24,6 @@ import {
   OUTCOMES_KEPT,
   basisOf,
   firstState,
-  type Failure,
   type GroupState,
   type Preview,
   type Settlement,
