@@ -163,7 +163,7 @@ check: node_modules
 	node lab/blackbox/all.mjs $(SEED)
 
 # Upgrades a real cluster and its devices from older commits, by default the last two releases. See lab/upgrade/README.md.
-FROM ?= ba107268 ee4c080f
+FROM ?= cfea3f0c ba107268
 upgrade: prepare
 	for from in $(FROM); do $(IN_SCRATCH) lab/upgrade/run.sh $$from || exit; done
 

@@ -67,6 +67,8 @@ export interface App {
   /** Returns "" once all writes are settled and all queries have this tick, and until then what is missing. */
   behind(tick: number): Promise<string>;
   look(): Promise<Look>;
+  /** Retries the held writes, and gives their contents. Only this build's TypeScript client has it. */
+  retryHeld(): Promise<string[]>;
   close(): Promise<Told>;
 }
 
@@ -175,6 +177,11 @@ export function start(levada: Library, { schema, user, offline, run, ...options 
       if (storage !== "device") told.wrong.push(`its storage is ${storage}`);
       const shown = Object.fromEntries(views.map(([name, view]) => [name, view.current.data]));
       return { pendingWrites, views: JSON.parse(toJson(shown)) };
+    },
+    async retryHeld() {
+      const held = client.keptWrites.filter((write) => write.held);
+      await Promise.all(held.map((write) => write.retry().outcome));
+      return held.map(toJson);
     },
     async close() {
       const before = structuredClone(told); // closing makes the pending writes unknown

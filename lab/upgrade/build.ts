@@ -13,7 +13,7 @@ import { at, dir, launch, ports, say, until } from "./processes.ts";
 export const LOGS = [0, 1, 2];
 export const NODES = [0, 1];
 export const secret = randomBytes(32).toString("hex");
-const env = { ...process.env, LEVADA_CLUSTER_SECRET: secret, LEVADA_ADMIN_TOKEN: secret };
+const env = { ...process.env, LEVADA_CLUSTER_SECRET: secret, LEVADA_ADMIN_TOKEN: secret, LEVADA_ALL_COLUMNS: "true" };
 
 const flags = (values: Record<string, string>) =>
   Object.entries(values).flatMap(([name, value]) => [`--${name}`, value]);
@@ -30,6 +30,8 @@ export class Build {
   readonly root: string;
   /** The earliest builds have no SQLite storage, declared queries or lists of columns. Only the Go app runs on those. */
   readonly early: boolean;
+  /** Its clients say what each write was made on. Those of earlier builds are told to upgrade. */
+  readonly sendsBases: boolean;
   /** Those that have `levada setup` need it before their first start. */
   readonly hasSetup: boolean;
   /** Set by `configure`, unless the build is early. */
@@ -39,6 +41,7 @@ export class Build {
     this.name = name;
     this.root = root;
     this.early = !existsSync(this.clientFile("sqlite.js"));
+    this.sendsBases = existsSync(`${root}/protocol/basis.go`);
     this.hasSetup = existsSync(`${root}/cmd/levada/setup.go`);
   }
 

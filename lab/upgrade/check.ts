@@ -26,6 +26,15 @@ const truths = (user: number): Record<string, string> => ({
   notes: `select * from note where owner = ${user} order by id`,
 });
 
+/** Each write must have been held with its contents, and its retry then applied once and to the right row, unless it was doomed. */
+export async function checkRetried(writes: Made[], held: string[]): Promise<void> {
+  const tagsIn = (text: string) => writes.filter(({ tag }) => text.includes(`"${tag}"`));
+  wantSame("the held writes are not the queued ones", held.flatMap(tagsIn), writes);
+  const rowsOf = (tag: string) => sql<{ target: number }>("select target from applied where tag = $1", tag);
+  for (const { tag, doomed, parent = tag } of writes)
+    wantSame(`the retry of ${tag} was not applied once`, await rowsOf(tag), doomed ? [] : [(await rowsOf(parent))[0]]);
+}
+
 export async function checkViews(device: string, user: number, { views }: Look): Promise<void> {
   for (const [name, rows] of Object.entries(views)) {
     wantSame(`${device} does not have Postgres's ${name}`, rows, await sql(truths(user)[name]!));

@@ -23,6 +23,7 @@ function remote(call: (method: keyof App, argument?: unknown) => Promise<any>, e
     batch: (doomed) => call("batch", doomed),
     behind: (tick) => call("behind", tick),
     look: () => call("look"),
+    retryHeld: () => call("retryHeld"),
     close: () => call("close").finally(end),
   };
 }

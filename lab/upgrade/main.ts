@@ -5,7 +5,7 @@ import { isDeepStrictEqual } from "node:util";
 import type { App, Look, Made, Told } from "./app.ts";
 import { checkRecorded, dump, restoreAfresh, restoreInPlace, uninstall } from "./backup.ts";
 import { Build, LOGS, NODES } from "./build.ts";
-import { checkViews, checkWrites, problems, wantSame } from "./check.ts";
+import { checkRetried, checkViews, checkWrites, problems, wantSame } from "./check.ts";
 import { closeBrowser, startApp, type Kind } from "./devices.ts";
 import { pools, sql, startPostgres, urlOf } from "./postgres.ts";
 import { at, dir, say, stop, stopAll, until } from "./processes.ts";
@@ -66,6 +66,14 @@ async function catchUp(device: Device): Promise<void> {
   });
 }
 
+/** An app that the nodes no longer serve must be told so. */
+function toldToUpgrade(device: Device): Promise<void> {
+  return until(`${device.name} to be told to upgrade`, async () => {
+    const missing = await device.app.behind(1e9);
+    if (!missing.includes("old_protocol")) throw new Error(missing);
+  });
+}
+
 async function close(device: Device): Promise<Closed> {
   const shown = await device.app.look();
   told.push(await device.app.close());
@@ -119,16 +127,48 @@ async function reopen(build: Build, closed: Closed): Promise<Device> {
   return device;
 }
 
-/** Gives a running device the new app, with writes on their way. A new tab first runs beside the old one. */
+/** Gives a running device the new app, with writes on their way. A new tab opens beside the old one, and takes its queue. */
 async function renew(device: Device): Promise<Device> {
-  await write(device);
+  if (device.kind === "indexeddb") await device.app.offline(true);
+  for (const doomed of [false, device.kind !== "go"]) await write(device, doomed);
   if (device.kind !== "indexeddb") return open(NEW, await close(device));
   const next = await open(NEW, device);
-  for (const doomed of [false, true, false]) for (const tab of [next, device]) await write(tab, doomed);
-  await each([next, device], catchUp);
   await write(next);
-  await close(device);
+  await catchUp(next);
+  // The old tab has lost its database, so it cannot know how its writes ended. What it does say must be true.
+  const { failedWrites, ...rest } = await device.app.close();
+  told.push({ ...rest, failedWrites: failedWrites.filter((text) => !text.includes('"unknown"')) });
   return next;
+}
+
+/** Comes back with the old app, which either works or is told to upgrade. It then goes on queueing, for the new app to save. */
+async function comeBackLate(closed: Closed): Promise<Device> {
+  if (before.version < FIRST_ROLLING) return reopen(NEW, closed);
+  const device = await reopen(OLD, closed);
+  if (OLD.sendsBases) return device;
+  await toldToUpgrade(device);
+  await write(device);
+  return reopen(NEW, await close(device));
+}
+
+/** Its queue has slept through the upgrade and a restore. The old app must send none of it, and the new one holds it all. */
+async function comeBackAfterRestore([closed, queue]: readonly [Closed, Made[]]): Promise<void> {
+  if (before.version >= FIRST_ROLLING) {
+    const old = await reopen(OLD, closed);
+    await (OLD.sendsBases ? until("the old app's write to wait", waitingClient) : toldToUpgrade(old));
+    await old.app.close();
+  }
+  const device = await open(NEW, closed);
+  await catchUp(device);
+  await checkRetried(queue, await device.app.retryHeld());
+  await catchUp(device);
+  await checkViews(device.name, device.user, await device.app.look());
+  await device.app.close();
+}
+
+async function waitingClient(): Promise<void> {
+  const report = await NEW.run("status", { admin: at("admin") });
+  if (!/a write: [1-9]/.test(report)) throw new Error(report);
 }
 
 async function startOldCluster(): Promise<void> {
@@ -145,8 +185,8 @@ async function startOldCluster(): Promise<void> {
   OLD.startBackend();
 }
 
-/** After each node, every device must have got on, through the old backend. */
-async function upgradeRolling(awake: Device[]): Promise<void> {
+/** After each node, these devices must have got on, through the old backend. */
+async function upgradeRolling(served: Device[]): Promise<void> {
   for (const i of LOGS) {
     await stop(`log${i}`);
     await NEW.startLog(i);
@@ -154,7 +194,7 @@ async function upgradeRolling(awake: Device[]): Promise<void> {
   for (const i of NODES) {
     await stop(`node${i}`);
     await NEW.startNode(i);
-    await each(awake, catchUp);
+    await each(served, catchUp);
   }
   await stop("backend");
 }
@@ -162,7 +202,7 @@ async function upgradeRolling(awake: Device[]): Promise<void> {
 const stopNodes = () => each(NODES, (i) => stop(`node${i}`, "SIGINT"));
 
 async function resumeAndWrite(start?: () => Promise<unknown>): Promise<void> {
-  await NEW.run("resume", { ...NEW.database, wait: "0" });
+  await NEW.run("resume", NEW.database);
   await setup();
   await start?.();
   const device = await open(NEW, { kind: "go", user: ++users });
@@ -201,6 +241,13 @@ const awake = OLD.early ? [] : await newDevices();
 const sleepers = await each(await newDevices(), closeWithQueue);
 const laggards = await each(await newDevices(), closeWithQueue); // these come back with the old app
 for (const device of await newDevices()) sleepers.push(await closeUnheard(device));
+const stragglers: (readonly [Closed, Made[]])[] = []; // these come back only after a restore
+for (const device of await newDevices()) {
+  const first = writes.length;
+  if (device.kind === "go") await close(device);
+  else stragglers.push([await closeWithQueue(device), writes.splice(first)]);
+}
+const served = OLD.sendsBases ? awake : [];
 
 await checkRecorded();
 await dump();
@@ -208,19 +255,19 @@ await dump();
 const load = [repeat(50, tick), repeat(1000, () => each(awake, write))];
 await NEW.configure();
 await NEW.run("doctor", NEW.nodeFlags(0));
-await (before.version >= FIRST_ROLLING ? upgradeRolling(awake) : upgradeStopped());
+await (before.version >= FIRST_ROLLING ? upgradeRolling(served) : upgradeStopped());
 NEW.startBackend();
-await each(awake, catchUp);
+await each(served, catchUp);
 await setup();
 say("levada setup has run");
-await each(awake, catchUp);
+await (OLD.sendsBases ? each(awake, catchUp) : each(awake, toldToUpgrade));
 await until("levada status", () => NEW.run("status", { admin: at("admin") }));
 await each(load, (end) => end());
 
 const devices = [
   ...(await each(awake, renew)),
   ...(await each(sleepers, (closed) => reopen(NEW, closed))),
-  ...(await each(laggards, (closed) => reopen(before.version >= FIRST_ROLLING ? OLD : NEW, closed))),
+  ...(await each(laggards, comeBackLate)),
 ];
 await each(devices, async (device) => {
   await write(device);
@@ -232,8 +279,10 @@ const after = await readInstallation();
 wantSame("the installation has another identity", after.identity, before.identity);
 
 // The old build's dump is restored in place beside the running cluster, and later into an empty database.
+await NEW.run("pause", NEW.database);
 await restoreInPlace();
 await resumeAndWrite();
+for (const straggler of stragglers) await comeBackAfterRestore(straggler);
 await stopNodes();
 await uninstall(NEW);
 for (const resumed of [false, true]) {
