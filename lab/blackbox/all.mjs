@@ -110,7 +110,9 @@ const PLANTS = {
   "late-delete": "only-needed-rows",
   "wide-closure": "no-needless-refusal",
   "kept-query": "declared-only",
-  "reused-id": "fresh-ids",
+  "no-basis": "held-if-lost",
+  "wrong-basis": "held-only-if-lost",
+  "dropped-held": "held-is-kept",
   "forgotten-ids": "real-ids",
   "needless-rewind": "keeps-the-epoch",
   "refused-token": "convergence",
@@ -127,7 +129,7 @@ const PLANT_FAULTS = {
   "wide-closure": `${RESTORED},apply-rules`,
   "kept-query": `${RESTORED},apply-queries`,
   ...Object.fromEntries(
-    ["reused-id", "forgotten-ids", "needless-rewind"].map((name) => [name, "--faults roll-back-postgres"]),
+    ["no-basis", "dropped-held", "forgotten-ids", "needless-rewind"].map((name) => [name, "--faults roll-back-postgres"]),
   ),
 };
 // These are planted in a scene, which each names first.
@@ -211,6 +213,9 @@ const COVERS = {
   "named-columns-arrive": "83",
   "writes-wait": "8 26 85 D55",
   "fresh-ids": "86 D57",
+  "held-if-lost": "86 D57",
+  "held-only-if-lost": "19 86 D57",
+  "held-is-kept": "86 D57",
   "no-made-up-values": "D60",
   "never-holds-up": "D63",
   "awaits-the-standby": "39",

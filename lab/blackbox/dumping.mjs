@@ -13,20 +13,23 @@ export const tellHistory = (c, tables) => c.sql(tables.map((table) => `insert in
   except select old from oracle.change where tbl = '${table}'
   except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";"));
 
-/** No dump has the history, and a waiting write ends as unknown if its trigger writes a table that the dump lacks (docs/known-issues.md). So most restores have the history's tables made anew, with all their rows. */
+/** No dump has the history, and a restore that leaves a table holds every write. So most restores have the history's tables made anew, with all their rows. */
 export async function renewHistory(c) {
   const file = `${c.dir}/history.dump`;
   await pgTool(c, "pg_dump", "-Fc", "-f", file, "--table=oracle.*");
   await pgTool(c, "pg_restore", "--clean", "--single-transaction", file);
 }
 
-/** An `audited` restore leaves the history as it is, like an audit log that the dump lacks. Only a write in flight across one may end as unknown for that. */
-export const isGivenUp = (w, restores) => w.status === "unknown" && restores.some(({ audited, began, ended }) => audited && began < w.end && w.t < ended);
+/** Makes a dump, and gives the times between which it took its snapshot. */
+export async function takeDump(c, file, ...args) {
+  const began = Date.now();
+  await pgTool(c, "pg_dump", "-Fc", "-f", file, ...args);
+  return { began, ended: Date.now() };
+}
 
-/** The history has then kept the rows of the lost writes' triggers, so even a lost write must not run again. */
+/** An `audited` restore leaves the history as it is, like an audit log that the dump lacks. That has then kept the rows of the lost writes' triggers, so even a lost write must not run again. */
 export async function judgeAudit(s, db, restores) {
   if (!restores.every(({ audited }) => audited)) return;
   const { rows } = await db.query("select new->'device' device, new->'tag' tag from oracle.change where tbl = 'trace' and new is not null group by 1, 2 having count(*) > 1");
   for (const { device, tag } of rows) s.wrong("at-most-once", `${s.devices[device - 1].writes[tag - 1].what}; its trigger wrote twice to a table that the dump lacks`);
-  s.figures.writes_given_up = s.devices.flatMap((d) => d.writes).filter((w) => isGivenUp(w, restores)).length;
 }

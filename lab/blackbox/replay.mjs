@@ -100,7 +100,8 @@ export function judgeWrites(s, commits) {
   });
   for (const d of s.devices) {
     let before = -1;
-    for (const w of d.writes) {
+    // A retry takes its place in the order when it is made.
+    for (const w of d.writes.toSorted((a, b) => a.tries.at(-1).turn - b.tries.at(-1).turn)) {
       const ever = traces.get(`${d.id} ${w.tag}`) ?? [];
       w.lostAt = ever.at(-1)?.lostAt;
       const trace = ever.filter(({ lostAt }) => lostAt === w.lostAt),
@@ -115,6 +116,8 @@ export function judgeWrites(s, commits) {
         s.wrong("at-most-once", w.what);
       else if (n !== undefined && (w.commits.length > 1 || `${parts}` !== `${w.parts}`))
         s.wrong("whole-or-nothing", w.what);
+      if (w.code === "held" && !w.tries.at(-1).maybeSaved && n !== undefined && !w.lostAt)
+        s.wrong("rejected-has-no-effect", w.what);
       if (w.status === "rejected" && n !== undefined && !w.lostAt) s.wrong("rejected-has-no-effect", w.what);
       if (w.status === "saved" && !(n <= commitsAt(commits, w.version).at(-1)))
         s.wrong("saved-means-committed", w.what);

@@ -5,7 +5,7 @@ import { loadavg, tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { parseArgs } from "node:util";
-import { PASSING, isShutOut, levada, need, random, sign, sleep } from "./app.mjs";
+import { PASSING, contentsOf, isShutOut, levada, need, random, sign, sleep } from "./app.mjs";
 import { Cluster } from "./cluster.mjs";
 import { faults, keepDisks } from "./faults.mjs";
 import { historyOf, keepWal, walHistory } from "./history.mjs";
@@ -62,6 +62,9 @@ class Device {
   news = 0;
   /** A scene that sets this judges each refusal of the token itself. */
   mayLackSession = false;
+  /** Ends once all its held writes so far are retried or discarded, which happens in their order. */
+  decisions = Promise.resolve();
+  undecided = 0;
 
   constructor(stage, user, options) {
     Object.assign(this, { stage, user, id: stage.devices.push(this) });
@@ -150,12 +153,15 @@ class Device {
       t: Date.now(),
       parts,
       right,
+      tries: [],
       ...more,
     };
     this.writes.push(w);
     const write = make({ owner: this.user, device: this.id, tag: w.tag, part: 0 });
+    // Only a scene that restores has use for a write's contents.
+    const contents = this.stage.retries && contentsOf(this.client.inspect().writes.at(-1));
     write.queued.then((queued) => (w.queued = queued));
-    w.settled = write.outcome.then(({ status, code, message, value }) =>
+    w.settled = this.try(w, write, contents).then(({ status, code, message, value }) =>
       Object.assign(w, {
         status,
         value,
@@ -167,6 +173,29 @@ class Device {
     );
     return w;
   }
+
+  /** Follows a write that has just been queued, and its retries if the scene `retries`. Gives the last outcome. */
+  async try(w, write, contents) {
+    const rows = () => ({ t: Date.now(), news: this.news, epoch: contents && this.client.inspect().position.epoch });
+    const attempt = { turn: this.stage.turns++, seen: rows() };
+    w.tries.push(attempt);
+    const outcome = await write.outcome;
+    Object.assign(attempt, { heard: rows(), held: outcome.code === "held" });
+    if (!attempt.held) return outcome;
+    if (!contents) return (this.wrong("held-only-if-lost", `write ${w.tag} was held: ${outcome.message}`), outcome);
+    const find = () => this.client.keptWrites.find((kept) => kept.held && contentsOf(kept) === contents);
+    attempt.maybeSaved = find()?.maybeSaved;
+    let retried;
+    this.undecided++;
+    await (this.decisions = this.decisions.then(async () => {
+      if (!find()) return this.wrong("held-is-kept", `write ${w.tag} is not on the list with its contents`);
+      if (await this.stage.retries(w, find())) retried = this.try(w, find().retry(), contents);
+      else await find().discard();
+    }));
+    this.undecided--;
+    return retried ?? outcome;
+  }
+
   /** A write of row operations. */
   rows(kind, operate, more) {
     return this.write(
@@ -176,7 +205,7 @@ class Device {
     );
   }
   get idle() {
-    return this.client.status.current.pendingWrites === 0;
+    return this.client.status.current.pendingWrites === 0 && this.undecided === 0;
   }
   close() {
     return ((this.closed = true), this.client.close());
@@ -195,6 +224,9 @@ class Stage {
   expected = new Set();
   /** The tables that a scene has dropped, until their queries are answered again. */
   tablesGone = [];
+  /** A scene that restores sets this. It says whether a held write is to be retried. */
+  retries;
+  turns = 0;
 
   wrong(promise, text) {
     get(this.broken, promise, () => []).push(text);

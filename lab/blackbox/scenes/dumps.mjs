@@ -1,11 +1,12 @@
 // The operator restores dumps in place, by docs/restoring.md, while Levada runs and devices write. It needs pg_dump: set CHECK_PG=17.
 import { random, sleep } from "../app.mjs";
-import { errorsOf, isGivenUp, judgeAudit, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
+import { errorsOf, judgeAudit, pgTool, renewHistory, takeDump, tellHistory } from "../dumping.mjs";
 import { faults } from "../faults.mjs";
+import { judgeHolds, retriesUnlessSaved, storageOf } from "../holds.mjs";
 import { flags, mine, stage } from "../stage.mjs";
 
 const TABLES = ["trace", "reply"];
-/** For each restore: whether its dump had the ledger, when the tables were gone, when `levada resume` began, and when all were current again. */
+/** For each restore: what holds.mjs needs, and from when writes had to wait. */
 const restores = [];
 
 await stage({
@@ -14,8 +15,9 @@ await stage({
 
   async play(s) {
     const { c, q } = s, other = faults(c, random(`${flags.seed} meanwhile`));
+    s.retries = (w, kept) => retriesUnlessSaved(s, restores, w, kept);
     for (let user = 1; user <= 12; user++) {
-      const d = s.device(user);
+      const d = s.device(user, storageOf(user));
       for (const table of TABLES) d.watch(table, q[table].orderBy("id", "desc").limit(20), `select id || ' ' || tag from ${table} where owner = ${user} order by id desc limit 20`, (row) => `${row.id} ${row.tag}`, ["migrating"]);
       s.every(300, (rng) => { // half of the writes reply to an earlier one, by its temporary id
         const parent = rng.next() < 0.5 ? rng.pick(d.writes.slice(-40)) : undefined;
@@ -23,7 +25,7 @@ await stage({
         const w = d.write(parent ? "reply" : "plain", ({ part, ...names }) => d.client.write((rows) => {
           temp = rows.insert("trace", { ...names, part });
           if (parent) rows.insert("reply", { ...names, parent: parent.temp() });
-        }), { of: parent?.tag, temp: () => temp, right: (w) => hasCause(w, parent) });
+        }), { of: parent?.tag, byTemp: parent && true, temp: () => temp, right: (w) => hasCause(w, parent) });
         w.settled.then(() => w.status === "saved" && (w.id = Number(d.client.realId(temp))));
       });
     }
@@ -31,15 +33,17 @@ await stage({
 
     const restore = async (whole, meanwhile, { lacksTable, audited } = {}) => {
       const file = `${c.dir}/app.dump`, load = (...args) => pgTool(c, "pg_restore", ...args, file).then(() => "", (error) => error.stderr);
-      await pgTool(c, "pg_dump", "-Fc", "-f", file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
+      const dump = await takeDump(c, file, ...(whole ? ["--exclude-schema=oracle"] : TABLES.map((table) => `--table=${table}`)));
       await sleep(2500);
       s.writers.signal("SIGSTOP");
       if (lacksTable) await c.sql("create table newer ()");
-      s.expected = new Set([whole && !lacksTable && !audited ? "ledger_behind" : "client_expired"]);
-      const began = Date.now();
+      const generation = !whole || lacksTable || audited;
+      s.expected = new Set([generation ? "client_expired" : "ledger_behind"]);
+      // Every other operator forgets the pause. Writes must then wait from when their tables are gone.
+      const paused = (restores.length + Number(flags.seed)) % 2 === 0 && (await c.command("pause"), Date.now());
       // pg_restore would drop the history's triggers before their tables, and so leave some writes out of the history.
       await c.sql(`drop table ${TABLES}`);
-      const gone = Date.now(), struck = other[meanwhile]?.();
+      const gone = paused || Date.now(), struck = other[meanwhile]?.();
       let errors = "";
       if (whole) errors += await load("--clean", "--if-exists");
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
@@ -48,11 +52,10 @@ await stage({
       const [{ kept }] = await c.sql("select max(id) kept from trace");
       if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);
       await Promise.all([struck, sleep(2000)]);
-      restores.push({ whole, audited, began, gone, resumed: Date.now() });
+      restores.push({ generation, audited, dump, gone, resumed: Date.now() });
       await c.command("resume");
       s.writers.signal("SIGCONT");
       await s.converge("levada resume");
-      restores.at(-1).ended = Date.now();
       if (lacksTable) await c.sql("drop table newer");
       if (flags.plant === "old-sequence") await c.sql(`select setval('trace_id_seq', ${kept})`), await sleep(1000);
       return `${Date.now() - restores.at(-1).resumed} ms from the resume until all were current; ${errorsOf(errors)}`;
@@ -69,12 +72,13 @@ await stage({
 
   async judge(s, commits, db) {
     await judgeAudit(s, db, restores);
+    judgeHolds(s, restores);
     const writes = s.devices.flatMap((d) => d.writes), given = new Map();
     s.figures.writes_that_waited = 0;
     for (const w of writes) {
       const during = restores.find(({ gone, resumed }) => gone < w.t && w.t < resumed);
       if (during) s.figures.writes_that_waited++;
-      if (during && w.code !== "missing_id" && !(isGivenUp(w, restores) && w.end >= during.resumed) && (w.status !== "saved" || w.end < during.resumed || w.lostAt)) s.wrong("writes-wait", w.what);
+      if (during && w.tries[0].heard?.t < during.resumed) s.wrong("writes-wait", w.what);
       if (w.id && given.has(w.id)) s.wrong("fresh-ids", `${w.what}; its id ${w.id} also went to ${given.get(w.id).what}`);
       given.set(w.id, w);
     }
@@ -87,9 +91,7 @@ await stage({
   },
 });
 
-/** Without its ledger, a restore leaves in doubt the ids that were made before it, and a write that was applied unheard. */
+/** holds.mjs judges why a write was held. */
 function hasCause(w, parent) {
-  const blind = restores.filter(({ whole, began }) => !whole && began < w.end);
-  if (w.code === "missing_id") return parent && (parent.status !== "saved" || parent.lostAt !== undefined || blind.some(({ gone }) => parent.t < gone));
-  return w.status === "saved" || isGivenUp(w, restores) || (w.status === "unknown" && w.commits.length > 0 && blind.some(({ gone }) => w.t < gone));
+  return w.code === "missing_id" ? parent && parent.status !== "saved" : w.status === "saved" || w.code === "held";
 }

@@ -2,12 +2,13 @@
 // Some devices sleep through each restore, with a queued update of a row that it loses.
 import { readFileSync, writeFileSync } from "node:fs";
 import { sleep } from "../app.mjs";
-import { errorsOf, isGivenUp, judgeAudit, pgProgram, pgTool, renewHistory, tellHistory } from "../dumping.mjs";
-import { stage } from "../stage.mjs";
+import { errorsOf, judgeAudit, pgProgram, pgTool, renewHistory, takeDump, tellHistory } from "../dumping.mjs";
+import { judgeHolds, retriesUnlessSaved, storageOf } from "../holds.mjs";
+import { flags, stage } from "../stage.mjs";
 
 const RELEASE = "create table card (id bigserial primary key, device int not null, tag int not null, meant text); call oracle.record('card');";
 const CARD_RULES = { read: true, insert: { after: true, columns: ["device", "tag"] }, update: { before: true, after: true, columns: ["meant"] } };
-/** For each restore: when it began, when all were current again, and whether the ledger came `apart` from the tables. */
+/** For each restore, what holds.mjs needs. */
 const restores = [];
 
 await stage({
@@ -17,9 +18,11 @@ await stage({
 
   async play(s) {
     const { c, q } = s, dump = `${c.dir}/app.dump`, script = `${c.dir}/restore.sql`, config = `${c.dir}/restored.json`, sleepers = [];
-    let released = true;
+    let released = true, dumped;
+    // No id is skipped here, so the retry of an edit would mean the row that now has its id.
+    s.retries = (w, kept) => w.kind !== "edit" && retriesUnlessSaved(s, restores, w, kept);
     for (let user = 1; user <= 12; user++) {
-      const d = s.device(user), makesCards = user <= 8;
+      const d = s.device(user, storageOf(user)), makesCards = user <= 8;
       d.watch("trace", q.trace.orderBy("id", "desc").limit(10), `select id || ' ' || tag from trace where owner = ${user} order by id desc limit 10`, (row) => `${row.id} ${row.tag}`, ["migrating"]);
       if (user <= 4) sleepers.push(d);
       s.every(makesCards ? 300 : 60, () => {
@@ -34,7 +37,7 @@ await stage({
 
     /** Half of the sleepers update another device's card, since a client may know by itself that its own is lost. */
     const fallAsleep = (d) => {
-      const card = (d.id % 2 ? d : s.devices[d.id + 3]).lastCard, right = (w) => hasCause(w) || (["missing_id", "not_found"].includes(w.code) && w.lost);
+      const card = (d.id % 2 ? d : s.devices[d.id + 3]).lastCard, right = ({ code }) => code === "held";
       d.client.setOffline((d.asleep = true));
       return d.rows("edit", (rows) => rows.update("card", { id: card.id, meant: `${card.device} ${card.tag}` }), { right, of: [card.device, card.tag] });
     };
@@ -48,7 +51,7 @@ await stage({
       await visitor.close();
       released = true;
     };
-    const takeDump = (...args) => pgTool(c, "pg_dump", "-Fc", "-f", dump, ...args);
+    const backUp = async (...args) => (dumped = await takeDump(c, dump, ...args));
 
     /** Runs what `pg_restore --clean` would, but leaves the history's triggers until their tables go. With `pauseS`, it stalls between the keys and the tables, as behind a reader. */
     const restore = async ({ apart, only, audited, pauseS = 0, beforeResume, afterResume }) => {
@@ -56,9 +59,9 @@ await stage({
       writeFileSync(script, readFileSync(script, "utf8").replace(/^DROP TRIGGER IF EXISTS copy .*/gm, "").replace(/^(ALTER TABLE .* DROP DEFAULT|DROP TABLE)/m, `select pg_sleep(${pauseS});\n$&`));
       await sleep(3000);
       s.writers.signal("SIGSTOP");
-      s.expected = new Set([only && !apart ? "ledger_behind" : "client_expired"]);
-      const record = { apart, audited, began: Date.now(), ended: Infinity };
-      restores.push(record);
+      const record = { generation: !only || apart, audited, dump: dumped, began: Date.now() };
+      s.expected = new Set([record.generation ? "client_expired" : "ledger_behind"]);
+      if ((restores.push(record) + Number(flags.seed)) % 2 === 0) await c.command("pause"); // every other operator forgets it
       s.tablesGone = [...readFileSync(script, "utf8").matchAll(/^DROP TABLE IF EXISTS public\.(\w+)/gm)].map(([, name]) => name);
       const { stderr } = await pgTool(c, "psql", "--no-psqlrc", "--quiet", "--file", script);
       if (only && apart) await renewHistory(c);
@@ -66,7 +69,8 @@ await stage({
       await tellHistory(c, ["trace"]);
       for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
       c.writeConfig(config, c.applied);
-      await c.command("resume", "--config", config);
+      record.resumed = Date.now();
+      await c.command("resume", "--config", config, "--skip-ids", "0");
       s.writers.signal("SIGCONT");
       const resumed = Date.now();
       await s.within(30000, "convergence", "levada resume", () => s.devices.every((d) => d.asleep || d.closed || (d.news > resumed && d.writes.some((w) => w.t > resumed && w.status))));
@@ -87,7 +91,7 @@ await stage({
       configure(false);
       await c.apply({});
       await c.sql("drop table card");
-      await takeDump("--exclude-schema=oracle", "--exclude-table=newer");
+      await backUp("--exclude-schema=oracle", "--exclude-table=newer");
       await release();
       const from = Date.now();
       await s.within(30000, "convergence", "the first cards", () => s.devices.every((d) => !(d.lastCard?.t < from)));
@@ -96,8 +100,8 @@ await stage({
       return restore({ only, audited, beforeResume: async () => (configure(false), await c.sql("drop table card"), audited || renewHistory(c)), afterResume: release });
     };
     const kinds = {
-      "without-table": async (only) => (await takeDump("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true, only })),
-      "without-levada": async (only) => (await takeDump("--schema=public"), restore({ apart: true, only, pauseS: 1.5 })),
+      "without-table": async (only) => (await backUp("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true, only })),
+      "without-levada": async (only) => (await backUp("--schema=public"), restore({ apart: true, only, pauseS: 1.5 })),
       "before-release": beforeRelease,
     };
     // Each dump also lacks an unsynced table, which expires every client whatever else Levada notices. With "only-" it does not.
@@ -108,6 +112,7 @@ await stage({
 
   async judge(s, _, db) {
     await judgeAudit(s, db, restores);
+    judgeHolds(s, restores);
     const { rows } = await db.query("select new card from oracle.change where tbl = 'card' and old is not null");
     for (const { card } of rows) if (card.meant !== `${card.device} ${card.tag}`) s.wrong("real-ids", `an update of the card of device and write ${card.meant} reached ${card._}`);
     s.figures.edits_of_lost_cards = s.devices.flatMap((d) => d.writes).filter((w) => w.lost).length;
@@ -115,7 +120,7 @@ await stage({
   },
 });
 
-/** If the ledger does not fit the tables, a write that was sent and had no outcome can end as unknown. */
-function hasCause(w) {
-  return w.status === "saved" || (w.kind !== "edit" && isGivenUp(w, restores)) || (w.status === "unknown" && w.kind !== "edit" && restores.some(({ apart, began, ended }) => apart && began < w.end && w.t < ended));
+/** holds.mjs judges why a write was held. */
+function hasCause({ status, code }) {
+  return status === "saved" || code === "held";
 }
