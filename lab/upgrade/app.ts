@@ -88,7 +88,7 @@ export function mutatorsOf(levada: Library, schema: Schema) {
       const owner = Number(tx.claims.sub);
       const [counter] = await tx.read(levada.queries(schema).counter.where("id", "=", owner));
       if (counter) await tx.update("counter", { id: owner, n: counter.n + 1 });
-      await tx.insert("comment", { issue_id: issue, owner, tag });
+      await tx.insert("comment", { issue_id: issue, owner, tag }, tag);
     },
   };
 }

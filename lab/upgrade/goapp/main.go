@@ -116,13 +116,21 @@ func (a *app) batch() (made []object) {
 }
 
 func (a *app) behind(tick int) string {
+	missing := a.missing(tick)
+	if missing == "" {
+		return ""
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return fmt.Sprint(missing, "; the last connection ended with: ", a.cutOff)
+}
+
+func (a *app) missing(tick int) string {
 	if a.last != nil {
 		select {
 		case <-a.last.Done():
 		default:
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			return fmt.Sprint("a write is pending; the last connection ended with: ", a.cutOff)
+			return "a write is pending"
 		}
 	}
 	var rows []struct{ N int }

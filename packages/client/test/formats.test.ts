@@ -1,4 +1,7 @@
-/** Storage that other releases wrote. Each file in stored/ has all the records that one left: 30 rows, and two queued writes. */
+/**
+ * Storage that other releases wrote. Each file in stored/ has all the records that one left: 30 rows, and two queued writes.
+ * Those were made on another Postgres, so this one holds them.
+ */
 import { DatabaseSync } from "@photostructure/sqlite";
 import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -65,6 +68,8 @@ test.for(releases)("IndexedDB opens whole, and its queue is sent: %s", async (re
   expect(await shown(page)).toMatchObject({ issues: 30, texts: expect.arrayContaining(["one", "two"]) });
   expect((await status(page)).storageError).toBeUndefined();
   await drained(await load(page));
+  expect(await applied()).toEqual([]);
+  await page.evaluate(() => Promise.all(tab.client.keptWrites.map((write) => write.retry().outcome)));
   expect(await applied()).toEqual(["1", "2"]);
 });
 
@@ -78,11 +83,17 @@ test.for(releases)("a SQLite file with no number opens whole, gets one, and its 
   ]);
   client.setOffline(false);
   await client.catchUp();
+  expect(await applied()).toEqual([]);
+  await Promise.all(client.keptWrites.map((write) => write.retry().outcome));
   expect(await applied()).toEqual(["1", "2"]);
 });
 
 test("a SQLite file with no room for its number has its queue sent", async () => {
   const { db, open } = fileOf(releases[0]!);
+  // It is given a position that this Postgres has.
+  const [line] = await rig().sql("SELECT line FROM levada.fence LIMIT 1");
+  const set = "json_set(value, '$.line', ?, '$.position.version', 1)";
+  db.prepare(`UPDATE levada SET value = ${set} WHERE key = 'state'`).run(line!);
   db.exec("PRAGMA max_page_count = 1");
   const client = await open();
   client.setOffline(false);

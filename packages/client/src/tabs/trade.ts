@@ -215,7 +215,8 @@ export function newTrader(
       isGone: home.isGone,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
-      misassumes: (ops) => sqlWrite(reversed(config.schema), { ops }).ops.some((op) => repeatsFormerDefault(screen.replica, op)),
+      misassumes: (ops) =>
+        sqlWrite(reversed(config.schema), { ops }).ops.some((op) => repeatsFormerDefault(screen.replica, op)),
     });
   }
 
