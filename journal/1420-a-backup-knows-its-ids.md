@@ -1,5 +1,7 @@
 # 1420. A backup knows its ids
 
+Replaced by [2000](2000-a-fence-before-each-delivery.md).
+
 **The problem.** To judge a queued write after a restore, [Postgres needs the highest id that came through](1320-a-write-carries-its-basis.md). It guessed that afterwards, from the rows' `xmin` and the sequences.
 A tester defeated the guess in both directions, with an update, a rewrite, an index, `setval`, an early insert and a fork ([TP1](bugs/TP1-an-update-made-kept-rows-count-as-lost.md), [TP2](bugs/TP2-an-early-insert-counted-as-the-dumps.md), [TP8](bugs/TP8-an-id-on-both-sides-of-a-fork.md)).
 

@@ -1,5 +1,7 @@
 # 1500. A backup lists its computed keys
 
+Replaced by [2000](2000-a-fence-before-each-delivery.md).
+
 **The problem.** [A backup knows its highest ids](1420-a-backup-knows-its-ids.md). For a key such as `INV-2027-15`, Levada looked for the sequence's value among the digits, and sampled 200 rows to tell it from a year.
 Each repair of that guess broke another form of key ([FG4](bugs/FG4-a-keys-year-was-taken-for-a-lost-id.md), [FG6](bugs/FG6-a-computed-text-key-was-given-again.md), [FL2](bugs/FL2-old-keys-hid-the-place-of-the-id.md), [RS1](bugs/RS1-a-scrambled-key-was-given-again.md)).
 

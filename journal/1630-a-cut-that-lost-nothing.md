@@ -1,5 +1,7 @@
 # 1630. A cut that lost nothing
 
+Replaced by [2000](2000-a-fence-before-each-delivery.md).
+
 **Problem.** A tester had good writes rejected after `pg_upgrade`, a bare `levada resume`, and restarts around an upgrade (TR2, TR3, TR4). Each was a cut that counted against every version.
 
 **Options.**

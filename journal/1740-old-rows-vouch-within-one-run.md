@@ -1,5 +1,7 @@
 # 1740. Old rows vouch within one run
 
+Replaced by [2000](2000-a-fence-before-each-delivery.md).
+
 **Problem.** A backup's [record of ids](1420-a-backup-knows-its-ids.md) lags behind its rows, so writes to the latest were rejected ([SK6](bugs/SK6-a-write-to-a-backups-latest-row.md)).
 
 **Decision.** No client's write commits in a new run before a tailer has ended the last one. So a row whose transaction is no later than the ledger's latest came through the cut.

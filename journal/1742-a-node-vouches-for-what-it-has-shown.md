@@ -1,5 +1,7 @@
 # 1742. A node vouches for what it has shown
 
+Replaced by [2000](2000-a-fence-before-each-delivery.md).
+
 **Problem.** A crash clears `levada.delivered`. The run's cut then rose only to what the log or a copy had stored, and clients are up to 50 ms ahead of that. So after one crash nearly every active device counted as beyond a restore ([RG1](bugs/RG1-a-crash-with-the-node.md), [RG2](bugs/RG2-a-crash-with-the-tailers.md)).
 
 **Decision.** A commit is known by its version and its time, and the log continues only that very commit. Before a node shows a commit, it writes those to a small file.

@@ -1,5 +1,7 @@
 # A locked sequence is sampled later
 
+Replaced by [2000](2000-a-fence-before-each-delivery.md).
+
 A node samples the sequences before it serves, so that it can move them past the lost ids after a restore. A job can lock a sequence for hours ([RG3](bugs/RG3-a-locked-sequence-kept-a-node-from-starting.md)).
 
 | option | verdict |

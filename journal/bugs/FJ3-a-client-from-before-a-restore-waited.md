@@ -1,5 +1,7 @@
 # FJ3. A client from before a restore waited for an absent standby
 
+Ended by [2001](../2001-a-folder-that-knows-later-rules.md).
+
 **Found by.** An independent tester of failovers. It was a regression of the fix of [N5](N5-a-former-primary-confirmed-a-write.md).
 
 **How it showed.** Under `ANY 1 (a, b)` with b down, a device that was last online before a restore stayed `connecting`, while other clients synced. There had been no failover.

@@ -1,5 +1,7 @@
 # FX5. A sequence is moved to a key that a lost migration computed (open)
 
+Ended by [2000](../2000-a-fence-before-each-delivery.md).
+
 **Found by.** An independent tester of the fixes, as what was left of [FX2](FX2-a-new-tables-computed-key.md). It is no regression.
 
 **How it showed.** A backup was taken, and a migration then made a key computed while the node ran. After the restore, the migration was run again. The sequence was at 202700060, and 9 of the next 10 inserts failed with duplicate keys.

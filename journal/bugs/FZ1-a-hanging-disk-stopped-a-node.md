@@ -1,5 +1,7 @@
 # FZ1. A hanging disk stopped a node's updates (partly open)
 
+Ended by [2000](../2000-a-fence-before-each-delivery.md).
+
 **Found by.** An independent tester of the fixes. The file of [the last commit shown](../1742-a-node-vouches-for-what-it-has-shown.md) had caused it.
 
 **How it showed.** The file system of a node's data folder was frozen for 12 s, while the app updated one row. A client of that node was 12 s behind. Before that file, it was under 170 ms behind.

@@ -1,5 +1,7 @@
 # N10. A machine that was restored with its memory, and lost the slot, kept its epoch
 
+Ended by [2000](../2000-a-fence-before-each-delivery.md).
+
 **Found by.** A reader of the project's own records, who then reproduced it.
 
 **How it showed.** The node repaired its copy, and kept a value that Postgres had lost. The restore was emulated by a start time that does not change.

@@ -1,5 +1,7 @@
 # RG3. A locked sequence kept a node from starting (partly fixed)
 
+Ended by [2000](../2000-a-fence-before-each-delivery.md).
+
 **Found by.** An independent tester of the core.
 
 **How it showed.** A node that restarted beside `TRUNCATE … RESTART IDENTITY`, or beside the widening of an identity key, was not ready until that job committed. With one node, all sync stopped.

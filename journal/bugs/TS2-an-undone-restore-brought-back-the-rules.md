@@ -1,5 +1,7 @@
 # TS2. Undoing a restore brought back the earlier rules (partly open)
 
+Ended by [2001](../2001-a-folder-that-knows-later-rules.md).
+
 **Found by.** An independent tester of restores.
 
 **How it showed.** A restored database took the original's name, and a read rule was tightened there. When the original was swapped back, a new client was sent the hidden row, and `levada status` passed.

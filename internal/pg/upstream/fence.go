@@ -266,7 +266,7 @@ func fenceNeed(ctx context.Context, conn *pgx.Conn) ([]Need, error) {
 	if sqlState(err) == "" {
 		return nil, err
 	}
-	need := Need{Why: fmt.Sprintf("%v (%v). Syncing goes on once it does", errNoFence, err), Command: "levada status"}
+	need := Need{Why: fmt.Sprintf("%v (%v). Sync goes on once it does", errNoFence, err), Command: "levada status # once that is mended"}
 	_, err = conn.Exec(ctx, "rollback")
 	return []Need{need}, err
 }
