@@ -6,7 +6,7 @@ A device queues a write while it shows some rows. Before that write runs, Postgr
 Nothing that Postgres keeps by itself can tell. Restored files have the same system id and timeline, and use the same WAL positions and transaction ids again.
 
 The tailer used to record its deliveries afterwards. A crash lost the latest records, and so looked like a restore. To narrow that gap we had added a record of the highest ids, a list of computed keys,
-a file in which each node kept the last commit that it had shown, and another with the sequences' values. Those came to about 2,500 lines, each with bugs of its own, and good writes were still rejected after a power cut.
+a file in which each node kept the last commit that it had shown, and another with the sequences' values. Those came to over 2,000 lines, each with bugs of its own, and good writes were still rejected after a power cut.
 
 ## The rule
 
