@@ -90,7 +90,7 @@ func TestTwoResumesAtOnceStartOneGeneration(t *testing.T) {
 			started <- expired
 		}()
 	}
-	if <-started == <-started {
+	if first, second := <-started, <-started; first == second {
 		t.Error("both or neither have started one")
 	}
 }
