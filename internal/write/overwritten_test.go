@@ -2,6 +2,7 @@ package write
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
@@ -207,6 +208,9 @@ func TestAStrangerIsToldTheSameOfATakenAndAFreeValueIfATriggerKnowsItsTable(t *t
 				taken, free := f.writePage(w, fmt.Sprintf(form, "taken")), f.writePage(w, fmt.Sprintf(form, "free"))
 				if taken != free || free != nameless && free != "forbidden" {
 					t.Errorf("%s was told %s for a taken name, and %s for a free one", form, taken, free)
+				}
+				if hidden := f.writePage(w, strings.Replace(fmt.Sprintf(form, "free"), `"id": 3`, `"id": 2`, 1)); hidden != free {
+					t.Errorf("%s was told %s for a hidden key, and %s for a free one", form, hidden, free)
 				}
 			}
 		})

@@ -33,7 +33,7 @@ func TestAPostgresRuleLetsNoWritePastItsWriteRule(t *testing.T) {
 		want protocol.Code
 	}{
 		{`{"upsert": "doc", "row": {"id": 1, "title": "a"}}, {"upsert": "doc", "row": {"id": 3, "team": 1, "title": "b"}}`, ""},
-		{`{"upsert": "doc", "row": {"id": 2, "team": 1, "title": "stolen"}}`, protocol.Constraint}, // only the stand-in shows its row, so it names none
+		{`{"upsert": "doc", "row": {"id": 2, "team": 1, "title": "stolen"}}`, protocol.Constraint}, // as for a stranger, since its real row cannot be seen
 		{`{"upsert": "doc", "row": {"id": 1, "team": 2}}`, protocol.Forbidden},
 		{`{"upsert": "doc", "row": {"id": 1, "title": "move"}}`, protocol.Forbidden},
 		{`{"upsert": "doc", "row": {"id": 4, "team": 1, "title": "move"}}`, protocol.Forbidden},
