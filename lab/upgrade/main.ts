@@ -20,7 +20,14 @@ const told: Told[] = [];
 
 const each = <T, R>(list: T[], work: (item: T) => Promise<R>) => Promise.all(list.map(work));
 const setup = (build = NEW) => build.run("setup", { upstream: urlOf("postgres") });
-const tick = async () => (await sql<{ n: number }>("update tick set n = n + 1 returning n"))[0]!.n;
+
+let lastTick = 0;
+/** A tick rises also across a restore, so only a device that has followed that can show it. */
+async function tick(): Promise<number> {
+  const [row] = await sql<{ n: number }>("update tick set n = greatest(n, $1) + 1 returning n", lastTick);
+  lastTick = Math.max(lastTick, row!.n);
+  return row!.n;
+}
 
 /** Repeats some work until the returned function is called. */
 function repeat(gapMs: number, work: () => Promise<unknown>): () => Promise<void> {

@@ -92,7 +92,7 @@ test("a SQLite file with no room for its number has its queue sent", async () =>
   const { db, open } = fileOf(releases[0]!);
   // It is given a position that this Postgres has.
   const [line] = await rig().sql("SELECT line FROM levada.fence LIMIT 1");
-  const set = "json_set(value, '$.line', ?, '$.position.version', 1)";
+  const set = "json_set(json_remove(value, '$.check'), '$.line', ?, '$.position.version', 1)";
   db.prepare(`UPDATE levada SET value = ${set} WHERE key = 'state'`).run(line!);
   db.exec("PRAGMA max_page_count = 1");
   const client = await open();
