@@ -24,7 +24,13 @@ The last is the usual way to edit a row. A hidden property that a spread leaves 
 A column that an insert leaves out is `undefined` until the row is saved, as it already was in the Go client. The app cannot save what it was never shown, however it copies and however long it waits.
 Queries still filter, sort, join and count the row by the expected default, so lists look as they did. All three tests pass, and so do new ones for the form and for a derived value. Nothing is compared or waited for.
 
-**The cost is in the types.** A nullable column may now be `undefined`. For a `NOT NULL` column with a constant default we could burden either readers or writers, and chose writers, who are fewer: an insert must give it, as an upsert had to.
-Tallyboard needed three changed lines, the tutorial one, and the Next.js example none. The compiler does not find `=== null`, nor an insert that an earlier version of the app has queued without such a column.
+**The cost is in the types,** and falls on readers or on writers. We built both.
+
+| types | compile errors in Tallyboard | what happened |
+|---|--:|---|
+| An insert must give each `NOT NULL` column that has a constant default. | 3 | The tutorial broke. It adds `priority NOT NULL DEFAULT 3`, which its rule does not let clients set. The compiler demanded the column, and the node then refused the insert. So it would for every protected column, such as `admin DEFAULT false`, and the tempting fix is to unprotect it. |
+| **Every column that an insert may leave out may be `undefined`.** | 11 | Chosen. No insert changes, and the types stay true for an insert that an earlier version of the app has queued. |
+
+The generated schema cannot mark the protected columns, since the rules are written against it. So the app says which columns it always gives, with `withRequiredColumns`. Tallyboard names three, and changes nothing else. The compiler does not find `=== null`.
 
 A write that an earlier release stored may list the defaults that it repeats. It waits for the writes before it, and is held unless the node's schema still has each of them. A column that is hidden for a backfill has none, so it is held too.

@@ -4,7 +4,7 @@ import { flags, mine, stage } from "../stage.mjs";
 
 // What a pending row shows of each column that its insert leaves out, by docs/types.md.
 const PENDING = {
-  draft: { fixed: 7, empty: null, token: undefined, doubled: undefined },
+  draft: { fixed: undefined, empty: undefined, token: undefined, doubled: undefined },
   stamped: { fixed: undefined, empty: undefined, token: undefined, doubled: undefined },
 };
 const TABLES = Object.keys(PENDING), COLUMNS = ["id", "title", ...Object.keys(PENDING.draft)];
@@ -24,7 +24,7 @@ await stage({
   rules: { draft: own, stamped: own },
 
   async play(s) {
-    if (flags.plant === "made-up-null") s.schema.draft.columns.token = s.schema.draft.columns.empty;
+    const madeUp = flags.plant === "made-up-null" && { empty: null };
     for (let user = 1; user <= 10; user++) {
       const d = s.device(user);
       for (const table of TABLES) {
@@ -38,7 +38,7 @@ await stage({
         }, []);
         let id = user * 1e6;
         s.every(500, async (rng) => {
-          d.rows("insert", (rows) => rows.insert(table, { id: ++id, owner: user, title: "new" }));
+          d.rows("insert", (rows) => rows.insert(table, { id: ++id, owner: user, title: "new", ...madeUp }));
           await sleep(rng.int(0, 10));
           const row = live.current.data.find((each) => each.id === id);
           if (row) d.rows(row.token ? "save" : "save-pending", (rows) => rows.update(table, { ...row, title: "edited" }));

@@ -8,14 +8,7 @@ import { WebSocket } from "ws";
 import { createMutatorHandler, toNodeHandler } from "../../server/src/index.ts";
 import { freePort } from "../../testing/dev.ts";
 import { MAX_IDS } from "../src/write/ids.ts";
-import {
-  createClient,
-  defineMutators,
-  defineSchema,
-  queries,
-  withPartialUpserts,
-  type FailedWrite,
-} from "../src/index.ts";
+import { createClient, defineMutators, defineSchema, queries, type FailedWrite } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { secret, startRig, tokenFor, type Rig } from "./rig.ts";
 
@@ -23,7 +16,7 @@ const text = { kind: "text", name: "text", nullable: true } as const;
 const serial = { kind: "int", serial: true, default: true } as const;
 
 // The app has names of its own for one table and its key.
-const tables = defineSchema({
+const schema = defineSchema({
   topic: {
     sqlName: "thread",
     key: ["number"],
@@ -36,7 +29,6 @@ const tables = defineSchema({
   },
   person: { key: ["id"], columns: { id: { kind: "int", name: "int8" }, name: { kind: "text", name: "text" } } },
 });
-const schema = withPartialUpserts(tables, "reply");
 const topics = queries(schema).topic.related("replies");
 
 const mutators = defineMutators(schema, {

@@ -2,7 +2,7 @@
 import { expect, expectTypeOf, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { count, max, min, sum } from "../src/aggregates.ts";
-import { createClient, defineMutators, defineSchema, queries, withPartialUpserts } from "../src/index.ts";
+import { createClient, defineMutators, defineSchema, queries, withRequiredColumns } from "../src/index.ts";
 import type { Answer, Query, Row, Saved } from "../src/index.ts";
 
 const int = { kind: "int", name: "int4" } as const;
@@ -23,7 +23,7 @@ const generated = defineSchema({
   },
   pref: { key: ["id"], columns: { id: int, theme: text, lang: { ...text, default: { value: "en" } } } },
 });
-const schema = withPartialUpserts(generated, "pref");
+const schema = withRequiredColumns(generated, { doc: ["lang"] });
 const q = queries(schema);
 const old = "2000-01-01T00:00:00.000000Z";
 
@@ -117,6 +117,8 @@ test("the types allow undefined just where a pending row may lack a value", () =
   expectTypeOf<Row<typeof schema, "pref">["theme"]>().toEqualTypeOf<string>();
   const teams = q.team.related("docs");
   expectTypeOf<Saved<typeof schema, Answer<typeof teams>>[0]["docs"][0]>().branded.toEqualTypeOf<Known & Made>();
+  // @ts-expect-error: no insert can give a generated column
+  withRequiredColumns(generated, { doc: ["length"] });
   // @ts-expect-error: if the device lacks the row, its `lang` would be undefined
   client.upsert("doc", { id: 2 });
   // @ts-expect-error: so it would until Postgres has saved the row

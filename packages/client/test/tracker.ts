@@ -1,5 +1,5 @@
 /** A small tracker's schema, shared by the tests. */
-import { defineMutators, defineSchema, queries, withRelations } from "../src/index.ts";
+import { defineMutators, defineSchema, queries, withRelations, withRequiredColumns } from "../src/index.ts";
 
 const int8 = { kind: "int", name: "int8" } as const;
 const text = { kind: "text", name: "text" } as const;
@@ -21,7 +21,7 @@ const generated = defineSchema({
   comment: { key: ["id"], columns: { id: int8, issue_id: int8, author_id: int8, body: text } },
 });
 
-export const schema = withRelations(generated, {
+export const schema = withRelations(withRequiredColumns(generated, { issue: ["status"] }), {
   issue: {
     comments: { table: "comment", on: { issue_id: "id" } },
     commenters: { table: "person", on: { id: "author_id" }, via: { table: "comment", on: { issue_id: "id" } } },

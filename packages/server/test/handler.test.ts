@@ -3,14 +3,13 @@ import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
-import { encodeArgs, queries, withPartialUpserts, type Mutator } from "@levada/client";
+import { encodeArgs, queries, type Mutator } from "@levada/client";
 import pg from "pg";
 import { afterAll, beforeAll, beforeEach, expect, test, vi } from "vitest";
-import { schema as shop } from "../../../internal/dev/typescript/testdata/shop.ts";
+import { schema } from "../../../internal/dev/typescript/testdata/shop.ts";
 import { freePort, root, secret, startDev, type Dev } from "../../testing/dev.ts";
 import { createMutatorHandler, RetryLater, sql, toNodeHandler, type HandlerOptions } from "../src/index.ts";
 
-const schema = withPartialUpserts(shop, "profile", "users");
 type Shop = typeof schema;
 const q = queries(schema);
 const done = { outcome: "done" };

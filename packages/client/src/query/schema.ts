@@ -202,10 +202,13 @@ type ColumnsLike<S extends Schema, T extends keyof S, Trait> = {
   [C in keyof S[T]["columns"]]: S[T]["columns"][C] extends Trait ? C : never;
 }[keyof S[T]["columns"]];
 
-type MayLack = { nullable: true } | { default: true } | { generated: true } | { triggered: true } | { partial: true };
+type Filled = { nullable: true } | { default: {} } | { generated: true } | { triggered: true };
 
 /** The columns that a pending row may lack. A row is shown only with its whole key. */
-type Absent<S extends Schema, T extends keyof S> = Exclude<ColumnsLike<S, T, MayLack>, S[T]["key"][number]>;
+type Absent<S extends Schema, T extends keyof S> = Exclude<
+  ColumnsLike<S, T, Filled>,
+  S[T]["key"][number] | ColumnsLike<S, T, { required: true }>
+>;
 
 /** A row as Postgres has it. */
 export type SavedRow<S extends Schema, T extends keyof S> = {
@@ -229,21 +232,26 @@ export type Saved<S extends Schema, Data> = Data extends Uint8Array | string | n
       : Data;
 
 /**
- * Lets inserts and upserts of these tables leave out any column that Postgres can fill in. A pending row lacks such a
- * column, so the types of these tables' rows then allow `undefined` there.
+ * Makes inserts and upserts give these columns, though Postgres could fill them in. A pending row then always has them, so
+ * their types do not allow `undefined`. The table's rule must let an insert set them.
  *
- *     export const schema = withPartialUpserts(generated, "preference");
+ *     export const schema = withRequiredColumns(generated, { issue: ["status", "assignee_id"] });
  */
-export function withPartialUpserts<S extends Schema, Tables extends TableName<S>>(schema: S, ..._tables: Tables[]) {
+export function withRequiredColumns<
+  S extends Schema,
+  const Names extends {
+    [T in keyof S]?: readonly Exclude<keyof S[T]["columns"], ColumnsLike<S, T, { generated: true }>>[];
+  },
+>(schema: S, _columns: Names) {
   return schema as unknown as {
-    readonly [T in keyof S]: T extends Tables
-      ? Omit<S[T], "columns"> & { readonly columns: PartialColumns<S[T]["columns"]> }
+    readonly [T in keyof S]: Names[T] extends readonly (infer Name)[]
+      ? Omit<S[T], "columns"> & { readonly columns: RequiredColumns<S[T]["columns"], Name> }
       : S[T];
   };
 }
 
-type PartialColumns<Columns> = {
-  readonly [C in keyof Columns]: C extends Needed<Columns> ? Columns[C] : Columns[C] & { partial: true };
+type RequiredColumns<Columns, Name> = {
+  readonly [C in keyof Columns]: C extends Name ? Columns[C] & { required: true } : Columns[C];
 };
 
 type Inputs<S extends Schema, T extends keyof S> = { [C in keyof S[T]["columns"]]: Input<S[T]["columns"][C]> };
@@ -263,13 +271,9 @@ export type PartialUpsert<S extends Schema, T extends keyof S> = Flat<
   Update<S, T> & Pick<Inputs<S, T>, Needed<S[T]["columns"]>>
 >;
 
-/** The columns whose types do not allow `undefined`. A pending row shows just the values that its write gives. */
-type Promised<S extends Schema, T extends keyof S> = Omit<
-  Inputs<S, T>,
-  ColumnsLike<S, T, MayLack | { guarded: true }> | S[T]["key"][number]
->;
+type Promised<S extends Schema, T extends keyof S> = Pick<Inputs<S, T>, ColumnsLike<S, T, { required: true }>>;
 
-/** The key, and every column whose type does not allow `undefined`. To leave out more, use `withPartialUpserts`. */
+/** The key, every column that Postgres cannot fill in, and those of `withRequiredColumns`. */
 export type Upsert<S extends Schema, T extends keyof S> = Flat<PartialUpsert<S, T> & Promised<S, T>>;
 
 type Serial<Columns> = { [C in keyof Columns]: Columns[C] extends { serial: true } ? C : never }[keyof Columns];

@@ -20,7 +20,7 @@ export const mutators = defineMutators(schema, {
     });
     await tx.update("issue", { id: issue.id, updated_at: created_at });
     await tx.upsert("watcher", { issue_id: issue.id, person_id: me });
-    await notify(tx, issue.id, [issue.assignee_id ?? null, ...issue.watchers.map((watcher) => watcher.person_id)]);
+    await notify(tx, issue.id, [issue.assignee_id, ...issue.watchers.map((watcher) => watcher.person_id)]);
   },
 
   async assign(tx, { issueId, personId, at }: { issueId: bigint; personId: bigint | null; at: string }) {
@@ -81,7 +81,7 @@ async function notify(tx: Tx, issue_id: bigint, people: (bigint | null)[]) {
   if (tx.location === "client") return;
   for (const person_id of new Set(people)) {
     if (person_id === null || person_id === BigInt(tx.claims.sub)) continue;
-    await tx.insert("notification", { id: newId(), person_id, issue_id, read: false });
+    await tx.insert("notification", { id: newId(), person_id, issue_id });
   }
 }
 

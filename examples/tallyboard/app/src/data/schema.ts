@@ -1,12 +1,15 @@
-import { queries, withRelations, type Row } from "@levada/client";
+import { queries, withRelations, withRequiredColumns, type Row } from "@levada/client";
 import { schema as generated } from "./generated.ts";
 
 /** From a row with a `project_id` to the members of that project. */
 const members = { table: "member", on: { project_id: "project_id" } } as const;
 const issue = { table: "issue", on: { id: "issue_id" }, one: true } as const;
 
+/** Each new issue is given these, so they are never undefined while it is pending. */
+const tables = withRequiredColumns(generated, { issue: ["status", "priority", "assignee_id"] });
+
 /** Tallyboard's tables have no foreign keys, from which `levada generate` would have found these. */
-export const schema = withRelations(generated, {
+export const schema = withRelations(tables, {
   person: { memberships: { table: "member", on: { person_id: "id" } } },
   project: {
     members: { table: "member", on: { project_id: "id" } },

@@ -60,7 +60,7 @@ export function AssigneeField({ issue, wide }: Props) {
     >
       <PersonMenu
         project={issue.project_id}
-        chosen={[issue.assignee_id ?? null]}
+        chosen={[issue.assignee_id]}
         onChoose={(person) => assign(issue.id, person)}
       />
     </Picker>
