@@ -69,6 +69,7 @@ func SignedOut(context.Context) (string, error) { return protocol.SignedOut, nil
 // results and snapshots but must not open, close or write.
 type Observer struct {
 	// Sent and Received see the frames of the socket that serves the client, and not those that prepare a hand-over.
+	// A message or a patch that came in several frames is seen whole.
 	Hello    func(addr string) // comes before each hello: the frames that follow are those of a socket to addr
 	Sent     func(frame []byte)
 	Received func(frame []byte, binary bool)
@@ -163,7 +164,7 @@ func load(options Options) (*core.Core, error) {
 	config := core.Config{
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryRefused: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
-		User: options.User, Stepwise: options.Observer.Stepwise,
+		User: options.User, Stepwise: options.Observer.Stepwise, Received: options.Observer.Received,
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http/httptrace"
 	"net/url"
@@ -24,11 +23,9 @@ import (
 const (
 	syncPath = "/sync"
 
-	tokenTimeout  = 30 * time.Second
-	maxFrameBytes = 1 << 30
+	tokenTimeout = 30 * time.Second
 	// maxQueuedFrames is well above what a client may have unsettled. A socket that falls further behind is closed.
 	maxQueuedFrames = 16 * protocol.MaxPendingWrites
-	progressEvery   = 250 * time.Millisecond
 )
 
 var (
@@ -155,7 +152,7 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 		s.queue = s.queue[1:]
 		c.mu.Unlock()
 	}
-	conn.SetReadLimit(maxFrameBytes)
+	conn.SetReadLimit(protocol.MaxFrameBytes)
 	c.tell(func(now time.Time) {
 		s.conn = under
 		c.core.Connected(now, s.number)
@@ -174,13 +171,7 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 
 func (c *Client) read(ctx context.Context, s *socket, conn *websocket.Conn, in *inbox) error {
 	for {
-		kind, body, err := conn.Reader(ctx)
-		if err != nil {
-			return err
-		}
-		data, err := io.ReadAll(&progress{body, time.Now(), func() {
-			c.tell(func(now time.Time) { c.core.Receiving(now, s.number) })
-		}})
+		kind, data, err := conn.Read(ctx)
 		if err != nil {
 			return err
 		}
@@ -191,7 +182,6 @@ func (c *Client) read(ctx context.Context, s *socket, conn *websocket.Conn, in *
 
 // apply gives the core a socket's frames until its inbox is closed.
 func (c *Client) apply(ctx context.Context, s *socket, in *inbox) {
-	observer := &c.options.Observer
 	for frames := range in.batches {
 		if ctx.Err() != nil {
 			continue // the reader may be waiting for room
@@ -199,9 +189,6 @@ func (c *Client) apply(ctx context.Context, s *socket, in *inbox) {
 		c.tell(func(now time.Time) {
 			s.unapplied.Add(-int64(len(frames)))
 			for _, f := range frames {
-				if observer.Received != nil && s == c.present && ctx.Err() == nil {
-					observer.Received(f.data, f.binary)
-				}
 				c.core.Receive(now, s.number, f.data, f.binary)
 			}
 		})
@@ -226,22 +213,6 @@ func (c *Client) write(ctx context.Context, s *socket, conn *websocket.Conn) {
 			}
 		}
 	}
-}
-
-// progress reports now and then that a long frame is still arriving.
-type progress struct {
-	body   io.Reader
-	last   time.Time
-	report func()
-}
-
-func (p *progress) Read(into []byte) (int, error) {
-	n, err := p.body.Read(into[:min(len(into), 16<<10)])
-	if n > 0 && time.Since(p.last) > progressEvery {
-		p.last = time.Now()
-		p.report()
-	}
-	return n, err
 }
 
 func (c *Client) fetchToken(asking uint64) {

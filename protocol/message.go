@@ -62,6 +62,7 @@ type Hello struct {
 	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
 	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
 	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld
+	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the
@@ -245,8 +246,12 @@ type Beat struct {
 	Idle     bool  `json:"idle,omitempty"` // the next frame may take Welcome.BeatMS, unless the client sends something
 }
 
-// Large announces that the next frame is a long one. A browser shows nothing of a frame until all of it has come, and
-// would otherwise take a slow download for silence.
+// Got tells a node that its frames are arriving, however slowly.
+type Got struct {
+	Parts uint64 `json:"parts"` // that this socket has brought
+}
+
+// Large announces a long frame to a client that takes no parts.
 type Large struct {
 	Bytes int `json:"bytes"`
 }
@@ -289,6 +294,7 @@ func (*Error) messageType() string       { return "error" }
 func (*Prepare) messageType() string     { return "prepare" }
 func (*Prepared) messageType() string    { return "prepared" }
 func (*Move) messageType() string        { return "move" }
+func (*Got) messageType() string         { return "got" }
 func (*Large) messageType() string       { return "large" }
 func (u *Unknown) messageType() string   { return u.Type }
 
@@ -328,6 +334,8 @@ func newMessage(name string) Message {
 		return new(Prepared)
 	case "move":
 		return new(Move)
+	case "got":
+		return new(Got)
 	case "large":
 		return new(Large)
 	case "error":

@@ -32,6 +32,8 @@ type Config struct {
 	Stepwise bool
 	// User, if set, is the "sub" that every token must have.
 	User string
+	// Received, if set, sees each whole message and patch of the present socket, just before it is handled.
+	Received func(frame []byte, binary bool)
 }
 
 // Effects is what the caller must do after an input, in the order of the fields.
@@ -85,6 +87,7 @@ type Core struct {
 	welcome       *protocol.Welcome // of the present socket
 	stopped       *protocol.Error
 
+	inbox   inbox
 	held    heldRows
 	token   token
 	queries queries
@@ -111,7 +114,7 @@ func New(config Config, now time.Time) *Core {
 		open: map[uint32]*openQuery{}, byWire: map[uint32]*openQuery{},
 	}
 	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators, seen: seenTypes{}, run: runName(uint64(c.held.salt), now)}
-	c.rooms = rooms{driver: d}
+	c.rooms, c.inbox = rooms{driver: d}, inbox{driver: d}
 	return c
 }
 

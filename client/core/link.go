@@ -41,6 +41,7 @@ func (c *Core) followLink() {
 		out.Dial = e.Dial
 	}
 	if e.SendHello {
+		c.inbox.restart()
 		hello, rest := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
 		hello.Held, hello.Content = c.held.offer()
@@ -58,7 +59,7 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
 		Schema: c.held.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
-		Line: c.writes.line, Deflate: true, Subset: true, Edits: true, Holds: true,
+		Line: c.writes.line, Deflate: true, Subset: true, Edits: true, Holds: true, Parts: true,
 	}, rest
 }
 

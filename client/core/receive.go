@@ -16,9 +16,18 @@ var ErrBadPatch = errors.New("bad patch")
 func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) {
 	c.driver.now = now
 	defer c.followLink()
-	switch {
-	case !c.driver.link.Heard(now, socket):
+	if !c.driver.link.Heard(now, socket) {
 		c.driver.link.HeardOnSpare(now, socket, frame)
+		return
+	}
+	frame, binary, whole, err := c.inbox.add(frame, binary)
+	if whole && c.config.Received != nil {
+		c.config.Received(frame, binary)
+	}
+	switch {
+	case err != nil:
+		c.driver.link.Leave(now, err)
+	case !whole:
 	case binary:
 		if err := c.receivePatch(frame); err != nil {
 			c.stats.BadPatches++
@@ -32,10 +41,12 @@ func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) 
 	}
 }
 
-// Receiving reports that part of a frame has come, so that a long patch on a slow network is not taken for silence.
+// Receiving reports that bytes have come which the caller has yet to pass on, so that this is not taken for silence.
 func (c *Core) Receiving(now time.Time, socket uint64) {
 	c.driver.now = now
-	c.driver.link.Heard(now, socket)
+	if c.driver.link.Heard(now, socket) && c.inbox.joiner.Midway() {
+		c.driver.link.Midway(now)
+	}
 	c.followLink()
 }
 

@@ -25,6 +25,10 @@ const (
 	shunnedDials = 4           // that pass over a silent host; it may be the only one that works, if the client's network was at fault
 	strayFor     = time.Minute // how long the network may hold up a request
 
+	// Amid a long frame, a socket may be silent for so many times as long. TLS passes on nothing until a record of 16 KiB is
+	// whole, and a full link stalls for seconds when it loses a packet.
+	midwayPatience = 3
+
 	// A dial that is refused has cost no node anything. A balancer refuses some until it has noticed that a node is dead,
 	// and the unluckiest of a crowd meets a dozen in a row. So the back-off doubles only with every fourth.
 	refusedDial = 0.25
@@ -68,6 +72,7 @@ type socket struct {
 	at          int    // the index of its address; while Waiting, that of the next dial
 	phase       Phase
 	helloInDial bool      // its hello was asked for with the dial
+	midway      bool      // more of a long frame is on its way
 	deadline    time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
 }
 
@@ -229,9 +234,15 @@ func (l *Link) Heard(now time.Time, number uint64) bool {
 	if number != l.present.number || l.present.phase <= Dialing {
 		return false
 	}
-	l.present.deadline = now.Add(l.patience())
+	l.present.deadline, l.present.midway = now.Add(l.patience()), false
 	l.trust(now)
 	return true
+}
+
+// Midway follows Heard if more of a long frame is on its way. The link is then what the client waits for, and another node
+// would be no quicker.
+func (l *Link) Midway(now time.Time) {
+	l.present.deadline, l.spare.suspectAt, l.present.midway = now.Add(midwayPatience*l.patience()), time.Time{}, true
 }
 
 // Receive takes each message of the present socket, after Heard. It acts on those that concern the connection.

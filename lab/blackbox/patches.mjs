@@ -8,6 +8,9 @@ const FIRST = 1,
   BY_CONTENT = 16,
   BRIEF = 32,
   EDITS = 64;
+const PART = 3,
+  LAST_PART = 1,
+  OF_TEXT = 2;
 const COMPLETE = 1,
   REFUSED = 2;
 
@@ -81,6 +84,27 @@ function decode(frame) {
   if (flags & BY_CONTENT) patch.kept = r.string();
   const item = () => ({ table: r.varint(), bytes: r.string() });
   return { ...patch, deletes: r.list(item), puts: r.list(item), edits: flags & EDITS ? r.list(item) : [] };
+}
+
+/** Reads one socket's frames, of which the long ones come in parts. */
+class Frames {
+  parts = [];
+
+  /** Gives the message or the patch that is whole with this frame, if any is. */
+  add(data, binary) {
+    const frame = Buffer.from(data);
+    if (!binary) return { message: String(frame) };
+    if (frame[0] !== PART) return { patch: frame };
+    this.parts.push(frame.subarray(2));
+    return frame[1] & LAST_PART ? this.add(Buffer.concat(this.parts.splice(0)), !(frame[1] & OF_TEXT)) : {};
+  }
+
+  /** Gives the puts and edits that have come with this frame. */
+  rowsIn(data, binary) {
+    const { patch } = this.add(data, binary),
+      { puts = [], edits = [] } = patch ? decode(patch) : {};
+    return [...puts, ...edits];
+  }
 }
 
 /** Gives the put that an edit stands for, or nothing if `held` has no bytes for its key. */
@@ -188,6 +212,7 @@ export {
   BY_CONTENT,
   BRIEF,
   COMPLETE,
+  Frames,
   Reader,
   integer,
   intCell,

@@ -21,8 +21,6 @@ const (
 	BusyBytes = 4 << 10
 	// MaxQueuedFrames is how far a client may fall behind on frames that cannot be merged before it is `slow`.
 	MaxQueuedFrames = 4096
-	// LargeFrameBytes take half a second at 256 kbit/s, which is about the slack that a client gives a quick heartbeat.
-	LargeFrameBytes = 16 << 10
 )
 
 // peerSeed differs between nodes, so that they do not all write to the same address first.
@@ -43,6 +41,7 @@ type Socket struct {
 	blocked   bool
 	heartbeat heartbeat
 	unsent    unsent
+	parts     parts
 
 	compress bool          // there is a large patch among the queued, for a client that can decompress it
 	since    time.Duration // when a starved node first had the queued waiting, or 0
@@ -98,9 +97,8 @@ func (s *Socket) SendPatch(frame []byte, burst bool) {
 	if !s.heartbeat.patched && s.FirstPatch != nil {
 		s.FirstPatch()
 	}
-	if s.heartbeat.patched && len(frame) >= LargeFrameBytes {
-		notice, _ := protocol.Marshal(&protocol.Large{Bytes: len(frame)}) // it holds no raw JSON
-		s.sendLocked(ws.OpText, notice, u)
+	if s.heartbeat.patched {
+		s.announce(frame, u)
 	}
 	s.heartbeat.patched, s.heartbeat.quickLeft = true, QuickHeartbeats
 	if len(frame) >= BusyBytes && s.flushed == nil {
@@ -140,6 +138,7 @@ func (s *Socket) SendAside(text []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.aside += int32(len(text))
+	s.announce(text, inBurst)
 	s.sendLocked(ws.OpText, text, inBurst)
 }
 
@@ -164,10 +163,13 @@ func (s *Socket) sendLocked(op ws.OpCode, payload []byte, u priority) {
 
 func (s *Socket) queue(op ws.OpCode, payload []byte, u priority) {
 	if s.queued == nil {
-		s.priority, s.compress, s.since = u, false, 0
+		s.priority, s.compress, s.parts.queued, s.since = u, false, false, 0
 	}
 	s.queued = s.queued.WithRoom(len(payload))
 	s.queued.Add(op, payload)
+	if len(payload) > protocol.PartBytes {
+		s.parts.queued = s.parts.taken
+	}
 	if s.outbox.cfg.Starved.Load() && s.since == 0 {
 		s.since = clock.Uptime()
 	}
@@ -200,7 +202,7 @@ func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 	if f = s.queued; f == nil || s.writing {
 		return nil, false
 	}
-	s.queued, s.writing, s.aside = nil, true, 0
+	s.queued, s.writing, s.aside, s.parts.cutting = nil, true, 0, s.parts.queued
 	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued
 	if s.heartbeat.startSilence(now); s.priority == inBurst {
 		s.heartbeat.leaveBurst()
@@ -210,6 +212,9 @@ func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 
 // write never blocks: what the connection does not take at once is left to a goroutine.
 func (s *Socket) write(w *wire.Writer, f *wire.Frames) {
+	if s.parts.cutting {
+		f = s.cut(f)
+	}
 	rest, err := w.Write(&s.Conn, f)
 	if rest == nil {
 		s.finish(err)

@@ -14,6 +14,8 @@ const (
 	maxUnsentBytes = 128 << 10
 	// deadPeerMS ends a connection whose heartbeats go unacknowledged, which otherwise takes a quarter of an hour.
 	deadPeerMS = 30_000
+	// The kernel applies that time to a peer whose window stays shut too, as a proxy's does in front of a slow link.
+	slowPeerMS = 600_000
 	// promptWithin is how far above its least a connection's usual round trip may be, if it is to tell about the link.
 	// Many clients delay their acknowledgements by 40 ms or more. It must stay well above the queue
 	// that probes are to find, or that would itself rule them out.
@@ -31,6 +33,13 @@ func prepare(conn syscall.Conn) syscall.RawConn {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, deadPeerMS)
 	})
 	return raw
+}
+
+// BearWithFullWindow is for a client that is known to be reading, on a link that may be slow.
+func (s *Conn) BearWithFullWindow() {
+	if s.raw != nil {
+		_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, slowPeerMS) })
+	}
 }
 
 func sendNow(fd uintptr, bytes []byte) int { return raw.Send(fd, bytes) }

@@ -11,6 +11,8 @@ import (
 func (*Conn) RoundTrip() (time.Duration, bool) { return 0, false }
 func (*Conn) Acknowledged() bool               { return false }
 
+func (*Conn) BearWithFullWindow() {}
+
 func PeerHasClosed(syscall.Conn) bool { return false }
 
 // prepare returns nil, so that goroutines read and write every connection, and the rest of this file is never called.

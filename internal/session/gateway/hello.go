@@ -266,7 +266,9 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
 		w.Schema = nil
 	}
-	c.announced = w.SchemaID
+	if c.announced = w.SchemaID; hello.Parts {
+		c.socket.SendInParts()
+	}
 	c.socket.line.Store(new(w.Line))
 	c.socket.Send(w)
 	return node, nil

@@ -20,7 +20,7 @@ import (
 const messageUnit = 8 << 10
 
 // steadyBytes is how much of a long message earns its sender more time.
-const steadyBytes = 32 << 10
+const steadyBytes = messageUnit
 
 // errGone ends a session whose client needs no reason, or cannot be given one.
 var errGone = errors.New("the socket has closed")
@@ -69,6 +69,8 @@ func (r *reader) readText(limit int) ([]byte, error) {
 				return nil, err
 			}
 			continue
+		case header.Length > protocol.PartBytes:
+			r.input.socket.Heard() // the client expects a frame soon, however long the rest of its message takes
 		}
 		if text, err = r.readPayload(text, header); err != nil {
 			return nil, err

@@ -196,10 +196,12 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		return c.atSeat(m.ID, func(v *presence.Visitor) { v.Here(m) })
 	case *protocol.Leave:
 		return c.atSeat(m.ID, func(v *presence.Visitor) { v.Leave(m) })
+	case *protocol.Got:
+		c.socket.Got(m.Parts)
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
-		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, enter, here and leave")
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, enter, here and leave")
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -168,9 +167,6 @@ func (v *Visitor) catchUp() {
 func (v *Visitor) lags() bool { return v.sent-v.answered >= window || v.socket.Busy() }
 
 func (v *Visitor) sendNews(text []byte, now time.Time) {
-	if len(text) >= egress.LargeFrameBytes {
-		v.sendMessage(&protocol.Large{Bytes: len(text)})
-	}
 	v.send(text)
 	// If a large room could fill the window by itself, the client would miss the next step, and so be sent it whole for ever.
 	if v.sent += uint64(min(len(text), window/2)); v.sent-v.called >= window/2 {

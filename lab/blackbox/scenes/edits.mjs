@@ -2,6 +2,7 @@
 import { createHash } from "node:crypto";
 import { sleep } from "../app.mjs";
 import { stage } from "../stage.mjs";
+import { Frames } from "../patches.mjs";
 import { PlainSocket } from "../wire.mjs";
 
 const HIDDEN = "hush";
@@ -22,10 +23,12 @@ await stage({
     const { c, q } = s,
       bytes = (s.figures.bytes = { sent: 0, whole: 0 });
     class WebSocket extends PlainSocket {
+      frames = new Frames();
       emit(event, data, binary) {
         if (event === "message" && binary) {
           bytes.sent += data.byteLength;
-          if (Buffer.from(data).includes(HIDDEN)) s.wrong("only-readable-cells", "a patch has part of the notes");
+          if (this.frames.rowsIn(data, binary).some((row) => row.bytes.includes(HIDDEN)))
+            s.wrong("only-readable-cells", "a patch has part of the notes");
         }
         return super.emit(event, data, binary);
       }

@@ -1,6 +1,6 @@
 // Clients that are signed out, or whose tokens lack something, read and write while nodes fail and rules are applied.
 import { levada, sign, sleep } from "../app.mjs";
-import { decode } from "../patches.mjs";
+import { Frames } from "../patches.mjs";
 import { RECOVERY_MS, flags, mine, stage } from "../stage.mjs";
 import { PlainSocket } from "../wire.mjs";
 const { createClient } = await levada("client");
@@ -42,8 +42,9 @@ await stage({
   async play(s) {
     const { c, q } = s;
     class WebSocket extends PlainSocket {
+      frames = new Frames();
       emit(event, data, binary) {
-        const { puts = [] } = event === "message" && binary ? decode(Buffer.from(data)) : {};
+        const puts = event === "message" ? this.frames.rowsIn(data, binary) : [];
         if (puts.some(({ bytes }) => bytes.includes(UNSYNCED))) s.wrong("only-named-columns", "a patch has a remark");
         return super.emit(event, data, binary);
       }

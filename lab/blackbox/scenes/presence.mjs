@@ -1,6 +1,7 @@
 // Fifty users move in one room, twenty times a second, on three nodes. Then one loses access, and things fail.
 import { levada, sleep } from "../app.mjs";
 import { RECOVERY_MS, stage } from "../stage.mjs";
+import { Frames } from "../patches.mjs";
 import { PlainSocket } from "../wire.mjs";
 const { enterRoom } = await levada("client", "presence");
 
@@ -20,8 +21,10 @@ const movedAt = {};
 function join(s, user, url) {
   const member = { user: `${user}`, heardAt: 0 };
   class WebSocket extends PlainSocket {
+    frames = new Frames();
     emit(event, data, binary) {
-      if (event === "message" && !binary && data.includes('"members"')) member.heardAt = performance.now();
+      if (event === "message" && this.frames.add(data, binary).message?.includes('"members"'))
+        member.heardAt = performance.now();
       return super.emit(event, data, binary);
     }
   }

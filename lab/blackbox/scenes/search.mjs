@@ -1,7 +1,7 @@
 // Devices search articles as their users type. The bodies are a family of their own, and only an article's author may see its fee.
 import { readFileSync } from "node:fs";
 import { levada } from "../app.mjs";
-import { decode } from "../patches.mjs";
+import { Frames } from "../patches.mjs";
 import { flags, mine, stage } from "../stage.mjs";
 import { PlainSocket } from "../wire.mjs";
 const { count, sum } = await levada("client", "aggregates");
@@ -42,9 +42,9 @@ await stage({
     for (let user = 1; user <= USERS; user++) {
       const searches = user > 3;
       class WebSocket extends PlainSocket {
+        frames = new Frames();
         emit(event, data, binary) {
-          const { puts = [], edits = [] } = event === "message" && binary ? decode(Buffer.from(data)) : {};
-          for (const { bytes } of [...puts, ...edits]) {
+          for (const { bytes } of event === "message" ? this.frames.rowsIn(data, binary) : []) {
             const [, author = user] = /terms of <(\d+)>/.exec(bytes) ?? [];
             if (Number(author) !== user) s.wrong("only-readable-cells", `user ${user} was sent the terms of ${author}`);
             if (!searches && bytes.includes(IN_BODY)) s.wrong("only-needed-cells", `user ${user} was sent a body`);

@@ -9,7 +9,7 @@ function dial(addresses = ["a:1", "b:1"]) {
   const sockets: Socket[] = [];
   class Socket {
     onopen?: () => void;
-    onmessage?: (event: { data: string }) => void;
+    onmessage?: (event: { data: string | ArrayBuffer }) => void;
     onclose?: () => void;
     closed = false;
     readonly sent: string[] = [];
@@ -31,7 +31,7 @@ function dial(addresses = ["a:1", "b:1"]) {
     earlyHello: false,
     hello: () => "hello",
     prepare: () => "prepare",
-    received: (frame) => (frame === "idle" ? link.markIdle() : frame === "large" ? link.markLarge(320_000) : undefined),
+    received: (frame) => (frame === "idle" ? link.markIdle() : undefined),
     ended: (reason) => ends.push(reason?.message),
   });
   link.dial();
@@ -180,9 +180,15 @@ test("an idle client is patient until it sends something", () => {
   expect(timeUntil(() => sockets.length === 2)).toBe(2050);
 });
 
-test("a frame that is announced as large is waited for", () => {
-  const { sockets } = live("large");
-  expect(timeUntil(() => sockets.length === 2)).toBe(12_050);
+test("parts that keep coming are waited for, and the node is told of them", () => {
+  const { link, sockets, first } = live();
+  for (let parts = 0; parts < 100; parts++) {
+    first.onmessage!({ data: Uint8Array.of(3, 0, 1).buffer });
+    link.send("write");
+    vi.advanceTimersByTime(14_000);
+  }
+  expect([sockets.length, first.closed, first.sent.at(-2)]).toEqual([1, false, '{"type":"got","parts":100}']);
+  expect(timeUntil(() => first.closed)).toBe(450);
 });
 
 test("a hand-over keeps the old socket until the next node is prepared, and the app hears of no end", () => {

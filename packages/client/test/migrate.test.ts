@@ -1,10 +1,10 @@
 /** Migrations, against a real node and a real Postgres. */
-import { inflateRawSync } from "node:zlib";
 import pg from "pg";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
 import { Held } from "../src/sync/held.ts";
+import { wholeFrames } from "./frames.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { schema as tracker } from "./tracker.ts";
 
@@ -29,12 +29,11 @@ function connect() {
     constructor(url: string) {
       super(url);
       seen.sockets++;
+      const whole = wholeFrames();
       this.on("message", (data: ArrayBuffer, binary) => {
-        if (!binary) return;
-        let patch = Buffer.from(data);
-        if (patch[0] === 2)
-          patch = inflateRawSync(patch.subarray(patch.findIndex((byte, i) => i > 0 && byte < 128) + 1));
-        seen.resets += Number((patch[1]! & 2) !== 0);
+        const patch = binary && whole(data);
+        if (!patch) return;
+        seen.resets += Number(patch[0] === 1 && (patch[1]! & 2) !== 0);
         seen.patches += patch.toString("latin1");
       });
     }

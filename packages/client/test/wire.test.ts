@@ -27,7 +27,10 @@ test("the hello travels in the upgrade request, and a large first patch comes co
       super.send(frame);
     }
     override emit(event: string, ...args: unknown[]) {
-      if (event === "message" && args[1]) seen.kinds.push(new Uint8Array(args[0] as ArrayBuffer)[0]!);
+      if (event === "message" && args[1]) {
+        const [kind, , firstOfPart] = new Uint8Array(args[0] as ArrayBuffer);
+        seen.kinds.push(kind === 3 && !seen.kinds[0] ? firstOfPart! : kind!);
+      }
       return super.emit(event, ...args);
     }
   }
@@ -59,6 +62,7 @@ function open() {
   }
   const wire = newWire(Socket as never, "ws://a/sync", undefined, {
     opened() {},
+    receiving() {},
     received: (frame) => heard.push(typeof frame === "string" ? frame : Buffer.from(frame).toString()),
     closed: () => heard.push("closed"),
   });
@@ -98,7 +102,7 @@ test("a message may be longer than the 100 MiB that ws allows by default", async
   onTestFinished(() => server.close());
   const url = `ws://127.0.0.1:${(server.address() as { port: number }).port}`;
   const received = await new Promise((done) => {
-    const listener = { opened() {}, received: done, closed: () => done("closed") };
+    const listener = { opened() {}, receiving() {}, received: done, closed: () => done("closed") };
     const wire = newWire(WebSocket as never, url, undefined, listener);
     onTestFinished(() => wire.close());
   });

@@ -9,8 +9,9 @@ export const MAX_DIAL_MS = 12_000;
 export const SLOW_DIAL_MS = 500;
 // In a race, another spare follows this long after one that fails.
 export const SPARE_RETRY_MS = 400;
-// The slowest link on which a frame that the node has announced as large is waited for: 256 kbit/s.
-export const LEAST_BYTES_PER_MS = 32;
+// Amid a long frame, a socket may be silent for so many times as long. TLS passes on nothing until a record of 16 KiB is
+// whole, and a full link stalls for seconds when it loses a packet.
+export const MIDWAY_PATIENCE = 3;
 export const DEFAULT_BEAT_MS = 3000;
 export const FIRST_BACKOFF_MS = 100;
 export const MAX_BACKOFF_MS = 5000;
@@ -24,8 +25,11 @@ export const SHUNNED_DIALS = 4;
 // After a pause of this thread, the timer comes before the frames that are waiting. They get this long.
 export const LAST_CALL_MS = 50;
 
-// A hello in the upgrade request (wire.ts)
+// Frames in parts, and a hello in the upgrade request (wire.ts)
 
+// The node is told this often, at most, that parts keep coming.
+export const GOT_MS = 2000;
+export const MAX_FRAME_BYTES = 1_073_741_824; // 1 GiB
 export const MAX_EARLY_HELLO_BYTES = 32_768;
 // Proxies commonly refuse a header of 8 KB.
 export const MAX_OFFER_LENGTH = 7500;

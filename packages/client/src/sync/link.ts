@@ -14,9 +14,9 @@ import {
   DIAL_MS,
   FIRST_BACKOFF_MS,
   LAST_CALL_MS,
-  LEAST_BYTES_PER_MS,
   MAX_BACKOFF_MS,
   MAX_DIAL_MS,
+  MIDWAY_PATIENCE,
   PROVEN_MS,
   REFUSED_DIAL,
   SHUNNED_DIALS,
@@ -97,8 +97,8 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
   let liveSince: number | undefined;
   /** The present socket took over from a live one, and has yet to have its first patch. */
   let handedOver = false;
-  /** What the frame that is being handled says about the next. */
-  let next = { idle: false, extraMs: 0 };
+  /** What the last frame says about the next. */
+  let next = { idle: false, midway: false };
   let answered = false;
   let failures = 0;
   let dialMs = DIAL_MS;
@@ -110,10 +110,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
   let outage = false;
   /** A node has mistaken a row by the client's brief content since then. */
   let mistaken = false;
-  /**
-   * A browser shows nothing of a frame until all has come, so a long patch on a slow network looks like silence.
-   * Each socket that falls silent while loading doubles the patience of the next.
-   */
+  /** Each socket that falls silent while loading doubles the patience of the next, since the link may be that slow. */
   let stretch = 1;
 
   function connect(at: number, query: string, hello?: string): Connection {
@@ -121,6 +118,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     const wire = newWire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
       opened: () => opened(connection),
       received: (frame) => (connection === spare ? heardOnSpare(frame) : heard(frame)),
+      receiving: () => connection === present && heard(),
       // A node that was live may still have the group's views open, so it is tried once more.
       closed: () => (connection === spare ? spareFailed() : link.hangUp(broken, !link.live || !!spare)),
     });
@@ -147,24 +145,25 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     if (!present!.helloInDial) link.send(listener.hello());
   }
 
-  function heard(frame: string | ArrayBuffer): void {
+  /** Without a frame, a part of one has come. The client then waits for its link, and another node would be no quicker. */
+  function heard(frame?: string | ArrayBuffer): void {
     const connection = present!;
-    next = { idle: false, extraMs: 0 };
+    next = { idle: false, midway: frame === undefined };
     endRace();
-    listener.received(frame);
+    if (frame !== undefined) listener.received(frame);
     if (connection !== present) return;
     // The wait starts only now, since a large patch keeps this thread busy.
-    const start = performance.now() + next.extraMs;
+    const start = performance.now();
     answered = true;
     if (link.live) shunned = undefined;
-    connection.deadline = start + link.patienceMs;
+    connection.deadline = start + link.patienceMs * (next.midway ? MIDWAY_PATIENCE : 1);
     suspectAt = Infinity;
     if (!next.idle) expectFrame(start);
     setTimer();
   }
 
   function expectFrame(from: number): void {
-    if (link.live && link.quickBeatMs && suspectAt === Infinity && !racing) {
+    if (link.live && link.quickBeatMs && suspectAt === Infinity && !racing && !next.midway) {
       suspectAt = from + SUSPECT_BEATS * link.beatMs;
     }
   }
@@ -334,11 +333,6 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     /** The frame that is being handled is an idle heartbeat, so the next may take the long interval. */
     markIdle(): void {
       next.idle = true;
-    },
-
-    /** The frame that is being handled announces a large one. */
-    markLarge(bytes: number): void {
-      next.extraMs = Math.min(bytes / LEAST_BYTES_PER_MS || 0, 600_000);
     },
 
     /** The node then owes the client a frame soon, even if it was idle. */

@@ -32,6 +32,5 @@ export type NodeMessage =
   | { type: "verify"; kept: string; sum?: string; digest?: number }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number; idle?: boolean }
-  | { type: "large"; bytes: number }
   | { type: "move"; try?: string }
   | ({ type: "error" } & NodeError);

@@ -180,6 +180,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       subset: true,
       edits: true,
       holds: true,
+      parts: true,
       once: config.once,
       client: client || undefined,
       schema: held && schemaId,
@@ -245,8 +246,6 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "beat":
         beat = { behindMs: message.behind_ms, at: performance.now() };
         return message.idle ? link.markIdle() : undefined;
-      case "large":
-        return link.markLarge(message.bytes);
       case "move":
         return link.move(message.try);
       case "error":

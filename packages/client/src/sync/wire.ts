@@ -1,20 +1,25 @@
 /**
  * One WebSocket to a node, with the two things that shorten a load on a slow network: the hello travels in the upgrade
  * request, and large patches come compressed. Both use the platform's compression streams, and neither is used where
- * there are none.
+ * there are none. Long frames come in parts, which it joins.
  */
 import { attempt } from "../attempt.ts";
-import { Reader, fromArray } from "../replica/bytes.ts";
-import { MAX_EARLY_HELLO_BYTES, MAX_OFFER_LENGTH } from "./limits.ts";
+import { Reader, fromArray, toText } from "../replica/bytes.ts";
+import { GOT_MS, MAX_EARLY_HELLO_BYTES, MAX_FRAME_BYTES, MAX_OFFER_LENGTH } from "./limits.ts";
 
 const PROTOCOL = "levada";
 const COMPRESSED_PATCH = 2;
-// A patch is one message, and the package `ws` would take only 100 MiB. The Go client has the same limit.
-const WS_OPTIONS = { maxPayload: 1 << 30 };
+const PART = 3;
+const LAST_PART = 1;
+const OF_TEXT = 2;
+// An earlier node sends a patch as one message, and the package `ws` would take only 100 MiB.
+const WS_OPTIONS = { maxPayload: MAX_FRAME_BYTES };
 
 export interface WireListener {
   opened(): void;
   received(frame: string | ArrayBuffer): void;
+  /** A part of a frame has come, and more is on its way. */
+  receiving(): void;
   closed(): void;
 }
 
@@ -54,6 +59,12 @@ async function decompress(frame: ArrayBuffer): Promise<ArrayBuffer> {
   }
 }
 
+function joined(parts: readonly Uint8Array[]): Uint8Array<ArrayBuffer> {
+  const whole = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  parts.reduce((at, part) => (whole.set(part, at), at + part.length), 0);
+  return whole;
+}
+
 export type Wire = ReturnType<typeof newWire>;
 
 /** If a hello is given, the wire sends it: in the upgrade request if it can, and otherwise as the first frame. */
@@ -67,11 +78,31 @@ export function newWire(
   /** Set while a patch is being decompressed, since whatever follows the patch must wait for it. */
   let backlog: Promise<void> | undefined;
 
+  const parts: Uint8Array[] = [];
+  let partsGot = 0;
+  let tellAt: number | undefined;
+
   function receive(frame: string | ArrayBuffer): void {
     const deliver = (plain: string | ArrayBuffer) => listener?.received(plain);
-    if (typeof frame !== "string" && new Uint8Array(frame)[0] === COMPRESSED_PATCH) {
-      inOrder(() => decompress(frame).then(deliver), true);
-    } else inOrder(() => deliver(frame));
+    const kind = typeof frame !== "string" && new Uint8Array(frame)[0];
+    if (kind === PART) receivePart(new Uint8Array(frame as ArrayBuffer));
+    else if (kind === COMPRESSED_PATCH) inOrder(() => decompress(frame as ArrayBuffer).then(deliver), true);
+    else inOrder(() => deliver(frame));
+  }
+
+  function receivePart(part: Uint8Array): void {
+    const now = performance.now();
+    partsGot++;
+    parts.push(part.subarray(2));
+    if (part[1]! & LAST_PART) {
+      const whole = joined(parts.splice(0));
+      return receive(part[1]! & OF_TEXT ? toText(fromArray(whole)) : whole.buffer);
+    }
+    if (now >= (tellAt ??= now + GOT_MS)) {
+      tellAt = now + GOT_MS;
+      socket!.send(`{"type":"got","parts":${partsGot}}`);
+    }
+    inOrder(() => listener?.receiving());
   }
 
   function inOrder(step: () => void | Promise<void>, slow = false): void {

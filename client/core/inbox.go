@@ -1,0 +1,38 @@
+package core
+
+import (
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// gotEvery is how often, at most, the node is told that parts keep coming.
+const gotEvery = 2 * time.Second
+
+// inbox turns what a socket brings into whole messages and patches.
+type inbox struct {
+	driver *driver
+	joiner protocol.Joiner
+	tellAt time.Time // zero until the socket has brought a part
+}
+
+// restart is for a new socket.
+func (in *inbox) restart() { in.joiner, in.tellAt = protocol.Joiner{}, time.Time{} }
+
+// add takes a frame, and reports whether a message or a patch is whole with it.
+func (in *inbox) add(frame []byte, binary bool) (whole []byte, isBinary, ok bool, err error) {
+	d := in.driver
+	if whole, isBinary, err = in.joiner.Add(frame, binary); err != nil {
+		return nil, false, false, err
+	} else if !in.joiner.Midway() {
+		return whole, isBinary, true, nil
+	}
+	if d.due(in.tellAt) {
+		d.send(&protocol.Got{Parts: in.joiner.Parts})
+	}
+	if in.tellAt.IsZero() || d.due(in.tellAt) {
+		in.tellAt = d.now.Add(gotEvery)
+	}
+	d.link.Midway(d.now)
+	return nil, false, false, nil
+}

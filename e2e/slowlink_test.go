@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+)
+
+// slowLink is slow towards the client, behind a balancer that buffers all it gets and gives each socket to the next node.
+type slowLink struct {
+	addr           string
+	bytesPerSecond atomic.Int64 // 0 is no bound
+	life           atomic.Int64 // the bytes that a socket brings before it is cut, or 0
+	sockets, bytes atomic.Int64
+}
+
+func (w *world) startSlowLink() *slowLink {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	w.Cleanup(func() { listener.Close() })
+	link, nodes := &slowLink{addr: listener.Addr().String()}, w.Addrs()
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go link.carry(near, nodes[int(link.sockets.Add(1))%len(nodes)])
+		}
+	}()
+	return link
+}
+
+func (l *slowLink) carry(near net.Conn, node string) {
+	defer near.Close()
+	far, err := net.Dial("tcp", node)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go func() { _, _ = io.Copy(far, near); far.Close() }()
+	packets := make(chan []byte, 1<<14)
+	go func() {
+		defer close(packets)
+		for {
+			packet := make([]byte, 1460)
+			n, err := far.Read(packet)
+			if err != nil {
+				return
+			}
+			packets <- packet[:n]
+		}
+	}()
+	brought := int64(0)
+	for packet := range packets {
+		n, err := near.Write(packet)
+		l.bytes.Add(int64(n))
+		if brought += int64(n); err != nil || 0 < l.life.Load() && l.life.Load() <= brought {
+			return
+		}
+		if rate := l.bytesPerSecond.Load(); rate > 0 {
+			time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
+		}
+	}
+}
+
+const (
+	allDocs  = `{"from": "doc"}`
+	docsInPG = "SELECT id, body FROM doc ORDER BY id"
+	noise    = "(SELECT string_agg(md5(random() || ' ' || id || word), '') FROM generate_series(1, 6) word)"
+)
+
+func startWithDocs(t *testing.T) (*world, *slowLink) {
+	w := start(t, openTables(`CREATE TABLE doc (id int PRIMARY KEY, body text); CREATE TABLE todo (id int PRIMARY KEY);
+		INSERT INTO doc SELECT id, `+noise+` FROM generate_series(1, 6000) id`, "doc", "todo"), devcluster.Options{Nodes: 2, LogServers: 1})
+	return w, w.startSlowLink()
+}
+
+func TestALongFirstLoadComesOverOneSocket(t *testing.T) {
+	w, link := startWithDocs(t)
+	link.bytesPerSecond.Store(80_000)
+	u := w.connect(1, client.Options{Addrs: []string{link.addr}})
+	if u.agree(u.complete(allDocs, nil), docsInPG); link.sockets.Load() != 1 {
+		t.Errorf("it took %d sockets", link.sockets.Load())
+	}
+}

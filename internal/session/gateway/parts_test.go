@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/internal/net/egress/patchtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func helloInParts() *protocol.Hello {
+	hello := helloOf(1)
+	hello.Parts = true
+	return hello
+}
+
+// whole reads a frame that may come in parts, and calls between after each but the last.
+func (p *peer) whole(joiner *protocol.Joiner, between func()) (whole []byte, binary bool) {
+	p.t.Helper()
+	for {
+		frame := p.frame()
+		if len(frame.Payload) > protocol.PartBytes+2 {
+			p.t.Fatalf("a frame has %d bytes", len(frame.Payload))
+		}
+		whole, binary, err := joiner.Add(frame.Payload, frame.Header.OpCode == ws.OpBinary)
+		if must(p.t, err); !joiner.Midway() {
+			return whole, binary
+		}
+		between()
+	}
+}
+
+func TestLongFramesOfEveryKindComeInParts(t *testing.T) {
+	everyWay(t, func(t *testing.T, r *rig) {
+		hello := helloInParts()
+		hello.Deflate = true
+		p, g := r.connect(hello)
+		line, joiner := &protocol.Line{Line: strings.Repeat("é", 20_000)}, new(protocol.Joiner)
+		text, _ := protocol.Marshal(line)
+		for step, rows := range []int{5000, 1, 200, 700, 30_000} {
+			patch := patchtest.Of(uint64(step), step, rows)
+			g.Socket.SendPatch(patch, false)
+			g.Socket.Send(line)
+			got, _ := p.whole(joiner, func() {})
+			patchtest.WantSame(t, got, patch)
+			if got, binary := p.whole(joiner, func() {}); binary || !bytes.Equal(got, text) {
+				t.Fatalf("a message of %d bytes came with %d", len(text), len(got))
+			}
+		}
+	})
+}
+
+// A part takes ten seconds here, so a write stands still for far longer than the node's patience.
+func TestAClientIsNotSlowWhileItGetsParts(t *testing.T) {
+	for name, says := range map[string]func(got uint64) uint64{
+		"what it has got": func(got uint64) uint64 { return got },
+		"the same again":  func(uint64) uint64 { return 1 },
+		"too many":        func(got uint64) uint64 { return got + 1000 },
+	} {
+		simulated(t, func(t *testing.T, r *rig) {
+			p, g := r.connect(helloInParts())
+			must(t, p.SetDeadline(time.Time{}))
+			g.Socket.SendPatch(make([]byte, 2*pipeBytes), false)
+			joiner := new(protocol.Joiner)
+			for range 10 {
+				_, _, err := joiner.Add(p.frame().Payload, true)
+				must(t, err)
+				_, _ = p.Write(frameOf(&protocol.Got{Parts: says(joiner.Parts)})) // the node may have hung up
+				if time.Sleep(10 * time.Second); r.Stats()["closed_slow"] > 0 {
+					break
+				}
+			}
+			if slow := r.Stats()["closed_slow"] > 0; slow == (name == "what it has got") {
+				t.Errorf("a client that says %s is slow: %v", name, slow)
+			}
+		})
+	}
+}
