@@ -191,7 +191,7 @@ func TestANumberThatIsNotFiniteIsNoStringInJSON(t *testing.T) {
 				t.Errorf("%v was saved", values)
 			}
 		}
-		u.save(client.Update("doc", client.Values{"id": 3, "ratio": nan, "amount": low, "meta": "NaN",
+		u.save(client.Update("doc", client.Values{"id": 3, "ratio": nan, "amount": low, "meta": json.RawMessage(`"NaN"`),
 			"ratios": []any{[]any{1.5, nan}, []any{nil, math.Inf(1)}}}))
 		const want = `NaN -Infinity "NaN" {{1.5,NaN},{NULL,Infinity}}`
 		if got := w.value("(SELECT concat_ws(' ', ratio, amount, meta, ratios) FROM doc WHERE id = 3)"); got != want {
