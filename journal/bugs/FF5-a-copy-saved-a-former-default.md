@@ -1,5 +1,7 @@
 # FF5. A copy of a pending row was saved with a former default
 
+Replaced by [2131](../2131-a-pending-row-shows-only-what-was-given.md).
+
 **Found by.** An independent tester of the fixes to devices.
 
 **How it showed.** A default became "private". An offline device inserted a row and then copies of it, and the copies were stored as "public".

@@ -1,5 +1,7 @@
 # FL4. Rows that look like copies each wait a round trip
 
+Replaced by [2131](../2131-a-pending-row-shows-only-what-was-given.md).
+
 **Found by.** An independent tester of the last repairs.
 
 **How it showed.** 600 inserts took 47 s on a link of 100 ms, against 4 s, if every second one spelled out a default that the one before had left out.

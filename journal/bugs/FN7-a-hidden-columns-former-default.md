@@ -1,4 +1,6 @@
-# FN7. A whole row saves the former default of a column that is being backfilled (open)
+# FN7. A whole row saves the former default of a column that is being backfilled
+
+Replaced by [2131](../2131-a-pending-row-shows-only-what-was-given.md).
 
 **Found by.** An independent tester of the fixes to devices.
 

@@ -1,4 +1,6 @@
-# LG1. A queued insert is rejected once its key is no plain integer (open)
+# LG1. A queued insert is rejected once its key is no plain integer
+
+Replaced by [2132](../2132-a-nameless-constraint-and-a-quoted-id.md).
 
 **Found by.** A review of [TF7's fix](TF7-a-serial-key-was-retyped.md), of which it is the remainder.
 

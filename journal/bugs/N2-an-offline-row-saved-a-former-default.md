@@ -1,5 +1,7 @@
 # N2. An offline row was saved with a former default
 
+Replaced by [2131](../2131-a-pending-row-shows-only-what-was-given.md).
+
 **Found by.** An independent reader of the limits, which admitted it.
 
 **How it showed.** A default became "private". An offline device inserted a row and saved it whole, and it was stored as "public".

@@ -1,5 +1,7 @@
 # N28. A trigger that told the stand-in from its table let a stranger see a hidden key
 
+Replaced by [2132](../2132-a-nameless-constraint-and-a-quoted-id.md).
+
 **Found by.** An independent reader of the project's records, as a lead.
 
 **How it showed.** A `BEFORE` trigger asked `pg_typeof(NEW)` through a helper, and on the real table gave the row another owner. The user could write no such row, yet was told `constraint` for a hidden key and `forbidden` for a free one.
