@@ -174,10 +174,10 @@ describe.each(pairs)("$framework.name in $browser", ({ framework, browser }) => 
     const check = (rule: string) => `ALTER TABLE todo ADD CONSTRAINT todo_title_check_too CHECK (${rule}) NOT VALID`;
     await rig.sql(check("title NOT IN ('x', 'xy')"));
     context.onTestFinished(() => rig.sql("ALTER TABLE todo DROP CONSTRAINT IF EXISTS todo_title_check_too").then());
-    for (const letter of "xy") {
-      await page.type("div > input", letter);
-      await click(page, "Add");
-    }
+    await page.evaluate(() => {
+      for (const title of ["x", "xy"])
+        harness.client.insert("todo", { id: crypto.randomUUID(), person_id: 1, title, done: false } as never);
+    });
     const rejected = expect.stringContaining("todo_title_check_too");
     await texts(page, "label, q").toEqual(["a", "b", rejected, rejected]);
     await page.goto(await page.evaluate(() => location.href));

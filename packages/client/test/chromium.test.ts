@@ -86,6 +86,19 @@ describe("a logout", () => {
     await expect.poll(async () => [(await status(b)).connection, (await shown(b)).issues]).toEqual(["stopped", 0]);
   });
 
+  test("resolves only once a paused tab of another name has let go of the store", async () => {
+    const [paused, inView] = [await open({ name: "other" }), await open()];
+    const resume = await hang(paused);
+    await inView.evaluate(() => void tab.client.logout().then(() => (sessionStorage.resolved = true)));
+    await expect.poll(() => status(inView)).toMatchObject({ error: { code: "logged_out" } });
+    const resolved = () => inView.evaluate(() => !!sessionStorage.resolved);
+    expect(await resolved()).toBe(false);
+    await resume();
+    await expect.poll(resolved).toBe(true);
+    expect(await inView.evaluate(async () => [await indexedDB.databases(), localStorage.length])).toEqual([[], 0]);
+    await expect.poll(() => status(paused)).toMatchObject({ error: { code: "logged_out" } });
+  });
+
   test("lets the user's next client start anew, though it is made before the logout is over", async () => {
     const page = await open();
     const seen = await page.evaluate(

@@ -1,17 +1,15 @@
 /** A held write is unsaved, so it holds up another name's logout. A rejected one does not. */
 import { expect, test } from "vitest";
 import { listOf, newPhone, startMemos } from "./memos.ts";
-import { backUp } from "./restores.ts";
+import { restoreRows } from "./restores.ts";
 
 test.for(["runs", "has closed"])("a held write holds up a logout, if its client %s", async (state) => {
   const { rig, offline, connect } = await startMemos();
   const phone = newPhone();
   const storage = phone.storage();
-  const restore = await backUp(rig, "memo");
-  await rig.sql("INSERT INTO memo (name) VALUES ('lost')");
   const client = await offline(storage);
   await client.insert("memo", { name: "one" }).queued;
-  await restore();
+  await restoreRows(rig);
   client.setOffline(false);
   await client.catchUp();
   await client.insert("memo", { name: "banned" }).outcome;

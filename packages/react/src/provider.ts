@@ -63,7 +63,7 @@ function Given(props: GivenProps): ReactElement {
 function newSpare() {
   let kept: { readonly key: string; readonly client: OwnedClient } | undefined;
   const spare = {
-    clientFor(options: ProviderOptions): OwnedClient {
+    take(options: ProviderOptions): OwnedClient {
       if (kept?.key !== keyOf(options)) spare.drop();
       return (kept ??= { key: keyOf(options), client: makeClient(options)! }).client;
     },
@@ -138,7 +138,7 @@ function holder(client: OwnedClient): () => () => void {
 }
 
 function Owner({ props, spare, hydrating }: { props: ProviderProps; spare: Spare; hydrating: boolean }): ReactElement {
-  const [client] = useState(() => (hydrating ? lazyClient(props) : spare.clientFor(props)));
+  const [client] = useState(() => (hydrating ? lazyClient(props) : spare.take(props)));
   const [hold] = useState(() => holder(client));
   useInsertionEffect(() => {
     spare.commit(client);
