@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision, and was written when the decision was made: the problem, what was tried, the numbers, and the wrong guesses.
-Entries are never revised, so an old one may describe something that has since been replaced.
+An old entry may describe something that has since been replaced.
 
 This page tells the key decisions in plain words. It needs no more than [the picture of the architecture](../docs/architecture.md): a *tailer* reads Postgres's changes into a log, each *node* keeps a copy of
 the rows and runs its clients' queries on it as *views*, and each client gets *patches* to its replica. After the decisions come [a glossary](#glossary) of the entries' own words, and [a list of all entries](#all-entries).
@@ -208,7 +208,7 @@ Many figures are from single runs on a busy machine. The entries say which. [bug
 
 - **Problem.** Some writes must read before they write, with the app's own code. That code runs outside the node, and a request to it may be sent twice.
 - **Options.** The mutator's transaction first claims the write's id in the ledger, so it commits at most once. The app's ORM could open that transaction, or our handler could keep it and lend the ORM a pool. We chose the second, so that the handler sees every statement.
-- **Numbers.** Sixteen clients made 1,600 increments of one row. `READ COMMITTED` kept 98 of them, and `SERIALIZABLE` ran even unrelated writes 3.4 times each. So the default is `REPEATABLE READ`.
+- **Numbers.** Sixteen clients made 1,600 increments of one row. `READ COMMITTED` kept 98 of them, and `SERIALIZABLE` ran even unrelated writes 3.4 times each. So the default was `REPEATABLE READ`, until decision 35.
 - **Wrong guess.** We ruled out savepoints for an ORM's own transactions, since one's rollback can undo another's work. They became safe once the handler tracked whose statements ran in each. ([096](096-mutators-on-the-backend.md), [560](560-an-orm-inside-a-mutator.md), [911](911-an-orms-transaction-is-a-savepoint.md))
 - **The price.** An old snapshot [sees a rewritten table as empty](bugs/H1-mutator-sees-a-rewritten-table-empty.md), so each mutator also searches the catalog for migrations. That more than doubles its cost in Postgres.
 
@@ -257,6 +257,33 @@ Fixing bugs one at a time kept making new ones ([850](850-a-third-round-of-teste
 - **Options.** Retry only some refusals; retry for some minutes; have the node keep refused queries and wake them; or have clients always retry, at a bounded rate. We built the last, since any time limit guesses at how long an operator takes.
 - **Numbers.** 3,000 clients had tokens whose key was 25 s late. All their writes were saved within 9 s of its arrival.
 - **Wrong guess.** We took retries to be cheap. With 31 queries over their budget, a user's other queries waited up to 885 ms at p99. A delay that grows with their number made that 217 ms. ([970](970-no-refusal-is-final.md), [972](972-refusals-and-settings-on-trial.md))
+
+### 33. A write asks whether Postgres has what its device saw
+
+- **Problem.** After a restore, a queued write could reach a new row that had a lost row's id. We inspected the ids and keys in each write, and each better inspection left a narrower bug: 22 were open at once.
+- **Options.** Keep refining that; record deliveries afterwards, which makes a crash look like a restore; or commit a record, the *fence*, before each delivery. We chose the last. A write whose device saw something that the database lacks is *held* for a person, whatever its values.
+- **Numbers.** The fence adds 0.7 ms to the median on a fast disk, and 6 ms on one that takes 2 ms to flush. It replaced about 2,800 lines.
+- **Wrong guess.** We expected a slow disk to cost one more flush. Under load it costs nearly three. ([2000](2000-a-fence-before-each-delivery.md), [2020](2020-postgres-holds-a-write-inside-its-claim.md), [2040](2040-the-operator-says-when-a-restore-begins.md), [2202](2202-a-model-of-held-writes.md))
+
+### 34. A mutator's connection has one owner
+
+- **Problem.** We imitated a pool of connections on a single one, from SQL text and stack traces. Parts of one mutator could lose each other's updates, or wait for themselves.
+- **Choice.** An ORM's transaction is a savepoint that owns the connection until it ends. Whatever its callback calls is inside it, and all else waits. ([2090](2090-a-mutators-connection-has-one-owner.md))
+
+### 35. The app chooses its isolation, and names its new rows
+
+- **Problem.** The handler guessed from a mutator's SQL which level it needed, and matched the device's new rows with the backend's by similarity.
+- **Choice.** No level is right for every mutator, so a backend must name one. A new row has a label. ([2091](2091-the-app-chooses-its-isolation.md), [2130](2130-a-new-row-has-a-label.md))
+
+### 36. A pending row shows only what was given
+
+- **Problem.** A guessed default looks like a chosen value, so an app could save it after the default had changed. A sum over a generated column could be wrong, and marked `complete`.
+- **Wrong guess.** We hoped to keep showing constant defaults, and to have each write name those that it had seen. A form can outlive the guess, and a value can be copied to another column. ([2131](2131-a-pending-row-shows-only-what-was-given.md), [2200](2200-an-unknown-value-makes-an-answer-partial.md))
+
+### 37. One client for each provider, and one store for each user
+
+- **Problem.** Hooks followed whichever client was current, so a cleanup could write as the next user. A logout searched for the user's databases by name and address.
+- **Choice.** A provider makes one client and closes it after its children. A user's data is one database, and a logout is one deletion. ([2110](2110-one-store-for-each-user.md), [2111](2111-a-provider-owns-one-client.md))
 
 ## Glossary
 
@@ -747,3 +774,25 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [1780](1780-a-cleanup-gets-a-closed-client.md) A cleanup in Svelte gets a closed client
 - [1800](1800-a-locked-sequence-is-sampled-later.md) A locked sequence is sampled later
 - [1860](1860-judging-the-mends-of-chance-failures.md) Judging the mends of chance failures
+- [2000](2000-a-fence-before-each-delivery.md) A fence before each delivery
+- [2001](2001-a-folder-that-knows-later-rules.md) A folder that knows later rules
+- [2020](2020-postgres-holds-a-write-inside-its-claim.md) Postgres holds a write inside its claim
+- [2021](2021-a-write-shows-its-claims-to-postgres.md) A write shows its claims to Postgres
+- [2022](2022-a-mutator-that-may-cover-a-ban-runs-again.md) A mutator that may cover a ban runs again
+- [2040](2040-the-operator-says-when-a-restore-begins.md) The operator says when a restore begins
+- [2041](2041-resume-skips-ids.md) Resume skips ids, where a larger one is known to fit
+- [2042](2042-a-dump-that-omits-rows.md) A dump that omits a table's rows
+- [2060](2060-the-go-client-keeps-what-postgres-holds.md) A real id carries its basis, and only Postgres settles a write
+- [2061](2061-a-go-string-is-no-json.md) A Go string is rejected for a JSON column
+- [2070](2070-one-list-of-kept-writes-for-all-tabs.md) One list of kept writes for all tabs
+- [2071](2071-checking-held-writes-from-outside.md) Checking held writes from outside
+- [2090](2090-a-mutators-connection-has-one-owner.md) A mutator's connection has one owner
+- [2091](2091-the-app-chooses-its-isolation.md) The app chooses its mutators' isolation
+- [2110](2110-one-store-for-each-user.md) One store for each app and user
+- [2111](2111-a-provider-owns-one-client.md) A provider owns one client
+- [2130](2130-a-new-row-has-a-label.md) A mutator's new row has a label
+- [2131](2131-a-pending-row-shows-only-what-was-given.md) A pending row shows only what was given
+- [2132](2132-a-nameless-constraint-and-a-quoted-id.md) A nameless constraint, and an id in quotes
+- [2200](2200-an-unknown-value-makes-an-answer-partial.md) An unknown value makes an answer partial
+- [2201](2201-queries-take-turns-at-the-budget.md) Queries take turns at their user's budget
+- [2202](2202-a-model-of-held-writes.md) A model of held writes
