@@ -49,7 +49,7 @@ func (t *ticker) examineStall(ctx context.Context) {
 	case uint64(version) > now.Position:
 		t.outdated.Store(&finding{version, "it has commits that Postgres has lost"})
 		// A tailer that started while the log was down does not know that. If this fails, the next look tries again.
-		_ = t.config.Upstream.CheckVersion(ctx, t.epoch, uint64(version))
+		_ = t.config.Upstream.CheckCopy(ctx, t.epoch, "", uint64(version))
 	case !heard:
 		confirmed, err := upstream.Confirmed(ctx, t.config.Upstream)
 		if err != nil || uint64(version) >= confirmed || t.config.Log.HearsTailer() {

@@ -99,7 +99,7 @@ func (db *DB) Copy(ctx context.Context, epoch string, options CopyOptions) (vers
 	if err := c.run(ctx); err != nil {
 		return 0, err
 	}
-	return version, db.CheckVersion(ctx, epoch, version)
+	return version, db.CheckCopy(ctx, epoch, "", version)
 }
 
 // copier shares the parts of a Copy among its workers.

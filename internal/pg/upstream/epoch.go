@@ -146,11 +146,27 @@ func (db *DB) checkEpoch(ctx context.Context, conn *pgx.Conn, id string) (*epoch
 	return e, nil
 }
 
-// CheckVersion returns nil if the epoch is current and Postgres has reached the version, which must have come from a
-// Tail or a Copy. If Postgres has not, it was put back to an older state of its disk, and CheckVersion ends the epoch.
+// CheckCopy returns nil if the epoch is current and Postgres has every commit of a copy, given the line and the version of its
+// last. Without a line, as for a snapshot, Postgres need only have reached the version. If it has lost any, CheckCopy ends the epoch.
 // The error is ErrEpochEnded, or ErrNoEpoch while the outcome of a failover is unknown.
-func (db *DB) CheckVersion(ctx context.Context, epoch string, version uint64) error {
-	return db.CheckCopy(ctx, epoch, "", version)
+func (db *DB) CheckCopy(ctx context.Context, epoch, line string, version uint64) error {
+	conn, err := db.connector.connect(ctx, "control", nil)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	e, err := db.checkEpoch(ctx, conn, epoch)
+	if err != nil {
+		return err
+	}
+	has := version <= e.walEnd
+	if has && line != "" {
+		err = conn.QueryRow(ctx, "select levada.has($1, $2)", line, version).Scan(&has)
+	}
+	if err != nil || has {
+		return err
+	}
+	return errors.Join(ended(reasonForked), endEpoch(ctx, conn, epoch, reasonForked))
 }
 
 const reasonForked = "Postgres has lost commits that were already delivered"

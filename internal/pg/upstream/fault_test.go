@@ -239,7 +239,7 @@ func TestDiskPutBackStartsAnEpoch(t *testing.T) {
 	f.wantNewEpoch(putBack())
 
 	seen := putBack()
-	f.wantError(f.db.CheckVersion(f.ctx, seen.SeenEpoch, seen.SeenVersion), ErrEpochEnded)
+	f.wantError(f.db.CheckCopy(f.ctx, seen.SeenEpoch, "", seen.SeenVersion), ErrEpochEnded)
 	f.wantNewEpoch(TailOptions{})
 
 	seen = putBack()

@@ -61,7 +61,7 @@ type passage struct {
 }
 
 // openFence reads the generation together with the epoch, so that no commit from before a levada resume gets the next one's.
-func (db *DB) openFence(ctx context.Context, epoch *epochRow, second bool, standbys func() *failover.Standbys) (_ *fence, err error) {
+func openFence(ctx context.Context, db *DB, epoch *epochRow, second bool, standbys func() *failover.Standbys) (_ *fence, err error) {
 	f := &fence{db: db, epoch: epoch, second: second, standbys: standbys, grew: make(chan struct{}, 1)}
 	f.passed.next = make(chan struct{})
 	if f.control, err = db.connector.connectCommitter(ctx, "control"); err != nil {

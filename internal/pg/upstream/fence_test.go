@@ -116,7 +116,7 @@ func TestAFenceStopsBeforeACommitThatSnapshotsDoNotShow(t *testing.T) {
 // followByHand returns a fence that only the test moves.
 func followByHand(t *testing.T) (*fixture, *fence) {
 	f := follow(t, pgtest.Database(t, simpleTable), tables("t"))
-	m, err := f.db.openFence(f.ctx, f.tail.epoch, false, f.tail.guard.standbys.Load)
+	m, err := openFence(f.ctx, f.db, f.tail.epoch, false, f.tail.guard.standbys.Load)
 	f.must(err)
 	t.Cleanup(func() { hangUp(m.control.conn) })
 	return f, m
@@ -297,7 +297,7 @@ func TestAFenceWhoseWaitForTheStandbyIsCancelledLetsNothingPass(t *testing.T) {
 	t.Parallel()
 	f, primary := followServer(t, localpg.Options{})
 	standby := f.withStandby(primary, nil)
-	m, err := f.db.openFence(f.ctx, f.tail.epoch, false, f.tail.guard.standbys.Load)
+	m, err := openFence(f.ctx, f.db, f.tail.epoch, false, f.tail.guard.standbys.Load)
 	f.must(err)
 	defer hangUp(m.control.conn)
 	xid := ask[uint32](f, "select pg_current_xact_id()::xid")

@@ -46,7 +46,7 @@ func (db *DB) doubtPrimary(ctx context.Context, conn *pgx.Conn) ([]Need, error) 
 // ErrStandbyAway is ConfirmPrimary's error if all is well, but for a synchronous standby that may have been promoted.
 var ErrStandbyAway = errors.New("this may be a former primary, since a synchronous standby is away")
 
-// ConfirmEpoch fails as CheckVersion does unless the epoch is current. It returns a position that no commit so far is past.
+// ConfirmEpoch fails as CheckCopy does unless the epoch is current. It returns a position that no commit so far is past.
 //
 // A client is taken back on that word, so it must not be a former primary's. It is given only once a tailer has followed
 // this run of Postgres, and the awaited standbys have a commit that was made after the call.

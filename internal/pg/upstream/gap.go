@@ -163,7 +163,7 @@ func (g *guard) mark(ctx context.Context) error {
 const replaceMarkSQL = `on conflict (number) do update
 	set position = excluded.position, horizon = excluded.horizon, history = excluded.history, made = excluded.made`
 
-// GapAfter reports whether a slot was lost after a version. It fails as CheckVersion does unless the epoch is current.
+// GapAfter reports whether a slot was lost after a version. It fails as CheckCopy does unless the epoch is current.
 func (db *DB) GapAfter(ctx context.Context, epoch string, version uint64) (bool, error) {
 	conn, err := db.connector.connect(ctx, "control", nil)
 	if err != nil {

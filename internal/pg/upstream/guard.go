@@ -62,7 +62,7 @@ func (db *DB) openGuard(ctx context.Context, epoch *epochRow, second bool) (_ *g
 		return nil, err
 	}
 	g.conns = append(g.conns, g.reader)
-	if g.fence, err = db.openFence(ctx, epoch, second, g.standbys.Load); err != nil {
+	if g.fence, err = openFence(ctx, db, epoch, second, g.standbys.Load); err != nil {
 		g.close()
 		return nil, err
 	}

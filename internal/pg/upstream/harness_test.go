@@ -350,7 +350,7 @@ func (f *fixture) wantNewEpoch(options TailOptions) {
 	if f.tail.Epoch().ID == old.ID {
 		f.Fatal("the epoch went on")
 	}
-	f.wantError(f.db.CheckVersion(f.ctx, old.ID, 0), ErrEpochEnded)
+	f.wantError(f.db.CheckCopy(f.ctx, old.ID, "", 0), ErrEpochEnded)
 	f.recopy()
 	f.verify()
 	f.awaitSQL("count(*) = 1 from pg_replication_slots where database = current_database()")

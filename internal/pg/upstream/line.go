@@ -1,14 +1,10 @@
 package upstream
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 const (
@@ -54,23 +50,4 @@ func TimelineOf(line string) uint64 {
 	}
 	timeline, _ := strconv.ParseUint(parts[1], 10, 32)
 	return timeline
-}
-
-// CheckCopy is CheckVersion for a copy whose last commit came in a line. It also ends the epoch unless Postgres has all of
-// that line up to the version. The line is empty for a copy that is still at its snapshot.
-func (db *DB) CheckCopy(ctx context.Context, epoch, line string, version uint64) error {
-	return WithConn(ctx, db, func(conn *pgx.Conn) error {
-		e, err := db.checkEpoch(ctx, conn, epoch)
-		if err != nil {
-			return err
-		}
-		has := version <= e.walEnd
-		if has && line != "" {
-			err = conn.QueryRow(ctx, "select levada.has($1, $2)", line, version).Scan(&has)
-		}
-		if err != nil || has {
-			return err
-		}
-		return errors.Join(ended(reasonForked), endEpoch(ctx, conn, epoch, reasonForked))
-	})
 }
