@@ -13,7 +13,7 @@ test.for(["runs", "has closed"])("a held write holds up a logout, if its client 
   client.setOffline(false);
   await client.catchUp();
   await client.insert("memo", { name: "banned" }).outcome;
-  expect(listOf(client)).toEqual(["one held", expect.stringMatching(/^banned /)]);
+  expect(listOf(client)).toEqual(["one held?", expect.stringMatching(/^banned /)]);
   if (state === "has closed") await client.close();
   const other = connect({ storage, name: "other" });
   await expect(other.logout()).rejects.toMatchObject({ code: "unsaved_writes" });
