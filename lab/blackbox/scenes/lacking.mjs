@@ -70,7 +70,7 @@ await stage({
       for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
       c.writeConfig(config, c.applied);
       record.resumed = Date.now();
-      await c.command("resume", "--config", config, "--skip-ids", "0");
+      const { stdout } = await c.command("resume", "--config", config, "--skip-ids", "0");
       s.writers.signal("SIGCONT");
       const resumed = Date.now();
       await s.within(30000, "convergence", "levada resume", () => s.devices.every((d) => d.asleep || d.closed || (d.news > resumed && d.writes.some((w) => w.t > resumed && w.status))));
@@ -81,7 +81,7 @@ await stage({
       const woken = Date.now();
       await s.within(30000, "convergence", "the sleepers' queues", () => sleepers.every((d) => d.lastCard.t > woken));
       record.ended = Date.now();
-      return `${record.ended - record.began} ms; ${errorsOf(stderr).slice(0, 300)}`;
+      return `${record.ended - record.began} ms; ${/is held, since.*/.exec(stdout) ?? "one generation"}; ${errorsOf(stderr).slice(0, 300)}`;
     };
 
     /** The dump is from before the release that made `card`. The operator takes that release back, and then makes it again. */
