@@ -31,7 +31,8 @@ function publicModules() {
   return folders.flatMap((folder) => {
     const { name, exports } = JSON.parse(read(`packages/${folder}/package.json`));
     const modules = Object.entries(typeof exports === "string" ? { ".": exports } : exports);
-    return modules.filter(([path]) => path !== "./internal").map(([path, built]) => [
+    const isPublicModule = ([path]) => path !== "./internal" && !path.endsWith(".svelte");
+    return modules.filter(isPublicModule).map(([path, built]) => [
       name + path.slice(1),
       resolve("packages", folder, built.replace("dist", "src").replace(/\.js$/, ".ts")),
     ]);
