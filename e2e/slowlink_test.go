@@ -85,3 +85,35 @@ func TestALongFirstLoadComesOverOneSocket(t *testing.T) {
 		t.Errorf("it took %d sockets", link.sockets.Load())
 	}
 }
+
+func TestAnInterruptedLoadOrChangeGoesOnWhereItStopped(t *testing.T) {
+	w, link := startWithDocs(t)
+	whole := w.startSlowLink()
+	w.connect(2, client.Options{Addrs: []string{whole.addr}}).complete(allDocs, nil)
+	link.life.Store(whole.bytes.Load() / 4)
+	u := w.connect(1, client.Options{Addrs: []string{link.addr}, Observer: client.Observer{
+		Shown: func(s *client.Snapshot, _ []uint32) {
+			for _, result := range s.Results {
+				if n := len(result.Rows); n != 0 && n != 6000 {
+					t.Errorf("%d rows were shown", n)
+				}
+			}
+		},
+	}})
+	wantBounded := func(what string) {
+		t.Helper()
+		if bytes, sockets := link.bytes.Swap(0), link.sockets.Swap(0); sockets < 4 || bytes > whole.bytes.Load()*12/10 {
+			t.Errorf("%s took %d sockets and %d bytes, and without cuts %d", what, sockets, bytes, whole.bytes.Load())
+		}
+	}
+	docs := u.complete(allDocs, nil)
+	u.agree(docs, docsInPG)
+	wantBounded("the load")
+	w.exec("UPDATE doc SET body = " + noise)
+	w.must(u.CatchUp(w.ctx()))
+	u.agree(docs, docsInPG)
+	wantBounded("the change")
+	if bad := u.Stats().BadPatches; bad > 0 {
+		t.Errorf("%d patches were bad", bad)
+	}
+}

@@ -62,7 +62,8 @@ type Hello struct {
 	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
 	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
 	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld
-	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts
+	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts, and rows ahead of their patch
+	Ahead    Content  `json:"ahead,omitempty"`   // the rows that came ahead on earlier sockets, and whose patch did not
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the

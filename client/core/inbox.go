@@ -11,21 +11,26 @@ const gotEvery = 2 * time.Second
 
 // inbox turns what a socket brings into whole messages and patches.
 type inbox struct {
-	driver *driver
-	joiner protocol.Joiner
-	tellAt time.Time // zero until the socket has brought a part
+	driver  *driver
+	joiner  protocol.Joiner
+	waiting protocol.Waiting // outlasts the socket
+	tellAt  time.Time        // zero until the socket has brought a part
 }
 
-// restart is for a new socket.
-func (in *inbox) restart() { in.joiner, in.tellAt = protocol.Joiner{}, time.Time{} }
+// restart is for a new socket. It returns what the hello says of the rows that wait.
+func (in *inbox) restart(salt protocol.Salt) protocol.Content {
+	in.joiner, in.tellAt = protocol.Joiner{}, time.Time{}
+	return in.waiting.Offer(salt)
+}
 
 // add takes a frame, and reports whether a message or a patch is whole with it.
 func (in *inbox) add(frame []byte, binary bool) (whole []byte, isBinary, ok bool, err error) {
 	d := in.driver
-	if whole, isBinary, err = in.joiner.Add(frame, binary); err != nil {
-		return nil, false, false, err
-	} else if !in.joiner.Midway() {
-		return whole, isBinary, true, nil
+	if whole, isBinary, err = in.joiner.Add(frame, binary); err == nil && isBinary && !in.joiner.Midway() {
+		whole, err = in.waiting.Add(whole)
+	}
+	if err != nil || whole != nil || !binary {
+		return whole, isBinary, err == nil, err
 	}
 	if d.due(in.tellAt) {
 		d.send(&protocol.Got{Parts: in.joiner.Parts})

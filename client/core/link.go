@@ -41,10 +41,10 @@ func (c *Core) followLink() {
 		out.Dial = e.Dial
 	}
 	if e.SendHello {
-		c.inbox.restart()
 		hello, rest := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
 		hello.Held, hello.Content = c.held.offer()
+		hello.Ahead = c.inbox.restart(c.held.salt)
 		c.driver.send(hello)
 	}
 	if e.Prepare {
@@ -76,6 +76,7 @@ func (c *Core) receiveError(e *protocol.Error) {
 		c.held.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch
 	case e.Action == protocol.Resync:
 		c.held.distrust = true
+		c.inbox.waiting.Forget()
 	case c.driver.link.MustStop(c.driver.now, e):
 		c.stopped = e
 	}

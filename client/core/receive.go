@@ -12,7 +12,7 @@ import (
 // ErrBadPatch is wrapped by the reason for a Hangup when a patch could not be applied. The client then resyncs.
 var ErrBadPatch = errors.New("bad patch")
 
-// Receive takes a frame. A binary one must stay unchanged until the Effects that have its patch are no longer in use.
+// Receive takes a frame. A binary one must stay unchanged afterwards.
 func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) {
 	c.driver.now = now
 	defer c.followLink()
@@ -24,29 +24,25 @@ func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) 
 	if whole && c.config.Received != nil {
 		c.config.Received(frame, binary)
 	}
-	switch {
-	case err != nil:
-		c.driver.link.Leave(now, err)
-	case !whole:
-	case binary:
-		if err := c.receivePatch(frame); err != nil {
-			c.stats.BadPatches++
-			c.held.distrust = true
-			c.driver.link.Reconnect(now, fmt.Errorf("%w: %w", ErrBadPatch, err))
-		}
-	default:
+	if whole && binary {
+		err = c.receivePatch(frame)
+	} else if whole {
 		if err := c.receiveMessage(frame); err != nil {
 			c.driver.link.Leave(now, err)
 		}
+	}
+	if err != nil {
+		c.stats.BadPatches++
+		c.held.distrust = true
+		c.inbox.waiting.Forget()
+		c.driver.link.Reconnect(now, fmt.Errorf("%w: %w", ErrBadPatch, err))
 	}
 }
 
 // Receiving reports that bytes have come which the caller has yet to pass on, so that this is not taken for silence.
 func (c *Core) Receiving(now time.Time, socket uint64) {
 	c.driver.now = now
-	if c.driver.link.Heard(now, socket) && c.inbox.joiner.Midway() {
-		c.driver.link.Midway(now)
-	}
+	c.driver.link.Receiving(now, socket)
 	c.followLink()
 }
 
@@ -91,7 +87,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 
 // forgetRows empties the replica, and leaves its position and the pending writes. The next hello gives its content.
 func (c *Core) forgetRows() {
-	if c.held.replica == nil || c.held.replica.Len() == 0 {
+	if c.inbox.waiting.Forget(); c.held.replica == nil || c.held.replica.Len() == 0 {
 		return
 	}
 	_ = c.held.apply(&protocol.Welcome{SchemaID: c.held.schema.id}, &protocol.Patch{Reset: true}) // that schema was read before

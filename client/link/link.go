@@ -21,7 +21,7 @@ const (
 	defaultBeat  = 3 * time.Second // until a welcome says otherwise
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
-	provenAfter  = time.Second // a socket that was live for this long starts the back-off anew
+	provenAfter  = time.Second // a socket that has worked for this long starts the back-off anew
 	shunnedDials = 4           // that pass over a silent host; it may be the only one that works, if the client's network was at fault
 	strayFor     = time.Minute // how long the network may hold up a request
 
@@ -72,6 +72,7 @@ type socket struct {
 	at          int    // the index of its address; while Waiting, that of the next dial
 	phase       Phase
 	helloInDial bool      // its hello was asked for with the dial
+	worksSince  time.Time // when it became live or was first midway
 	midway      bool      // more of a long frame is on its way
 	deadline    time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
 }
@@ -89,10 +90,9 @@ type Link struct {
 	present socket
 	spare   spare
 
-	failures   float64 // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
-	slowDials  int     // dials that timed out since one last got through, up to maxSlowDials
-	handedOver bool    // the present socket took over from a live one, and has yet to have its first patch
-	liveSince  time.Time
+	failures   float64   // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
+	slowDials  int       // dials that timed out since one last got through, up to maxSlowDials
+	handedOver bool      // the present socket took over from a live one, and has yet to have its first patch
 	dialFailed bool      // since the client was last live
 	outage     bool      // a try to connect has failed since then, or a node has ended an epoch
 	mistaken   bool      // a node has mistaken a row by the client's brief content since then
@@ -239,10 +239,18 @@ func (l *Link) Heard(now time.Time, number uint64) bool {
 	return true
 }
 
-// Midway follows Heard if more of a long frame is on its way. The link is then what the client waits for, and another node
+// Receiving is Heard for bytes that have yet to be read, and so say nothing of what follows them.
+func (l *Link) Receiving(now time.Time, number uint64) {
+	if midway := l.present.midway; l.Heard(now, number) && midway {
+		l.Midway(now)
+	}
+}
+
+// Midway follows Heard if more of a long frame or of a patch is on its way. The link is then what the client waits for, and another node
 // would be no quicker.
 func (l *Link) Midway(now time.Time) {
 	l.present.deadline, l.spare.suspectAt, l.present.midway = now.Add(midwayPatience*l.patience()), time.Time{}, true
+	l.present.worksSince = Earliest(l.present.worksSince, now)
 }
 
 // Receive takes each message of the present socket, after Heard. It acts on those that concern the connection.
@@ -267,7 +275,8 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 
 // MarkLive reports that the present socket's first patch has been applied.
 func (l *Link) MarkLive(now time.Time) {
-	l.present.phase, l.liveSince, l.nodes.directed, l.handedOver, l.dialFailed = Live, now, false, false, false
+	l.present.phase, l.nodes.directed, l.handedOver, l.dialFailed = Live, false, false, false
+	l.present.worksSince = Earliest(l.present.worksSince, now)
 	l.outage, l.mistaken = false, false
 	l.trust(now)
 }
@@ -308,7 +317,7 @@ func (l *Link) Leave(now time.Time, reason error) {
 
 // hangUp ends both sockets, and plans the next dial for no sooner than after the given time.
 func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration) {
-	if l.present.phase == Live && now.Sub(l.liveSince) >= provenAfter {
+	if since := l.present.worksSince; !since.IsZero() && now.Sub(since) >= provenAfter {
 		l.failures = 0
 	}
 	if l.present.phase == Dialing {

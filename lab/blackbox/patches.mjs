@@ -10,7 +10,10 @@ const FIRST = 1,
   EDITS = 64;
 const PART = 3,
   LAST_PART = 1,
-  OF_TEXT = 2;
+  OF_TEXT = 2,
+  ROWS = 4,
+  TAKE = 5,
+  KEEP = 1;
 const COMPLETE = 1,
   REFUSED = 2;
 
@@ -56,17 +59,17 @@ const intCell = (n) => {
 };
 const keyOf = (table, cells) => `${table}:${cells.map((cell) => cell.toString("hex"))}`;
 
+function inflate(frame) {
+  if (frame[0] !== 2) return frame;
+  const header = new Reader(frame.subarray(1));
+  header.varint();
+  return inflateRawSync(frame.subarray(1 + header.at));
+}
+
 function decode(frame) {
-  const compressed = frame[0] === 2;
-  if (compressed) {
-    const header = new Reader(frame.subarray(1));
-    header.varint();
-    frame = inflateRawSync(frame.subarray(1 + header.at));
-  }
-  const r = new Reader(frame);
+  const r = new Reader((frame = inflate(frame)));
   const flags = r.take(2)[1];
   const patch = {
-    compressed,
     flags,
     from: r.varint(),
     step: r.varint(),
@@ -86,24 +89,61 @@ function decode(frame) {
   return { ...patch, deletes: r.list(item), puts: r.list(item), edits: flags & EDITS ? r.list(item) : [] };
 }
 
-/** Reads one socket's frames, of which the long ones come in parts. */
+const itemBytes = ({ table, bytes }) => Buffer.concat([Buffer.from([...varint(table), ...varint(bytes.length)]), bytes]);
+const isSet = (bitmap, place) => (bitmap[place >> 3] >> (place & 7)) & 1;
+
+/** Reads one socket's frames. Long ones come in parts, and the rows of a large patch come ahead of it. */
 class Frames {
   parts = [];
+  waiting = [];
 
-  /** Gives the message or the patch that is whole with this frame, if any is. */
+  /** Takes the rows that the socket's hello describes from among those that earlier sockets have brought. */
+  hello(text, earlier) {
+    const content = Buffer.from(JSON.parse(text).ahead ?? "", "base64");
+    if (!content.length) return;
+    const r = new Reader(content),
+      n = r.varint(),
+      buckets = r.take(Math.ceil(n / 4)),
+      known = new Map();
+    for (const row of earlier) {
+      const [check, spread] = halfSipHash(content.subarray(-8), Buffer.concat([Buffer.of(0), itemBytes(row)]));
+      known.set(`${spread % n} ${check}`, row);
+    }
+    for (let bit = 0; this.waiting.length < n; bit++)
+      if (isSet(buckets, bit)) this.waiting.push(known.get(`${bit - this.waiting.length} ${r.take(4).readUInt32LE()}`));
+  }
+
+  /** Gives the message, the decoded patch or the rows that are whole with this frame, if any are. */
   add(data, binary) {
     const frame = Buffer.from(data);
     if (!binary) return { message: String(frame) };
-    if (frame[0] !== PART) return { patch: frame };
-    this.parts.push(frame.subarray(2));
-    return frame[1] & LAST_PART ? this.add(Buffer.concat(this.parts.splice(0)), !(frame[1] & OF_TEXT)) : {};
+    if (frame[0] === PART) {
+      this.parts.push(frame.subarray(2));
+      return frame[1] & LAST_PART ? this.add(Buffer.concat(this.parts.splice(0)), !(frame[1] & OF_TEXT)) : {};
+    }
+    const r = new Reader(inflate(frame)),
+      [kind] = r.take(2);
+    this.compressed ||= frame[0] === 2;
+    if (kind === TAKE) return ((this.take = r.bytes), {});
+    if (kind === ROWS) {
+      const rows = [];
+      for (r.varint(); r.at < r.bytes.length; this.waiting.push(rows.at(-1)))
+        rows.push({ table: r.varint(), bytes: r.string() });
+      return { rows };
+    }
+    const { take = Buffer.of(TAKE, 0), compressed } = this,
+      patch = decode(r.bytes),
+      places = take.subarray(2);
+    const puts = patch.puts.concat(this.waiting.filter((row, place) => row && isSet(places, place)));
+    if (!(take[1] & KEEP)) this.waiting = [];
+    [this.take, this.compressed] = [undefined, false];
+    return { patch: { ...patch, puts, compressed } };
   }
 
   /** Gives the puts and edits that have come with this frame. */
   rowsIn(data, binary) {
-    const { patch } = this.add(data, binary),
-      { puts = [], edits = [] } = patch ? decode(patch) : {};
-    return [...puts, ...edits];
+    const { patch, rows = [] } = this.add(data, binary);
+    return patch ? [...patch.puts, ...patch.edits] : rows;
   }
 }
 

@@ -24,7 +24,7 @@ type client struct {
 	states  []*state
 	current *state
 	socket  *socket
-	joiners map[int]*protocol.Joiner // by socket
+	inboxes inboxes
 	tabs    tabs
 	schemas map[string]*description
 	now     time.Time
@@ -76,7 +76,7 @@ func (c *client) violate(promise Promise, row, format string, args ...any) {
 
 func (k *checker) readClient(path string) (*client, error) {
 	c := &client{checker: k, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
-		schemas: map[string]*description{}, watches: map[int]*asked{}, joiners: map[int]*protocol.Joiner{}}
+		schemas: map[string]*description{}, watches: map[int]*asked{}}
 	c.ids = idCheck{client: c, inserters: map[string]*write{}}
 	c.current = c.emptyState()
 	ended := false
@@ -132,28 +132,14 @@ func (c *client) take(event *history.Event) error {
 	return nil
 }
 
-// join replaces a part with the frame that is whole with it, and reports false while there is none.
-func (c *client) join(event *history.Event) bool {
-	if c.joiners[event.Socket] == nil {
-		c.joiners[event.Socket] = new(protocol.Joiner)
-	}
-	joiner, frame, binary := c.joiners[event.Socket], event.Patch, event.Patch != nil
-	if !binary {
-		frame = event.Message
-	}
-	whole, binary, err := joiner.Add(frame, binary)
-	if err != nil {
-		c.violate(RightPatches, "", "%v", err)
-	}
-	if event.Patch, event.Message = whole, nil; !binary {
-		event.Patch, event.Message = nil, whole
-	}
-	return whole != nil
-}
-
 func (c *client) frame(event *history.Event) error {
-	if event.Kind == history.Received && !c.join(event) {
-		return nil
+	if event.Kind == history.Received {
+		if whole, err := c.inboxes.join(event); err != nil {
+			c.violate(RightPatches, "", "the next patch is wrong: %v", err)
+			return nil
+		} else if !whole {
+			return nil
+		}
 	}
 	var message protocol.Message
 	if event.Patch == nil {
@@ -164,6 +150,7 @@ func (c *client) frame(event *history.Event) error {
 	}
 	hello, isHello := message.(*protocol.Hello)
 	if isHello {
+		c.inboxes.hello(event.Socket, hello)
 		c.helloFromTab(event.Tab, event.Socket)
 	}
 	if b := c.tabs.deposed[event.Socket]; b != nil {

@@ -44,7 +44,8 @@ type full struct {
 
 	// Under the client's lock.
 	socket     int
-	answered   bool // the latest hello has had a frame
+	answered   bool  // the latest hello has had a frame
+	plain      int64 // what the line would have received by now without compression
 	hadPending bool
 
 	mu      sync.Mutex
@@ -200,6 +201,7 @@ func (f *full) tellAll() {
 
 // beforeHello starts a socket in the history. One that prepares a hand-over is not in it until then.
 func (f *full) beforeHello(addr string) {
+	f.plain = f.user.line.received.Load()
 	f.socket, f.answered = f.socket+1, false
 	f.greeted.Store(&addr)
 	f.setServed(false)
@@ -235,6 +237,13 @@ func (f *full) end() bool {
 
 func (f *full) addr() string { return *f.greeted.Load() }
 
+// countAsPlain is line.countAsPlain for a client that shows only whole, decompressed patches. It keeps the line's count at
+// no less than their lengths, so that a load which was cut still counts for what it brought.
+func (f *full) countAsPlain(frame []byte) {
+	f.plain += int64(len(frame))
+	f.user.line.received.Add(max(f.plain-f.user.line.received.Load(), 0))
+}
+
 func (f *full) received(frame []byte, binary bool) {
 	if !binary && is[*protocol.Error](frame) {
 		f.setServed(false)
@@ -248,8 +257,7 @@ func (f *full) received(frame []byte, binary bool) {
 		f.recorder.Lagged()
 	}
 	f.recorder.Received(f.socket, binary, frame)
-	if binary {
-		f.user.line.countAsPlain(frame)
+	if f.countAsPlain(frame); binary {
 		return
 	}
 	message, _ := protocol.Unmarshal(frame) // the client hangs up on a malformed one

@@ -13,9 +13,15 @@ const (
 	// TCP's slow start carries 43 KB in two round trips. Compressing a shorter patch seldom saves one of them, and those
 	// patches are so many that it would cost a node a twelfth of its time.
 	LeastCompressedBytes = 40 << 10
+	leastCompressedRows  = 1 << 10
 	// maxCompressingBytes take about 50 ms. While so many wait, further patches leave as they are.
 	maxCompressingBytes = 8 << 20
 )
+
+// isWorthCompressing takes a binary frame. One of rows is a piece of something longer.
+func isWorthCompressing(frame []byte) bool {
+	return len(frame) >= LeastCompressedBytes || len(frame) >= leastCompressedRows && protocol.IsRows(frame)
+}
 
 // compressor is the goroutine that compresses large patches and then writes them, so that neither the engine nor the
 // senders wait for that. It is the writer of each socket that it has been given, which keeps that socket's frames in order.
@@ -33,7 +39,7 @@ type compression struct {
 }
 
 func newCompressor(c *counters) *compressor {
-	return &compressor{queue: make(chan compression, maxCompressingBytes/LeastCompressedBytes), counters: c}
+	return &compressor{queue: make(chan compression, maxCompressingBytes/leastChunk), counters: c}
 }
 
 // offer never blocks. It reports whether the compressor has taken over the write of these frames.
@@ -66,8 +72,10 @@ func (c *compressor) run() {
 func (c *compressor) compress(plain *wire.Frames) (shorter *wire.Frames) {
 	defer plain.Release()
 	for op, payload := range plain.All() {
-		if op == ws.OpBinary && len(payload) >= LeastCompressedBytes {
-			c.scratch = c.deflater.append(protocol.AppendCompressedHeader(c.scratch[:0], len(payload)), payload)
+		if op == ws.OpBinary && isWorthCompressing(payload) {
+			head := protocol.RowsHeadLength(payload)
+			c.scratch = appendStored(protocol.AppendCompressedHeader(c.scratch[:0], len(payload)), payload[:head])
+			c.scratch = c.deflater.append(c.scratch, payload[head:])
 			if len(c.scratch) < len(payload) {
 				payload = c.scratch
 			}

@@ -53,7 +53,18 @@ func (d *deflater) append(dst, plain []byte) []byte {
 	return append(dst, endOfDeflate...)
 }
 
+// appendStored starts a DEFLATE stream with a few bytes as they are, which would keep the chunk after them from being shared.
+func appendStored(dst, few []byte) []byte {
+	if n := byte(len(few)); n > 0 {
+		return append(append(dst, 0, n, 0, ^n, 0xff), few...)
+	}
+	return dst
+}
+
 func chunkLength(plain []byte) int {
+	if len(plain) < 3*leastChunk { // as most frames of rows are, which have been cut by their content already
+		return len(plain)
+	}
 	var hash uint64
 	for i := leastChunk; i < min(len(plain), mostChunk); i++ {
 		if hash = hash<<1 + gear[plain[i]]; hash>>(64-chunkBits) == 0 {

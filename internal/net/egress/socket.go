@@ -88,10 +88,7 @@ func (s *Socket) Busy() bool { return s.busy.Load() && !s.Held() }
 
 // SendPatch copies the frame. A burst is a patch that thousands of others get at the same time.
 func (s *Socket) SendPatch(frame []byte, burst bool) {
-	u := prompt
-	if burst {
-		u = inBurst
-	}
+	u := priorityOf(burst)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.heartbeat.patched && s.FirstPatch != nil {
@@ -101,11 +98,29 @@ func (s *Socket) SendPatch(frame []byte, burst bool) {
 		s.announce(frame, u)
 	}
 	s.heartbeat.patched, s.heartbeat.quickLeft = true, QuickHeartbeats
+	s.sendBinary(frame, u)
+}
+
+// SendAhead is SendPatch for a frame that belongs to the patch which follows it.
+func (s *Socket) SendAhead(frame []byte, burst bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sendBinary(frame, priorityOf(burst))
+}
+
+func priorityOf(burst bool) priority {
+	if burst {
+		return inBurst
+	}
+	return prompt
+}
+
+func (s *Socket) sendBinary(frame []byte, u priority) {
 	if len(frame) >= BusyBytes && s.flushed == nil {
 		s.unsent.add(&s.unsent.queued, len(frame))
 	}
 	s.sendLocked(ws.OpBinary, frame, u)
-	if s.Deflate && len(frame) >= LeastCompressedBytes && s.queued != nil {
+	if s.Deflate && isWorthCompressing(frame) && s.queued != nil {
 		s.compress = true
 	}
 }

@@ -275,7 +275,7 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 }
 
 // join calls endTurn when the client has been loaded, or will not be.
-func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) error {
+func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endTurn func()) (err error) {
 	loaded, succeeds := endTurn, ""
 	if p := c.prepared; p != nil {
 		succeeds = c.placeholderID()
@@ -295,6 +295,11 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	}
 	if !node.outlasts(c.server.cfg.History()) {
 		return unavailable("this node's copy or its Postgres has changed since the welcome")
+	}
+	if hello.Parts {
+		if c.socket.courier, err = newCourier(&c.socket.Socket, hello.Ahead); err != nil {
+			return err
+		}
 	}
 	c.socket.Deflate = hello.Deflate && !c.server.cfg.NoCompression
 	if c.reader.share.charged() > 0 {

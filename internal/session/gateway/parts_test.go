@@ -18,8 +18,8 @@ func helloInParts() *protocol.Hello {
 	return hello
 }
 
-// whole reads a frame that may come in parts, and calls between after each but the last.
-func (p *peer) whole(joiner *protocol.Joiner, between func()) (whole []byte, binary bool) {
+// whole reads a frame that may come in parts.
+func (p *peer) whole(joiner *protocol.Joiner) (whole []byte, binary bool) {
 	p.t.Helper()
 	for {
 		frame := p.frame()
@@ -30,8 +30,19 @@ func (p *peer) whole(joiner *protocol.Joiner, between func()) (whole []byte, bin
 		if must(p.t, err); !joiner.Midway() {
 			return whole, binary
 		}
-		between()
 	}
+}
+
+// patch reads up to the next patch, and gives it the rows that came ahead.
+func (p *peer) patch(joiner *protocol.Joiner, waiting *protocol.Waiting) (patch []byte) {
+	p.t.Helper()
+	for patch == nil {
+		frame, _ := p.whole(joiner)
+		var err error
+		patch, err = waiting.Add(frame)
+		must(p.t, err)
+	}
+	return patch
 }
 
 func TestLongFramesOfEveryKindComeInParts(t *testing.T) {
@@ -45,9 +56,8 @@ func TestLongFramesOfEveryKindComeInParts(t *testing.T) {
 			patch := patchtest.Of(uint64(step), step, rows)
 			g.Socket.SendPatch(patch, false)
 			g.Socket.Send(line)
-			got, _ := p.whole(joiner, func() {})
-			patchtest.WantSame(t, got, patch)
-			if got, binary := p.whole(joiner, func() {}); binary || !bytes.Equal(got, text) {
+			patchtest.WantSame(t, p.patch(joiner, new(protocol.Waiting)), patch)
+			if got, binary := p.whole(joiner); binary || !bytes.Equal(got, text) {
 				t.Fatalf("a message of %d bytes came with %d", len(text), len(got))
 			}
 		}

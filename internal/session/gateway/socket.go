@@ -21,6 +21,7 @@ type socket struct {
 	cancel  context.CancelFunc
 	confirm func()                 // if set, closes the socket of a client that the ledger seems to be behind
 	line    atomic.Pointer[string] // that the client was last told
+	courier *courier               // nil unless the client takes parts; set before the engine gets the socket
 
 	mu     sync.Mutex // orders a close against parking, and against a new deadline
 	parked func()     // what to run at input or a close; nil while the session runs
@@ -48,7 +49,11 @@ func (s *socket) SendPatch(frame []byte, burst bool) {
 		s.line.Store(new(line))
 		s.Socket.Send(&protocol.Line{Line: line})
 	}
-	s.Socket.SendPatch(frame, burst)
+	if s.courier != nil {
+		s.courier.sendPatch(frame, burst)
+	} else {
+		s.Socket.SendPatch(frame, burst)
+	}
 }
 
 // judgeSession leaves it to Postgres why the engine has found no session.

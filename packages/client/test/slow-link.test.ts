@@ -27,3 +27,62 @@ test("a first load that takes far longer than a node may be silent comes over on
   expect(await connect(link.address).fetch(comments)).toHaveLength(ROWS);
   expect(link.sockets).toBe(1);
 });
+
+/** A link's life is about a quarter of this load. */
+const life = 170_000;
+
+async function bytesOf(link: { bytes: number }, work: () => Promise<unknown>): Promise<number> {
+  const before = link.bytes;
+  await work();
+  return link.bytes - before;
+}
+
+const bodies = () => rig.sql("SELECT body FROM comment WHERE issue_id = 100 ORDER BY id");
+
+test("a first load goes on where it was cut, on another node, and no row shows before all do", async () => {
+  const [whole, cut] = [await startSlowLink(rig.addresses), await startSlowLink(rig.addresses, { life })];
+  await connect(whole.address).fetch(comments);
+  const client = connect(cut.address);
+  const shown = new Set<number>();
+  client.watch(comments).subscribe(({ data }) => shown.add(data.length));
+  expect((await client.fetch(comments)).map(({ body }) => body)).toEqual(await bodies());
+  expect([...shown].filter(Boolean)).toEqual([ROWS]);
+  expect(cut.sockets).toBeGreaterThan(3);
+  expect(cut.bytes).toBeLessThan(1.2 * whole.bytes);
+});
+
+test("a change of all rows goes on where it was cut, and shows in one step", async () => {
+  const link = await startSlowLink(rig.addresses);
+  const client = connect(link.address);
+  const live = client.watch(comments);
+  const authors = new Set<number>();
+  live.subscribe(({ data }) => authors.add(new Set(data.map((row) => row.author_id)).size));
+  const load = await bytesOf(link, () => client.fetch(comments));
+  link.life = life;
+  const change = await bytesOf(link, async () => {
+    await rig.sql(`UPDATE comment SET author_id = author_id + 1, body = ${noise("body")} WHERE issue_id = 100`);
+    await client.catchUp();
+  });
+  expect(live.current.data.map(({ body }) => body)).toEqual(await bodies());
+  expect([...authors].filter(Boolean)).toEqual([1]);
+  expect(link.sockets).toBeGreaterThan(3);
+  expect(change).toBeLessThan(1.2 * load);
+});
+
+test("rows that change or go while they wait are not shown as they were", async () => {
+  const link = await startSlowLink(rig.addresses, { life });
+  await rig.sql(`INSERT INTO comment SELECT id + ${ROWS}, 101, 1, body FROM comment`);
+  await rig.caughtUp();
+  const client = connect(link.address);
+  const live = client.watch(q.comment.where("issue_id", "=", 101));
+  live.subscribe(() => {});
+  await new Promise<void>((cut) => (link.onCut = () => ((link.onCut = undefined), client.setOffline(true), cut())));
+  await rig.sql(`DELETE FROM comment WHERE issue_id = 101 AND id % 7 = 0;
+    UPDATE comment SET body = 'new' WHERE issue_id = 101 AND id % 5 = 0`);
+  await rig.caughtUp();
+  client.setOffline(false);
+  await client.fetch(q.comment.where("issue_id", "=", 101));
+  await client.catchUp();
+  const want = await rig.sql("SELECT body FROM comment WHERE issue_id = 101 ORDER BY id");
+  expect(live.current.data.map(({ body }) => body)).toEqual(want);
+});

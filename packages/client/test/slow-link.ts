@@ -8,7 +8,14 @@ const PACKET = 1460;
 
 /** Each socket goes to the next of the nodes. `life` is how many bytes a socket brings before it is cut. */
 export async function startSlowLink(nodes: readonly string[], { bytesPerSecond = Infinity, life = Infinity } = {}) {
-  const link = { address: "", sockets: 0, bytes: 0, bytesPerSecond, life };
+  const link = {
+    address: "",
+    sockets: 0,
+    bytes: 0,
+    bytesPerSecond,
+    life,
+    onCut: undefined as (() => void) | undefined,
+  };
   const server = createServer(async (near) => {
     const far = connect(Number(nodes[link.sockets++ % nodes.length]!.split(":")[1]), "127.0.0.1");
     const chunks: Buffer[] = [];
@@ -30,7 +37,7 @@ export async function startSlowLink(nodes: readonly string[], { bytesPerSecond =
         owedMs = 0;
       }
     }
-    near.end();
+    near.end(() => link.onCut?.());
     far.destroy();
   }).listen(0, "127.0.0.1");
   await once(server, "listening");

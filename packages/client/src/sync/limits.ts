@@ -18,7 +18,7 @@ export const MAX_BACKOFF_MS = 5000;
 // A dial that is refused has cost no node anything, and a balancer refuses some until it has noticed that a node is dead.
 // So it counts as this much of a failure, each of which doubles the back-off.
 export const REFUSED_DIAL = 0.25;
-// A socket that was live for this long starts the back-off anew.
+// A socket that has worked for this long starts the back-off anew.
 export const PROVEN_MS = 1000;
 // So many dials pass over a silent host. It may be the only one that works, if the client's network was at fault.
 export const SHUNNED_DIALS = 4;
@@ -61,6 +61,8 @@ export const REPLACED_AGAIN_MS = 60_000;
 export const TRACKING_SLACK = 256;
 // The content grows by a third in base64, and shares a hello of 16 MiB with its queries.
 export const MAX_CONTENT_BYTES = 8_388_608; // 8 MiB
+/** A hello describes at most so many of the rows that came ahead of their patch. */
+export const MAX_AHEAD = 1_000_000;
 
 // Queries (queries.ts)
 

@@ -94,7 +94,9 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
   /** It may be early, since every frame moves the deadlines and few are ever reached. */
   let timer: { id: ReturnType<typeof setTimeout>; due: number; lastCall: boolean } | undefined;
 
-  let liveSince: number | undefined;
+  let live = false;
+  /** When the present socket became live, or was first amid something long. */
+  let worksSince: number | undefined;
   /** The present socket took over from a live one, and has yet to have its first patch. */
   let handedOver = false;
   /** What the last frame says about the next. */
@@ -155,6 +157,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     // The wait starts only now, since a large patch keeps this thread busy.
     const start = performance.now();
     answered = true;
+    if (next.midway) worksSince ??= start;
     if (link.live) shunned = undefined;
     connection.deadline = start + link.patienceMs * (next.midway ? MIDWAY_PATIENCE : 1);
     suspectAt = Infinity;
@@ -282,7 +285,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
     /** The present socket has had its first patch. */
     get live(): boolean {
-      return liveSince !== undefined;
+      return live;
     },
 
     /** Whether the app should see the client as connected. A hand-over does not interrupt that. */
@@ -335,6 +338,11 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       next.idle = true;
     },
 
+    /** The frame that is being handled came ahead of a patch. */
+    markMidway(): void {
+      next.midway = true;
+    },
+
     /** The node then owes the client a frame soon, even if it was idle. */
     send(frame: string): void {
       present?.wire.send(frame);
@@ -344,7 +352,8 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
     /** The frame that is being handled is the socket's first patch. */
     markLive(): void {
-      liveSince = performance.now();
+      live = true;
+      worksSince ??= performance.now();
       stretch = 1;
       directed = handedOver = dialFailed = outage = mistaken = false;
     },
@@ -359,7 +368,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
      * its way, or else the suggested host, or the next address.
      */
     hangUp(reason: Problem | undefined, elsewhere = false, afterMs = 0, host?: string): void {
-      if (performance.now() - (liveSince ?? Infinity) >= PROVEN_MS) failures = 0;
+      if (performance.now() - (worksSince ?? Infinity) >= PROVEN_MS) failures = 0;
       if (present && !present.open) dialFailed = true;
       if ((present && !link.live) || reason?.code === "new_epoch") outage = true;
       const backoff = Math.min(FIRST_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS);
@@ -381,9 +390,9 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       present?.wire.close();
       spare?.wire.close();
       clearTimeout(timer?.id);
-      present = spare = liveSince = timer = undefined;
+      present = spare = worksSince = timer = undefined;
       suspectAt = backoffEnds = Infinity;
-      racing = handedOver = false;
+      live = racing = handedOver = false;
       spareFailures = 0;
     },
 

@@ -3,12 +3,13 @@
  * for storage. It shows nothing itself: every tab, this one too, shows only what has been stored.
  */
 import type { Problem, Status } from "../api.ts";
-import { fromArray } from "../replica/bytes.ts";
+import { fromArray, type Bytes } from "../replica/bytes.ts";
 import { guessLayout, type Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
 import { atOnce, inSlices } from "../slices.ts";
+import { Ahead } from "./ahead.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
@@ -84,6 +85,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const queries = newSyncedQueries(start.queries, flush);
   const outbox = newOutbox(state, start.writes, config.schema);
   outbox.noteFormerTypes(start.replica?.layout);
+  const ahead = new Ahead();
   const compaction = newCompaction(state, touch);
 
   let stored = start.state;
@@ -167,7 +169,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function hello(): string {
     welcome = beat = undefined;
-    const hello = { type: "hello", token: offerToken(), ...held?.offer(link.brief(false)) };
+    const hello = { type: "hello", token: offerToken(), ...held?.offer(link.brief(false)), ahead: ahead.offer() };
     return introduce(hello, queries.forHello(!state.schemaId));
   }
 
@@ -216,13 +218,26 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function receive(frame: string | ArrayBuffer): void {
     try {
       if (typeof frame === "string") receiveMessage(JSON.parse(frame));
-      else receivePatch(decodePatch(fromArray(new Uint8Array(frame))));
+      else receiveBinary(fromArray(new Uint8Array(frame)));
     } catch (error) {
       const text = typeof frame === "string";
-      if (!text) held = undefined;
+      if (!text) distrust();
       link.hangUp({ code: text ? "bad_message" : "bad_patch", message: `from the node: ${error}` }, text);
     }
     report();
+  }
+
+  function receiveBinary(frame: Bytes): void {
+    if (ahead.add(frame)) return link.markMidway();
+    const patch = decodePatch(frame);
+    const taken = ahead.take();
+    receivePatch(taken ? { ...patch, puts: patch.puts + taken } : patch);
+  }
+
+  /** The next hello asks for a reset. */
+  function distrust(): void {
+    held = undefined;
+    ahead.forget();
   }
 
   function receiveMessage(message: NodeMessage): void {
@@ -292,7 +307,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (++refusals <= 2 || refusals % REFUSALS_PER_TOKEN === 0) tokens.discard();
     } else if (code === "token_expired") tokens.discard();
     else if (code === "ledger_behind" || code === "client_expired") newGroup();
-    else if (action === "resync") held = undefined;
+    else if (action === "resync") distrust();
     else if (action === "stop") stopped = true;
     else elsewhere = code !== "slow" && code !== "write_gap";
     link.hangUp(error, elsewhere, clamp(retry_ms, 0, 60_000), suggested);
@@ -300,6 +315,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   /** Empties the replica, in storage and in every tab, and leaves its position and the pending writes. */
   function forgetRows(): void {
+    ahead.forget();
     if (!state.schemaId || held?.bytes === 0) return;
     // Rows that cannot be trusted are still shown. Their layout is not known here, so the next node must send its own.
     if (!held) state.schemaId = "unknown";
@@ -383,6 +399,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function* describing() {
     loading = true;
     if (held && !held.recorded) yield* held.describing(link.brief(false));
+    yield* ahead.describing();
     loading = false;
   }
 

@@ -1,0 +1,76 @@
+/**
+ * The rows that have come ahead of their patch. Nothing shows them, and they outlast the socket: the next hello describes
+ * them, and any node then leaves them out. protocol/README.md specifies the frames, under "Slow links".
+ */
+import { Reader, byteAt, type Bytes } from "../replica/bytes.ts";
+import { atOnce, repeating } from "../slices.ts";
+import { encodingContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
+import { MAX_AHEAD } from "./limits.ts";
+
+const ROWS = 4;
+const TAKE = 5;
+
+export class Ahead {
+  /** Of the rows that are known to follow. */
+  left = 0;
+  #rows: { readonly item: Bytes; print?: Fingerprint }[] = [];
+  readonly #salt = newSalt();
+  /** Until the rows change. They are then in the order of their places in it. */
+  #content: Bytes | undefined;
+  /** The frame that says which rows the next patch puts. */
+  #take = "";
+
+  /** Returns false if the frame is neither of rows nor takes any. It throws if the frame is malformed. */
+  add(frame: Bytes): boolean {
+    if (byteAt(frame, 0) === TAKE) return !!(this.#take = frame);
+    if (byteAt(frame, 0) !== ROWS) return false;
+    const r = new Reader(frame);
+    r.skip(2);
+    this.left = r.varint();
+    this.#content = undefined;
+    for (let start = r.at; !r.done; start = r.at) {
+      r.varint();
+      r.skip(r.varint());
+      this.#rows.push({ item: frame.slice(start, r.at) });
+    }
+    return true;
+  }
+
+  /** Returns the further puts of the patch that has come. It throws if the node takes a row that it has not sent. */
+  take(): Bytes {
+    const [places, keep] = [this.#take.slice(2), byteAt(this.#take, 1) & 1];
+    const puts: Bytes[] = [];
+    for (let at = 0; at < 8 * places.length; at++) if (hasBit(places, at)) puts.push(this.#rows[at]!.item);
+    this.#take = "";
+    if (!keep && this.#rows.length > 0) this.forget();
+    return puts.join("");
+  }
+
+  forget(): void {
+    this.#rows = [];
+    this.#content = undefined;
+    this.left = 0;
+  }
+
+  /** No row may come between the steps. */
+  *describing(): Generator<unknown, void> {
+    if (this.#content || this.#rows.length === 0) return;
+    const [all, prints] = [this.#rows, [] as Fingerprint[]];
+    const rows = all.slice(-MAX_AHEAD);
+    yield* repeating(
+      (i) => i < rows.length,
+      (i) => prints.push((rows[i]!.print ??= saltedFingerprint(this.#salt, "", rows[i]!.item))),
+    );
+    const { bytes, order } = yield* encodingContent(prints, false);
+    if (this.#rows !== all) return;
+    this.#rows = rows.map((_, place) => rows[order[place]!]!);
+    this.#content = bytes;
+  }
+
+  /** Describes the rows for a hello, in base64, if there are any. */
+  offer(): string | undefined {
+    this.#take = "";
+    atOnce(this.describing());
+    return this.#content && btoa(this.#content + this.#salt);
+  }
+}
