@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/ports/porttest"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
@@ -40,6 +41,37 @@ func TestANodeThatReachesOnlyPostgresFindsThatItIsStale(t *testing.T) {
 	})
 	toLog.shut.Unlock()
 	w.untilReadyAnswers(w.Nodes[0], http.StatusOK)
+}
+
+// As when three nodes that carry the log are cut apart: nothing is stored or confirmed, and a tailer still delivers.
+func TestANodeFindsThatItIsStaleWhileTheLogHasNoMajority(t *testing.T) {
+	t.Parallel()
+	var toLog *valve
+	w := start(t, bank, devcluster.Options{LogServers: 3, Tailers: 1, Nodes: 2,
+		Tune: func(p *devcluster.Process) {
+			if p.Role == devcluster.Node {
+				p.Args = append(p.Args, "--peer-advertise", porttest.Addr(t)) // where nothing listens
+			}
+		},
+		ViaLog: func(p *devcluster.Process, servers []string) []string {
+			if p.Name != "node0" {
+				return servers[:1]
+			}
+			toLog = newValve(t, servers[0])
+			return []string{toLog.Addr().String()}
+		}})
+	c := w.gather(6, nil)
+	w.Logs[1].Kill()
+	w.Logs[2].Kill()
+	c.current()
+	toLog.shut.Lock()
+	defer toLog.shut.Unlock()
+	w.until("the node says why it is not ready", func() bool {
+		text, code := w.get(w.Nodes[0].Addr, "/ready")
+		return code == http.StatusServiceUnavailable && strings.Contains(text, "a tailer that it does not hear")
+	})
+	c.current()
+	w.untilReadyAnswers(w.Nodes[1], http.StatusOK)
 }
 
 func TestAnInstallWhoseSlotAnotherHasTakenIsNotReady(t *testing.T) {

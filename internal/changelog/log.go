@@ -228,6 +228,15 @@ func (l *Log) HearsTailer() bool {
 	return heard
 }
 
+// LastHeard returns when a batch or a keepalive last came, or when the Log was made if none has.
+func (l *Log) LastHeard() time.Time {
+	var last int64
+	for _, n := range l.failover.all {
+		last = max(last, n.heard.Load())
+	}
+	return l.failover.began.Add(time.Duration(last))
+}
+
 // Connected reports whether the process has connections to most of the log's servers. It never blocks.
 func (l *Log) Connected() bool {
 	up := 0

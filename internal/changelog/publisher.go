@@ -28,6 +28,7 @@ type run struct {
 	next            func(context.Context) (row.Transaction, error)
 	buffered        func() bool // next would not wait
 	confirm         func(version uint64)
+	stop            func() // if set, ends the reading of the slot
 }
 
 // publisher is the state that the goroutines of one run share.
@@ -52,6 +53,9 @@ func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 		p.addresses = append(p.addresses, address(r.second, p.run, n))
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if r.stop != nil { // at once, for GivesUpWithin: a connection that has failed can hold up the goroutines for seconds
+		context.AfterFunc(ctx, r.stop)
+	}
 	l.failover.serve(ctx, func(n *serverConn) string { return p.addresses[n.index] }, p.answer)
 	if !r.second {
 		group.Go(func() error {

@@ -24,6 +24,8 @@ const (
 	eagerFor   = 3 * time.Second
 	// A tailer that cannot reach the log for this long gives the slot to one that can.
 	cutOffTimeout = 2 * time.Second
+	// GivesUpWithin is how long such a tailer's fence can go on moving, with half a second to spare.
+	GivesUpWithin = failoverAfter + retryPause + cutOffTimeout + 500*time.Millisecond
 	// Postgres takes the slot from a dead or frozen holder well within this.
 	foreignHolderTimeout = 10 * time.Second
 	warnEvery            = 10 * time.Second
@@ -256,7 +258,7 @@ func (t *tailer) hold(ctx context.Context) error {
 
 func (t *tailer) newRun(tail *upstream.Tail) run {
 	r := run{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
-	r.next, r.buffered, r.confirm = tail.Next, tail.Buffered, tail.Confirm
+	r.next, r.buffered, r.confirm, r.stop = tail.Next, tail.Buffered, tail.Confirm, tail.Close
 	if h := t.monitor.get(); h.epoch == r.epoch {
 		r.seen = h.version
 	}

@@ -88,13 +88,13 @@ func TestAnotherNodeTakesOverARepair(t *testing.T) {
 func TestANewSlotWhoseTailerIsNotYetHeardIsNoFaultOfTheNode(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.current()
-	watcher := &ticker{Follower: n.Follower, epoch: n.state().epoch}
+	watcher, unheard := &ticker{Follower: n.Follower, epoch: n.state().epoch}, new(unheardLines)
 	for loss := 1; loss <= 2; loss++ {
 		w.loseSlot(dropSlot)
 		tail, err := database(w.url).Tail(t.Context(), upstream.TailOptions{})
 		must(t, err)
 		await(t, "the dead tailer to be missed", func() bool { return !n.config.Log.HearsTailer() })
-		if watcher.examineStall(t.Context()); n.Outdated() != "" {
+		if watcher.examineStall(t.Context(), unheard); n.Outdated() != "" {
 			t.Errorf("after loss %d: %s", loss, n.Outdated())
 		}
 		tail.Close()

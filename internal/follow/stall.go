@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
@@ -32,17 +33,18 @@ func (f *Follower) Outdated() string {
 // watchStall tells a stall that all nodes share from one that is this node's own, with no help from the log or from peers.
 func (t *ticker) watchStall(ctx context.Context) {
 	defer t.outdated.Store(nil)
+	var unheard unheardLines
 	for sleep(ctx, min(max(t.Behind()/10, leastAskGap), greatestAskGap)) {
 		if t.Behind() > stalledAfter {
-			t.examineStall(ctx)
+			t.examineStall(ctx, &unheard)
 		}
 	}
 }
 
-func (t *ticker) examineStall(ctx context.Context) {
+func (t *ticker) examineStall(ctx context.Context, unheard *unheardLines) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	version, heard := t.version.Load(), t.config.Log.HearsTailer()
+	version := t.version.Load()
 	now, err := t.config.Upstream.Now(ctx)
 	switch {
 	case err != nil:
@@ -50,22 +52,46 @@ func (t *ticker) examineStall(ctx context.Context) {
 		t.outdated.Store(&finding{version, "it has commits that Postgres has lost"})
 		// A tailer that started while the log was down does not know that. If this fails, the next look tries again.
 		_ = t.config.Upstream.CheckCopy(ctx, t.epoch, "", uint64(version))
-	case !heard:
-		confirmed, err := upstream.Confirmed(ctx, t.config.Upstream)
-		if err != nil || uint64(version) >= confirmed || t.config.Log.HearsTailer() {
-			return
+	case !t.config.Log.HearsTailer():
+		l := look{asked: time.Now()}
+		l.fences, err = upstream.Fences(ctx, t.config.Upstream, uint64(version))
+		l.answered = time.Now()
+		if err == nil && unheard.reachOthers(l, t.History().Line, t.config.Log.LastHeard()) {
+			t.outdated.Store(&finding{version, "a tailer that it does not hear is delivering commits: " +
+				"it is cut off from the log, or another process has the slot and another --log"})
 		}
-		// A new slot starts further on, a moment before its tailer is heard. So that one must be seen to move.
-		moved := t.unheardAt > uint64(version) && confirmed > t.unheardAt
-		since := uint64(version)
-		if moved {
-			since = t.unheardAt // it may be yet another slot
-		}
-		t.unheardAt = confirmed
-		if gap, err := t.config.Upstream.GapAfter(ctx, t.epoch, since); gap || err != nil && !moved {
-			return
-		}
-		t.outdated.Store(&finding{version, "a tailer that it does not hear is delivering commits: " +
-			"it is cut off from the log, or another process has the slot and another --log"})
 	}
+}
+
+// look is one reading of the fences that are ahead of the copy.
+type look struct {
+	asked, answered time.Time
+	fences          map[string]uint64 // by line
+}
+
+// unheardLines follows the lines that are ahead of the copy, from one look to the next.
+//
+// A fence that is ahead does not show that anybody has its commits: it may be waiting for a standby, or its tailer may have
+// lost the log, as all nodes have. But such a tailer gives up within changelog.GivesUpWithin, and its line ends with it. So a
+// line that moves for longer than that, while this node hears nothing, is reaching a log that this node does not.
+type unheardLines struct {
+	last  look
+	since map[string]time.Time // when each line of the last look was first seen
+}
+
+// reachOthers takes a look, the copy's own line, and when the node last heard a tailer.
+func (u *unheardLines) reachOthers(l look, own string, heard time.Time) (found bool) {
+	since := map[string]time.Time{}
+	for line, upto := range l.fences {
+		before, seen := u.last.fences[line]
+		if seen {
+			since[line] = u.since[line]
+		} else if line != own { // which was there before the silence
+			since[line] = l.answered
+		}
+		unheardFor := min(u.last.asked.Sub(since[line]), u.last.asked.Sub(heard))
+		found = found || seen && upto > before && unheardFor > changelog.GivesUpWithin
+	}
+	u.last, u.since = l, since
+	return found
 }

@@ -43,7 +43,6 @@ type ticker struct {
 	overgrown     []*row.Table      // as in the last tick
 	askedToHide   time.Time         // those tables
 	compared      time.Time
-	unheardAt     uint64 // how far the slot was confirmed when watchStall last heard no tailer; only that uses it
 }
 
 func (f *Follower) startTicker(current *postgresState) *ticker {

@@ -37,11 +37,11 @@ func (db *DB) Now(ctx context.Context) (m Moment, err error) {
 	return m, err
 }
 
-// Confirmed returns the version up to which a tailer has had a log store the commits, or at which a new slot starts. The
-// slot itself does not tell, since an operator can advance it.
-func Confirmed(ctx context.Context, db *DB) (version uint64, err error) {
+// Fences returns how far each line has come that has passed a version. A tailer moves its fence before it delivers, so this
+// holds whatever has become of the log.
+func Fences(ctx context.Context, db *DB, after uint64) (byLine map[string]uint64, err error) {
 	err = WithConn(ctx, db, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, "select last_value from levada.confirmed").Scan(&version)
+		return conn.QueryRow(ctx, "select jsonb_object_agg(line, upto) from levada.fence where -upto < -$1::int8", after).Scan(&byLine)
 	})
-	return version, err
+	return byLine, err
 }

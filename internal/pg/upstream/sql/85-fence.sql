@@ -1,6 +1,8 @@
 -- Before a tailer delivers a commit, it commits a row here. So whatever has that row has all of its line up to that version.
 -- A line's last row stays for good. To truncate the table, a vacuum would lock it, and so hold up deliveries.
 create table if not exists levada.fence (line text collate "C", upto bigint, primary key (line, upto)) with (vacuum_truncate = off);
+-- For a node that asks which lines are ahead of it. It is on an expression so that no lookup of one line can choose it.
+create index if not exists fence_latest on levada.fence ((-upto));
 
 create or replace function levada.generation_of(line text) returns text language sql immutable
 return case when line like '%.%.%' then split_part(line, '.', 1) else '0' end;
