@@ -45,6 +45,13 @@ export interface Change extends Statement {
 export const ownRow = `CASE WHEN age(xmin) <= 0
   THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
 
+/** Selects the triggers that could skip a new row. */
+const skippersOf = ({ qualified }: Source): Statement => ({
+  text: `SELECT FROM pg_catalog.pg_trigger WHERE tgtype & 7 = 7
+    AND (tgrelid = to_regclass($1) OR to_regclass($1) IN (SELECT relid FROM pg_partition_ancestors(tgrelid)))`,
+  values: [qualified],
+});
+
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
 function readsAs(type: ColumnType, stored: string, given: string): string | undefined {
   if (!type.elem || holdsJson(type)) return undefined;
@@ -107,6 +114,8 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
   const texts = new Map(columns.map((column) => [column, textOf(column, origins.get(column))]));
   const findable = key.every((column) => given.has(column) && !/json|array/.test(target.type(column).kind));
 
+  const skipped = () => new Error(`a trigger skipped the row of ${table}`);
+
   let parameters = new Parameters();
   /** Takes the parameters that its text has just added. */
   const statement = (text: string): Statement => {
@@ -163,18 +172,38 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
 
   /** A BEFORE trigger may have skipped the row. That is fine if the row is as was asked, or the trigger has changed it. */
   async function judgeUnwritten(run: Run, place: string | undefined) {
-    if (place === undefined && verb === "delete") return undefined;
     if (place === undefined && verb === "update") throw new Error(`there is no such row in ${table}`);
-    if (!findable && verb === "upsert" && others.length === 0) return undefined;
+    if (!findable && (verb === "delete" || (verb === "upsert" && others.length === 0))) return undefined;
     if (findable) {
       const touched = `(ctid::text IS DISTINCT FROM ${parameters.add(place ?? null)} AND ${ownRow})`;
-      const asAsked = verb === "delete" ? "false" : ["true", ...others.map(hasValue)].join(" AND ");
+      const asAsked = ["true", ...others.map(hasValue)].join(" AND ");
       const { rows } = await run(
         statement(`SELECT ${touched} OR ${asAsked} AS fine, ${id} AS id FROM ${target} ${where()}`),
       );
       if (rows[0] ? rows[0].fine : place !== undefined) return rows[0];
+      // DO NOTHING does not lock the row that it meets, so another may have deleted that since.
+      if (!rows[0] && verb === "upsert" && !(await run(skippersOf(target))).rowCount) return undefined;
     }
-    throw new Error(`a trigger skipped the row of ${table}`);
+    throw skipped();
+  }
+
+  /**
+   * Not every role that may delete a row may lock it. So if the row has been read, the DELETE takes only the version that was checked.
+   * If it takes none, and the key now has another's version, that writer was quicker.
+   */
+  async function remove(run: Run, check?: Check): Promise<undefined> {
+    for (;;) {
+      const place = (await find(run)) ?? null;
+      await check?.(locator);
+      const isSame = () => `ctid::text IS NOT DISTINCT FROM ${parameters.add(place)}`;
+      if ((await run(statement(check ? `${sql.delete()} AND ${isSame()}` : sql.delete()))).rowCount !== 0) return;
+      if (place === null && !check) return;
+      const [now] = (await run(statement(`SELECT ${isSame()} AS same, ${ownRow} AS own FROM ${target} ${where()}`)))
+        .rows;
+      if (now?.same) throw skipped();
+      if (now?.own) return; // a trigger has changed it instead
+      if (!now && (await check?.(locator)) !== "another's") return;
+    }
   }
 
   /** Does without `find`. A trigger runs once the new values have been computed, and one of those notes the row's place. */
@@ -202,14 +231,16 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
   /** Returns whether that has made the change. A row that does not exist cannot be locked, so another may insert it first. */
   async function checkFirst(run: Run, check: Check): Promise<boolean> {
     if ((await check(locator)) !== "none" || verb !== "upsert" || ifNew) return false;
-    if ((await run(statement(`${insert()} ON CONFLICT (${list(key)}) DO NOTHING`))).rowCount !== 0) return true;
+    // This locks the row that it meets, and leaves it as it is.
+    if ((await run(statement(`${sql.upsert()} WHERE false`))).rowCount !== 0) return true;
     if ((await check(locator)) === "another's") return false;
     await judgeUnwritten(run, undefined);
     return true;
   }
 
   async function make(run: Run, oneSnapshot: boolean, check?: Check) {
-    const writes = verb === "delete" || (verb !== "insert" && others.length > 0);
+    if (verb === "delete" && findable) return remove(run, check);
+    const writes = verb !== "insert" && others.length > 0;
     if (check && writes && findable && (await checkFirst(run, check))) return undefined;
     if (verb === "update" && oneSnapshot && findable && others.length > 0 && json.length === 0)
       return updateAtOnce(run);
@@ -218,8 +249,6 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
     if (verb === "upsert" && place && others.length === 0) return undefined;
     // Postgres would want a whole row for an INSERT, and one without a column that is GENERATED ALWAYS AS IDENTITY.
     const { rowCount, rows } = await run(statement(sql[verb === "upsert" && place ? "update" : verb]()));
-    // A role that may only delete could not lock the row, so another may have been quicker.
-    if (verb === "delete" && rowCount === 0 && findable) await check?.(locator);
     return (rowCount === 0 ? await judgeUnwritten(run, place) : rows[0])?.id as string | undefined;
   }
 

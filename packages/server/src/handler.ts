@@ -190,7 +190,12 @@ async function decide<S extends Schema>(
       if (!again && !isConflict(error) && !(rewrites.tentative && isLockedOut(error))) throw error;
       await session.startOver();
       session.replans ||= stale;
-      if (again) return run(plan);
+      const { freezes } = contested;
+      if (freezes.length > 0 && !plan.freezes) {
+        if (!budget.free) throw error;
+        return (await budget.spend(timeoutOf(options), () => run({ freezes }))) ?? Promise.reject(conflict);
+      }
+      if (again) return run({ ...plan, freezes: plan.freezes && freezes });
       conflict = error;
       return undefined;
     }

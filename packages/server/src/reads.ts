@@ -1,6 +1,7 @@
 /**
  * Keeps `tx` from losing another's change at read committed. `tx.read` remembers its rows, and a write of `tx` first locks its row
  * and compares the two. If the row has changed, gone or newly come, the mutator runs again, and its reads then lock that table's rows.
+ * A change counts as the mutator's own only if the row, or its whole table, has been locked since the read.
  */
 import type { Claims, ColumnType, Json, QueryAst, Schema } from "@levada/client";
 import type { Found, Locator, Verb } from "./change.ts";
@@ -8,15 +9,27 @@ import { ownRow } from "./change.ts";
 import { RunAgain, StaleRead } from "./failure.ts";
 import { readable, rowsIn, select } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
-import { Source, type Statement } from "./statement.ts";
+import { literal, Source, type Statement } from "./statement.ts";
 import { readCell } from "./values.ts";
 
 /** What the earlier runs of one write have met. */
 export class Contested {
   /** Reads lock the rows of these. */
   readonly tables = new Set<string>();
-  /** The rows that had changed, as they had been read. If a later run reads the same, the change was the mutator's own. */
+  /** The rows that had changed, as they had been read. If one changes so again, a row lock may be unable to help. */
   readonly rows = new Set<string>();
+  /** These are locked whole before the mutator begins, each with a role that may do so. */
+  readonly frozen = new Map<string, { readonly qualified: string; readonly role: string }>();
+
+  /** The statements that take those locks. */
+  get freezes(): string[] {
+    return Array.from(
+      this.frozen.values(),
+      ({ qualified, role }) =>
+        `SELECT set_config('levada.role', current_setting('role'), true), set_config('role', ${literal(role)}, true);
+         LOCK ${qualified} IN EXCLUSIVE MODE; SELECT set_config('role', current_setting('levada.role'), true)`,
+    );
+  }
 }
 
 /** Runs a statement that was made from the schema, with values printed as for clients. */
@@ -101,13 +114,13 @@ export class Reads {
 
     if (!now) {
       const key = table.rows.size > 0 && (await look(source.table.key, locator.given))!.key;
-      if (key && table.rows.has(key)) this.#spoil(name, key);
+      if (key && table.rows.has(key)) await this.#spoil(source, key);
       return "none";
     }
     const read = table.rows.get(now.key);
     const differs = read && [...read].some(([column, value]) => now.cells.get(column) !== value);
     if (differs || (!read && verb === "upsert" && !now.own && (await this.#wouldRead(table, now.key))))
-      this.#spoil(name, now.key);
+      await this.#spoil(source, now.key);
     if (locked) this.#held.add(now.key);
     return now.own ? "own" : "another's";
   }
@@ -119,15 +132,25 @@ export class Reads {
     return false;
   }
 
-  #spoil(table: string, key: string): void {
-    const { tables, rows } = this.#contested;
-    const asRead = JSON.stringify([key, ...(this.#table(table).rows.get(key) ?? [])]);
-    if (this.#held.has(key) || rows.has(asRead)) return;
-    // A first conflict proves nothing: another's change may have put the row back since, and the next run will lock it.
-    if (tables.has(table)) rows.add(asRead);
-    const Failure = tables.has(table) ? StaleRead : RunAgain;
-    tables.add(table);
-    throw this.#session.fail(new Failure(`a row of ${table} has changed since the mutator read it`));
+  async #spoil({ name, qualified }: Source, key: string): Promise<void> {
+    const { tables, rows, frozen } = this.#contested;
+    if (this.#held.has(key) || frozen.has(name)) return;
+    const asRead = JSON.stringify([key, ...(this.#table(name).rows.get(key) ?? [])]);
+    const role = rows.has(asRead) && (await this.#roleToFreeze(qualified));
+    if (role) frozen.set(name, { qualified, role });
+    const Failure = role || !tables.has(name) ? RunAgain : StaleRead;
+    tables.add(name);
+    rows.add(asRead);
+    throw this.#session.fail(new Failure(`a row of ${name} has changed since the mutator read it`));
+  }
+
+  /** The present one, if it may lock the table. */
+  async #roleToFreeze(table: string): Promise<string | undefined> {
+    const { rows } = await this.#session.query(
+      "SELECT current_user::text AS role WHERE has_table_privilege(to_regclass($1), 'UPDATE, DELETE')",
+      [table],
+    );
+    return rows[0]?.role as string | undefined;
   }
 
   async #mayLock(table: string): Promise<boolean> {

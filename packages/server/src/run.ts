@@ -94,6 +94,8 @@ export interface Plan {
   readonly rehearsal?: boolean;
   /** These are locked before the snapshot is taken, so that nobody can change them after it. */
   readonly tables?: string;
+  /** Statements that do the same for tables whose rows `tx.read` could not lock. See reads.ts. */
+  readonly freezes?: readonly string[] | undefined;
   /** Statements that lock tables before the snapshot too: against a ban or a rewrite. */
   readonly held?: string;
   readonly isolation?: Isolation;
@@ -152,9 +154,8 @@ export async function claim<S extends Schema>(
   const timeout = timeoutOf(options);
   const lockTimeout = plan.lockTimeoutMs ?? lockTimeoutOf(options);
   const holds = plan.held ? `; SET LOCAL lock_timeout = ${lockTimeout}; ${plan.held}` : "";
-  const locks = plan.tables
-    ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; LOCK ${plan.tables} IN EXCLUSIVE MODE`
-    : "";
+  const freezes = plan.tables ? `LOCK ${plan.tables} IN EXCLUSIVE MODE` : plan.freezes?.join("; ");
+  const locks = freezes ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; ${freezes}` : "";
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
   session.fit = new Fit(session);

@@ -1,5 +1,6 @@
 /** At read committed, a write of `tx` never overwrites a change that `tx.read` had not seen. */
 import { queries } from "@levada/client";
+import type { Pool } from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { sql } from "../src/index.ts";
 import { readCommitted, startBackend } from "./backend.ts";
@@ -38,6 +39,8 @@ async function start() {
 
 const counter = (tx: any, id: number) => tx.read(q.counter.where("id", "=", id).one());
 const addTen = "UPDATE counter SET n = n + 10";
+const untilOneWaits = (pool: Pool) =>
+  expect.poll(async () => (await pool.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount).toBe(1);
 
 test("a mutator runs again if a row that it has read and writes has changed, gone or come meanwhile", async () => {
   const { effect } = await start();
@@ -81,9 +84,87 @@ test("so it is by a role that may only delete it, and has waited for the other s
     await other.query("BEGIN; DELETE FROM coupon");
     await tx.delete("coupon", { id: uuid });
   });
-  await expect.poll(async () => (await pool.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount).toBe(1);
+  await untilOneWaits(pool);
   await other.query("COMMIT");
   expect(await outcome).toBe("rejected in 2: 0");
+});
+
+test("such a role deletes no row that has been updated between the check and the delete", async () => {
+  const { pool, effect } = await start();
+  await pool.query("GRANT SELECT, DELETE ON counter TO pg_monitor");
+  const other = await pool.connect();
+  onTestFinished(() => other.release());
+  const outcome = effect(async (tx) => {
+    await sql(tx, "SET LOCAL ROLE pg_monitor");
+    if ((await counter(tx, 1)).n > 0) throw new Error("it is not empty");
+    await other.query(`BEGIN; ${addTen}`);
+    await tx.delete("counter", { id: 1 });
+  });
+  await untilOneWaits(pool);
+  await other.query("COMMIT");
+  expect(await outcome).toBe("rejected in 2: 10");
+});
+
+test("a delete is saved although another writer replaces its row meanwhile", async () => {
+  const { pool, effect } = await start();
+  const other = await pool.connect();
+  onTestFinished(() => other.release());
+  const outcome = effect(async (tx) => {
+    await other.query("BEGIN; DELETE FROM counter; INSERT INTO counter VALUES (1, 5)");
+    await tx.delete("counter", { id: 1 });
+  });
+  await untilOneWaits(pool);
+  await other.query("COMMIT");
+  expect(await outcome).toBe("done in 1: ");
+});
+
+test("so is an upsert, although the row that it meets is deleted at once", async () => {
+  const { pool, effect } = await start();
+  // The other writer inserts just before the upsert's INSERT, and deletes just after it, if it can.
+  await pool.query(`CREATE FUNCTION pause() RETURNS trigger LANGUAGE plpgsql AS
+      'BEGIN IF current_setting(''app.slow'', true) = ''on'' THEN PERFORM pg_advisory_xact_lock(TG_ARGV[0]::int); END IF; RETURN NULL; END';
+    CREATE TRIGGER before BEFORE INSERT ON counter EXECUTE FUNCTION pause(1);
+    CREATE TRIGGER after AFTER INSERT ON counter EXECUTE FUNCTION pause(2)`);
+  const other = await pool.connect();
+  onTestFinished(() => other.release());
+  for (const [row, want] of [
+    [{ id: 2 }, "done in 1: 0"],
+    [{ id: 2, n: 7 }, "done in 2: 0,7"],
+  ] as const) {
+    await other.query("SELECT pg_advisory_lock(1), pg_advisory_lock(2)");
+    const outcome = effect(async (tx) => {
+      await sql(tx, "SET LOCAL app.slow = on; SET LOCAL lock_timeout = 0");
+      await counter(tx, 2);
+      await tx.upsert("counter", row);
+    });
+    await untilOneWaits(pool);
+    await other.query("INSERT INTO counter VALUES (2, 1)");
+    await other.query("SELECT pg_advisory_unlock(1)");
+    await untilOneWaits(pool);
+    await other.query("DELETE FROM counter WHERE id IN (SELECT id FROM counter WHERE id = 2 FOR UPDATE SKIP LOCKED)");
+    await other.query("SELECT pg_advisory_unlock(2)");
+    expect(await outcome).toBe(want);
+  }
+});
+
+const [insertTwo, deleteTwo] = ["INSERT INTO counter VALUES (2, 0)", "DELETE FROM counter WHERE id = 2"];
+
+test.each([
+  ["upsert", "NONE", insertTwo, deleteTwo],
+  ["delete", "pg_monitor", deleteTwo, insertTwo],
+])("%s never takes a change that comes in each run for its own", async (verb, role, change, undo) => {
+  const { pool, effect } = await start();
+  await pool.query("GRANT SELECT, DELETE ON counter TO pg_monitor");
+  const tried = (text: string) => pool.query(`SET LOCAL lock_timeout = 1; ${text}`).then(Boolean, () => false);
+  let changed = false;
+  const outcome = await effect(async (tx) => {
+    await tried(undo);
+    await sql(tx, `SET LOCAL ROLE ${role}`);
+    await tx.read(q.counter);
+    changed = await tried(change);
+    await tx[verb]("counter", { id: 2, n: 1 });
+  });
+  expect([outcome, changed]).toEqual([expect.stringMatching(/^done/), false]);
 });
 
 test("a second read, the mutator's own SQL, a rollback or another time zone hides no change", async () => {
@@ -130,7 +211,7 @@ test("it runs once for its own writes, and for changes to what it did not read",
   expect(outcome).toBe("done in 1: 3,2,2");
 });
 
-test("it is saved although its own cascade or rollback changes a row that it has read, or it may not lock that", async () => {
+test("it is saved although its own cascade changes a row that it has read, also if it may not lock that", async () => {
   const { pool, effect } = await start();
   await pool.query("GRANT SELECT, DELETE ON counter, coupon TO pg_monitor; GRANT SELECT (at) ON day TO pg_monitor");
   const cascading = (role: string) => async (tx: any) => {
@@ -141,6 +222,10 @@ test("it is saved although its own cascade or rollback changes a row that it has
   };
   expect(await effect(cascading("NONE"))).toBe("done in 2: ");
   expect(await effect(cascading("pg_monitor"))).toBe("done in 3: ");
+});
+
+test("or although it has read its own change, which a rollback has undone", async () => {
+  const { effect } = await start();
   const outcome = await effect(async (tx) => {
     await undone(tx, () => sql(tx, addTen).then(() => counter(tx, 1)));
     await tx.update("counter", { id: 1, n: 1 });
