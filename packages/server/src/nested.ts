@@ -3,7 +3,7 @@
  * in the ledger. So a transaction inside the mutator is a savepoint, whose settings and modes end with it.
  */
 import { Constraints } from "./constraints.ts";
-import { Mistake } from "./failure.ts";
+import { Mistake, RetryLater } from "./failure.ts";
 import { isolationLevels, type Isolation } from "./isolation.ts";
 import type { Command } from "./script.ts";
 import type { QueryConfig, QueryResult, Session } from "./session.ts";
@@ -75,6 +75,7 @@ export class NestedTransactions {
     if (turn.state === "undone") throw rolledBack();
     await this.finishRollback();
     if (kind === "prepare") throw (this.doom ??= new TypeError("a mutator cannot prepare its transaction"));
+    if (kind === "begin" || kind === "savepoint") this.#expectUnspoiled();
     if (kind === "begin" || kind === "configure") return this.#begin(command, by);
     if (kind === "commit") return this.#commit(by);
     this.#expectFitting(command, by);
@@ -107,6 +108,13 @@ export class NestedTransactions {
 
   #refuse(advice: string): never {
     throw this.#session.fail(new Mistake(advice));
+  }
+
+  /** An app's own retry would keep the snapshot that has lost, and so lose until the time is up. This error is none that it retries. */
+  #expectUnspoiled(): void {
+    if (!this.#session.trouble) return;
+    this.#session.skippedStatement = true;
+    throw new RetryLater("the whole mutator will run again, so no transaction begins in this run");
   }
 
   /** Refuses a savepoint that is not a library's, and a lock that comes too late for the snapshot. */

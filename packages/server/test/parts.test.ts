@@ -141,6 +141,20 @@ test("a transaction that awaits a part which waits for it makes the write wait, 
   expect(String(errors)).toContain("begun outside it");
 });
 
+test("an app's own retry of a transaction that has lost a conflict gives way to the mutator's next run", async () => {
+  const { pool, effect } = await start({ isolation: "serializable" });
+  let tries = 0;
+  async function once(tx: any) {
+    if (tries++ === 0) await pool.query(bump);
+    await sql(tx, bump);
+  }
+  const untilItPasses = (tx: any): Promise<unknown> =>
+    drizzleOf(tx)
+      .transaction(() => once(tx))
+      .catch((error) => (error.code === "40001" ? untilItPasses(tx) : Promise.reject(error)));
+  expect([await effect(untilItPasses), tries]).toEqual(["done 200", 2]);
+});
+
 test("random parts with timers, rollbacks and tenants lose no update and leak no tenant", async () => {
   const { pool, effect } = await start({ timeoutMs: 100_000 });
   let seed = 1;
