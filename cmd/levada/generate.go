@@ -22,13 +22,13 @@ func generateCommand() *cobra.Command {
 		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key:\n" +
 			"comment.issue_id gives comment.issue and issue.comments, and\n" +
 			"issue.assignee_id gives issue.assignee and person.issues_by_assignee.\n" +
-			"Without --upstream, it writes the project's types from the database that levada dev would use.\n" +
+			"Without --upstream, it writes the project's types, from LEVADA_UPSTREAM or else the database of levada dev.\n" +
 			"It changes nothing in Postgres, and needs none of the configuration's secrets.",
 		Example: "  levada generate --upstream $DATABASE_URL --out src/schema.ts",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if url == "" {
-				p, err := project.Open(configFile)
+			p, err := project.Open(configFile)
+			if url == "" { // otherwise the configuration need not have a project
 				if err != nil {
 					return err
 				}
@@ -37,6 +37,8 @@ func generateCommand() *cobra.Command {
 					return err
 				}
 				defer release()
+			}
+			if check || !onCommandLine(cmd.Flags(), "upstream") {
 				out = cmp.Or(out, p.Types)
 			}
 			if check && out == "" {
@@ -46,7 +48,6 @@ func generateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			p, _ := project.Open(configFile) // a configuration need not have a project
 			p.Types = cmp.Or(out, p.Types)
 			names, err := project.ReadDrizzle(cmd.Context(), p, nil)
 			if err != nil {
@@ -62,7 +63,7 @@ func generateCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
 	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`, which lists the tables")
-	flags.StringVar(&out, "out", "", "the `file` to write (default: standard output)")
+	flags.StringVar(&out, "out", "", "the `file` to write (default: the project's types, or with --upstream standard output)")
 	// This finds a stale file, and is off because the command's job is to write it. Turn it on in CI. It has no
 	// measured gain and no journal entry.
 	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")

@@ -86,6 +86,14 @@ func untilSignal() context.Context {
 	return ctx
 }
 
+// fromEnvironment annotates the flags that readEnvironment has set.
+const fromEnvironment = "environment"
+
+// onCommandLine tells a flag that was given for this command from a variable that may have been set for any other.
+func onCommandLine(flags *pflag.FlagSet, name string) bool {
+	return flags.Changed(name) && flags.Lookup(name).Annotations[fromEnvironment] == nil
+}
+
 func readEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := "LEVADA_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
@@ -95,6 +103,7 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 			} else if flag.Deprecated != "" { // cobra shows that notice only for the command line
 				fmt.Fprintf(os.Stderr, "%s has been deprecated, %s\n", name, flag.Deprecated)
 			}
+			_ = flags.SetAnnotation(flag.Name, fromEnvironment, []string{name}) // the flag exists
 		}
 	})
 	return err
