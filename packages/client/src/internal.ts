@@ -1,4 +1,6 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
+import * as words from "./view/words.ts";
+
 export { nullsFirst, own, reference, toLiteral, totalOrder } from "./query/ast.ts";
 export { writtenFields } from "./write/guess.ts";
 export { bare, objectsIn, type Hints } from "./write/hints.ts";
@@ -9,7 +11,7 @@ export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/
 export { claimLiterals, exactClaims, notValid, writtenLiteral } from "./replica/literal.ts";
 export { formatTime, parseTime } from "./replica/time.ts";
 export { trimScale } from "./view/tally.ts";
-export * as words from "./view/words.ts";
+export { words }; // React Native 0.74 cannot compile "export * as"
 export { average } from "./view/aggregate.ts";
 export { brief, guessedKey, guessedTable, keysOf, labelText, repeatedLabel, valueText } from "./write/labels.ts";
 export type { GuessedRow, NewRow } from "./write/labels.ts";
