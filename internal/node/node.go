@@ -87,6 +87,7 @@ type Node struct {
 	identity  atomic.Pointer[upstream.Identity] // nil until Postgres has been reached
 	installed chan struct{}                     // closed once the database has proved to be this node's
 	draining  atomic.Bool
+	lockedOut atomic.Bool // see watchLogin
 
 	// The balancer sets these.
 	outageUntil atomic.Pointer[time.Time] // how long inOutage holds without another report; nil if it does not
@@ -291,7 +292,7 @@ func (n *Node) openGateway() error {
 			return n.writer.JudgeSession(ctx, write.Socket(w), claims)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		Alone: !n.log.Shared(), Outage: n.inOutage,
+		Alone: !n.log.Shared(), Outage: n.inOutage, LockedOut: n.lockedOut.Load,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
 		History: n.follower.History, Expiry: n.writer.Expiry,

@@ -108,6 +108,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		feed.start(n.balance)
 	}
 	feed.start(n.watchHealth)
+	feed.start(n.watchLogin)
 	feed.start(func(ctx context.Context) error { n.writer.Run(ctx); return nil })
 	return n.follower.Run(ctx, n.engine)
 }

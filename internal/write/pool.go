@@ -302,7 +302,7 @@ func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (*conn, e
 		if !p.elsewhere.mayLook(history) {
 			return nil, errOtherHistory
 		}
-		fresh, err := pgconn.ConnectConfig(ctx, p.config)
+		fresh, err := pgurl.Connect(ctx, p.config)
 		if err != nil {
 			return nil, err
 		}

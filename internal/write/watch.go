@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
@@ -239,7 +240,7 @@ func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][
 		d.history = history
 	}
 	if d.conn == nil {
-		conn, err := pgconn.ConnectConfig(ctx, d.pool.config)
+		conn, err := pgurl.Connect(ctx, d.pool.config)
 		if err != nil {
 			return nil, err
 		}

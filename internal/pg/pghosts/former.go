@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
 const (
@@ -149,7 +151,7 @@ func (p *Primaries) Visit(ctx context.Context, use func(context.Context, *pgconn
 	defer group.Wait()
 	for _, host := range p.hosts {
 		group.Go(func() {
-			if conn, err := pgconn.ConnectConfig(ctx, host); err == nil {
+			if conn, err := pgurl.Connect(ctx, host); err == nil {
 				defer conn.Close(ctx)
 				use(ctx, conn)
 			}

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
 const (
@@ -82,7 +84,7 @@ func (d *dialer) dialUnlessHung(ctx context.Context, network, address string) (n
 
 // probeLogin finds that the host is back, or else the primary that callers with short deadlines do not get to.
 func (d *dialer) probeLogin(address string) {
-	if conn, err := pgconn.ConnectConfig(context.Background(), d.patient); err == nil {
+	if conn, err := pgurl.Connect(context.Background(), d.patient); err == nil {
 		_ = conn.Close(context.Background())
 	}
 	d.mu.Lock()

@@ -22,6 +22,12 @@ const (
 	badOptions       = "42601"
 )
 
+// LoginRefused reports whether Postgres has answered a connection, and does not accept its user or password.
+func LoginRefused(err error) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (refusal.Code == badAuthorization || refusal.Code == badPassword)
+}
+
 // Advice says what to correct, if a connection failed for a reason that waiting does not cure. Otherwise it returns "".
 // The flag is the one that gave the URL.
 func Advice(err error, flag string) string {

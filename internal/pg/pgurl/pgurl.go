@@ -5,14 +5,17 @@
 package pgurl
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
@@ -61,6 +64,9 @@ func Clean(text string) (string, error) {
 //
 // The names in RuntimeParams are in lower case. What a caller sets there under such a name overrides the URL, its
 // "options", and the settings of the role and of the database.
+//
+// Each login reads the password file and the service file again, as libpq does, and writes what it finds into the
+// configuration. So connect with pgx, which copies that, or with Connect.
 func Parse(text string) (*pgxpool.Config, error) {
 	url, err := Clean(text)
 	if err != nil {
@@ -73,7 +79,19 @@ func Parse(text string) (*pgxpool.Config, error) {
 		return nil, err
 	}
 	config.ConnConfig.RuntimeParams = lowerNames(config.ConnConfig.RuntimeParams)
+	config.ConnConfig.AfterNetConnect = func(_ context.Context, login *pgconn.Config, conn net.Conn) (net.Conn, error) {
+		latest, err := pgconn.ParseConfig(url)
+		if err == nil {
+			login.User, login.Password = latest.User, latest.Password
+		}
+		return conn, err
+	}
 	return config, nil
+}
+
+// Connect opens a plain connection with a configuration from Parse, which other goroutines may be using.
+func Connect(ctx context.Context, config *pgconn.Config) (*pgconn.PgConn, error) {
+	return pgconn.ConnectConfig(ctx, config.Copy())
 }
 
 // lowerNames gives each setting one spelling. Postgres ignores case, so of two spellings it would take whichever came last.

@@ -13,6 +13,8 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
 const (
@@ -87,7 +89,7 @@ func Connect(
 		return pgproto3.NewFrontend(newTrimmer(s, s.trim), w)
 	}
 	var err error
-	s.Postgres, err = pgconn.ConnectConfig(ctx, config)
+	s.Postgres, err = pgurl.Connect(ctx, config)
 	return s, err
 }
 

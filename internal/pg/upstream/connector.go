@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg/pghosts"
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 )
 
 // connector opens all of a DB's connections. Each goes to the primary, has Levada's settings whatever the role's are,
@@ -79,5 +80,5 @@ func (c *connector) configureReplication(purpose string, extra settings) *pgconn
 }
 
 func (c *connector) connectReplication(ctx context.Context, purpose string, extra settings) (*pgconn.PgConn, error) {
-	return pgconn.ConnectConfig(ctx, c.configureReplication(purpose, extra))
+	return pgurl.Connect(ctx, c.configureReplication(purpose, extra))
 }

@@ -67,6 +67,8 @@ type Config struct {
 	HasPeers func() bool
 	// Outage, if set, reports that all nodes lost their copies together. One that has none keeps returning clients waiting.
 	Outage func() bool
+	// LockedOut, if set, reports that Postgres refuses the node's login. That fails its probes, but turns no client away.
+	LockedOut func() bool
 
 	patience patience
 	portable bool                 // read and write as on systems other than Linux

@@ -122,7 +122,7 @@ func New(cfg Config) *Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /sync", s.upgrade)
 	mux.HandleFunc("GET /ready", s.answerReady)
-	mux.HandleFunc("GET /live", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("live\n")) })
+	mux.HandleFunc("GET /live", s.answerLive)
 	s.http = &http.Server{
 		Handler: mux, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: cfg.patience.hello, WriteTimeout: cfg.patience.hello,
@@ -261,10 +261,26 @@ func (s *Server) whyNotReady(state State) string {
 	return s.Unfit()
 }
 
+// whyNotLive returns "" unless the node should be restarted.
+func (s *Server) whyNotLive() string {
+	if s.cfg.LockedOut != nil && s.cfg.LockedOut() {
+		return "Postgres refuses its login"
+	}
+	return ""
+}
+
+func (s *Server) answerLive(w http.ResponseWriter, _ *http.Request) {
+	if why := s.whyNotLive(); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write([]byte("live\n"))
+}
+
 func (s *Server) answerReady(w http.ResponseWriter, _ *http.Request) {
 	state := s.cfg.Engine.State()
 	answer := protocol.Readiness{
-		Reason: s.whyNotReady(state),
+		Reason: cmp.Or(s.whyNotLive(), s.whyNotReady(state)),
 		Epoch:  state.Epoch.ID, Version: state.Version, BehindMS: state.Behind.Milliseconds(), Clients: s.sessions.size(),
 	}
 	answer.Ready = answer.Reason == ""
