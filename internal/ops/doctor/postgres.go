@@ -104,8 +104,10 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 		d.warn("%s", e.TriggerAdvice)
 	}
 	if !e.WALBounded {
-		d.warn("if every tailer stops, the slot keeps WAL until the disk is full: " +
-			"run ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare, and reload")
+		d.warn("%s", upstream.UnboundedWAL)
+	}
+	for _, refusal := range e.Refused {
+		d.warn("%s", refusal)
 	}
 	if need := cmp.Or(d.WriteConnections, e.Allowed.ForWrites()) + e.Allowed.ForCopy() + otherConnections; e.FreeConnections < need {
 		d.warn("one node may open %d connections, and %d are free: raise max_connections, or lower --write-connections",
@@ -163,8 +165,10 @@ func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
 		d.warn("%v\nsay which replicas may be promoted, with --never for the others: %s", standbys, command)
 	case standbys.Unready() != "":
 		d.warn("%v\n%s", standbys, standbys.Unready())
-	case standbys.Blind && !standbys.Synchronous:
-		d.warn("%v\nthis role cannot tell a standby from a backup: GRANT pg_read_all_stats to it", standbys)
+	case standbys.Blind && standbys.Synchronous:
+		d.warn("%v\nthis role cannot see whether another's migration has committed, so sync may wait for that: GRANT pg_monitor to it", standbys)
+	case standbys.Blind:
+		d.warn("%v\nthis role cannot tell a standby from a backup: GRANT pg_monitor to it", standbys)
 	default:
 		d.ok("%v", standbys)
 	}

@@ -81,7 +81,7 @@ func (s *Standbys) Grant() (why, command string, urgent bool) {
 	}
 	return "Levada's role cannot follow a replica that has no slot, or tell one from a backup or from a connection that " +
 			"broke as it began. Any of those stops sync. Postgres's administrator can grant that right",
-		"GRANT pg_read_all_stats TO " + s.guesser + ";", slices.ContainsFunc(s.List, Replica.unmeasured)
+		"GRANT pg_monitor TO " + s.guesser + ";", slices.ContainsFunc(s.List, Replica.unmeasured)
 }
 
 // Unready warns of the replicas that may be promoted by the operator's word, but lack commits. It is empty if none does.
@@ -111,7 +111,7 @@ func (s *Standbys) Obstacle() string {
 	}
 	if i := slices.IndexFunc(s.List, Replica.unmeasured); i >= 0 && s.Blind {
 		return fmt.Sprintf("no commit reaches a client, since this role may not see what %v is or how far it has come: "+
-			"GRANT pg_read_all_stats TO %s; or if that is never promoted, run levada standbys --never %s",
+			"GRANT pg_monitor TO %s; or if that is never promoted, run levada standbys --never %s",
 			s.List[i], s.guesser, s.List[i].argument(1))
 	}
 	isAway := func(r Replica) bool { return r.Awaited && !r.Connected }

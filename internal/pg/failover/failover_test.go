@@ -144,7 +144,7 @@ func (p *primary) want(want string) *Standbys {
 	return s
 }
 
-const grant = "GRANT pg_read_all_stats TO app;"
+const grant = "GRANT pg_monitor TO app;"
 
 func (p *primary) wantGrant(s *Standbys, urgently bool) {
 	p.Helper()
@@ -187,7 +187,7 @@ func TestAHandshakeThatFailsIsAwaitedOnlyByARoleThatCannotSeeIt(t *testing.T) {
 	p := newPrimary(t, false)
 	p.leave(p.connect("walreceiver"))
 	p.want("")
-	p.exec("revoke pg_read_all_stats from app")
+	p.exec("revoke pg_monitor from app")
 	p.leave(p.connect("walreceiver"))
 	p.wantGrant(p.want("name:walreceiver 0/1?"), false)
 	p.say(Never, "name:walreceiver")

@@ -27,7 +27,7 @@ begin
     raise 'the role levada_relay must have no login, attributes or memberships: take those away, or rename the role';
   end if;
   if not pg_has_role('levada_relay', 'usage') then -- only a superuser can give a function away without this
-    grant levada_relay to current_user;
+    execute format('grant levada_relay to %I', current_user); -- the word CURRENT_USER here crashes Supabase's supautils
   end if;
 
   -- Levada's role may create schemas, so one of this name is trusted only if an event trigger already uses it.

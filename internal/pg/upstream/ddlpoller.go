@@ -90,7 +90,7 @@ func (p *ddlPoller) next(ctx context.Context, d *decoder) (message []byte, err e
 			return nil, ctx.Err()
 		}
 		if len(s.xids) > 0 && p.guard.standbys.Load().Synchronous {
-			if _, err := p.conn.Exec(ctx, "select levada.outwait_hidden($1)", p.watched); err != nil {
+			if err := p.outwaitHidden(ctx); err != nil {
 				return nil, err
 			}
 		}

@@ -79,6 +79,8 @@ type Examination struct {
 	PublicIsOpen bool
 	// Planless has what is wrong with each table of which Postgres can plan no query for Levada.
 	Planless []Need
+	// Refused has a warning for each function that the server refuses, and without which Levada still syncs.
+	Refused []string
 
 	Allowed                    room.Allowed
 	WALBounded                 bool
@@ -98,6 +100,9 @@ func (db *DB) Examine(ctx context.Context) (*Examination, error) {
 	}
 	e := new(Examination)
 	if e.Allowed, err = room.Ask(ctx, conn.PgConn()); err != nil {
+		return nil, err
+	}
+	if e.Refused, err = refusedFunctions(ctx, conn, false); err != nil {
 		return nil, err
 	}
 	version, err := installedVersion(ctx, conn)

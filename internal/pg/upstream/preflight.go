@@ -13,16 +13,16 @@ import (
 func (c *connector) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	var version, slots, senders int
 	var role, database, walLevel, standbys, walKept string
-	var mayCreate, mayIdentify, othersPublication bool
+	var mayCreate, onRDS, othersPublication bool
 	err := conn.QueryRow(ctx, `select current_setting('server_version_num')::int,
 		current_setting('max_replication_slots')::int, current_setting('max_wal_senders')::int,
 		quote_ident(current_user), quote_ident(current_database()), current_setting('wal_level'),
 		current_setting('synchronous_standby_names'), coalesce(current_setting('max_slot_wal_keep_size', true), ''),
-		has_database_privilege(current_database(), 'create'), has_function_privilege('pg_control_system()', 'execute'),
+		has_database_privilege(current_database(), 'create'), to_regrole('rds_replication') is not null,
 		exists (select from pg_publication where pubname = 'levada' and not pg_has_role(pubowner, 'usage')) and not exists (
 			select from pg_namespace where nspname = 'levada' and not pg_has_role(nspowner, 'usage')) -- see explainOwnership
 		`).
-		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate, &mayIdentify, &othersPublication)
+		Scan(&version, &slots, &senders, &role, &database, &walLevel, &standbys, &walKept, &mayCreate, &onRDS, &othersPublication)
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,8 @@ func (c *connector) checkServer(ctx context.Context, conn *pgx.Conn) error {
 		problems.add("Postgres %d is too old: upgrade to 15 or later", version/10000)
 	}
 	if walLevel != "logical" {
-		problems.add("wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart Postgres", walLevel)
+		problems.add("wal_level is %s: run ALTER SYSTEM SET wal_level = logical, and restart Postgres; "+
+			"on a managed host, turn on logical replication in its settings", walLevel)
 	}
 	if min(slots, senders) < 2 {
 		problems.add("the tailer and a first copy need a slot each: " +
@@ -39,10 +40,6 @@ func (c *connector) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if !mayCreate {
 		problems.add("this role may not create a publication: run GRANT CREATE ON DATABASE %s TO %s", database, role)
-	}
-	if !mayIdentify {
-		problems.add("this role may not ask which server it has reached, so it could not notice a restore: "+
-			"run GRANT EXECUTE ON FUNCTION pg_control_system() TO %s", role)
 	}
 	if othersPublication {
 		problems.add("a new epoch replaces the publication, which is another role's: "+
@@ -54,15 +51,25 @@ func (c *connector) checkServer(ctx context.Context, conn *pgx.Conn) error {
 	// Hosted services grant replication in ways of their own, so only trying tells.
 	if replication, err := c.connectReplication(ctx, "control", nil); err == nil {
 		hangUp(replication)
+	} else if sqlState(err) == insufficientPrivilege && onRDS {
+		problems.add("this role may not replicate: run GRANT rds_replication TO %s", role)
 	} else if sqlState(err) == insufficientPrivilege {
 		problems.add("this role may not replicate: run ALTER ROLE %s REPLICATION", role)
 	}
 	if walKept == "-1" {
-		c.log.Warn("if every tailer stops, the slot keeps WAL until the disk is full; bound it with " +
-			"ALTER SYSTEM SET max_slot_wal_keep_size = '20GB', or what the disk can spare")
+		c.log.Warn(UnboundedWAL)
+	}
+	if len(problems) == 0 {
+		if problems, err = refusedFunctions(ctx, conn, true); err != nil {
+			return err
+		}
 	}
 	return setupError(problems...)
 }
+
+// UnboundedWAL is the warning for a server that sets no limit on what a slot keeps.
+const UnboundedWAL = "if every tailer stops, the slot keeps WAL until the disk is full: run ALTER SYSTEM SET " +
+	"max_slot_wal_keep_size = '20GB', or what the disk can spare, and reload; on a managed host, set that in its settings"
 
 // checkSchemaIsFree comes before the first installation, which must neither take over the app's tables nor hide them.
 // Postgres's default search path begins with the schema that has the role's name. So if the app's role is called
@@ -119,20 +126,34 @@ func checkRelations(ctx context.Context, conn *pgx.Conn, tables ...tableShape) e
 		}
 	}
 	rows, _ := conn.Query(ctx, `
-		select format('only its owner may publish %s: run GRANT %s TO %I',
-			oid::regclass, relowner::regrole, current_user)
-		from pg_class where oid = any ($1) and not pg_has_role(relowner, 'usage')
+		with others as (
+			select c.oid, relowner, relnamespace, rolsuper or rolcreaterole as administrator
+			from pg_class c join pg_roles r on r.oid = relowner
+			where not pg_has_role(relowner, 'usage') and (c.oid = any ($1) or c.oid = any ($2) and pg_partition_root(c.oid) in (
+				select oid from pg_class where oid = any ($1) and not pg_has_role(relowner, 'usage'))))
+		select format('only its owner may publish %s: run GRANT %s TO %I', oid::regclass, relowner::regrole, current_user)
+		from others where oid = any ($1) and not administrator
+		union -- nobody on a managed host can grant its administrator's role, which would also give far too much
+		select format('only their owner may publish %s, so give them to a role that both can use: run %s'
+				'GRANT table_owner TO %s, %I; GRANT USAGE, CREATE ON SCHEMA %s TO table_owner; %s',
+			string_agg(oid::regclass::text, ', ' order by oid) filter (where oid = any ($1)),
+			case when to_regrole('table_owner') is null then 'CREATE ROLE table_owner; ' end,
+			string_agg(distinct relowner::regrole::text, ', '), current_user,
+			string_agg(distinct relnamespace::regnamespace::text, ', '),
+			string_agg(format('ALTER TABLE %s OWNER TO table_owner', oid::regclass), '; ' order by oid))
+		from others where administrator having bool_or(oid = any ($1))
 		union
 		select format('this role may not use the schema %s: run GRANT USAGE ON SCHEMA %1$s TO %I',
 			relnamespace::regnamespace, current_user)
 		from pg_class where oid = any ($1 || $2) and not has_schema_privilege(relnamespace, 'usage')
 		union
 		select format('this role may not read %s: run GRANT SELECT ON %1$s TO %I', oid::regclass, current_user)
-		from pg_class where oid = any ($2) and not has_table_privilege(oid, 'select')
+		from pg_class where oid = any ($2) and not has_table_privilege(oid, 'select') and oid not in (select oid from others)
 		union
-		select format('row-level security hides rows of %s: run ALTER ROLE %I BYPASSRLS, and let read rules hide them',
-			oid::regclass, current_user)
-		from pg_class where oid = any ($2) and row_security_active(oid)
+		select format('row-level security hides rows of %s, which read rules must do instead: run ALTER ROLE %I BYPASSRLS%s',
+			oid::regclass, current_user,
+			case when relforcerowsecurity then format(', or else ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', oid::regclass) end)
+		from pg_class where oid = any ($2) and row_security_active(oid) and oid not in (select oid from others)
 		order by 1`, roots, leaves)
 	problems, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {

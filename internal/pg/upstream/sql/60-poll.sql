@@ -29,18 +29,19 @@ begin
       and pid in (select levada.migrating(watched))) end;
 end $$;
 
--- We may not see what another role's migration waits for. While there is one, this transaction waits for the standbys
--- at the strictest level, and Postgres releases every earlier commit first. It is no transaction of the stream's.
-create or replace function levada.outwait_hidden(watched oid[]) returns void
+drop function if exists levada.outwait_hidden;
+
+-- The transactions that levada.committing might have returned, if this role could see what they wait for. One that waits
+-- for a lock has not committed, and the stream will show the commit of one that has called levada.enter_stream.
+create or replace function levada.hidden_migrations(watched oid[]) returns oid[]
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
-  if exists (
-    select from pg_stat_activity where backend_start is null and usesysid is not null and datname = current_database()
-      and backend_xid is not null and pid in (select levada.migrating(watched)))
-  then
-    perform set_config('synchronous_commit', 'remote_apply', true), pg_current_xact_id(),
-      pg_logical_emit_message(false, 'levada.barrier', '');
-  end if;
+  return array(
+    select backend_xid::text::oid from pg_stat_activity
+    where backend_start is null and usesysid is not null and datname = current_database() and backend_xid is not null
+      and pid in (select levada.migrating(watched))
+      and pid not in (select pid from pg_locks where not granted and pid is not null
+        union all select pid from levada.announced('streams') where pid is not null));
 end $$;
 
 -- Notes every migration that these transactions may have followed, and then lets commits up to a position be delivered.

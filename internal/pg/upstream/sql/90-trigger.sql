@@ -107,6 +107,15 @@ language sql set search_path = pg_catalog, pg_temp as $$
     and database = (select oid from pg_database where datname = current_database())
 $$;
 
+-- Puts this transaction's commit in the stream, and tells levada.hidden_migrations so. A rollback to a savepoint takes
+-- back both or neither.
+create or replace function levada.enter_stream() returns void
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+begin
+  perform pg_logical_emit_message(true, 'levada.barrier', '');
+  perform levada.announce('streams', '');
+end $$;
+
 -- Whether one of these processes waits for this one, through any chain of locks and notes. It is null if there are none.
 create or replace function levada.awaited_by(pids int[]) returns boolean
 language sql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -470,6 +479,9 @@ begin
   elsif event = 'ddl_command_start' then
     insert into levada.detaching select where tag = 'ALTER TABLE' and levada.may_be_detaching();
     perform levada.grant_emitter() where tag in ('ALTER TABLE', 'CREATE TABLE');
+    perform levada.enter_stream() -- not for every command: DROP INDEX CONCURRENTLY refuses a transaction that has written
+    where tag in ('ALTER TABLE', 'CREATE TABLE', 'CREATE INDEX', 'ALTER TYPE') and levada.avoidable()
+      and current_setting('synchronous_standby_names') <> '' and not pg_has_role('pg_read_all_stats', 'usage');
     return '{}';
   elsif event = 'table_rewrite' then
     perform set_config('levada.rewritten', concat_ws(' ', current_setting('levada.rewritten', true),
