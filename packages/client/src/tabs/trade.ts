@@ -151,7 +151,8 @@ export function newTrader(
       listed: { writes: screen.kept.all(), stamp: screen.kept.stamp },
       given: resting || given === givenSpans() ? undefined : givenSpans(),
       commit,
-      look: look || !session || !!commit?.kept[0],
+      // Only a transaction that reads can add to the list, or give it back its stamp.
+      look: look || !session || !!commit?.kept[0] || (!!screen.kept.all()[0] && !screen.kept.stamp),
       // A new leader starts from what it reads after it has won, since the last one may have committed until then.
       wantQueries: leading && !session,
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
