@@ -93,6 +93,7 @@ test("a write is pending while offline, and a failure and a refusal come with th
   await page.getByText("Levada: online, 1 refused, 1 failed").waitFor();
   await lines(page, "Pending writes").toEqual([]);
   await lines(page, "Failed writes").toEqual(["insert todo: rejected (forbidden)"]);
+  await lines(page, "Kept writes").toEqual(["insert todo: rejected (forbidden)"]);
   expect(await unfold(page, "Failed writes")).toContain("change the table's write rule");
   expect(await unfold(page, "Queries")).toMatch(/^bad_query: .*\nCorrect the query/);
 });

@@ -25,6 +25,11 @@ import { MAX_BODY_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
 
 const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
 
+const idLost: Problem = {
+  code: "storage",
+  message: "storage failed while this write was pending; it may have been sent, or may be after a reload",
+};
+
 const NEEDS_HELD = "it uses the id of a row that a held write was to insert";
 const FORMER_DEFAULT = "it repeats a default that has changed";
 const MAYBE_SAVED = "it was sent before, and Postgres can no longer tell whether it was saved";
@@ -226,7 +231,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
    */
   function asksAgain({ entries }: Ledger, dropped: number, upTo: number): boolean {
     const unsettled = between(state.settled, upTo).filter(({ number }) => !writes.isGone(number!));
-    if (!(unsettled[0]?.number! - state.offset <= dropped) || !unsettled.every(isTraced)) return false;
+    if (!unsettled[0] || unsettled[0].number! - state.offset > dropped || !unsettled.every(isTraced)) return false;
     for (const { number, body } of unsettled) {
       const [id, entry] = [number! - state.offset, entries.get(number! - state.offset)];
       if (id > dropped) foreknown.set(number!, entry ? outcomeOf(entry, body) : { status: "saved" });
@@ -239,7 +244,6 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     outcomes: new Map<number, Settlement>(),
     /** Those of them that go on the list. */
     kept: [] as Kept[],
-    abandon,
     forgetOldIds,
     noteFormerTypes,
 
@@ -325,11 +329,17 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       return own >= reached;
     },
 
-    /** For a group with no id. Passes over the writes that an earlier run settled on a full device, and could only delete. */
-    skipDeleted(): void {
+    /**
+     * Gives up the writes that were sent under an id which storage has lost, and returns whether there were any. It also passes
+     * over those that an earlier run settled on a full device, and could only delete.
+     */
+    startWithoutId(): boolean {
+      const lost = state.sent > state.settled;
+      if (lost) abandon(state.sent, idLost);
       const next = writes.pending().find(({ number }) => number! > state.settled);
       const deleted = next ? next.number! - 1 : writes.last();
       if (deleted > state.settled) state.offset = state.sent = state.settled = deleted;
+      return lost;
     },
 
     /** The ledger has forgotten the client's id. Postgres still knows each write that always had its origin, and holds the rest. */

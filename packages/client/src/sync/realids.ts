@@ -37,8 +37,18 @@ export function formerClients({ client, ids, idSources = {} }: GroupState): stri
   return former.length > 0 ? former.slice(0, MAX_FORMER) : undefined;
 }
 
+/** Takes a welcome's word on how far the ledger has come under former ids. Returns whether the state has changed. */
+export function hearOfFormer(state: GroupState, last: Readonly<Record<string, number>> = {}): boolean {
+  return forgetLostIds(state, (client, write) => client === state.client || write <= (last[client] ?? 0));
+}
+
+/** Postgres lacks the present id's writes from `lostFrom` on. If the node names no such write, the ledger vouches for nothing. */
+export function hearOfLoss(state: GroupState, lostFrom: number | undefined): void {
+  forgetLostIds(state, (client, write) => !!lostFrom && (client !== state.client || write < lostFrom));
+}
+
 /** Forgets the real ids of the writes that the ledger lacks, and keeps their bases. Returns whether there were any. */
-export function forgetLostIds(state: GroupState, inLedger: (client: string, write: number) => boolean): boolean {
+function forgetLostIds(state: GroupState, inLedger: (client: string, write: number) => boolean): boolean {
   const lost = only(state.ids, (block, ids) => {
     const source = state.idSources?.[block];
     return ids && source && !inLedger(source[1], source[2]);

@@ -15,7 +15,7 @@ import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
-import { formerClients, forgetLostIds } from "./realids.ts";
+import { formerClients, hearOfFormer, hearOfLoss } from "./realids.ts";
 import { Held } from "./held.ts";
 import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
@@ -283,9 +283,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (held) void inSlices(held.keying());
     const named = !state.client;
     state.client = welcome.client;
-    const inLedger = (client: string, write: number) =>
-      client === state.client || write <= (message.former?.[client] ?? 0);
-    if (forgetLostIds(state, inLedger) || named) touch();
+    if (hearOfFormer(state, message.former) || named) touch();
   }
 
   function receiveError(received: NodeError): void {
@@ -298,9 +296,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       return link.hangUp(error, false, REPLACED_WAIT_MS);
     }
     if (code === "new_epoch") held?.forget(state.position.step);
-    // If the node names no first lost write, the ledger vouches for nothing.
-    if (code === "ledger_behind" || code === "client_expired")
-      forgetLostIds(state, (client, write) => !!lost_from && (client !== state.client || write < lost_from));
+    if (code === "ledger_behind" || code === "client_expired") hearOfLoss(state, lost_from);
     if (code === "client_expired") outbox.expire();
     if (code === "unauthorized" && retry_ms) {
       elsewhere = true;
@@ -412,12 +408,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   // It dials once that commit is stored, in a task of its own.
   if (start.replica) void inSlices(holding(start.replica)).then(touch);
-  if (!state.client && state.sent > state.settled) {
-    const message = "storage failed while this write was pending; it may have been sent, or may be after a reload";
-    outbox.abandon(state.sent, { code: "storage", message });
-    newGroup();
-  }
-  if (!state.client) outbox.skipDeleted();
+  if (!state.client && outbox.startWithoutId()) newGroup();
 
   return {
     /** A token that the tab has just been given serves until the app gives the next. */
