@@ -90,19 +90,26 @@ func TestEachKindOfRestoreHoldsTheWritesThatItMust(t *testing.T) {
 		"a whole dump, in one transaction":           {backUp: dumpWith, restore: inPlace + " -1"},
 		"a whole dump, its rows last":                {backUp: dumpWith, restore: freeSlots + afresh + `pg_restore -s -d "$APP" dump && pg_restore -a --disable-triggers -d "$APP" dump`},
 		"a dump of restored rows, made in the pause": {backUp: dumpRows, restore: refill + " && " + dumpWith + " && " + elsewhere, holdsAll: "made during a pause"},
-		"a copy from a template":                     {backUp: copyAside, restore: swapNames},
-		"a dump that lacks a table":                  {backUp: dumpWith + "-T 'account*'", restore: inPlace, holdsAll: "public.account"},
-		"that, said to be whole":                     {backUp: dumpWith + "-T 'account*'", restore: inPlace, flags: []string{"--whole"}},
-		"a dump that lacks the fence":                {backUp: dumpWith + "-T levada.fence", restore: inPlace + " || true", holdsAll: "levada.fence"},
-		"an earlier release's dump":                  {backUp: dumpWith + "-T levada.fence", restore: inPlace + earlier, flags: []string{"--whole"}, holdsAll: "earlier release"},
-		"one schema in place":                        {backUp: dumpWith + "-n public", restore: inPlace, holdsAll: "line"},
-		"only rows":                                  {backUp: dumpRows, restore: refill, holdsAll: "pause"},
-		"only rows, with no pause":                   {backUp: dumpRows, restore: refill, unpaused: true, flags: []string{"--rows-only"}, holdsAll: "only rows"},
-		"a table that clients only read":             {backUp: dumpWith + "-t 'folder*'", restore: inPlace, holdsAll: "pause"},
-		"a table that is not synced":                 {backUp: dumpWith + "-t 'account*'", restore: inPlace, holdsAll: "pause"},
-		"a dump without a table's rows":              {backUp: dumpWith + "--exclude-table-data 'folder*'", restore: elsewhere, holdsAll: "public.folder"},
-		"a dump without a partition's rows":          {backUp: dumpWith + "--exclude-table-data event_1", restore: inPlace, holdsAll: "public.event_1"},
-		"a dump without a partition":                 {backUp: dumpWith + "-T event_1", restore: freeSlots + afresh + `{ pg_restore -d "$APP" dump || true; }`, holdsAll: "public.event_1"},
+		"a dump of a partial restore":                {backUp: dumpWith + "-T 'account*'", restore: inPlace + " && " + dumpWith + " && " + inPlace + " -j 3", holdsAll: "after another restore"},
+		"a dump of a restored copy with other rows": {backUp: dumpWith + ` && pg_dump --data-only -t 'line*' -f rows "$APP"`, holdsAll: "after another restore",
+			restore: elsewhere + ` && psql "$APP" -v ON_ERROR_STOP=1 -c 'TRUNCATE line' -f rows && ` + dumpWith + " && " + elsewhere},
+		"a whole dump, twice":                {backUp: dumpWith, restore: inPlace + " && " + inPlace},
+		"a whole dump, and then a migration": {backUp: dumpWith, restore: inPlace + ` && psql "$APP" -c 'CREATE TABLE later (id int PRIMARY KEY)'`},
+		"a whole dump, and then another's table": {backUp: dumpWith + ` && pg_dump -Fc -f other -t 'account*' "$APP"`, holdsAll: "another backup: public.account",
+			restore: inPlace + ` && pg_restore --clean -d "$APP" other`},
+		"a copy from a template":            {backUp: copyAside, restore: swapNames},
+		"a dump that lacks a table":         {backUp: dumpWith + "-T 'account*'", restore: inPlace, holdsAll: "public.account"},
+		"that, said to be whole":            {backUp: dumpWith + "-T 'account*'", restore: inPlace, flags: []string{"--whole"}},
+		"a dump that lacks the fence":       {backUp: dumpWith + "-T levada.fence", restore: inPlace + " || true", holdsAll: "levada.fence"},
+		"an earlier release's dump":         {backUp: dumpWith + "-T levada.fence", restore: inPlace + earlier, flags: []string{"--whole"}, holdsAll: "earlier release"},
+		"one schema in place":               {backUp: dumpWith + "-n public", restore: inPlace, holdsAll: "line"},
+		"only rows":                         {backUp: dumpRows, restore: refill, holdsAll: "pause"},
+		"only rows, with no pause":          {backUp: dumpRows, restore: refill, unpaused: true, flags: []string{"--rows-only"}, holdsAll: "only rows"},
+		"a table that clients only read":    {backUp: dumpWith + "-t 'folder*'", restore: inPlace, holdsAll: "pause"},
+		"a table that is not synced":        {backUp: dumpWith + "-t 'account*'", restore: inPlace, holdsAll: "pause"},
+		"a dump without a table's rows":     {backUp: dumpWith + "--exclude-table-data 'folder*'", restore: elsewhere, holdsAll: "public.folder"},
+		"a dump without a partition's rows": {backUp: dumpWith + "--exclude-table-data event_1", restore: inPlace, holdsAll: "public.event_1"},
+		"a dump without a partition":        {backUp: dumpWith + "-T event_1", restore: freeSlots + afresh + `{ pg_restore -d "$APP" dump || true; }`, holdsAll: "public.event_1"},
 		"one schema, while the app inserts": {backUp: dumpWith + "-n public", holdsAll: "lacks the schema levada",
 			restore: freeSlots + afresh + `psql "$APP" -c 'DROP SCHEMA public'; pg_restore -d "$APP" --section pre-data --section data dump;
 				psql "$APP" -c 'INSERT INTO line DEFAULT VALUES'; pg_restore -d "$APP" --section post-data dump || true`},
@@ -150,6 +157,22 @@ func (k restoreKind) test(t *testing.T) {
 	since := w.queueOffline(3, client.Update("line", client.Values{"id": 2, "n": 3}))
 	w.resume()
 	since.wantOutcome("saved")
+}
+
+func TestAPauseAfterAWholeRestoreHoldsAllWritesToo(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	w := start(t, restoredLines, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+	w.exec(addLine + "; " + addLine)
+	queued := w.queueOffline(1, client.Update("line", client.Values{"id": 2, "n": 2}))
+	run := w.mustRunPrograms(bin)
+	run(dumpWith)
+	w.pause()
+	run(inPlace)
+	w.pause()
+	w.exec("DELETE FROM line WHERE id = 2; INSERT INTO line (id) VALUES (2)")
+	w.resume()
+	queued.wantOutcome("held, maybe saved")
 }
 
 func TestResumeHoldsNothingAfterTheAppsOwnWork(t *testing.T) {

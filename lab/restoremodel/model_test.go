@@ -95,6 +95,9 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"so does a pause that a dump has brought", dumpOfAPauseIsWhole,
 			"dump; app inserts; sync; queue an insert; levada pause; restore only rows; " +
 				"dump; restore the whole dump; levada resume; sync; run write 0"},
+		{"and a dump of an unresumed restore", dumpOfARestoreIsWhole,
+			"sync; queue an insert; dump; run write 0; restore the dump, and a table stays; " +
+				"dump; restore the whole dump; levada resume; sync; run write 0"},
 		{"no other resume does", everyResumeStartsAGeneration,
 			"sync; queue an insert; levada resume, with no need; sync; run write 0"},
 		{"a generation expires client ids", clientIDsOutliveGeneration,

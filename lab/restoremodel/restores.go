@@ -3,7 +3,7 @@ package restoremodel
 func (w *world) operatorEvents(es *events) {
 	d := &w.db
 	for k, name := range [...]string{files: "back up the files", dump: "dump", machine: "snapshot the machine"} {
-		es.when(k > 0 && w.left.images > 0 && !d.broken, name, func(w *world) { w.backUp(imageKind(k)) })
+		es.when(k > 0 && w.left.images > 0 && (!d.broken || imageKind(k) == dump), name, func(w *world) { w.backUp(imageKind(k)) })
 	}
 	es.when(w.left.pauses > 0 && !d.paused && !d.broken, "levada pause", func(w *world) {
 		w.left.pauses--
@@ -28,6 +28,9 @@ func (w *world) backUp(k imageKind) {
 		m.db.version--
 		m.db.rows[m.db.nextID()-1], m.db.limbo = 0, 0
 	}
+	if m.db.broken { // the dump keeps no OIDs, but says that it was made from a restore
+		m.db.broken, m.db.mixed = false, w.flaw != dumpOfARestoreIsWhole
+	}
 	w.images[w.left.images] = m
 }
 
@@ -47,12 +50,15 @@ func (w *world) resume() {
 	w.restart(false)
 }
 
+// wholeDump is the only fault that can follow a restore before levada resume.
+const wholeDump = "restore the whole dump"
+
 func (w *world) faults(es *events) {
-	if w.left.faults == 0 || w.db.broken || !w.hasRoom() {
+	if w.left.faults == 0 || !w.hasRoom() {
 		return
 	}
 	fault := func(can, lossy bool, name string, change func(*world)) {
-		es.when(can, name, func(w *world) {
+		es.when(can && (!w.db.broken || name == wholeDump), name, func(w *world) {
 			w.left.faults--
 			w.lossy = w.lossy || lossy
 			change(w)
@@ -81,7 +87,7 @@ func (w *world) faults(es *events) {
 				w.restart(false)
 			}
 		})
-		restore(m.kind == dump, "restore the whole dump", func(w *world) { swap(w); w.db.broken = true })
+		restore(m.kind == dump, wholeDump, func(w *world) { swap(w); w.db.broken = true })
 		restore(m.kind == dump, "restore the dump, and a table stays", func(w *world) {
 			audit := w.db.inAudit
 			w.db = m.db

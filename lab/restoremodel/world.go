@@ -31,6 +31,7 @@ const (
 	pauseNotAwaited
 	pauseStartsNoGeneration
 	dumpOfAPauseIsWhole
+	dumpOfARestoreIsWhole
 	everyResumeStartsAGeneration
 	clientIDsOutliveGeneration
 	policyIgnoresGeneration

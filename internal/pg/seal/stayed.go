@@ -14,11 +14,8 @@ import (
 // same goes for one that is older than levada.claim: a dump makes the functions before all tables but those that they need.
 // So in a schema that has stayed, a table that is needed early counts unless it has indexes, and all were made after levada.claim.
 func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []string, _ error) {
-	err := conn.QueryRow(ctx, `select array(select case when levada.legible(oid::regclass::text) then oid::regclass::text else oid::text end
-		from pg_class c
-		where relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384
-			and (relnamespace <> 'levada'::regnamespace or relname = 'fence')
-			and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e'))
+	err := conn.QueryRow(ctx, `select array(select `+nameSQL+` from pg_class c
+		where `+tableSQL+` and (relnamespace <> 'levada'::regnamespace or relname = 'fence')
 			and ($1 or not exists (select from levada.sealed where to_regclass(qualified) = coalesce(pg_partition_root(c.oid), c.oid)
 				and (replaced or relation <> to_regclass(qualified))))
 			and case when oid < 'levada'::regnamespace::oid then true
@@ -29,12 +26,37 @@ func (s State) Stayed(ctx context.Context, conn *pgx.Conn) (stayed []string, _ e
 	return stayed, err
 }
 
+// Added names the app's tables that were made after the restore of a ledger, and so may be another backup's. It needs the same
+// State as Stayed. A dump makes all its tables before any index. An empty table that the seal lacks, as from a migration, has
+// nothing of any moment.
+func (s State) Added(ctx context.Context, conn *pgx.Conn) (added []string, _ error) {
+	err := conn.QueryRow(ctx, `select array(select `+nameSQL+` from pg_class c
+		where `+tableSQL+` and relnamespace <> 'levada'::regnamespace
+			and oid > (select min(indexrelid) from pg_index where indrelid = 'levada.ledger'::regclass)
+			and (levada.may_have_rows(oid) or oid in (select to_regclass(qualified) from levada.sealed))
+		order by 1)`).Scan(&added)
+	return added, err
+}
+
+// SecondHand reports whether the backup was itself made from a restored dump, before Renew. See sql/23-arrivals.sql in upstream.
+func (s State) SecondHand(ctx context.Context, conn *pgx.Conn) (secondHand bool, _ error) {
+	err := conn.QueryRow(ctx, "select levada.arrivals() > 1").Scan(&secondHand)
+	return secondHand, err
+}
+
 // Unfilled names the synced tables and partitions that have had rows, and to which the restore of a dump has brought none.
 func (s State) Unfilled(ctx context.Context, conn *pgx.Conn) (names []string, _ error) {
 	err := conn.QueryRow(ctx, `select array(select case when levada.legible(name) then name else '?' end
 		from levada.unfilled($1) name order by 1)`, s.NewLedger).Scan(&names)
 	return names, err
 }
+
+// tableSQL is true of a table c that a dump can have, and nameSQL names it.
+const (
+	tableSQL = `relkind in ('r', 'p') and relpersistence <> 't' and oid >= 16384
+		and not exists (select from pg_depend where (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'e'))`
+	nameSQL = "case when levada.legible(oid::regclass::text) then oid::regclass::text else oid::text end"
+)
 
 // schemaStayedSQL says whether the schema levada is older than the restore. It takes State.Moved.
 const schemaStayedSQL = `exists (select from pg_class c

@@ -38,8 +38,12 @@ func operate(ctx context.Context, db *DB, use func(*pgx.Conn, seal.State) error)
 // Pause makes all writes wait for Resume. It returns once no write is under way, and a failover could not end the pause.
 func Pause(ctx context.Context, db *DB, standbyPatience time.Duration) error {
 	return operate(ctx, db, func(conn *pgx.Conn, found seal.State) error {
-		if found.Foreign() { // writes wait already, and a restore may be filling the schema levada
+		if found.Partial || found.Unsealed { // writes wait already, and a restore may be filling the schema levada
 			return nil
+		} else if found.Foreign() { // writes wait too, but Resume must learn of the pause, unless it holds all writes anyway
+			if version, err := installedVersion(ctx, conn); err != nil || version < installVersion {
+				return err
+			}
 		} else if err := checkInstalled(ctx, conn); err != nil {
 			return fmt.Errorf("nothing was paused: %w", err)
 		}
@@ -204,11 +208,13 @@ func (r Resumption) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) 
 		return "", nil
 	case r.RowsOnly || s.Emptied:
 		return "only rows were restored", nil
-	case s.Paused && s.NewLedger: // the pause is the backup's own
-		return "the backup was made during a pause, in which any rows may have been restored", nil
+	case s.Paused && s.NewLedger: // the restore has replaced any earlier pause
+		return "any rows may have been restored, as the backup was made during a pause, or one followed its restore", nil
 	case s.NewLedger:
 		if stayed, err := s.Stayed(ctx, conn); err != nil || len(stayed) > 0 {
 			return "the backup lacks these tables: " + strings.Join(stayed, ", "), err
+		} else if added, err := s.Added(ctx, conn); err != nil || len(added) > 0 {
+			return "these tables were made after the restore, perhaps from another backup: " + strings.Join(added, ", "), err
 		}
 	case len(s.Replaced) > 0:
 		return "these tables were replaced, and the ledger was not: " + strings.Join(s.Replaced, ", "), nil
@@ -216,6 +222,9 @@ func (r Resumption) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) 
 		return "any rows may have been restored during the pause", nil
 	case !s.Moved: // a dump can get the same OIDs on another server
 		return "", nil
+	}
+	if secondHand, err := s.SecondHand(ctx, conn); err != nil || secondHand {
+		return "the backup was made after another restore, and before levada resume", err
 	}
 	unfilled, err := s.Unfilled(ctx, conn)
 	if len(unfilled) == 0 {

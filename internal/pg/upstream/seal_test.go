@@ -25,7 +25,7 @@ const (
 	replaceItem   = "drop table item; create table item (id int primary key, n int)"
 	replaceEvent  = "drop table event; create table event (id int primary key)"
 	replaceRate   = "drop table rate; create table rate (id int primary key)"
-	replaceAll    = replaceLedger + "; drop table report.item; " + replaceItem + "; " + replaceEvent + "; " + replaceRate
+	replaceAll    = "drop table report.item; " + replaceItem + "; " + replaceEvent + "; " + replaceRate + "; " + replaceLedger // its key comes last
 	replaceFence  = "; alter table levada.fence rename to stayed; create table levada.fence (like levada.stayed including all)"
 	noRows        = "; delete from levada.filled" // as in a dump from before the first
 	secretSQL     = "select secret::text from levada.meta"

@@ -57,6 +57,7 @@ func dropSQL(ctx context.Context, conn *pgx.Conn, ownObjectsArgs []any) (sql str
 			'drop publication if exists levada', -- first, or Postgres would refuse updates of the tables without an identity
 			(select 'select ' || identity from own where identity = 'levada.reset_identities()'),
 			(select 'drop function ' || string_agg(identity, ', ') || ' cascade' from own where fired),
+			(select 'alter table levada.arrival drop constraint if exists counted' from own where identity = 'levada.arrival'),
 			(select 'drop routine ' || string_agg(identity, ', ') from own where not fired),
 			(select 'drop table ' || string_agg(identity, ', ') from own where type = 'table'),
 			(select 'drop sequence if exists ' || string_agg(identity, ', ') from own where type = 'sequence'),
