@@ -67,7 +67,7 @@ func (l *Log) Echo(ctx context.Context) (time.Duration, error) {
 		_, err = subscription.NextMsgWithContext(ctx)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("a message did not come back (%w): let this user publish and subscribe to levada.>", err)
+		return 0, fmt.Errorf("a message did not come back: %w", err)
 	}
 	return time.Since(began), nil
 }
@@ -77,15 +77,6 @@ func (l *Log) Private() bool {
 	_, err := l.general.TLSConnectionState()
 	addr, _ := netip.ParseAddrPort(l.general.ConnectedAddr())
 	return err == nil || addr.Addr().IsLoopback()
-}
-
-// Room returns the most bytes that the account allows a new stream, or a negative number if it has no limit.
-func (l *Log) Room(ctx context.Context) (int64, error) {
-	account, err := l.stream.jetStream.AccountInfo(ctx)
-	if err != nil || account.Limits.MaxStore <= 0 {
-		return -1, err
-	}
-	return max(0, account.Limits.MaxStore-int64(account.ReservedStore)) / int64(max(l.stream.replicas(), 1)), nil
 }
 
 // Remove deletes the stream, if it is that database's.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,7 +65,7 @@ type failover struct {
 }
 
 func (l *Log) dialFailover() (*failover, error) {
-	urls := strings.FieldsFunc(l.config.URLs, func(r rune) bool { return r == ',' || r == ' ' })
+	urls := splitURLs(l.config.URLs)
 	if l.config.Server != nil {
 		urls = []string{""}
 	}

@@ -78,7 +78,8 @@ type Log struct {
 	failover     *failover  // for live batches and the filling of gaps
 	general      *nats.Conn // to any server, for storing and for all else
 	stream       *durableStream
-	fetchTimeout atomic.Int64 // a time.Duration, for the next fetch
+	fetchTimeout atomic.Int64          // a time.Duration, for the next fetch
+	denial       atomic.Pointer[error] // the first subject that a server would not let this user use
 
 	fetches, fetchedBytes, failedFetches, moves atomic.Int64
 }
@@ -104,6 +105,7 @@ func Connect(config Config) (*Log, error) {
 		fetch: l.fetch, logger: l.logger, wantedReplicas: config.Replicas,
 		maxBytes: cmp.Or(config.MaxBytes, defaultMaxBytes), maxAge: cmp.Or(config.MaxAge, defaultMaxAge),
 	}
+	l.stream.existed.Store(config.Server != nil) // this process mends its own server
 	if l.stream.jetStream, err = jetstream.New(l.general); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("log: %w", err)
@@ -127,6 +129,9 @@ func (l *Log) options(name string) []nats.Option {
 		nats.ReconnectBufSize(-1),      // whatever is sent while disconnected would arrive stale
 		nats.IgnoreDiscoveredServers(), // an operator may have put proxies in between
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
+			if errors.Is(err, nats.ErrPermissionViolation) {
+				l.denial.CompareAndSwap(nil, &err)
+			}
 			if !errors.Is(err, nats.ErrSlowConsumer) { // a reader sees that as a gap
 				l.logger.Warn("the log's server reported an error", "connection", name, "error", err)
 			}
@@ -151,23 +156,13 @@ func (l *Log) options(name string) []nats.Option {
 }
 
 func (l *Log) dial() (*nats.Conn, error) {
-	options := l.options("levada-bulk")
-	// The first attempt is made without retries, to tell a refusal from an absence.
-	conn, err := nats.Connect(l.config.URLs, options...)
-	switch {
-	case errors.Is(err, nats.ErrAuthorization):
-		return nil, errors.New("the log refused our credentials: give every process the same --cluster-secret, " +
-			"or, for a NATS of your own, give USER:PASSWORD@ in each URL of --log, or --log-creds")
-	case mismatchedTLS(err), errors.Is(err, errNoCertificate):
-		return nil, fmt.Errorf("log: %w: give every process the same TLS settings", err)
-	case err != nil:
-		l.logger.Warn("the log is out of reach; waiting for it", "error", err)
-		if conn, err = nats.Connect(l.config.URLs, append(options, nats.RetryOnFailedConnect(true))...); err != nil {
-			return nil, fmt.Errorf("log: %w", err)
-		}
-	case conn.MaxPayload() < maxMessage:
-		conn.Close()
-		return nil, fmt.Errorf("the log's max_payload is %d bytes: raise it to 1 MiB or more", conn.MaxPayload())
+	conn, err := l.dialOnce()
+	if err == nil || errors.Is(err, ErrUnfit) {
+		return conn, err
+	}
+	l.logger.Warn("the log is out of reach; waiting for it", "error", err)
+	if conn, err = nats.Connect(l.config.URLs, append(l.options("levada-bulk"), nats.RetryOnFailedConnect(true))...); err != nil {
+		return nil, unfit("%w: correct --log or --log-creds", err)
 	}
 	return conn, nil
 }

@@ -70,7 +70,9 @@ func (s *durableStream) replace(ctx context.Context, database string, cause erro
 	defer cancel()
 	err := s.jetStream.DeleteStream(ctx, streamName)
 	if err == nil && configErr == nil { // an operator may have placed it
-		_, err = s.jetStream.CreateStream(ctx, s.newConfig(database, config.Replicas, config.Placement))
+		next := s.newConfig(database, config.Replicas, config.Placement)
+		next.MaxBytes = config.MaxBytes // for which there is known to be room
+		_, err = s.jetStream.CreateStream(ctx, next)
 	}
 	if err != nil {
 		s.logger.Warn("replacing the stream is not known to have worked", "error", err)

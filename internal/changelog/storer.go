@@ -43,7 +43,7 @@ func (s *storer) run(ctx context.Context) error {
 				failingSince = time.Time{}
 			}
 		}
-		if errors.Is(err, errEvicted) || errors.Is(err, ErrWrongLog) {
+		if errors.Is(err, errEvicted) || errors.Is(err, ErrWrongLog) || s.log.stream.refusesStart(err) {
 			return err
 		}
 		if s.stall.fail(err, s.log.stream.jetStreamUp(ctx), time.Now()) {
@@ -65,6 +65,9 @@ func (s *storer) run(ctx context.Context) error {
 // resume finds where the stream ends. It may have lost its tail, or everything, or have had more from another tailer.
 func (s *storer) resume(ctx context.Context) error {
 	if err := s.log.stream.ensure(ctx, s.database); err != nil {
+		return err
+	}
+	if err := s.log.stream.setRetention(ctx, s.database); err != nil {
 		return err
 	}
 	head, err := s.log.stream.byMajority().head(ctx, s.epoch)

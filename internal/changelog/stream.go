@@ -1,11 +1,13 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -24,7 +26,7 @@ const (
 
 // durableStream is the JetStream stream in which the tailer stores every batch, for the nodes that are far behind. Its
 // invariant is that the messages of one epoch are in the order of their versions, which store enforces and locate relies on.
-// It keeps no state but what the servers have, so any goroutine may use it.
+// Any goroutine may use it.
 type durableStream struct {
 	jetStream jetstream.JetStream
 	fetch     func(ctx context.Context, subject string, request []byte) (*nats.Msg, error) // from any server
@@ -33,14 +35,17 @@ type durableStream struct {
 	maxBytes       int64
 	maxAge         time.Duration
 	wantedReplicas int // 0 for the default
+
+	// existed says that this process has seen the stream. Only until then does a refusal to make it end the process.
+	existed atomic.Bool
 }
 
 // ErrWrongLog means that the log belongs to another database.
 var ErrWrongLog = errors.New("this log carries the changes of another database: " +
 	"correct --log or --upstream, or, if that database is gone for good, delete the stream " + streamName)
 
-// Check returns ErrWrongLog if the stream is another database's. If the log does not answer it gives up and returns
-// nil: a reader takes nothing from another epoch anyway.
+// Check returns ErrWrongLog if the stream is another database's, or ErrUnfit if it cannot say whose it is. If the log does
+// not answer it gives up and returns nil: a reader takes nothing from another epoch anyway.
 func (l *Log) Check(ctx context.Context, database string) error {
 	timeout, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
@@ -49,7 +54,7 @@ func (l *Log) Check(ctx context.Context, database string) error {
 		switch {
 		case err == nil, errors.Is(err, jetstream.ErrStreamNotFound):
 			return nil
-		case errors.Is(err, ErrWrongLog):
+		case errors.Is(err, ErrWrongLog), errors.Is(err, ErrUnfit):
 			return err
 		case !sleep(timeout, retryPause):
 			if ctx.Err() == nil {
@@ -76,29 +81,51 @@ func (s *durableStream) config(ctx context.Context, database string) (jetstream.
 	}
 	config := stream.CachedInfo().Config
 	if config.Metadata[databaseKey] != database {
-		return config, ErrWrongLog
+		return config, cmp.Or(checkVersion(s.jetStream.Conn()), ErrWrongLog)
 	}
+	s.existed.Store(true)
 	return config, nil
 }
 
-// ensure creates the stream if it is missing, and gives it our retention.
+// ensure creates the stream if it is missing.
 func (s *durableStream) ensure(ctx context.Context, database string) error {
-	config, err := s.config(ctx, database)
+	if _, err := s.config(ctx, database); !errors.Is(err, jetstream.ErrStreamNotFound) {
+		return err
+	}
+	if err := checkVersion(s.jetStream.Conn()); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
-	if err == nil && (config.MaxBytes != s.maxBytes || config.MaxAge != s.maxAge) {
-		config.MaxBytes, config.MaxAge, config.Duplicates = s.maxBytes, s.maxAge, 0
-		_, err = s.jetStream.UpdateStream(ctx, config)
-		return err
-	}
-	if !errors.Is(err, jetstream.ErrStreamNotFound) {
-		return err
-	}
-	replicas := s.replicas()
-	if _, err = s.jetStream.CreateStream(ctx, s.newConfig(database, replicas, nil)); err == nil {
-		s.logger.Info("created the log's stream", "replicas", max(replicas, 1))
+	replicas, err := s.create(ctx, s.newConfig(database, s.replicas(), nil))
+	if err == nil {
+		s.existed.Store(true)
+		s.logger.Info("created the log's stream", "replicas", replicas)
 	}
 	return err
+}
+
+// setRetention leaves the stream as it is if JetStream refuses, since a stream that stores nothing fills Postgres's disk.
+func (s *durableStream) setRetention(ctx context.Context, database string) error {
+	config, err := s.config(ctx, database)
+	if err != nil || config.MaxBytes == s.maxBytes && config.MaxAge == s.maxAge {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	had := config.MaxBytes
+	config.MaxBytes, config.MaxAge, config.Duplicates = s.maxBytes, s.maxAge, 0
+	_, err = s.jetStream.UpdateStream(ctx, config)
+	if refusal, ok := errors.AsType[*jetstream.APIError](err); ok && refusal.Code != 503 {
+		s.logger.Warn("JetStream refuses --log-mib, so the stream keeps its size", "mib", had>>20, "error", err)
+		return nil
+	}
+	return err
+}
+
+// refusesStart reports whether an error of ensure should end the process.
+func (s *durableStream) refusesStart(err error) bool {
+	return errors.Is(err, ErrUnfit) && !s.existed.Load()
 }
 
 func (s *durableStream) newConfig(database string, replicas int, placement *jetstream.Placement) jetstream.StreamConfig {

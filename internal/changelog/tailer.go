@@ -61,10 +61,12 @@ type tailer struct {
 	confirmed uint64    // how far that had then been confirmed
 	worked    bool      // Postgres has accepted it at some time, and so was set up properly
 	held      bool      // it has held the slot at some time
+
+	triedStream bool // only once, since live batches need not wait for JetStream
 }
 
 // RunTailer stands by for the slot, and publishes its commits whenever it holds it, until the context ends. Meanwhile
-// it may be the second tailer. It returns an error only if the log is not this database's, or if Postgres is set up
+// it may be the second tailer. It returns an error only if the log is not this database's, or if that or Postgres is set up
 // wrongly from the start.
 func RunTailer(ctx context.Context, config TailerConfig) error {
 	config.BatchGap = cmp.Or(config.BatchGap, defaultBatchGap)
@@ -83,6 +85,7 @@ func RunTailer(ctx context.Context, config TailerConfig) error {
 func (t *tailer) runFirst(ctx context.Context) error {
 	var checked bool
 	var warned time.Time
+	var attempts upstream.Attempts
 	for {
 		var err error
 		if !checked {
@@ -91,6 +94,9 @@ func (t *tailer) runFirst(ctx context.Context) error {
 		}
 		if err == nil {
 			err = t.hold(ctx)
+		}
+		if !t.worked {
+			err = attempts.Judge(err)
 		}
 		if errors.Is(err, upstream.ErrSetup) && t.Repair != nil && t.worked {
 			err = cmp.Or(t.Repair(ctx), err)
@@ -102,7 +108,9 @@ func (t *tailer) runFirst(ctx context.Context) error {
 			continue
 		case errors.Is(err, ErrTailerElsewhere) && !t.Log.Shared() && !t.held:
 			return err
-		case errors.Is(err, ErrWrongLog), errors.Is(err, upstream.ErrSetup) && !t.worked:
+		case t.Log.stream.refusesStart(err) && t.held:
+			return fmt.Errorf("%w; until Levada runs again, or you run levada uninstall, its slot keeps WAL", err)
+		case t.Log.stream.refusesStart(err), errors.Is(err, ErrWrongLog), errors.Is(err, upstream.ErrSetup) && !t.worked:
 			return err
 		case errors.Is(err, upstream.ErrSlotBusy):
 			t.worked = true
@@ -224,6 +232,12 @@ func (t *tailer) standBy(ctx context.Context) {
 func (t *tailer) hold(ctx context.Context) error {
 	if !t.Log.failover.anyUp() {
 		return errUnreachable
+	}
+	if !t.triedStream && !t.Log.stream.existed.Load() { // so that a start which fails leaves no slot
+		t.triedStream = true
+		if err := t.Log.stream.ensure(ctx, t.database); errors.Is(err, ErrUnfit) {
+			return err
+		}
 	}
 	options := t.options()
 	tail, err := t.Upstream.Tail(ctx, options)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/record"
@@ -71,6 +73,9 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 		if err := record.CheckURL(brief, o.Records); err != nil {
 			return err
 		}
+	}
+	if err := tryLog(ctx, n.log, feed); err != nil {
+		return err
 	}
 	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
 	text := checked.ReadFile(note)            // a new folder has none
@@ -134,16 +139,25 @@ func RunTailer(ctx context.Context, s Shared) error {
 	}
 	defer log.Close()
 	db.Installation.MayInstall, db.Installation.Known = func(database string) error { return log.Check(ctx, database) }, log.Database
-	if _, err = s.install(ctx, db, nil); err == nil {
-		logging, stop := context.WithCancel(ctx)
-		defer stop()
-		go logNeeds(logging, db, s.Logger)
-		err = changelog.RunTailer(ctx, s.tailerConfig(log, db))
-	}
-	if ctx.Err() != nil {
+	failure := make(chan error, 1)
+	workers := newWorkerGroup(failure)
+	defer workers.stop()
+	workers.start(func(ctx context.Context) error {
+		if err := tryLog(ctx, log, workers); err != nil {
+			return err
+		}
+		if _, err := s.install(ctx, db, nil); err != nil {
+			return err
+		}
+		workers.start(func(ctx context.Context) error { logNeeds(ctx, db, s.Logger); return nil })
+		return changelog.RunTailer(ctx, s.tailerConfig(log, db))
+	})
+	select {
+	case <-ctx.Done():
 		return nil
+	case err := <-failure:
+		return err
 	}
-	return err
 }
 
 func (s Shared) database() (*upstream.DB, error) {
@@ -199,9 +213,14 @@ func (s Shared) LogConfig() changelog.Config {
 func (s Shared) install(
 	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error,
 ) (upstream.Identity, error) {
+	var attempts upstream.Attempts
 	for warned := ""; ; {
 		var identity upstream.Identity
-		outdated, err := db.Installation.Outdated(ctx)
+		var outdated string
+		err := db.Installation.CheckPath(ctx)
+		if err == nil {
+			outdated, err = db.Installation.Outdated(ctx)
+		}
 		if outdated != "" && check != nil {
 			if err := check(ctx, outdated); err != nil {
 				return identity, err
@@ -229,13 +248,12 @@ func (s Shared) install(
 		if err == nil {
 			db.Installation.Remember(identity.Database)
 		}
-		if err == nil || errors.Is(err, upstream.ErrSetup) || errors.As(err, new(rulesError)) ||
-			errors.Is(err, errNotAlone) || errors.Is(err, follow.ErrWrongDatabase) || errors.Is(err, changelog.ErrWrongLog) {
+		if err = attempts.Judge(err); err == nil || endsStart(err) {
 			return identity, err
 		}
 		if err.Error() != warned && ctx.Err() == nil {
 			warned = err.Error()
-			s.Logger.Warn("waiting for Postgres", "error", err)
+			s.Logger.Warn("waiting for Postgres", "error", pgurl.Explain(err))
 		}
 		select {
 		case <-ctx.Done():
@@ -243,6 +261,24 @@ func (s Shared) install(
 		case <-time.After(installRetry):
 		}
 	}
+}
+
+func endsStart(err error) bool {
+	return errors.As(err, new(rulesError)) || slices.ContainsFunc(
+		[]error{upstream.ErrSetup, errNotAlone, follow.ErrWrongDatabase, changelog.ErrWrongLog, changelog.ErrUnfit},
+		func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// tryLog fails if the log is unfit, before anything is installed in Postgres. If it cannot tell yet, the start goes on, since
+// live batches need no JetStream, and one of the workers finds out.
+func tryLog(ctx context.Context, log *changelog.Log, workers *workerGroup) error {
+	err := log.Try(ctx)
+	if errors.Is(err, changelog.ErrUnfit) {
+		return err
+	} else if err != nil {
+		workers.start(log.AwaitFit)
+	}
+	return nil
 }
 
 var errNotAlone = errors.New("another process is serving this database under other tables or rules, or an earlier " +

@@ -1,5 +1,5 @@
 // Package doctor checks what a node needs from its configuration, Postgres, the log and the machine, and says how to
-// mend what is wrong. It changes nothing in any of them, so it may run before the first start or beside a cluster.
+// mend what is wrong. It takes back whatever it tries in them, so it may run before the first start or beside a cluster.
 package doctor
 
 import (
@@ -40,8 +40,9 @@ type doctor struct {
 	out                io.Writer
 	failures, warnings int
 
-	config   *config.Config        // nil if it is wrong
-	postgres *upstream.Examination // nil if it is unfit
+	config     *config.Config        // nil if it is wrong
+	postgres   *upstream.Examination // nil if it is unfit
+	slotIsRead bool
 }
 
 var silent = slog.New(slog.DiscardHandler)

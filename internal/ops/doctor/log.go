@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -24,12 +25,14 @@ func (d *doctor) checkLog(ctx context.Context) {
 		return
 	}
 	defer log.Close()
-	ctx, cancel := context.WithTimeout(ctx, shortRequest)
-	defer cancel()
-	stream, err := log.Stream(ctx)
+	var stream *changelog.Stream
 	var echo time.Duration
-	if err == nil {
-		echo, err = log.Echo(ctx)
+	if err = log.Try(ctx); err == nil {
+		brief, cancel := context.WithTimeout(ctx, shortRequest)
+		defer cancel()
+		if stream, err = log.Stream(brief); err == nil {
+			echo, err = log.Echo(brief)
+		}
 	}
 	if err != nil {
 		d.logIsAway(err)
@@ -39,11 +42,10 @@ func (d *doctor) checkLog(ctx context.Context) {
 
 	if stream != nil {
 		d.judgeStream(stream)
-	} else if room, err := log.Room(ctx); err == nil && room >= 0 && room < d.Log.MaxBytes {
-		d.fail("the account has room for %s, and the stream asks for %s: lower --log-mib, or raise the account's limit",
-			admin.Bytes(room), admin.Bytes(d.Log.MaxBytes))
+	} else if err := log.TryStream(ctx); err != nil {
+		d.logIsAway(err)
 	} else {
-		d.ok("there is no stream yet; the first tailer makes it")
+		d.ok("there is no stream yet; one like it could be made, and the first tailer makes it")
 	}
 	if !log.Private() {
 		d.warn("rows and credentials reach the log in the clear: give --tls-ca, or keep the network private")
@@ -51,7 +53,7 @@ func (d *doctor) checkLog(ctx context.Context) {
 }
 
 func (d *doctor) logIsAway(err error) {
-	if d.CarriesLog {
+	if d.CarriesLog && !errors.Is(err, changelog.ErrUnfit) {
 		d.warn("the nodes carry the log, so it answers only once they run; check again then (%v)", err)
 	} else {
 		d.fail("%v", err)
@@ -62,6 +64,9 @@ func (d *doctor) judgeStream(s *changelog.Stream) {
 	switch {
 	case d.postgres != nil && s.Database != d.postgres.Database:
 		d.fail("%v", changelog.ErrWrongLog)
+	case s.Stalled() && d.slotIsRead:
+		d.fail("a tailer reads the slot, and the stream has stored nothing for %v, so WAL piles up: the tailer's output says why",
+			s.Idle.Round(time.Second))
 	case len(s.Lagging) > 0:
 		d.warn("these servers are down or behind: %s; start them before another fails", strings.Join(s.Lagging, ", "))
 	case s.Bytes > s.MaxBytes/10*9 && s.Span < shortLog:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg/pgurl"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/record"
 )
@@ -28,14 +29,14 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 		db.Installation.PollForMigrations = d.config != nil && d.config.PollForMigrations
 		d.postgres, err = db.Examine(ctx)
 	}
-	switch {
+	switch err = upstream.AsSetup(err); {
 	case errors.Is(err, upstream.ErrSetup):
 		problems := strings.TrimPrefix(err.Error(), upstream.ErrSetup.Error()+": ")
 		for problem := range strings.SplitSeq(problems, "\n  and: ") {
 			d.fail("%s", problem)
 		}
 	case err != nil:
-		d.fail("%s\nstart Postgres, or give --upstream its primary, with no pooler in between", admin.OneLine(err))
+		d.fail("%s\na node would wait for this to pass: start Postgres, or give --upstream its primary", admin.OneLine(pgurl.Explain(err)))
 	default:
 		d.judge(ctx, db, d.postgres)
 		d.checkSlots(ctx, db)
@@ -137,6 +138,7 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 		case slot.Ours && slot.Holder == "":
 			d.warn("nobody reads the slot, which keeps %s of WAL: start Levada, or run levada uninstall", kept)
 		case slot.Ours:
+			d.slotIsRead = true
 			d.ok("the slot is read from %s, and keeps %s of WAL", slot.Holder, kept)
 		case slot.Holder == "":
 			d.warn("nobody reads the slot %s, which is not this database's Levada's, and keeps %s of WAL: "+

@@ -1,6 +1,7 @@
 package pgurl
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -15,6 +16,7 @@ const (
 	badAuthorization = "28000"
 	badPassword      = "28P01"
 	unknownDatabase  = "3D000"
+	noPrivilege      = "42501"
 	unknownSetting   = "42704"
 	badSettingName   = "42602"
 	badSettingValue  = "22023"
@@ -39,6 +41,8 @@ func Advice(err error, flag string) string {
 		switch refusal.Code {
 		case badAuthorization, badPassword, unknownDatabase:
 			return "correct the " + flag + " URL, or pg_hba.conf"
+		case noPrivilege:
+			return "grant the role what that names, or correct the " + flag + " URL"
 		case unknownSetting, badSettingName, badSettingValue, fixedSetting, badOptions:
 			return "correct that option of the URL, or take it out"
 		}
@@ -49,13 +53,13 @@ func Advice(err error, flag string) string {
 		return "the URL's sslmode or ssl=true asks for this check; use the host that the certificate names, and give its authority's " +
 			"file as sslrootcert, or give sslmode=require to skip the check"
 	case strings.Contains(text, "server refused TLS connection") && needsTLS(failure.Config):
-		return "turn on ssl in Postgres, or take sslmode and ssl out of the URL"
+		return cmp.Or(adviseOnPath(failure), "turn on ssl in Postgres, or take sslmode and ssl out of the URL")
 	case strings.Contains(text, "channel binding required"):
 		return "have Postgres use TLS and scram-sha-256, or take channel_binding out of the URL"
 	case strings.Contains(text, "authentication method requirement"):
 		return "correct require_auth in the URL, or pg_hba.conf"
 	}
-	return ""
+	return adviseOnPath(failure)
 }
 
 // needsTLS is false under sslmode=prefer, whose errors list the refusal of TLS beside the true cause.

@@ -90,6 +90,9 @@ type Examination struct {
 
 // Examine fails where Install would, but changes nothing: what it must install to look, it rolls back.
 func (db *DB) Examine(ctx context.Context) (*Examination, error) {
+	if err := db.Installation.CheckPath(ctx); err != nil {
+		return nil, err
+	}
 	conn, err := db.connector.connect(ctx, "control", settings{"lock_timeout": "2s"})
 	if err != nil {
 		return nil, explainConnect(err)
