@@ -18,14 +18,20 @@ function refuseToConnect(): never {
 type Tx = Pick<Transaction<Schema>, "location">;
 
 function newPool(calls: Calls, borrow: () => Borrower): pg.Pool {
-  const queryOf = (borrower?: Borrower) => (query: string | QueryConfig, values?: unknown[]) => {
+  /** Whoever gives a callback looks at no promise, and would wait until the time is up. */
+  const refuse = (callback: Function) =>
+    queueMicrotask(() => callback(calls.mistake("a mutator's pool takes no callback: await its promises")));
+  const queryOf = (borrower?: Borrower) => (query: string | QueryConfig, values?: unknown[], last?: unknown) => {
+    const callback = last ?? values;
+    if (typeof callback === "function") return refuse(callback);
     try {
       return calls.query(query, values, borrower);
     } catch (error) {
       return Promise.reject(error); // as a driver does
     }
   };
-  const connect = async () => Object.assign(new EventEmitter(), { query: queryOf(borrow()), release() {} });
+  const lend = async () => Object.assign(new EventEmitter(), { query: queryOf(borrow()), release() {} });
+  const connect = (callback?: Function) => (callback ? refuse(callback) : lend());
   // Drizzle and Prisma tell a pool from their other options by its class.
   return Object.assign(new pg.Pool(), { query: queryOf(), connect, Client: refuseToConnect, stream: refuseToConnect });
 }
@@ -71,9 +77,10 @@ function adopt(calls: Calls, orm: Orm): Orm {
   );
   wrap(orm, "$transaction", inTurn);
   for (const name of deriving) wrap(orm, name, (call, ...args) => adopt(calls, call(...args)));
+  // People take one of Kysely's connections to have a session's settings and locks to themselves.
   if ("withPlugin" in orm)
     wrap(orm, "connection", (call) =>
-      wrap(call(), "execute", (execute, work) => execute((own: Orm) => work(adopt(calls, own)))),
+      wrap(call(), "execute", (execute, work) => inTurn(execute, (own: Orm) => work(adopt(calls, own)))),
     );
   return orm;
 }
