@@ -45,7 +45,8 @@ func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
 		CREATE CONSTRAINT TRIGGER hurry AFTER INSERT ON event INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hurry()`)
 	backend := pgtest.Connect(t, f.url)
 	for _, isolation := range isolationLevels {
-		claim := strings.Replace(claimUnlessBanned(t, f, isolation, "a"), ";", "; SET LOCAL levada.looks_again = on;", 1)
+		plain := claimUnlessBanned(t, f, isolation, "a")
+		looking := strings.Replace(plain, ";", "; SET LOCAL levada.looks_again = on;", 1)
 		for _, work := range []string{
 			"", "SET CONSTRAINTS ALL IMMEDIATE", "SET LOCAL session_replication_role = replica", "SET LOCAL ROLE pg_monitor",
 			"SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
@@ -54,18 +55,25 @@ func TestABanThatIsANewRowStopsAMutatorUnlessThatMadeIt(t *testing.T) {
 			"INSERT INTO event (n) VALUES (1), (2)",
 			"INSERT INTO notice (id, author) VALUES (8, 2)", "INSERT INTO notice (id, author) VALUES (8, 1)",
 		} {
-			for _, meanwhile := range []string{banOfPersonOne, ""} {
-				f.exec("DELETE FROM notice; DELETE FROM levada.ledger")
-				if _, err := backend.Exec(t.Context(), claim+work); err != nil {
-					t.Fatal(err)
+			for _, claim := range []string{plain, looking} {
+				for _, meanwhile := range []string{banOfPersonOne, ""} {
+					f.exec("DELETE FROM notice; DELETE FROM levada.ledger; ALTER SEQUENCE levada.covered RESTART")
+					if _, err := backend.Exec(t.Context(), claim+work); err != nil {
+						t.Fatal(err)
+					}
+					f.exec(meanwhile)
+					_, err := backend.Exec(t.Context(), "COMMIT")
+					if claim == plain && strings.Contains(work, "notice") && strings.Contains(fmt.Sprint(err), mustRunAgain) {
+						if _, err = backend.Exec(t.Context(), claim+work+"; COMMIT"); err != nil {
+							_, _ = backend.Exec(t.Context(), "ROLLBACK") // a failure shows at the next claim
+						}
+					}
+					if meanwhile == "" && err != nil || meanwhile != "" && !strings.Contains(fmt.Sprint(err), "has ended") {
+						t.Errorf("after %q and beside %q, the commit gives %v", claim+work, meanwhile, err)
+					}
 				}
-				f.exec(meanwhile)
-				_, err := backend.Exec(t.Context(), "COMMIT")
-				if meanwhile == "" && err != nil || meanwhile != "" && !strings.Contains(fmt.Sprint(err), "has ended") {
-					t.Errorf("at %s, after %q and beside %q, the commit gives %v", isolation, work, meanwhile, err)
-				}
+				f.want("SELECT last FROM levada.ledger", "1")
 			}
-			f.want("SELECT last FROM levada.ledger", "1")
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package write
 
 import (
+	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +62,18 @@ func TestAPostgresRuleLetsNoWritePastItsWriteRule(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s gives %v, want %q", c.ops, f.rejections(client), c.want)
 		}
+	}
+	// Whoever cannot save a row is told the same, whether a hidden row has its key, its title, both or neither.
+	told := func(id, team int, title string) string {
+		client := fmt.Sprint("told", id, team, title)
+		f.settle(w, client, time.Now(), ops(1, fmt.Sprintf(`{"upsert": "doc", "row": {"id": %d, "team": %d, "title": %q}}`, id, team, title)))
+		return f.value("SELECT concat(rejected->0->'code', rejected->0->'message') FROM levada.ledger WHERE client = '" + client + "'")
+	}
+	if got := []string{told(2, 2, "hidden"), told(2, 2, "free"), told(4, 2, "hidden"), told(4, 2, "free")}; len(slices.Compact(got)) != 1 {
+		t.Errorf("a stranger to the team is told %q", got)
+	}
+	if taken, free := told(2, 1, "a"), told(2, 1, "free"); taken != free || !strings.Contains(free, "a constraint or a trigger refused it") {
+		t.Errorf("an upsert onto a hidden row is told %s for a taken title, and %s for a free one", taken, free)
 	}
 	f.want("SELECT string_agg(what, ' ' ORDER BY n) FROM audit", "u1 i3 u3")
 	f.want("SELECT string_agg(concat(id, team, title, secret), ' ' ORDER BY id) FROM doc", "11a 22hidden 31bgone")

@@ -29,8 +29,15 @@ test("a library's background work does not hold the commit", async () => {
   expect([await post(), errors]).toEqual(["done", []]);
 });
 
-test("the app's own SQL is rejected for a dropped column that was not synced", async () => {
-  const { pool, post, errors } = await startBackend(ddl, (tx) => sql(tx, "SELECT id FROM part").then(() => {}));
-  await pool.query("ALTER TABLE part DROP id");
-  expect([await post(), errors]).toMatchObject(["rejected", [{ code: "42703" }]]);
+test.each([
+  ["ALTER TABLE part DROP id", "42703"],
+  ["ALTER TABLE part RENAME id TO number", "42703"],
+  ["DROP TABLE part", "42P01"],
+  ["ALTER TABLE part RENAME TO piece", "42P01"],
+  ["DROP FUNCTION one", "42883"],
+])("the app's own SQL is rejected after %s, since that was not synced", async (migration, code) => {
+  const all = `${ddl}; CREATE FUNCTION one() RETURNS int LANGUAGE sql RETURN 1`;
+  const { pool, post, errors } = await startBackend(all, (tx) => sql(tx, "SELECT id, one() FROM part").then(() => {}));
+  await pool.query(migration);
+  expect([await post(), errors]).toMatchObject(["rejected", [{ code }]]);
 });
