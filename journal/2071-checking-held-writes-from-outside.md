@@ -18,4 +18,6 @@ The bank's restores of files tell Levada nothing, and no longer move a sequence.
 
 The bank does not retry, since its model of pending writes rests on their order. The scenes that restore dumps do. They retry blindly unless the client says `maybeSaved`, so a wrong flag shows as a write that is applied twice.
 
+Under the bank's load, three rollbacks held 695 of 2,318 writes and broke no verdict. A crash, an awaited failover, a lost slot and a killed tailer held none of 2,494.
+
 Three planted bugs show that the verdicts bite: a write that is sent with no basis, one with a basis that Postgres never had, and a held write that is dropped.
