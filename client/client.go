@@ -86,10 +86,11 @@ type Observer struct {
 
 // Types of package core that are part of this API.
 type (
-	Result  = core.Result
-	State   = core.State
-	Outcome = core.Outcome
-	Stats   = core.Stats
+	Result   = core.Result
+	State    = core.State
+	Outcome  = core.Outcome
+	Stats    = core.Stats
+	Progress = core.Progress
 )
 
 // The states of a query.

@@ -15,6 +15,8 @@ type Row = replica.Row
 type Spec struct {
 	Query  string
 	Params Values
+	// Priority orders the queries that are too large to arrive at once: the highest first, and then the smallest.
+	Priority int32
 }
 
 // Query is an open query.
@@ -27,14 +29,14 @@ type Query struct {
 
 // Open starts syncing a query. It already has a partial result, from the rows that the replica holds.
 func (c *Client) Open(query string, params Values) (*Query, error) {
-	opened, err := c.OpenAll([]Spec{{query, params}})
+	opened, err := c.OpenAll([]Spec{{Query: query, Params: params}})
 	if err != nil {
 		return nil, err
 	}
 	return opened[0], nil
 }
 
-// OpenAll opens all the queries or none. They become complete in one step when they can.
+// OpenAll opens all the queries or none. They become complete in one step when they can, unless they are large.
 func (c *Client) OpenAll(specs []Spec) ([]*Query, error) {
 	var opened []*Query
 	err := c.step(func(time.Time) error {
@@ -65,6 +67,7 @@ func (c *Client) open(spec Spec) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.core.SetPriority(id, spec.Priority)
 	c.queries[id] = &Query{client: c, id: id, text: spec.Query, changed: make(chan struct{}, 1)}
 	return c.queries[id], nil
 }

@@ -117,3 +117,36 @@ func TestAnInterruptedLoadOrChangeGoesOnWhereItStopped(t *testing.T) {
 		t.Errorf("%d patches were bad", bad)
 	}
 }
+
+func TestWritesAndSmallQueriesPassLoadsWhichComeByPriority(t *testing.T) {
+	w, link := startWithDocs(t)
+	link.bytesPerSecond.Store(20_000)
+	u := w.connect(1, client.Options{Addrs: []string{link.addr}})
+	opened, err := u.OpenAll([]client.Spec{
+		{Query: `{"from": "doc", "where": ["id", ">", 3200]}`},
+		{Query: `{"from": "doc", "where": ["id", "<=", 3200]}`, Priority: 1},
+	})
+	w.must(err)
+	u.save(client.Insert("todo", client.Values{"id": 1}))
+	u.agree(u.complete(`{"from": "todo"}`, nil), "SELECT id FROM todo")
+	w.exec("UPDATE doc SET body = 'new' WHERE id % 100 = 0; DELETE FROM doc WHERE id % 101 = 0")
+	w.must(u.CatchUp(w.ctx()))
+	u.await("progress is shown", func(s *client.Snapshot) bool { return s.Progress.Received > 0 })
+	if s := u.Snapshot(); len(opened[0].Result().Rows)+len(opened[1].Result().Rows) > 0 || s.Progress.Total < 6000*190 {
+		t.Errorf("rows are shown, or the progress is %+v", s.Progress)
+	}
+
+	link.bytesPerSecond.Store(100_000)
+	_, err = opened[1].Complete(w.ctx())
+	if w.must(err); opened[0].Result().State == client.Complete {
+		t.Error("the query with the higher priority did not come first")
+	}
+	link.bytesPerSecond.Store(0)
+	_, err = opened[0].Complete(w.ctx())
+	w.must(err)
+	u.agree(opened[0], "SELECT id, body FROM doc WHERE id > 3200 ORDER BY id")
+	u.agree(opened[1], "SELECT id, body FROM doc WHERE id <= 3200 ORDER BY id")
+	if s := u.Snapshot(); s.Progress != (client.Progress{}) || link.sockets.Load() != 1 {
+		t.Errorf("after %d sockets, the progress is %+v", link.sockets.Load(), s.Progress)
+	}
+}

@@ -84,6 +84,10 @@ type Query struct {
 	ID     uint32                     `json:"id"`
 	Query  json.RawMessage            `json:"query"`
 	Params map[string]json.RawMessage `json:"params,omitempty"`
+	// Priority orders the queries that are too large to be answered at once. The highest comes first.
+	Priority int32 `json:"priority,omitempty"`
+	// MayLoad, in a hello, lets the first patch leave the query Loading, and so without rows.
+	MayLoad bool `json:"may_load,omitempty"`
 }
 
 // Have answers NeedContent.
@@ -249,7 +253,8 @@ type Beat struct {
 
 // Got tells a node that its frames are arriving, however slowly.
 type Got struct {
-	Parts uint64 `json:"parts"` // that this socket has brought
+	Parts uint64 `json:"parts,omitempty"` // that this socket has brought
+	Rows  uint64 `json:"rows,omitempty"`  // likewise, its frames of rows
 }
 
 // Large announces a long frame to a client that takes no parts.

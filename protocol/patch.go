@@ -41,6 +41,7 @@ const (
 	Complete State = 1 + iota
 	Refused
 	Dropped
+	Loading // its rows are coming ahead of the patch that will complete it
 )
 
 // QueryState reports that a query entered a state. Only a refusal has a Code and a Message.
@@ -153,7 +154,7 @@ func (r *reader) queryState() QueryState {
 	switch q.State {
 	case Refused:
 		q.Code, q.Message = Code(r.string()), r.string()
-	case Complete, Dropped:
+	case Complete, Dropped, Loading:
 	default:
 		r.fail()
 	}

@@ -181,11 +181,15 @@ type Status struct {
 	Pending   int             // writes not yet settled
 	Held      int             // writes that wait for Retry or Discard
 	LastWrite uint64          // the id of the latest write, settled or not
+	Progress  Progress
 	Stats     Stats
 
 	// Unauthorized is why a node last refused the token, until the client is live again. It keeps trying, with fresh tokens.
 	Unauthorized *protocol.Error
 }
+
+// Progress is how far a large load or change has come, in bytes of rows. It is zero while there is none.
+type Progress struct{ Received, Total int }
 
 // Status returns how the client stands.
 func (c *Core) Status() Status {
@@ -195,7 +199,8 @@ func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
-		Held: c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
+		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},
+		Held:     c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}
 }
 

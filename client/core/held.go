@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"encoding/json"
 	"iter"
 	"maps"
 	"slices"
@@ -94,6 +95,15 @@ func (h *heldRows) offer() (*protocol.Held, protocol.Content) {
 		return nil, content
 	}
 	return held, nil
+}
+
+// showsAnyOf reports false if the replica has no row that could be in a query's answer.
+func (h *heldRows) showsAnyOf(query json.RawMessage) bool {
+	var root struct {
+		From      string
+		Aggregate json.RawMessage
+	}
+	return h.replica != nil && (json.Unmarshal(query, &root) != nil || root.Aggregate != nil || h.replica.HasConfirmed(root.From))
 }
 
 // holds reports whether the rows that a node is about to keep are the ones that it means.

@@ -29,10 +29,14 @@ func (in *inbox) add(frame []byte, binary bool) (whole []byte, isBinary, ok bool
 	if whole, isBinary, err = in.joiner.Add(frame, binary); err == nil && isBinary && !in.joiner.Midway() {
 		whole, err = in.waiting.Add(whole)
 	}
+	if in.waiting.Answer {
+		in.waiting.Answer = false
+		d.send(&protocol.Got{Parts: in.joiner.Parts, Rows: in.waiting.Frames})
+	}
 	if err != nil || whole != nil || !binary {
 		return whole, isBinary, err == nil, err
 	}
-	if d.due(in.tellAt) {
+	if d.due(in.tellAt) && in.joiner.Midway() {
 		d.send(&protocol.Got{Parts: in.joiner.Parts})
 	}
 	if in.tellAt.IsZero() || d.due(in.tellAt) {

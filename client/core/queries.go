@@ -82,6 +82,7 @@ type openQuery struct {
 	forgotten bool      // the node has refused it and does not keep it
 	retryAt   time.Time // set while it is in queries.waiting
 
+	loading bool // a node has left it loading, and none has answered it since
 	inDoubt bool // the answer depends on something that the pending writes leave unknown
 }
 
@@ -99,6 +100,14 @@ func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err
 	qs.lastID, q.handle = q.ID, q.ID
 	qs.open[q.ID], qs.byWire[q.ID], qs.unsent = q, q, append(qs.unsent, q.ID)
 	return q.ID, nil
+}
+
+// SetPriority gives the query that has just been opened a protocol.Query's priority.
+func (c *Core) SetPriority(id uint32, priority int32) {
+	q := c.queries.open[id]
+	if q.Priority = priority; priority != 0 {
+		q.size += len(`,"priority":-2147483648`)
+	}
 }
 
 // maxJSONDepth is how deeply a node's decoder lets a message be nested.
@@ -152,6 +161,7 @@ func (qs *queries) forHello() (list []protocol.Query, rest []uint32) {
 			rest = append(rest, id)
 		default:
 			if list, bytes = append(list, q.Query), bytes+q.size; !answered {
+				list[len(list)-1].MayLoad = q.loading || !qs.held.showsAnyOf(q.Query.Query)
 				room--
 			}
 		}
@@ -226,7 +236,11 @@ func (qs *queries) receiveStates(p *protocol.Patch) {
 		}
 	}
 	for _, s := range p.Queries {
-		switch q := qs.byWire[s.ID]; {
+		q := qs.byWire[s.ID]
+		if q != nil {
+			q.loading = s.State == protocol.Loading
+		}
+		switch {
 		case q == nil || !q.alive():
 		case s.State == protocol.Complete:
 			q.enter(Complete, nil)

@@ -267,6 +267,28 @@ func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {
 	}
 }
 
+// HasConfirmed reports whether patches have put any row in a table.
+func (r *Replica) HasConfirmed(name string) bool {
+	t := r.schema.Table(name)
+	if t == nil {
+		return false
+	}
+	rows, touched := r.tables[t.ID].rows, map[string]bool{}
+	for _, e := range r.undo {
+		if e.table == t.ID && !touched[e.key] {
+			if touched[e.key] = true; e.old != nil {
+				return true
+			}
+		}
+	}
+	for key := range rows {
+		if !touched[key] {
+			return true
+		}
+	}
+	return false
+}
+
 // Len returns the number of rows shown, of which each piece counts as one.
 func (r *Replica) Len() (n int) {
 	for _, t := range r.tables {

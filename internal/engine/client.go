@@ -33,6 +33,7 @@ func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
 		Schema: a.Schema, Announced: a.Announced, Drops: &c.drops, Serial: a.Serial, Held: a.Held, Churn: a.Churn,
 		Edits:  a.Edits,
 		Unsent: a.Unsent, Lag: a.Lag, Succeeds: a.Succeeds,
+		Loader: a.Loader, Post: func(f func()) { go r.do(func(*hub.Hub) { f() }) },
 	}
 	r.do(func(h *hub.Hub) { c.group = h.Join(arrival) })
 	if c.group == nil {

@@ -15,7 +15,8 @@ const PART = 3,
   TAKE = 5,
   KEEP = 1;
 const COMPLETE = 1,
-  REFUSED = 2;
+  REFUSED = 2,
+  LOADING = 4;
 
 class Reader {
   constructor(bytes) {
@@ -252,6 +253,7 @@ export {
   BY_CONTENT,
   BRIEF,
   COMPLETE,
+  LOADING,
   Frames,
   Reader,
   integer,

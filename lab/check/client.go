@@ -63,11 +63,12 @@ type socket struct {
 
 type opening struct {
 	*asked
-	number int // among the socket's, from 1
-	sent   time.Time
-	closed closing
-	since  uint64       // the replica's version when it was opened
-	under  *description // its schema then; nil for the welcome's
+	number  int // among the socket's, from 1
+	mayLoad bool
+	sent    time.Time
+	closed  closing
+	since   uint64       // the replica's version when it was opened
+	under   *description // its schema then; nil for the welcome's
 }
 
 func (c *client) violate(promise Promise, row, format string, args ...any) {
@@ -210,7 +211,7 @@ func (c *client) open(opened []protocol.Query, version uint64) {
 	for _, q := range opened {
 		s.opens++
 		s.queries[q.ID] = &opening{asked: c.queries.ask(q.Query, q.Params), number: s.opens, sent: c.now,
-			since: version, under: s.patchedUnder}
+			since: version, under: s.patchedUnder, mayLoad: q.MayLoad}
 	}
 }
 
@@ -351,6 +352,11 @@ func (c *client) takeQueries(patch *protocol.Patch, before *state) {
 		case told.State == protocol.Complete:
 			c.current.complete[told.ID] = q.asked
 			c.answers.LoadOrStore(c.identity(q.asked), c.name)
+			continue
+		case told.State == protocol.Loading:
+			if q == nil || !c.socket.offer.Parts || c.current.complete[told.ID] != nil || patch.First && !q.mayLoad {
+				c.violate(QueriesAnswered, "", "query %d is left loading, but is complete, is not open or may not be", told.ID)
+			}
 			continue
 		case told.State == protocol.Refused && told.Code == protocol.Migrating: // the node keeps it
 			delete(c.current.complete, told.ID)

@@ -86,6 +86,9 @@ func (u *user) commitWait(p *protocol.Patch) measure.Wait {
 
 func (u *user) answered(p *protocol.Patch, at measure.Time) {
 	for _, s := range p.Queries {
+		if s.State == protocol.Loading {
+			continue
+		}
 		o, waiting := u.opening[s.ID]
 		delete(u.opening, s.ID)
 		switch {

@@ -87,9 +87,12 @@ func (s subscriptions) patched(p *protocol.Patch) {
 	}
 	listed := make(map[uint32]bool, len(p.Queries))
 	for _, told := range p.Queries {
+		if listed[told.ID] = true; told.State == protocol.Loading {
+			continue
+		}
 		known := s[told.ID]
 		known.answered, known.complete = true, told.State == protocol.Complete
-		s[told.ID], listed[told.ID] = known, true
+		s[told.ID] = known
 		if !known.complete && told.Code != protocol.Migrating {
 			delete(s, told.ID)
 		}

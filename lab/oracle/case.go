@@ -60,6 +60,8 @@ type Knobs struct {
 	Slices   bool       `json:"slices,omitempty"`   // work costs so much that even tiny views run in several slices
 	// Large, if not 0, is how many changes make a tick large. Anything may then happen between the steps of a tick.
 	Large int `json:"large,omitempty"`
+	// Room, if not 0, is how many bytes of new queries a patch may have. The others are left loading.
+	Room int `json:"room,omitempty"`
 
 	Starve      int  `json:"starve,omitempty"`       // of so many slices of views, one stands still for up to some seconds
 	Busy        bool `json:"busy,omitempty"`         // meanwhile, sockets stay busy for several steps

@@ -133,7 +133,7 @@ func (c *simClient) checkEnding(state protocol.QueryState) {
 	closedAt, closed := c.closedAt[state.ID]
 	why := c.socket.queries[state.ID].excuse
 	switch {
-	case state.State == protocol.Complete:
+	case state.State == protocol.Complete, state.State == protocol.Loading && c.Knobs.Room > 0:
 	case state.State == protocol.Dropped && !closed:
 		fail("grace", "client %d: query %d was dropped while it was open", c.number, state.ID)
 	case state.State == protocol.Dropped && (c.now >= closedAt+grace || c.synced[state.ID] == nil):

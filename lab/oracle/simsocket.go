@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/internal/engine/hub"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
@@ -35,6 +36,7 @@ type socket struct {
 	who         identity
 	queries     map[uint32]*subscribed
 	group       *hub.Group
+	loads       []*group.Load
 	sent        keys                  // that the client holds once it has every patch
 	content     protocol.ContentIndex // that it resumed by
 	offered     []namedRow            // the replica when the socket was opened
@@ -111,6 +113,17 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 	}
 }
 
+// Room implements group.Loader.
+func (s *socket) Room() int { return s.Knobs.Room }
+
+// Keep implements group.Loader. No row goes ahead here, so each patch has all of its own.
+func (s *socket) Keep(bool) {}
+
+// Load implements group.Loader. A load ends when the node reads an answer to it, which is queued as if the client had sent it.
+func (s *socket) Load(l *group.Load, _ protocol.Items) {
+	s.up, s.loads = append(s.up, &protocol.Got{Rows: uint64(len(s.loads))}), append(s.loads, l)
+}
+
 // keep adds the keys of the rows that a patch by content keeps.
 func (s *socket) keep(p *protocol.Patch, schema *row.Schema) {
 	for _, offered := range s.offered {
@@ -179,6 +192,8 @@ func (s *socket) deliverUp() bool {
 		s.group.Refresh(rawValues(s.who.claims))
 	case *protocol.Write:
 		s.write(m)
+	case *protocol.Got:
+		s.loads[m.Rows].Sent()
 	}
 	return true
 }
@@ -229,6 +244,9 @@ func (s *socket) join(held keys, content protocol.Content, source string) {
 		Settled: s.hello.Settled, Queries: s.hello.Queries,
 		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
 		Edits: s.hello.Edits,
+	}
+	if s.Knobs.Room > 0 {
+		a.Loader, a.Post = s, func(f func()) { f() }
 	}
 	s.sent = (keys{})
 	if held != nil {

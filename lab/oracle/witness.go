@@ -50,7 +50,7 @@ func (w *witness) applied(p *protocol.Patch) {
 		if state.State == protocol.Complete {
 			w.synced[state.ID] = w.openings[state.ID]
 		}
-		h.counts[[...]string{"", "queries completed", "queries refused", "queries dropped"}[state.State]]++
+		h.counts[[...]string{"", "queries completed", "queries refused", "queries dropped", "queries left loading"}[state.State]]++
 	}
 }
 

@@ -159,6 +159,18 @@ func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, 
 	return held.Finish(p)
 }
 
+// Lacking returns the rows of further sets that a replica lacks after a patch. They are valid until the Maker's next call.
+func (m *Maker) Lacking(replica *Sets, further []rows.Set) protocol.Items {
+	with := Sets{After: slices.Clone(replica.After), Tables: slices.Clone(replica.Tables)}
+	for _, set := range further {
+		with.Replaced = append(with.Replaced, Replaced{Place: len(with.After)})
+		with.After, with.Tables = append(with.After, set), append(with.Tables, TablesOf(set.Tables()))
+	}
+	var p protocol.Patch
+	m.Diff(&p, &with)
+	return p.Puts
+}
+
 // Keys fills in a record's Keys and Counts, for a replica that is the union of some sets.
 func (m *Maker) Keys(r *Record, sets []rows.Set) {
 	m.gather(sets)

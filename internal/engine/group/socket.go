@@ -1,6 +1,10 @@
 package group
 
-import "github.com/levada-sync/levada/protocol"
+import (
+	"sync/atomic"
+
+	"github.com/levada-sync/levada/protocol"
+)
 
 // Socket is a group's way to its client. Any of the engine's goroutines may call it, and no method may block.
 // After the socket has closed, every call is ignored.
@@ -12,6 +16,23 @@ type Socket interface {
 	SendPatch(frame []byte, burst bool)
 	// Send queues a text frame. A *protocol.Error is the last: the socket closes after it.
 	Send(m protocol.Message)
+}
+
+// Loader sends the rows of large queries beside a group's patches, and leaves them out of the patch that puts them.
+type Loader interface {
+	// Room is how many bytes of new queries one patch may have. It must not block.
+	Room() int
+	// Keep says whether the client is to keep those rows beyond the next patch.
+	Keep(bool)
+	// Load takes rows, which are valid only during the call.
+	Load(l *Load, rows protocol.Items)
+}
+
+// Load is the rows of one query.
+type Load struct {
+	Priority  int32
+	Cancelled atomic.Bool // no more of them are to be sent
+	Sent      func()      // is called once the last has been queued; it does not block
 }
 
 // Record is the durable account of a group at one position. It has no row contents or row versions, because a

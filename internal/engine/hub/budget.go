@@ -88,13 +88,7 @@ func (a audit) passes(cut func() (registry.Stamp, bool)) (at registry.Stamp, ok 
 // size returns the rows that a subscription needs at a tick, and their bytes. A row that is in both parts counts once,
 // because how a query is split can depend on whether a hidden row mentions its user, and no refusal may tell that.
 func (a *audit) size(s *subscription, tick int64) (count, bytes int) {
-	var sets [2]rows.Set
-	for i, u := range s.parts {
-		if u.View != nil {
-			sets[i], _ = u.Rows(tick)
-		}
-	}
-	return a.sizeOf(s, sets)
+	return a.sizeOf(s, s.setsAt(tick))
 }
 
 func (a *audit) sizeOf(s *subscription, sets [2]rows.Set) (count, bytes int) {

@@ -48,12 +48,13 @@ func (h *Hub) check() {
 
 func (g *Group) check() {
 	var counted counts
-	rowBytes := 0
+	rowBytes, loads := 0, 0
 	for i, s := range g.queries.all {
 		require(i == 0 || g.queries.all[i-1].id < s.id, "a group's queries are out of order")
 		require((s.expires != 0) == slices.Contains(g.queries.closed, s), "a closed query would never be dropped")
 		counted.compiling += int(bit(s.state == compiling || s.state == choosing))
-		rowBytes += s.bytes
+		rowBytes, loads = rowBytes+s.bytes, loads+int(bit(s.load != nil))
+		require(s.load == nil || !s.complete && (s.state == ready || s.load.Cancelled.Load()), "a load has outlasted its views")
 		require(s.watchesWhatItShares(), "a query has a common view, and would not hear that it mentions its user")
 		counted.unready += int(bit(s.state.unready()))
 		counted.rebinding += int(bit(s.state.unready() && s.complete))
@@ -63,6 +64,7 @@ func (g *Group) check() {
 		panic(fmt.Sprintf("hub: a group has %+v, but says %+v", counted, g.queries.count))
 	}
 	require(rowBytes == g.usage.counted, "a group has miscounted the bytes of its queries' rows")
+	require(loads == g.patcher.loads, "a group has miscounted its loads")
 	g.patcher.slots.check(g)
 }
 

@@ -56,7 +56,7 @@ type Group struct {
 type groupState uint8
 
 const (
-	// loading: it waits for its first patch, which answers all the queries of its hello.
+	// loading: it waits for its first patch, which gives the state of all the queries of its hello.
 	loading groupState = iota
 	// live: it is sent a patch whenever its views have changed.
 	live
@@ -129,7 +129,7 @@ func (g *Group) Open(queries []protocol.Query) {
 		case !g.user.mayWeigh(g, g.hub.config.Limits.mostWeight(), nil):
 			g.refuse(q.ID, queriesWeighTooMuch(g.hub.config.Limits.mostWeight()))
 		default:
-			g.subscribe(&subscription{id: q.ID, opening: g.user.openings, text: &q})
+			g.subscribe(&subscription{id: q.ID, opening: g.user.openings, text: &q, priority: q.Priority, mayLoad: q.MayLoad})
 		}
 	}
 }

@@ -387,6 +387,7 @@ type device struct {
 	drops   Drops
 	ended   *protocol.Error
 	onPatch func()
+	loader  group.Loader
 }
 
 func (n *node) connect(person int) *device {
@@ -415,6 +416,7 @@ func (d *device) join(held resume.Held) {
 		Client: fmt.Sprint(d.clients), User: d.name(), Claims: d.claims, Position: d.position, Held: held, Queries: d.queries,
 		Schema: d.schema.ID, Announced: d.announced.ID,
 		Socket: d, Record: func(*group.Record) { d.records++ }, Loaded: func() { d.loaded++ }, Drops: &d.drops,
+		Loader: d.loader, Post: func(f func()) { f() },
 	})
 }
 

@@ -113,6 +113,10 @@ type Arrival struct {
 	Schema, Announced string
 	Edits             bool // as in the hello
 
+	// With a Loader, large queries are left loading. Post then has a function called under the lock, and does not wait for that.
+	Loader group.Loader
+	Post   func(func())
+
 	Socket group.Socket
 	Serial uint64              // higher for a socket that was accepted later
 	Record func(*group.Record) // takes a record to store
@@ -268,7 +272,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	}
 	g := h.newGroup(h.users.join(a.User), a.Claims, &arrival{held: a.Held, settled: a.Settled, loaded: a.Loaded})
 	g.client, g.patcher.socket, g.serial, g.recorder.store, g.drops = a.Client, a.Socket, a.Serial, a.Record, a.Drops
-	g.patcher.unsent, g.lag = a.Unsent, a.Lag
+	g.patcher.unsent, g.lag, g.patcher.loader, g.patcher.post = a.Unsent, a.Lag, a.Loader, a.Post
 	g.patcher.replica = replica{position: a.Position, churn: a.Churn, schema: a.Schema, announced: a.Announced, edits: a.Edits}
 	g.patcher.tables = row.SubsetOf(a.Announced)
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/protocol"
@@ -78,6 +79,8 @@ type patchStep struct {
 	arrival arrival
 	ledger  row.Row
 	burst   bool
+	loads   []startingLoad
+	keeps   bool // some query is still loading after the patch
 
 	sent    bool
 	bytes   int
@@ -90,6 +93,9 @@ func (p *patchStep) recycle() {
 	h := p.group.hub
 	for _, r := range p.sets.Replaced {
 		r.Old.Release()
+	}
+	for _, l := range p.loads {
+		ivm.ReleaseAll(l.sets[:])
 	}
 	p.group.patcher.endReading()
 	*p = patchStep{sets: group.Sets{Replaced: p.sets.Replaced[:0]}}
@@ -107,6 +113,11 @@ func (p *patchStep) Run(run *sched.Run) {
 	if p.failure = p.settleWrites(); p.failure != nil {
 		return
 	}
+	p.send()
+	p.sendLoads()
+}
+
+func (p *patchStep) send() {
 	patch, r := &p.patch, &p.replica
 	public := protocol.Schema{ID: r.schema}
 	if r.told != p.schema || len(r.tables) != len(p.tables) {
@@ -123,6 +134,9 @@ func (p *patchStep) Run(run *sched.Run) {
 	if r.announced != "" && r.announced != public.ID {
 		announcement := public
 		p.group.patcher.socket.Send(&announcement)
+	}
+	if loader := p.group.patcher.loader; loader != nil {
+		loader.Keep(p.keeps)
 	}
 	p.sent, p.bytes, p.edited = true, sendPatch(p.group.patcher.socket, patch, p.burst), p.maker.Edited
 	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}

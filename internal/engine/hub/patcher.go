@@ -35,6 +35,11 @@ type patcher struct {
 	awaited    *registry.View
 	awaitsTick bool
 
+	// As in an Arrival, and how many subscriptions have a load.
+	loader group.Loader
+	post   func(func())
+	loads  int
+
 	// While a step is reading the sent sets, those of a group that has left are kept for it.
 	reading bool
 	left    []rows.Set
@@ -184,7 +189,7 @@ func (p *patcher) span(all bool) registry.Span {
 		p.slots.narrow(p.hub.views, &span)
 	}
 	for i := 0; g.queries.mayAnswer() && i < len(g.queries.all); i++ {
-		if s := g.queries.all[i]; s.state == ready && !s.complete {
+		if s := g.queries.all[i]; s.awaitsPatch() {
 			with := span
 			if s.views(with.Narrow); with.To < span.To {
 				p.slots.narrow(p.hub.views, &with)
@@ -265,13 +270,8 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 	p.hub.waits.endPatchWait(p.group)
 	step := p.newPatchStep(p.group.schema.Client, at.Version)
 	step.tables = p.tables
-	for i := 0; p.group.queries.mayAnswer() && i < len(p.group.queries.all); i++ {
-		if s := p.group.queries.all[i]; s.answerable(at.Tick) && !s.withheld {
-			s.setComplete(true)
-			p.slots.assign(s)
-			step.patch.Queries = append(step.patch.Queries, protocol.QueryState{ID: s.id, State: protocol.Complete})
-		}
-	}
+	p.answer(step, at.Tick)
+	step.keeps = p.loads > 0
 	p.group.usage.countsUnanswered = p.group.queries.mayAnswer()
 	more := p.slots.takeAt(p.hub.views, at.Tick, &step.sets)
 	p.last.put(registry.Stamp{}, nil)
@@ -279,11 +279,11 @@ func (p *patcher) patchAt(at registry.Stamp) sched.Step {
 	p.timer.taken(at.Tick > p.since || !more)
 	p.timer.burst = step.burst && more
 	step.patch.Claims, p.news.claims, p.since = p.news.claims, false, at.Tick
-	if more || len(p.news.ledger) > 0 || p.group.queries.mayAnswer() {
+	if more || len(p.news.ledger) > 0 || p.owesAnswer() {
 		p.awaitNews(at)
 	}
 	if len(step.sets.Replaced) == 0 && !step.patch.First && !step.patch.Claims && step.ledger == nil && len(step.patch.Queries) == 0 &&
-		p.replica.told == step.schema {
+		p.replica.told == step.schema && len(step.loads) == 0 {
 		step.recycle()
 		return p.group.recorder.start(p.group)
 	}
@@ -296,7 +296,7 @@ func (p *patcher) refusePassedOver() {
 	g, now := p.group, p.hub.now()
 	for i := len(g.queries.all) - 1; i >= 0 && g.queries.mayAnswer(); i-- {
 		switch s := g.queries.all[i]; {
-		case s.state != ready || s.complete || s.awaitsCommit():
+		case !s.awaitsPatch() || s.awaitsCommit():
 		case s.passedOver == 0:
 			s.passedOver = max(now, 1)
 		case now >= g.user.deadline(p.hub, s.passedOver):
@@ -322,7 +322,7 @@ func (p *patcher) awaitNews(after registry.Stamp) {
 		p.slots.narrow(p.hub.views, &span)
 	}
 	for i := 0; p.group.queries.mayAnswer() && i < len(p.group.queries.all); i++ {
-		if s := p.group.queries.all[i]; s.state == ready && !s.complete {
+		if s := p.group.queries.all[i]; s.awaitsPatch() {
 			s.views(span.Narrow)
 		}
 	}
@@ -355,7 +355,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 	from := p.replica.position
 	p.reading = true
 	step.group, step.replica, step.schema, step.burst = p.group, p.replica, schema, p.timer.burst
-	step.tables = p.replica.tables
+	step.tables, step.keeps = p.replica.tables, p.loads > 0
 	step.patch = protocol.Patch{
 		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: p.replica.digest,
 		First: p.group.state == loading, Queries: p.news.endings,

@@ -36,7 +36,11 @@ type subscription struct {
 	bound bool
 	// withheld says that it is ready, and waits for its turn at its user's budget. Opening gives that turn. See share.go.
 	withheld bool
+	// mayLoad and priority are as in its protocol.Query. It has a load from when the client is told so until it is answered.
+	mayLoad  bool
 	opening  uint32
+	priority int32
+	load     *load
 
 	text    *protocol.Query // until it has been parsed
 	request query.Request
@@ -99,6 +103,7 @@ func textWeight(q *protocol.Query) int {
 func (s *subscription) become(next subscriptionState) {
 	g := s.group
 	if next.unready() && !s.state.unready() {
+		s.cancelLoad()
 		s.waits = g.hub.now()
 		g.planChores(s.waits + g.hub.config.Limits.Wait)
 	} else if s.state.unready() && !next.unready() {
@@ -307,6 +312,7 @@ func (s *subscription) release() {
 	if s.complete && s.group.state != left {
 		s.group.patcher.slots.vacate(s)
 	}
+	s.endLoad()
 	s.setComplete(false)
 	s.setBytes(0)
 	s.unwatch()

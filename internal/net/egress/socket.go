@@ -33,15 +33,17 @@ var ErrSlow = protocol.Errorf(protocol.Slow, "the client does not read what it i
 // blocking. Whoever set writing owns the connection's writes: a sender, or the goroutine of a write that blocked.
 type Socket struct {
 	// What sending a frame touches comes first.
-	mu        sync.Mutex
-	queued    *wire.Frames
-	flushed   chan struct{} // nil while it is open; then closed when the last frame has been written or given up
-	priority  priority      // of the most urgent that is queued
-	writing   bool
-	blocked   bool
-	heartbeat heartbeat
-	unsent    unsent
-	parts     parts
+	mu       sync.Mutex
+	queued   *wire.Frames
+	flushed  chan struct{} // nil while it is open; then closed when the last frame has been written or given up
+	priority priority      // of the most urgent that is queued
+	writing  bool
+	blocked  bool
+	// A load is among the queued, or is nearly all that is being written. It may keep a link full for minutes.
+	queuedLoad, writingLoad bool
+	heartbeat               heartbeat
+	unsent                  unsent
+	parts                   parts
 
 	compress bool          // there is a large patch among the queued, for a client that can decompress it
 	since    time.Duration // when a starved node first had the queued waiting, or 0
@@ -106,6 +108,14 @@ func (s *Socket) SendAhead(frame []byte, burst bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sendBinary(frame, priorityOf(burst))
+}
+
+// SendLoad queues a frame of rows that no patch is to wait for. It does not make the socket busy, so the caller must bound it.
+func (s *Socket) SendLoad(frame []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.aside, s.queuedLoad = s.aside+int32(len(frame)+ws.MaxHeaderSize), true
+	s.sendBinary(frame, prompt)
 }
 
 func priorityOf(burst bool) priority {
@@ -198,7 +208,7 @@ func (s *Socket) settle() {
 	if s.queued == nil {
 		s.unsent.release(&s.unsent.queued)
 	}
-	if busy := s.blocked || s.queued != nil && s.queued.Len()-int(s.aside) >= BusyBytes; busy != s.busy.Load() {
+	if busy := s.blocked && !s.writingLoad || s.queued != nil && s.queued.Len()-int(s.aside) >= BusyBytes; busy != s.busy.Load() {
 		s.busy.Store(busy)
 	}
 	switch {
@@ -217,6 +227,7 @@ func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 	if f = s.queued; f == nil || s.writing {
 		return nil, false
 	}
+	s.queuedLoad, s.writingLoad = false, s.queuedLoad && f.Len()-int(s.aside) < BusyBytes
 	s.queued, s.writing, s.aside, s.parts.cutting = nil, true, 0, s.parts.queued
 	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued
 	if s.heartbeat.startSilence(now); s.priority == inBurst {

@@ -16,14 +16,14 @@ type unsent struct {
 	ofUser, ofNode *atomic.Int64 // set before the engine gets the socket
 
 	// The rest is under the socket's mu.
-	unverified, queued, writing int
-	since                       time.Duration // the uptime at which they were last all 0
-	lastRead                    time.Duration // the uptime at which the client last took some of a blocked write
+	unverified, loading, queued, writing int
+	since                                time.Duration // the uptime at which they were last all 0
+	lastRead                             time.Duration // the uptime at which the client last took some of a blocked write
 }
 
-func (u *unsent) bytes() int { return u.unverified + u.queued + u.writing }
+func (u *unsent) bytes() int { return u.unverified + u.loading + u.queued + u.writing }
 
-// add and release take one of the three counts.
+// add and release take one of the four counts.
 func (u *unsent) add(count *int, bytes int) {
 	if u.ofUser == nil {
 		return
@@ -58,6 +58,15 @@ func (s *Socket) Withhold(bytes int) (release func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.unsent.release(&s.unsent.unverified)
+	}
+}
+
+// HoldForLoads says how many bytes of loads now wait outside the socket, and whether the client has just read some.
+func (s *Socket) HoldForLoads(bytes int, read bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unsent.add(&s.unsent.loading, bytes-s.unsent.loading); read {
+		s.unsent.lastRead = clock.Uptime()
 	}
 }
 

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"hash/maphash"
 	"sync"
+	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/net/egress"
 	"github.com/levada-sync/levada/protocol"
@@ -24,15 +26,23 @@ const (
 type courier struct {
 	socket *egress.Socket
 
-	mu   sync.Mutex
-	list aheadList
+	keep atomic.Bool // the list, beyond the next patch
+
+	mu              sync.Mutex
+	list            aheadList
+	frames          uint64        // of rows, that it has sent
+	loads           []waitingLoad // see loads.go
+	window          window
+	patched, closed bool // loads are sent only between the two
 }
 
 // aheadList is what a node knows of the client's list. The zero list is empty.
 type aheadList struct {
-	described protocol.ContentIndex // the rows that the hello brought, which come first
-	length    int
-	sentBytes int
+	described      protocol.ContentIndex // the rows that the hello brought, which come first
+	describedBytes int                   // that those take here
+	loaded         map[uint64]int32      // the places of the rows of loads, by a secret hash
+	length         int
+	sentBytes      int
 }
 
 func newCourier(s *egress.Socket, described protocol.Content) (*courier, error) {
@@ -40,10 +50,31 @@ func newCourier(s *egress.Socket, described protocol.Content) (*courier, error) 
 	if len(described) > 0 && (!ok || index.Brief() || index.Len() > protocol.MaxAhead) {
 		return nil, protocol.Errorf(protocol.BadResume, "the content of the rows that came ahead is malformed")
 	}
-	return &courier{socket: s, list: aheadList{described: index, length: index.Len()}}, nil
+	return &courier{socket: s, list: aheadList{described: index, describedBytes: 2 * len(described), length: index.Len()}}, nil
+}
+
+var loadedSeed = maphash.MakeSeed()
+
+// remember takes the rows that are about to be added, for a later patch to find.
+func (l *aheadList) remember(rows protocol.Items) {
+	if l.loaded == nil {
+		l.loaded = map[uint64]int32{}
+	}
+	place := int32(l.length)
+	for item := range rows.Each() {
+		l.loaded[maphash.Bytes(loadedSeed, item)], place = place, place+1
+	}
+}
+
+// isFull bounds the list of a client that always has some query loading.
+func (l *aheadList) isFull() bool {
+	return l.length > 4*protocol.MaxAhead || l.sentBytes > protocol.MaxFrameBytes
 }
 
 func (l *aheadList) find(item protocol.Items) (place int, found bool) {
+	if place, ok := l.loaded[maphash.Bytes(loadedSeed, item)]; ok {
+		return int(place), true
+	}
 	if l.described.Len() == 0 {
 		return 0, false
 	}
@@ -68,10 +99,25 @@ func (l *aheadList) without(rows protocol.Items, found func(place int)) (lacking
 func (c *courier) sendPatch(frame []byte, burst bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	keep := c.keep.Load() && !c.list.isFull()
+	if c.list.length > 0 || len(frame) >= aheadBytes {
+		frame = c.sendAhead(frame, keep, burst)
+	}
+	c.socket.SendPatch(frame, burst)
+	charged := c.list.describedBytes > 0
+	if c.patched = true; !keep {
+		c.list = aheadList{}
+	}
+	if charged || len(c.loads) > 0 {
+		c.sendLoads(false)
+	}
+}
+
+// sendAhead sends what precedes a patch, and returns the patch without the puts that are then in the client's list.
+func (c *courier) sendAhead(frame []byte, keep, burst bool) []byte {
 	var p protocol.Patch
-	if c.list.length == 0 && len(frame) < aheadBytes || p.Decode(frame) != nil {
-		c.socket.SendPatch(frame, burst)
-		return
+	if p.Decode(frame) != nil {
+		return frame
 	}
 	var taken protocol.Bitmap
 	take := func(place int) {
@@ -79,21 +125,27 @@ func (c *courier) sendPatch(frame []byte, burst bool) {
 		taken.Set(place)
 		p.PutCount--
 	}
-	if p.Puts = c.list.without(p.Puts, take); len(p.Puts) >= aheadBytes {
-		for first := c.list.length; len(p.Puts) > 0; {
+	if len(p.Puts) > c.list.length/8 { // or the bitmap could be longer than the rows
+		p.Puts = c.list.without(p.Puts, take)
+	}
+	send := func(frame []byte) { c.socket.SendAhead(frame, burst) }
+	if first, later := c.list.length, c.loadBytes(); len(p.Puts) >= aheadBytes {
+		for len(p.Puts) > 0 {
 			n := rowsLength(p.Puts, c.list.sentBytes/rowsShare)
-			c.sendRows(p.Puts[:n], len(p.Puts)-n, burst)
-			for p.Puts = p.Puts[n:]; first < c.list.length; first++ {
-				take(first)
-			}
+			c.sendRows(p.Puts[:n], len(p.Puts)-n+later, false, send)
+			p.Puts = p.Puts[n:]
+		}
+		for place := first; place < c.list.length; place++ {
+			take(place)
 		}
 	}
-	if len(taken) > 0 {
-		c.socket.SendAhead(protocol.AppendTake(nil, taken, false), burst)
-		frame = p.Append(nil)
+	if len(taken) > 0 || keep {
+		send(protocol.AppendTake(nil, taken, keep))
 	}
-	c.socket.SendPatch(frame, burst)
-	c.list = aheadList{}
+	if len(taken) == 0 {
+		return frame
+	}
+	return p.Append(nil)
 }
 
 // rowsLength returns how much of some rows the next frame has. A frame ends at a row that its own bytes choose, so that the
@@ -109,13 +161,14 @@ func rowsLength(rows protocol.Items, least int) (n int) {
 
 var spareRows = sync.Pool{New: func() any { return new([]byte) }}
 
-func (c *courier) sendRows(rows protocol.Items, left int, burst bool) {
+func (c *courier) sendRows(rows protocol.Items, left int, answer bool, send func([]byte)) {
 	const largestSpare = 256 << 10
 	count, _ := rows.Count()
 	c.list.length, c.list.sentBytes = c.list.length+count, c.list.sentBytes+len(rows)
 	frame := spareRows.Get().(*[]byte)
-	*frame = protocol.AppendRows((*frame)[:0], rows, left, false)
-	if c.socket.SendAhead(*frame, burst); cap(*frame) <= largestSpare {
+	*frame = protocol.AppendRows((*frame)[:0], rows, left, answer)
+	c.frames++
+	if send(*frame); cap(*frame) <= largestSpare {
 		spareRows.Put(frame)
 	}
 }

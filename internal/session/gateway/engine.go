@@ -57,6 +57,7 @@ type Arrival struct {
 	Succeeds string
 
 	Socket group.Socket
+	Loader group.Loader  // nil if every query is to be answered in one patch
 	Unsent *atomic.Int64 // the bytes of all the user's patches that wait to be written; nil if this socket sends none
 	Lag    *atomic.Int64 // the engine keeps it at the time.Duration by which this client is behind, beyond State.Behind
 	Serial uint64        // higher for a socket that was accepted later

@@ -315,12 +315,16 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	if c.verification != nil {
 		socket = c.verification
 	}
+	var loader group.Loader
+	if hello.Parts && !hello.Once { // a visit waits for all its answers anyway
+		loader = c.socket.courier
+	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: node.Epoch.ID, Client: c.client, User: c.account(), Claims: c.who.Claims,
 		Position: at, Held: r.held, Churn: r.churn,
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced, Edits: hello.Edits,
-		Socket: socket, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
+		Socket: socket, Loader: loader, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
 		Gone: c.socket.ctx.Done(), Serial: c.serial, Succeeds: succeeds, Unsent: &c.reader.meter.user.unsent, Lag: c.socket.Lag(),
 	})
 	if refusal != nil {

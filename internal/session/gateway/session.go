@@ -197,7 +197,9 @@ func (c *session) handle(text []byte, heard time.Time) error {
 	case *protocol.Leave:
 		return c.atSeat(m.ID, func(v *presence.Visitor) { v.Leave(m) })
 	case *protocol.Got:
-		c.socket.Got(m.Parts)
+		if c.socket.Got(m.Parts); c.socket.courier != nil {
+			c.socket.courier.got(m.Rows)
+		}
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
@@ -251,6 +253,9 @@ func (c *session) end(cause error) {
 	}
 	if c.group != nil {
 		c.group.Leave()
+	}
+	if c.socket.courier != nil {
+		c.socket.courier.close()
 	}
 	if c.socket.FirstPatch != nil {
 		c.socket.FirstPatch()

@@ -143,6 +143,8 @@ export interface Status {
   readonly error?: Problem;
   /** How far this client was behind Postgres, when the node last said. */
   readonly behindMs: number;
+  /** How far a large load or change has come, in bytes of rows, while one is under way. `total` grows if another joins it. */
+  readonly progress?: { readonly received: number; readonly total: number };
   /** Writes of all the user's tabs that are not yet settled. */
   readonly pendingWrites: number;
   readonly storage: "loading" | "device" | "memory";

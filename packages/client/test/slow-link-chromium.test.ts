@@ -1,6 +1,6 @@
 /** A browser shows a page nothing of a message until all of it has come. */
 import { expect, test } from "vitest";
-import { setUpDevice, shown } from "./device.ts";
+import { setUpDevice, shown, status } from "./device.ts";
 import { chromium } from "./platforms.ts";
 import { tokenFor } from "./rig.ts";
 import { noise, startSlowLink } from "./slow-link.ts";
@@ -32,4 +32,18 @@ test("a slow load takes one socket, and one that is cut again and again takes fe
   await expectAllRows(await loadThrough(cut, 2));
   expect(cut.sockets).toBeGreaterThan(3);
   expect(cut.bytes).toBeLessThan(1.2 * slow.bytes);
+});
+
+test("a write passes a load, whose progress every tab shows", async () => {
+  await rig().sql(`INSERT INTO comment SELECT n, 100, 1, ${noise("n")} FROM generate_series(1, ${ROWS}) n`);
+  await rig().caughtUp();
+  const link = await startSlowLink(rig().addresses, { bytesPerSecond: 10_000 });
+  const [leader, other] = [await loadThrough(link, 1), await loadThrough(link, 1)];
+  const outcome = await other.evaluate(() => tab.client.update("issue", { id: 200, title: "passed" }).outcome);
+  expect([outcome.status, await shown(other)]).toEqual(["saved", { status: "partial", issues: 0, texts: [] }]);
+  for (const page of [leader, other])
+    await expect.poll(async () => (await status(page)).progress?.total).toBeGreaterThan(ROWS * 190);
+  link.bytesPerSecond = Infinity;
+  await expectAllRows(other);
+  await expect.poll(async () => (await status(other)).progress).toBeUndefined();
 });

@@ -1,7 +1,7 @@
 /** Loads over links that are slow, or that are cut again and again. The tests count sockets and bytes. */
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
-import { createClient } from "../src/index.ts";
+import { createClient, withPriority } from "../src/index.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { noise, startSlowLink } from "./slow-link.ts";
 import { q, schema } from "./tracker.ts";
@@ -85,4 +85,74 @@ test("rows that change or go while they wait are not shown as they were", async 
   await client.catchUp();
   const want = await rig.sql("SELECT body FROM comment WHERE issue_id = 101 ORDER BY id");
   expect(live.current.data.map(({ body }) => body)).toEqual(want);
+});
+
+/** At this rate the load would take over half a minute. */
+const crawl = 20_000;
+
+test.each(["a first load", "a later one", "one that was cut"])(
+  "writes, commits and small queries pass %s, whose progress shows",
+  async (which) => {
+    const link = await startSlowLink(rig.addresses, { bytesPerSecond: crawl });
+    const client = connect(link.address);
+    const issue = client.watch(q.issue.where("id", "=", 200).one());
+    issue.subscribe(() => {});
+    if (which === "a later one") await client.catchUp();
+    const large = client.watch(comments);
+    large.subscribe(() => {});
+    const progress: { received: number; total: number }[] = [];
+    client.status.subscribe((status) => void (status.progress && progress.push(status.progress)));
+    await expect.poll(() => progress.length).toBeGreaterThan(0);
+    if (which === "one that was cut") {
+      await new Promise<void>((cut) => ((link.life = 0), (link.onCut = cut)));
+      link.life = Infinity;
+    }
+
+    expect((await client.update("issue", { id: 200, title: which }).outcome).status).toBe("saved");
+    expect(await client.fetch(q.person.limit(3))).toHaveLength(3);
+    await rig.sql(`UPDATE comment SET body = '${which}' WHERE issue_id = 100 AND id % 100 = 0`);
+    await client.catchUp();
+    expect(issue.current).toMatchObject({ status: "complete", data: { title: which } });
+    expect(large.current).toEqual({ status: "partial", data: [] });
+
+    link.bytesPerSecond = Infinity;
+    expect((await client.fetch(comments)).map(({ body }) => body)).toEqual(await bodies());
+    const received = progress.map(({ received }) => received);
+    expect(received).toEqual(received.toSorted((a, b) => a - b));
+    expect(progress[0]!.total).toBeGreaterThan(ROWS * 190);
+    expect(progress.at(-1)!.received).toBe(progress.at(-1)!.total);
+    expect(client.status.current.progress).toBeUndefined();
+  },
+);
+
+test.each([
+  [0, "fewer"],
+  [1, "more"],
+])(
+  "with the priority %d for the larger of two large queries, the one with %s rows comes first",
+  async (priority, first) => {
+    const link = await startSlowLink(rig.addresses, { bytesPerSecond: 100_000 });
+    const client = connect(link.address);
+    const more = client.watch(withPriority(comments.where("id", "<=", 3200), priority));
+    const fewer = client.watch(comments.where("id", ">", 3200));
+    const complete = await new Promise((done) => {
+      const check = () => Object.entries({ more, fewer }).filter(([, live]) => live.current.status === "complete");
+      for (const live of [more, fewer]) live.subscribe(() => check()[0] && done(check().map(([name]) => name)));
+    });
+    expect(complete).toEqual([first]);
+  },
+);
+
+test("a load that is closed stops, and its rows are forgotten", async () => {
+  const link = await startSlowLink(rig.addresses, { bytesPerSecond: crawl });
+  const client = connect(link.address);
+  const { release } = client.preload(comments);
+  await expect.poll(() => client.status.current.progress).toBeDefined();
+  release();
+  await expect.poll(() => client.status.current.progress).toBeUndefined();
+  expect([client.inspect().rows, link.bytes < 400_000]).toEqual([0, true]);
+});
+
+test("a priority is a small whole number", () => {
+  for (const priority of [0.5, NaN, 101]) expect(() => withPriority(comments, priority)).toThrow(RangeError);
 });

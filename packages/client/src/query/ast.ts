@@ -53,6 +53,8 @@ export interface QueryAst {
   readonly one?: boolean;
   /** It is answered from the replica alone, and never sent to a node. */
   readonly local?: boolean;
+  /** See `withPriority`. It is no part of what the query means. */
+  readonly priority?: number;
 }
 
 /** A query with what only a declaration may have. Its conditions may also be `{optional: CONDITION}`. */
@@ -143,7 +145,7 @@ export function conjuncts(condition: ConditionAst): ConditionAst[] {
 }
 
 /** Equal for two queries that were built in the same way, also in different processes. */
-export const queryKey = (query: QueryAst): string => JSON.stringify(query);
+export const queryKey = (query: QueryAst): string => JSON.stringify({ ...query, priority: undefined });
 
 /** Spells a value as the protocol's JSON does, losing no digit. */
 export function toLiteral(value: unknown): Json {

@@ -2,6 +2,7 @@
  * The rows that have come ahead of their patch. Nothing shows them, and they outlast the socket: the next hello describes
  * them, and any node then leaves them out. protocol/README.md specifies the frames, under "Slow links".
  */
+import type { Status } from "../api.ts";
 import { Reader, byteAt, type Bytes } from "../replica/bytes.ts";
 import { atOnce, repeating } from "../slices.ts";
 import { encodingContent, hasBit, newSalt, saltedFingerprint, type Fingerprint } from "./content.ts";
@@ -11,8 +12,10 @@ const ROWS = 4;
 const TAKE = 5;
 
 export class Ahead {
-  /** Of the rows that are known to follow. */
-  left = 0;
+  /** The bytes of the rows, and of those that are known to follow as well. Unset while there are none. */
+  progress: Status["progress"];
+  /** Of rows, that the present socket has brought. */
+  #frames = 0;
   #rows: { readonly item: Bytes; print?: Fingerprint }[] = [];
   readonly #salt = newSalt();
   /** Until the rows change. They are then in the order of their places in it. */
@@ -21,12 +24,16 @@ export class Ahead {
   #take = "";
 
   /** Returns false if the frame is neither of rows nor takes any. It throws if the frame is malformed. */
-  add(frame: Bytes): boolean {
+  add(frame: Bytes, answer: (frames: number) => void): boolean {
     if (byteAt(frame, 0) === TAKE) return !!(this.#take = frame);
     if (byteAt(frame, 0) !== ROWS) return false;
     const r = new Reader(frame);
     r.skip(2);
-    this.left = r.varint();
+    const left = r.varint();
+    const received = (this.progress?.received ?? 0) + frame.length - r.at;
+    this.progress = { received, total: received + left };
+    this.#frames++;
+    if (byteAt(frame, 1) & 1) answer(this.#frames);
     this.#content = undefined;
     for (let start = r.at; !r.done; start = r.at) {
       r.varint();
@@ -48,8 +55,7 @@ export class Ahead {
 
   forget(): void {
     this.#rows = [];
-    this.#content = undefined;
-    this.left = 0;
+    this.#content = this.progress = undefined;
   }
 
   /** No row may come between the steps. */
@@ -70,6 +76,7 @@ export class Ahead {
   /** Describes the rows for a hello, in base64, if there are any. */
   offer(): string | undefined {
     this.#take = "";
+    this.#frames = 0;
     atOnce(this.describing());
     return this.#content && btoa(this.#content + this.#salt);
   }

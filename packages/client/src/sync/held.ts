@@ -233,6 +233,12 @@ export class Held {
     };
   }
 
+  /** Returns the test of whether a table has any row. It looks at the rows when it is first called. */
+  haveRows(): (table: string) => boolean {
+    let tables: Set<string> | undefined;
+    return (name) => (tables ??= new Set(this.#all().map(({ table }) => table.name))).has(name);
+  }
+
   /** The held row that has the same key as another, if there is one. */
   latest(table: number, row: Bytes): Entry | [] {
     // The other row may be of another layout, or a guess in a table that no node has described.

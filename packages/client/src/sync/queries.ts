@@ -6,7 +6,7 @@ import { between } from "./link.ts";
 import type { Patch, Verdict } from "./patch.ts";
 
 /** A query with its handle, which names one opening in one tab and is never used again. */
-export type Interest = readonly [handle: string, query: WireQuery, preload?: boolean];
+export type Interest = readonly [handle: string, query: WireQuery, preload?: boolean, priority?: number | undefined];
 import {
   FIRST_QUERY_RETRY_MS,
   MAX_BODY_BYTES,
@@ -27,6 +27,10 @@ interface Opening {
   sent: boolean;
   /** A refusal stays while the query is tried again, so that the app can say why it waits. */
   verdict?: Verdict;
+  /** A node has left it loading, and none has answered it since. */
+  loading?: boolean;
+  /** The highest of its handles. */
+  priority?: number;
   retries?: number;
   /** Set while it waits to be tried again. The node has forgotten it. */
   retry?: ReturnType<typeof setTimeout>;
@@ -105,24 +109,37 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
       inherited.forEach(opening);
       handles = new Map(interests.map(([handle, query]) => [handle, opening(bodyOf(query))]));
       shown = new Set(interests.flatMap(([handle, , preload]) => (preload ? [] : handles.get(handle)!)));
+      for (const opening of handles.values()) opening.priority = -Infinity;
+      for (const [handle, , preload, priority] of interests) {
+        const opening = handles.get(handle)!;
+        opening.priority = Math.max(opening.priority!, priority ?? (preload ? -1 : 0));
+      }
       closeUnwanted();
     },
 
     /**
      * The list for a hello, as JSON. Those that it has no room for are opened later. The first patch waits for the whole list,
      * so the preloads come later too if the replica is `empty`, and has no rows to lose by that.
+     *
+     * The first patch takes away the rows of a query that it leaves loading. So it may leave only one that shows nothing yet:
+     * that was loading before, or whose table is not among those that `haveRows`.
      */
-    forHello(empty?: boolean): string {
+    forHello(empty?: boolean, haveRows?: (table: string) => boolean): string {
+      const mayLoad = ({ loading, verdict, body }: Opening) => {
+        if (empty || loading || verdict === true) return verdict !== true;
+        const { from, aggregate } = JSON.parse(`{${body}}`).query;
+        return !aggregate && haveRows?.(from) === false;
+      };
       closing = [];
       for (const opening of open.values()) opening.sent = !isAlive(opening);
       return `[${first()
         .filter((opening) => !empty || !shown.size || shown.has(opening))
-        .map(offer)}]`;
+        .map((opening) => offer(opening, mayLoad(opening)))}]`;
     },
 
     /** The same list for a prepare message, which changes nothing on the present socket. */
     list(): string {
-      return `[${first().map(toJson)}]`;
+      return `[${first().map((opening) => toJson(opening))}]`;
     },
 
     /** The messages that bring the node up to date. Queries that share one arrive in one patch. */
@@ -146,13 +163,14 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
       return [...messages, ...batches.map((batch) => `{"type":"open","queries":[${batch}]}`)];
     },
 
-    receive({ first, queries }: Patch): void {
+    receive({ first, queries, loading }: Patch): void {
       if (!first && queries.size === 0) return;
       const all = [...open.values()];
       let waiting = all.length - all.filter(isAlive).length;
       for (const opening of all) {
         if (!isAlive(opening) || !(first || queries.has(opening.id))) continue;
         const verdict = queries.get(opening.id);
+        opening.loading = loading.includes(opening.id);
         if (!verdict && opening.retries && opening.verdict !== true) continue;
         opening.verdict = verdict;
         const { code } = Object(opening.verdict) as Partial<Problem>;
@@ -192,9 +210,10 @@ export const isOverloaded = (verdict: Verdict | undefined) =>
 /** Whether the node keeps the query, or is about to be sent it. It forgets one that it refuses, unless as `migrating`. */
 const isAlive = ({ retry }: Opening) => retry === undefined;
 
-const toJson = ({ id, body }: Opening) => `{"id":${id},${body}}`;
+const toJson = ({ id, body, priority }: Opening, mayLoad?: boolean) =>
+  `{"id":${id},${body}${priority ? `,"priority":${priority}` : ""}${mayLoad ? ',"may_load":true' : ""}}`;
 
-function offer(opening: Opening): string {
+function offer(opening: Opening, mayLoad?: boolean): string {
   opening.sent = true;
-  return toJson(opening);
+  return toJson(opening, mayLoad);
 }

@@ -29,7 +29,7 @@ import {
   REPLACED_WAIT_MS,
 } from "./limits.ts";
 
-export type Connection = Pick<Status, "connection" | "error" | "behindMs">;
+export type Connection = Pick<Status, "connection" | "error" | "behindMs" | "progress">;
 
 export interface SessionConfig {
   readonly urls: readonly string[];
@@ -137,7 +137,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
           : "connecting";
     // A node that has caught up and is busy sends no beat to say so, so an old one no longer counts.
     const behindMs = beat && performance.now() - beat.at <= link.patienceMs ? beat.behindMs : 0;
-    host.report({ connection, error: problem, behindMs });
+    host.report({ connection, error: problem, behindMs, progress: ahead.progress });
   }
 
   function send(message: object): void {
@@ -170,7 +170,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function hello(): string {
     welcome = beat = undefined;
     const hello = { type: "hello", token: offerToken(), ...held?.offer(link.brief(false)), ahead: ahead.offer() };
-    return introduce(hello, queries.forHello(!state.schemaId));
+    return introduce(hello, queries.forHello(!state.schemaId, held?.haveRows()));
   }
 
   /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
@@ -228,7 +228,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   function receiveBinary(frame: Bytes): void {
-    if (ahead.add(frame)) return link.markMidway();
+    if (ahead.add(frame, (rows) => send({ type: "got", rows }))) return link.markMidway();
     const patch = decodePatch(frame);
     const taken = ahead.take();
     receivePatch(taken ? { ...patch, puts: patch.puts + taken } : patch);

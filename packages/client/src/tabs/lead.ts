@@ -143,7 +143,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     shown = connection;
     cameOnline = undefined;
     if (connection.connection !== "stopped") offline = connection.connection === "offline";
-    status.set({ error: undefined, ...connection });
+    status.set({ error: undefined, progress: undefined, ...connection });
     if (connection.error?.code === "old_protocol") status.set({ outdated: connection.error });
     status.tell();
   }

@@ -39,6 +39,7 @@ interface Watch extends Watched<unknown> {
   wire(): WireQuery;
   readonly answered: boolean;
   readonly listeners: ReadonlySet<(value: Result<unknown>) => void>;
+  priority?: number | undefined;
   /** Unset while it is closed. */
   handle?: string | undefined;
   timer?: ReturnType<typeof setTimeout> | undefined;
@@ -213,6 +214,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
     get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
       const key = answered + queryKey(ast);
       const watch = byKey.get(key) ?? newWatch(watches, key, ast, answered);
+      watch.priority = ast.priority ?? watch.priority;
       if (watch.handle) watches.linger(watch);
       else watches.open(watch);
       return watch;
@@ -257,7 +259,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
 
     get interests(): Interest[] {
       const synced = [...all].filter((watch) => !watch.refusal && !watch.ast.local);
-      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire(), !watch.answered]);
+      const interests = synced.map((watch): Interest => [watch.handle!, watch.wire(), !watch.answered, watch.priority]);
       const wire = padding && synced[0]?.wire();
       if (wire) interests.push([probeHandle, { ...wire, params: wire.params + padding }]);
       return interests;

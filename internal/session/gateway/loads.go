@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// roomForQueries is how many bytes of new queries one patch may have. Compressed, they take about a second at 400 kbit/s.
+	roomForQueries = 128 << 10
+
+	// The window of loads is what the link carries in a round trip and mostQueued, which is then about how long a patch
+	// waits behind them. It starts above TCP's own window, and grows faster.
+	mostQueued                           = 500 * time.Millisecond
+	leastWindow, firstWindow, mostWindow = 32 << 10, 64 << 10, 16 << 20
+	framesInWindow                       = 8
+)
+
+// waitingLoad is a load with the rows that have yet to be sent.
+type waitingLoad struct {
+	*group.Load
+	rows protocol.Items
+}
+
+// window bounds the bytes of loads that the client has not answered. TCP's would not do: what lies in the buffers of the
+// kernel and of each proxy cannot be passed, and those hold minutes of a slow link. It has no clock.
+type window struct {
+	size      int // 0 while no load is under way
+	flying    []flight
+	bytes     int // of those
+	answered  int // bytes, in all
+	leastTrip time.Duration
+}
+
+// flight is a frame of rows that has not been answered.
+type flight struct {
+	number   uint64 // among the socket's frames of rows, from 1
+	bytes    int
+	sentAt   time.Duration
+	answered int // as in the window when it was sent
+}
+
+func (w *window) limit() int { return cmp.Or(w.size, firstWindow) }
+
+func (w *window) send(number uint64, bytes int, now time.Duration) {
+	w.flying, w.bytes = append(w.flying, flight{number, bytes, now, w.answered}), w.bytes+bytes
+}
+
+// answer takes how many frames of rows the client has got, and reports whether that is news.
+func (w *window) answer(frames uint64, now time.Duration) (news bool) {
+	for ; len(w.flying) > 0 && w.flying[0].number <= frames; w.flying, news = w.flying[1:], true {
+		f := w.flying[0]
+		w.bytes, w.answered = w.bytes-f.bytes, w.answered+f.bytes
+		trip := max(now-f.sentAt, time.Microsecond)
+		w.leastTrip = min(cmp.Or(w.leastTrip, trip), trip)
+		carried := float64(w.answered-f.answered) * (w.leastTrip + mostQueued).Seconds() / trip.Seconds()
+		w.size = max(int(min(carried, float64(w.limit()+2*f.bytes), mostWindow)), leastWindow)
+	}
+	return news
+}
+
+// Room implements group.Loader.
+func (c *courier) Room() int { return roomForQueries }
+
+// Keep implements group.Loader.
+func (c *courier) Keep(keep bool) { c.keep.Store(keep) }
+
+// Load implements group.Loader.
+func (c *courier) Load(l *group.Load, rows protocol.Items) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.loads = append(c.loads, waitingLoad{l, slices.Clone(c.list.without(rows, func(int) {}))})
+	c.sendLoads(false)
+}
+
+// got takes the client's count of the frames of rows.
+func (c *courier) got(frames uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.window.answer(frames, uptime()) {
+		c.sendLoads(true)
+	}
+}
+
+// close lets go of the loads, and takes no more.
+func (c *courier) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed, c.list = true, aheadList{}
+	c.sendLoads(false)
+}
+
+// sendLoads fills the window: by priority, and then from the load that is nearest to its end. The caller holds the lock.
+func (c *courier) sendLoads(afterAnswer bool) {
+	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool { return c.closed || l.Cancelled.Load() })
+	slices.SortStableFunc(c.loads, func(a, b waitingLoad) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), len(a.rows)-len(b.rows))
+	})
+	left := c.loadBytes()
+	for i := range c.loads {
+		for l := &c.loads[i]; len(l.rows) > 0 && c.patched && c.window.bytes < c.window.limit(); {
+			n := rowsLength(l.rows, min(c.list.sentBytes/rowsShare, c.window.limit()/framesInWindow))
+			rows := c.list.without(l.rows[:n], func(int) {}) // an earlier load may have had some
+			if l.rows, left = l.rows[n:], left-n; len(rows) > 0 {
+				c.list.remember(rows)
+				c.sendRows(rows, left, true, c.socket.SendLoad)
+				c.window.send(c.frames, len(rows), uptime())
+			}
+		}
+	}
+	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool {
+		if len(l.rows) == 0 {
+			l.Sent()
+		}
+		return len(l.rows) == 0
+	})
+	if len(c.loads) == 0 && len(c.window.flying) == 0 {
+		c.loads, c.window = nil, window{} // the link may be another by the next load
+	}
+	c.socket.HoldForLoads(left+c.list.describedBytes, afterAnswer)
+}
+
+func (c *courier) loadBytes() (sum int) {
+	for _, l := range c.loads {
+		sum += len(l.rows)
+	}
+	return sum
+}

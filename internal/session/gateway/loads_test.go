@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/net/egress/patchtest"
+	"github.com/levada-sync/levada/protocol"
+)
+
+func putsOf(t *testing.T, frame []byte) protocol.Items {
+	var p protocol.Patch
+	must(t, p.Decode(frame))
+	return p.Puts
+}
+
+// A link has a round trip and a rate, and all that it has not carried waits in a proxy.
+func TestAWindowFillsItsLinkAndQueuesLittleMore(t *testing.T) {
+	const frame = 16 << 10
+	for _, link := range []struct {
+		trip      time.Duration
+		perSecond int
+	}{{time.Millisecond, 20 << 20}, {50 * time.Millisecond, 125_000}, {600 * time.Millisecond, 1 << 20}, {2 * time.Second, 50_000}} {
+		var w window
+		var now, free time.Duration
+		var answers []time.Duration
+		carry := frame * time.Second / time.Duration(link.perSecond)
+		for sent, got := uint64(0), uint64(0); now < 2*time.Minute; got++ {
+			for w.bytes < w.limit() {
+				sent, free = sent+1, max(free, now)+carry
+				w.send(sent, frame, now)
+				answers = append(answers, free+link.trip)
+			}
+			if queued := free - now; queued > link.trip+time.Second+2*carry {
+				t.Fatalf("on %+v, a patch would wait for %v", link, queued)
+			}
+			now = answers[got]
+			w.answer(got+1, now)
+		}
+		if share := float64(w.answered) / now.Seconds() / float64(link.perSecond); share < 0.95 {
+			t.Errorf("on %+v, it used %.2f of the link", link, share)
+		}
+	}
+}
+
+func TestALoadWaitsForAnswersWhilePatchesPassIt(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloInParts())
+		small, large, sent := patchtest.Of(0, 0, 1), patchtest.Of(1, 1, 30_000), new(atomic.Bool)
+		joiner, waiting := new(protocol.Joiner), new(protocol.Waiting)
+		g.Loader.Keep(true)
+		g.Socket.SendPatch(small, false)
+		g.Loader.Load(&group.Load{Sent: func() { sent.Store(true) }}, putsOf(t, large))
+		g.Socket.SendPatch(small, false)
+		patchtest.WantSame(t, p.patch(joiner, waiting), small)
+		patchtest.WantSame(t, p.patch(joiner, waiting), small)
+		if waiting.Bytes == 0 || waiting.Bytes > 2*firstWindow || waiting.Bytes+waiting.Left != len(putsOf(t, large)) {
+			t.Fatalf("%d bytes came before the patch, and %d are left", waiting.Bytes, waiting.Left)
+		}
+		for waiting.Left > 0 {
+			p.send(&protocol.Got{Rows: waiting.Frames})
+			if synctest.Wait(); g.Socket.Busy() {
+				t.Fatal("a load has made the socket busy")
+			}
+			frame, _ := p.whole(joiner)
+			_, err := waiting.Add(frame)
+			must(t, err)
+		}
+		frames := waiting.Frames
+		g.Loader.Keep(false)
+		g.Socket.SendPatch(large, false)
+		patchtest.WantSame(t, p.patch(joiner, waiting), large)
+		if synctest.Wait(); !sent.Load() || waiting.Frames != frames || waiting.Bytes != 0 || r.outbox.Unsent() != 0 {
+			t.Errorf("sent: %v, with %d further frames; %d bytes are still charged", sent.Load(), waiting.Frames-frames, r.outbox.Unsent())
+		}
+	})
+}
+
+func TestALoadThatIsNeverReadIsChargedUntilItsSocketEnds(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, g := r.connect(helloInParts())
+		rows := putsOf(t, patchtest.Of(0, 0, 30_000))
+		g.Loader.Load(new(group.Load), rows)
+		if charged := r.outbox.Unsent(); charged != int64(len(rows)) {
+			t.Errorf("%d of %d bytes are charged", charged, len(rows))
+		}
+		p.Close()
+		receive(t, g.left)
+		g.Loader.Load(new(group.Load), rows)
+		if synctest.Wait(); r.outbox.Unsent() != 0 {
+			t.Errorf("%d bytes are still charged", r.outbox.Unsent())
+		}
+	})
+}
+
+func TestAMalformedDescriptionOfRowsAheadAsksForAResync(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		hello := helloInParts()
+		hello.Ahead = protocol.Content{200, 1, 2}
+		r.greet(hello).expectError(protocol.BadResume)
+	})
+}
