@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 )
 
 // The puts of a large patch travel ahead of it, in frames of rows. A client keeps those in a list, which outlasts the socket.
@@ -58,12 +59,13 @@ func AppendTake(dst []byte, places Bitmap, keep bool) []byte {
 
 // Waiting is a client's list of the rows that have come ahead of their patch. The zero Waiting is empty.
 type Waiting struct {
-	Bytes, Left int    // of the rows in the list, and of those that are known to follow
+	Bytes, Left int    // of the rows that have come since the list was empty, and of those that are known to follow
 	Frames      uint64 // of rows, that the present socket has brought
 	Answer      bool   // the node has asked to be told of the frame that was added last
 
-	rows []Items
-	take []byte // the frame, until its patch comes
+	rows  []Items
+	taken Bitmap // the places of those that some patch has put
+	take  []byte // the frame, until its patch comes
 }
 
 var errBadRows = errors.New("a frame of rows is malformed, or a patch takes a row that has not come")
@@ -80,25 +82,37 @@ func (w *Waiting) Add(frame []byte) (patch []byte, _ error) {
 		w.take = frame
 		return nil, nil
 	}
-	take, rows := w.take, w.rows
+	take := w.take
 	if w.take = nil; take == nil || take[1]&1 == 0 {
-		w.Forget()
+		defer w.Forget()
 	}
 	if len(take) <= 2 {
 		return frame, nil
 	}
+	return w.complete(frame, take[2:])
+}
+
+// complete gives a patch the rows at some places of the list.
+func (w *Waiting) complete(frame []byte, places Bitmap) ([]byte, error) {
 	var p Patch
 	if err := p.Decode(frame); err != nil {
 		return nil, err
 	}
-	p.Puts = append(Items(nil), p.Puts...)
-	for place := range 8 * len(take[2:]) {
-		if !Bitmap(take[2:]).Has(place) {
+	var rows []Items
+	w.taken = append(w.taken, make(Bitmap, max(len(places)-len(w.taken), 0))...)
+	for place := range 8 * len(places) {
+		if !places.Has(place) {
 			continue
-		} else if place >= len(rows) {
+		} else if place >= len(w.rows) {
 			return nil, errBadRows
 		}
-		p.Puts, p.PutCount = append(p.Puts, rows[place]...), p.PutCount+1
+		rows = append(rows, w.rows[place])
+		w.taken.Set(place)
+	}
+	var ok bool
+	p.Puts = slices.Clip(p.Puts).appendJoined(rows)
+	if p.PutCount, ok = p.Puts.Count(); !ok {
+		return nil, errBadRows
 	}
 	return p.Append(make([]byte, 0, len(frame)+len(p.Puts)+binary.MaxVarintLen64)), nil
 }
@@ -122,10 +136,15 @@ func (w *Waiting) Forget() { *w = Waiting{Frames: w.Frames} }
 // Rows returns the list, which must not be changed.
 func (w *Waiting) Rows() []Items { return w.rows }
 
-// Offer describes the list for a hello, or returns nil if it is empty.
+// Offer describes for a hello the rows that no patch has put, or returns nil if there are none.
 func (w *Waiting) Offer(salt Salt) (content Content) {
-	rows := w.rows[max(len(w.rows)-MaxAhead, 0):]
-	if len(rows) > 0 {
+	var rows []Items
+	for place, item := range w.rows {
+		if !w.taken.Has(place) {
+			rows = append(rows, item)
+		}
+	}
+	if rows = rows[max(len(rows)-MaxAhead, 0):]; len(rows) > 0 {
 		fingerprints := make([]uint64, len(rows))
 		for i, item := range rows {
 			fingerprints[i] = salt.OfItem(item)
@@ -140,10 +159,10 @@ func (w *Waiting) Offer(salt Salt) (content Content) {
 // among the given ones. A place that the node cannot find a row at stays empty.
 func (w *Waiting) Restart(described Content, among []Items) {
 	index, _ := described.Index()
-	*w = Waiting{rows: make([]Items, index.Len()), Left: w.Left}
+	*w = Waiting{rows: make([]Items, index.Len()), Bytes: w.Bytes, Left: w.Left}
 	for _, item := range among {
 		if place, found := index.Find(index.Salt.OfItem(item)); found && w.rows[place] == nil {
-			w.rows[place], w.Bytes = item, w.Bytes+len(item)
+			w.rows[place] = item
 		}
 	}
 }

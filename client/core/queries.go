@@ -49,8 +49,10 @@ type queries struct {
 	retryRefused bool      // as in Config
 
 	// open is keyed by the id that Open returned. The node knows a query by that id until the query is tried again.
-	open    map[uint32]*openQuery
-	byWire  map[uint32]*openQuery // the same queries, by the id that the node last knew them by
+	open   map[uint32]*openQuery
+	byWire map[uint32]*openQuery // the same queries, by the id that the node last knew them by
+	// patched says that the states are true of the replica. Until then, any query may have been complete in an earlier run.
+	patched bool
 	lastID  uint32
 	unsent  []uint32 // open, and unknown to the present socket
 	waiting []uint32 // open, refused, and not yet tried again
@@ -82,7 +84,6 @@ type openQuery struct {
 	forgotten bool      // the node has refused it and does not keep it
 	retryAt   time.Time // set while it is in queries.waiting
 
-	loading bool // a node has left it loading, and none has answered it since
 	inDoubt bool // the answer depends on something that the pending writes leave unknown
 }
 
@@ -161,7 +162,7 @@ func (qs *queries) forHello() (list []protocol.Query, rest []uint32) {
 			rest = append(rest, id)
 		default:
 			if list, bytes = append(list, q.Query), bytes+q.size; !answered {
-				list[len(list)-1].MayLoad = q.loading || !qs.held.showsAnyOf(q.Query.Query)
+				list[len(list)-1].MayLoad = qs.patched || !qs.held.showsAnyOf(q.Query.Query)
 				room--
 			}
 		}
@@ -229,6 +230,7 @@ func (qs *queries) empty() {
 // receiveStates takes the states in a patch.
 func (qs *queries) receiveStates(p *protocol.Patch) {
 	if p.First {
+		qs.patched = true
 		for id, q := range qs.byWire {
 			if !slices.ContainsFunc(p.Queries, func(s protocol.QueryState) bool { return s.ID == id }) {
 				q.awaitAnswer()
@@ -236,11 +238,7 @@ func (qs *queries) receiveStates(p *protocol.Patch) {
 		}
 	}
 	for _, s := range p.Queries {
-		q := qs.byWire[s.ID]
-		if q != nil {
-			q.loading = s.State == protocol.Loading
-		}
-		switch {
+		switch q := qs.byWire[s.ID]; {
 		case q == nil || !q.alive():
 		case s.State == protocol.Complete:
 			q.enter(Complete, nil)

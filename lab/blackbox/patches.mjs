@@ -13,7 +13,8 @@ const PART = 3,
   OF_TEXT = 2,
   ROWS = 4,
   TAKE = 5,
-  KEEP = 1;
+  KEEP = 1,
+  SLICES = 2 ** 32 - 1;
 const COMPLETE = 1,
   REFUSED = 2,
   LOADING = 4;
@@ -93,6 +94,14 @@ function decode(frame) {
 const itemBytes = ({ table, bytes }) => Buffer.concat([Buffer.from([...varint(table), ...varint(bytes.length)]), bytes]);
 const isSet = (bitmap, place) => (bitmap[place >> 3] >> (place & 7)) & 1;
 
+function joinSlices(items) {
+  const slices = items.filter(({ table }) => table === SLICES).map(({ bytes }) => bytes),
+    rows = items.filter(({ table }) => table !== SLICES),
+    r = new Reader(Buffer.concat(slices.sort(Buffer.compare).map((slice) => slice.subarray(20))));
+  while (r.at < r.bytes.length) rows.push({ table: r.varint(), bytes: r.string() });
+  return rows;
+}
+
 /** Reads one socket's frames. Long ones come in parts, and the rows of a large patch come ahead of it. */
 class Frames {
   parts = [];
@@ -135,7 +144,7 @@ class Frames {
     const { take = Buffer.of(TAKE, 0), compressed } = this,
       patch = decode(r.bytes),
       places = take.subarray(2);
-    const puts = patch.puts.concat(this.waiting.filter((row, place) => row && isSet(places, place)));
+    const puts = patch.puts.concat(joinSlices(this.waiting.filter((row, place) => row && isSet(places, place))));
     if (!(take[1] & KEEP)) this.waiting = [];
     [this.take, this.compressed] = [undefined, false];
     return { patch: { ...patch, puts, compressed } };

@@ -3,8 +3,10 @@ package hub
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -100,10 +102,46 @@ func (p *patcher) startLoads(step *patchStep, tick int64) {
 	for _, s := range fresh {
 		if s.bytes <= room {
 			room -= s.bytes
-		} else {
+		} else if p.gainsByLoading(s.subscription, tick) {
 			p.startLoad(step, s.subscription, tick)
 		}
 	}
+}
+
+// gainsByLoading reports false for a query whose rows a returning client mostly has, as after it has closed that query and opened
+// it again. The first patch would take those away, only for the load to bring them back. A sample decides, since the lock is held.
+func (p *patcher) gainsByLoading(s *subscription, tick int64) bool {
+	const sampled, longestSampled = 32, 8 << 10
+	g := p.group
+	if g.state == live || g.arrival.held == nil {
+		return true
+	}
+	var others []rows.Set // whose rows stay in any case
+	for _, other := range g.queries.all {
+		if !other.answerable(tick) {
+			continue
+		}
+		if sets := other.setsAt(tick); !other.mayLoad || sets[0].Bytes()+sets[1].Bytes() <= p.loader.Room() && other != s {
+			others = append(others, sets[:]...)
+		}
+	}
+	lacking, lost, held, schema := 0, 0, g.arrival.held, g.schema.Client.Whole
+	for _, set := range s.setsAt(tick) {
+		taken := 0
+		for m := range set.All() {
+			switch r := m.Row; {
+			case len(r.Cells()) > longestSampled || !held.Shows(schema.SentTable(r.Table()), r.Cells()):
+				lacking += set.Len()
+			case !slices.ContainsFunc(others, func(other rows.Set) bool { _, has := other.Has(r.Key); return has }):
+				lost += set.Len()
+			}
+			if taken++; taken == sampled {
+				break
+			}
+		}
+	}
+	g.charge(p.sendClass(), time.Duration(sampled*len(others))*sched.CheckPrice)
+	return lacking > lost
 }
 
 func (p *patcher) startLoad(step *patchStep, s *subscription, tick int64) {

@@ -82,3 +82,19 @@ func TestALoadStopsWhenItsQueryClosesOrItsClaimsChange(t *testing.T) {
 	d.wait(time.Second)
 	d.expect("it is dropped", loader.loads[1].Cancelled.Load() && !loader.keeps && d.states[0].State == protocol.Dropped, true)
 }
+
+func TestAResumeLeavesLoadingANewQueryButNotOneWhoseRowsTheClientHas(t *testing.T) {
+	for had, want := range map[string]protocol.State{"10": protocol.Loading, "900": protocol.Complete} {
+		for _, stays := range []bool{false, true} {
+			d, _ := slowDevice(t, below(0, had, false))
+			if d.queries = append(d.queries, below(1, "5000", true)); !stays {
+				d.queries = d.queries[1:]
+			} else {
+				want = protocol.Loading // it loses no row, since the other query keeps them
+			}
+			d.resume()
+			d.wait(time.Second)
+			d.expect("the state after "+had+" rows", d.states[1].State, want)
+		}
+	}
+}

@@ -123,13 +123,14 @@ func (c *courier) sendAhead(frame []byte, keep, burst bool) []byte {
 	take := func(place int) {
 		taken = append(taken, make([]byte, max(place/8+1-len(taken), 0))...)
 		taken.Set(place)
-		p.PutCount--
 	}
+	var sliced bool
+	p.Puts, sliced = p.Puts.Sliced()
 	if len(p.Puts) > c.list.length/8 { // or the bitmap could be longer than the rows
 		p.Puts = c.list.without(p.Puts, take)
 	}
 	send := func(frame []byte) { c.socket.SendAhead(frame, burst) }
-	if first, later := c.list.length, c.loadBytes(); len(p.Puts) >= aheadBytes {
+	if first, later := c.list.length, c.loadBytes(); sliced || len(p.Puts) >= aheadBytes {
 		for len(p.Puts) > 0 {
 			n := rowsLength(p.Puts, c.list.sentBytes/rowsShare)
 			c.sendRows(p.Puts[:n], len(p.Puts)-n+later, false, send)
@@ -145,6 +146,7 @@ func (c *courier) sendAhead(frame []byte, keep, burst bool) []byte {
 	if len(taken) == 0 {
 		return frame
 	}
+	p.PutCount, _ = p.Puts.Count()
 	return p.Append(nil)
 }
 

@@ -71,6 +71,7 @@ func (c *courier) Keep(keep bool) { c.keep.Store(keep) }
 
 // Load implements group.Loader.
 func (c *courier) Load(l *group.Load, rows protocol.Items) {
+	rows, _ = rows.Sliced()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.loads = append(c.loads, waitingLoad{l, slices.Clone(c.list.without(rows, func(int) {}))})

@@ -28,6 +28,8 @@ type Held interface {
 	// Has reports whether the replica holds the row exactly as it is now. If not, the patch must put it. The row last
 	// changed at the version changed, or before it.
 	Has(t *row.Table, r row.Row, changed uint64) bool
+	// Shows reports whether the replica is known to hold some version of the row. It changes nothing, and may precede the rest.
+	Shows(t *row.Table, r row.Row) bool
 	// Finish makes the patch remove every other row from the replica. It returns how many keys the patch adds to the
 	// replica or removes from it, as far as that is known.
 	Finish(p *protocol.Patch) (moved int)
@@ -68,6 +70,12 @@ func (h *byKeys) Has(t *row.Table, r row.Row, changed uint64) bool {
 	}
 	k.state = kept
 	return true
+}
+
+func (h *byKeys) Shows(t *row.Table, r row.Row) bool {
+	h.key = t.AppendKey(h.key[:0], r)
+	k := h.keys.find(t.ID, h.key)
+	return k != nil && k.state != lost
 }
 
 func (h *byKeys) Finish(p *protocol.Patch) int {
@@ -155,6 +163,12 @@ func (h *Content) Has(t *row.Table, r row.Row, _ uint64) bool {
 	h.kept.Set(place)
 	h.sum ^= fingerprint
 	return true
+}
+
+// Shows implements Held.
+func (h *Content) Shows(t *row.Table, r row.Row) bool {
+	_, found := h.index.Find(h.index.Salt.Fingerprint(t.Name, r))
+	return found
 }
 
 // Finish counts every key as moved, since the node knows of no record that has any of them.

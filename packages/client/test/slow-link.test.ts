@@ -90,7 +90,7 @@ test("rows that change or go while they wait are not shown as they were", async 
 /** At this rate the load would take over half a minute. */
 const crawl = 20_000;
 
-test.each(["a first load", "a later one", "one that was cut"])(
+test.each(["a first load", "a later one", "one that was cut", "one that was opened offline"])(
   "writes, commits and small queries pass %s, whose progress shows",
   async (which) => {
     const link = await startSlowLink(rig.addresses, { bytesPerSecond: crawl });
@@ -98,10 +98,17 @@ test.each(["a first load", "a later one", "one that was cut"])(
     const issue = client.watch(q.issue.where("id", "=", 200).one());
     issue.subscribe(() => {});
     if (which === "a later one") await client.catchUp();
+    if (which.endsWith("offline")) {
+      client.watch(comments.limit(5)).subscribe(() => {});
+      await client.fetch(comments.limit(5));
+      client.setOffline(true);
+    }
     const large = client.watch(comments);
     large.subscribe(() => {});
     const progress: { received: number; total: number }[] = [];
     client.status.subscribe((status) => void (status.progress && progress.push(status.progress)));
+    await Promise.resolve(); // for the query to be announced
+    client.setOffline(false);
     await expect.poll(() => progress.length).toBeGreaterThan(0);
     if (which === "one that was cut") {
       await new Promise<void>((cut) => ((link.life = 0), (link.onCut = cut)));
@@ -113,7 +120,7 @@ test.each(["a first load", "a later one", "one that was cut"])(
     await rig.sql(`UPDATE comment SET body = '${which}' WHERE issue_id = 100 AND id % 100 = 0`);
     await client.catchUp();
     expect(issue.current).toMatchObject({ status: "complete", data: { title: which } });
-    expect(large.current).toEqual({ status: "partial", data: [] });
+    expect([large.current.status, large.current.data.length]).toEqual(["partial", which.endsWith("offline") ? 5 : 0]);
 
     link.bytesPerSecond = Infinity;
     expect((await client.fetch(comments)).map(({ body }) => body)).toEqual(await bodies());
@@ -155,4 +162,22 @@ test("a load that is closed stops, and its rows are forgotten", async () => {
 
 test("a priority is a small whole number", () => {
   for (const priority of [0.5, NaN, 101]) expect(() => withPriority(comments, priority)).toThrow(RangeError);
+});
+
+test("a row that is longer than a socket's life arrives too, and so does a new version of it", async () => {
+  const body = (seed: number) => `(SELECT string_agg(md5(n || ' ${seed}'), '') FROM generate_series(1, 40000) n)`;
+  await rig.sql(`INSERT INTO comment VALUES (-1, 102, 1, ${body(1)}), (-2, 102, 1, ${body(2)})`);
+  await rig.caughtUp();
+  const link = await startSlowLink(rig.addresses, { life });
+  const client = connect(link.address);
+  const long = q.comment.where("issue_id", "=", 102);
+  const agrees = async () =>
+    `${(await client.fetch(long)).map(({ body }) => body)}` ===
+    `${await rig.sql("SELECT body FROM comment WHERE issue_id = 102 ORDER BY id")}`;
+  client.watch(long).subscribe(() => {});
+  expect(await agrees()).toBe(true);
+  await rig.sql(`UPDATE comment SET body = ${body(3)} WHERE id = -1`);
+  await client.catchUp();
+  expect(await agrees()).toBe(true);
+  expect(link.sockets).toBeGreaterThan(10);
 });

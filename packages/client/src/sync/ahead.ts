@@ -10,13 +10,22 @@ import { MAX_AHEAD } from "./limits.ts";
 
 const ROWS = 4;
 const TAKE = 5;
+/** The table of the items that are slices of a long row. Their first bytes sort them into their rows. */
+const SLICE = "\xff\xff\xff\xff\x0f";
+const SLICE_HEAD = 20;
+
+function bytesOf(item: Bytes): Bytes {
+  const r = new Reader(item);
+  r.varint();
+  return r.take(r.varint());
+}
 
 export class Ahead {
   /** The bytes of the rows, and of those that are known to follow as well. Unset while there are none. */
   progress: Status["progress"];
   /** Of rows, that the present socket has brought. */
   #frames = 0;
-  #rows: { readonly item: Bytes; print?: Fingerprint }[] = [];
+  #rows: { readonly item: Bytes; print?: Fingerprint; taken?: true }[] = [];
   readonly #salt = newSalt();
   /** Until the rows change. They are then in the order of their places in it. */
   #content: Bytes | undefined;
@@ -46,10 +55,18 @@ export class Ahead {
   /** Returns the further puts of the patch that has come. It throws if the node takes a row that it has not sent. */
   take(): Bytes {
     const [places, keep] = [this.#take.slice(2), byteAt(this.#take, 1) & 1];
-    const puts: Bytes[] = [];
-    for (let at = 0; at < 8 * places.length; at++) if (hasBit(places, at)) puts.push(this.#rows[at]!.item);
+    const [puts, slices] = [[] as Bytes[], [] as Bytes[]];
+    for (let at = 0; at < 8 * places.length; at++) {
+      if (!hasBit(places, at)) continue;
+      const row = this.#rows[at]!;
+      row.taken = true;
+      this.#content = undefined;
+      if (row.item.startsWith(SLICE)) slices.push(bytesOf(row.item));
+      else puts.push(row.item);
+    }
+    for (const slice of slices.sort()) puts.push(slice.slice(SLICE_HEAD));
     this.#take = "";
-    if (!keep && this.#rows.length > 0) this.forget();
+    if (!keep && this.progress) this.forget();
     return puts.join("");
   }
 
@@ -62,7 +79,7 @@ export class Ahead {
   *describing(): Generator<unknown, void> {
     if (this.#content || this.#rows.length === 0) return;
     const [all, prints] = [this.#rows, [] as Fingerprint[]];
-    const rows = all.slice(-MAX_AHEAD);
+    const rows = all.filter((row) => !row.taken).slice(-MAX_AHEAD);
     yield* repeating(
       (i) => i < rows.length,
       (i) => prints.push((rows[i]!.print ??= saltedFingerprint(this.#salt, "", rows[i]!.item))),
@@ -70,10 +87,10 @@ export class Ahead {
     const { bytes, order } = yield* encodingContent(prints, false);
     if (this.#rows !== all) return;
     this.#rows = rows.map((_, place) => rows[order[place]!]!);
-    this.#content = bytes;
+    this.#content = rows[0] && bytes;
   }
 
-  /** Describes the rows for a hello, in base64, if there are any. */
+  /** Describes for a hello the rows that no patch has put, in base64, if there are any. */
   offer(): string | undefined {
     this.#take = "";
     this.#frames = 0;

@@ -12,10 +12,8 @@ export interface Patch {
   readonly fromStep: number;
   readonly version: number;
   readonly digest: number;
-  /** By id; a dropped query has no verdict. */
+  /** By id; a query that is dropped or loading has no verdict. */
   readonly queries: ReadonlyMap<number, Verdict | undefined>;
-  /** The ids of those among them whose rows are coming ahead of a later patch. */
-  readonly loading: readonly number[];
   readonly ledger: Ledger | undefined;
   /** Set if the patch is by content: a bitmap of the places of the only rows that the replica keeps. */
   readonly kept: Bytes | undefined;
@@ -38,18 +36,13 @@ export function decodePatch(frame: Bytes): Patch {
   const r = new Reader(frame);
   const byte = () => byteAt(r.take(1), 0);
   const problem = () => ({ code: r.text(), message: r.text() });
-  const byId = <T>(read: (id: number) => T) => {
+  const byId = <T>(read: () => T) => {
     const map = new Map<number, T>();
-    for (let n = r.varint(); n > 0; n--) {
-      const id = r.varint();
-      map.set(id, read(id));
-    }
+    for (let n = r.varint(); n > 0; n--) map.set(r.varint(), read());
     return map;
   };
-  const loading: number[] = [];
-  const verdict = (id: number) => {
+  const verdict = () => {
     const state = byte();
-    if (state === 4) loading.push(id);
     return state === 1 || (state === 2 ? problem() : undefined);
   };
   const items = () => {
@@ -73,7 +66,6 @@ export function decodePatch(frame: Bytes): Patch {
     version: r.varint(),
     digest: byte() | (byte() << 8) | (byte() << 16) | (byte() << 24),
     queries: byId(verdict),
-    loading,
     ledger: flags & 4 ? { last: r.varint(), entries: byId(problem) } : undefined,
     kept: flags & 16 ? r.take(r.varint()) : undefined,
     deletes: items(),

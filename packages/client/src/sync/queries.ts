@@ -27,8 +27,6 @@ interface Opening {
   sent: boolean;
   /** A refusal stays while the query is tried again, so that the app can say why it waits. */
   verdict?: Verdict;
-  /** A node has left it loading, and none has answered it since. */
-  loading?: boolean;
   /** The highest of its handles. */
   priority?: number;
   retries?: number;
@@ -121,12 +119,12 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
      * The list for a hello, as JSON. Those that it has no room for are opened later. The first patch waits for the whole list,
      * so the preloads come later too if the replica is `empty`, and has no rows to lose by that.
      *
-     * The first patch takes away the rows of a query that it leaves loading. So it may leave only one that shows nothing yet:
-     * that was loading before, or whose table is not among those that `haveRows`.
+     * The first patch takes away the rows of a query that it leaves loading. So it may not leave one that is complete, or
+     * that may have been so in the last session: an inherited one, if its table is among those that `haveRows`.
      */
     forHello(empty?: boolean, haveRows?: (table: string) => boolean): string {
-      const mayLoad = ({ loading, verdict, body }: Opening) => {
-        if (empty || loading || verdict === true) return verdict !== true;
+      const mayLoad = ({ verdict, body }: Opening) => {
+        if (empty || !inherited.has(body) || verdict === true) return verdict !== true;
         const { from, aggregate } = JSON.parse(`{${body}}`).query;
         return !aggregate && haveRows?.(from) === false;
       };
@@ -163,14 +161,13 @@ export function newSyncedQueries(stored: readonly string[], retrying: () => void
       return [...messages, ...batches.map((batch) => `{"type":"open","queries":[${batch}]}`)];
     },
 
-    receive({ first, queries, loading }: Patch): void {
+    receive({ first, queries }: Patch): void {
       if (!first && queries.size === 0) return;
       const all = [...open.values()];
       let waiting = all.length - all.filter(isAlive).length;
       for (const opening of all) {
         if (!isAlive(opening) || !(first || queries.has(opening.id))) continue;
         const verdict = queries.get(opening.id);
-        opening.loading = loading.includes(opening.id);
         if (!verdict && opening.retries && opening.verdict !== true) continue;
         opening.verdict = verdict;
         const { code } = Object(opening.verdict) as Partial<Problem>;
