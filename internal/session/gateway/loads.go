@@ -14,10 +14,10 @@ const (
 	roomForQueries = 128 << 10
 
 	// The window of loads is what the link carries in a round trip and mostQueued, which is then about how long a patch
-	// waits behind them. It starts above TCP's own window, and grows faster.
-	mostQueued                           = 500 * time.Millisecond
-	leastWindow, firstWindow, mostWindow = 32 << 10, 64 << 10, 16 << 20
-	framesInWindow                       = 8
+	// waits behind them. It starts about where TCP's does, and grows faster.
+	mostQueued              = 500 * time.Millisecond
+	leastWindow, mostWindow = 32 << 10, 16 << 20
+	framesInWindow          = 8
 )
 
 // waitingLoad is a load with the rows that have yet to be sent.
@@ -44,7 +44,7 @@ type flight struct {
 	answered int // as in the window when it was sent
 }
 
-func (w *window) limit() int { return cmp.Or(w.size, firstWindow) }
+func (w *window) limit() int { return max(w.size, leastWindow) }
 
 func (w *window) send(number uint64, bytes int, now time.Duration) {
 	w.flying, w.bytes = append(w.flying, flight{number, bytes, now, w.answered}), w.bytes+bytes
@@ -58,7 +58,7 @@ func (w *window) answer(frames uint64, now time.Duration) (news bool) {
 		trip := max(now-f.sentAt, time.Microsecond)
 		w.leastTrip = min(cmp.Or(w.leastTrip, trip), trip)
 		carried := float64(w.answered-f.answered) * (w.leastTrip + mostQueued).Seconds() / trip.Seconds()
-		w.size = max(int(min(carried, float64(w.limit()+2*f.bytes), mostWindow)), leastWindow)
+		w.size = int(min(carried, float64(w.limit()+2*f.bytes), mostWindow))
 	}
 	return news
 }

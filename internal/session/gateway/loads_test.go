@@ -57,7 +57,7 @@ func TestALoadWaitsForAnswersWhilePatchesPassIt(t *testing.T) {
 		g.Socket.SendPatch(small, false)
 		patchtest.WantSame(t, p.patch(joiner, waiting), small)
 		patchtest.WantSame(t, p.patch(joiner, waiting), small)
-		if waiting.Bytes == 0 || waiting.Bytes > 2*firstWindow || waiting.Bytes+waiting.Left != len(putsOf(t, large)) {
+		if waiting.Bytes == 0 || waiting.Bytes > 3*leastWindow || waiting.Bytes+waiting.Left != len(putsOf(t, large)) {
 			t.Fatalf("%d bytes came before the patch, and %d are left", waiting.Bytes, waiting.Left)
 		}
 		for waiting.Left > 0 {

@@ -42,7 +42,7 @@ func TestFramesOfEverySizeLeaveWholeAndInOrder(t *testing.T) {
 
 func TestSendingAllocatesNothing(t *testing.T) {
 	r := newRig(t)
-	p, g := r.connect(helloOf(1))
+	p, g := r.connect(helloInParts())
 	patch, beat := make([]byte, 100), &protocol.Beat{}
 	received := make([]byte, 2+100+2+len(`{"type":"beat","behind_ms":0}`))
 	perRound := testing.AllocsPerRun(2000, func() {
