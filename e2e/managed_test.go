@@ -196,7 +196,8 @@ func TestTheManualsStepsWorkOnImitationsOfManagedHosts(t *testing.T) {
 }
 
 func TestAManagedHostsAdministratorCanRunEveryFixThatDoctorPrints(t *testing.T) {
-	a := app{config: `{"tables": {"todo": {}, "Odd schema.parted": {}}, "rules": {"todo": ` + todoRules + `}}`}
+	a := app{config: `{"tables": {"todo": {}, "Odd schema.parted": {}},
+		"rules": {"Odd schema.parted": {"read": true}, "todo": ` + todoRules + `}}`}
 	for name, p := range providers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -210,7 +211,18 @@ func TestAManagedHostsAdministratorCanRunEveryFixThatDoctorPrints(t *testing.T) 
 			u := w.connect(1, client.Options{})
 			u.complete(allTodos, nil)
 			u.save(client.Insert("todo", client.Values{"id": -1, "n": 1}))
+
+			// The administrator goes on migrating as itself.
+			parted := u.complete(`{"from": "Odd schema.parted"}`, nil)
+			pgtest.Exec(t, h.as("admin"), `CREATE TABLE "Odd schema".late (id int PRIMARY KEY); INSERT INTO "Odd schema".late VALUES (1);
+				ALTER TABLE "Odd schema".parted ATTACH PARTITION "Odd schema".late FOR VALUES FROM (1) TO (9)`)
+			h.followDoctor(a)
+			u.agree(parted, `SELECT * FROM "Odd schema".parted`)
 			h.followDoctor(app{config: `{"tables": {"todo": {}, "other": {}}}`})
+
+			again := h.levada("setup", "--upstream", h.as("admin"))
+			pgtest.Exec(t, h.as("admin"), find(again.text, `must first run (GRANT [^)]*)`)...)
+			h.levada("setup", "--upstream", h.as("admin")).want(0)
 		})
 	}
 }
@@ -245,6 +257,9 @@ func TestSyncGoesOnBesideAMigrationWhereTheStandbyNeverReportsWhatItHasApplied(t
 				})
 			}
 			w.must(migration.Commit(w.ctx()))
+			pgtest.Exec(t, h.as("admin"), "CREATE INDEX CONCURRENTLY by_n ON todo (n)", "DROP INDEX CONCURRENTLY by_n",
+				"CREATE TABLE p (id int) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1)",
+				"ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY")
 			u.save(client.Insert("todo", client.Values{"id": -1, "n": 2}))
 			u.agree(todos, "SELECT * FROM todo ORDER BY id")
 			h.awaitAsSuperuser("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%remote_apply%')")

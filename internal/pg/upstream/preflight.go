@@ -150,9 +150,9 @@ func checkRelations(ctx context.Context, conn *pgx.Conn, tables ...tableShape) e
 		select format('this role may not read %s: run GRANT SELECT ON %1$s TO %I', oid::regclass, current_user)
 		from pg_class where oid = any ($2) and not has_table_privilege(oid, 'select') and oid not in (select oid from others)
 		union
-		select format('row-level security hides rows of %s, which read rules must do instead: run ALTER ROLE %I BYPASSRLS%s',
-			oid::regclass, current_user,
-			case when relforcerowsecurity then format(', or else ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', oid::regclass) end)
+		select format('row-level security hides rows of %s, which read rules must do instead%s: run ALTER ROLE %I BYPASSRLS', oid::regclass,
+			case when relforcerowsecurity then format('. Use ALTER TABLE %s NO FORCE ROW LEVEL SECURITY, or else', oid::regclass) end,
+			current_user)
 		from pg_class where oid = any ($2) and row_security_active(oid) and oid not in (select oid from others)
 		order by 1`, roots, leaves)
 	problems, err := pgx.CollectRows(rows, pgx.RowTo[string])
