@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/nats-io/nats-server/v2/server"
 
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
@@ -87,9 +88,9 @@ func listenWith(t *testing.T, serve func(net.Conn)) string {
 	return listener.Addr().String()
 }
 
-func pipe(near net.Conn, far net.Conn, fromFar io.Reader) {
+func pipe(near, far net.Conn) {
 	go func() { _, _ = io.Copy(far, near); far.Close() }()
-	_, _ = io.Copy(near, fromFar)
+	_, _ = io.Copy(near, far)
 }
 
 // pooler imitates what stands in front of Postgres. Its rule may change a login's parameters, or refuse the login.
@@ -107,7 +108,7 @@ func (s *starter) pooler(rule func(parameters map[string]string) (refusal string
 		} else if far, err := net.Dial("tcp", own); err == nil {
 			text, _ := login.Encode(nil)
 			_, _ = far.Write(text)
-			pipe(near, far, far)
+			pipe(near, far)
 		}
 	}))
 	return []string{"--upstream", through}
@@ -184,18 +185,26 @@ func TestAStartThatPostgresRefusesEnds(t *testing.T) {
 func oldNATS(t *testing.T, address string) string {
 	return listenWith(t, func(near net.Conn) {
 		if far, err := net.Dial("tcp", address); err == nil {
-			rest := bufio.NewReader(far)
-			info, _ := rest.ReadString('\n')
-			_, _ = io.WriteString(near, regexp.MustCompile(`"version":"[^"]*"`).ReplaceAllString(info, `"version":"2.9.10"`))
-			pipe(near, far, rest)
+			go func() { _, _ = io.Copy(far, near); far.Close() }()
+			for lines := bufio.NewReader(far); err == nil; {
+				var line string
+				if line, err = lines.ReadString('\n'); strings.HasPrefix(line, "INFO ") {
+					line = regexp.MustCompile(`"version":"[^"]*"`).ReplaceAllString(line, `"version":"2.9.10"`)
+				}
+				_, _ = io.WriteString(near, line)
+			}
 		}
 	})
 }
 
 func TestAStartOnAnUnfitNATSSaysWhy(t *testing.T) {
 	s := newStarter(t)
-	plain, off := s.plainNATS("plain", ""), s.plainNATS("bare", "")
-	s.must(off.ShutdownJetStream())
+	plain := s.plainNATS("plain", "")
+	never, err := server.NewServer(&server.Options{Host: "127.0.0.1", Port: server.RANDOM_PORT, NoSigs: true})
+	s.must(err)
+	never.Start()
+	defer never.Shutdown()
+	s.until("NATS runs", func() bool { return never.ReadyForConnections(patience) })
 	accounts := s.plainNATS("accounts", `accounts {
 		SMALL { jetstream { max_file: 1GB }, users: [{ user: small, password: p }] }
 		PLAIN { users: [{ user: plain, password: p }] }
@@ -205,17 +214,19 @@ func TestAStartOnAnUnfitNATSSaysWhy(t *testing.T) {
 	}
 
 	s.cannotStart([]string{"--log", "nats://" + oldNATS(t, plain.Addr().String())}, "NATS 2.9.10 is too old", "2.10")
-	s.cannotStart([]string{"--log", off.ClientURL()}, "without JetStream")
+	s.cannotStart([]string{"--log", never.ClientURL()}, "without JetStream")
 	s.cannotStart([]string{"--log", plain.ClientURL(), "--log-mib", "70000"}, "70000 MiB", "max_file_store")
 	s.cannotStart(as("small"), "2048 MiB", "lower --log-mib")
 	s.cannotStart(as("plain"), "enabled for this account")
-	s.cannotStart(as("deaf"), "levada.live", "subscribe to levada.>")
+	s.cannotStart(as("deaf"), "Violation for Subscription", "subscribe to levada.>")
 	s.cannotStart(as("nobody"), "refused our credentials")
 
 	s.levada(append([]string{"doctor"}, s.flags("--log", plain.ClientURL())...)...).want(0, "could be made")
 	if report, err := plain.Jsz(nil); err != nil || report.Streams > 0 {
 		t.Errorf("doctor left a stream (%v)", err)
 	}
+	s.must(plain.ShutdownJetStream()) // as it does when its disk is full
+	s.cannotStart([]string{"--log", plain.ClientURL()}, "without JetStream")
 }
 
 func TestAStartWaitsForServersThatAreComingUpAndThenJudgesThem(t *testing.T) {
@@ -225,7 +236,7 @@ func TestAStartWaitsForServersThatAreComingUpAndThenJudgesThem(t *testing.T) {
 		return listenWith(t, func(near net.Conn) {
 			if address := *cmp.Or(to.Load(), new(string)); address != "" {
 				if far, err := net.Dial("tcp", address); err == nil {
-					pipe(near, far, far)
+					pipe(near, far)
 				}
 			}
 		})
@@ -236,6 +247,7 @@ func TestAStartWaitsForServersThatAreComingUpAndThenJudgesThem(t *testing.T) {
 		node.readUntil("waiting for the log")
 	}
 	postgres.Store(&own)
+	node.readUntil("before a first installation")
 	log.Store(new(s.plainNATS("n", "authorization { user: somebody, password: else }").Addr().String()))
 	node.readUntil("levada: cannot use this log: it refused our credentials")
 	s.wantNoSlot()

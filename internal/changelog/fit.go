@@ -54,8 +54,8 @@ func (l *Log) Try(ctx context.Context) error {
 	if err == nil {
 		err = l.tryJetStream(ctx)
 	}
-	if denial := l.denial.Load(); denial != nil {
-		return unfit("%w: let this user publish and subscribe to levada.> and _INBOX.>, and publish to $JS.API.>", *denial)
+	if denial := l.general.LastError(); errors.Is(denial, nats.ErrPermissionViolation) {
+		return unfit("%w: let this user publish and subscribe to levada.> and _INBOX.>, and publish to $JS.API.>", denial)
 	}
 	return err
 }
@@ -162,10 +162,12 @@ func (l *Log) tryJetStream(ctx context.Context) error {
 		has, _ := n.conn.ConnectedServerJetStream()
 		return has || !n.conn.IsConnected()
 	}
+	// A server without JetStream may pass requests on to others. One that has turned it off lets them time out.
+	nobodyElse := errors.Is(err, jetstream.ErrJetStreamNotEnabled) || l.general.ConnectedClusterName() == ""
 	switch {
 	case err == nil, errors.Is(err, jetstream.ErrStreamNotFound):
 		return nil
-	case errors.Is(err, jetstream.ErrJetStreamNotEnabled) && !slices.ContainsFunc(l.failover.all, mayHaveIt):
+	case nobodyElse && !slices.ContainsFunc(l.failover.all, mayHaveIt):
 		return unfit("NATS runs without JetStream: start it with -js; if it had JetStream, see whether its disk is full")
 	case errors.Is(err, jetstream.ErrJetStreamNotEnabledForAccount):
 		return unfit("JetStream must be enabled for this account: give it a jetstream block in NATS's configuration")

@@ -78,8 +78,7 @@ type Log struct {
 	failover     *failover  // for live batches and the filling of gaps
 	general      *nats.Conn // to any server, for storing and for all else
 	stream       *durableStream
-	fetchTimeout atomic.Int64          // a time.Duration, for the next fetch
-	denial       atomic.Pointer[error] // the first subject that a server would not let this user use
+	fetchTimeout atomic.Int64 // a time.Duration, for the next fetch
 
 	fetches, fetchedBytes, failedFetches, moves atomic.Int64
 }
@@ -129,9 +128,6 @@ func (l *Log) options(name string) []nats.Option {
 		nats.ReconnectBufSize(-1),      // whatever is sent while disconnected would arrive stale
 		nats.IgnoreDiscoveredServers(), // an operator may have put proxies in between
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
-			if errors.Is(err, nats.ErrPermissionViolation) {
-				l.denial.CompareAndSwap(nil, &err)
-			}
 			if !errors.Is(err, nats.ErrSlowConsumer) { // a reader sees that as a gap
 				l.logger.Warn("the log's server reported an error", "connection", name, "error", err)
 			}

@@ -90,7 +90,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if kept := checked.ReadFile(lastStart); json.Valid(kept) {
 		n.db.Installation.LastStart = kept
 	}
-	n.db.Installation.MayInstall = func(database string) error { return n.follower.Check(ctx, database) }
+	n.db.Installation.MayInstall = mayInstall(ctx, n.follower.Check)
 	ours := n.follower.Database()
 	n.db.Installation.Had, n.db.Installation.Known = n.follower.Schema, func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
 	identity, err := o.install(ctx, n.db, n.follower.Check)
@@ -138,7 +138,7 @@ func RunTailer(ctx context.Context, s Shared) error {
 		return err
 	}
 	defer log.Close()
-	db.Installation.MayInstall, db.Installation.Known = func(database string) error { return log.Check(ctx, database) }, log.Database
+	db.Installation.MayInstall, db.Installation.Known = mayInstall(ctx, log.Check), log.Database
 	failure := make(chan error, 1)
 	workers := newWorkerGroup(failure)
 	defer workers.stop()
@@ -253,13 +253,33 @@ func (s Shared) install(
 		}
 		if err.Error() != warned && ctx.Err() == nil {
 			warned = err.Error()
-			s.Logger.Warn("waiting for Postgres", "error", pgurl.Explain(err))
+			if errors.Is(err, errLogIsSilent) {
+				s.Logger.Warn("waiting for the log", "error", err)
+			} else {
+				s.Logger.Warn("waiting for Postgres", "error", pgurl.Explain(err))
+			}
 		}
 		select {
 		case <-ctx.Done():
 			return identity, ctx.Err()
 		case <-time.After(installRetry):
 		}
+	}
+}
+
+var errLogIsSilent = errors.New("before a first installation, JetStream must say whether it carries another database's " +
+	"changes, and it does not answer: most of its servers must run")
+
+// mayInstall runs inside the installation's transaction, so it gives up before Postgres would end that for being idle.
+func mayInstall(ctx context.Context, check func(ctx context.Context, database string) error) func(string) error {
+	const patience = 5 * time.Second
+	return func(database string) error {
+		brief, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err := check(brief, database); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		return errLogIsSilent
 	}
 }
 
