@@ -99,8 +99,16 @@ func (f *nodeFlags) joinCluster() error {
 		return errors.New("--cluster needs --cluster-secret, the same for all nodes: make one with openssl rand -hex 32")
 	}
 	urls, own, err := changelog.Carried(f.carriers, f.name)
+	own.Hung = endAtOnce
 	f.shared.Log, f.options.Carries = urls, &own
 	return err
+}
+
+// endAtOnce closes nothing, and does not rely on its last words being written: they may go to the disk that hangs.
+func endAtOnce(cause error) {
+	time.AfterFunc(time.Second, func() { os.Exit(1) })
+	fmt.Fprintln(os.Stderr, "levada:", cause)
+	os.Exit(1)
 }
 
 func (f *nodeFlags) add(cmd *cobra.Command) {
@@ -271,7 +279,7 @@ func logCommand() *cobra.Command {
 		Short: "Run one of the log's JetStream servers",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			server.Secret = cluster.secret
+			server.Secret, server.Hung = cluster.secret, endAtOnce
 			weak := weakPassword("admin-token", adminToken)
 			if server.Secret == "" {
 				weak = append(weak, errors.New("without --cluster-secret, every user of this machine can read and forge rows"))

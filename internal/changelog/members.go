@@ -60,6 +60,9 @@ func (s *Server) members() members {
 	return known
 }
 
+// size is the number of servers in the cluster. The routes may leave out the server's own.
+func (c ServerConfig) size() int { return max(len(c.Routes)|1, 3) }
+
 // checkName refuses a name that would be one too many. If no other server answers, there is no cluster to harm yet.
 func (c ServerConfig) checkName() error {
 	file := filepath.Join(c.Dir, nameFile)
@@ -70,8 +73,7 @@ func (c ServerConfig) checkName() error {
 	if err != nil {
 		return err
 	}
-	size := max(len(c.Routes)|1, 3) // the routes may leave out the server's own
-	if _, member := known[own]; !member && len(known) >= size {
+	if _, member := known[own]; !member && len(known) >= c.size() {
 		names := slices.DeleteFunc(slices.Sorted(maps.Values(known)), func(name string) bool { return name == "" })
 		return fmt.Errorf("the cluster already has %d servers (%s), and %s is not among them: give --name the name of the server "+
 			"that this one replaces, or, to add servers, list five in --routes", len(known), strings.Join(names, ", "), c.Name)

@@ -36,6 +36,9 @@ type ServerConfig struct {
 	Secret string      // needed to listen anywhere but on loopback
 	TLS    *tls.Config // with ClientCAs, whoever connects must show a certificate
 
+	// Hung, if set, is called when the disk of a cluster's server hangs. It must end the process, since Close would hang too.
+	Hung func(error)
+
 	Logger *slog.Logger
 }
 

@@ -36,6 +36,7 @@ func (s *Server) supervise(ctx context.Context) {
 			s.config.Logger.Warn("this server cannot tell a new one who the cluster's members are", "error", err)
 		} else {
 			defer teller.Close()
+			go s.watchForHang(ctx, teller)
 		}
 		l, err = Connect(Config{Server: s, Secret: s.config.Secret, Logger: slog.New(slog.DiscardHandler)})
 		if err != nil {
