@@ -12,10 +12,9 @@
 
 **Cost.** The slot's holder connects to each host of the URL every 5 s.
 
-**What is left.** Levada cannot reach a standby that is not in its URL. The manual has that step, and `levada doctor` does not see the slot.
+**A standby outside the URL** is found by its former address, or else reported ([2343](../2343-finding-a-former-primary.md)).
 
 **What failed.** We tried to see the slot from the new primary, after a switchover by hand on Postgres 17. By default, `pg_stat_replication` and `pg_replication_slots` showed the same state and horizons with that slot and without it.
 With `hot_standby_feedback`, the standby's physical slot had an old `catalog_xmin`, which went when the slot was dropped. But any logical slot on the standby shows so, also the app's own, and only a session on the standby can drop one.
 
-**Why the rest cannot be fixed.** The primary shows a standby's address, but not the port on which it listens, and Levada must not send its password to a host that nobody named.
-Nor can the slot be dropped beforehand: the old primary may have crashed, and a clean stop looks like a restart. A temporary slot would go by itself, but also at each restart of a tailer.
+The slot cannot be dropped beforehand: the old primary may have crashed, and a clean stop looks like a restart. A temporary slot would go by itself, but also at each restart of a tailer.

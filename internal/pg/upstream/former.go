@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg/failover"
 )
@@ -106,21 +105,4 @@ func awaitEverySynchronous(ctx context.Context, db *DB, conn *pgx.Conn, position
 			return away
 		}
 	}
-}
-
-// dropLeftSlots keeps dropping the slot that a former primary still has as a standby, wherever the URL leads to one. That
-// slot would keep WAL without end, and keep Postgres from synchronizing the present one.
-func (t *Tail) dropLeftSlots() error {
-	const gap = 5 * time.Second
-	const dropSQL = `select pg_drop_replication_slot(slot_name) from pg_replication_slots s, levada.epoch
-		where pg_is_in_recovery() and id = $1 and slot_name = slot and not active
-			and (to_jsonb(s) @> '{"failover": true, "synced": false}' or confirmed_flush_lsn < began and not to_jsonb(s) @> '{"synced": true}')`
-	return repeat(t.running, gap, func() error {
-		t.db.Primaries.Visit(t.running, func(ctx context.Context, conn *pgconn.PgConn) {
-			if conn.Exec(ctx, "set search_path = "+sessionSettings["search_path"]).Close() == nil {
-				conn.ExecParams(ctx, dropSQL, [][]byte{[]byte(t.epoch.ID)}, nil, nil, nil).Read() // the next round tries again
-			}
-		})
-		return nil
-	})
 }

@@ -33,6 +33,7 @@ var needFinders = []struct {
 	{"function", planlessNeed},
 	{"resume", brokenSealNeed},
 	{"fence", fenceNeed},
+	{"slot", leftSlotNeed},
 }
 
 // NeedKinds lists every Kind that a Need can have.

@@ -59,6 +59,17 @@ create sequence if not exists levada.vouched minvalue 0;
 -- No tailer has confirmed the slot past this position. If the slot is further on, somebody else has moved it.
 create sequence if not exists levada.confirmed minvalue 0;
 
+-- The primaries on which Levada has had its slot. A row goes once that server, as a standby, is seen to have it no more.
+create table if not exists levada.slot_host (
+  system_id text,
+  timeline  int,
+  address   text not null, -- as the server knows it; empty over a Unix socket
+  port      int not null,
+  direct    boolean not null, -- a tailer reached it at that very address and port
+  refused   boolean not null default false, -- and the last attempt to do so again has failed
+  primary key (system_id, timeline)
+);
+
 -- Where levada.polled: the notes that came after their migrations, each of which was made after since.
 create table if not exists levada.late (
   noted bigint not null, -- a position in the note's transaction
