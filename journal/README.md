@@ -798,3 +798,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2202](2202-a-model-of-held-writes.md) A model of held writes
 - [2320](2320-a-host-without-a-superuser.md) A host without a superuser
 - [2321](2321-two-proofs-that-no-migration-is-hidden.md) Two proofs that no migration is hidden
+- [2340](2340-a-line-that-outlives-its-tailers-patience.md) A stale node asks the fence
+- [2341](2341-a-start-tries-what-it-needs.md) A start tries what it needs
+- [2342](2342-a-hung-log-server-ends.md) A log server whose disk hangs ends its process
+- [2343](2343-finding-a-former-primary.md) Finding a former primary's slot
