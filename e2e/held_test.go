@@ -377,3 +377,32 @@ func TestAnEarlierReleasesClientIsToldToUpgradeAfterARestore(t *testing.T) {
 	}
 	w.expect("SELECT title FROM book WHERE id = 50", "new")
 }
+
+func TestAHeldWriteCanBeRetriedAfterASecondRestore(t *testing.T) {
+	t.Parallel()
+	w, _ := startLibrary(t)
+	w.exec(keptBook)
+	putBack := w.snapshotDisks()
+	restore := func() { w.killLevada(); putBack(); w.startLevada() }
+	w.exec(lostBooks)
+	d := w.device(1)
+	d.leave()
+	write := d.retitle(1, "retried")
+	restore()
+	d.setOffline(false)
+	if err := write.Wait(w.ctx()); !isHeld(err) {
+		t.Fatalf("its outcome is %v", err)
+	}
+
+	d.leave()
+	later := d.retitle(1, "later")
+	restore()
+	d.setOffline(false)
+	if err := later.Wait(w.ctx()); !isHeld(err) {
+		t.Fatalf("the later write's outcome is %v", err)
+	}
+	if err := d.retry(); err != nil {
+		t.Fatalf("the retry of a write that never ran is refused: %v", err)
+	}
+	w.expect(titlesSQL, "retried", d)
+}

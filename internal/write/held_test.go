@@ -77,6 +77,33 @@ func TestAHeldWriteIsRetriedAtMostOnce(t *testing.T) {
 	})
 }
 
+// A second restore has taken back the verdicts on 1, 2, 4 and 5.
+func TestAHeldWriteThatALaterOneHasPassedIsRetriedAtMostOnce(t *testing.T) {
+	forEachKind(t, Config{}, func(_ *testing.T, d *device) {
+		backup := d.copy("backup")
+		d.send("saved", d.write(3, sound))
+		d.send("held", d.write(6, lostLine))
+		backup.send("restored restored", d.write(1, sound), retry(d.write(3, sound)))
+		d.send("saved held", retry(d.write(2, sound)), retry(d.write(4, lostLine)))
+		d.send("saved saved saved", retry(d.write(4, sound)), retry(d.write(1, sound)), retry(d.write(6, sound)))
+		d.queue(true, []*protocol.Write{retry(d.failing(5, sound))}).run(d.Context())
+		for number := range 6 {
+			backup.send("restored", retry(d.write(number+1, sound)))
+		}
+		d.wantEvents("3 2 4 1 6")
+	})
+}
+
+func TestASharedTransactionNotesTheOriginsThatItPasses(t *testing.T) {
+	f := newInstalled(t)
+	for _, name := range []string{"a", "b"} {
+		(&device{fixture: f, w: f.following(Config{}), name: name, kind: kindsOfWrite["event"]}).send("saved", event(1))
+	}
+	f.want("SELECT levada.advance_all('{a,b}', '{2,2}', '{3,2}', '{1,1}', origins => '{o.x.3.4,o.y.1.1}')", "ok")
+	f.want("SELECT levada.advance_all('{a,b}', '{4,3}', '{4,3}', '{1,1}', origins => '{o.x.7.7,o.y.2.2}')", "ok")
+	f.want("SELECT string_agg(run || numbers::text, ' ') FROM levada.skipped", "x{[1,3),[5,7)}")
+}
+
 func TestAWriteOfAnotherGenerationIsHeldWhateverItsOrigin(t *testing.T) {
 	forEachKind(t, Config{SafeWrites: SafeWrites{All: true}}, func(_ *testing.T, d *device) {
 		d.send("saved saved", d.write(1, sound), d.write(2, ""))

@@ -275,6 +275,9 @@ BEGIN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, greatest(number, last_number))
     ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last;
   END IF;
+  IF verdict = 'ok' AND (number - 1 > coalesce(reached, 0) OR number <= reached AND premise ? 'retry') THEN
+    PERFORM levada.note_skipped(whose, maker, coalesce(reached, 0), number);
+  END IF;
   IF verdict = 'ok' AND rejection->0->>'code' = 'held' THEN
     PERFORM levada.note_held(whose, origin) WHERE number IS NOT NULL;
     RETURN 'held';
@@ -301,6 +304,7 @@ LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = o
 DECLARE
   advanced int;
   part     text[];
+  reached  bigint;
   unused   text;
 BEGIN
   unused := concat(levada.hurry(), levada.expect_seal(), levada.commit_durably());
@@ -316,9 +320,12 @@ BEGIN
     part := string_to_array(origins[i], '.');
     unused := pg_advisory_xact_lock(x'6c65766f'::int, hashtext(part[1] || part[2]))::text; -- as in advance_from
     INSERT INTO levada.origin AS o (owner, run, last) VALUES (part[1], part[2], part[4]::bigint)
-    ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last WHERE o.last < part[3]::bigint;
+    ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last WHERE o.last < part[3]::bigint
+    RETURNING coalesce((SELECT last FROM levada.origin WHERE owner = part[1] AND run = part[2]), 0) INTO reached; -- as it was
     IF NOT FOUND THEN
       RETURN 'write_gap';
+    ELSIF part[3]::bigint - 1 > reached THEN
+      PERFORM levada.note_skipped(part[1], part[2], reached, part[3]::bigint);
     END IF;
   END LOOP;
   UPDATE levada.ledger

@@ -40,6 +40,27 @@ BEGIN
     FOR UPDATE SKIP LOCKED);
 END $$;
 
+-- The origins that levada.origin counts as settled only because a later one is. A restore leaves such gaps, and takes their rows of
+-- levada.held with it. They have not run in this database, so each may be retried once.
+CREATE TABLE IF NOT EXISTS levada.skipped (owner text, run text COLLATE "C", numbers int8multirange NOT NULL, PRIMARY KEY (owner, run));
+
+-- note_skipped follows the settling of a number, before which its run had reached another. It keeps a run's 64 latest gaps.
+CREATE OR REPLACE FUNCTION levada.note_skipped(whose text, maker text, reached bigint, number bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  gaps int8multirange := coalesce((SELECT numbers FROM levada.skipped WHERE owner = whose AND run = maker), '{}');
+BEGIN
+  IF number > reached THEN
+    gaps := gaps + int8multirange(int8range(reached + 1, number));
+  ELSIF gaps @> number THEN
+    gaps := gaps - int8multirange(int8range(number, number + 1));
+  ELSE
+    RETURN;
+  END IF;
+  INSERT INTO levada.skipped
+  SELECT whose, maker, coalesce(range_agg(gap), '{}') FROM (SELECT gap FROM unnest(gaps) gap ORDER BY 1 DESC LIMIT 64) latest
+  ON CONFLICT (owner, run) DO UPDATE SET numbers = excluded.numbers;
+END $$;
+
 -- objection returns why a write may be neither saved nor rejected: 'held', 'restored', or NULL. Its caller has the lock of its run.
 -- A write that the app has declared safe may run on a lost premise. But if it fails, the loss may be why, so it is held.
 CREATE OR REPLACE FUNCTION levada.objection(whose text, of_origin text, was_settled boolean, premise jsonb, fails boolean)
@@ -51,7 +72,11 @@ BEGIN
     RETURN 'held';
   ELSIF was_settled THEN
     IF NOT EXISTS (SELECT FROM levada.held WHERE owner = whose AND origin = of_origin) THEN
-      RETURN 'restored';
+      IF NOT premise ? 'retry' OR NOT EXISTS (SELECT FROM levada.skipped
+        WHERE owner = whose AND run = split_part(of_origin, '.', 1) AND numbers @> split_part(of_origin, '.', 2)::bigint)
+      THEN
+        RETURN 'restored';
+      END IF;
     ELSIF NOT premise ? 'retry' THEN
       RETURN 'held';
     END IF;

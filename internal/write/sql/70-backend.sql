@@ -101,5 +101,5 @@ END $$;
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
   levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
   levada.refuse_cover, levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
-  levada.claim_together, levada.report_together, levada.note_held, levada.objection,
+  levada.claim_together, levada.report_together, levada.note_held, levada.note_skipped, levada.objection,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;
