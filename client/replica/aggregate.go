@@ -130,7 +130,7 @@ func (e *evaluation) isUnasked(q *query.Query, parent row.Row) bool {
 	byKey := !slices.ContainsFunc(parents.Key, func(column int) bool {
 		return !slices.ContainsFunc(q.On, func(join query.Join) bool { return join.Parent == column })
 	})
-	return !(byKey && e.replica.withoutPending().find(parents, parent) == nil) && !e.isConfirmed(q, parent)
+	return !(byKey && e.replica.isNew(parents, parent)) && !e.isConfirmed(q, parent)
 }
 
 // parentOf returns the part of root that has q as a relation.

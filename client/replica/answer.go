@@ -223,7 +223,11 @@ func sortRows(q *query.Query, rows []Row) {
 
 // matches reports whether a row passes a query's condition. Without a family that the query needs, it does not.
 func (r *Replica) matches(q *query.Query, data row.Row) bool {
-	return (q.Families == 0 || q.Needs()&^q.Table.FamiliesIn(data) == 0) && r.holds(q.Where, q.Table, data)
+	return sees(q, data) && r.holds(q.Where, q.Table, data)
+}
+
+func sees(q *query.Query, data row.Row) bool {
+	return q.Families == 0 || q.Needs()&^q.Table.FamiliesIn(data) == 0
 }
 
 func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {

@@ -27,12 +27,19 @@ func filtersOf(c *query.Cond) []*query.Cond {
 	return []*query.Cond{c}
 }
 
-func subqueriesOf(c *query.Cond) (all []*query.Query) {
+func existsIn(c *query.Cond) (all []*query.Cond) {
 	if c.Op == query.Exists || c.Op == query.NotExists {
-		return []*query.Query{c.Query}
+		return []*query.Cond{c}
 	}
 	for _, part := range c.Parts {
-		all = append(all, subqueriesOf(part)...)
+		all = append(all, existsIn(part)...)
+	}
+	return all
+}
+
+func subqueriesOf(c *query.Cond) (all []*query.Query) {
+	for _, exists := range existsIn(c) {
+		all = append(all, exists.Query)
 	}
 	return all
 }
@@ -100,10 +107,13 @@ func (e *evaluation) holdsAllChildren(t *row.Table, sub *query.Query, parent row
 			theirs++
 		}
 	}
-	confirmed, c := e.replica.withoutPending(), e.coverageOf(t, sub)
+	isSeen := func(r *Replica) bool {
+		return slices.ContainsFunc(r.joined(sub, parent), func(child row.Row) bool { return sees(sub, child) })
+	}
+	c := e.coverageOf(t, sub)
 	return c.all || c.joins[string(sub.AppendOf(nil, nil, parent))] ||
-		theirs == len(sub.Table.Key) && len(confirmed.joined(sub, parent)) > 0 ||
-		own == len(t.Key) && confirmed.find(t, parent) == nil // nothing refers to a new row yet
+		theirs == len(sub.Table.Key) && (isSeen(e.replica) || isSeen(e.replica.withoutPending())) ||
+		own == len(t.Key) && e.replica.isNew(t, parent)
 }
 
 // isInDoubt reports whether the device cannot tell if the row with some key matches, before the pending writes or after.

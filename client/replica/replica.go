@@ -178,8 +178,8 @@ func (r *Replica) rewind(n int) {
 // Rewind takes back every pending write.
 func (r *Replica) Rewind() {
 	r.rewind(0)
-	r.unknowns.rewind(0)
-	r.unknowns.deleted = nil
+	r.unknowns.rewind(0, 0)
+	r.unknowns.deleted, r.unknowns.unheld = nil, nil
 }
 
 // ErrDigest says that a patch would leave the replica with other rows than the node expects.

@@ -23,14 +23,14 @@ type Tx struct {
 
 // Try lays a pending write on the rows shown. If it fails or panics, nothing of it is shown.
 func (r *Replica) Try(claims Values, write func(*Tx) error) (err error) {
-	mark, unknowns := len(r.undo), len(r.unknowns.all)
+	mark, unknowns, guesses := len(r.undo), len(r.unknowns.all), len(r.unknowns.guesses)
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("panic: %v", p)
 		}
 		if err != nil {
 			r.rewind(mark)
-			r.unknowns.rewind(unknowns)
+			r.unknowns.rewind(unknowns, guesses)
 		}
 	}()
 	return write(&Tx{replica: r, claims: claims})
@@ -67,6 +67,13 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	}
 	next := merge(t, nil, given)
 	old := r.find(t, next)
+	known := func(data row.Row) row.Row {
+		if data == nil {
+			return nil
+		}
+		return r.absent.known(t, data)
+	}
+	knownBefore := known(old)
 	if op.Insert == "" {
 		r.noteUnseen(t, op, given, old)
 	}
@@ -87,9 +94,11 @@ func (tx *Tx) Apply(op protocol.Op) error {
 		r.leaveOut(t, old, r.unknownAfter(t, old, given, zoneless), given)
 		r.guess(t, old, merge(t, merge(t, old, zoneless), given))
 	}
-	if shown := r.find(t, next); shown != nil {
+	shown := r.find(t, next)
+	if shown != nil {
 		r.noteShown(t, shown)
 	}
+	r.unknowns.noteGuess(t, shift{old, shown}, knownBefore, known(shown))
 	return nil
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -28,20 +29,45 @@ type unknown struct {
 // unknowns is in the order of the pending writes.
 type unknowns struct {
 	all     []unknown
+	guesses []guessed
 	rewinds int
 	deleted map[Item]bool // the rows that are not shown, and yet are not unknown
+	unheld  map[Item]bool // those written without an insert, though they were not held: Postgres may have them
 }
 
-func (u *unknowns) noteDeleted(item Item) {
-	if u.deleted == nil {
-		u.deleted = map[Item]bool{}
+// guessed is what one operation has done to a row. columns are those that it changed, or nil if the row came or went.
+type guessed struct {
+	shift
+	table   *row.Table
+	columns []int
+}
+
+// noteGuess takes a row as it was shown before an operation and after it, with NULL for its unknown values.
+func (u *unknowns) noteGuess(t *row.Table, s shift, knownBefore, knownAfter row.Row) {
+	g := guessed{shift: s, table: t}
+	if s.before != nil && s.after != nil {
+		g.columns = slices.DeleteFunc(allColumns(t), func(column int) bool {
+			return reflect.DeepEqual(knownBefore.Cell(column), knownAfter.Cell(column))
+		})
 	}
-	u.deleted[item] = true
+	u.guesses = append(u.guesses, g)
 }
 
-func (u *unknowns) rewind(n int) {
-	if n < len(u.all) {
-		u.all = u.all[:n]
+// isNew reports whether only a pending insert has this row, so that nothing in Postgres refers to it.
+func (r *Replica) isNew(t *row.Table, data row.Row) bool {
+	return r.withoutPending().find(t, data) == nil && !r.unknowns.unheld[itemOf(t, data)]
+}
+
+func addItem(set *map[Item]bool, item Item) {
+	if *set == nil {
+		*set = map[Item]bool{}
+	}
+	(*set)[item] = true
+}
+
+func (u *unknowns) rewind(n, guesses int) {
+	if n < len(u.all) || guesses < len(u.guesses) {
+		u.all, u.guesses = u.all[:n], u.guesses[:guesses]
 		u.rewinds++
 	}
 }
@@ -60,10 +86,13 @@ func (r *Replica) noteUnseen(t *row.Table, op protocol.Op, given map[int]row.Cel
 		u.held = t.FamiliesIn(old)
 	}
 	if old != nil && op.Delete != "" {
-		r.unknowns.noteDeleted(itemOf(t, old))
+		addItem(&r.unknowns.deleted, itemOf(t, old))
 	}
 	if old != nil && u.held == t.Families() || old == nil && r.unknowns.deleted[itemOf(t, u.data)] {
 		return
+	}
+	if old == nil {
+		addItem(&r.unknowns.unheld, itemOf(t, u.data))
 	}
 	allBut := func(known []int) []int {
 		return slices.DeleteFunc(allColumns(t), func(column int) bool { return slices.Contains(known, column) })
@@ -83,20 +112,28 @@ func (r *Replica) noteUnseen(t *row.Table, op protocol.Op, given map[int]row.Cel
 
 // doubts has the unknowns that matter to one query, by the part of it that they concern. It looks at each unknown once.
 type doubts struct {
-	rewinds, seen int
-	of            map[*query.Query][]unknown
+	rewinds, seen, guesses int
+	of                     map[*query.Query][]unknown
+	shifts                 map[*query.Query][]shift
 }
 
 // InDoubt reports whether a query's latest answer, which is rows, depends on something that only Postgres can tell.
 func (r *Replica) InDoubt(q *Query, rows []Row) bool {
 	d := &q.doubts
 	if d.rewinds != r.unknowns.rewinds || d.of == nil {
-		*d = doubts{rewinds: r.unknowns.rewinds, of: map[*query.Query][]unknown{}}
+		*d = doubts{rewinds: r.unknowns.rewinds, of: map[*query.Query][]unknown{}, shifts: map[*query.Query][]shift{}}
 	}
 	for ; d.seen < len(r.unknowns.all); d.seen++ {
 		d.sort(q.root, false, r.unknowns.all[d.seen])
 	}
-	return q.totalInDoubt || len(d.of) > 0 && r.reaches(d, q.root, nil, rows)
+	for ; d.guesses < len(r.unknowns.guesses); d.guesses++ {
+		d.noteShift(q.root, r.unknowns.guesses[d.guesses])
+	}
+	if q.totalInDoubt || len(d.of) > 0 && r.reaches(d, q.root, nil, rows) {
+		return true
+	}
+	e := reach{evaluation: evaluation{replica: r, query: q}, shifts: d.shifts}
+	return len(d.shifts) > 0 && e.exceeds(nil, q.root, []row.Row{nil}, false)
 }
 
 // sort files an unknown under each part of q that can turn on it. A node sends no rows for an aggregate or its subqueries.

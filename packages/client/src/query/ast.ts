@@ -144,6 +144,13 @@ export function conjuncts(condition: ConditionAst): ConditionAst[] {
   return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
 }
 
+export function hasExists(condition: ConditionAst): boolean {
+  if (typeof condition === "boolean") return false;
+  if ("not" in condition) return hasExists(condition.not);
+  if ("and" in condition) return condition.and.some(hasExists);
+  return "or" in condition ? condition.or.some(hasExists) : "exists" in condition;
+}
+
 /** Equal for two queries that were built in the same way, also in different processes. */
 export const queryKey = (query: QueryAst): string => JSON.stringify({ ...query, priority: undefined });
 

@@ -179,7 +179,10 @@ export class Replica {
       table.unknowns.push(unknown);
       this.#unknowns.push([table, this.mark]);
     }
-    this.#guesses.push([table, id, this.#edit(table, id, row)]);
+    const before = this.#edit(table, id, row);
+    this.#guesses.push([table, id, before]);
+    table.guesses.push([before, row]);
+    if (!before && unseen[0]) table.unheld.add(id);
   }
 
   /** The present number of guesses, for `rewind`. */
@@ -192,7 +195,9 @@ export class Replica {
     for (const undo of undone) this.#edit(...undo);
     const gone = this.#unknowns.splice(this.#unknowns.findLastIndex(([, at]) => at < mark) + 1);
     for (const [table] of gone) table.unknowns.pop();
-    for (const table of new Set(undone.map(([table]) => table))) table.unknowns = [...table.unknowns];
+    for (const [table] of undone) table.guesses.pop();
+    for (const table of new Set(undone.map(([table]) => table)))
+      [table.unknowns, table.guesses] = [[...table.unknowns], [...table.guesses]];
   }
 
   /** Takes back all guesses. To be called when the pending writes change other than at their end. */
@@ -201,6 +206,7 @@ export class Replica {
     this.rebases++;
     for (const table of this.allTables) {
       table.beneath.clear();
+      table.unheld.clear();
       table.reads = [];
     }
   }
@@ -240,6 +246,12 @@ export class Replica {
   /** Looks up a table's rows without the guesses. Unlike `confirmed`, it moves no row in any index. */
   confirmedIn(table: Table): (id: Sortable) => Row | undefined {
     return (id) => (table.beneath.has(id) ? table.beneath : table.rows).get(id);
+  }
+
+  /** Whether only a pending insert has this row, so that nothing in Postgres refers to it. */
+  isNew(table: Table, row: Row): boolean {
+    const id = table.idOf(row);
+    return !this.confirmedIn(table)(id) && !table.unheld.has(id);
   }
 
   /** Visits the confirmed rows as they are at its first step. */

@@ -126,6 +126,10 @@ export class Table {
   reads: ((row: Row) => boolean)[] = [];
   /** In the order of the guesses. It is only added to, and is replaced when guesses are taken back. */
   unknowns: Unknown[] = [];
+  /** Likewise: the row before each guess, and after it. */
+  guesses: (readonly [before: Row | undefined, after: Row | undefined])[] = [];
+  /** The ids that a guess has written without an insert, though no row was held. Postgres may have one. */
+  readonly unheld = new Set<Sortable>();
 
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;

@@ -3,7 +3,7 @@
  * them. A write stops being pending in the patch that brings the node's new answer, so it is never counted twice. Until the
  * node has answered, the held rows are aggregated. protocol/README.md describes the node's rows, under "Aggregates".
  */
-import type { ConditionAst, QueryAst } from "../query/ast.ts";
+import { hasExists, type QueryAst } from "../query/ast.ts";
 import { toWire } from "../query/names.ts";
 import { cell, fromText, splitCells, type Bytes } from "../replica/bytes.ts";
 import { appValue, type Sortable } from "../replica/decode.ts";
@@ -134,13 +134,6 @@ function confirmedParents({ replica, parentColumns }: Plan, [, , , above = []]: 
   };
 }
 
-function hasExists(condition: ConditionAst): boolean {
-  if (typeof condition === "boolean") return false;
-  if ("not" in condition) return hasExists(condition.not);
-  if ("and" in condition) return condition.and.some(hasExists);
-  return "or" in condition ? condition.or.some(hasExists) : "exists" in condition;
-}
-
 type Totals = ReadonlyMap<Bytes | undefined, Total>;
 
 const rowsIn = (totals: Totals) => [...totals.values()].reduce((sum, total) => sum + total.rows, 0);
@@ -166,7 +159,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     if (!parent) return false;
     const { table: parents } = place[3]!.at(-1)!;
     const byKey = parents.layout.key.every((at) => plan.parentColumns.includes(at));
-    if (byKey && !replica.confirmedIn(parents)(parents.idOf(parent))) return false;
+    if (byKey && replica.isNew(parents, parent)) return false;
     return plan.parentColumns.every((at) => knownCells(parent).at(at) !== null) && !isConfirmed(parent);
   };
 

@@ -3,6 +3,7 @@ import type { Sortable } from "../replica/decode.ts";
 import { combine } from "../replica/table.ts";
 import type { Unknown } from "../replica/unknown.ts";
 import type { Plan } from "./plan.ts";
+import { needsOtherRows } from "./reach.ts";
 import { viewExtensions, type Level } from "./view.ts";
 
 interface Found {
@@ -48,8 +49,10 @@ function hasUnknown(plan: Plan, lists?: Level["lists"]): boolean {
   return plan.subqueries.some((sub) => hasUnknown(sub));
 }
 
-export function isInDoubt(level: Level): boolean {
+function meetsUnknown(level: Level): boolean {
   const { plan, lists, below } = level;
   if (lists.size === 0) return false;
-  return hasUnknown(plan, lists) || (!!plan.aggregate && viewExtensions.isInDoubt!(level)) || below.some(isInDoubt);
+  return hasUnknown(plan, lists) || (!!plan.aggregate && viewExtensions.isInDoubt!(level)) || below.some(meetsUnknown);
 }
+
+export const isInDoubt = (root: Level): boolean => meetsUnknown(root) || needsOtherRows(root);

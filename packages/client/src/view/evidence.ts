@@ -7,9 +7,11 @@ import type { Sortable } from "../replica/decode.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
+const joinedRows = (plan: Plan, parent: Row | undefined): Row[] =>
+  [...plan.candidates(parent)].filter((row) => plan.joins(row, parent));
+
 /** A plan's own rows for a parent, in no order and beyond any limit. */
-export const rowsFor = (plan: Plan, parent: Row | undefined): Row[] =>
-  [...plan.candidates(parent)].filter((row) => plan.joins(row, parent) && plan.matches(row));
+export const rowsFor = (plan: Plan, parent: Row | undefined): Row[] => joinedRows(plan, parent).filter(plan.matches);
 
 const filtersOf = ({ where = { and: [] } }: QueryAst) => conjuncts(where);
 const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
@@ -21,6 +23,10 @@ function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
   const filters = filtersOf(sub);
   return from === sub.from && narrowed === undefined && filtersOf(query).every((a) => filters.some((b) => same(a, b)));
 }
+
+/** Whether some complete query has every row of a plan, whatever its join and its limit. */
+export const holdsEveryRow = ({ replica, ast }: Plan): boolean =>
+  replica.completeQueries().some((query) => hasAllOf(query, ast));
 
 /** The values of a subquery's join for which the replica has a witness if there is one, or true for all. */
 function coveredJoins(parent: Plan, { ast: sub, parentColumns }: Plan): ReadonlySet<Sortable> | true {
@@ -38,27 +44,34 @@ function coveredJoins(parent: Plan, { ast: sub, parentColumns }: Plan): Readonly
   return joins;
 }
 
+/** To be called on the confirmed rows. Returns a test of whether the device has all of a subquery's rows for a row of the plan. */
+export function holding(plan: Plan, sub: Plan): (row: Row) => boolean {
+  const covered = coveredJoins(plan, sub);
+  const toOne = sub.table.layout.key.every((at) => sub.columns.includes(at));
+  const byOwnKey = plan.table.layout.key.every((at) => sub.parentColumns.includes(at));
+  const isOrWasHeld = (row: Row) => {
+    const [child] = joinedRows(sub, row);
+    return child ? sub.sees(child) : [...sub.table.beneath.values()].some((child) => child && sub.joins(child, row));
+  };
+  return (row) =>
+    covered === true ||
+    covered.has(combine(knownCells(row), sub.parentColumns)) ||
+    sub.parentColumns.some((at) => row.at(at) === null) ||
+    (toOne && isOrWasHeld(row)) ||
+    (byOwnKey && plan.replica.isNew(plan.table, row));
+}
+
 /**
  * To be called on the confirmed rows. Returns a test of whether the held rows decide if a row matches, with or without the
  * pending writes.
  */
 export function certainty(plan: Plan): (row: Row) => boolean {
-  const confirmedAt = plan.replica.confirmedIn(plan.table);
   const tests = plan.subqueries.map((sub) => {
-    const [covered, isCertain] = [coveredJoins(plan, sub), certainty(sub)];
-    const toOne = sub.table.layout.key.every((at) => sub.columns.includes(at));
-    const byOwnKey = plan.table.layout.key.every((at) => sub.parentColumns.includes(at));
-    const wasHeld = (row: Row) => [...sub.table.beneath.values()].some((child) => child && sub.joins(child, row));
+    const [hasAll, isCertain] = [holding(plan, sub), certainty(sub)];
     return (row: Row) => {
-      const children = [...sub.candidates(row)].filter((child) => sub.joins(child, row));
+      const children = joinedRows(sub, row);
       if (children.some((child) => sub.matches(child) && isCertain(child))) return true;
-      const hasAll =
-        covered === true ||
-        covered.has(combine(knownCells(row), sub.parentColumns)) ||
-        sub.parentColumns.some((at) => row.at(at) === null) ||
-        (toOne && (children.length > 0 || wasHeld(row))) ||
-        (byOwnKey && !confirmedAt(plan.table.idOf(row))); // nothing refers to a new row yet
-      return hasAll && children.every(isCertain);
+      return hasAll(row) && children.every(isCertain);
     };
   });
   return (row) => !plan.mayMatch(row) || tests.every((test) => test(row));

@@ -1,5 +1,14 @@
 /** A query or subquery, checked against a replica's layout and compiled to closures. */
-import { conjuncts, malformed, nullsFirst, own, totalOrder, type ConditionAst, type QueryAst } from "../query/ast.ts";
+import {
+  conjuncts,
+  hasExists,
+  malformed,
+  nullsFirst,
+  own,
+  totalOrder,
+  type ConditionAst,
+  type QueryAst,
+} from "../query/ast.ts";
 import type { Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
@@ -66,7 +75,11 @@ export class Plan {
   /** The parts of its condition that read no other row, with their columns. */
   readonly #tests: (readonly [test: Predicate, columns: readonly number[]])[] = [];
   /** It is an aggregate or one's subquery, so the node sends none of its rows. */
-  readonly #isTotal: boolean;
+  readonly isTotal: boolean;
+  /** It is the subquery of a negated `exists`. */
+  negated = false;
+  /** See `joinedTo`. */
+  #back: Plan | undefined;
   readonly replica: Replica;
   readonly #claims: ClaimValues;
 
@@ -79,7 +92,7 @@ export class Plan {
     const table = (this.table = replica.table(query.from));
     this.replica = replica;
     this.#claims = claims;
-    this.#isTotal = Boolean(target.aggregate ?? place[0].aggregate);
+    this.isTotal = Boolean(target.aggregate ?? place[0].aggregate);
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
     if ((via && !parent) || (query.after && query.start) || this.limit < 0 || this.limit !== Math.floor(this.limit))
@@ -104,7 +117,7 @@ export class Plan {
     for (const isAfter of query.through?.flatMap((end) => this.#cursor(end, 1)) ?? [])
       local.push((row) => !isAfter(row));
     for (const test of local) this.#tests.push([test, this.#order.map(({ column }) => column)]);
-    if (table.families) local.push((row) => !(this.#needs & ~table.held(row.bytes)));
+    if (table.families) local.push((row) => this.sees(row));
     const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
       const [subqueries, uses] = [this.subqueries.length, this.#uses.length];
@@ -148,6 +161,32 @@ export class Plan {
     return new Plan(this.replica, query, this.#claims);
   }
 
+  /** The rows that may match this plan, whatever its subqueries find, as a relation of the rows of one of those. */
+  joinedTo(sub: Plan): Plan {
+    if (sub.#back) return sub.#back;
+    const { from, where = { and: [] }, select } = this.ast;
+    const on = Object.fromEntries(Object.entries(sub.ast.on ?? {}).map(([child, parent]) => [parent, child]));
+    const and = conjuncts(where).filter((part) => !hasExists(part));
+    const back = new Plan(this.replica, { from, on, where: { and }, select }, this.#claims, sub.table);
+    back.#needs = this.#needs;
+    return (sub.#back = back);
+  }
+
+  /** Whether the device has the column families that it needs of a row. */
+  sees(row: Row): boolean {
+    return !(this.#needs & ~this.table.held(row.bytes));
+  }
+
+  /** Its join and its tests fix the whole key. */
+  get isSingle(): boolean {
+    return this.table.layout.key.every((at) => this.columns.includes(at) || this.#equalities.some(([c]) => c === at));
+  }
+
+  /** Whether two versions of a row differ in a column that decides its answer. */
+  tellsApart(a: Row, b: Row): boolean {
+    return this.#uses.some((at) => knownCells(a).at(at) !== knownCells(b).at(at));
+  }
+
   /** Notes that a pending write's guess depends on its answer. */
   forGuess(): Plan {
     this.table.reads.push(this.mayMatch);
@@ -166,7 +205,7 @@ export class Plan {
 
   /** Whether its answer can turn on what is unknown of a row, given the tests that the known values decide. */
   dependsOn({ row, columns, former, held }: Unknown): boolean {
-    if ((former && !this.#isTotal) || (held !== undefined && !(this.#needs & ~held))) return false;
+    if ((former && !this.isTotal) || (held !== undefined && !(this.#needs & ~held))) return false;
     if (columns && !columns.some((at) => this.#uses.includes(at))) return false;
     return this.#tests.every(([test, tested]) => tested.some((at) => row.absent!.includes(at)) || test(row));
   }
@@ -189,8 +228,9 @@ export class Plan {
       { ...(via ? { ...via, where: { exists: target } } : target), select: [] },
       this.#claims,
       this.table,
-      [this.#isTotal ? { ...target, aggregate: ["count"] } : target, ""],
+      [this.isTotal ? { ...target, aggregate: ["count"] } : target, ""],
     );
+    child.negated = negated;
     this.subqueries.push(child);
     return (row) => child.#existsFor(row) !== negated;
   }
