@@ -82,7 +82,7 @@ const withPlainClients = {
   Solid: solidApp().replace("get user() { return user(); }, create,", "get client() { return clients[user()]; },"),
 };
 
-test("a provider throws if the client that it is given changes, and closes neither", async () => {
+test("a provider throws if the client that it is given changes, shows no rows, and closes neither", async () => {
   const run = await startPages();
   for (const [name, app] of Object.entries(withPlainClients)) {
     const script = `${fakeClients} const clients = { 1: create("1"), 2: create("2") }; ${app}
@@ -90,8 +90,8 @@ test("a provider throws if the client that it is given changes, and closes neith
         addEventListener("error", ({ error }) => thrown(error));
         addEventListener("unhandledrejection", ({ reason }) => thrown(reason));
         signIn("2");
-      })).catch((error) => error).then((error) => [error.message, made.every(({ open }) => open)]);`;
-    expect.soft(await run(script), name).toEqual([expect.stringContaining("has changed"), true]);
+      })).catch((error) => error).then(async (error) => [error.message, await until(": 1,2")]);`;
+    expect.soft(await run(script), name).toEqual([expect.stringContaining("has changed"), ": 1,2"]);
   }
 });
 

@@ -52,11 +52,16 @@ function Owner(props: ParentProps<ProviderOptions>): Rendered {
   const { own, given } = untrack(() => ({ own: makeClient(props), given: props.client }));
   // Solid 1 runs a component's own cleanups as a transition begins, and disposes of its memos only when that has ended.
   if (own) createMemo(() => onCleanup(() => closeSoon(own)));
-  else createMemo(() => expectSame(given, props.client));
+  const isSame = createMemo(() => {
+    const { client } = props;
+    // An error unmounts nothing, so this one waits until the first client's page is gone.
+    if (client !== given) queueMicrotask(() => expectSame(given, client));
+    return client === given;
+  });
   return createComponent(Provider, {
     value: innerScope(useContext(Context) ?? undefined, own ?? given, () => props.snapshot),
     get children() {
-      return props.children;
+      return isSame() ? props.children : undefined;
     },
   });
 }

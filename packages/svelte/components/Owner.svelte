@@ -1,5 +1,5 @@
 <script>
-  import { closeSoon, makeClient } from "@levada/client/binding";
+  import { closeSoon, expectSame, makeClient } from "@levada/client/binding";
   import { provideLevada } from "@levada/svelte";
   import { untrack } from "svelte";
 
@@ -7,7 +7,10 @@
   const own = untrack(() => makeClient(props));
   // Unlike `onDestroy`, this is in force at once, also for a component that is dropped before it is mounted.
   $effect.pre(() => () => own && closeSoon(own));
-  provideLevada(() => ({ client: own ?? props.client, snapshot: props.snapshot }));
+  const given = untrack(() => props.client);
+  provideLevada(() => ({ client: own ?? given, snapshot: props.snapshot }));
+  // An error unmounts nothing, so this one waits until the first client's page is gone.
+  $effect(() => expectSame(given, props.client));
 </script>
 
-{@render props.children?.()}
+{#if props.client === given}{@render props.children?.()}{/if}

@@ -17,6 +17,7 @@ import {
   onMounted,
   onScopeDispose,
   onUnmounted,
+  onUpdated,
   provide,
   toRaw,
   toValue,
@@ -62,7 +63,10 @@ const Owner = defineComponent({
   setup(props, { slots }) {
     const own = makeClient(props as ProviderOptions);
     const given = props as Partial<Scope>;
-    provideLevada(() => ({ client: own ?? given.client, snapshot: given.snapshot }));
+    const first = toRaw(given.client);
+    provideLevada(() => ({ client: own ?? first, snapshot: given.snapshot }));
+    // An error unmounts nothing, so this one waits until the first client's page is gone.
+    onUpdated(() => expectSame(first, toRaw(given.client)));
     if (own) {
       // `Suspense` may put off the children's `onUnmounted` and this one with them, and runs none if it drops a pending branch.
       let mounted = false;
@@ -70,7 +74,7 @@ const Owner = defineComponent({
       onUnmounted(() => mounted && closeSoon(own));
       onScopeDispose(() => mounted || void nextTick(() => closeSoon(own)));
     }
-    return () => root(slots.default?.());
+    return () => (toRaw(given.client) === first ? root(slots.default?.()) : undefined);
   },
 });
 
