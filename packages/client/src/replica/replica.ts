@@ -6,8 +6,7 @@ import { atOnce, repeating } from "../slices.ts";
 import { Reader, detach, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";
-import { Table, type Row } from "./table.ts";
-import type { Unknown } from "./unknown.ts";
+import { Table, type Row, type Unknown } from "./table.ts";
 
 /** A row as it was and as it is. They are the same if only what the row depends on has changed. */
 export type Move = readonly [before: Row | undefined, after: Row | undefined];

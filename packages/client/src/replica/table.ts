@@ -15,7 +15,6 @@ import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
 import { fingerprint, readValues, typeMark, unconverted } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
-import type { Unknown } from "./unknown.ts";
 
 /** A row, or a list of values by column. */
 export interface Cells {
@@ -78,6 +77,20 @@ export function knownCells(row: Row | undefined): Cells {
 export function combine(cells: Cells, columns: readonly number[]): Sortable {
   if (columns.length === 1) return cells.at(columns[0]!)!;
   return columns.map((column) => cells.at(column) ?? "\u0101").join("\u0100");
+}
+
+/** Something that a pending write has done, and that the device cannot know. An answer that depends on it is not complete. */
+export interface Unknown {
+  /** What is known of a row. Its other columns are `absent`. */
+  readonly row: Row;
+  /** It matters only to a query that depends on one of these. Without them, the whole row may have come or gone. */
+  readonly columns?: readonly number[];
+  /** Set if `row` is shown under this id. A later write that replaces it ends the doubt. */
+  readonly shownAs?: Sortable;
+  /** It is about the row before the write. A complete list would have brought that, so it matters only to an aggregate. */
+  readonly former?: boolean;
+  /** The column families that the device has of the row. A query that needs no others sees the write. */
+  readonly held?: number;
 }
 
 type Index = Map<Sortable, Row[]>;

@@ -1,20 +1,6 @@
-/** What the pending writes have done to a table that the device cannot know. Answers that depend on it are not complete. */
+/** What a write to a row that the device lacks leaves unknown. */
 import { cell, type Bytes } from "./bytes.ts";
-import type { Sortable } from "./decode.ts";
-import type { Row, Table } from "./table.ts";
-
-export interface Unknown {
-  /** What is known of a row. Its other columns are `absent`. */
-  readonly row: Row;
-  /** It matters only to a query that depends on one of these. Without them, the whole row may have come or gone. */
-  readonly columns?: readonly number[];
-  /** Set if `row` is shown under this id. A later write that replaces it ends the doubt. */
-  readonly shownAs?: Sortable;
-  /** It is about the row before the write. A complete list would have brought that, so it matters only to an aggregate. */
-  readonly former?: boolean;
-  /** The column families that the device has of the row. A query that needs no others sees the write. */
-  readonly held?: number;
-}
+import type { Row, Table, Unknown } from "./table.ts";
 
 /**
  * For a write to a row that the device lacks, in whole or in part. `given` has the key and the values that it sets.

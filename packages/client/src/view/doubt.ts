@@ -1,7 +1,6 @@
 /** Finds whether an answer depends on something that a pending write has left unknown. Each plan looks at each unknown once. */
 import type { Sortable } from "../replica/decode.ts";
-import { combine } from "../replica/table.ts";
-import type { Unknown } from "../replica/unknown.ts";
+import { combine, type Unknown } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 import { needsOtherRows } from "./reach.ts";
 import { viewExtensions, type Level } from "./view.ts";

@@ -14,8 +14,7 @@ import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
-import { knownCells, type Cells, type Row, type Table } from "../replica/table.ts";
-import type { Unknown } from "../replica/unknown.ts";
+import { knownCells, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
