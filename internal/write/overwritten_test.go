@@ -28,7 +28,7 @@ func (f *fixture) writePage(w *Writer, op string) string {
 	schema.Rules = []byte(`{"page": {` + allColumns + `, "read": ["owner", "=", "me"], "write": ["owner", "=", "me"]}}`)
 	f.exec("DELETE FROM levada.ledger; ALTER SEQUENCE runs RESTART")
 	f.send(w, schema, ops(1, op))
-	return f.value(`SELECT CASE WHEN rejected->0->>'message' LIKE '%a constraint or a trigger refused it' THEN '` + nameless + `'
+	return f.value(`SELECT CASE WHEN rejected->0->>'code' = 'constraint' AND rejected->0->>'message' LIKE '%a constraint or a trigger refused it' THEN '` + nameless + `'
 		ELSE coalesce(rejected->0->>'code', 'saved') END FROM levada.ledger`)
 }
 

@@ -12,18 +12,20 @@ import (
 
 // This file is "Values that Postgres has yet to make" of docs/types.md.
 
-// omission is what a pending row shows in a column that its insert has left out.
+// omission is what queries take a pending row to have in a column that its insert has left out.
 type omission struct {
 	Value cell // NULL if there is no default
 	Sight sight
 }
 
+// sight is what a device knows of a pending row's column. The app is shown no value but a given one.
 type sight uint8
 
 const (
-	seen    sight = iota // the row shows the value
-	perhaps              // or no value: the default is a constant that a node may keep to itself, or cannot spell exactly
-	unseen               // it shows no value, since only Postgres can tell
+	given   sight = iota // by a write, or by Postgres
+	known                // queries must use its constant default, or NULL if it has none
+	perhaps              // the default is a constant that a node may keep to itself, or cannot spell exactly
+	unknown              // only Postgres can tell
 )
 
 // An expression is constant if it calls only immutable functions.
@@ -52,8 +54,8 @@ func (t *table) loadOmissions(ctx context.Context, conn *pgx.Conn) error {
 	}])
 	for i, d := range defaults[:min(len(defaults), len(t.Columns))] {
 		c := t.Columns[i]
-		if d.Computed {
-			c.Omitted.Sight = unseen
+		if c.Omitted.Sight = known; d.Computed {
+			c.Omitted.Sight = unknown
 		}
 		if d.Computed || d.SQL == nil {
 			continue
@@ -80,7 +82,7 @@ func (t *synced) fillIn(verb string, gives func(*column) bool, cells []cell) []s
 		switch {
 		case gives(c):
 		case verb == "upsert":
-			sights[i] = unseen
+			sights[i] = unknown
 		case slices.Contains(t.guarded, i):
 			cells[i], sights[i] = c.Omitted.Value, max(c.Omitted.Sight, perhaps)
 		default:
@@ -95,7 +97,7 @@ func (r *heldRow) afterUpdate(gives func(*column) bool) []sight {
 	sights := slices.Clone(r.sights)
 	for i := range sights {
 		if gives(r.table.columns[i]) {
-			sights[i] = seen
+			sights[i] = given
 		}
 	}
 	return sights
@@ -103,7 +105,7 @@ func (r *heldRow) afterUpdate(gives func(*column) bool) []sight {
 
 func (r *heldRow) sightOf(column int) sight {
 	if r.sights == nil {
-		return seen
+		return given
 	}
 	return r.sights[column]
 }
@@ -114,6 +116,19 @@ func lacksValue(q *query, row history.Row, c *column) bool {
 		return row.Values[c.Name] == nil
 	}
 	return slices.Contains(row.Absent, c.Name) || !q.shows(c.Name, false)
+}
+
+// mayLack says that a pending update may have changed the source of a generated column.
+func (sh *show) mayLack(c *column) bool { return len(sh.pending) > 0 && c.Generated }
+
+// isSortedByUnknown reports whether only Postgres can tell a row's place in a query's order.
+func (r *heldRow) isSortedByUnknown(q *query) bool {
+	for i, c := range r.table.columns {
+		if r.sightOf(i) == unknown && slices.ContainsFunc(q.Order, func(term []string) bool { return term[0] == c.Name }) {
+			return true
+		}
+	}
+	return false
 }
 
 // restsOnStandIn reports whether a query names a column in which a pending row may have a stand-in, by which the client
@@ -132,7 +147,7 @@ func (sh *show) restsOnStandIn() bool {
 			}
 			_, held := t.find(sh.rows, cells)
 			for i, c := range t.columns {
-				if held != nil && held.sightOf(i) != seen && strings.Contains(sh.text, `"`+c.Name+`"`) {
+				if held != nil && held.sightOf(i) > known && strings.Contains(sh.text, `"`+c.Name+`"`) {
 					return true
 				}
 			}

@@ -9,30 +9,34 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-func TestAPendingRowShowsItsConstantDefaultsAndNoComputedOnes(t *testing.T) {
+func TestAPendingRowShowsOnlyWhatItWasGivenAndIsListedByItsConstantDefaults(t *testing.T) {
 	t.Parallel()
 	const tables = `CREATE TABLE doc (id int PRIMARY KEY, n int DEFAULT 7, note text, body jsonb DEFAULT '{}', lot int DEFAULT pg_backend_pid())`
-	const docs, sevens, byLot = `{"from": "doc"}`, `{"from": "doc", "where": ["n", "=", 7]}`, `{"from": "doc", "where": ["lot", "is not", null]}`
-	const right = `"id": 1, "n": 7, "note": null, "body": {}`
+	const docs, sevens, eights = `{"from": "doc"}`, `{"from": "doc", "where": ["n", "=", 7]}`, `{"from": "doc", "where": ["n", "=", 8]}`
+	const withLot, byLot = `{"from": "doc", "where": ["lot", "is not", null]}`, `{"from": "doc", "order": [["lot", "asc"]]}`
+	const right = `"id": 1`
 	for name, c := range map[string]struct {
 		verb, query, shown string
 		partial, wrong     bool
 	}{
-		"as the catalog has them":        {verb: "insert", query: docs, shown: right},
-		"without a constant of JSON":     {verb: "insert", query: docs, shown: `"id": 1, "n": 7`},
-		"with another constant of JSON":  {verb: "insert", query: docs, shown: `"id": 1, "n": 7, "body": []`, wrong: true},
-		"with NULL for a constant":       {verb: "insert", query: docs, shown: `"id": 1, "n": null`, wrong: true},
-		"without a constant":             {verb: "insert", query: docs, shown: `"id": 1`, wrong: true},
-		"with another constant":          {verb: "insert", query: docs, shown: `"id": 1, "n": 8`, wrong: true},
-		"with a value for no default":    {verb: "insert", query: docs, shown: `"id": 1, "n": 7, "note": ""`, wrong: true},
-		"with a guess at a computed one": {verb: "insert", query: docs, shown: right + `, "lot": 0`, wrong: true},
-		"with NULL for a computed one":   {verb: "insert", query: docs, shown: right + `, "lot": null`, wrong: true},
-		"listed by its constant":         {verb: "insert", query: sevens, shown: right},
-		"not listed by its constant":     {verb: "insert", query: sevens, wrong: true},
-		"listed by a stand-in":           {verb: "insert", query: byLot, shown: right, partial: true},
-		"complete by a stand-in":         {verb: "insert", query: byLot, shown: right, wrong: true},
-		"an upsert with no values":       {verb: "upsert", query: docs, shown: `"id": 1`},
-		"an upsert with a default":       {verb: "upsert", query: docs, shown: right, wrong: true},
+		"as it was given":                 {verb: "insert", query: docs, shown: right},
+		"with its constant":               {verb: "insert", query: docs, shown: right + `, "n": 7`, wrong: true},
+		"with its constant of JSON":       {verb: "insert", query: docs, shown: right + `, "body": {}`, wrong: true},
+		"with another constant":           {verb: "insert", query: docs, shown: right + `, "n": 8`, wrong: true},
+		"with NULL for a constant":        {verb: "insert", query: docs, shown: right + `, "n": null`, wrong: true},
+		"with NULL for no default":        {verb: "insert", query: docs, shown: right + `, "note": null`, wrong: true},
+		"with a guess at a computed one":  {verb: "insert", query: docs, shown: right + `, "lot": 0`, wrong: true},
+		"with NULL for a computed one":    {verb: "insert", query: docs, shown: right + `, "lot": null`, wrong: true},
+		"listed by its constant":          {verb: "insert", query: sevens, shown: right},
+		"not listed by its constant":      {verb: "insert", query: sevens, wrong: true},
+		"listed by another constant":      {verb: "insert", query: eights, shown: right, wrong: true},
+		"partly listed by another":        {verb: "insert", query: eights, shown: right, partial: true, wrong: true},
+		"listed by a stand-in":            {verb: "insert", query: withLot, shown: right, partial: true},
+		"complete by a stand-in":          {verb: "insert", query: withLot, shown: right, wrong: true},
+		"sorted by a stand-in":            {verb: "insert", query: byLot, shown: right, partial: true},
+		"complete, in a stand-in's order": {verb: "insert", query: byLot, shown: right, wrong: true},
+		"an upsert with no values":        {verb: "upsert", query: docs, shown: right},
+		"an upsert with a default":        {verb: "upsert", query: docs, shown: right + `, "n": 7`, wrong: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

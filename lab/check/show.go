@@ -15,6 +15,7 @@ type show struct {
 	schema   schema
 	rows     *rowSet // the replica with pending writes on top
 	pending  []*write
+	complete bool
 	shown    []shownRow
 	rejected []*write // those that the app had been told of, or that the replica's ledger had
 
@@ -53,7 +54,7 @@ func (c *client) showed(event *history.Event) error {
 	if event.Complete && !s.has(a) {
 		c.violate(QueriesAnswered, "", "it showed as complete, at step %d, what was not: %s", event.Step, a.text)
 	}
-	shown := &show{asked: a, schema: s.schema, rows: s.rows}
+	shown := &show{asked: a, schema: s.schema, rows: s.rows, complete: event.Complete}
 	for _, w := range c.writes[:event.Write] {
 		switch {
 		case w.outcome == history.Rejected || w.rejected && w.number <= s.settled:
@@ -105,7 +106,7 @@ func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, 
 		}
 		next := shownRow{place: t.place(cells)}
 		if slices.ContainsFunc(t.key, func(i int) bool { return isShadowed(q, row, t.columns[i]) }) {
-			places := t.placesShownAs(sh.rows, q, row, cells)
+			places := t.placesShownAs(sh, q, row, cells)
 			if len(places) > 1 {
 				return nil, false // nothing that the app was shown tells these rows apart
 			} else if len(places) == 1 {
@@ -113,8 +114,12 @@ func (s *state) checkShown(sh *show, q *query, rows []history.Row) ([]shownRow, 
 			}
 		}
 		held, _ := sh.rows.Get(next.place)
-		if held == nil || !(q.Select == nil && held.sights == nil && bytes.Equal(held.data, row.Cells)) && !t.isShownAs(held, q, row, cells) {
+		isPlain := held != nil && q.Select == nil && held.sights == nil && row.Absent == nil
+		if held == nil || !(isPlain && bytes.Equal(held.data, row.Cells)) && !t.isShownAs(sh, held, q, row, cells) {
 			s.client.findings.add(s.misshown(sh, t, cells, "unlike its replica and pending writes"))
+			return nil, false
+		} else if sh.complete && held.sights != nil && held.isSortedByUnknown(q) {
+			s.client.findings.add(s.misshown(sh, t, cells, "in a complete answer, though only Postgres can tell its place"))
 			return nil, false
 		}
 		for _, name := range q.relatedNames() {
@@ -147,12 +152,12 @@ func isShadowed(q *query, row history.Row, c *column) bool {
 }
 
 // isShownAs compares a held row with the cells of a shown one, as far as the form of that can tell values apart.
-func (t *synced) isShownAs(r *heldRow, q *query, row history.Row, shown []cell) bool {
+func (t *synced) isShownAs(sh *show, r *heldRow, q *query, row history.Row, shown []cell) bool {
 	held := r.shownBy(q)
 	for i, c := range t.columns {
-		if sight := r.sightOf(i); sight != seen && lacksValue(q, row, c) {
+		if omitted := r.sightOf(i) != given; lacksValue(q, row, c) && (omitted || sh.mayLack(c)) {
 			continue
-		} else if sight == unseen {
+		} else if omitted && !isShadowed(q, row, c) || slices.Contains(row.Absent, c.Name) {
 			return false
 		}
 		same := c.Type.same(held[i], shown[i]) || isShadowed(q, row, c) ||
@@ -165,9 +170,9 @@ func (t *synced) isShownAs(r *heldRow, q *query, row history.Row, shown []cell) 
 }
 
 // placesShownAs finds a shown row whose key the app could not see.
-func (t *synced) placesShownAs(rows *rowSet, q *query, row history.Row, shown []cell) (places []string) {
-	rows.Scan(func(place string, held *heldRow) bool {
-		if held.table.id == t.id && t.isShownAs(held, q, row, shown) {
+func (t *synced) placesShownAs(sh *show, q *query, row history.Row, shown []cell) (places []string) {
+	sh.rows.Scan(func(place string, held *heldRow) bool {
+		if held.table.id == t.id && t.isShownAs(sh, held, q, row, shown) {
 			places = append(places, place)
 		}
 		return true
