@@ -4,11 +4,20 @@ import { inflateRawSync } from "node:zlib";
 import { decodePatch } from "../../src/sync/patch.ts";
 import type { Line } from "./recorded.ts";
 
-/** Takes a binary frame in base64. A compressed one has the byte 2 and a varint before its DEFLATE stream. */
-function readPatch(base64: string) {
-  const frame = Buffer.from(base64, "base64");
+const [PATCH, COMPRESSED, PART] = [1, 2, 3];
+const [LAST_PART, OF_TEXT] = [1, 2];
+
+/** Gives the patch that is whole with a binary frame, if any. `parts` keeps what the socket has brought of a longer one. */
+function readPatch(frame: Buffer, parts: Buffer[]): ReturnType<typeof decodePatch> | undefined {
+  if (frame[0] === PART) {
+    parts.push(frame.subarray(2));
+    if (!(frame[1]! & LAST_PART)) return undefined;
+    const whole = Buffer.concat(parts.splice(0));
+    return frame[1]! & OF_TEXT ? undefined : readPatch(whole, parts);
+  }
   const afterLength = frame.findIndex((byte, i) => i > 0 && byte < 0x80) + 1;
-  return decodePatch((frame[0] === 2 ? inflateRawSync(frame.subarray(afterLength)) : frame).toString("latin1"));
+  const plain = frame[0] === COMPRESSED ? inflateRawSync(frame.subarray(afterLength)) : frame;
+  return plain[0] === PATCH ? decodePatch(plain.toString("latin1")) : undefined;
 }
 
 export class History {
@@ -22,6 +31,7 @@ export class History {
   #leaders: unknown[] = [];
   /** That of the leader's last hello. A leader that was frozen may wake to frames on an earlier one. */
   #socket: unknown;
+  #parts: Buffer[] = [];
   /** By step. */
   readonly #settled = [0];
 
@@ -38,11 +48,9 @@ export class History {
     if (kind === "elected") this.#leaders.push(tab);
     if (kind === "deposed") this.#leaders = this.#leaders.filter((other) => other !== tab);
     const isHello = kind === "sent" && (message as { type: string }).type === "hello";
-    if (isHello && tab === this.#leaders.at(-1)) this.#socket = socket;
-    if (patch && socket === this.#socket) {
-      const { fromStep, ledger } = readPatch(String(patch));
-      this.#settled[fromStep + 1] = ledger?.last ?? this.#settled[fromStep]!;
-    }
+    if (isHello && tab === this.#leaders.at(-1)) [this.#socket, this.#parts] = [socket, []];
+    const whole = !!patch && socket === this.#socket && readPatch(Buffer.from(String(patch), "base64"), this.#parts);
+    if (whole) this.#settled[whole.fromStep + 1] = whole.ledger?.last ?? this.#settled[whole.fromStep]!;
     this.#lines.push(JSON.stringify({ ...line, us: Math.round((performance.timeOrigin + performance.now()) * 1000) }));
   };
 
