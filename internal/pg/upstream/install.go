@@ -200,7 +200,11 @@ func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error
 	if err != nil {
 		return nil, err
 	}
-	return storeTables(ctx, conn, in.wanted.sources)
+	for { // Postgres may end it to break a deadlock with a migration, or with a tailer that begins an epoch
+		if changed, err = storeTables(ctx, conn, in.wanted.sources); sqlState(err) != deadlockDetected {
+			return changed, err
+		}
+	}
 }
 
 func explainConnect(err error) error {
