@@ -1,8 +1,12 @@
 package write
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
@@ -44,6 +48,22 @@ func (w *Writer) mayOverwrite(ctx context.Context, failed sqlgen.Statement, a at
 	a.statements = runnable(test)
 	r := w.pool.run(ctx, a)
 	return r.verdict == "t", r.err
+}
+
+// blamePartitionsRoot has a failed CHECK or NOT NULL name a partition's table, if that decides whether its constraint is named.
+func (w *Writer) blamePartitionsRoot(ctx context.Context, r result, a attempt) error {
+	failure, ok := errors.AsType[*pgconn.PgError](r.err)
+	if !ok || r.verdict != sqlgen.VerdictLikely || failure.Routine != "ExecConstraints" {
+		return nil
+	}
+	a.statements = []statement{{
+		sql: `SELECT coalesce((SELECT json_build_object('SchemaName', nspname, 'TableName', relname)
+			FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+			WHERE c.oid = pg_partition_root(to_regclass(format('%I.%I', $1::text, $2::text)))), '{}')`,
+		args: [][]byte{[]byte(failure.SchemaName), []byte(failure.TableName)},
+	}}
+	root := w.pool.run(ctx, a)
+	return cmp.Or(root.err, json.Unmarshal([]byte(root.verdict), failure))
 }
 
 // runnable returns what the pool needs of some statements, with room for one more.

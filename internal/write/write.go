@@ -330,6 +330,9 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
 			lingers: p.manner.LockWait > 0, wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
 		})
+		if err := w.blamePartitionsRoot(ctx, r, attempt{patient: patient, user: p.user()}); err != nil {
+			return outcome{retry: err}, false
+		}
 		o = judge(statements, r)
 		if o.rejection != nil && (len(r.trespassed) > 0 || raisedVerdict(r.err) == sqlgen.VerdictRehearsed) {
 			for _, i := range r.trespassed {
