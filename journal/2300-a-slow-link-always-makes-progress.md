@@ -16,7 +16,7 @@ All of it lies below the replica. The client still applies one ordinary patch wi
 2. **Rows ahead.** A large patch's puts come first, in frames that stand alone, and wait unseen in a list. The next hello describes that list by content, so any node leaves those rows out. A row in the list stands only for its bytes: if it has changed, it is never taken. A long row goes in slices.
 3. **Loading queries.** Beyond 128 KiB a patch, new queries are left loading. Their rows go ahead under a window that the client's answers move, and a later patch completes the query at the version of that time. The engine only decides when to answer; it makes that patch as ever.
 
-The window is the rate that the answers show, times the least round trip plus half a second. TCP's window would not do, since a patch cannot pass what lies in a proxy's buffer.
+The window is the rate that the answers show, times the least round trip plus half a second, or twice that round trip if this is more. TCP's window would not do, since a patch cannot pass what lies in a proxy's buffer.
 
 ## Options that lost
 

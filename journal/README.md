@@ -796,6 +796,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2200](2200-an-unknown-value-makes-an-answer-partial.md) An unknown value makes an answer partial
 - [2201](2201-queries-take-turns-at-the-budget.md) Queries take turns at their user's budget
 - [2202](2202-a-model-of-held-writes.md) A model of held writes
+- [2300](2300-a-slow-link-always-makes-progress.md) A slow link always makes progress
 - [2320](2320-a-host-without-a-superuser.md) A host without a superuser
 - [2321](2321-two-proofs-that-no-migration-is-hidden.md) Two proofs that no migration is hidden
 - [2340](2340-a-line-that-outlives-its-tailers-patience.md) A stale node asks the fence

@@ -110,6 +110,9 @@ func (s story) closeOne() {
 	default:
 		s.beat(10, 10*time.Second)
 	}
+	if s.flaw == "complete query left loading" {
+		s.patch(states(protocol.Loading, 2), s.notes("2, 3", nil))
+	}
 	if s.flaw != "endless grace" && s.flaw != "close never leaves" {
 		s.patch(states(protocol.Dropped, 2), s.notes("2, 3", nil))
 	}
@@ -233,6 +236,7 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{"late drop", GraceEnds, "", nil},
 		{"grace cut short", GraceEnds, "", nil},
 		{"open query dropped", QueriesAnswered, "", nil},
+		{"complete query left loading", QueriesAnswered, "", []Promise{OneVersion, RightAnswers}},
 		{"doubled write", AtMostOnce, "Note(2)", nil},
 		{"mutator run again", AtMostOnce, "", nil},
 		{"ledger forgotten", AtMostOnce, "", nil},

@@ -93,7 +93,7 @@ func (f *forger) describe(all catalog, revision uint64) json.RawMessage {
 }
 
 func (f *forger) connect(claims string, queries ...protocol.Query) {
-	f.send(&protocol.Hello{Token: token(claims), Queries: queries})
+	f.send(&protocol.Hello{Token: token(claims), Queries: queries, Parts: true})
 	described := f.describe(f.capture.manifest.Catalog, 0)
 	welcome := &protocol.Welcome{Client: "g", Epoch: "e", SchemaID: "s", Schema: described,
 		BeatMS: 3000, GraceMS: 30_000}

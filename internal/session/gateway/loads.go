@@ -14,7 +14,8 @@ const (
 	roomForQueries = 128 << 10
 
 	// The window of loads is what the link carries in a round trip and mostQueued, which is then about how long a patch
-	// waits behind them. It starts about where TCP's does, and grows faster.
+	// waits behind them. It starts about where TCP's does. On a link with a longer round trip it has two of those, so that
+	// it still doubles with each until the link is full.
 	mostQueued              = 500 * time.Millisecond
 	leastWindow, mostWindow = 32 << 10, 16 << 20
 	framesInWindow          = 8
@@ -57,7 +58,7 @@ func (w *window) answer(frames uint64, now time.Duration) (news bool) {
 		w.bytes, w.answered = w.bytes-f.bytes, w.answered+f.bytes
 		trip := max(now-f.sentAt, time.Microsecond)
 		w.leastTrip = min(cmp.Or(w.leastTrip, trip), trip)
-		carried := float64(w.answered-f.answered) * (w.leastTrip + mostQueued).Seconds() / trip.Seconds()
+		carried := float64(w.answered-f.answered) * (w.leastTrip + max(mostQueued, w.leastTrip)).Seconds() / trip.Seconds()
 		w.size = int(min(carried, float64(w.limit()+2*f.bytes), mostWindow))
 	}
 	return news
