@@ -1,6 +1,9 @@
 package upstream
 
 import (
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,16 +15,17 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
-// switchOver makes the old primary a standby of a new one, which alone is in the URL. Before that, it runs some SQL.
-func switchOver(t *testing.T, before string) (f *fixture, oldURL string) {
+// switchOver stops the tailer, and makes the old primary a standby. It streams from the new one only if it follows.
+func switchOver(t *testing.T, follows bool) (f *fixture, old *localpg.Server) {
 	t.Parallel()
-	f, old := followPostgres17(t)
+	f, old = followPostgres17(t)
 	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: pgtest.SlotSync(t, old)})
 	f.awaitSQL(standbyFollows)
 	f.awaitSlotOn(next)
 	f.awaitSQL("count(*) = 1 from levada.slot_host")
-	f.exec("alter system set primary_conninfo = '" + next.URL("postgres") + "'")
-	f.exec(before)
+	if follows {
+		f.exec("alter system set primary_conninfo = '" + next.URL("postgres") + "'")
+	}
 	f.catchUp()
 	f.tail.Close()
 	old.Shutdown()
@@ -29,10 +33,13 @@ func switchOver(t *testing.T, before string) (f *fixture, oldURL string) {
 	f.must(os.WriteFile(filepath.Join(old.DataDir(), "standby.signal"), nil, 0o644))
 	f.must(old.Restart(f.ctx))
 	f.url = next.URL("postgres")
-	f.db = newFixture(t, f.url, tables("t")).db
+	return f, old
+}
+
+func (f *fixture) followTheNewPrimaryAlone() {
+	f.db = newFixture(f.TB, f.url, tables("t")).db
 	f.say("never", "name:walreceiver")
 	f.wantSameEpoch()
-	return f, old.URL("postgres")
 }
 
 func (f *fixture) slotNeed() (need Need, found bool) {
@@ -45,29 +52,39 @@ func (f *fixture) slotNeed() (need Need, found bool) {
 }
 
 func TestASlotThatIsLeftOnAStandbyOutsideTheURLIsDropped(t *testing.T) {
-	f, old := switchOver(t, "select")
+	f, old := switchOver(t, true)
+	f.followTheNewPrimaryAlone()
 	f.awaitSQL("count(*) = 0 from levada.slot_host where timeline = 1")
 	if need, found := f.slotNeed(); found {
 		t.Error(need)
 	}
-	if f.url = old; !ask[bool](f, "select count(plugin) = 0 from pg_replication_slots") {
+	if f.url = old.URL("postgres"); !ask[bool](f, "select count(plugin) = 0 from pg_replication_slots") {
 		t.Error("the standby keeps the slot")
 	}
 }
 
 func TestASlotThatIsLeftOutOfReachIsReportedWithCommandsThatEndIt(t *testing.T) {
-	f, old := switchOver(t, "update levada.slot_host set direct = false") // as behind a proxy
-	need, found := f.slotNeed()
-	for ; !found && f.ctx.Err() == nil; need, found = f.slotNeed() {
-		time.Sleep(50 * time.Millisecond)
+	stranger := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(stranger.Close)
+	_, port, _ := net.SplitHostPort(stranger.Listener.Addr().String())
+	for name, change := range map[string]string{"behind a proxy": "direct = false", "where the login fails": "port = " + port} {
+		t.Run(name, func(t *testing.T) {
+			f, old := switchOver(t, true)
+			f.exec("set synchronous_commit = local; update levada.slot_host set " + change)
+			f.followTheNewPrimaryAlone()
+			need, found := f.slotNeed()
+			for ; !found; need, found = f.slotNeed() {
+				time.Sleep(50 * time.Millisecond)
+			}
+			onStandby, rest, _ := strings.Cut(need.Command, " on that standby")
+			_, rest, _ = strings.Cut(rest, "then ")
+			f.exec(strings.TrimSuffix(rest, " on the primary"))
+			if need, found := f.slotNeed(); found {
+				t.Error(need)
+			}
+			f.url = old.URL("postgres")
+			f.exec(onStandby)
+			f.awaitSQL("count(plugin) = 0 from pg_replication_slots")
+		})
 	}
-	onStandby, rest, _ := strings.Cut(need.Command, " on that standby")
-	_, rest, _ = strings.Cut(rest, "then ")
-	f.exec(strings.TrimSuffix(rest, " on the primary"))
-	if need, found := f.slotNeed(); found {
-		t.Error(need)
-	}
-	f.url = old
-	f.exec(onStandby)
-	f.awaitSQL("count(plugin) = 0 from pg_replication_slots")
 }

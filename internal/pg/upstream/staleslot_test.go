@@ -2,13 +2,10 @@ package upstream
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
-	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
 // A former primary keeps its own slot while it is a standby, and has it again after a switchover back.
@@ -43,18 +40,7 @@ func TestASlotFromBeforeTheOldestSchemaIsReplacedWithinItsEpoch(t *testing.T) {
 }
 
 func TestAFormerPrimaryLosesItsSlotOnceItIsAStandby(t *testing.T) {
-	t.Parallel()
-	f, old := followPostgres17(t)
-	next := pgtest.Standby(t, old, "next", localpg.Options{Settings: pgtest.SlotSync(t, old)})
-	f.awaitSQL(standbyFollows)
-	f.awaitSlotOn(next)
-	f.catchUp()
-	f.tail.Close()
-	old.Shutdown()
-	f.must(next.Promote(f.ctx))
-	f.must(os.WriteFile(filepath.Join(old.DataDir(), "standby.signal"), nil, 0o644))
-	f.must(old.Restart(f.ctx))
-	f.url = next.URL("postgres")
+	f, old := switchOver(t, false)
 	f.db = newFixture(t, strings.Replace(f.url, "@", fmt.Sprintf("@127.0.0.1:%d,", old.Port()), 1), tables("t")).db
 	f.wantSameEpoch()
 	f.url = old.URL("postgres")
