@@ -18,6 +18,8 @@ export class Contested {
   readonly tables = new Set<string>();
   /** The rows that had changed, as they had been read. If one changes so again, a row lock may be unable to help. */
   readonly rows = new Set<string>();
+  /** By key, the rows that had come into a query, perhaps for the mutator's own changes to other rows. Its first read locks them too. */
+  readonly entered = new Map<string, { readonly table: string; readonly lock: Statement }>();
   /** These are locked whole before the mutator begins, each with a role that may do so. */
   readonly frozen = new Map<string, { readonly qualified: string; readonly role: string }>();
 
@@ -79,6 +81,8 @@ export class Reads {
     const lockable = new Set<string>();
     for (const { name, qualified } of sources)
       if (this.#contested.tables.has(name) && (await this.#mayLock(qualified))) lockable.add(name);
+    for (const [key, { table, lock }] of this.#contested.entered)
+      if (lockable.has(table) && !this.has(table) && (await this.#ask(lock, []))[0]) this.#held.add(key);
     const locked = lockable.size > 0 ? await this.#rowsOf(query, lockable) : [];
     for (const { table, key } of locked)
       if (lockable.has(table) && !this.#tables.get(table)?.rows.has(key)) this.#held.add(key);
@@ -119,8 +123,9 @@ export class Reads {
     }
     const read = table.rows.get(now.key);
     const differs = read && [...read].some(([column, value]) => now.cells.get(column) !== value);
-    if (differs || (!read && verb === "upsert" && !now.own && (await this.#wouldRead(table, now.key))))
-      await this.#spoil(source, now.key);
+    const entered = !read && verb === "upsert" && !now.own && (await this.#wouldRead(table, now.key));
+    if (entered) this.#contested.entered.set(now.key, { table: name, lock: locator.stored("", "FOR NO KEY UPDATE") });
+    if (differs || entered) await this.#spoil(source, now.key);
     if (locked) this.#held.add(now.key);
     return now.own ? "own" : "another's";
   }

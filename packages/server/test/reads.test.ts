@@ -224,6 +224,20 @@ test("it is saved although its own cascade changes a row that it has read, also 
   expect(await effect(cascading("pg_monitor"))).toBe("done in 3: ");
 });
 
+test("or although its own change brings the row that it upserts into a query, and it may not lock the table", async () => {
+  const { pool, effect } = await start();
+  await pool.query(`GRANT SELECT, INSERT, UPDATE (n) ON counter TO pg_monitor`);
+  let made: Promise<unknown> | undefined;
+  const outcome = await effect(async (tx) => {
+    await (made ??= pool.query("INSERT INTO counter VALUES (2, 5)"));
+    await sql(tx, "SET LOCAL ROLE pg_monitor");
+    const least = await tx.read(q.counter.orderBy("n", "asc").one());
+    await tx.update("counter", { id: least.id, n: 9 });
+    await tx.upsert("counter", { id: 2, n: 6 });
+  });
+  expect(outcome).toBe("done in 2: 9,6");
+});
+
 test("or although it has read its own change, which a rollback has undone", async () => {
   const { effect } = await start();
   const outcome = await effect(async (tx) => {
