@@ -27,6 +27,6 @@ We built the third, but not as planned. These ways to check were rejected on pap
 So `tx.read` remembers the values that it gave. A write of `tx` to a table that was read first locks its row, and compares them. A row that has gone is a conflict, or two mutators would spend one coupon.
 An upsert that meets a row which was not read repeats the reads, to learn whether that row has come since. One that meets no row inserts with `DO NOTHING`, and looks again if it lost the race.
 
-After a conflict the mutator runs again, and its reads lock that table's rows. Eight clients that counted in one new row lost nothing, and no write ran more than three times.
+After a conflict the mutator runs again, and its reads lock that table's rows. If that does not help, [it locks the table](2410-trying-the-mutator-runtime.md). Eight clients that counted in one new row lost nothing, and no write ran more than three times.
 
 **Cost.** One more statement for such a write. A mutator whose own SQL, trigger or cascade changes a row between its `tx.read` and its write runs twice, since that change could hide another's.

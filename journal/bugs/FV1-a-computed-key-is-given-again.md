@@ -1,4 +1,4 @@
-# FV1. A computed key is given again after a restore (open)
+# FV1. A computed key is given again after a restore
 
 **Found by.** An independent tester of the fixes to restores. For keys that a default computes, the fix of FR2 has caused it.
 
@@ -10,4 +10,4 @@
 
 **What failed.** [Sampling the sequence while rows come](../1741-sampling-computed-keys.md) was built and undone. It moved other sequences too far (FX1), missed new tables (FX3), and at best left the last second's keys.
 
-**Test.** `TestAComputedKeyThatANodeHasSeenIsNotGivenAgain` is expected to fail.
+**Verdict.** [A plain backend does the same](../../lab/plain/computed-key.sh).

@@ -23,3 +23,5 @@ Writes that each wait for an id still replay the queue once for each. Replaying 
 
 **Later.** Row writes are saved [in batches](../1072-writes-that-share-a-transaction.md), and mutators share a request. The test stays open: its 10,000 mutators each wait 5 ms, so only running them side by side could pass it.
 We did not build that. A mutator could then call another service before the write ahead of it had been saved, or for a write that had been saved long ago.
+
+**Now.** The waits are [the same in any backend that keeps order](../../lab/plain/ordered-queue.sh). The test keeps only [what a mutator costs by itself](../2410-trying-the-mutator-runtime.md).
