@@ -803,3 +803,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2341](2341-a-start-tries-what-it-needs.md) A start tries what it needs
 - [2342](2342-a-hung-log-server-ends.md) A log server whose disk hangs ends its process
 - [2343](2343-finding-a-former-primary.md) Finding a former primary's slot
+- [2400](2400-restores-on-trial.md) Restores on trial

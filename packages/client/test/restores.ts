@@ -4,7 +4,7 @@ import { promisify } from "node:util";
 import { binary } from "../../testing/dev.ts";
 import type { Rig } from "./rig.ts";
 
-const levada = (rig: Rig, ...args: string[]) =>
+export const levada = (rig: Rig, ...args: string[]) =>
   promisify(execFile)(binary, [...args, "--upstream", rig.upstream, "--config", `${rig.files}/levada.json`]);
 
 /** Runs SQL in the place of a restore of some rows. That starts a generation, so every earlier write is held. */
@@ -20,7 +20,8 @@ let backups = 0;
 /** Copies some tables, together with what Levada knows of writes. What it returns puts all that back, and keeps the generation. */
 export async function backUp(rig: Rig, ...ofApp: string[]): Promise<(thenSql?: string) => Promise<void>> {
   const backup = `backup${++backups}`;
-  const tables = [...["fence", "ledger", "origin", "held", "made"].map((name) => `levada.${name}`), ...ofApp];
+  const own = ["fence", "ledger", "origin", "held", "skipped", "made"];
+  const tables = [...own.map((name) => `levada.${name}`), ...ofApp];
   const copies = tables.map((table, i) => `CREATE TABLE ${backup}.t${i} AS TABLE ${table}`);
   await rig.caughtUp();
   await rig.sql(`BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE SCHEMA ${backup}; ${copies.join("; ")}; COMMIT`);
