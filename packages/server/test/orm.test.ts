@@ -316,8 +316,8 @@ test("a mutator may catch the error of a batch for which Prisma opens a transact
 });
 
 /** Runs a mutator, and returns the messages that it has saved. */
-async function savedBy(it: (tx: Tx) => Promise<unknown>, options = {}) {
-  const { call, errors } = connect({ it: async (tx) => void (await it(tx)) }, options);
+async function savedBy(it: (tx: Tx) => Promise<unknown>) {
+  const { call, errors } = connect({ it: async (tx) => void (await it(tx)) });
   expect([await call(), errors]).toEqual([saved, []]);
   return outbox();
 }
@@ -418,31 +418,6 @@ test("Kysely's derived objects and connections have transactions like its own", 
   });
   expect(messages).toEqual(["a", "b"]);
 });
-
-test("Kysely's connections heed each other's session locks, and do not see each other's settings", async () => {
-  const messages = await savedBy(async (tx) => {
-    const db = ormOf(tx, kysely);
-    const forTenant = (tenant: string) =>
-      db.connection().execute(async (own) => {
-        await kyselySql`SELECT set_config('app.tenant', ${tenant}, false), pg_advisory_lock(1)`.execute(own);
-        const { rows } = await kyselySql<{ n: string }>`SELECT count(*) AS n FROM outbox`.execute(own);
-        await kyselySql`INSERT INTO outbox (message) VALUES (current_setting('app.tenant') || ${rows[0]!.n})`.execute(
-          own,
-        );
-        await kyselySql`SELECT set_config('app.tenant', '', false), pg_advisory_unlock(1)`.execute(own);
-      });
-    await Promise.all([forTenant("a"), forTenant("b")]);
-  }, readCommitted);
-  expect(messages).toEqual(["a0", "b1"]);
-});
-
-test.each<[string, (pool: pg.Pool, done: () => void) => unknown]>([
-  ["connect", (pool, done) => pool.connect(done)],
-  ["a query", (pool, done) => pool.query("SELECT", done)],
-  ["a query with values", async (pool, done) => (await pool.connect()).query("SELECT", [], done)],
-])("a callback for %s makes the write wait for a release at once", (_, call) =>
-  expectToWait((tx) => new Promise<void>((done) => call(poolOf(tx), done)), "takes no callback"),
-);
 
 describe("Kysely's controlled transaction", () => {
   const insert = (db: Kysely<any>, message: string) => db.insertInto("outbox").values({ message }).execute();

@@ -1,6 +1,8 @@
 /** The parts of a mutator that run at once end as they would one after the other. */
 import { setTimeout as sleep } from "node:timers/promises";
 import { drizzle } from "drizzle-orm/node-postgres";
+import { Kysely, PostgresDialect, sql as kyselySql } from "kysely";
+import type pg from "pg";
 import { expect, test } from "vitest";
 import { sql, transaction } from "../src/index.ts";
 import { ormOf, poolOf } from "../src/orm.ts";
@@ -153,6 +155,34 @@ test("an app's own retry of a transaction that has lost a conflict gives way to 
       .transaction(() => once(tx))
       .catch((error) => (error.code === "40001" ? untilItPasses(tx) : Promise.reject(error)));
   expect([await effect(untilItPasses), tries]).toEqual(["done 200", 2]);
+});
+
+test("Kysely's connections heed each other's session locks, and do not see each other's settings", async () => {
+  const { pool, effect } = await start();
+  const forTenant = (tx: any, name: string) =>
+    ormOf(tx, (pool) => new Kysely<any>({ dialect: new PostgresDialect({ pool }) }))
+      .connection()
+      .execute(async (own) => {
+        await kyselySql`SELECT set_config('app.who', ${name}, false), pg_advisory_lock(1)`.execute(own);
+        const n = await first(kyselySql`TABLE stock`.execute(own));
+        await kyselySql`UPDATE stock SET n = ${n + 1}`.execute(own);
+        await kyselySql`INSERT INTO note VALUES (${name}, current_setting('app.who'))`.execute(own);
+        await kyselySql`SELECT set_config('app.who', '', false), pg_advisory_unlock(1)`.execute(own);
+      });
+  expect(await effect((tx) => Promise.all([forTenant(tx, "a"), forTenant(tx, "b")]))).toBe("done 102");
+  expect((await pool.query("SELECT FROM note WHERE owner = seen")).rowCount).toBe(2);
+});
+
+test("a callback for the pool makes the write wait for a release at once", async () => {
+  const { effect, errors } = await start({ timeoutMs: 600_000 });
+  for (const call of [
+    (pool: pg.Pool, done: () => void) => pool.connect(done),
+    (pool: pg.Pool, done: () => void) => pool.query("SELECT", done),
+    async (pool: pg.Pool, done: () => void) => (await pool.connect()).query("SELECT", [], done),
+  ]) {
+    expect(await effect((tx) => new Promise<void>((done) => void call(poolOf(tx), done)))).toBe("503 100");
+    expect(String(errors.pop())).toContain("takes no callback");
+  }
 });
 
 test("random parts with timers, rollbacks and tenants lose no update and leak no tenant", async () => {
