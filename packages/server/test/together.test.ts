@@ -66,10 +66,12 @@ test("each mutator of a shared transaction has its own claims in Postgres, and l
     CREATE TABLE own (id int PRIMARY KEY); INSERT INTO own VALUES (1), (2), (3); ALTER TABLE own ENABLE ROW LEVEL SECURITY;
     CREATE POLICY own ON own USING (id = (current_setting('request.jwt.claims')::json->>'sub')::int);
     CREATE ROLE app; GRANT ALL ON entry, entry_id_seq, tally, own TO app`;
+  let open: Promise<unknown> = Promise.resolve();
   function asApp({ options }: pg.Pool) {
     const pool = new pg.Pool({ ...options, options: "-c role=app" }).on("error", () => {});
     onTestFinished(() => pool.end());
-    return pool;
+    const connect = pool.connect.bind(pool) as (...args: unknown[]) => unknown;
+    return Object.assign(pool, { connect: (...args: unknown[]) => open.then(() => connect(...args)) });
   }
   async function add(tx: any) {
     const [own] = await tx.read({ ast: { from: "own" } });
@@ -87,8 +89,13 @@ test("each mutator of a shared transaction has its own claims in Postgres, and l
   );
   const all = (name: string) => Promise.all(clients.map((client) => client.mutate[name]().outcome));
   const mixed = "SELECT 1 FROM entry GROUP BY xmin::text HAVING count(DISTINCT who) > 1";
-  do await all("add");
-  while ((await rig.saved(mixed)).length === 0);
+  do {
+    // A lone write shows that the mutator is plain, and lets groups grow again after slow ones.
+    for (const client of clients) await client.mutate.add().outcome;
+    // The first groups then keep their places while the others' writes arrive.
+    open = new Promise((resolve) => setTimeout(resolve, 1000));
+    await Promise.all(upTo(3).map(() => all("add")));
+  } while ((await rig.saved(mixed)).length === 0);
   expect(await rig.saved("SELECT id FROM entry WHERE who <> n")).toEqual([]);
   await Promise.all(upTo(5).map(() => all("count")));
   expect(await rig.saved("SELECT n FROM tally")).toEqual(["180"]);
