@@ -39,6 +39,6 @@ A list that is ordered by `created_at DEFAULT now()` is `partial` from an insert
 
 ## What it does not cover
 
-A temporary id is a value that the row shows, so a query is right about it. A pending delete from a full list leaves the list one row short, or lets a row that another query holds move up: the rows shown are right, and the node sends the next one with the write's patch.
+A temporary id is a value that the row shows, so a query is right about it. Rows that a pending write makes a list need, such as the next one after a delete, are in [2420](2420-trying-pending-answers-stores-and-providers.md).
 
-Both clients run the 28 cases of `testdata/unknown-values.json` against a real node.
+Both clients run the cases of `testdata/unknown-values.json` against a real node.
