@@ -85,6 +85,7 @@ const RUNS = [
   ["--scene lacking --seconds 45 --faults only-without-table,only-without-levada,only-before-release", "17"],
   ["--scene dumps --seconds 20 --faults audited-without-nodes", "17"],
   ["--scene lacking --seconds 20 --faults audited-before-release", "17"],
+  ["--scene tallyboard --seconds 45", "17"],
 ];
 // This one has the machine to itself, and goes first.
 const CROWD = [

@@ -13,12 +13,14 @@ export const tellHistory = (c, tables) => c.sql(tables.map((table) => `insert in
   except select old from oracle.change where tbl = '${table}'
   except select to_jsonb(t) || jsonb_build_object('_', t::text) from ${table} t) lost`).join(";"));
 
-/** No dump has the history, and a restore that leaves a table holds every write. So most restores have the history's tables made anew, with all their rows. */
-export async function renewHistory(c) {
-  const file = `${c.dir}/history.dump`;
-  await pgTool(c, "pg_dump", "-Fc", "-f", file, "--table=oracle.*");
-  await pgTool(c, "pg_restore", "--clean", "--single-transaction", file);
-}
+/**
+ * No dump has the history, and a restore that leaves a table or adds one holds every write. So most restores give the history's tables
+ * to an extension, whose tables no dump is expected to have.
+ */
+export const setHistoryAside = (c) => c.sql(`do $$ declare t regclass; begin
+  for t in select oid from pg_class c where relnamespace = 'oracle'::regnamespace and relkind = 'r' and not exists (select from pg_depend where (objid, deptype) = (c.oid, 'e'))
+  loop execute format('alter extension plpgsql add table %s', t); end loop;
+end $$`);
 
 /** Makes a dump, and gives the times between which it took its snapshot. */
 export async function takeDump(c, file, ...args) {

@@ -2,7 +2,7 @@
 import { get } from "./model.mjs";
 
 /** The two neighbouring commits that a version can name; see `commitsAt` in check.mjs. */
-function commitsAt(commits, version) {
+export function commitsAt(commits, version) {
   let low = 0,
     high = commits.length;
   while (low < high) {
@@ -18,7 +18,13 @@ async function replay(db, tables, commits, wanted) {
   await db.query(
     `${tables.map((t) => `create unlogged table if not exists replay.${t} (like ${t} including indexes);`).join("")} set search_path = replay, public; set jit = off`,
   );
-  const known = new Map(),
+  const { rows: keyed } = await db.query(
+    `select t, array(select attname::text from pg_attribute where attrelid = indrelid and attnum = any(indkey)) key
+    from unnest($1::text[]) t join pg_index on indrelid = t::regclass and indisprimary`,
+    [tables],
+  );
+  const keys = Object.fromEntries(keyed.map(({ t, key }) => [t, key])),
+    known = new Map(),
     quote = (row, table) => `(${db.escapeLiteral(row._)}::${table})`;
   for (const [n, commit] of commits.entries()) {
     const { changes } = commit;
@@ -27,7 +33,7 @@ async function replay(db, tables, commits, wanted) {
         changes
           .map(
             ([t, old, next]) =>
-              (old ? `delete from ${t} where id = ${quote(old, t)}.id;` : "") +
+              (old ? `delete from ${t} where ${(keys[t] ?? ["id"]).map((k) => `${k} = ${quote(old, t)}.${k}`).join(" and ")};` : "") +
               (next ? `insert into ${t} select (r).* from (select ${quote(next, t)} r) s;` : ""),
           )
           .join(""),

@@ -295,7 +295,7 @@ class Stage {
 
 /**
  * Runs a scene, and exits as a run of the bank does. `play` makes the devices, the load and the faults. `judge` may then look further at the record.
- * The scene's `sql` calls `oracle.record` for each table of `recorded`, whose key must be `id`, or `oracle.record_from_now` if that has rows.
+ * The scene's `sql` calls `oracle.record` for each table of `recorded`, or `oracle.record_from_now` if that has rows.
  * With `fromWal` it does not, and no table of the scene has a trigger.
  */
 export async function stage({

@@ -1,6 +1,6 @@
 // The operator restores dumps in place, by docs/restoring.md, while Levada runs and devices write. It needs pg_dump: set CHECK_PG=17.
 import { random, sleep } from "../app.mjs";
-import { errorsOf, judgeAudit, pgTool, renewHistory, takeDump, tellHistory } from "../dumping.mjs";
+import { errorsOf, judgeAudit, pgTool, setHistoryAside, takeDump, tellHistory } from "../dumping.mjs";
 import { faults } from "../faults.mjs";
 import { judgeHolds, retriesUnlessSaved, storageOf } from "../holds.mjs";
 import { flags, mine, stage } from "../stage.mjs";
@@ -47,7 +47,7 @@ await stage({
       let errors = "";
       if (whole) errors += await load("--clean", "--if-exists");
       else for (const section of ["pre-data", "data", "post-data"]) (errors += await load(`--section=${section}`)), await sleep(500);
-      if (whole && !audited) await renewHistory(c);
+      if (whole && !audited) await setHistoryAside(c);
       await tellHistory(c, TABLES);
       const [{ kept }] = await c.sql("select max(id) kept from trace");
       if (flags.plant === "early-resume") await c.command("resume"), await sleep(4000);

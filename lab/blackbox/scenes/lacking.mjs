@@ -2,7 +2,7 @@
 // Some devices sleep through each restore, with a queued update of a row that it loses.
 import { readFileSync, writeFileSync } from "node:fs";
 import { sleep } from "../app.mjs";
-import { errorsOf, judgeAudit, pgProgram, pgTool, renewHistory, takeDump, tellHistory } from "../dumping.mjs";
+import { errorsOf, judgeAudit, pgProgram, pgTool, setHistoryAside, takeDump, tellHistory } from "../dumping.mjs";
 import { judgeHolds, retriesUnlessSaved, storageOf } from "../holds.mjs";
 import { flags, stage } from "../stage.mjs";
 
@@ -64,7 +64,7 @@ await stage({
       if ((restores.push(record) + Number(flags.seed)) % 2 === 0) await c.command("pause"); // every other operator forgets it
       s.tablesGone = [...readFileSync(script, "utf8").matchAll(/^DROP TABLE IF EXISTS public\.(\w+)/gm)].map(([, name]) => name);
       const { stderr } = await pgTool(c, "psql", "--no-psqlrc", "--quiet", "--file", script);
-      if (only && apart) await renewHistory(c);
+      if (only && apart) await setHistoryAside(c);
       await beforeResume?.();
       await tellHistory(c, ["trace"]);
       for (const edit of sleepers.map(fallAsleep)) edit.lost = !released || (await c.sql(`select from card where (device, tag) = (${edit.of})`)).length === 0;
@@ -97,7 +97,7 @@ await stage({
       await s.within(30000, "convergence", "the first cards", () => s.devices.every((d) => !(d.lastCard?.t < from)));
       await withdraw();
       await c.sql(`drop table if exists newer; ${only || audited ? "" : "create table newer ()"}`);
-      return restore({ only, audited, beforeResume: async () => (configure(false), await c.sql("drop table card"), audited || renewHistory(c)), afterResume: release });
+      return restore({ only, audited, beforeResume: async () => (configure(false), await c.sql("drop table card"), audited || setHistoryAside(c)), afterResume: release });
     };
     const kinds = {
       "without-table": async (only) => (await backUp("--exclude-schema=oracle", "--exclude-table=public.trace*"), restore({ apart: true, only })),
