@@ -54,6 +54,9 @@ and rejected some at random. Each round ended with a logout beside tabs that wer
 
 No queued write was lost or applied twice, and no logout left a record, a key of `localStorage`, or a write's text in the file.
 
+A logout could hang for ever, though, if the site's data was cleared at that moment: Chromium then never answers `indexedDB.databases()` (6 of 59 tries). That request now has the 10 s that an open has,
+after which the client goes by its notes, as in a browser that cannot list.
+
 ## Providers
 
 - In Vue, Svelte and Solid, a provider whose plain `client` changed threw, but went on showing the first client's page. It now shows nothing first, as in React.

@@ -86,6 +86,16 @@ describe("a logout", () => {
     await expect.poll(async () => [(await status(b)).connection, (await shown(b)).issues]).toEqual(["stopped", 0]);
   });
 
+  test("goes on if the browser never answers a request for its list of databases", async () => {
+    const page = await open();
+    const left = await page.evaluate(async () => {
+      indexedDB.databases = () => (Reflect.deleteProperty(indexedDB, "databases"), new Promise(() => {}));
+      await tab.client.logout();
+      return indexedDB.databases();
+    });
+    expect(left).toEqual([]);
+  });
+
   test("resolves only once a paused tab of another name has let go of the store", async () => {
     const [paused, inView] = [await open({ name: "other" }), await open()];
     const resume = await hang(paused);

@@ -50,6 +50,17 @@ function opened(request: IDBOpenDBRequest): Promise<IDBDatabase> {
   });
 }
 
+/** The site's databases, if the browser tells. Chromium never answers if the site's data is cleared meanwhile. */
+export async function listed(): Promise<string[] | undefined> {
+  let timer: ReturnType<typeof setTimeout>;
+  const all = await Promise.race([
+    indexedDB.databases?.().catch(() => {}),
+    new Promise<void>((resolve) => (timer = setTimeout(resolve, OPEN_PATIENCE_MS))),
+  ]);
+  clearTimeout(timer!);
+  return all?.map((db) => db.name!);
+}
+
 /** Opens a database in the present format. `upgrade` runs in the transaction that makes it, or raises its format. */
 export async function connect(name: string, upgrade?: (db: IDBDatabase) => void): Promise<IDBDatabase> {
   const request = indexedDB.open(name, FORMAT);

@@ -3,7 +3,7 @@ import { attempt } from "../attempt.ts";
 import { onSleep } from "../sleep.ts";
 import { adopt } from "./adopt.ts";
 import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
-import { FORMAT, STORES, abort, connect, errorOf, keyIn, result, visit } from "./idb.ts";
+import { FORMAT, STORES, abort, connect, errorOf, keyIn, listed, result, visit } from "./idb.ts";
 import { formerOf, mayBeFormer, placeOf, storeOf } from "./place.ts";
 
 /** How long a transaction waits behind a silent one. A tab that is stopped inside one, as in a debugger, holds up all others. */
@@ -40,8 +40,6 @@ const queueNote: NonNullable<StorageDriver["queueNote"]> = {
 
 /** The databases that have a note. Every one in which a write was ever queued has. */
 const noted = () => attempt(() => Object.keys(localStorage).map((key) => key.replace(/ adding$/, ""))) ?? [];
-
-const listed = async () => (await indexedDB.databases?.().catch(() => {}))?.map((db) => db.name!);
 
 /** On a full disk Chromium cannot list a site's databases, but still tells how much room they take. */
 async function exists(names: readonly string[]): Promise<boolean> {
