@@ -16,6 +16,8 @@ const (
 	// went before it if that is more, since each costs its client some time.
 	leastRowsBytes = 8 << 10
 	rowsShare      = 32
+	// placeBytes is about what an entry of aheadList.loaded takes.
+	placeBytes = 32
 )
 
 // courier sends a socket's rows ahead of their patches, so that a client whose socket is cut keeps what it has got. It
@@ -104,11 +106,10 @@ func (c *courier) sendPatch(frame []byte, burst bool) {
 		frame = c.sendAhead(frame, keep, burst)
 	}
 	c.socket.SendPatch(frame, burst)
-	charged := c.list.describedBytes > 0
 	if c.patched = true; !keep {
 		c.list = aheadList{}
 	}
-	if charged || len(c.loads) > 0 {
+	if len(c.loads) > 0 {
 		c.sendLoads(false)
 	}
 }

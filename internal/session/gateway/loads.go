@@ -25,6 +25,7 @@ const (
 type waitingLoad struct {
 	*group.Load
 	rows protocol.Items
+	held int // the length of all its rows, whose memory is freed only with the last
 }
 
 // window bounds the bytes of loads that the client has not answered. TCP's would not do: what lies in the buffers of the
@@ -75,7 +76,8 @@ func (c *courier) Load(l *group.Load, rows protocol.Items) {
 	rows, _ = rows.Sliced()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.loads = append(c.loads, waitingLoad{l, slices.Clone(c.list.without(rows, func(int) {}))})
+	rows = slices.Clone(c.list.without(rows, func(int) {}))
+	c.loads = append(c.loads, waitingLoad{l, rows, len(rows)})
 	c.sendLoads(false)
 }
 
@@ -123,7 +125,19 @@ func (c *courier) sendLoads(afterAnswer bool) {
 	if len(c.loads) == 0 && len(c.window.flying) == 0 {
 		c.loads, c.window = nil, window{} // the link may be another by the next load
 	}
-	c.socket.HoldForLoads(left+c.list.describedBytes, afterAnswer)
+	c.socket.HoldForLoads(c.heldBytes(), afterAnswer)
+}
+
+// heldBytes is the memory that a client keeps in use by leaving its loads unanswered. Without a load the list is not counted:
+// a patch is then due that empties it, and the charge could hold that patch back.
+func (c *courier) heldBytes() (sum int) {
+	if len(c.loads) == 0 {
+		return 0
+	}
+	for _, l := range c.loads {
+		sum += l.held
+	}
+	return sum + c.list.describedBytes + placeBytes*len(c.list.loaded)
 }
 
 func (c *courier) loadBytes() (sum int) {

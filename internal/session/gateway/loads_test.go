@@ -103,3 +103,28 @@ func TestAMalformedDescriptionOfRowsAheadAsksForAResync(t *testing.T) {
 		r.greet(hello).expectError(protocol.BadResume)
 	})
 }
+
+// The rows may leave the user's budget meanwhile, so nothing else bounds what such sockets hold.
+func TestALoadThatStopsNearItsEndIsChargedForAllThatItHolds(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		const count = 30_000
+		p, g := r.connect(helloInParts())
+		rows := putsOf(t, patchtest.Of(1, 1, count))
+		joiner, waiting := new(protocol.Joiner), new(protocol.Waiting)
+		g.Loader.Keep(true)
+		g.Socket.SendPatch(patchtest.Of(0, 0, 1), false)
+		p.patch(joiner, waiting)
+		g.Loader.Load(&group.Load{Sent: func() { t.Error("all of the load was sent") }}, rows)
+		for waiting.Bytes < len(rows)*3/4 {
+			frame, _ := p.whole(joiner)
+			_, err := waiting.Add(frame)
+			must(t, err)
+			time.Sleep(100 * time.Millisecond) // which keeps the window small
+			p.send(&protocol.Got{Rows: waiting.Frames})
+		}
+		synctest.Wait()
+		if charged, least := r.outbox.Unsent(), len(rows)+len(waiting.Rows())*placeBytes; charged < int64(least) {
+			t.Errorf("%d bytes are charged, and the rows and their places take at least %d", charged, least)
+		}
+	})
+}
