@@ -181,3 +181,12 @@ test("a row that is longer than a socket's life arrives too, and so does a new v
   expect(await agrees()).toBe(true);
   expect(link.sockets).toBeGreaterThan(10);
 });
+
+test.each(["close", "logout"] as const)("no load shows as under way after %s()", async (end) => {
+  const link = await startSlowLink(rig.addresses, { bytesPerSecond: crawl });
+  const client = connect(link.address);
+  client.watch(comments).subscribe(() => {});
+  await expect.poll(() => client.status.current.progress).toBeDefined();
+  await client[end]();
+  expect(client.status.current.progress).toBeUndefined();
+});

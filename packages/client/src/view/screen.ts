@@ -222,7 +222,7 @@ export class Screen {
     this.#failureListeners.clear();
     if (wipe) this.#empty();
     if (wipe) this.kept.clear();
-    this.status.set({ connection: "stopped", error: reason });
+    this.status.set({ connection: "stopped", error: reason, progress: undefined });
     this.show();
   }
 
