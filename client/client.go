@@ -148,9 +148,9 @@ func New(options Options) (*Client, error) {
 	c := &Client{
 		options: options, core: state, queries: map[uint32]*Query{}, writes: map[uint64]*Write{},
 		sockets: map[uint64]*socket{}, rooms: map[*Room]struct{}{},
-		http: &http.Client{Transport: &http.Transport{
+		http: &http.Client{Transport: wholeFrames{&http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: options.Dial, DisableKeepAlives: true,
-		}},
+		}}},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.firstToken, c.tokenCame = context.WithTimeout(c.ctx, firstTokenWait)

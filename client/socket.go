@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"net/url"
 	"slices"
@@ -44,6 +46,31 @@ type socket struct {
 
 	conn      net.Conn     // below the WebSocket; set before the core hears that it has connected
 	unapplied atomic.Int64 // frames that have been read
+}
+
+// wholeFrames upgrades to streams that never end with io.EOF. Package websocket takes that error for the end of the message
+// even inside a frame, and would pass on the first half of a patch. A WebSocket's proper end is a close frame.
+type wholeFrames struct{ http.RoundTripper }
+
+func (t wholeFrames) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.RoundTripper.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if stream, upgraded := response.Body.(io.ReadWriteCloser); upgraded {
+		response.Body = withoutEOF{stream}
+	}
+	return response, nil
+}
+
+type withoutEOF struct{ io.ReadWriteCloser }
+
+func (s withoutEOF) Read(p []byte) (int, error) {
+	n, err := s.ReadWriteCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 func endpoint(addr string, spare bool) (string, error) {
