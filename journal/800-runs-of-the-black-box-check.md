@@ -578,3 +578,10 @@ After the fixes of RG1 and RG2, seed 1740002 held with 12 faults, drawn from cra
 
 Seeds 1900101 to 1900104 broke **`within-a-second`** before any fault, with a p99 of 1.6 to 2.3 s. They were the first to start, beside two testers' loads. No run broke another promise.
 The same four held when they ran again on a quiet machine. They still count as broken above.
+
+## Seed 243000, in part: 16 of 19 runs held
+
+The nine scenes that restore dumps held. So did `writes`, `shared`, `tabs`, `pending`, `copies`, and the failovers without the backend and from a hung primary.
+
+Seeds 243009 to 243011 broke **`convergence`** and **`within-a-second`** before any fault. They shared the four cores with a run of mutants, and the clients' own loop had a p99 of 1.3 to 2.1 s. No answer was wrong.
+The same three held with one or two runs at a time. They still count as broken. The other runs were not made.

@@ -804,3 +804,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2342](2342-a-hung-log-server-ends.md) A log server whose disk hangs ends its process
 - [2343](2343-finding-a-former-primary.md) Finding a former primary's slot
 - [2400](2400-restores-on-trial.md) Restores on trial
+- [2430](2430-the-checkers-on-trial.md) The checkers on trial
