@@ -79,7 +79,7 @@ func (c catalog) table(name string) (*table, error) {
 	return nil, fmt.Errorf("there is no table %q with a primary key", name)
 }
 
-// Records are left out: they are bulky, and are never in the log that nodes follow.
+// Records and fences are left out: they are never in the log that nodes follow, and their commits are none of the app's.
 const columnsSQL = `
 SELECT n.nspname, c.relname, a.attname, a.attnum, a.atttypid, format_type(a.atttypid, a.atttypmod), a.attnotnull,
        a.attgenerated <> '', a.attidentity <> '', a.attcollation = 100,
@@ -94,7 +94,7 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p'
 JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
 WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND c.relpersistence = 'p'
-  AND n.nspname NOT IN ('pg_catalog', 'information_schema') AND NOT (n.nspname = 'levada' AND c.relname ~ '^record')
+  AND n.nspname NOT IN ('pg_catalog', 'information_schema') AND NOT (n.nspname = 'levada' AND c.relname ~ '^(record|fence$)')
 ORDER BY n.nspname, c.relname, a.attnum`
 
 func loadCatalog(ctx context.Context, conn *pgx.Conn) (catalog, error) {
