@@ -40,5 +40,5 @@ We first let random histories find each missing rule. Four of them were not foun
 
 ## What it leaves out
 
-The numbering of writes, clients that cannot hold, read rules, and a retry that a person aims at a reused id.
+The numbering of writes, clients that cannot hold, read rules, the difference between idle and busy lines, and a retry that a person aims at a reused id.
 One hole is left in it on purpose, as the last written history: Postgres, a tailer and the clock all go back in one snapshot, and the line goes on as if nothing had happened.
