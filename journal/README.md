@@ -805,6 +805,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2343](2343-finding-a-former-primary.md) Finding a former primary's slot
 - [2400](2400-restores-on-trial.md) Restores on trial
 - [2430](2430-the-checkers-on-trial.md) The checkers on trial
+- [2440](2440-slow-links-on-trial.md) Slow links on trial
 - [2410](2410-trying-the-mutator-runtime.md) Trying the mutator runtime
 - [2420](2420-trying-pending-answers-stores-and-providers.md) Trying pending answers, stores and providers
 - [2203](2203-what-the-fence-costs-a-client.md) What the fence costs a client
