@@ -39,8 +39,10 @@ In a further run the TypeScript client was online, and we judged every answer un
 
 In 15% of the cases the client also held both tables whole. Apart from generated columns, computed defaults and upserts, one query was then `partial` without need: a new row's aggregate over a relation that is not by its key. We left that.
 
-**Still open.** A mutator's read on the device may find only some of the rows, and the answers that show its guess stay `complete` (2 of 627). Such a mutator might write
-to any table, so the sound rule makes every answer partial. We did not build that. Triggers and cascades are likewise unknown to a device.
+**A mutator's reads.** On the device a read may find only some of the rows, and the answers that showed such a guess stayed `complete` (2 of 627). That mutator might write
+to any table, so every answer is now `partial` until its write is settled, even if the guess threw. A read is exempt if each part of it asks for held rows by key or lies within a complete query
+without a limit, or if the same query is complete. Earlier guesses must not have put it in doubt, or left a value of it unknown. That is judged at the read, and the complete queries
+at each update, so an answer that comes later needs no replay. We did not repeat the random run. Triggers, cascades and rows that a rule hides are still unknown to a device.
 
 ## Stores, logouts and kept writes
 

@@ -325,15 +325,17 @@ func (q *openQuery) alive() bool { return !q.forgotten }
 
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.
 func (qs *queries) refreshAnswers() {
+	uncertain := false
 	if qs.held.replica != nil {
 		qs.held.replica.CompleteQueries = qs.complete
+		uncertain = qs.held.replica.HasUncertainRead()
 	}
 	for id, q := range qs.open {
 		if q.result.State == Refused {
 			q.result.Rows = nil
 		} else if qs.held.replica != nil {
 			qs.refreshAnswer(q)
-			inDoubt := q.compiled != nil && qs.held.replica.InDoubt(q.compiled, q.result.Rows)
+			inDoubt := q.compiled != nil && (uncertain || qs.held.replica.InDoubt(q.compiled, q.result.Rows))
 			q.changed, q.inDoubt = q.changed || inDoubt != q.inDoubt, inDoubt
 		}
 		if q.changed {

@@ -145,6 +145,20 @@ func TestMutatorThatPanicsInARebaseIsOnlyHidden(t *testing.T) {
 	h.shows(1, "complete 2:b 8:after")
 }
 
+func TestEveryAnswerIsPartialUntilAnUncertainReadIsSettled(t *testing.T) {
+	h := liveHarness(t)
+	h.config.Mutators["peek"] = func(tx *Guess, _ json.RawMessage) error {
+		_ = tx.Apply(protocol.Op{Upsert: "note", Row: replica.Values{"id": []byte("7")}})
+		_, _ = tx.Query([]byte(`{"from": "note", "where": ["id", "=", 7]}`), nil) // Postgres may have it, with any text
+		return tx.Apply(protocol.Op{Delete: "note", Row: replica.Values{"id": []byte("7")}})
+	}
+	_, _ = h.Mutate("peek", []byte("0"))
+	h.take()
+	h.shows(1, "partial 1:a 2:b")
+	h.patch(ledger(1), nil)
+	h.shows(1, "complete 1:a 2:b")
+}
+
 func TestLedgerBehindSendsPendingWritesAsANewGroup(t *testing.T) {
 	h := liveHarness(t)
 	h.write(`{"delete": "note", "row": {"id": 1}}`)

@@ -42,7 +42,9 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tx.replica.Answer(q, nil), nil
+	rows := tx.replica.Answer(q, nil)
+	tx.replica.noteRead(q, rows)
+	return rows, nil
 }
 
 // Apply guesses what Postgres will make of a row operation. A column that a new row leaves out is Absent,

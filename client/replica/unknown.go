@@ -30,6 +30,7 @@ type unknown struct {
 type unknowns struct {
 	all     []unknown
 	guesses []guessed
+	reads   []read // they outlast a guess that fails, which may be for want of rows
 	rewinds int
 	deleted map[Item]bool // the rows that are not shown, and yet are not unknown
 	unheld  map[Item]bool // those written without an insert, though they were not held: Postgres may have them

@@ -104,7 +104,7 @@ test("a mutator that throws on the device says so once, however often it is repl
   const { client, log } = connect({ mutators: { close: run }, WebSocket: LosesWrites });
   await client.fetch(q.person.limit(1));
   await (client.mutate as unknown as { close(): { guess: Promise<unknown> } }).close().guess;
-  await client.fetch(q.issue.limit(1));
+  await client.preload(q.issue.limit(1)).complete; // a fetch would wait for the write
   expect(run.mock.calls.length).toBeGreaterThan(1);
   expect(log.filter((line) => line.includes("no_guess"))).toEqual([
     expect.stringMatching(/^levada: the write "close" is not shown yet .*No such issue\n.*preload/),

@@ -34,6 +34,13 @@ export class Replica {
   queries?: readonly string[];
   /** The tab's queries that a node has answered. */
   completeQueries = (): readonly QueryAst[] => [];
+  /**
+   * The pending mutators' queries that need more than held rows by their keys, each with the parts of it that do.
+   * They outlast a guess that fails, which may be for want of those rows.
+   */
+  readonly reads = new Map<string, readonly QueryAst[]>();
+  /** A pending mutator has read something that an earlier guess left unknown. */
+  readUnknown = false;
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: Table[] = [];
   /** The layouts of `tables`, as JSON. */
@@ -203,6 +210,8 @@ export class Replica {
   rebase(): void {
     this.rewind((this.laid = 0));
     this.rebases++;
+    this.reads.clear();
+    this.readUnknown = false;
     for (const table of this.allTables) {
       table.beneath.clear();
       table.unheld.clear();

@@ -17,7 +17,7 @@ const filtersOf = ({ where = { and: [] } }: QueryAst) => conjuncts(where);
 const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
 
 /** Whether a query has every row of a subquery, their joins aside. */
-function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
+export function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
   const { from, via, aggregate, limit, after, start, through, select } = query;
   const narrowed = via ?? aggregate ?? limit ?? after ?? start ?? through ?? select;
   const filters = filtersOf(sub);

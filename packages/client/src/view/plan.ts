@@ -14,7 +14,7 @@ import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
-import { knownCells, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
+import { combine, knownCells, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
@@ -179,6 +179,14 @@ export class Plan {
   /** Its join and its tests fix the whole key. */
   get isSingle(): boolean {
     return this.table.layout.key.every((at) => this.columns.includes(at) || this.#equalities.some(([c]) => c === at));
+  }
+
+  /** The id of the only row that it can have for a parent, if it `isSingle`. */
+  idFor(parent: Row | undefined): Sortable {
+    const cells: Sortable[] = [];
+    for (const [column, value] of this.#equalities) cells[column] = value;
+    this.columns.forEach((column, i) => (cells[column] = parent!.at(this.parentColumns[i]!)));
+    return combine(cells, this.table.layout.key);
   }
 
   /** Whether two versions of a row differ in a column that decides its answer. */

@@ -14,6 +14,7 @@ import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { isInDoubt } from "./doubt.ts";
 import { Plan, extensions } from "./plan.ts";
 import { toPreview } from "./preview.ts";
+import { hasUncertainRead } from "./reads.ts";
 import { View, noAnswer } from "./view.ts";
 
 /** Long enough for a component to mount after rendering, or to mount again, without its query closing in between. */
@@ -71,6 +72,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   let waitedMs: number | undefined;
   let computeMs = 0;
   let changes = 0;
+  const doubts = (view: View) => owner.uncertain || isInDoubt(view.root.level);
 
   let refusal: Verdict | undefined;
   if (!ast.local && fromText(bodyOf(wired())).length > MAX_BODY_BYTES - 32)
@@ -92,7 +94,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     },
 
     get doubtTurned(): boolean {
-      return !!watch.hasAllRows && isInDoubt(watch.view!.root.level) === (result.status === "complete");
+      return !!watch.hasAllRows && doubts(watch.view!) === (result.status === "complete");
     },
 
     subscribe(listener) {
@@ -127,7 +129,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
       const was = result;
       const reason = typeof verdict === "object" ? verdict : undefined;
       const refused = reason && !isOverloaded(reason);
-      const known = verdict === true && !(watch.view && isInDoubt(watch.view.root.level));
+      const known = verdict === true && !(watch.view && doubts(watch.view));
       const status = refused ? "refused" : known ? "complete" : ast.local ? "local" : "partial";
       const data = watch.view && !refused ? watch.view.answer : noAnswer(ast);
       const same = status === was.status && !watch.hasAllRows === (verdict !== true);
@@ -210,6 +212,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
   const watches = {
     app,
     all,
+    /** A pending mutator has read what the device may lack, so every answer is in doubt. */
+    uncertain: false,
 
     get(ast: QueryAst, answered: boolean): Live<Result<unknown>> {
       const key = answered + queryKey(ast);
@@ -284,6 +288,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       const newLayout = next.replica.layout !== layout;
       shown = next;
       next.replica.completeQueries = completeQueries;
+      watches.uncertain = hasUncertainRead(next.replica);
       layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);

@@ -23,6 +23,7 @@ import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf } from "../replica/stored.ts";
 import { unseenWrite } from "../replica/unknown.ts";
+import { noteRead } from "../view/reads.ts";
 import { View } from "../view/view.ts";
 
 export interface WriteBody {
@@ -269,7 +270,9 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     claims: copyOf(claims) as Claims,
     read: (query) =>
       during(() => {
-        return copyOf(new View(new Plan(replica, query.ast, claims).forGuess()).answer) as never;
+        const view = new View(new Plan(replica, query.ast, claims).forGuess());
+        noteRead(view);
+        return copyOf(view.answer) as never;
       }),
   };
   // Only the tab that made the write reports a failed guess, and only the first: a replay may fail because the rows changed.
