@@ -98,6 +98,11 @@ func (p *patcher) startLoads(step *patchStep, tick int64) {
 	if total <= room {
 		return
 	}
+	// How a query is split depends on rows that the user may not read, so a row that both parts have must count once.
+	a := audit{group: p.group}
+	for i, s := range fresh {
+		_, fresh[i].bytes = a.size(s.subscription, tick)
+	}
 	slices.SortStableFunc(fresh, func(a, b sized) int { return cmp.Or(cmp.Compare(b.priority, a.priority), a.bytes-b.bytes) })
 	for _, s := range fresh {
 		if s.bytes <= room {
@@ -116,12 +121,14 @@ func (p *patcher) gainsByLoading(s *subscription, tick int64) bool {
 	if g.state == live || g.arrival.held == nil {
 		return true
 	}
+	a := audit{group: g}
 	var others []rows.Set // whose rows stay in any case
 	for _, other := range g.queries.all {
 		if !other.answerable(tick) {
 			continue
 		}
-		if sets := other.setsAt(tick); !other.mayLoad || sets[0].Bytes()+sets[1].Bytes() <= p.loader.Room() && other != s {
+		sets := other.setsAt(tick)
+		if _, bytes := a.sizeOf(other, sets); !other.mayLoad || bytes <= p.loader.Room() && other != s {
 			others = append(others, sets[:]...)
 		}
 	}
