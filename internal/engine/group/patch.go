@@ -161,6 +161,7 @@ func (m *Maker) Resume(p *protocol.Patch, held resume.Held, schema *row.Schema, 
 
 // Lacking returns the rows of further sets that a replica lacks after a patch. They are valid until the Maker's next call.
 func (m *Maker) Lacking(replica *Sets, further []rows.Set) protocol.Items {
+	m.releasePuts() // or the patch's buffer would be held through the pauses of this diff
 	with := Sets{After: slices.Clone(replica.After), Tables: slices.Clone(replica.Tables)}
 	for _, set := range further {
 		with.Replaced = append(with.Replaced, Replaced{Place: len(with.After)})
@@ -211,17 +212,23 @@ func (m *Maker) count(rows, bytes int) {
 	}
 }
 
+const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
+
 // Reset lets go of all rows, and of buffers that a rare large patch has left. It returns the work not yet told to Pause.
 func (m *Maker) Reset() (rows, bytes int) {
-	const mostKeptRows, mostKeptBytes = 1 << 15, 4 << 20
 	rows, bytes, m.rows, m.bytes = m.rows, m.bytes, 0, 0
 	m.changes.reset()
-	if m.puts != nil && cap(*m.puts) <= mostKeptBytes {
-		sparePuts.Put(m.puts)
-	}
-	m.puts, m.toPut = nil, m.toPut[:0]
+	m.releasePuts()
+	m.toPut = m.toPut[:0]
 	if cap(m.changes.list) > mostKeptRows || cap(m.deletes)+cap(m.edits)+cap(m.edit) > mostKeptBytes {
 		*m = Maker{Pause: m.Pause}
 	}
 	return rows, bytes
+}
+
+func (m *Maker) releasePuts() {
+	if m.puts != nil && cap(*m.puts) <= mostKeptBytes {
+		sparePuts.Put(m.puts)
+	}
+	m.puts = nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -88,11 +89,18 @@ func (l *aheadList) without(rows protocol.Items, found func(place int)) (lacking
 	if l.length == 0 {
 		return rows
 	}
+	copying := false // most rows of a load are all lacking, and need no copy
 	for item := range rows.Each() {
-		if place, ok := l.find(item); ok {
-			found(place)
-		} else {
+		place, has := l.find(item)
+		switch {
+		case has:
+			if found(place); !copying {
+				lacking, copying = slices.Clip(lacking), true
+			}
+		case copying:
 			lacking = append(lacking, item...)
+		default:
+			lacking = rows[:len(lacking)+len(item)]
 		}
 	}
 	return lacking

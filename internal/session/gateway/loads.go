@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -26,6 +27,30 @@ type waitingLoad struct {
 	*group.Load
 	rows protocol.Items
 	held int // the length of all its rows, whose memory is freed only with the last
+
+	region []byte // that memory, if it lies outside the heap
+}
+
+// newWaitingLoad copies the rows. Many go outside the heap, where each would also let the collector keep as much garbage.
+func newWaitingLoad(l *group.Load, rows protocol.Items) waitingLoad {
+	if len(rows) > roomForQueries {
+		if region, err := mapped.Zeroes(len(rows)); err == nil {
+			mapped.AdviseHuge(region, false)
+			return waitingLoad{l, region[:copy(region, rows)], len(rows), region}
+		}
+	}
+	return waitingLoad{Load: l, rows: slices.Clone(rows), held: len(rows)}
+}
+
+// dropLoads lets go of the loads that have ended. The caller holds the lock.
+func (c *courier) dropLoads(hasEnded func(waitingLoad) bool) {
+	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool {
+		ended := hasEnded(l)
+		if ended && l.region != nil {
+			mapped.Free(l.region)
+		}
+		return ended
+	})
 }
 
 // window bounds the bytes of loads that the client has not answered. TCP's would not do: what lies in the buffers of the
@@ -76,8 +101,7 @@ func (c *courier) Load(l *group.Load, rows protocol.Items) {
 	rows, _ = rows.Sliced()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	rows = slices.Clone(c.list.without(rows, func(int) {}))
-	c.loads = append(c.loads, waitingLoad{l, rows, len(rows)})
+	c.loads = append(c.loads, newWaitingLoad(l, c.list.without(rows, func(int) {})))
 	c.sendLoads(false)
 }
 
@@ -100,7 +124,7 @@ func (c *courier) close() {
 
 // sendLoads fills the window: by priority, and then from the load that is nearest to its end. The caller holds the lock.
 func (c *courier) sendLoads(afterAnswer bool) {
-	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool { return c.closed || l.Cancelled.Load() })
+	c.dropLoads(func(l waitingLoad) bool { return c.closed || l.Cancelled.Load() })
 	slices.SortStableFunc(c.loads, func(a, b waitingLoad) int {
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), len(a.rows)-len(b.rows))
 	})
@@ -116,7 +140,7 @@ func (c *courier) sendLoads(afterAnswer bool) {
 			}
 		}
 	}
-	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool {
+	c.dropLoads(func(l waitingLoad) bool {
 		if len(l.rows) == 0 {
 			l.Sent()
 		}
