@@ -57,7 +57,7 @@ A shared transaction pays one more index lookup for each client, which was not m
 
 ## What is left
 
-- After a restore is undone, the TypeScript client has forgotten a real id that is good again, and a write by its temporary id is rejected (HW1, in 2 of about 20 undone restores). The Go client keeps such ids, and passes. The TypeScript client now does too: it only hides them from the app, and a write sends them with their basis.
+- After a restore is undone, the TypeScript client has forgotten a real id that is good again, and a write by its temporary id is rejected (HW1, in 2 of about 20 undone restores). The Go client keeps such ids, and passes. Doing the same in TypeScript was tried and taken back: when only the ledger had gone back, with no new generation, a queued delete reached the row that had the id by then (`temporary.test.ts`). The Go client was not checked for that.
 - After an undoing, or on a device from a copy, a held write can be saved already without `maybeSaved`. Its retry is refused, so none was applied twice.
 - Without a pause, a write can be saved while a restore has dropped its table's triggers, as the limits say.
 

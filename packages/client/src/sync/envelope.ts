@@ -36,9 +36,7 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
   const text = JSON.stringify(contents);
   // This leaves out the write's own block, which a retry's first try has left without ids.
   const known = blocks.possible.filter((block) => state.ids?.[block] !== undefined);
-  const ids = Object.fromEntries(
-    known.map((block) => [block, state.ids![block] ?? state.idSources?.[block]?.[3] ?? null]),
-  );
+  const ids = Object.fromEntries(known.map((block) => [block, state.ids![block]!]));
   const ofIds = blocks.possible.flatMap((block) => state.idSources?.[block]?.[0] || []);
   const all = latestBases(head.basis ? [head.basis, ...ofIds] : ofIds).filter((basis) => basis !== head.basis);
   const bases = all.length > 0 ? all : undefined;

@@ -47,21 +47,13 @@ export function hearOfLoss(state: GroupState, lostFrom: number | undefined): voi
   forgetLostIds(state, (client, write) => !!lostFrom && (client !== state.client || write < lostFrom));
 }
 
-/**
- * Hides from the app the real ids of the writes that the ledger lacks. Returns whether there were any. Writes still get those ids
- * with their bases, since the restore may be undone.
- */
+/** Forgets the real ids of the writes that the ledger lacks, and keeps their bases. Returns whether there were any. */
 function forgetLostIds(state: GroupState, inLedger: (client: string, write: number) => boolean): boolean {
   const lost = only(state.ids, (block, ids) => {
     const source = state.idSources?.[block];
     return ids && source && !inLedger(source[1], source[2]);
   });
   if (!lost) return false;
-  const sources = mapValues(lost, (ids, block): IdSource => {
-    const [basis, client, write] = state.idSources![block]!;
-    return basis ? [basis, client, write, ids!] : [basis, client, write];
-  });
-  state.idSources = { ...state.idSources, ...sources };
   state.ids = { ...state.ids, ...mapValues(lost, () => null) };
   return true;
 }
