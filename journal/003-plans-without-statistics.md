@@ -1,5 +1,7 @@
 # Plans race instead of using statistics
 
+Replaced by [583](583-plans-by-cost-and-our-own-indexes.md).
+
 **Problem.** "Issues that I watch" must start from my watcher rows; "issues of this project with this label" should start
 from the project. Which side is selective depends on the data, and on the constants: one tenant can be a thousand times
 another. The copy has no statistics, and Postgres's describe the average value.

@@ -1,5 +1,7 @@
 # Noticing migrations
 
+Replaced by [220](220-migrations-through-the-log.md).
+
 **Problem.** DDL is not in the stream, and some of it changes rows: `ADD COLUMN ... DEFAULT`, `ALTER COLUMN ... USING`,
 renaming an enum label, attaching a partition. An epoch must end at those, and not at the rest, since each new epoch makes
 every client resync.

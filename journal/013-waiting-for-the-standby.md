@@ -1,5 +1,7 @@
 # Waiting for the synchronous standby
 
+Replaced by [920](920-the-operator-names-the-standbys.md).
+
 **Problem.** Postgres streams a commit before its synchronous standby has it. Delivered at once, it could be taken back by a
 failover.
 

@@ -1,5 +1,7 @@
 # The first copy, and large transactions
 
+Replaced by [1140](1140-a-first-copy-is-a-draft-and-a-repair.md), as to the first copy.
+
 All numbers are from a 32-core machine that others kept busy, with Postgres 15 on loopback.
 
 **First copy.** Only making a slot ties a snapshot to a position, so a copy makes a temporary one and drops it as soon as its

@@ -1,5 +1,7 @@
 # What one client may take
 
+Replaced by [580](580-one-scheduler.md), as to the limits on a user's work.
+
 These limits came from asking, of each resource, how a hostile client would take all of it. They are reasoned, not
 tuned. Each has a test over real sockets in `internal/gateway`.
 

@@ -1,5 +1,7 @@
 # Admission: a few load at once, and the engine sets the pace
 
+Replaced by [1051](1051-one-controller-for-arrivals.md).
+
 When a machine dies, each surviving node gets about 3,333 clients at once, with 20 queries each. They should be in
 within seconds, and a connected client's new query must not wait behind all of theirs.
 

@@ -1,5 +1,7 @@
 # 1060. Staging a large transaction while it is open
 
+Replaced by [1300](1300-reading-only-committed-transactions.md).
+
 **The problem.** One update of a million rows stopped every client for 11 s, an insert of five million rows into a table that is not synced for 5.7 s, and a commit of 20,000 wide rows for 0.57 s.
 `lab/ceilings bulk` shows it, with a client that reads another table. Commits come in order, and everything about a large one happened after it: Postgres decoded it from its spill files, the tailer spooled it,
 the node fetched and spooled it, and only then applied it, at 8 to 20 µs a row. Meanwhile the transaction itself had run for 10 s, in which all of that could have been done.

@@ -1,5 +1,7 @@
 # 1065. Trying stages, and a schema as a set of tables, from outside
 
+Replaced by [1300](1300-reading-only-committed-transactions.md), as to stages.
+
 **The question.** [1060](1060-staging-open-transactions.md) and [1090](1090-a-schema-is-a-set-of-tables.md) each had tests of their own layer. Does a real client, under a mix of both and faults, ever show a version that was not committed?
 Everything here ran on a shared machine with a load of 50 to 120, so no time is a figure.
 

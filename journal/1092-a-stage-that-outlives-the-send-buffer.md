@@ -1,5 +1,7 @@
 # 1092. A stage that outlives the send buffer
 
+Replaced by [1300](1300-reading-only-committed-transactions.md).
+
 **The problem.** Under the race detector, on three shared cores, a test's commit of 200,000 rows came in 16 pieces and not as one staged tick. The node logged no warning.
 
 **Our wrong guess** was that the test was starved and the product sound. We made five tests serial, and let a second test repeat a round until something had been staged. An independent reading refused both as weaker, and we took them back.

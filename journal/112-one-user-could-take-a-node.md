@@ -1,5 +1,7 @@
 # One user could take a node
 
+Replaced by [580](580-one-scheduler.md).
+
 **Problem.** Budgets counted rows, for one query, and rates counted messages, for one socket. Reading the code as an
 attacker gave this list. I did not measure each before fixing it; all but the last two have a test.
 

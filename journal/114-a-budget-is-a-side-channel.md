@@ -1,5 +1,7 @@
 # A budget is a side channel
 
+Replaced by [536](536-twin-databases.md).
+
 **Problem.** No row that a user may not read is sent, and no error names a value. But whether a query is refused
 depends on the work that it took, and work is done on hidden rows too. I tried it: a subquery that looks up one hidden
 note, tests `body = GUESS`, and then searches a long list, repeated under 9,000 parents. The right guess was refused as

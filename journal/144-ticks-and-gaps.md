@@ -1,5 +1,7 @@
 # Ticks and gaps: delay against work
 
+Replaced by [1011](1011-one-pacer.md).
+
 Two waits trade delay for work. The least tick (`--least-tick`, 5 ms) lets commits share a step of the copy and the views.
 The gap (`--patch-gap`, 25 ms) lets one client's changes share a frame. The setting is that of
 [140](140-records-behind-the-patches.md), but these runs had 12 cores to themselves, one run at a time, and the lab's own lag

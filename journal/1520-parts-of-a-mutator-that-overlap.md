@@ -1,5 +1,7 @@
 # Parts of a mutator that overlap (undone)
 
+Replaced by [2090](2090-a-mutators-connection-has-one-owner.md).
+
 **Problem.** The parts of a mutator share a connection, so Postgres keeps none from another's lock. The handler found locks only in SQL text ([TD2](bugs/TD2-an-update-passed-a-lock-of-its-own-mutator.md)), and took code for the holder's by the answer that had set it off ([FH1](bugs/FH1-a-transaction-waited-for-itself.md)).
 
 **Options.** We built only the last.

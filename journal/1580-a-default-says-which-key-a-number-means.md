@@ -1,5 +1,7 @@
 # 1580. A default says which key a number means
 
+Replaced by [2020](2020-postgres-holds-a-write-inside-its-claim.md).
+
 **The problem.** After a restore, a queued mutator that is given 15 may build `INV-15`, which a new row now has ([RS3](bugs/RS3-a-mutator-builds-a-lost-key.md)). [The list of keys](1500-a-backup-lists-its-computed-keys.md) was searched only for whole arguments.
 
 **The decision.** Levada runs the column's default with the number in place of `nextval`. That gives one key for each number and column, whether the key is padded, hashed or has other numbers in it.

@@ -1,5 +1,7 @@
 # A gap that follows the load
 
+Replaced by [1011](1011-one-pacer.md).
+
 **Problem.** The least time between one client's patches was 25 ms on every node. [144](144-ticks-and-gaps.md) had found that
 5,000 clients do better with 10 (a p99 of 20 ms, not 35, for 23% more frames), and [100](100-the-first-slice.md) that the slice
 saves a tenth of its cores with 60 and keeps its p99, which the hot row sets.

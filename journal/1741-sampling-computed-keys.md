@@ -1,5 +1,7 @@
 # 1741. Sampling the sequences of computed keys (undone)
 
+Replaced by [2041](2041-resume-skips-ids.md).
+
 **Problem.** A key such as `10000 + nextval('s')` does not show how far its sequence has come, so a restore gave lost keys again ([FV1](bugs/FV1-a-computed-key-is-given-again.md)).
 
 **The attempt** ([patch](runs/sampling-computed-keys.patch)). When a node sees a new row of such a table, it reads the sequence in the background, and then waits about a second. A restore moves the sequence to that sample.

@@ -1,5 +1,7 @@
 # 1760. A record of writes that outlives a restore in place (not built in)
 
+Replaced by [2040](2040-the-operator-says-when-a-restore-begins.md).
+
 **The problem.** A restore in place takes the ledger back and leaves a table that its dump lacks. A write can then be [applied twice](bugs/CK10-a-full-device-repeats-a-write-after-a-restore.md) to that table, or [be given up though it only waited](bugs/CK9-a-waiting-write-to-a-table-that-the-dump-lacks.md).
 
 **No better rule can mend that.** Take a device that is backed up with one queued insert, and a dump of the same moment. There are two ways to go on:

@@ -1,5 +1,7 @@
 # Compiling by recipe
 
+Replaced by [1040](1040-compiling-once-for-each-pattern.md).
+
 **Problem.** Once Quaydesk's lists were shared, most opened queries found their view running, and what was left of their cost
 was compiling: binding the rules, simplifying them, and encoding the gates and the form. That was 7% of the node, and most of
 the garbage, whose collection was 9% more. A part ran on the loop, after the gates had answered.

@@ -1,5 +1,7 @@
 # Far more than its peers
 
+Replaced by [580](580-one-scheduler.md).
+
 **Problem.** With 1% of the clients hostile, the rest missed their bounds. Each user had limits ([112](112-one-user-could-take-a-node.md)),
 but they were sized for one attacker, and there are fifty: 50 × 16 MiB of queries, 50 × 20,000 reads a second. And nothing
 bounded a user's part of one tick. All runs here shared their cores, at loads of 50 to 110 on 32; [the document](../lab/fault/README.md#hostile-clients)

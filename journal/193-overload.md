@@ -1,5 +1,7 @@
 # Overload: keep those who are here
 
+Replaced by [1051](1051-one-controller-for-arrivals.md).
+
 **Problem.** There was no clean run of three times a real load. Quaydesk on one core bears 3,000 clients with 1,200 commits a second.
 
 **Openings starved** (ea912aa). "Clients get as long as the ticks took" was true only while they had something ready. A loop that

@@ -1,5 +1,7 @@
 # Holding changes, and three lanes
 
+Replaced by [1011](1011-one-pacer.md), as to holding changes.
+
 **Problem.** With the hot row left out, the p99 was 450 ms. Two things made it. On a crowded link the gap between a client's
 patches grew to 125 ms and more, also for the answer to an open or a write. And after 400 ms of a burst nothing could pass it.
 

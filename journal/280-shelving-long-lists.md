@@ -1,5 +1,7 @@
 # Shelving long lists
 
+Replaced by [582](582-route-first-and-immutable-sets.md).
+
 **Problem.** A tick that changed a window walked all of its entries, three times. That is nothing for a top-50 list. But an app that
 preloads "all open cards of my team" paid 18 ns for each row at each commit, and the work was billed to its users: a list of 30,000 rows
 that changed 50 times a second was in the end refused. We had met that in the browser's speed test, and had exempted a user who was alone

@@ -1,5 +1,7 @@
 # One way to save frames
 
+Replaced by [1011](1011-one-pacer.md).
+
 **Problem.** Two things delayed a patch to save frames. The *gap* grew from 10 to 40 ms with the patches a second ([171](171-a-gap-that-follows-the-load.md)), and the
 *hold* grew with the use of the link ([211](211-holding-changes-and-three-lanes.md)). One run each had suggested that the gap bought nothing. And it stopped at 40 ms, so on
 a workload where every client hears of every commit, a node short of cores had no way to send less.

@@ -1,5 +1,7 @@
 # One hub for life
 
+Replaced by [582](582-route-first-and-immutable-sets.md).
+
 **Problem.** Each migration started new hubs and opened every view again, even for a new table ([222](222-what-a-migration-costs.md)). A group had no patch
 while its own views opened, up to 5.8 s on a full node.
 

@@ -1,5 +1,7 @@
 # Attackers wait behind the rest
 
+Replaced by [580](580-one-scheduler.md).
+
 **Problem.** With 10,000 clients on two cores under attack, a healthy newcomer waited 3 to 5 s at p99 ([301](301-strangers-and-writers.md)), and nobody
 had traced why. All runs here had cores of their own on a very busy machine, whose speed moved by half between runs.
 

@@ -1,5 +1,7 @@
 # A hidden value steers nothing
 
+Replaced by [536](536-twin-databases.md).
+
 **Problem.** [302](302-a-guess-a-second.md) left any synced column of a hidden row open to guessing through refusals.
 
 **The test came first.** It runs a random case, with small budgets, beside a twin that differs only in what hidden rows have in

@@ -1,5 +1,7 @@
 # 592. Compiling a query once for all users, built and removed
 
+Replaced by [1040](1040-compiling-once-for-each-pattern.md).
+
 **The problem.** Joining a query with its user's rules took about 7% of a Quaydesk node's processor time, and made about a third of its garbage. `18a7216` spent a quarter as much, because it compiled each query once and then filled in the values.
 
 **The two designs.**

@@ -1,5 +1,7 @@
 # 690. Why the storm after a death fed itself
 
+Replaced by [1051](1051-one-controller-for-arrivals.md), as to admission.
+
 **The problem.** In [the full target](947-the-target-on-the-second-engine.md), a dead machine's 39,400 clients took 45 s to be current again, against a bound of 8. We went through [that run's report](runs/target-death.json), and then
 froze one node of three on a single machine, with a profile. Loading those clients was only a part of the work. We found four ways in which the cluster made more for itself.
 

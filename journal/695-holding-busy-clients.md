@@ -1,5 +1,7 @@
 # 695. Holding the changes of busy clients
 
+Replaced by [1011](1011-one-pacer.md).
+
 **The problem.** A node should serve 15,000 Tallyboard clients on a core. Making a patch and writing it takes about 20 µs, and a node with 13,333 clients sends 20,000 to 27,000 a second.
 Most of those go to the members of a few large projects, who get one after another. The existing hold ([211](211-holding-changes-and-three-lanes.md)) would merge them, but it delays every client, and starts only when the link or the senders run short.
 

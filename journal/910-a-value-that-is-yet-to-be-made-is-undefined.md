@@ -1,5 +1,7 @@
 # 910. A value that Postgres has yet to make is undefined
 
+Replaced by [2131](2131-a-pending-row-shows-only-what-was-given.md), as to constant defaults.
+
 ## The problem
 
 A client shows an insert before Postgres has run it. The row's type promised a value in every `NOT NULL` column, so the client made one up: zero for a sequence, zeros for a random UUID, the device's time for `now()`.

@@ -1,5 +1,7 @@
 # 980. The flat engine's interface
 
+Replaced by [1000](1000-rows-outside-the-heap.md).
+
 **The problem.** A node serves 10,100 Tallyboard clients a core, in 208 KB each. The bounds are twice the clients, and 70 KB. The profile is flat, so many parts of
 the engine must change at once, and they need one interface first. This entry settles it. None of it was built yet; [1000](1000-rows-outside-the-heap.md) says how sections 1 to 3 became simpler.
 
