@@ -60,7 +60,7 @@ GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
 UPSTREAM = ./internal/pg/upstream
 TIMED = /internal/(changelog|follow|session/gateway|node|session/record|pg/.*|write.*)$$
-BUSY = /(lab/oracle|internal/(engine|engine/(hub|group)|ivm|ivm/.*|store))$$
+BUSY = /(lab/oracle|internal/(engine|engine/(groups|patch)|ivm|ivm/.*|store))$$
 OTHERS = go list ./... | grep -Ev '/(e2e|pg/upstream|cmd/levada-lab)$$'
 ROOMY = -parallel $(call at_least,2,$(CORES) / 4)
 TIMED_AT_ONCE = -p $(call at_least,2,$(CORES) / 2) $(ROOMY)
@@ -77,7 +77,7 @@ test: prepare
 test-ts: prepare
 	$(TEST_ENV) node_modules/.bin/vitest run --maxWorkers $(call at_least,3,$(CORES) - 1)
 test-busy: prepare
-	$(TEST_ENV) $(GO_TEST) -p $(CORES) ./lab/oracle ./internal/engine/hub ./internal/store $$($(OTHERS) | grep -E '$(BUSY)')
+	$(TEST_ENV) $(GO_TEST) -p $(CORES) ./lab/oracle ./internal/engine/groups ./internal/store $$($(OTHERS) | grep -E '$(BUSY)')
 test-go: prepare
 	$(TEST_ENV) $(GO_TEST) -p $(call at_least,2,$(CORES) / 2) $$($(OTHERS) | grep -Ev '$(TIMED)|$(BUSY)')
 test-lab: prepare

@@ -13,7 +13,7 @@ import (
 )
 
 // The deadline is a nanosecond, so the query waits too long however fast the machine is. Which cause a wait is given
-// depends on time, and is tested under a simulated clock in internal/engine/hub.
+// depends on time, and is tested under a simulated clock in internal/engine/groups.
 func TestAnOperatorFindsOutWhyAUserWaited(t *testing.T) {
 	t.Parallel()
 	w := start(t, bank.with("budget", `{"wait_s": 0.000000001}`), devcluster.Options{})

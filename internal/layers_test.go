@@ -14,8 +14,8 @@ const module = "github.com/levada-sync/levada/"
 var layers = strings.Fields(`
 	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row internal/query
 	internal/pg internal/changelog internal/store internal/follow internal/ivm
-	internal/engine/pace internal/engine/sched internal/engine/registry internal/engine/rollover internal/session/resume
-	internal/engine/group internal/engine/hub internal/net/wire internal/net/egress
+	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover internal/session/resume
+	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress
 	internal/session/presence
 	internal/session/record internal/write internal/session/auth internal/session/admit internal/session/gateway internal/engine
 	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/session/gateway"
 )
 
@@ -16,7 +16,7 @@ func TestTheGatewaysCountOfUnreadPatchesHoldsAGroupBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, socket := begin(t, Config{Workers: 1}, epoch, commit()), &timedSocket{patches: make(chan time.Time, 8)}
 		a := gateway.Arrival{
-			Epoch: "test", Client: "1", User: "1", Socket: socket, Unsent: new(atomic.Int64), Record: func(*group.Record) {}, Loaded: func() {},
+			Epoch: "test", Client: "1", User: "1", Socket: socket, Unsent: new(atomic.Int64), Record: func(*patch.Record) {}, Loaded: func() {},
 		}
 		for id := range 1000 {
 			a.Queries = append(a.Queries, counterQuery(uint32(id), id)...)

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/engine/pace"
-	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -23,14 +23,14 @@ type Config struct {
 	Workers      int  // by default, one for each core
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
-	Hold  time.Duration // the pacer's budget
+	Delay time.Duration // the pacer's budget
 
 	Behind  func() time.Duration    // how far the copy is behind Postgres
 	Load    func() pace.Load        // of the whole node
 	Damaged func(error)             // is told when a read of the copy fails
 	Applied func(commit time.Time)  // is told of each whole tick's oldest commit, once it has been routed
 	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy
-	Restart func(error)             // is told when the engine needs its run of ticks ended, and another begun
+	Restart func(error)             // is told when the engine needs its instance ended, and another begun
 	Log     *slog.Logger
 
 	recovers bool // from its own bugs; builds with the tag invariants let those end the process
@@ -48,10 +48,10 @@ type Budget struct {
 	WaitS     float64 `json:"wait_s,omitempty"`     // after which a query that is still waiting is refused
 }
 
-func (b Budget) limits() hub.Limits {
+func (b Budget) limits() groups.Limits {
 	// The rest of the memory is for the garbage collector's slack, for sockets, and for the copy's pages.
 	const viewsShare, leastNodeBytes = 4, 256 << 20
-	return hub.Limits{
+	return groups.Limits{
 		Queries:   cmp.Or(b.Queries, 1000),
 		Closed:    1000,
 		UserBytes: cmp.Or(b.UserMiB, 128) << 20,
@@ -66,13 +66,13 @@ func (b Budget) MostUnsent() int64 {
 	return int64(max(limits.NodeBytes/4, 3*limits.UserBytes))
 }
 
-func (b Budget) views(advisor *access.Advisor) registry.Config {
+func (b Budget) views(advisor *access.Advisor) views.Config {
 	const routeBuckets = 1 << 17
 	hasher := rows.Hasher{Seed: rand.Uint64()}
-	// A tick's snapshot holds its rows once more, and the garbage collector needs room beside both.
+	// A tick's snapshot retains its rows once more, and the garbage collector needs room beside both.
 	const keptShare, leastKept = 4, 32 << 20
-	kept := registry.Kept{Bytes: max(b.limits().NodeBytes/keptShare, leastKept)}
-	return registry.Config{Buckets: routeBuckets, Kept: kept, Env: ivm.Env{
+	kept := views.Kept{Bytes: max(b.limits().NodeBytes/keptShare, leastKept)}
+	return views.Config{Buckets: routeBuckets, Kept: kept, Env: ivm.Env{
 		Hasher: hasher, Rows: rows.NewTable(hasher), Advisor: advisor,
 		MaxRows: cmp.Or(b.QueryRows, 50_000), MaxBytes: cmp.Or(b.QueryMiB, 64) << 20,
 	}}

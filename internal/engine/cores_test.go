@@ -44,7 +44,7 @@ func newBoards(b *testing.B) *boards {
 	f := &boards{copy: storetest.Open(b, schema)}
 	b.Setenv("GOMAXPROCS", fmt.Sprint(runtime.GOMAXPROCS(0))) // or Govern would use more cores than -cpu says
 	go cores.Govern(b.Context())
-	f.Engine = begin(b, Config{Hold: time.Nanosecond, Workers: runtime.GOMAXPROCS(0)},
+	f.Engine = begin(b, Config{Delay: time.Nanosecond, Workers: runtime.GOMAXPROCS(0)},
 		row.Epoch{ID: "test", Schema: schema}, f.commit(b, row.Insert, cardsPerBoard))
 	f.patches.Add(boardCount)
 	for board := range boardCount {

@@ -21,18 +21,18 @@ import (
 	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
-// Engine serves one run of ticks after another.
+// Engine serves one sequence of ticks after another.
 type Engine struct {
 	config  Config
 	indexes *indexes
-	run     atomic.Pointer[run]
+	run     atomic.Pointer[instance]
 
 	epochEnded atomic.Pointer[time.Time] // nil unless that is why the last run of ticks ended
 }
 
 // New returns an engine that is not ready until its first Begin.
 func New(config Config) *Engine {
-	config.Hold, config.Workers = cmp.Or(config.Hold, pace.DefaultBudget), cmp.Or(config.Workers, cores.Most())
+	config.Delay, config.Workers = cmp.Or(config.Delay, pace.DefaultBudget), cmp.Or(config.Workers, cores.Most())
 	config.Log = cmp.Or(config.Log, slog.Default())
 	config.recovers = config.recovers || !invariants.Enabled
 	if config.Behind == nil {
@@ -46,30 +46,30 @@ func New(config Config) *Engine {
 
 // Begin implements follow.Sink.
 func (e *Engine) Begin(epoch row.Epoch, first store.Tick) {
-	r := startRun(e.config, e.indexes, epoch, first)
-	e.run.Store(r)
-	e.indexes.review(r)
+	in := startInstance(e.config, e.indexes, epoch, first)
+	e.run.Store(in)
+	e.indexes.review(in)
 }
 
 // Tick implements follow.Sink.
 func (e *Engine) Tick(t store.Tick) {
-	r := e.run.Load()
-	if r == nil {
+	in := e.run.Load()
+	if in == nil {
 		t.Snapshot.Release()
 		return
 	}
-	r.tick(t)
+	in.tick(t)
 	if !t.More && e.config.Applied != nil {
 		e.config.Applied(t.Oldest)
 	}
-	e.indexes.review(r)
+	e.indexes.review(in)
 }
 
 // Pace returns when the next tick is wanted. It takes when the last one, which must have been whole, was begun.
 func (e *Engine) Pace(began time.Time) {
 	time.Sleep(e.config.Load().TickGap() - time.Since(began))
-	if r := e.run.Load(); r != nil {
-		r.awaitRound()
+	if in := e.run.Load(); in != nil {
+		in.awaitRound()
 	}
 }
 
@@ -84,8 +84,8 @@ func (e *Engine) End(reason error) {
 		ended, told = new(time.Now()), errNewEpoch
 	}
 	e.epochEnded.Store(ended)
-	if r := e.run.Swap(nil); r != nil {
-		r.end(told)
+	if in := e.run.Swap(nil); in != nil {
+		in.end(told)
 	}
 }
 
@@ -94,21 +94,21 @@ const overloadedBehind = 2 * time.Second
 
 // State implements gateway.Engine.
 func (e *Engine) State() gateway.State {
-	r := e.run.Load()
-	if r == nil {
+	in := e.run.Load()
+	if in == nil {
 		ended := e.epochEnded.Load()
 		return gateway.State{Renewing: ended != nil && time.Since(*ended) < renewal}
 	}
-	if r.stopped.Load() {
+	if in.stopped.Load() {
 		return gateway.State{}
 	}
-	version := r.version.Load() // first, so that the schema is at least as new
-	state, late, behind := *r.schema.Load(), time.Duration(r.late.Load()), time.Duration(r.behind.Load())
-	state.Version, state.Behind, state.Opening = version, e.config.Behind()+behind, int(r.opening.Load())
-	strained := r.now()-time.Duration(r.strained.Load()) < overloadedBehind
+	version := in.version.Load() // first, so that the schema is at least as new
+	state, late, behind := *in.schema.Load(), time.Duration(in.late.Load()), time.Duration(in.behind.Load())
+	state.Version, state.Behind, state.Opening = version, e.config.Behind()+behind, int(in.opening.Load())
+	strained := in.now()-time.Duration(in.strained.Load()) < overloadedBehind
 	state.Overloaded = behind > overloadedBehind || strained && state.Behind > overloadedBehind
-	state.Late = max(late, r.roundTime()/2) // a change waits for two turns, and so a round has two passes
-	longAgo := int64(r.now() - overloadedBehind)
-	state.Stuck = !r.tickWaits.Load() && r.ticked.Load() < longAgo || late > overloadedBehind && r.worked.Load() < longAgo
+	state.Late = max(late, in.roundTime()/2) // a change waits for two turns, and so a round has two passes
+	longAgo := int64(in.now() - overloadedBehind)
+	state.Stuck = !in.tickWaits.Load() && in.ticked.Load() < longAgo || late > overloadedBehind && in.worked.Load() < longAgo
 	return state
 }

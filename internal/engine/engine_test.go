@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
 	"github.com/levada-sync/levada/internal/engine/pace"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
@@ -82,10 +82,10 @@ func begin(t testing.TB, config Config, epoch row.Epoch, first store.Tick) *Engi
 	return e
 }
 
-func join(t testing.TB, e *Engine, client int, queries []protocol.Query, socket group.Socket) gateway.Group {
+func join(t testing.TB, e *Engine, client int, queries []protocol.Query, socket patch.Socket) gateway.Group {
 	g, refusal := e.Join(gateway.Arrival{
 		Epoch: "test", Client: fmt.Sprint(client), User: fmt.Sprint(client), Queries: queries,
-		Socket: socket, Record: func(*group.Record) {}, Loaded: func() {},
+		Socket: socket, Record: func(*patch.Record) {}, Loaded: func() {},
 	})
 	if refusal != nil {
 		t.Fatal(refusal)
@@ -96,7 +96,7 @@ func join(t testing.TB, e *Engine, client int, queries []protocol.Query, socket 
 func TestManyWorkersKeepEveryClientInStep(t *testing.T) {
 	epoch, commit := newCounter(t)
 	synctest.Test(t, func(t *testing.T) {
-		e := begin(t, Config{Hold: time.Nanosecond, Workers: 4}, epoch, commit())
+		e := begin(t, Config{Delay: time.Nanosecond, Workers: 4}, epoch, commit())
 		watchers := make([]*watcher, 1000)
 		for i := range watchers {
 			watchers[i] = &watcher{t: t}

@@ -16,18 +16,18 @@ var (
 )
 
 // guard runs f, which calls the hub. Under the lock anything that groups and views share may be half changed, so a panic there
-// cannot be put down to one query: it ends the run, and the next begins with a new hub. A fault in one of the copy's mapped
+// cannot be put down to one query: it ends the instance, and the next begins with a new hub. A fault in one of the copy's mapped
 // files also has the copy replaced.
-func (r *run) guard(f func()) {
-	if crash := r.attempt(f); crash != nil {
-		r.abandon(crash)
+func (in *instance) guard(f func()) {
+	if crash := in.attempt(f); crash != nil {
+		in.abandon(crash)
 	}
 }
 
 // attempt returns the panic of a function, or nil. One that was caught before, without the lock, is returned as it is.
 // The function is one turn, so no row or set is freed under it.
-func (r *run) attempt(f func()) (crash *sched.Panic) {
-	defer r.env.Rows.Begin().End()
+func (in *instance) attempt(f func()) (crash *sched.Panic) {
+	defer in.env.Rows.Begin().End()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -40,37 +40,37 @@ func (r *run) attempt(f func()) (crash *sched.Panic) {
 	return nil
 }
 
-// abandon ends the run after a panic. What the hub then fails to release stays in memory, or on the disk, until the process ends.
-func (r *run) abandon(crash *sched.Panic) {
-	if r.abandoned {
+// abandon ends the instance after a panic. What the hub then fails to release stays in memory, or on the disk, until the process ends.
+func (in *instance) abandon(crash *sched.Panic) {
+	if in.abandoned {
 		return
-	} else if !crash.Fault() && !r.config.recovers {
+	} else if !crash.Fault() && !in.config.recovers {
 		panic(fmt.Sprintf("%v\n%s", crash.Cause, crash.Stack))
 	}
-	r.abandoned = true
-	r.stopped.Store(true)
-	r.alarm.Stop()
-	r.work.Broadcast()
-	r.roundOver.Broadcast()
-	r.hub.Abandon(errAbandoned, r.guard)
+	in.abandoned = true
+	in.stopped.Store(true)
+	in.alarm.Stop()
+	in.work.Broadcast()
+	in.roundOver.Broadcast()
+	in.hub.Abandon(errAbandoned, in.guard)
 	if crash.Fault() {
-		r.reportDamage(fmt.Errorf("%w: %w", store.ErrDamaged, crash))
+		in.reportDamage(fmt.Errorf("%w: %w", store.ErrDamaged, crash))
 		return
 	}
-	r.config.Log.Error("the engine has failed, which is a bug; clients are sent away until it has started again",
+	in.config.Log.Error("the engine has failed, which is a bug; clients are sent away until it has started again",
 		"panic", crash.Cause, "stack", string(crash.Stack))
-	if r.config.Restart != nil {
-		r.running.Go(func() { r.config.Restart(errBug) })
+	if in.config.Restart != nil {
+		in.running.Go(func() { in.config.Restart(errBug) })
 	}
 }
 
-func (r *run) reportDamage(err error) {
-	log := r.config.Log
+func (in *instance) reportDamage(err error) {
+	log := in.config.Log
 	if crash, ok := errors.AsType[*sched.Panic](err); ok { // a fault outside the copy's files would be a bug
 		log = log.With("stack", string(crash.Stack))
 	}
 	log.Error("a read of the copy failed; clients are sent away until it is replaced", "error", err)
-	if r.config.Damaged != nil {
-		r.running.Go(func() { r.config.Damaged(err) })
+	if in.config.Damaged != nil {
+		in.running.Go(func() { in.config.Damaged(err) })
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
-	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/groups"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/protocol"
@@ -36,7 +36,7 @@ func (b *buggy) Send(m protocol.Message) {
 
 func TestAPanicUnderTheLockEndsTheRunAndNotTheProcess(t *testing.T) {
 	type cause func(e *Engine, b *buggy, tick func() store.Tick)
-	panicsWhenLoaded := func(e *Engine, socket group.Socket) {
+	panicsWhenLoaded := func(e *Engine, socket patch.Socket) {
 		_, _ = e.Join(gateway.Arrival{
 			Epoch: "test", Client: "new", User: "new", Queries: counterQuery(0, 0), Socket: socket, Loaded: func() { panic("a bug") },
 		})
@@ -49,7 +49,7 @@ func TestAPanicUnderTheLockEndsTheRunAndNotTheProcess(t *testing.T) {
 			broken.Changes[0].Table = nil
 			e.Tick(broken)
 		},
-		"in a request": func(e *Engine, _ *buggy, _ func() store.Tick) { e.run.Load().do(func(*hub.Hub) { panic("a bug") }) },
+		"in a request": func(e *Engine, _ *buggy, _ func() store.Tick) { e.run.Load().do(func(*groups.Hub) { panic("a bug") }) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			epoch, commit := newCounter(t)

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/query"
@@ -44,20 +44,20 @@ func newIndexes(config Config) *indexes {
 
 // review follows each tick. It looks at the declared queries whenever the schema has changed, and also once a minute, since
 // tables grow.
-func (x *indexes) review(r *run) {
+func (x *indexes) review(in *instance) {
 	const reviewEvery = time.Minute
 	if x.want == nil {
 		return
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	schema, due := r.schema.Load().Epoch.Schema, time.Since(x.started)-x.reviewed >= reviewEvery
+	schema, due := in.schema.Load().Epoch.Schema, time.Since(x.started)-x.reviewed >= reviewEvery
 	if (due || schema != x.schema) && !x.foreseeing {
-		x.foreseeing = r.do(func(h *hub.Hub) {
+		x.foreseeing = in.do(func(h *groups.Hub) {
 			_, snapshot := h.Views().Latest()
 			compiler := h.Compiler()
 			snapshot.Retain()
-			r.running.Go(func() { x.foresee(compiler, snapshot) })
+			in.running.Go(func() { x.foresee(compiler, snapshot) })
 		})
 	}
 	if x.news.Swap(false) || due {

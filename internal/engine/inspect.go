@@ -4,9 +4,9 @@ import (
 	"iter"
 	"runtime/debug"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
-	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
@@ -16,84 +16,84 @@ import (
 )
 
 // ask runs f under the lock. The answer is the zero value if there is no run.
-func ask[T any](e *Engine, f func(*run, *hub.Hub) T) (answer T) {
-	if r := e.run.Load(); r != nil {
-		r.do(func(h *hub.Hub) { answer = f(r, h) })
+func ask[T any](e *Engine, f func(*instance, *groups.Hub) T) (answer T) {
+	if in := e.run.Load(); in != nil {
+		in.do(func(h *groups.Hub) { answer = f(in, h) })
 	}
 	return answer
 }
 
-// Stats returns counters for the present run, and none if there is no run.
-func (e *Engine) Stats() map[string]int64 { return ask(e, (*run).stats) }
+// Stats returns counters for the present instance, and none if there is no instance.
+func (e *Engine) Stats() map[string]int64 { return ask(e, (*instance).stats) }
 
-func (r *run) stats(h *hub.Hub) map[string]int64 {
-	groups, views, queue := h.Stats, h.Views().Stats, h.Queue()
+func (in *instance) stats(h *groups.Hub) map[string]int64 {
+	counts, views, queue := h.Stats, h.Views().Stats, h.Queue()
 	stats := map[string]int64{
-		"busy_hold_ms": h.Pacer.Hold().Milliseconds(),
-		"version":      int64(h.Version()), "schema": int64(h.Compiler().Schema().Number), "ticks": r.ticks,
-		"engine_busy_us": r.busy.Microseconds(), "engine_workers": int64(r.config.Workers),
+		"busy_hold_ms": h.Pacer.Delay().Milliseconds(),
+		"version":      int64(h.Version()), "schema": int64(h.Compiler().Schema().Number), "ticks": in.ticks,
+		"engine_busy_us": in.busy.Microseconds(), "engine_workers": int64(in.config.Workers),
 		"tasks_waiting": int64(queue.Waiting()), "tasks_late_ms": queue.Behind().Milliseconds(),
 
-		"groups": groups.Groups, "queries": groups.Queries, "queries_waiting": groups.Waiting,
-		"refusals": groups.Refusals, "refused_over_budget": groups.OverBudget, "refused_overloaded": groups.Overloaded,
-		"refused_bad_query": groups.BadQueries,
-		"refused_internal":  groups.Refusals - groups.OverBudget - groups.Overloaded - groups.BadQueries,
-		"patches":           groups.Patches, "patch_bytes": groups.PatchBytes, "puts": groups.Puts, "deletes": groups.Deletes,
-		"edits":   groups.Edits,
-		"resumes": groups.Resumes, "resets": groups.Resets, "records_made": groups.Records,
+		"groups": counts.Groups, "queries": counts.Queries, "queries_waiting": counts.Waiting,
+		"refusals": counts.Refusals, "refused_over_budget": counts.OverBudget, "refused_overloaded": counts.Overloaded,
+		"refused_bad_query": counts.BadQueries,
+		"refused_internal":  counts.Refusals - counts.OverBudget - counts.Overloaded - counts.BadQueries,
+		"patches":           counts.Patches, "patch_bytes": counts.PatchBytes, "puts": counts.Puts, "deletes": counts.Deletes,
+		"edits":   counts.Edits,
+		"resumes": counts.Resumes, "resets": counts.Resets, "records_made": counts.Records,
 		"groups_migrating": int64(h.OnOldSchemas()),
 
 		"views": views.Views, "views_polled": views.Polled, "views_hydrating": views.Hydrating,
 		"hydrations": views.Hydrations, "rehydrations": views.Rehydrations, "hydration_work": views.HydrationWork,
 		"repairs": views.Repairs, "vain_repairs": views.VainRepairs, "repair_work": views.RepairWork, "hits": views.Hits,
 		"rows_held": views.Rows, "view_bytes": int64(h.Memory()),
-		"slab_bytes": slab.Taken(), "slab_used_bytes": int64(r.env.Rows.Heap().Usage().Bytes),
+		"slab_bytes": slab.Taken(), "slab_used_bytes": int64(in.env.Rows.Heap().Usage().Bytes),
 	}
 	for class, work := range queue.Done {
 		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()
 	}
-	for _, cause := range []hub.Cause{hub.SlowConnection, hub.NodeFull, hub.OwnWork, hub.SharedWork} {
+	for _, cause := range []groups.Cause{groups.SlowConnection, groups.NodeFull, groups.OwnWork, groups.SharedWork} {
 		stats["long_waits_"+string(cause)] = h.LongWaits(cause)
 	}
 	return stats
 }
 
-// Costs returns what each plan has cost in the present run.
-func (e *Engine) Costs() []registry.Cost {
-	return ask(e, func(_ *run, h *hub.Hub) []registry.Cost { return h.Views().Costs() })
+// Costs returns what each plan has cost in the present instance.
+func (e *Engine) Costs() []views.Cost {
+	return ask(e, func(_ *instance, h *groups.Hub) []views.Cost { return h.Views().Costs() })
 }
 
 // Refusals returns the reasons of the latest refused queries, the newest last.
 func (e *Engine) Refusals() []protocol.QueryState {
-	return ask(e, func(_ *run, h *hub.Hub) []protocol.QueryState { return h.Refusals() })
+	return ask(e, func(_ *instance, h *groups.Hub) []protocol.QueryState { return h.Refusals() })
 }
 
 // Subscribers returns how many open queries use the view of a form.
 func (e *Engine) Subscribers(key query.Key) int {
-	return ask(e, func(_ *run, h *hub.Hub) int { return h.Views().Subscribers(key) })
+	return ask(e, func(_ *instance, h *groups.Hub) int { return h.Views().Subscribers(key) })
 }
 
 // User says why a user waits, or last waited.
-func (e *Engine) User(name string) hub.UserReport {
-	return ask(e, func(_ *run, h *hub.Hub) hub.UserReport { report, _ := h.User(name); return report })
+func (e *Engine) User(name string) groups.UserReport {
+	return ask(e, func(_ *instance, h *groups.Hub) groups.UserReport { report, _ := h.User(name); return report })
 }
 
 // Users reports on at most so many of the users that are in a long wait, or have lately been.
-func (e *Engine) Users(most int) []hub.UserReport {
-	return ask(e, func(_ *run, h *hub.Hub) []hub.UserReport { return h.Users(most) })
+func (e *Engine) Users(most int) []groups.UserReport {
+	return ask(e, func(_ *instance, h *groups.Hub) []groups.UserReport { return h.Users(most) })
 }
 
-// Borrow lends f the copy at the latest tick. It reports false if there is none. The run cannot end before f does.
+// Borrow lends f the copy at the latest tick. It reports false if there is none. The instance cannot end before f does.
 func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, ivm.Env)) bool {
-	done := ask(e, func(r *run, h *hub.Hub) chan struct{} {
+	done := ask(e, func(in *instance, h *groups.Hub) chan struct{} {
 		_, snapshot := h.Views().Latest()
 		compiler, done := h.Compiler(), make(chan struct{})
 		snapshot.Retain()
-		r.running.Go(func() {
+		in.running.Go(func() {
 			defer close(done)
 			debug.SetPanicOnFault(true)
 			defer snapshot.Release()
-			f(compiler, snapshot, r.env)
+			f(compiler, snapshot, in.env)
 		})
 		return done
 	})

@@ -45,7 +45,7 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 	const crowd, grace = 2000, time.Hour
 	epoch, commit := newCounter(t)
 	synctest.Test(t, func(t *testing.T) {
-		e := begin(t, Config{Hold: time.Nanosecond, Grace: grace, Workers: 1}, epoch, commit())
+		e := begin(t, Config{Delay: time.Nanosecond, Grace: grace, Workers: 1}, epoch, commit())
 		groups, patches := make([]gateway.Group, crowd), make([]chan protocol.Patch, crowd)
 		for i := range crowd {
 			patches[i] = make(chan protocol.Patch, 8)
@@ -79,7 +79,7 @@ func TestACloseWaitsBehindNoOpenAndNoTick(t *testing.T) {
 func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 	epoch, commit := newCounter(t)
 	synctest.Test(t, func(t *testing.T) {
-		e := begin(t, Config{Hold: time.Nanosecond, Workers: 1}, epoch, commit())
+		e := begin(t, Config{Delay: time.Nanosecond, Workers: 1}, epoch, commit())
 		var answered, isSlow atomic.Bool
 		asker := join(t, e, -1, nil, listener(func(p protocol.Patch) {
 			if slices.Contains(p.Queries, protocol.QueryState{ID: 1, State: protocol.Complete}) {
@@ -123,7 +123,7 @@ func TestANodeThatIsBehindSaysSoAndStillOpensViews(t *testing.T) {
 func TestANodeWhoseWorkersOrTicksHaveStoppedIsStuck(t *testing.T) {
 	epoch, commit := newCounter(t)
 	synctest.Test(t, func(t *testing.T) {
-		e := begin(t, Config{Hold: time.Nanosecond, Workers: 1}, epoch, commit())
+		e := begin(t, Config{Delay: time.Nanosecond, Workers: 1}, epoch, commit())
 		var hangs atomic.Bool
 		freed := make(chan struct{})
 		for i := range 2 {

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/gateway"
@@ -81,7 +81,7 @@ func visit(t *testing.T, e *Engine, over *atomic.Bool) {
 	w, loaded := &watcher{t: t}, new(atomic.Int32)
 	g, refusal := e.Join(gateway.Arrival{
 		Epoch: "test", Client: fmt.Sprint(rand.N(400)), User: fmt.Sprint(rand.N(1000)), Queries: counterQuery(0, rand.N(50)),
-		Socket: w, Record: func(*group.Record) {}, Loaded: func() { loaded.Add(1) },
+		Socket: w, Record: func(*patch.Record) {}, Loaded: func() { loaded.Add(1) },
 	})
 	if refusal != nil {
 		return
@@ -119,7 +119,7 @@ func TestARunEndsOrBreaksWhileClientsComeAndGo(t *testing.T) {
 			var frail frailCopy
 			var damaged, over atomic.Bool
 			e := begin(t, Config{
-				Hold: time.Nanosecond, Grace: 10 * time.Millisecond, Workers: 4, Log: slog.New(slog.DiscardHandler),
+				Delay: time.Nanosecond, Grace: 10 * time.Millisecond, Workers: 4, Log: slog.New(slog.DiscardHandler),
 				Damaged: func(err error) { damaged.Store(errors.Is(err, errBroken)) },
 			}, epoch, frail.lend(commit()))
 			var clients sync.WaitGroup

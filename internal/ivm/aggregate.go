@@ -214,7 +214,7 @@ func (k *counter) showTotal(w *window, t *total) {
 			k.stage.deltas = append(k.stage.deltas, rows.Member{Row: g.shown, Count: -1})
 		}
 		if g.shown = (rows.Row{}); cells != nil {
-			g.shown = k.stage.holds.take(k.stage.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
+			g.shown = k.stage.retained.take(k.stage.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
 			k.stage.deltas = append(k.stage.deltas, rows.Member{Row: g.shown, Count: 1})
 		}
 	}

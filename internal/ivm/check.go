@@ -8,31 +8,31 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 )
 
-// check panics unless the view's invariants hold. It runs after every run, in builds with the tag invariants.
-func (r *run) check() {
+// check panics unless the view's invariants are true. It runs after every pass, in builds with the tag invariants.
+func (p *pass) check() {
 	type rowVersion struct {
 		table   uint32
 		version uint64
 		cells   string
 	}
-	counts, mentions := make(map[rowVersion]int32, r.result.Rows.Len()), map[string]int32{}
+	counts, mentions := make(map[rowVersion]int32, p.result.Rows.Len()), map[string]int32{}
 	name := func(of rows.Row) rowVersion {
 		// Two operators can have the same piece from two versions of its row, since one of them may have ignored the change.
-		if slices.ContainsFunc(r.plan.nodes, func(n *Node) bool { return n.Query.Families != 0 && n.Query.Table.ID == of.Table() }) {
+		if slices.ContainsFunc(p.plan.nodes, func(n *Node) bool { return n.Query.Families != 0 && n.Query.Table.ID == of.Table() }) {
 			return rowVersion{of.Table(), 0, string(of.Cells())}
 		}
 		return rowVersion{of.Table(), of.Version(), string(of.Cells())}
 	}
-	for i := range r.lists {
-		r.checkJoinValues(r.plan.Lists[i])
-		if totals := r.lists[i].totals; totals != nil {
-			r.checkTotals(&r.lists[i], func(of rows.Row) { counts[name(of)]++ })
+	for i := range p.lists {
+		p.checkJoinValues(p.plan.Lists[i])
+		if totals := p.lists[i].totals; totals != nil {
+			p.checkTotals(&p.lists[i], func(of rows.Row) { counts[name(of)]++ })
 			for token := range totals.mentions {
 				mentions[token]++
 			}
 			continue
 		}
-		r.checkList(r.plan.Lists[i], func(of rows.Row) {
+		p.checkList(p.plan.Lists[i], func(of rows.Row) {
 			if isMention(of) {
 				mentions[string(of.KeyCells())]++
 			} else {
@@ -40,50 +40,50 @@ func (r *run) check() {
 			}
 		})
 	}
-	for m := range r.result.Rows.All() {
+	for m := range p.result.Rows.All() {
 		if counts[name(m.Row)] != m.Count {
 			panic(fmt.Sprintf("ivm: a row is counted %d times, but shown %d times", m.Count, counts[name(m.Row)]))
 		}
 	}
-	for m := range r.result.Mentions.All() {
+	for m := range p.result.Mentions.All() {
 		if mentions[string(m.Row.KeyCells())] != m.Count {
 			panic("ivm: a user is not counted as often as it is mentioned")
 		}
 	}
-	if len(counts) != r.result.Rows.Len() || len(mentions) != r.result.Mentions.Len() {
+	if len(counts) != p.result.Rows.Len() || len(mentions) != p.result.Mentions.Len() {
 		panic("ivm: a row or a mention is shown, but missing from the result")
 	}
-	r.checkHolds()
+	p.checkRetained()
 }
 
-func (r *run) checkJoinValues(n *Node) {
+func (p *pass) checkJoinValues(n *Node) {
 	if n.Parent == nil {
 		return
 	}
 	var room [64]byte
-	for _, w := range r.lists[n.number].windows {
-		if key, joins := n.appendJoin(room[:0], w.parent.Cells(), true); !joins || r.env.Hasher.Key(0, key) != w.hash {
+	for _, w := range p.lists[n.number].windows {
+		if key, joins := n.appendJoin(room[:0], w.parent.Cells(), true); !joins || p.env.Hasher.Key(0, key) != w.hash {
 			panic("ivm: a window's parent has another join value than the window was opened for")
 		}
 	}
 }
 
-func (v *View) checkHolds() {
-	held, bytes := make(map[rows.Row]bool, len(v.holds.rows)), 0
-	for _, r := range v.holds.rows {
-		held[r], bytes = true, bytes+len(r.Cells())+rowOverhead
+func (v *View) checkRetained() {
+	kept, bytes := make(map[rows.Row]bool, len(v.retained.rows)), 0
+	for _, r := range v.retained.rows {
+		kept[r], bytes = true, bytes+len(r.Cells())+rowOverhead
 	}
 	v.eachRow(func(r *rows.Row) {
-		if v.result.Rows.Version(*r) != *r && !held[*r] {
-			panic("ivm: an operator has a row that its view does not hold")
+		if v.result.Rows.Version(*r) != *r && !kept[*r] {
+			panic("ivm: an operator has a row that its view does not retain")
 		}
 	})
-	if bytes != v.holds.bytes {
-		panic("ivm: a view has miscounted the rows that it holds")
+	if bytes != v.retained.bytes {
+		panic("ivm: a view has miscounted the rows that it retains")
 	}
 }
 
-func (r *run) checkTotals(l *list, shows func(rows.Row)) {
+func (p *pass) checkTotals(l *list, shows func(rows.Row)) {
 	for _, w := range l.windows {
 		t := l.totals.byWindow[w.id]
 		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && t.keys.count != t.rows() {
@@ -104,8 +104,8 @@ func (r *run) checkTotals(l *list, shows func(rows.Row)) {
 	}
 }
 
-func (r *run) checkList(n *Node, shows func(rows.Row)) {
-	l, limit, entries := &r.lists[n.number], n.Query.Limit, 0
+func (p *pass) checkList(n *Node, shows func(rows.Row)) {
+	l, limit, entries := &p.lists[n.number], n.Query.Limit, 0
 	for i := range l.windows {
 		w, passing := &l.windows[i], 0
 		from, to := l.span(w)
@@ -152,8 +152,8 @@ func (v *View) checkFrozen(f *Frozen) {
 		return same && reflect.DeepEqual(a, b)
 	}
 	same := slices.EqualFunc(v.lists, thawed.lists, sameList) && slices.Equal(v.routes.keys, thawed.routes.keys) &&
-		slices.Equal(v.holds.rows, thawed.holds.rows) && slices.Equal(v.feeds, thawed.feeds)
-	thawed.lists, thawed.routes.keys, thawed.holds.rows, thawed.feeds = v.lists, v.routes.keys, v.holds.rows, v.feeds
+		slices.Equal(v.retained.rows, thawed.retained.rows) && slices.Equal(v.feeds, thawed.feeds)
+	thawed.lists, thawed.routes.keys, thawed.retained.rows, thawed.feeds = v.lists, v.routes.keys, v.retained.rows, v.feeds
 	if !same || !reflect.DeepEqual(v, thawed) {
 		panic("ivm: a view is not the same after it has been frozen and thawed")
 	}

@@ -23,8 +23,8 @@ var metOutdatedEntry = threshold.NewPath("rows that come back to an outdated ent
 // that, few users could share it, and it gives up.
 const mostMentions = 512
 
-func (r *run) checkMentions(count int) {
-	if count > or(r.env.Tuning.Gathered*4, mostMentions) {
+func (p *pass) checkMentions(count int) {
+	if count > or(p.env.Tuning.Gathered*4, mostMentions) {
 		panic(abort{errTooBroad})
 	}
 }
@@ -32,14 +32,14 @@ func (r *run) checkMentions(count int) {
 // mention decides a Mention or a NotMention, and notes the tokens that would change the answer.
 func (j *judge) mention(n *Node, c *query.Cond, cells row.Row) bool {
 	const scannedPerWork = 256
-	j.run.Spend(len(j.run.args) / scannedPerWork)
-	return c.TestMention(n.Query.Table, cells, j.run.Args, &j.tokens, func(token []byte) {
-		if totals := j.run.lists[n.list.number].totals; totals != nil && totals.mentions[string(token)] {
+	j.pass.Spend(len(j.pass.args) / scannedPerWork)
+	return c.TestMention(n.Query.Table, cells, j.pass.Args, &j.tokens, func(token []byte) {
+		if totals := j.pass.lists[n.list.number].totals; totals != nil && totals.mentions[string(token)] {
 			return
 		}
-		j.run.key = append(j.run.key[:0], token...)
-		j.mentions = append(j.mentions, j.run.tuple(nil))
-		j.run.checkMentions(len(j.mentions))
+		j.pass.key = append(j.pass.key[:0], token...)
+		j.mentions = append(j.mentions, j.pass.tuple(nil))
+		j.pass.checkMentions(len(j.mentions))
 	})
 }
 

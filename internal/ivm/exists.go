@@ -16,7 +16,7 @@ import (
 // exists is the operator for an exists or not-exists subquery. It keeps no state. To judge a parent row it looks the
 // answer up in the copy, whose indexes all views share. When one of its own rows changes, it follows the join backwards
 // to the parent rows (reversal.go), and has the list judge those again. This is a delta join, and it means that a search
-// which passes over 80,000 rows holds nothing for them.
+// which passes over 80,000 rows retains nothing for them.
 type exists struct{ node *Node }
 
 // verdict is whether a row meets a condition, and the evidence: the other rows that a client needs to come to the same
@@ -38,16 +38,16 @@ type witness struct {
 	copies *[]rows.Row
 }
 
-// finding is what a run remembers of a subquery for one join value.
+// finding is what a pass remembers of a subquery for one join value.
 type finding struct {
 	found     bool
 	witnesses []witness
 	mentions  []rows.Row
 }
 
-// judge is the part of a run that decides whether rows pass their conditions, and gathers the evidence for that.
+// judge is the part of a pass that decides whether rows pass their conditions, and gathers the evidence for that.
 type judge struct {
-	run        *run
+	pass       *pass
 	evidence   []witness          // a stack, for the conditions that are being judged
 	mentions   []rows.Row         // likewise
 	findings   map[string]finding // by join value and subquery
@@ -59,7 +59,7 @@ type judge struct {
 func (j *judge) verdict(n *Node, cells row.Row) verdict {
 	if len(n.Source.Rest) == 0 {
 		return verdict{passes: true}
-	} else if s, t := n.shortcut, n.Query.Table; s != nil && j.run.Passes(t, s.Readable, cells) && !j.run.Passes(t, s.Costly, cells) {
+	} else if s, t := n.shortcut, n.Query.Table; s != nil && j.pass.Passes(t, s.Readable, cells) && !j.pass.Passes(t, s.Costly, cells) {
 		return verdict{}
 	}
 	v := verdict{passes: j.decideParts(n, n.Source.Rest, false, cells)}
@@ -67,7 +67,7 @@ func (j *judge) verdict(n *Node, cells row.Row) verdict {
 		v.evidence = make([]rows.Row, 0, size)
 		for _, w := range j.evidence {
 			v.evidence = j.appendCopies(v.evidence, w)
-			j.run.Spend(0) // copying is work, and may call for a pause
+			j.pass.Spend(0) // copying is work, and may call for a pause
 		}
 		v.evidence = append(v.evidence, j.mentions...)
 		clear(j.evidence)
@@ -78,10 +78,10 @@ func (j *judge) verdict(n *Node, cells row.Row) verdict {
 
 func (j *judge) appendCopies(evidence []rows.Row, w witness) []rows.Row {
 	if w.copies == nil {
-		return j.run.appendWitness(evidence, w.node, w.stored)
+		return j.pass.appendWitness(evidence, w.node, w.stored)
 	}
 	if *w.copies == nil {
-		*w.copies = j.run.appendWitness(nil, w.node, w.stored)
+		*w.copies = j.pass.appendWitness(nil, w.node, w.stored)
 	}
 	return append(evidence, *w.copies...)
 }
@@ -95,11 +95,11 @@ func (j *judge) decide(n *Node, c *query.Cond, cells row.Row) bool {
 	case query.And, query.Or:
 		return j.decideParts(n, c.Parts, c.Op == query.Or, cells)
 	case query.Exists, query.NotExists:
-		return j.lookUp(j.run.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
+		return j.lookUp(j.pass.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
 	case query.Mention, query.NotMention:
 		return j.mention(n, c, cells)
 	}
-	return j.run.Passes(n.Query.Table, []*query.Cond{c}, cells)
+	return j.pass.Passes(n.Query.Table, []*query.Cond{c}, cells)
 }
 
 // decideParts decides an or, for which one true part is enough, or an and, for which one false part is.
@@ -128,17 +128,17 @@ func (j *judge) lookUp(n *Node, parent row.Row) bool {
 	if n.toOneParent {
 		return j.search(n, parent)
 	}
-	// Many parents may have this join value, such as all the issues of a project, so the run remembers the answer.
-	if _, ok := j.run.hashJoin(n, parent, true); !ok {
+	// Many parents may have this join value, such as all the issues of a project, so the pass remembers the answer.
+	if _, ok := j.pass.hashJoin(n, parent, true); !ok {
 		return false
 	}
-	j.run.key = binary.AppendUvarint(j.run.key, uint64(slices.Index(j.run.plan.subqueries, n)))
-	if known, ok := j.findings[string(j.run.key)]; ok {
+	j.pass.key = binary.AppendUvarint(j.pass.key, uint64(slices.Index(j.pass.plan.subqueries, n)))
+	if known, ok := j.findings[string(j.pass.key)]; ok {
 		j.evidence, j.mentions = append(j.evidence, known.witnesses...), append(j.mentions, known.mentions...)
 		return known.found
 	}
-	key, start, firstMention := string(j.run.key), len(j.evidence), len(j.mentions)
-	j.run.router.watchJoin(n, parent)
+	key, start, firstMention := string(j.pass.key), len(j.evidence), len(j.mentions)
+	j.pass.router.watchJoin(n, parent)
 	found := j.search(n, parent)
 	j.remember(key, found, j.evidence[start:], j.mentions[firstMention:])
 	return found
@@ -148,7 +148,7 @@ var mostRemembered = threshold.New("findings in a run", 1<<14, 1, 3)
 
 func (j *judge) remember(key string, found bool, witnesses []witness, mentions []rows.Row) {
 	const perFinding = 128
-	if j.findings == nil || mostRemembered.ExceededBy(len(j.findings)+1) || j.remembered > j.run.env.MaxBytes {
+	if j.findings == nil || mostRemembered.ExceededBy(len(j.findings)+1) || j.remembered > j.pass.env.MaxBytes {
 		j.findings, j.remembered = map[string]finding{}, 0
 	}
 	for i := range witnesses {
@@ -162,7 +162,7 @@ func (j *judge) remember(key string, found bool, witnesses []witness, mentions [
 
 func (j *judge) search(n *Node, parent row.Row) bool {
 	start, firstMention := len(j.evidence), len(j.mentions)
-	return access.Satisfied == j.run.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
+	return access.Satisfied == j.pass.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(found store.Stored) bool {
 		mark, mentioned := len(j.evidence), len(j.mentions)
 		if !j.decideParts(n, n.Source.Rest, false, found.Row) {
 			return false // its evidence stays, and is needed if no other row passes

@@ -28,7 +28,7 @@ func (feed) apply(s *stage, changes []*store.Change) {
 }
 
 // hashOf returns the hash of the window for an exported join value.
-func (r *run) hashOf(export rows.Row) uint32 { return r.env.Hasher.Key(0, export.KeyCells()) }
+func (p *pass) hashOf(export rows.Row) uint32 { return p.env.Hasher.Key(0, export.KeyCells()) }
 
 // startFeed makes the windows for the parents that the view had before this tick. It goes through the user's rows if
 // those are fewer, and otherwise through the parents.

@@ -11,7 +11,7 @@ import (
 )
 
 // Filter tells cheaply whether a change that has one of a view's routes can concern that view. Routes go by equalities and
-// by one range. The filter goes by all the tests of a row, by which columns have changed, and by the rows that the view holds.
+// by one range. The filter goes by all the tests of a row, by which columns have changed, and by the rows that the view retains.
 // It reads nothing from the copy.
 type Filter struct {
 	Hasher rows.Hasher

@@ -14,7 +14,7 @@ import (
 
 // Frozen is the state of a small View that has nothing to do, serialized. Most of a node's views wait minutes for a
 // change. Frozen, the windows and entries of one take a tenth of the memory, outside Go's heap. Thawing one takes about a
-// microsecond, and gives back exactly the View that was frozen. It has the view's holds, until it is thawed or released.
+// microsecond, and gives back exactly the View that was frozen. It has the view's references, until it is thawed or released.
 type Frozen struct {
 	// The bundle's sets are the result's and then the feeds. Its data is the routes and the lists, in which a row is a place
 	// among the result's rows and then the bundle's. It is zero for a view that has given up.
@@ -36,12 +36,12 @@ var mostFrozen = threshold.New("places in a view", 4096, 8, 30)
 
 // freezer writes a view's state as varints, and thawer reads it back. Their methods come in pairs.
 type freezer struct {
-	out    []byte
-	sets   []rows.Set
-	sent   rows.Directory // of the result
-	holds  *holds
-	unsent int        // how many other rows have been named
-	thawed []rows.Row // room for a thawer
+	out      []byte
+	sets     []rows.Set
+	sent     rows.Directory // of the result
+	retained *retained
+	unsent   int        // how many other rows have been named
+	thawed   []rows.Row // room for a thawer
 }
 
 type thawer struct {
@@ -68,11 +68,11 @@ func (v *View) Freeze() (Frozen, bool) {
 	}
 	f := freezers.Get().(*freezer)
 	defer freezers.Put(f)
-	held := len(v.holds.rows)
-	f.out, f.holds, f.unsent = f.out[:0], &v.holds, 0
+	kept := len(v.retained.rows)
+	f.out, f.retained, f.unsent = f.out[:0], &v.retained, 0
 	f.sent.Reset(v.result.Rows)
 	f.sets = append(append(append(f.sets[:0], v.result.Rows, v.result.Mentions), v.result.Exports...), v.feeds...)
-	f.word(0) // the bytes that it holds
+	f.word(0) // the bytes that it retains
 	f.routes(&v.routes)
 	rest := unserialized{own: v.own, driven: v.routes.driven}
 	for i := range v.lists {
@@ -84,10 +84,10 @@ func (v *View) Freeze() (Frozen, bool) {
 	for _, t := range rest.totals {
 		t.eachRow(func(r *rows.Row) { f.name(r) })
 	}
-	v.holds.keepNoted(held)
-	binary.LittleEndian.PutUint64(f.out, uint64(v.holds.bytes))
-	f.holds = nil
-	frozen := Frozen{bundle: v.holds.table.NewBundle(f.sets, v.holds.rows, f.out)}
+	v.retained.keepNoted(kept)
+	binary.LittleEndian.PutUint64(f.out, uint64(v.retained.bytes))
+	f.retained = nil
+	frozen := Frozen{bundle: v.retained.table.NewBundle(f.sets, v.retained.rows, f.out)}
 	if len(rest.driven)+len(rest.totals) > 0 || v.own != nil {
 		frozen.rest = new(rest)
 	}
@@ -125,7 +125,7 @@ func (f *Frozen) sets(plan *Plan) (result, feeds []rows.Set) {
 	return all[:2+plan.exports], all[2+plan.exports:]
 }
 
-func (f *Frozen) addHeldBytes(more int) {
+func (f *Frozen) addRetainedBytes(more int) {
 	_, _, data := f.bundle.Contents()
 	binary.LittleEndian.PutUint64(data, binary.LittleEndian.Uint64(data)+uint64(more))
 }
@@ -152,7 +152,7 @@ func (f *Frozen) read(v *View, last Result) {
 			v.lists[i].totals = t.totals[i]
 		}
 	}
-	v.holds = holds{f.bundle.Table(), append(v.holds.rows, unsent...), bytes, bytes}
+	v.retained = retained{f.bundle.Table(), append(v.retained.rows, unsent...), bytes, bytes}
 }
 
 func (f *freezer) numbers(numbers ...int) {
@@ -190,7 +190,7 @@ func flagOf(n int) (int, bool) { return n >> 1, n&1 != 0 }
 // name returns a number for a row of an operator, which is 0 for none.
 func (f *freezer) name(r *rows.Row) int {
 	number, sent := f.sent.Find(r.Key)
-	if sent == *r || !f.holds.note(r, sent) {
+	if sent == *r || !f.retained.note(r, sent) {
 		return number
 	}
 	f.unsent++

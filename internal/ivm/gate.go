@@ -14,7 +14,7 @@ import (
 // mostGathered is the most rows that a ValueSet gathers. A test looks through the whole list, and each value is a route.
 const mostGathered = 128
 
-// errTooBroad ends the run of a view that is only an optimization, and has turned out to be a poor one: a ValueSet that
+// errTooBroad ends the pass of a view that is only an optimization, and has turned out to be a poor one: a ValueSet that
 // has too many rows or takes more than one slice of work to find them, or a common view that mentions too many users.
 var errTooBroad = errors.New("the view is too broad to be of use")
 
@@ -26,17 +26,17 @@ func (v *View) GiveUp() Output {
 	return Output{Result: v.result, ExportsChanged: true, Routes: Routes{Replace: true}}
 }
 
-func (r *run) fact() query.Fact {
-	entries := r.lists[0].entries
-	if r.plan.Kind == query.AnyRow && len(entries) > 0 {
+func (p *pass) fact() query.Fact {
+	entries := p.lists[0].entries
+	if p.plan.Kind == query.AnyRow && len(entries) > 0 {
 		return query.Holds
 	}
-	r.checkBudget(len(entries), 0)
+	p.checkBudget(len(entries), 0)
 	var values []row.Cell
 	for _, e := range entries {
-		if value := e.row.Cells().Cell(r.plan.gather); value != nil {
+		if value := e.row.Cells().Cell(p.plan.gather); value != nil {
 			values = append(values, value)
 		}
 	}
-	return query.FactOf(r.plan.Lists[0].Query.Table.Type(r.plan.gather), values)
+	return query.FactOf(p.plan.Lists[0].Query.Table.Type(p.plan.gather), values)
 }

@@ -15,13 +15,13 @@ import (
 // spare rows past the limit. When a row leaves a full window, a spare row takes its place. When the spare rows run out,
 // the window is refilled by a seek in the node's copy, starting after its last row.
 //
-// A run has two phases. First the changes insert and remove entries, and only mark their windows as unsettled. Then settle
+// A pass has two phases. First the changes insert and remove entries, and only mark their windows as unsettled. Then settle
 // refills each of those once, and decides which of its entries are within the limit, and so are shown to clients.
 
-// stage is one list while it is being run, and what the operators before it have found. It embeds the run, which embeds
+// stage is one list while it is being run, and what the operators before it have found. It embeds the pass, which embeds
 // the View and an access.Reader, so s.Each and s.Spend are the Reader's, s.plan is the View's, and s.entries is the list's.
 type stage struct {
-	*run
+	*pass
 	*list
 	node    *Node
 	counter counter // of an aggregate
@@ -36,8 +36,8 @@ type stage struct {
 	read        []candidate
 	unkept      []store.Stored // the rows of the last of those, which have yet to be copied
 	tally       access.Tally   // of the lookups that have filled its windows
-	failing     int            // rows that this run has read for the list, and keeps only for their evidence
-	rows, bytes int            // that this run has read for the list and will show
+	failing     int            // rows that this pass has read for the list, and keeps only for their evidence
+	rows, bytes int            // that this pass has read for the list and will show
 }
 
 // demand tells the list of a relation that a parent row has been shown (+1) or hidden (-1).
@@ -53,9 +53,9 @@ type candidate struct {
 	verdict
 }
 
-func (r *run) beginStage(n *Node) *stage {
-	s := &r.stage
-	*s = stage{run: r, list: &r.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read, unkept: s.unkept}
+func (p *pass) beginStage(n *Node) *stage {
+	s := &p.stage
+	*s = stage{pass: p, list: &p.lists[n.number], node: n, rejudge: s.rejudge[:0], unsettled: s.unsettled[:0], read: s.read, unkept: s.unkept}
 	return s
 }
 
@@ -212,7 +212,7 @@ func (s *stage) replace(i int, r rows.Row) {
 	s.setShown(i, shown)
 }
 
-// setShown counts an entry in the view's result, or takes it out. What is hidden and shown again within one run cancels.
+// setShown counts an entry in the view's result, or takes it out. What is hidden and shown again within one pass cancels.
 func (s *stage) setShown(i int, shown bool) {
 	e, n, count := &s.entries[i], s.node, int32(1)
 	if e.shown == shown {
@@ -240,21 +240,21 @@ func (s *stage) setShown(i int, shown bool) {
 	}
 }
 
-func (r *run) countRow(of rows.Row, count int32) {
+func (p *pass) countRow(of rows.Row, count int32) {
 	if member := (rows.Member{Row: of, Count: count}); isMention(of) {
-		r.mentionDeltas = append(r.mentionDeltas, member)
+		p.mentionDeltas = append(p.mentionDeltas, member)
 	} else {
-		r.deltas = append(r.deltas, member)
+		p.deltas = append(p.deltas, member)
 	}
 }
 
 // hashJoin hashes the join value of a node's parent row, or of its own row, and leaves that value in r.key. It reports
 // false if the value has a NULL, which joins to nothing.
-func (r *run) hashJoin(n *Node, cells row.Row, ofParent bool) (_ uint32, joins bool) {
-	if r.key, joins = n.appendJoin(r.key[:0], cells, ofParent); !joins {
+func (p *pass) hashJoin(n *Node, cells row.Row, ofParent bool) (_ uint32, joins bool) {
+	if p.key, joins = n.appendJoin(p.key[:0], cells, ofParent); !joins {
 		return 0, false
 	}
-	return r.env.Hasher.Key(0, r.key), true
+	return p.env.Hasher.Key(0, p.key), true
 }
 
 func (n *Node) appendJoin(key []byte, cells row.Row, ofParent bool) (_ []byte, joins bool) {
@@ -339,7 +339,7 @@ func countHashes(sorted []demand) (n int) {
 
 func (s *stage) addWindow(i int, hash uint32, parent rows.Row) *window {
 	if s.node.Parent == nil && !parent.IsZero() { // it is of a feed, which the window may outlast
-		s.holds.take(parent.Hold())
+		s.retained.take(parent.Retain())
 	}
 	s.windows = openGap(s.windows, i, 1)
 	s.windows[i] = window{parent: parent, hash: hash, id: s.nextID}

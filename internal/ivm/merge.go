@@ -15,7 +15,7 @@ import (
 //   - A row whose subqueries are routed through it may have left the routes and come back. Their changes meanwhile went
 //     unheard, so it is taken out and judged anew.
 //   - A key may have come back in another spelling, as 1.0 for 1.00. To a client that is another row, so it is two changes.
-//   - A row that is routed by its children is no longer heard of once they are gone, although the view may still hold it.
+//   - A row that is routed by its children is no longer heard of once they are gone, although the view may still retain it.
 //     So no repair goes past the tick of such a change: see EndsMerge.
 
 // EndsMerge reports whether a repair that takes in a change must not take in a later tick too. Nil stands for
@@ -47,19 +47,19 @@ type netChange struct {
 }
 
 // mergeChanges replaces the changes of several ticks by their net effect.
-func (r *run) mergeChanges() {
+func (p *pass) mergeChanges() {
 	type rowName struct {
 		table *row.Table
 		key   string
 	}
-	net, places := make([]netChange, 0, len(r.in.Changes)), make(map[rowName]int, len(r.in.Changes))
-	for i, c := range r.in.Changes {
-		r.Spend(i % 2)
-		isFinal := i >= r.in.Earlier
-		if place, seen := places[rowName{c.Table, string(r.keyOf(c))}]; seen {
+	net, places := make([]netChange, 0, len(p.in.Changes)), make(map[rowName]int, len(p.in.Changes))
+	for i, c := range p.in.Changes {
+		p.Spend(i % 2)
+		isFinal := i >= p.in.Earlier
+		if place, seen := places[rowName{c.Table, string(p.keyOf(c))}]; seen {
 			net[place].New, net[place].isFinal, net[place].bounced = c.New, isFinal, true
 		} else {
-			places[rowName{c.Table, string(r.key)}] = len(net)
+			places[rowName{c.Table, string(p.key)}] = len(net)
 			net = append(net, netChange{Change: store.Change{Table: c.Table, Old: c.Old, New: c.New}, isFinal: isFinal})
 		}
 	}
@@ -67,36 +67,36 @@ func (r *run) mergeChanges() {
 	for i := range net {
 		c := &net[i]
 		if !c.isFinal {
-			r.readFinal(c)
+			p.readFinal(c)
 		}
 		switch {
 		case c.Old.Row == nil && c.New.Row == nil:
 		case c.bounced && c.Old.Row != nil && c.New.Row != nil &&
-			(slices.Contains(r.plan.parentTables, c.Table) || !store.SameKeyBytes(c.Table, c.Old.Row, c.New.Row)):
+			(slices.Contains(p.plan.parentTables, c.Table) || !store.SameKeyBytes(c.Table, c.Old.Row, c.New.Row)):
 			merged = append(merged, &store.Change{Table: c.Table, Old: c.Old}, &store.Change{Table: c.Table, New: c.New})
 		default:
 			merged = append(merged, &c.Change)
 		}
 	}
-	r.in.Changes, r.in.Earlier = merged, 0
+	p.in.Changes, p.in.Earlier = merged, 0
 }
 
 // keyOf leaves the key of a change's row in r.key.
-func (r *run) keyOf(c *store.Change) []byte {
+func (p *pass) keyOf(c *store.Change) []byte {
 	cells := c.New.Row
 	if cells == nil {
 		cells = c.Old.Row
 	}
-	r.key = c.Table.Indexes[0].AppendSortKey(r.key[:0], cells)
-	return r.key
+	p.key = c.Table.Indexes[0].AppendSortKey(p.key[:0], cells)
+	return p.key
 }
 
-func (r *run) readFinal(c *netChange) {
+func (p *pass) readFinal(c *netChange) {
 	if c.Old.Row == nil && c.New.Row == nil {
 		return // if it has come back since, then outside the routes
 	}
-	r.Spend(1)
-	now, found := r.Store.Get(c.Table, r.keyOf(&c.Change))
+	p.Spend(1)
+	now, found := p.Store.Get(c.Table, p.keyOf(&c.Change))
 	if !found {
 		now = store.Stored{}
 	}

@@ -19,7 +19,7 @@ import (
 // routedChanges is a route.Watcher that notes which changes reach a view.
 type routedChanges map[int]bool
 
-func (r routedChanges) Hit(_ struct{}, changes route.Run) int {
+func (r routedChanges) Hit(_ struct{}, changes route.Changes) int {
 	r[changes.Change(0)] = true
 	return 1
 }

@@ -15,7 +15,7 @@ import "github.com/levada-sync/levada/internal/store"
 //  3. Before it relies on something that it has read, or found absent, it registers a route (routes.go) that any change
 //     of that will match. Routes are only ever added; a view sheds stale ones by registering all of its routes anew.
 //  4. It passes its findings on through the stage, never by calling another operator. A feed tells the list which
-//     parents it has. An exists tells it which rows to judge again. A list tells the run which rows it shows and hides,
+//     parents it has. An exists tells it which rows to judge again. A list tells the pass which rows it shows and hides,
 //     and the lists below it which parents they have gained and lost.
 //  5. It counts its work (run.Spend), which is where a long run may be paused or abandoned. Abandoning is a panic that
 //     View.execute recovers, after which the view is never repaired again, so an operator has nothing to undo.
@@ -27,7 +27,7 @@ import "github.com/levada-sync/levada/internal/store"
 // with run.fresh set, and then only the list acts: it reads its windows, and asks run.judge about each row. So a new kind
 // of subquery needs a case in run.decide, and must be able to name the list's rows that one of its changes affects.
 //
-// A stage is the scratch state of one list during one run. Whatever must outlast the run belongs in the View, and
+// A stage is the scratch state of one list during one pass. Whatever must outlast the pass belongs in the View, and
 // View.eachRow must reach every row in it. The Plan and
 // its Nodes are shared between views that run at the same time, and must not be written to.
 //

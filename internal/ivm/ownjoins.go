@@ -37,32 +37,32 @@ func (o *ownJoins) size() int {
 
 // learnOwnJoins follows a repair for other parents. It tries to make the filter after 1, 2, 4 and so on of those, each time
 // with about as much work as they have taken, so a user with very many rows costs at most twice what no filter would.
-func (r *run) learnOwnJoins() {
+func (p *pass) learnOwnJoins() {
 	const leastWork, workOfARepair, mostWork = 64, 16, 4096
-	if !slices.ContainsFunc(r.plan.Lists, func(n *Node) bool { return n.Parent == nil && n.unjoined != nil }) {
+	if !slices.ContainsFunc(p.plan.Lists, func(n *Node) bool { return n.Parent == nil && n.unjoined != nil }) {
 		return
 	}
-	if r.own == nil {
-		r.own = new(ownJoins)
+	if p.own == nil {
+		p.own = new(ownJoins)
 	}
-	if r.own.fed++; r.own.complete || bits.OnesCount32(r.own.fed) != 1 {
+	if p.own.fed++; p.own.complete || bits.OnesCount32(p.own.fed) != 1 {
 		return
 	}
 	var prints []uint16
-	most := min(leastWork+workOfARepair*int(r.own.fed), mostWork)
-	for _, n := range r.plan.Lists {
+	most := min(leastWork+workOfARepair*int(p.own.fed), mostWork)
+	for _, n := range p.plan.Lists {
 		add := func(found store.Stored) bool {
-			if hash, ok := r.hashJoin(n, found.Row, false); ok {
+			if hash, ok := p.hashJoin(n, found.Row, false); ok {
 				prints = append(prints, fingerprint(n.Query.Feed, hash))
 			}
 			return true
 		}
-		if n.Parent == nil && n.unjoined != nil && r.Each(access.Request{Source: n.unjoined, Want: access.All, Most: most}, add) == access.GaveUp {
+		if n.Parent == nil && n.unjoined != nil && p.Each(access.Request{Source: n.unjoined, Want: access.All, Most: most}, add) == access.GaveUp {
 			return
 		}
 	}
 	slices.Sort(prints)
-	*r.own = ownJoins{prints: slices.Clone(slices.Compact(prints)), complete: true}
+	*p.own = ownJoins{prints: slices.Clone(slices.Compact(prints)), complete: true}
 }
 
 // noteOwnJoins keeps the filter complete. A pinned root is routed by its constants, so it is given every new row of the user's.
@@ -130,7 +130,7 @@ func (f *Frozen) SkipTo(plan *Plan, c *FeedChange) bool {
 		return false
 	}
 	_, feeds := f.sets(plan)
-	HoldAll(c.after)
+	RetainAll(c.after)
 	ReleaseAll(feeds)
 	copy(feeds, c.after)
 	return true

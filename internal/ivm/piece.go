@@ -38,12 +38,12 @@ func (n *Node) ignoresSome() bool { return n.Hidden || n.Query.Families != 0 }
 func (n *Node) ignores(c *store.Change) bool { return n.ignoresSome() && !c.Alters(n.heeds) }
 
 // keep returns a copy of a stored row, with only some of its families unless those are none.
-func (r *run) keep(t *row.Table, found store.Stored, families row.Families) rows.Row {
+func (p *pass) keep(t *row.Table, found store.Stored, families row.Families) rows.Row {
 	if families == 0 {
-		return r.copyOf(t, found)
+		return p.copyOf(t, found)
 	}
-	r.piece = t.AppendPiece(r.piece[:0], found.Row, families)
-	return r.copyOf(t.Sent(), store.Stored{Row: r.piece, Version: found.Version})
+	p.piece = t.AppendPiece(p.piece[:0], found.Row, families)
+	return p.copyOf(t.Sent(), store.Stored{Row: p.piece, Version: found.Version})
 }
 
 // entryOf returns what the list keeps of a stored row.
@@ -52,12 +52,12 @@ func (s *stage) entryOf(found store.Stored) rows.Row {
 }
 
 // appendWitness adds what a client needs of a row that satisfies a subquery: the row, or each piece that the subquery uses.
-func (r *run) appendWitness(evidence []rows.Row, n *Node, found store.Stored) []rows.Row {
+func (p *pass) appendWitness(evidence []rows.Row, n *Node, found store.Stored) []rows.Row {
 	if n.Query.Families == 0 {
-		return append(evidence, r.keep(n.Query.Table, found, 0))
+		return append(evidence, p.keep(n.Query.Table, found, 0))
 	}
 	for family := range n.Query.Families.Each() {
-		evidence = append(evidence, r.keep(n.Query.Table, found, family))
+		evidence = append(evidence, p.keep(n.Query.Table, found, family))
 	}
 	return evidence
 }

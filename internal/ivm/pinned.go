@@ -9,7 +9,7 @@ import (
 
 // A list that is pinned to the user, as "my vote" is, keeps windows only for the parents that have such a row. Its one route,
 // "vote.person_id = me", tells it of every row that could start another. So a user with 3 votes on a list of 1,000 posts costs
-// 3 windows. That holds for a root of a personal part (feed.go), and for a relation that joins by its parent's key, which is
+// 3 windows. That is so for a root of a personal part (feed.go), and for a relation that joins by its parent's key, which is
 // called sparse. A sparse relation finds a row's parent in the copy, and then among the entries of the list above.
 //
 // Invariant: a window of a sparse relation has one parent.

@@ -44,7 +44,7 @@ type Plan struct {
 	secret     func(*row.Index) bool
 
 	parentTables, childTables []*row.Table // whose rows decide how other rows are routed
-	spare                     sync.Pool    // of views that hold nothing
+	spare                     sync.Pool    // of views that retain nothing
 }
 
 // Node is one operator's place in a plan: a query, a relation or an exists subquery.

@@ -13,11 +13,11 @@ import (
 // reversal follows a subquery's joins backwards from one changed row, and adds the list's rows that it comes to to the stage's
 // rejudge.
 //
-// A row such as an account can have thousands of posts, of which a top 20 holds one. So the last step, from a subquery to
+// A row such as an account can have thousands of posts, of which a top 20 has one. So the last step, from a subquery to
 // its list, asks the copy only for rows that could enter the list, and finds those that could leave among the list's entries.
 type reversal struct {
 	*stage
-	// until is the work of the run from which reading the whole list again is cheaper.
+	// until is the work of the pass from which reading the whole list again is cheaper.
 	until int
 	// adds says that the subquery may have gained the row. A driver may then have gained one too.
 	adds bool
@@ -112,7 +112,7 @@ func wantedUpTo(last row.Row) int {
 	return 1
 }
 
-// findEntries finds the parents that the list holds.
+// findEntries finds the parents that the list has.
 func (r reversal) findEntries(n *Node, cells row.Row) {
 	r.Spend(1 + len(r.entries)/8)
 	for _, e := range r.entries {

@@ -12,7 +12,7 @@ import (
 // router is the part of a run that works out the keys of the routes which the run comes to rely on. It collects them
 // until publish, which leaves it empty.
 type router struct {
-	run        *run
+	pass       *pass
 	newKeys    []route.Key // with repeats, and with some that the view has already
 	windowKeys []route.Key
 	key        []byte // scratch
@@ -20,7 +20,7 @@ type router struct {
 
 // appendKeys adds a site's keys for one parent row and one row of a driver, and the keys that are routed through them.
 func (r *router) appendKeys(keys []route.Key, s *site, parent, driver row.Row, above route.Key) []route.Key {
-	r.run.out.Routes.Templates |= s.bit
+	r.pass.out.Routes.Templates |= s.bit
 	var rest row.Row // of the list, if the site has one
 	for first := true; first || len(rest) > 0; first = false {
 		r.key = r.key[:0]
@@ -29,17 +29,17 @@ func (r *router) appendKeys(keys []route.Key, s *site, parent, driver row.Row, a
 			switch term.From {
 			case access.FromList:
 				if first {
-					rest = term.Test.Args(r.run.Args)
+					rest = term.Test.Args(r.pass.Args)
 				}
 				value, rest = rest.Next()
 			case access.FromDriver:
-				value = term.Value(r.run.Args, driver)
+				value = term.Value(r.pass.Args, driver)
 			default:
-				value = term.Value(r.run.Args, parent)
+				value = term.Value(r.pass.Args, parent)
 			}
 			r.key = s.template.Table.Type(term.Column).AppendJoinKey(r.key, value)
 		}
-		key := s.template.Key(r.run.env.Hasher, r.key, above)
+		key := s.template.Key(r.pass.env.Hasher, r.key, above)
 		if s.children != nil {
 			keys = r.appendKeys(keys, s.children, nil, nil, key)
 		}
@@ -47,12 +47,12 @@ func (r *router) appendKeys(keys []route.Key, s *site, parent, driver row.Row, a
 			continue
 		}
 		_, all := s.tokens.NeedsTokens()
-		for members := s.tokens.Args(r.run.Args); len(members) > 0; {
+		for members := s.tokens.Args(r.pass.Args); len(members) > 0; {
 			var member row.Cell
 			if member, members = members.Next(); all {
 				members = nil // a row that matters has every one of them, so the first will do
 			}
-			keys = r.appendThrough(keys, s, s.template.MemberKey(r.run.env.Hasher, member, key))
+			keys = r.appendThrough(keys, s, s.template.MemberKey(r.pass.env.Hasher, member, key))
 		}
 	}
 	return keys
@@ -73,7 +73,7 @@ func (r *router) watch(s *site, parent, driver row.Row) {
 
 // watchPinned registers the routes of the nodes that are pinned to the user.
 func (r *router) watchPinned() {
-	for _, n := range r.run.plan.nodes {
+	for _, n := range r.pass.plan.nodes {
 		if n.byConstant != nil && n.byJoin == nil {
 			r.watch(n.byConstant, nil, nil)
 		}
@@ -83,7 +83,7 @@ func (r *router) watchPinned() {
 // watchBindings registers the routes for a driver that an access path relies on.
 func (r *router) watchBindings(bindings []access.Binding, parent row.Row) {
 	if len(bindings) == 1 && bindings[0].Cover.Driver == nil {
-		if n := r.run.plan.sites[bindings[0].Cover].node; n.toOneParent || n.isPinned() {
+		if n := r.pass.plan.sites[bindings[0].Cover].node; n.toOneParent || n.isPinned() {
 			return // the subquery's own routes already cover rows that it has not looked up
 		}
 	}
@@ -92,15 +92,15 @@ func (r *router) watchBindings(bindings []access.Binding, parent row.Row) {
 
 func (r *router) watchDriver(bindings []access.Binding, parent row.Row) {
 	for _, b := range bindings {
-		site := r.run.plan.sites[b.Cover]
-		if r.run.routes.drivers = true; b.Cover.Driver == nil {
+		site := r.pass.plan.sites[b.Cover]
+		if r.pass.routes.drivers = true; b.Cover.Driver == nil {
 			r.watch(site, parent, nil)
 			continue
 		}
 		for _, driver := range b.Drivers {
 			r.watch(site, parent, driver.Row)
 		}
-		r.run.routes.addDriven(drivenSite{site, b.Cover})
+		r.pass.routes.addDriven(drivenSite{site, b.Cover})
 		r.watchDriver(b.Behind, parent)
 	}
 }
@@ -115,7 +115,7 @@ func (r *router) watchWindow(n *Node, w *window) {
 func (r *router) watchJoin(n *Node, parent row.Row) {
 	switch {
 	case n.byJoin == nil:
-	case len(r.run.routes.keys)+len(r.newKeys) < mostJoinRoutes/slack*r.run.slack():
+	case len(r.pass.routes.keys)+len(r.newKeys) < mostJoinRoutes/slack*r.pass.slack():
 		r.watch(n.byJoin, parent, nil)
 	default:
 		r.watch(n.byConstant, nil, nil)
@@ -130,14 +130,14 @@ func (r *router) watches(n *Node, cells row.Row) bool {
 	}
 	return slices.ContainsFunc([]*site{n.byJoin, n.byConstant}, func(s *site) bool {
 		r.key = s.template.AppendValues(r.key[:0], cells)
-		_, found := slices.BinarySearch(r.run.routes.keys, s.template.Key(r.run.env.Hasher, r.key, 0))
+		_, found := slices.BinarySearch(r.pass.routes.keys, s.template.Key(r.pass.env.Hasher, r.key, 0))
 		return found
 	})
 }
 
 // publish fills in the run's Routes.
 func (r *router) publish() {
-	state, out := &r.run.routes, &r.run.out.Routes
+	state, out := &r.pass.routes, &r.pass.out.Routes
 	slices.Sort(r.newKeys)
 	added := slices.DeleteFunc(slices.Compact(r.newKeys), func(key route.Key) bool {
 		_, had := slices.BinarySearch(state.keys, key)
@@ -147,7 +147,7 @@ func (r *router) publish() {
 		state.keys = append(state.keys, added...)
 		slices.Sort(state.keys)
 	}
-	if r.run.fresh {
+	if r.pass.fresh {
 		state.firstKeys, state.windows = int32(len(state.keys)), int32(len(r.windowKeys))
 	}
 	if len(added)+len(r.windowKeys) > 0 {
@@ -159,38 +159,38 @@ func (r *router) publish() {
 	// A key of a further template may equal one that the view has. Later ticks may still have been matched without that template.
 	further := out.Templates&^state.templates != 0
 	state.templates |= out.Templates &^ templateBit(math.MaxInt)
-	if out.Range = r.bounds(); !r.run.fresh && (further || out.Range.High > state.bounds.High) {
+	if out.Range = r.bounds(); !r.pass.fresh && (further || out.Range.High > state.bounds.High) {
 		out.Recheck = slices.Concat(state.keys, r.windowKeys)
 		slices.Sort(out.Recheck)
 	}
 	state.bounds, r.newKeys, r.windowKeys = out.Range, r.newKeys[:0], r.windowKeys[:0]
 
 	// The keys of windows that have been dropped are shed by registering all the live ones anew.
-	if int(state.registered) > len(state.keys)+2*int(state.windows)+r.run.slack() {
-		for _, n := range r.run.plan.Lists {
-			for i := range r.run.lists[n.number].windows {
-				r.watchWindow(n, &r.run.lists[n.number].windows[i])
+	if int(state.registered) > len(state.keys)+2*int(state.windows)+r.pass.slack() {
+		for _, n := range r.pass.plan.Lists {
+			for i := range r.pass.lists[n.number].windows {
+				r.watchWindow(n, &r.pass.lists[n.number].windows[i])
 			}
 		}
 		out.Replace, out.Keys = true, slices.Concat(state.keys, r.windowKeys)
 		state.registered, state.windows, r.windowKeys = int32(len(out.Keys)), int32(len(r.windowKeys)), r.windowKeys[:0]
 	}
-	r.run.Work += len(out.Keys) / 2
+	r.pass.Work += len(out.Keys) / 2
 }
 
 // bounds returns the range of the root's rows that can matter: as far as its tests allow, and in its order up to its last entry.
 func (r *router) bounds() route.Range {
-	n := r.run.plan.Lists[0]
-	if r.run.lists == nil || n.axes == nil || n.axes[r.run.routes.axis] == nil {
+	n := r.pass.plan.Lists[0]
+	if r.pass.lists == nil || n.axes == nil || n.axes[r.pass.routes.axis] == nil {
 		return route.Everything
 	}
-	axis := n.axes[r.run.routes.axis]
-	low, high := r.run.Extent(n.Source, axis)
+	axis := n.axes[r.pass.routes.axis]
+	low, high := r.pass.Extent(n.Source, axis)
 	bounds := route.Range{Low: route.Point(low, 0), High: route.Point(high, 0)}
 	if len(high) <= 8 && bounds.High > bounds.Low { // the point is then the whole key, which is left out
 		bounds.High--
 	}
-	if l := &r.run.lists[0]; r.run.routes.axis == 0 && n.Source.Order != nil && !l.windows[0].complete {
+	if l := &r.pass.lists[0]; r.pass.routes.axis == 0 && n.Source.Order != nil && !l.windows[0].complete {
 		r.key = route.AppendOrder(r.key[:0], n.Query.Table, axis, l.entries[len(l.entries)-1].row.Cells())
 		bounds.High = min(bounds.High, route.Point(r.key, 0xff))
 	}

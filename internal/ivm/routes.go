@@ -95,7 +95,7 @@ type routeState struct {
 // slack is added to each bound that says when to start afresh, so that small views do not do that all the time.
 const slack = 48
 
-func (r *run) slack() int { return or(r.env.Tuning.Slack, slack) }
+func (p *pass) slack() int { return or(p.env.Tuning.Slack, slack) }
 
 // mostJoinRoutes bounds the routes that a view registers for the join values that its subqueries look up. Beyond it,
 // they are routed by their constants alone.
@@ -312,11 +312,11 @@ func (v *View) fillWork() (work int) {
 
 // overgrown reports whether the view's routes have become too costly: they are too broad, or it has looked up so many join
 // values that most are likely to be stale. Hydrating it again then costs little beside what those have cost.
-func (s *routeState) overgrown(r *run) bool {
-	if s.tooBroad(r.View, r.slack()) {
+func (s *routeState) overgrown(p *pass) bool {
+	if s.tooBroad(p.View, p.slack()) {
 		s.narrowedAt = s.wasted
 		return true
 	}
-	return len(s.keys) > 2*int(s.firstKeys)+r.slack()+r.fillWork()/16 ||
-		slices.ContainsFunc(r.lists, func(l list) bool { return lastWindowID.ExceededBy(int(l.nextID)) })
+	return len(s.keys) > 2*int(s.firstKeys)+p.slack()+p.fillWork()/16 ||
+		slices.ContainsFunc(p.lists, func(l list) bool { return lastWindowID.ExceededBy(int(l.nextID)) })
 }

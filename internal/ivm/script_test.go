@@ -173,7 +173,7 @@ func (s *script) hydrate(name string, form query.Form, feeds []rows.Set) *script
 }
 
 // Hit implements route.Watcher.
-func (s *script) Hit(v *scriptView, changes route.Run) int {
+func (s *script) Hit(v *scriptView, changes route.Changes) int {
 	v.hits = append(v.hits, changes.Change(0))
 	return 1
 }
@@ -233,7 +233,7 @@ func (s *script) commit(text string) {
 // run hydrates or repairs a view, registers its routes, and says what has changed.
 func (s *script) run(v *scriptView, verb string, f func(*Env, Input) Output, in Input) Output {
 	before := v.result
-	before.Hold()
+	before.Retain()
 	defer before.Release()
 	in.Snapshot, s.lookups = s.snapshot.Reader(), 0
 	out := f(&s.env, in)

@@ -105,11 +105,11 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	swapped.Take()
 	for i, old := range unsent {
 		if at, found := slices.BinarySearchFunc(fresh, old, byKey); found {
-			unsent[i], grown = fresh[at].Hold(), grown+len(fresh[at].Cells())-len(old.Cells())
+			unsent[i], grown = fresh[at].Retain(), grown+len(fresh[at].Cells())-len(old.Cells())
 			env.Rows.Release(old)
 		}
 	}
-	f.addHeldBytes(grown)
+	f.addRetainedBytes(grown)
 	deltas := make([]rows.Member, 0, 2*len(room))
 	for i, now := range fresh {
 		if old, sent := last.Rows.Has(now.Key); sent && (i == 0 || !now.SameKey(fresh[i-1])) {
@@ -120,7 +120,7 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	out.Rows, out.RowsChanged = env.Rows.Apply(last.Rows, deltas)
 	sets[0], grown = out.Rows, grown+out.Rows.Bytes()-last.Rows.Bytes()
 	if last.Rows.Release(); invariants.Enabled {
-		thawed := &run{View: &View{plan: plan}, env: env}
+		thawed := &pass{View: &View{plan: plan}, env: env}
 		f.read(thawed.View, out.Result)
 		thawed.check()
 	}

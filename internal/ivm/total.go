@@ -40,7 +40,7 @@ func (ts *totals) eachRow(visit func(*rows.Row)) {
 
 // total is what an aggregate keeps for one window.
 //
-// Invariant: between runs, its groups add up exactly the window's rows that pass the node's condition, unless atLeast is
+// Invariant: between passes, its groups add up exactly the window's rows that pass the node's condition, unless atLeast is
 // set. Then they add up some of those rows, and no fewer than the cap.
 type total struct {
 	// whole is the one group of an aggregate without grouping columns. With such columns it stays empty.
@@ -51,8 +51,8 @@ type total struct {
 	atLeast bool
 
 	extremes int      // how many values each group of a min or a max keeps
-	touched  []*group // by this run
-	// The groups that this run has begun for the aggregate, and the bytes of their keys. They count towards the budget.
+	touched  []*group // by this pass
+	// The groups that this pass has begun for the aggregate, and the bytes of their keys. They count towards the budget.
 	filling, fillingBytes int
 	bytes, counted        int // its size and its groups, as the totals have them
 	groupBytes            int // the sum of its groups' sizes

@@ -47,25 +47,25 @@ var ErrTooManyRows = fmt.Errorf("%w", ErrOverBudget)
 // ErrFull is the error of a view that is not hydrated because the process has nearly all the rows that it can number.
 var ErrFull = errors.New("this node has no room for more rows")
 
-// ErrAbandoned is the error of a run whose Pause asked for that.
+// ErrAbandoned is the error of a pass whose Pause asked for that.
 var ErrAbandoned = errors.New("the run was abandoned")
 
 // View is one running query.Form. It knows nothing of ticks or subscribers, which registry.View adds.
-// After a run that ends in an error, it can only be hydrated again. It holds rows until it is closed or frozen.
+// After a pass that ends in an error, it can only be hydrated again. It retains rows until it is closed or frozen.
 type View struct {
-	plan   *Plan
-	args   row.Row
-	lists  []list // by Node.number
-	result Result
-	feeds  []rows.Set // of a personal part: the exports of its shared part, as of its last run
-	own    *ownJoins  // of a personal part whose parents have changed
-	routes routeState
-	holds  holds
-	active *run // the run that is under way, if any
+	plan     *Plan
+	args     row.Row
+	lists    []list // by Node.number
+	result   Result
+	feeds    []rows.Set // of a personal part: the exports of its shared part, as of its last pass
+	own      *ownJoins  // of a personal part whose parents have changed
+	routes   routeState
+	retained retained
+	active   *pass // the pass that is under way, if any
 }
 
-// Result is what a view has found at one tick. Nothing in it ever changes. The view holds its sets only until
-// its next run, so whoever keeps a Result must Hold it.
+// Result is what a view has found at one tick. Nothing in it ever changes. The view retains its sets only until
+// its next pass, so whoever keeps a Result must Retain it.
 type Result struct {
 	Rows     rows.Set   // that a client needs; none for a gate
 	Mentions rows.Set   // of a common view: the users for whom its rows may be wrong
@@ -73,17 +73,17 @@ type Result struct {
 	Fact     query.Fact // of a gate; Holds for a common view that has given up
 }
 
-// Input is what one run of a view is given.
+// Input is what one pass of a view is given.
 type Input struct {
 	Snapshot store.Reader    // after the tick
 	Changes  []*store.Change // in the order of their ticks, and each once; only for Repair
 	Earlier  int             // how many of them are of earlier ticks than the snapshot (merge.go)
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
-	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the run.
+	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
 	Pause func(work int) bool
 }
 
-// Output is what one run of a view gives.
+// Output is what one pass of a view gives.
 type Output struct {
 	Result
 	RowsChanged, ExportsChanged bool
@@ -119,24 +119,24 @@ func (v *View) recycle() {
 	}
 }
 
-// empty keeps the memory of the view's lists. Its holds must have ended, or passed to another.
+// empty keeps the memory of the view's lists. Its references must have ended, or passed to another.
 func (v *View) empty() {
 	for i := range v.lists {
 		v.lists[i].empty()
 	}
 	*v = View{
 		plan: v.plan, args: v.args, lists: v.lists[:0], routes: routeState{keys: v.routes.keys[:0]},
-		holds: holds{table: v.holds.table, rows: v.holds.rows[:0]},
+		retained: retained{table: v.retained.table, rows: v.retained.rows[:0]},
 	}
 }
 
-// Size estimates the memory that the view holds, in bytes, as if it shared no row with another view. It may be
-// called while a run is paused, and then includes all that the run holds. It counts hidden rows, so it must never decide
+// Size estimates the memory that the view retains, in bytes, as if it shared no row with another view. It may be
+// called while a pass is paused, and then includes all that the pass retains. It counts hidden rows, so it must never decide
 // that a query is over budget.
 func (v *View) Size() int {
 	const perRoute = 12
 	size := len(v.args) + v.active.size() + v.own.size() + perRoute*int(v.routes.registered) +
-		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.holds.bytes, v.holds.needed+v.spareBytes())
+		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.retained.bytes, v.retained.needed+v.spareBytes())
 	for i := range v.lists {
 		l := &v.lists[i]
 		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows)
@@ -148,13 +148,13 @@ func (v *View) Size() int {
 }
 
 // Hydrate computes the view from nothing.
-func (v *View) Hydrate(env *Env, in Input) Output { return v.execute(env, in, (*run).hydrate) }
+func (v *View) Hydrate(env *Env, in Input) Output { return v.execute(env, in, (*pass).hydrate) }
 
 // Repair takes the view through one or more ticks.
-func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*run).repair) }
+func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*pass).repair) }
 
-// run is one call of Hydrate or Repair, with the memory that such calls reuse.
-type run struct {
+// pass is one call of Hydrate or Repair, with the memory that such calls reuse.
+type pass struct {
 	access.Reader
 	*View
 	env    *Env
@@ -172,29 +172,29 @@ type run struct {
 	mentionDeltas []rows.Member
 	key           []byte
 	piece         row.Row
-	made          []rows.Row // room for the holds of a hydration, during which it has the view's own
+	made          []rows.Row // room for the references of a hydration, during which it has the view's own
 }
 
-var runs = sync.Pool{New: func() any {
-	r := new(run)
-	r.router.run, r.judge.run = r, r
-	r.Args, r.Reader.Pause, r.Relies = &r.split, r.pause, r.router.watchBindings
-	return r
+var passes = sync.Pool{New: func() any {
+	p := new(pass)
+	p.router.pass, p.judge.pass = p, p
+	p.Args, p.Reader.Pause, p.Relies = &p.split, p.pause, p.router.watchBindings
+	return p
 }}
 
-// size estimates what a run holds that is not yet part of its view, or never will be. Every buffer that can grow with
+// size estimates what a pass retains that is not yet part of its view, or never will be. Every buffer that can grow with
 // the data must be in it. It goes by lengths, since capacities depend on which runs have used the buffers before.
-func (r *run) size() int {
-	if r == nil {
+func (p *pass) size() int {
+	if p == nil {
 		return 0
 	}
-	size := r.Reader.Held() + r.judge.remembered + bytesOf(r.stage.read) + bytesOf(r.stage.rejudge) +
-		bytesOf(r.deltas) + bytesOf(r.mentionDeltas) + bytesOf(r.judge.evidence) + bytesOf(r.judge.mentions) +
-		bytesOf(r.router.newKeys) + bytesOf(r.router.windowKeys)
-	for _, exported := range r.exports {
+	size := p.Reader.Retained() + p.judge.remembered + bytesOf(p.stage.read) + bytesOf(p.stage.rejudge) +
+		bytesOf(p.deltas) + bytesOf(p.mentionDeltas) + bytesOf(p.judge.evidence) + bytesOf(p.judge.mentions) +
+		bytesOf(p.router.newKeys) + bytesOf(p.router.windowKeys)
+	for _, exported := range p.exports {
 		size += bytesOf(exported)
 	}
-	for _, demands := range r.demands {
+	for _, demands := range p.demands {
 		size += bytesOf(demands)
 	}
 	return size
@@ -202,7 +202,7 @@ func (r *run) size() int {
 
 func bytesOf[T any](list []T) int { return slab.SizeOf[T](len(list)) }
 
-// abort unwinds a run, from however deep in its lookups.
+// abort unwinds a pass, from however deep in its lookups.
 type abort struct{ err error }
 
 // sliceWork is the work between two calls of Input.Pause: about half a millisecond.
@@ -215,182 +215,182 @@ func or(tuned, normal int) int {
 	return normal
 }
 
-func (v *View) execute(env *Env, in Input, body func(*run)) (out Output) {
-	r := runs.Get().(*run)
-	r.View, r.env, r.in, r.out, r.fresh = v, env, in, Output{}, false
-	r.Store, r.Advisor, r.Tuning, r.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
-	r.Work, r.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
-	r.split.Reset(v.args)
-	v.active, v.holds.table, r.judge.remembered = r, env.Rows, 0
+func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
+	p := passes.Get().(*pass)
+	p.View, p.env, p.in, p.out, p.fresh = v, env, in, Output{}, false
+	p.Store, p.Advisor, p.Tuning, p.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
+	p.Work, p.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
+	p.split.Reset(v.args)
+	v.active, v.retained.table, p.judge.remembered = p, env.Rows, 0
 	defer func() {
 		v.active = nil
 		switch cause := recover().(type) {
 		case nil:
-			r.recycle()
+			p.recycle()
 		case abort:
-			if out = (Output{Err: cause.err, Work: r.Work}); cause.err == errTooBroad {
+			if out = (Output{Err: cause.err, Work: p.Work}); cause.err == errTooBroad {
 				out = v.GiveUp()
-				out.Work = r.Work
+				out.Work = p.Work
 			}
 		default:
 			panic(cause)
 		}
 	}()
-	body(r)
-	r.publish()
+	body(p)
+	p.publish()
 	if invariants.Enabled {
-		r.check()
+		p.check()
 	}
-	return r.out
+	return p.out
 }
 
-func (r *run) pause() {
-	if r.plan.Kind == query.ValueSet && r.Work >= sliceWork {
+func (p *pass) pause() {
+	if p.plan.Kind == query.ValueSet && p.Work >= sliceWork {
 		panic(abort{errTooBroad})
 	}
-	if r.PauseAt = r.Work + or(r.env.Tuning.SliceWork, sliceWork); r.in.Pause != nil && !r.in.Pause(r.Work) {
+	if p.PauseAt = p.Work + or(p.env.Tuning.SliceWork, sliceWork); p.in.Pause != nil && !p.in.Pause(p.Work) {
 		panic(abort{ErrAbandoned})
 	}
 }
 
-func (r *run) recycle() {
+func (p *pass) recycle() {
 	const largest = 1 << 15
-	if r.deltas = r.deltas[:0]; len(r.judge.findings) > 64 {
-		r.judge.findings = nil
+	if p.deltas = p.deltas[:0]; len(p.judge.findings) > 64 {
+		p.judge.findings = nil
 	}
-	clear(r.judge.findings)
-	r.Reader.Reset()
-	r.View, r.in, r.out = nil, Input{}, Output{}
-	if cap(r.deltas)+cap(r.made) <= 2*largest {
-		runs.Put(r)
+	clear(p.judge.findings)
+	p.Reader.Reset()
+	p.View, p.in, p.out = nil, Input{}, Output{}
+	if cap(p.deltas)+cap(p.made) <= 2*largest {
+		passes.Put(p)
 	}
 }
 
-func (r *run) hydrate() {
+func (p *pass) hydrate() {
 	if slab.Full() {
 		panic(abort{ErrFull})
 	}
-	feeds := r.feeds
-	if r.in.Feeds != nil {
-		feeds = r.in.Feeds
+	feeds := p.feeds
+	if p.in.Feeds != nil {
+		feeds = p.in.Feeds
 	}
-	routes := routeState{keys: r.routes.keys[:0], wasted: r.routes.wasted, narrowedAt: r.routes.narrowedAt}
-	HoldAll(feeds)
-	r.release()
-	r.empty()
-	r.holds.rows, r.made = r.made[:0], r.holds.rows
-	r.lists, r.feeds, r.routes = slices.Grow(r.lists, len(r.plan.Lists))[:len(r.plan.Lists)], feeds, routes
-	r.active, r.fresh, r.in.Feeds, r.in.Changes = r, true, nil, nil
-	r.out.Routes.Replace, r.out.RowsChanged, r.out.ExportsChanged = true, true, true
-	r.runLists()
+	routes := routeState{keys: p.routes.keys[:0], wasted: p.routes.wasted, narrowedAt: p.routes.narrowedAt}
+	RetainAll(feeds)
+	p.release()
+	p.empty()
+	p.retained.rows, p.made = p.made[:0], p.retained.rows
+	p.lists, p.feeds, p.routes = slices.Grow(p.lists, len(p.plan.Lists))[:len(p.plan.Lists)], feeds, routes
+	p.active, p.fresh, p.in.Feeds, p.in.Changes = p, true, nil, nil
+	p.out.Routes.Replace, p.out.RowsChanged, p.out.ExportsChanged = true, true, true
+	p.runLists()
 }
 
 // copyOf returns a copy of a stored row that the view can keep.
-func (r *run) copyOf(of *row.Table, found store.Stored) rows.Row {
-	r.Work += len(found.Row) / bytesPerWork
-	return r.holds.take(r.env.Rows.Intern(of, found.Row, found.Version))
+func (p *pass) copyOf(of *row.Table, found store.Stored) rows.Row {
+	p.Work += len(found.Row) / bytesPerWork
+	return p.retained.take(p.env.Rows.Intern(of, found.Row, found.Version))
 }
 
 // tuple returns a row that has r.key as its key, and that the view can keep.
-func (r *run) tuple(cells row.Row) rows.Row {
-	return r.holds.take(r.env.Rows.Tuple(cells, r.key))
+func (p *pass) tuple(cells row.Row) rows.Row {
+	return p.retained.take(p.env.Rows.Tuple(cells, p.key))
 }
 
 // bytesPerWork is how many bytes are copied in the time that reading a small row takes.
 const bytesPerWork = 512
 
-func (r *run) repair() {
-	if r.in.Earlier > 0 && r.lists != nil {
-		r.mergeChanges()
+func (p *pass) repair() {
+	if p.in.Earlier > 0 && p.lists != nil {
+		p.mergeChanges()
 	}
 	switch {
-	case r.lists == nil: // it has given up
-	case r.plan.Kind == query.AnyRow && r.concerned(), r.routes.overgrown(r):
-		r.hydrate()
+	case p.lists == nil: // it has given up
+	case p.plan.Kind == query.AnyRow && p.concerned(), p.routes.overgrown(p):
+		p.hydrate()
 	default:
-		r.runLists()
+		p.runLists()
 	}
 }
 
-func (r *run) concerned() bool {
-	return slices.ContainsFunc(r.in.Changes, func(c *store.Change) bool { return r.plan.concerns(&r.Reader, c) })
+func (p *pass) concerned() bool {
+	return slices.ContainsFunc(p.in.Changes, func(c *store.Change) bool { return p.plan.concerns(&p.Reader, c) })
 }
 
 // runLists runs the pipeline.
-func (r *run) runLists() {
-	for len(r.demands) < len(r.plan.Lists) {
-		r.demands = append(r.demands, nil)
+func (p *pass) runLists() {
+	for len(p.demands) < len(p.plan.Lists) {
+		p.demands = append(p.demands, nil)
 	}
-	for len(r.exports) < r.plan.exports {
-		r.exports = append(r.exports, nil)
+	for len(p.exports) < p.plan.exports {
+		p.exports = append(p.exports, nil)
 	}
-	if r.fresh {
-		r.router.watchPinned()
+	if p.fresh {
+		p.router.watchPinned()
 	}
-	for _, n := range r.plan.Lists {
-		s := r.beginStage(n)
-		if n.Parent == nil && r.plan.Kind == query.PersonalRows {
-			operator(feed{}).apply(s, r.in.Changes)
+	for _, n := range p.plan.Lists {
+		s := p.beginStage(n)
+		if n.Parent == nil && p.plan.Kind == query.PersonalRows {
+			operator(feed{}).apply(s, p.in.Changes)
 		}
 		for _, sub := range n.below {
-			operator(exists{sub}).apply(s, r.in.Changes)
+			operator(exists{sub}).apply(s, p.in.Changes)
 		}
 		if n.Query.Aggregate != nil {
-			operator(aggregate{}).apply(s, r.in.Changes)
+			operator(aggregate{}).apply(s, p.in.Changes)
 		} else {
-			operator(s.list).apply(s, r.in.Changes)
+			operator(s.list).apply(s, p.in.Changes)
 		}
-		if n.Parent == nil && r.plan.Kind != query.PersonalRows && (s.fresh || s.reread) {
+		if n.Parent == nil && p.plan.Kind != query.PersonalRows && (s.fresh || s.reread) {
 			s.watchRoot()
 		}
 	}
-	if r.in.Feeds != nil {
-		r.setFeeds(r.in.Feeds)
-		r.learnOwnJoins()
+	if p.in.Feeds != nil {
+		p.setFeeds(p.in.Feeds)
+		p.learnOwnJoins()
 	}
 }
 
-// publish makes the run's result.
-func (r *run) publish() {
-	r.out.RowsChanged = r.apply(&r.result.Rows, r.deltas) || r.out.RowsChanged
-	r.Work += len(r.deltas) / 2
-	r.checkBudget(r.result.Rows.Len(), r.result.Rows.Bytes())
+// publish makes the pass's result.
+func (p *pass) publish() {
+	p.out.RowsChanged = p.apply(&p.result.Rows, p.deltas) || p.out.RowsChanged
+	p.Work += len(p.deltas) / 2
+	p.checkBudget(p.result.Rows.Len(), p.result.Rows.Bytes())
 
-	if r.fresh && r.plan.exports > 0 {
-		r.result.Exports = make([]rows.Set, r.plan.exports)
+	if p.fresh && p.plan.exports > 0 {
+		p.result.Exports = make([]rows.Set, p.plan.exports)
 	}
-	for i, deltas := range r.exports[:min(r.plan.exports, len(r.exports))] {
-		next := r.result.Exports[i]
-		if changed := r.apply(&next, deltas); next != r.result.Exports[i] {
-			r.result.Exports = slices.Clone(r.result.Exports)
-			r.result.Exports[i], r.out.ExportsChanged = next, r.out.ExportsChanged || changed
+	for i, deltas := range p.exports[:min(p.plan.exports, len(p.exports))] {
+		next := p.result.Exports[i]
+		if changed := p.apply(&next, deltas); next != p.result.Exports[i] {
+			p.result.Exports = slices.Clone(p.result.Exports)
+			p.result.Exports[i], p.out.ExportsChanged = next, p.out.ExportsChanged || changed
 		}
-		r.exports[i] = deltas[:0]
+		p.exports[i] = deltas[:0]
 	}
-	r.apply(&r.result.Mentions, r.mentionDeltas)
-	r.checkMentions(r.result.Mentions.Len())
-	r.mentionDeltas = r.mentionDeltas[:0]
-	if r.plan.isGate() && r.lists != nil {
-		r.result.Fact = r.fact()
+	p.apply(&p.result.Mentions, p.mentionDeltas)
+	p.checkMentions(p.result.Mentions.Len())
+	p.mentionDeltas = p.mentionDeltas[:0]
+	if p.plan.isGate() && p.lists != nil {
+		p.result.Fact = p.fact()
 	}
-	if !r.out.RowsChanged {
-		r.routes.waste(repairWork + r.Work)
+	if !p.out.RowsChanged {
+		p.routes.waste(repairWork + p.Work)
 	}
-	r.router.publish()
-	r.shed()
-	r.out.Result, r.out.Work = r.result, r.Work
+	p.router.publish()
+	p.shed()
+	p.out.Result, p.out.Work = p.result, p.Work
 }
 
-func (r *run) checkBudget(count, bytes int) {
+func (p *pass) checkBudget(count, bytes int) {
 	switch {
-	case r.plan.Kind == query.ValueSet && count > or(r.env.Tuning.Gathered, mostGathered):
+	case p.plan.Kind == query.ValueSet && count > or(p.env.Tuning.Gathered, mostGathered):
 		panic(abort{errTooBroad})
-	case r.plan.isGate():
-	case count <= r.env.MaxRows && bytes <= r.env.MaxBytes:
-	case r.plan.Kind == query.CommonRows: // some user's own view may be smaller
+	case p.plan.isGate():
+	case count <= p.env.MaxRows && bytes <= p.env.MaxBytes:
+	case p.plan.Kind == query.CommonRows: // some user's own view may be smaller
 		panic(abort{errTooBroad})
 	default:
-		panic(abort{r.env.OverBudget()})
+		panic(abort{p.env.OverBudget()})
 	}
 }
 

@@ -29,7 +29,7 @@ type list struct {
 // window is the rows for one join value.
 //
 // Invariant: its entries are exactly the rows that pass the node's condition or have evidence, up to and including the
-// last entry. If it is complete, that also holds past the last entry. Between runs, a window that is not complete has
+// last entry. If it is complete, that is also true past the last entry. Between passes, a window that is not complete has
 // at least as many passing entries as the limit.
 type window struct {
 	parent   rows.Row // some version of a parent row with that join value; nil at the root

@@ -277,7 +277,7 @@ func (n *Node) openGateway() error {
 	n.engine = engine.New(engine.Config{
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
-		Hold: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
+		Delay: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want:    n.follower.Want,
 		Load:    n.load,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
@@ -309,7 +309,7 @@ func (n *Node) strain() follow.Strain {
 }
 
 func (n *Node) load() pace.Load {
-	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), Line: n.gateway.Line()}
+	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
 }
 
 type writeQueue struct{ *write.Queue }

@@ -45,7 +45,7 @@ var trials = map[string]trial{
 	"changelog-tests": {"./internal/changelog", "-test.run Chain|Tailers|Forked"},
 	"declare-tests":   {"./internal/query/declare", ""},
 	"gateway-tests":   {"./internal/session/gateway", ""},
-	"hub-tests":       {"./internal/engine/hub", "-test.run Hidden|Common|CutShort|LosesAccess"},
+	"hub-tests":       {"./internal/engine/groups", "-test.run Hidden|Common|CutShort|LosesAccess"},
 	"query-tests":     {"./internal/query", ""},
 	"replica-tests":   {"./client/replica", ""},
 	"store-tests":     {"./internal/store", "-test.run Random|Kept"},

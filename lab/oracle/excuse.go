@@ -53,7 +53,7 @@ func (n *simNode) noteExcuses() (after func()) {
 	var before []holding
 	for _, s := range n.sockets {
 		if s.node == n && s.group != nil {
-			ids, rowBytes := s.group.Holding()
+			ids, rowBytes := s.group.Usage()
 			report, _ := n.hub.User(s.user)
 			before, userBytes[s.user] = append(before, holding{s, ids, rowBytes}), report.Bytes
 			overOwnMemory[s.user] = k.NodeBytes > 0 && k.UserBytes > 0 && report.Memory > max(4*k.UserBytes, k.NodeBytes/8)
@@ -61,7 +61,7 @@ func (n *simNode) noteExcuses() (after func()) {
 	}
 	return func() {
 		for _, h := range before {
-			left, _ := h.group.Holding()
+			left, _ := h.group.Usage()
 			for _, id := range h.ids {
 				if q := h.queries[id]; !slices.Contains(left, id) {
 					q.excuse = excuse{

@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/engine/views"
 )
 
 // FirstLagSeed is the first seed whose views fall behind by seconds while commits keep coming, as they do on a full node or
@@ -87,12 +87,12 @@ func (w *world) pace(step Step) {
 }
 
 // starve may have a slice of a view that has just been taken stand still.
-func (n *simNode) starve(run *sched.Run) {
-	if _, ofView := run.Job().(*registry.View); !ofView || !n.starves || n.Knobs.Starve == 0 || n.rand.IntN(n.Knobs.Starve) > 0 {
+func (n *simNode) starve(fiber *sched.Fiber) {
+	if _, ofView := fiber.Job().(*views.View); !ofView || !n.starves || n.Knobs.Starve == 0 || n.rand.IntN(n.Knobs.Starve) > 0 {
 		return
 	}
 	still := time.Duration(300+n.rand.IntN(2200)) * time.Millisecond
-	if n.starved[run] = n.now + still; still > time.Second {
+	if n.starved[fiber] = n.now + still; still > time.Second {
 		n.counts["slices that stand still for over a second"]++
 	}
 }

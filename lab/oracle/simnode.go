@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
-	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -25,24 +25,24 @@ type simNode struct {
 	dir    string
 	store  *store.Store
 	rows   *rows.Table
-	hub    *hub.Hub
+	hub    *groups.Hub
 
 	advisor access.Advisor // it asks for indexes only in a greedy case, since no table is large enough
 
 	loaded uint64            // the version of its first copy, which all rows of that copy claim
 	log    []row.Transaction // yet to be applied
 	staged tickStep
-	taken  []*sched.Run  // that a worker has taken, and not yet run
-	sliced []*sched.Run  // whose slice has run, and that the hub has yet to hear of
-	idleAt time.Duration // when time last passed while it had no task
+	taken  []*sched.Fiber // that a worker has taken, and not yet run
+	sliced []*sched.Fiber // whose slice has run, and that the hub has yet to hear of
+	idleAt time.Duration  // when time last passed while it had no task
 
-	starved map[*sched.Run]time.Duration // of those that are taken: until when they stand still
+	starved map[*sched.Fiber]time.Duration // of those that are taken: until when they stand still
 }
 
 const plenty = 1 << 24
 
 func (w *world) addNode(number int, dir string) {
-	n := &simNode{world: w, number: number, starved: map[*sched.Run]time.Duration{}}
+	n := &simNode{world: w, number: number, starved: map[*sched.Fiber]time.Duration{}}
 	var err error
 	n.dir, err = os.MkdirTemp(dir, "node")
 	must(err)
@@ -214,36 +214,36 @@ func (n *simNode) goOnWithTick() {
 func (n *simNode) takeTask() bool {
 	defer n.noteExcuses()()
 	waiting := n.hub.Queue().Waiting()
-	if run := n.hub.Next(); run != nil {
-		n.world.log("node %d: takes a task of a %T, of the class %v", n.number, run.Job(), run.Class())
-		n.taken = append(n.taken, run)
-		n.starve(run)
-		n.counts["slices of the class "+run.Class().String()]++
+	if fiber := n.hub.Next(); fiber != nil {
+		n.world.log("node %d: takes a task of a %T, of the class %v", n.number, fiber.Job(), fiber.Class())
+		n.taken = append(n.taken, fiber)
+		n.starve(fiber)
+		n.counts["slices of the class "+fiber.Class().String()]++
 	}
 	return waiting > 0
 }
 
 // runnable reports whether a slice may run. In a stall, hydrations may stand still, and repairs too.
-func (n *simNode) runnable(run *sched.Run) bool {
-	if n.starves && n.now < n.starved[run] {
+func (n *simNode) runnable(fiber *sched.Fiber) bool {
+	if n.starves && n.now < n.starved[fiber] {
 		return false
 	}
-	_, ofView := run.Job().(*registry.View)
-	return n.stalled == nil || !n.stalled.Shut || !ofView || run.Class() == sched.Upkeep && !n.stalled.Rough
+	_, ofView := fiber.Job().(*views.View)
+	return n.stalled == nil || !n.stalled.Shut || !ofView || fiber.Class() == sched.Upkeep && !n.stalled.Rough
 }
 
 func (n *simNode) runSlice() bool {
 	first := n.rand.IntN(max(len(n.taken), 1))
 	for i := range n.taken {
-		if run := n.taken[(first+i)%len(n.taken)]; n.runnable(run) {
-			n.taken = slices.DeleteFunc(n.taken, func(r *sched.Run) bool { return r == run })
-			delete(n.starved, run)
-			if _, ofView := run.Job().(*registry.View); ofView && n.staged == toPublish {
+		if fiber := n.taken[(first+i)%len(n.taken)]; n.runnable(fiber) {
+			n.taken = slices.DeleteFunc(n.taken, func(f *sched.Fiber) bool { return f == fiber })
+			delete(n.starved, fiber)
+			if _, ofView := fiber.Job().(*views.View); ofView && n.staged == toPublish {
 				n.counts["slices of views between the matching and the publishing of a tick"]++
 			}
-			run.Slice()
+			fiber.Slice()
 			n.rows.Sweep()
-			n.sliced = append(n.sliced, run)
+			n.sliced = append(n.sliced, fiber)
 			return true
 		}
 	}
@@ -255,10 +255,10 @@ func (n *simNode) endSlice() bool {
 		return false
 	}
 	i := n.rand.IntN(len(n.sliced))
-	run := n.sliced[i]
+	fiber := n.sliced[i]
 	n.sliced = slices.Delete(n.sliced, i, i+1)
 	defer n.noteExcuses()()
-	n.hub.End(run)
+	n.hub.End(fiber)
 	return true
 }
 

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	recordcode "github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
@@ -23,7 +23,7 @@ type recordWrite struct {
 	value []byte
 }
 
-func (s *socket) takeRecord(r *group.Record) {
+func (s *socket) takeRecord(r *patch.Record) {
 	value := recordcode.Encode(r)
 	back, err := recordcode.Decode(s.clientID, value)
 	must(err)

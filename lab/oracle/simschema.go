@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/engine/pace"
-	"github.com/levada-sync/levada/internal/engine/registry"
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -28,21 +28,21 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	k := &n.Knobs
 	hasher := rows.Hasher{Seed: n.Seed + uint64(n.number), Distinct: k.Hashes}
 	n.rows = rows.NewTable(hasher)
-	views := registry.Config{Buckets: 16, Unshared: k.Unshared, Polled: k.Polled, Env: ivm.Env{
+	config := views.Config{Buckets: 16, Unshared: k.Unshared, Polled: k.Polled, Env: ivm.Env{
 		Hasher: hasher, Rows: n.rows,
 		MaxRows: cmp.Or(k.Rows, plenty), MaxBytes: cmp.Or(k.Bytes, plenty), Tuning: k.Tuning, Trace: n.notePath,
 		Advisor: &n.advisor,
 	}}
 	if n.number < len(k.Spare) {
-		views.Env.Tuning.Spare = 1 + k.Spare[n.number]
+		config.Env.Tuning.Spare = 1 + k.Spare[n.number]
 	}
-	views.Kept = registry.Kept{For: time.Duration(k.KeptMS) * time.Millisecond, Changes: k.KeptChanges, Bytes: k.KeptBytes}
-	if views.LargeTick = k.Large; k.Slices {
-		views.ReadPrice = sched.SliceTime / 16
+	config.Kept = views.Kept{For: time.Duration(k.KeptMS) * time.Millisecond, Changes: k.KeptChanges, Bytes: k.KeptBytes}
+	if config.LargeTick = k.Large; k.Slices {
+		config.ReadPrice = sched.SliceTime / 16
 	}
-	n.hub = hub.New(hub.Config{
-		Epoch: epoch, Compiler: n.newCompiler, Views: views,
-		Limits: hub.Limits{
+	n.hub = groups.New(groups.Config{
+		Epoch: epoch, Compiler: n.newCompiler, Views: config,
+		Limits: groups.Limits{
 			Queries: plenty, Closed: 1, UserBytes: cmp.Or(k.UserBytes, 1<<40), NodeBytes: cmp.Or(k.NodeBytes, 1<<40),
 			Wait: cmp.Or(time.Duration(k.WaitMS)*time.Millisecond, 24*time.Hour),
 		},

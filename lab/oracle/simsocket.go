@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
-	"github.com/levada-sync/levada/internal/engine/group"
-	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/groups"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
@@ -35,8 +35,8 @@ type socket struct {
 	user        string
 	who         identity
 	queries     map[uint32]*subscribed
-	group       *hub.Group
-	loads       []*group.Load
+	group       *groups.Group
+	loads       []*patch.Load
 	sent        keys                  // that the client holds once it has every patch
 	content     protocol.ContentIndex // that it resumed by
 	offered     []namedRow            // the replica when the socket was opened
@@ -79,10 +79,10 @@ func (k keys) items() (list protocol.Items, digest uint32) {
 	return list, digest
 }
 
-// Busy implements group.Socket.
+// Busy implements patch.Socket.
 func (s *socket) Busy() bool { return s.busy }
 
-// Send implements group.Socket.
+// Send implements patch.Socket.
 func (s *socket) Send(m protocol.Message) {
 	text, err := protocol.Marshal(m)
 	must(err)
@@ -94,7 +94,7 @@ func (s *socket) Send(m protocol.Message) {
 	}
 }
 
-// SendPatch implements group.Socket.
+// SendPatch implements patch.Socket.
 func (s *socket) SendPatch(patch []byte, _ bool) {
 	var p protocol.Patch
 	must(p.Decode(patch))
@@ -113,14 +113,14 @@ func (s *socket) SendPatch(patch []byte, _ bool) {
 	}
 }
 
-// Room implements group.Loader.
+// Room implements patch.Loader.
 func (s *socket) Room() int { return s.Knobs.Room }
 
-// Keep implements group.Loader. No row goes ahead here, so each patch has all of its own.
+// Keep implements patch.Loader. No row goes ahead here, so each patch has all of its own.
 func (s *socket) Keep(bool) {}
 
-// Load implements group.Loader. A load ends when the node reads an answer to it, which is queued as if the client had sent it.
-func (s *socket) Load(l *group.Load, _ protocol.Items) {
+// Load implements patch.Loader. A load ends when the node reads an answer to it, which is queued as if the client had sent it.
+func (s *socket) Load(l *patch.Load, _ protocol.Items) {
 	s.up, s.loads = append(s.up, &protocol.Got{Rows: uint64(len(s.loads))}), append(s.loads, l)
 }
 
@@ -239,7 +239,7 @@ func (s *socket) join(held keys, content protocol.Content, source string) {
 	claims := rawValues(s.who.claims)
 	s.schemaID, s.user = s.hello.Schema, string(claims["sub"])
 	s.subscribe(s.hello.Queries)
-	a := hub.Arrival{
+	a := groups.Arrival{
 		Client: s.clientID, User: s.user, Claims: claims, Position: s.hello.Position,
 		Settled: s.hello.Settled, Queries: s.hello.Queries,
 		Socket: s, Record: s.takeRecord, Loaded: func() {}, Schema: s.hello.Schema, Announced: s.announced,
@@ -251,9 +251,9 @@ func (s *socket) join(held keys, content protocol.Content, source string) {
 	s.sent = (keys{})
 	if held != nil {
 		list, _ := held.items()
-		a.Held, a.Churn, s.sent = resume.ByKeys(list, a.Position.Version), len(held)%2, held
+		a.Replica, a.Churn, s.sent = resume.ByKeys(list, a.Position.Version), len(held)%2, held
 	} else if content != nil {
-		a.Held, _ = resume.ByContent(content)
+		a.Replica, _ = resume.ByContent(content)
 		s.content, _ = content.Index()
 	}
 	s.counts[source]++

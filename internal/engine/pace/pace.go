@@ -2,7 +2,7 @@
 //
 // Waiting buys one thing: changes that come meanwhile share the tick, the patch and the frame. So the pacer makes a
 // change wait only if more are likely to come, and only for as long as the node's load makes that worth while. The time
-// counts from when the change reached the engine, so a repair that was slow is not followed by a whole hold.
+// counts from when the change reached the engine, so a repair that was slow is not followed by a whole delay.
 //
 // A Pacer has no clock or lock. It belongs to its hub.
 package pace
@@ -10,17 +10,17 @@ package pace
 import "time"
 
 const (
-	// DefaultBudget is the longest hold with room on the link, and no crowd. With a tick, a change then waits for at most 40 ms.
+	// DefaultBudget is the longest delay with room on the link, and no crowd. With a tick, a change then waits for at most 40 ms.
 	DefaultBudget = 35 * time.Millisecond
-	// Beat is the usual time between two ticks. Holds end on its multiples, so that their patches share a wake-up.
+	// Beat is the usual time between two ticks. Delays end on its multiples, so that their patches share a wake-up.
 	Beat = 5 * time.Millisecond
 
-	// An idle node holds nothing. A node uses all of the budget once it is at work, since its cores are then what it costs.
+	// An idle node delays nothing. A node uses all of the budget once it is at work, since its cores are then what it costs.
 	idle, atWork = 0.05, 0.2
-	// Work of other kinds is no reason to hold: between so many patches a second, holding them comes to spare the cores.
+	// Work of other kinds is no reason to delay: between so many patches a second, delaying them comes to spare the cores.
 	// One client's alone are always fewer.
 	fewPatches, manyPatches = 250, 1000
-	// Between these uses of the link, the hold grows by linkStretch budgets, and comes to apply to every client. A link
+	// Between these uses of the link, the delay grows by linkStretch budgets, and comes to apply to every client. A link
 	// that overflows costs far more than that.
 	roomyLink, fullLink = 0.45, 0.85
 	linkStretch         = 2
@@ -28,25 +28,25 @@ const (
 	busyCores, fullCores = 0.6, 0.9
 
 	// A crowd of arrivals gets only what the connected clients leave of the cores and the link, and most of what those take
-	// is for frames. So beside a crowd they are held for crowdHold, or twice that on a full link, and ticks are crowdGap apart.
-	crowdHold, crowdGap = 140 * time.Millisecond, 4 * Beat
+	// is for frames. So beside a crowd they are delayed for crowdDelay, or twice that on a full link, and ticks are crowdGap apart.
+	crowdDelay, crowdGap = 140 * time.Millisecond, 4 * Beat
 	// A node that has little to spare even then would keep the crowd offline for tens of seconds. So between these waits of the
-	// first in line, the hold grows to longestHold.
-	shortLine, longLine, longestHold = 5500 * time.Millisecond, 7 * time.Second, 400 * time.Millisecond
-	// provenLine is a wait that a node with cores to spare does not cause.
-	provenLine = 500 * time.Millisecond
+	// first in the queue, the delay grows to longestDelay.
+	shortWait, longWait, longestDelay = 5500 * time.Millisecond, 7 * time.Second, 400 * time.Millisecond
+	// provenWait is a wait that a node with cores to spare does not cause.
+	provenWait = 500 * time.Millisecond
 
-	// A client is held if its changes are on average less than so many holds apart. Holding the others too would save a
+	// A client is delayed if its changes are on average less than so many delays apart. Delaying the others too would save a
 	// twentieth of the frames, and double the median wait.
-	worthHolding = 4
-	quiet        = time.Second // a longer time between two changes counts as this
+	worthDelaying = 4
+	quiet         = time.Second // a longer time between two changes counts as this
 )
 
 // Load is how short of time a node is.
 type Load struct {
 	Cores, Link float64       // how much of each it has used lately, from 0 to 1
 	Crowd       bool          // many arrivals wait, and get all that the connected clients leave of both
-	Line        time.Duration // how long the first of them has waited to load
+	FirstWait   time.Duration // how long the first of them has waited to load
 	// Covered is the time from the first commit of the present tick to its last. Those have been merged by waiting for it.
 	Covered time.Duration
 }
@@ -62,10 +62,10 @@ func (l Load) TickGap() time.Duration {
 func ramp(x, from, to float64) float64               { return min(max((x-from)/(to-from), 0), 1) }
 func times(d time.Duration, x float64) time.Duration { return time.Duration(float64(d) * x) }
 
-// Pacer says when patches are due. The zero Pacer holds no change.
+// Pacer says when patches are due. The zero Pacer delays no change.
 type Pacer struct {
-	hold    time.Duration
-	within  time.Duration // the mean time between a client's changes, up to which they are held
+	delay   time.Duration
+	within  time.Duration // the mean time between a client's changes, up to which they are delayed
 	crowd   bool
 	covered time.Duration // as in a Load
 }
@@ -75,18 +75,18 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 	link := ramp(l.Link, roomyLink, fullLink)
 	cores := min(ramp(l.Cores, idle, atWork), ramp(patches, fewPatches, manyPatches))
 	work := max(cores, ramp(l.Link, idle, atWork))
-	hold := times(budget, work+linkStretch*link)
+	delay := times(budget, work+linkStretch*link)
 	if l.Crowd {
-		// A node that gets only a few of its cores looks idle. A line shows that it is not.
-		work = max(work, min(ramp(l.Line.Seconds(), 0, provenLine.Seconds()), ramp(patches, fewPatches, manyPatches)))
-		long := ramp(float64(l.Line), float64(shortLine), float64(longLine))
-		hold = max(hold, times(crowdHold, work+link), times(longestHold, work*long))
+		// A node that gets only a few of its cores looks idle. A queue shows that it is not.
+		work = max(work, min(ramp(l.FirstWait.Seconds(), 0, provenWait.Seconds()), ramp(patches, fewPatches, manyPatches)))
+		long := ramp(float64(l.FirstWait), float64(shortWait), float64(longWait))
+		delay = max(delay, times(crowdDelay, work+link), times(longestDelay, work*long))
 	}
-	return Pacer{hold: hold, within: worthHolding*hold + times(quiet, link), crowd: l.Crowd && hold > budget, covered: l.Covered}
+	return Pacer{delay: delay, within: worthDelaying*delay + times(quiet, link), crowd: l.Crowd && delay > budget, covered: l.Covered}
 }
 
-// Hold returns for how long a change is now held at most.
-func (p Pacer) Hold() time.Duration { return p.hold }
+// Delay returns for how long a change is now delayed at most.
+func (p Pacer) Delay() time.Duration { return p.delay }
 
 // SparesForCrowd reports whether the node is at work beside a crowd, so that what can wait for some seconds should.
 func (p Pacer) SparesForCrowd() bool { return p.crowd }
@@ -105,7 +105,7 @@ func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
 // Unhurried returns when news is due for which no user waits, such as the drop of a closed query.
 func (p Pacer) Unhurried(since time.Duration) time.Duration {
 	waited := max(p.covered-crowdGap, 0) // beyond any gap between ticks
-	return max((since+p.hold-waited)/Beat*Beat, since)
+	return max((since+p.delay-waited)/Beat*Beat, since)
 }
 
 // Partial returns when the answer to a query is due, if the client has others that are still to be answered.
@@ -127,7 +127,7 @@ func (r *Rate) Note(now time.Duration, total int64) float64 {
 	return r.mean
 }
 
-// Rhythm is how often one client's rows change. It does not depend on whether they are held. The zero Rhythm is quiet.
+// Rhythm is how often one client's rows change. It does not depend on whether they are delayed. The zero Rhythm is quiet.
 type Rhythm struct {
 	last  time.Duration
 	haste time.Duration // by how much the running mean of the time between changes is less than quiet

@@ -11,7 +11,7 @@ func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	for load, want := range map[Load]time.Duration{
 		{}: 0, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: 3 * budget,
 	} {
-		if got := New(budget, load, 20_000).Hold(); (got - want).Abs() > time.Microsecond {
+		if got := New(budget, load, 20_000).Delay(); (got - want).Abs() > time.Microsecond {
 			t.Errorf("at %+v it is %v", load, got)
 		}
 	}
@@ -26,16 +26,16 @@ func TestACrowdLengthensTheHoldOnlyWhereThatFreesTime(t *testing.T) {
 		patches float64
 		want    time.Duration
 	}{
-		{Load{Cores: 1, Crowd: true}, 20_000, crowdHold},
-		{Load{Cores: 1, Crowd: true, Line: shortLine}, 20_000, crowdHold},
-		{Load{Cores: 1, Link: 1, Crowd: true, Line: time.Minute}, 20_000, longestHold},
-		{Load{Cores: 1, Crowd: true, Line: time.Minute}, 100, 0},
-		{Load{Cores: 0.05, Crowd: true, Line: time.Second}, 20_000, crowdHold},
-		{Load{Link: 1, Crowd: true}, 20_000, 2 * crowdHold},
+		{Load{Cores: 1, Crowd: true}, 20_000, crowdDelay},
+		{Load{Cores: 1, Crowd: true, FirstWait: shortWait}, 20_000, crowdDelay},
+		{Load{Cores: 1, Link: 1, Crowd: true, FirstWait: time.Minute}, 20_000, longestDelay},
+		{Load{Cores: 1, Crowd: true, FirstWait: time.Minute}, 100, 0},
+		{Load{Cores: 0.05, Crowd: true, FirstWait: time.Second}, 20_000, crowdDelay},
+		{Load{Link: 1, Crowd: true}, 20_000, 2 * crowdDelay},
 		{Load{Cores: 1, Crowd: true}, 100, 0},
 		{Load{Crowd: true}, 20_000, 0},
 	} {
-		if got := New(DefaultBudget, c.Load, c.patches).Hold(); got != c.want {
+		if got := New(DefaultBudget, c.Load, c.patches).Delay(); got != c.want {
 			t.Errorf("at %+v it is %v", c, got)
 		}
 	}
@@ -60,20 +60,20 @@ func TestTheRateFollowsThePatchesWhateverTheTicks(t *testing.T) {
 	}
 }
 
-// heldOf returns the share of a client's changes that is held, and checks that none is for too long.
-func heldOf(t *testing.T, p Pacer, meanGap time.Duration) float64 {
+// delayedOf returns the share of a client's changes that is delayed, and checks that none is for too long.
+func delayedOf(t *testing.T, p Pacer, meanGap time.Duration) float64 {
 	const changes = 10_000
 	var r Rhythm
-	random, now, held := rand.New(rand.NewPCG(1, 2)), time.Hour, 0
+	random, now, delayed := rand.New(rand.NewPCG(1, 2)), time.Hour, 0
 	for range changes {
 		now += time.Duration(random.ExpFloat64() * float64(meanGap))
-		if due := p.Change(now, &r); due < now || due > now+p.Hold() || due > now && due%Beat != 0 {
+		if due := p.Change(now, &r); due < now || due > now+p.Delay() || due > now && due%Beat != 0 {
 			t.Fatalf("a change of %v is due at %v", now, due)
 		} else if due > now {
-			held++
+			delayed++
 		}
 	}
-	return float64(held) / changes
+	return float64(delayed) / changes
 }
 
 func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
@@ -91,8 +91,8 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 		"rare, on a roomy link":          {New(DefaultBudget, Load{Cores: 1, Link: 0.3}, 20_000), time.Minute, 0, 0.001},
 		"with the zero Pacer":            {Pacer{}, time.Millisecond, 0, 0},
 	} {
-		if held := heldOf(t, c.Pacer, c.gap); held < c.least || held > c.most {
-			t.Errorf("%s: %.3f are held", name, held)
+		if delayed := delayedOf(t, c.Pacer, c.gap); delayed < c.least || delayed > c.most {
+			t.Errorf("%s: %.3f are held", name, delayed)
 		}
 	}
 }

@@ -2,7 +2,7 @@
 //
 // A migration replaces some tables and leaves the others as they are. A client whose queries name nothing that was
 // removed goes on under its old schema, whose tables are read through an adapter (store.SchemaAdapter), while the views that it
-// will need under the new one are prepared. So a migration holds up only those clients whose queries or rules it changes.
+// will need under the new one are prepared. So a migration stalls only those clients whose queries or rules it changes.
 //
 // One goroutine at a time may use it. A Version's Compiler and a ClientSchema never change, and any goroutine may use them.
 package rollover

@@ -21,13 +21,13 @@ type Account struct {
 
 	clients       smallHeap[*Client] // that have a task waiting, by when their next is due
 	tasks, paused int32              // of all its clients: those that wait, and those of them that are part way through
-	resumed       int32              // its large tasks that now have a core
-	place         int32              // in the queue's heap, plus one; 0 while it has no task waiting, or is held back
+	continued     int32              // its large tasks that now have a core
+	place         int32              // in the queue's heap, plus one; 0 while it has no task waiting, or is throttled
 	counted       bool               // in Queue.backlogged
 
 	// Prompt says that the account's tasks come before all others for as long as it has no debt.
 	Prompt bool
-	// Memory is the bytes that the node holds for this user. What several users share is counted for only one of them.
+	// Memory is the bytes that the node retains for this user. What several users share is counted for only one of them.
 	Memory int
 	// Main is set in a user's further accounts, to the one that has the user's Memory.
 	Main *Account

@@ -8,9 +8,9 @@ import (
 // frame is a job that costs as much as sending a patch.
 type frame struct{ Task }
 
-func (f *frame) Start() Step { return f }
-func (f *frame) Run(r *Run)  { r.Spent(FramePrice) }
-func (*frame) Finish(error)  {}
+func (f *frame) Start() Step  { return f }
+func (f *frame) Run(r *Fiber) { r.Spent(FramePrice) }
+func (*frame) Finish(error)   {}
 
 func TestTheLastStepOfBulkWorkHasHalfOfAFullCore(t *testing.T) {
 	const burst, cost = 2000, FramePrice + TaskPrice
@@ -29,9 +29,9 @@ func TestTheLastStepOfBulkWorkHasHalfOfAFullCore(t *testing.T) {
 			if q.Waiting(Upkeep) == 0 {
 				add(Upkeep)
 			}
-			run := q.Next()
-			run.Slice()
-			if q.End(run); q.Late() > time.Millisecond {
+			fiber := q.Next()
+			fiber.Slice()
+			if q.End(fiber); q.Late() > time.Millisecond {
 				t.Fatalf("tasks are %v late", q.Late())
 			}
 		}

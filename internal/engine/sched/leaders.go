@@ -16,7 +16,7 @@ import (
 // Whichever task has the turn when no leader is waiting becomes one. The oldest would not do, since it is about to be
 // cancelled, nor would the newest, since anybody can keep asking.
 type leaders struct {
-	runs   []*Run        // at most one for each core
+	fibers []*Fiber      // at most one for each core
 	chosen uint          // how many there have been
 	needed time.Duration // the work of the last one that finished
 }
@@ -31,30 +31,30 @@ const (
 
 // turn returns the task that is to have the turn of another.
 func (l *leaders) turn(t *Task, now, deadline time.Duration) *Task {
-	r := t.run
-	if r == nil || t.class != Long || now-r.began < min(poolAfter, cmp.Or(deadline/16, poolAfter)) || r.ran < r.leadsUntil {
+	f := t.fiber
+	if f == nil || t.class != Long || now-f.began < min(poolAfter, cmp.Or(deadline/16, poolAfter)) || f.ran < f.leadsUntil {
 		return t
 	}
-	if r.gaveTurn = !r.gaveTurn; !r.gaveTurn {
+	if f.gaveTurn = !f.gaveTurn; !f.gaveTurn {
 		return t
 	}
-	l.runs = slices.DeleteFunc(l.runs, func(leader *Run) bool { return leader.ran >= leader.leadsUntil })
-	for _, leader := range l.runs {
+	l.fibers = slices.DeleteFunc(l.fibers, func(leader *Fiber) bool { return leader.ran >= leader.leadsUntil })
+	for _, leader := range l.fibers {
 		if leader.task.state == paused {
 			return leader.task
 		}
 	}
 	l.chosen++
-	r.leadsUntil, l.runs = r.ran+max(shortestLead, 2*l.needed)<<bits.TrailingZeros(l.chosen), append(l.runs, r)
+	f.leadsUntil, l.fibers = f.ran+max(shortestLead, 2*l.needed)<<bits.TrailingZeros(l.chosen), append(l.fibers, f)
 	return t
 }
 
 // remove takes a run that has ended.
-func (l *leaders) remove(r *Run) {
-	if r.leadsUntil == 0 {
+func (l *leaders) remove(f *Fiber) {
+	if f.leadsUntil == 0 {
 		return
 	}
-	if l.runs = slices.DeleteFunc(l.runs, func(leader *Run) bool { return leader == r }); !r.cancelled {
-		l.needed = r.ran
+	if l.fibers = slices.DeleteFunc(l.fibers, func(leader *Fiber) bool { return leader == f }); !f.cancelled {
+		l.needed = f.ran
 	}
 }

@@ -40,7 +40,7 @@ const (
 	// However small the share, enough users add up to all the time that a busy node has left. They would then stay out of
 	// debt, since each gets less than its share. So all backlogged users together have only one part in backloggedPerCore of
 	// a core: beyond that, the time that they spend waiting pays off none of their debt. This does not apply near mostDebt,
-	// where it would only send a user to the back of the line after each small task.
+	// where it would only send a user to the back of the queue after each small task.
 	backloggedPerCore = 10
 	// credit is how much of its share a user can save up: 800 ms buys 2 ms of work at full priority.
 	credit = 800 * time.Millisecond
@@ -56,11 +56,11 @@ const (
 	// deepDebt is the debt from which a user is no longer taken for an ordinary one that has just loaded.
 	deepDebt = 8 * time.Second
 
-	// mostPaused bounds the tasks of one account that are part way through, since each holds memory and a snapshot.
+	// mostPaused bounds the tasks of one account that are part way through, since each retains memory and a snapshot.
 	// Beyond it, each of the user's clients may have one.
 	mostPaused = 8
-	// fewCores is how many cores work at once on the large tasks of an account whose user holds over Queue.MuchMemory.
-	// A task is large once it holds over one part in largeShare of that.
+	// fewCores is how many cores work at once on the large tasks of an account whose user retains over Queue.MuchMemory.
+	// A task is large once it retains over one part in largeShare of that.
 	fewCores, largeShare = 2, 512
 	// One commit can give a few milliseconds of work to each of a thousand users. In equal turns, all of those tasks would be
 	// part way through at once, each with its memory. So the slices of bulk work are longer by one SliceTime for every

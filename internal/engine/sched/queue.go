@@ -2,7 +2,7 @@
 //
 // All work for users is a Task in one Queue: compiling a query, hydrating a view, repairing it, and sending a patch. The
 // queue only decides the order, so a costly query takes whatever cores are idle and is never refused for its cost alone.
-// It holds tasks back for one reason, which is memory: see Queue.MuchMemory.
+// It throttles tasks for one reason, which is memory: see Queue.MuchMemory.
 //
 // The order is by due time, as in the virtual clock algorithm for packets. Two things make a task due later:
 //
@@ -17,7 +17,7 @@
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
 // for seconds pool some of their turns, so that they end one after another (leaders.go).
 //
-// The package has no clock or lock. Its owner holds one lock around every call but Run.Slice, which is how tasks run on
+// The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
 package sched
 
@@ -36,7 +36,7 @@ type Job interface {
 // Step is one piece of a job's work. It takes what it needs from shared state in Start, and gives back in Finish.
 type Step interface {
 	// Run does the work without the lock. It must report that work to Spend, and return when that says so.
-	Run(r *Run)
+	Run(f *Fiber)
 	// Finish is called once, under the lock. The error is ErrCancelled, a *Panic, or nil.
 	Finish(err error)
 }
@@ -46,7 +46,7 @@ type Task struct {
 	Job Job
 
 	payer *Client
-	run   *Run // from Start to Finish
+	fiber *Fiber // from Start to Finish
 	due   time.Duration
 	place int32 // in its payer's heap of fresh tasks
 	class Class
@@ -76,15 +76,15 @@ func (t *Task) Class() Class { return t.class }
 // Begun reports whether the task is between its Start and its Finish.
 func (t *Task) Begun() bool { return t.state == running || t.state == paused }
 
-// Holds says how many bytes a paused task holds. One that holds little is never a reason to hold its user back.
-func (t *Task) Holds(bytes int) { t.run.memory = bytes }
+// Retains says how many bytes a paused task retains. One that retains little is never a reason to throttle its user.
+func (t *Task) Retains(bytes int) { t.fiber.memory = bytes }
 
 // Ran returns for how long the task has had a core since it began, or 0 if it has not begun.
 func (t *Task) Ran() time.Duration {
 	if !t.Begun() {
 		return 0
 	}
-	return t.run.ran
+	return t.fiber.ran
 }
 
 // Queue is the tasks of one node. The zero Queue is empty, and is to be closed.
@@ -95,21 +95,21 @@ type Queue struct {
 	Recover bool
 	// Deadline, if set, is about how long the owner lets a task wait before it cancels that.
 	Deadline time.Duration
-	// MuchMemory, if set, is the memory beyond which a user's large tasks (see Task.Holds) have only fewCores at a time.
-	// What one user holds, and the garbage that it makes, would otherwise grow with the node's cores.
+	// MuchMemory, if set, is the memory beyond which a user's large tasks (see Task.Retains) have only fewCores at a time.
+	// What one user retains, and the garbage that it makes, would otherwise grow with the node's cores.
 	MuchMemory int
 	// Done counts the work that has been charged, for each Class.
 	Done [classCount]time.Duration
 
-	accounts   heap[*Account] // that have a task waiting and are not held back, by when their next is due
+	accounts   heap[*Account] // that have a task waiting and are not throttled, by when their next is due
 	classes    [classCount]backlog
 	paused     int // tasks
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
-	starting   *Run          // while its job's Start runs, and for good if that panics
-	spare      []*Run
+	starting   *Fiber        // while its job's Start runs, and for good if that panics
+	spare      []*Fiber
 }
 
 // backlog is the waiting tasks of one class.
@@ -151,8 +151,8 @@ func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration
 		if b.tasks > 0 {
 			due = max(due, min(b.lastDue+stretch*expected, q.Now+MostSpread))
 		}
-		// A user's tasks hold places in the line only as far as its credit covers them. Otherwise a few users with many
-		// costly queries would fill the line before any of them is in debt.
+		// A user's tasks keep places in the queue only as far as its credit covers them. Otherwise a few users with many
+		// costly queries would fill the queue before any of them is in debt.
 		if payer.covers(q.Now, time.Duration(payer.Tasks())*expected) {
 			b.lastDue = due
 		}
@@ -163,9 +163,9 @@ func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration
 	return due
 }
 
-// StartLine has the tasks that are added to a class from now on spread out from the present, and not behind those that wait
-// already. The two lines then share the cores.
-func (q *Queue) StartLine(class Class) { q.classes[class].lastDue = 0 }
+// StartBacklog has the tasks that are added to a class from now on spread out from the present, and not behind those that wait
+// already. The two backlogs then share the cores.
+func (q *Queue) StartBacklog(class Class) { q.classes[class].lastDue = 0 }
 
 // Transfer lets another account pay for a task, if that makes it due sooner. So a user never waits for a shared view
 // because of what another user has done.
@@ -197,7 +197,7 @@ func (q *Queue) Foreground(t *Task, payer *Client, class Class) {
 	}
 }
 
-// Cancel takes a task out of the queue. If it has begun, it finishes with ErrCancelled: at once if it is paused, and
+// Cancel takes a task out of the backlog. If it has begun, it finishes with ErrCancelled: at once if it is paused, and
 // otherwise when its present slice ends.
 func (q *Queue) Cancel(t *Task) {
 	switch t.again = false; t.state {
@@ -206,16 +206,16 @@ func (q *Queue) Cancel(t *Task) {
 		t.state = idle
 	case paused:
 		q.unlist(t)
-		t.run.cancelled = true
-		q.finish(t.run)
+		t.fiber.cancelled = true
+		q.finish(t.fiber)
 	case running:
-		t.run.cancelled = true
+		t.fiber.cancelled = true
 	}
 }
 
 // Next takes the task that is due first, and returns it ready for one call of Slice and then one of End. It returns nil
 // if no task can run, and may if it has only started tasks that had nothing to run: see Idle.
-func (q *Queue) Next() *Run {
+func (q *Queue) Next() *Fiber {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
 		t := q.accounts[0].value.clients.heap[0].value.next()
@@ -227,34 +227,34 @@ func (q *Queue) Next() *Run {
 		}
 		t.payer.charge(q.Now, TaskPrice, false, q.backlogged)
 		if q.isLarge(t) {
-			t.run.resumedFor = t.payer
-			t.payer.resumed++
+			t.fiber.continuedFor = t.payer
+			t.payer.continued++
 		}
 		q.unlist(t)
 		q.fetchAhead()
-		if t.state = running; t.run != nil {
-			t.run.taken, t.run.slice = q.Now, q.sliceFor(t.run)
-			return t.run
+		if t.state = running; t.fiber != nil {
+			t.fiber.taken, t.fiber.slice = q.Now, q.sliceFor(t.fiber)
+			return t.fiber
 		}
-		t.run = q.newRun(t)
-		q.starting = t.run
-		if t.run.step, q.starting = t.Job.Start(), nil; t.run.step != nil {
-			return t.run
+		t.fiber = q.newFiber(t)
+		q.starting = t.fiber
+		if t.fiber.step, q.starting = t.Job.Start(), nil; t.fiber.step != nil {
+			return t.fiber
 		}
-		q.release(t.run)
+		q.release(t.fiber)
 	}
 	return nil
 }
 
 // turnOf returns the task that runs in the turn of another, which is mostly that one itself. The large tasks of a user who
-// holds much end one after another, whichever clients they are for. In equal turns, all would reach their full size at once.
+// retains much end one after another, whichever clients they are for. In equal turns, all would reach their full size at once.
 func (q *Queue) turnOf(t *Task) *Task {
-	if !q.isLarge(t) || !q.holdsMuch(t.payer.Account) {
+	if !q.isLarge(t) || !q.retainsMuch(t.payer.Account) {
 		return q.leaders.turn(t, q.Now, q.Deadline)
 	}
 	for _, c := range t.payer.clients.heap {
 		for _, other := range c.value.paused {
-			if q.isLarge(other) && other.run.began < t.run.began {
+			if q.isLarge(other) && other.fiber.began < t.fiber.began {
 				t = other
 			}
 		}
@@ -262,44 +262,46 @@ func (q *Queue) turnOf(t *Task) *Task {
 	return t
 }
 
-func (q *Queue) isLarge(t *Task) bool { return t.run != nil && t.run.memory > q.MuchMemory/largeShare }
+func (q *Queue) isLarge(t *Task) bool {
+	return t.fiber != nil && t.fiber.memory > q.MuchMemory/largeShare
+}
 
-func (q *Queue) holdsMuch(a *Account) bool {
+func (q *Queue) retainsMuch(a *Account) bool {
 	return q.MuchMemory > 0 && cmp.Or(a.Main, a).Memory > q.MuchMemory
 }
 
 // sliceFor returns how long a task may run before it pauses.
-func (q *Queue) sliceFor(r *Run) time.Duration {
-	if r.class != Bulk || r.task.payer.Heavy(q.Now) {
+func (q *Queue) sliceFor(f *Fiber) time.Duration {
+	if f.class != Bulk || f.task.payer.Heavy(q.Now) {
 		return SliceTime
 	}
 	return min(SliceTime*time.Duration(1+q.paused/pausedPerSlice), longestSlice)
 }
 
 // End charges for a slice, and then finishes the task or queues the rest of it.
-func (q *Queue) End(r *Run) {
-	t, b := r.task, &q.classes[r.task.class]
-	if c := r.resumedFor; c != nil {
-		r.resumedFor, c.resumed = nil, c.resumed-1
+func (q *Queue) End(f *Fiber) {
+	t, b := f.task, &q.classes[f.task.class]
+	if c := f.continuedFor; c != nil {
+		f.continuedFor, c.continued = nil, c.continued-1
 		q.reorder(c)
 	}
-	if r.waited {
-		r.taken, r.waited = q.Now, false
+	if f.waited {
+		f.taken, f.waited = q.Now, false
 	}
-	r.ran += max(q.Now-r.taken, r.cost) // a simulated clock may not move during a slice
-	t.payer.busyWork += r.cost
-	q.Charge(t.payer, t.class, r.cost)
-	b.mean += (min(r.cost, SliceTime) + TaskPrice - b.mean) / 16
-	if r.cost = 0; r.finished || r.cancelled {
-		q.finish(r)
+	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
+	t.payer.busyWork += f.cost
+	q.Charge(t.payer, t.class, f.cost)
+	b.mean += (min(f.cost, SliceTime) + TaskPrice - b.mean) / 16
+	if f.cost = 0; f.finished || f.cancelled {
+		q.finish(f)
 		return
 	}
 	t.state, t.class = paused, max(t.class, Long)
 	// A repair goes on behind the tasks that are due now, and a query that has been begun is finished before later ones are. Both
-	// hold only for as long as the user's share allows.
-	if r.class.KeepsUp() {
+	// last only for as long as the user's share allows.
+	if f.class.KeepsUp() {
 		t.due = q.Now
-	} else if r.class != Opening && r.class != Arriving || t.payer.Debt(q.Now) > 0 {
+	} else if f.class != Opening && f.class != Arriving || t.payer.Debt(q.Now) > 0 {
 		t.due = q.Now + classes[t.class].delay
 	}
 	q.list(t)
@@ -312,25 +314,25 @@ func (q *Queue) Charge(c *Client, class Class, cost time.Duration) {
 	q.reorder(c)
 }
 
-func (q *Queue) finish(r *Run) {
-	if !r.finished {
-		r.abandoned = true
-		r.Slice() // which only unwinds
+func (q *Queue) finish(f *Fiber) {
+	if !f.finished {
+		f.abandoned = true
+		f.Slice() // which only unwinds
 	}
-	if r.cancelled && r.err == nil {
-		r.err = ErrCancelled
+	if f.cancelled && f.err == nil {
+		f.err = ErrCancelled
 	}
-	step, err := r.step, r.err
-	q.release(r)
+	step, err := f.step, f.err
+	q.release(f)
 	step.Finish(err)
 }
 
 // release makes a task idle, or queues it again if that was asked for meanwhile.
-func (q *Queue) release(r *Run) {
-	t := r.task
-	q.leaders.remove(r)
-	q.recycle(r)
-	if t.state, t.run = idle, nil; t.again {
+func (q *Queue) release(f *Fiber) {
+	t := f.task
+	q.leaders.remove(f)
+	q.recycle(f)
+	if t.state, t.fiber = idle, nil; t.again {
 		t.again = false
 		q.Add(t, t.payer, t.nextClass, q.Now)
 	} else if t.payer.tasks == 0 {
@@ -347,7 +349,7 @@ func (q *Queue) list(t *Task) {
 	if c.tasks++; t.state == fresh {
 		c.fresh.set(&t.place, t.due, t)
 	} else {
-		at, _ := slices.BinarySearchFunc(c.paused, t, func(p, t *Task) int { return int(p.run.began - t.run.began) })
+		at, _ := slices.BinarySearchFunc(c.paused, t, func(p, t *Task) int { return int(p.fiber.began - t.fiber.began) })
 		c.paused = slices.Insert(c.paused, at, t)
 		c.Account.paused++
 		q.paused++
@@ -377,7 +379,7 @@ func (q *Queue) reorder(c *Client) {
 		a.clients.remove(&c.place)
 	}
 	switch {
-	case len(a.clients.heap) == 0, q.holdsBack(a):
+	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)
 	case a.isPrompt(q.Now):
 		q.accounts.set(&a.place, q.Now-q.Late()-1, a)
@@ -391,8 +393,8 @@ func (q *Queue) reorder(c *Client) {
 	}
 }
 
-// holdsBack reports whether an account's tasks must wait for one of its running slices to end.
-func (q *Queue) holdsBack(a *Account) bool { return a.resumed >= fewCores && q.holdsMuch(a) }
+// throttles reports whether an account's tasks must wait for one of its running slices to end.
+func (q *Queue) throttles(a *Account) bool { return a.continued >= fewCores && q.retainsMuch(a) }
 
 // Idle reports whether there is no task for another core to take.
 func (q *Queue) Idle() bool { return len(q.accounts) == 0 }
@@ -460,8 +462,8 @@ func (q *Queue) Close() {
 	if q.starting != nil {
 		q.starting.stop()
 	}
-	for _, r := range q.spare {
-		r.stop()
+	for _, f := range q.spare {
+		f.stop()
 	}
 	q.spare = nil
 }

@@ -27,19 +27,19 @@ func (j *job) Start() Step {
 	return j
 }
 
-func (j *job) Run(r *Run) {
+func (j *job) Run(f *Fiber) {
 	const step = 10 * time.Microsecond
 	if j.panics {
 		panic("a bug")
 	}
 	for done := step; done < j.cost; done += step {
-		if j.spent += step; !r.Spend(step) {
+		if j.spent += step; !f.Spend(step) {
 			j.unwound = true
 			return
 		}
 	}
 	j.spent += step
-	r.Spent(step)
+	f.Spent(step)
 }
 
 func (j *job) Finish(err error) {
@@ -78,10 +78,10 @@ func (c *core) add(a *Client, class Class, cost time.Duration) *job {
 
 func (c *core) step() bool {
 	waiting := c.Waiting() > 0
-	if r := c.Next(); r != nil {
-		r.Slice()
-		c.Now += (r.cost + TaskPrice) * (1 + c.slowness)
-		c.End(r)
+	if f := c.Next(); f != nil {
+		f.Slice()
+		c.Now += (f.cost + TaskPrice) * (1 + c.slowness)
+		c.End(f)
 	}
 	return waiting
 }
@@ -106,16 +106,16 @@ func TestNoTaskWaitsWhileACoreIsIdle(t *testing.T) {
 	for class := range classCount {
 		c.add(debtor, class, cheap)
 	}
-	var runs []*Run
-	for r := c.Next(); r != nil; r = c.Next() { // as by so many workers, at one moment
-		runs = append(runs, r)
+	var fibers []*Fiber
+	for f := c.Next(); f != nil; f = c.Next() { // as by so many workers, at one moment
+		fibers = append(fibers, f)
 	}
-	if len(runs) != int(classCount) {
-		t.Errorf("%d of a debtor's %d tasks were handed out", len(runs), classCount)
+	if len(fibers) != int(classCount) {
+		t.Errorf("%d of a debtor's %d tasks were handed out", len(fibers), classCount)
 	}
-	for _, r := range runs {
-		r.Slice()
-		c.End(r)
+	for _, f := range fibers {
+		f.Slice()
+		c.End(f)
 	}
 }
 
@@ -365,13 +365,13 @@ func TestCancel(t *testing.T) {
 	}
 
 	running := c.add(a, Upkeep, 10*SliceTime)
-	r, charged := c.Next(), c.Done[Upkeep]
+	f, charged := c.Next(), c.Done[Upkeep]
 	c.Add(&running.Task, a, Upkeep, c.Now)
 	if c.Cancel(&running.Task); running.runs > 0 {
 		t.Error("a task was finished while a worker had it")
 	}
-	r.Slice()
-	if c.End(r); !errors.Is(running.err, ErrCancelled) || !running.unwound || c.Done[Upkeep]-charged != SliceTime || c.step() {
+	f.Slice()
+	if c.End(f); !errors.Is(running.err, ErrCancelled) || !running.unwound || c.Done[Upkeep]-charged != SliceTime || c.step() {
 		t.Errorf("a running task ended with %v, and was charged %v", running.err, c.Done[Upkeep]-charged)
 	}
 }
@@ -379,14 +379,14 @@ func TestCancel(t *testing.T) {
 func TestATaskThatIsAddedWhileItRunsRunsOnceMoreAfterwards(t *testing.T) {
 	c, a := newCore(t), newUser()
 	j := c.add(a, Upkeep, cheap)
-	r := c.Next()
+	f := c.Next()
 	c.Add(&j.Task, a, Background, c.Now)
 	c.Add(&j.Task, a, Opening, c.Now)
 	if c.Next() != nil {
 		t.Fatal("it runs on two cores")
 	}
-	r.Slice()
-	if c.End(r); c.Waiting() != 1 || c.Waiting(Opening) != 1 {
+	f.Slice()
+	if c.End(f); c.Waiting() != 1 || c.Waiting(Opening) != 1 {
 		t.Error("it is not queued once, in the more urgent class")
 	}
 }

@@ -156,7 +156,7 @@ func (s *Source) driven(plain *Cover, exists *query.Cond) *Cover {
 	sub := exists.Query
 	out := &Cover{source: s, Terms: slices.Clone(plain.Terms), Tests: plain.Tests, checked: plain.checked, Exists: exists}
 	out.ranges = plain.ranges
-	for _, j := range sub.On { // what is known of a join column holds on both sides, as for the tenant in a composite key
+	for _, j := range sub.On { // what is known of a join column is true on both sides, as for the tenant in a composite key
 		if known := plain.term(j.Parent); known != nil && known.From != FromDriver {
 			out.inherited = append(out.inherited, Term{Column: j.Child, From: known.From, Test: known.Test, Other: known.Other})
 		}

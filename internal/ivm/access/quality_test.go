@@ -138,7 +138,7 @@ func (c countingCursor) Next() (store.Stored, bool) {
 // hitCounter counts, for each view, the changes that reach it.
 type hitCounter map[*outcome]map[int]bool
 
-func (c hitCounter) Hit(o *outcome, changes route.Run) int {
+func (c hitCounter) Hit(o *outcome, changes route.Changes) int {
 	change := changes.Change(0)
 	if c[o] == nil {
 		c[o] = map[int]bool{}

@@ -65,8 +65,8 @@ type Reader struct {
 	depth   int
 }
 
-// Held estimates the bytes that the reader's lookups and drivers hold. It may be called during a Pause.
-func (r *Reader) Held() (bytes int) {
+// Retained estimates the bytes that the reader's lookups and drivers retain. It may be called during a Pause.
+func (r *Reader) Retained() (bytes int) {
 	const perKeys = 32
 	perRow := slab.SizeOf[store.Stored](1)
 	for _, l := range r.lookups[:r.depth] {

@@ -171,7 +171,7 @@ func (n *node) leastFor(p price, c condition, parents []*record, bound int) int 
 			continue
 		}
 		driver, values := &node{table: sub.table, condition: sub.condition, order: -1}, map[int]bool{}
-		for _, j := range sub.on { // what is known of a join column holds on both sides
+		for _, j := range sub.on { // what is known of a join column is true on both sides
 			for _, t := range c.tests {
 				if t.column == j[1] && t.isEquality() {
 					driver.tests = append(slices.Clip(driver.tests), test{j[0], t.op, t.values})

@@ -20,7 +20,7 @@ func (x *Index[V]) fetchBuckets(keys []Key) {
 		blocks[i] = slab.Block(b.block.Load())
 	}
 	for _, block := range blocks[:len(keys)] {
-		block.Prefetch(min(block.Size()/mapped.Line+2, mostLines))
+		block.Prefetch(min(block.Size()/mapped.CacheLine+2, mostLines))
 	}
 }
 

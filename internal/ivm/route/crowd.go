@@ -15,14 +15,14 @@ import (
 //
 // Invariant: a run's range covers that of each live owner in it, but for one whose SetRange has yet to return.
 type crowd struct {
-	runs []Range
+	segments []Range
 	// regret is how many registrations changes have passed over since the bucket was sorted. Sorting it again waits until
 	// that has cost as much, so it at most doubles the work where it does not help.
 	regret int
 }
 
 var (
-	runLength = threshold.New("registrations in a sorted bucket", 16, 1, 1, 2)
+	segmentLength = threshold.New("registrations in a sorted bucket", 16, 1, 1, 2)
 	// leastCrowd is how many views a change must pass over before their bucket is worth an index.
 	leastCrowd = threshold.New("views passed over", 64, 1)
 	// sortCost is that of sorting one registration, in passes over one.
@@ -30,13 +30,13 @@ var (
 )
 
 // parts yields the parts of a bucket in which some changes may find views. A nil crowd has one.
-func (c *crowd) parts(all []registration, changes Run) iter.Seq[[]registration] {
+func (c *crowd) parts(all []registration, changes Changes) iter.Seq[[]registration] {
 	return func(yield func([]registration) bool) {
-		for i := 0; c != nil && i < len(c.runs); i++ {
-			if len(changes.within(c.runs[i])) > 0 && !yield(all[:runLength.Value()]) {
+		for i := 0; c != nil && i < len(c.segments); i++ {
+			if len(changes.within(c.segments[i])) > 0 && !yield(all[:segmentLength.Value()]) {
 				return
 			}
-			all = all[runLength.Value():]
+			all = all[segmentLength.Value():]
 		}
 		yield(all)
 	}
@@ -65,7 +65,7 @@ func (x *Index[V]) sort(all []registration) *crowd {
 		registration
 		Range
 	}
-	if !runLength.ExceededBy(len(all)) {
+	if !segmentLength.ExceededBy(len(all)) {
 		return new(crowd)
 	}
 	sorted := make([]ranged, len(all))
@@ -76,10 +76,10 @@ func (x *Index[V]) sort(all []registration) *crowd {
 	slices.SortStableFunc(sorted, func(a, b ranged) int {
 		return cmp.Or(cmp.Compare(a.check, b.check), cmp.Compare(a.Low, b.Low), cmp.Compare(a.High, b.High))
 	})
-	c := &crowd{runs: slices.Repeat([]Range{{Low: Everything.High}}, len(all)/runLength.Value())}
+	c := &crowd{segments: slices.Repeat([]Range{{Low: Everything.High}}, len(all)/segmentLength.Value())}
 	for i, r := range sorted {
-		if all[i] = r.registration; i/runLength.Value() < len(c.runs) {
-			c.runs[i/runLength.Value()].cover(r.Range)
+		if all[i] = r.registration; i/segmentLength.Value() < len(c.segments) {
+			c.segments[i/segmentLength.Value()].cover(r.Range)
 		}
 	}
 	return c
@@ -99,9 +99,9 @@ func (x *Index[V]) SetRange(o Owner, bounds Range, keys ...Key) {
 		b, s := x.bucketOf(key)
 		s.Lock()
 		if c := s.crowds[b]; c != nil {
-			for i, r := range b.all()[:len(c.runs)*runLength.Value()] {
+			for i, r := range b.all()[:len(c.segments)*segmentLength.Value()] {
 				if r.owner == o {
-					c.runs[i/runLength.Value()].cover(bounds)
+					c.segments[i/segmentLength.Value()].cover(bounds)
 				}
 			}
 		}

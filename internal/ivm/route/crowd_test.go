@@ -46,8 +46,8 @@ func (l *ladder) open(from, to int) {
 
 type viewNumbers []int
 
-func (n *viewNumbers) Hit(view int, _ Run) int { *n = append(*n, view); return 1 }
-func (n *viewNumbers) Passed(int)              {}
+func (n *viewNumbers) Hit(view int, _ Changes) int { *n = append(*n, view); return 1 }
+func (n *viewNumbers) Passed(int)                  {}
 
 // reach returns the views that a new row reaches, and the work of finding them.
 func (l *ladder) reach(rank int) (found viewNumbers, work int) {

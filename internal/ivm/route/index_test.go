@@ -14,8 +14,8 @@ import (
 // hits lists the views that a batch reaches.
 type hits []string
 
-func (h *hits) Hit(view string, _ Run) int { *h = append(*h, view); return 1 }
-func (h *hits) Passed(string)              {}
+func (h *hits) Hit(view string, _ Changes) int { *h = append(*h, view); return 1 }
+func (h *hits) Passed(string)                  {}
 
 func change(t *row.Table, old, new row.Row) *Batch {
 	return &Batch{Changes: []store.Change{{Table: t, Old: store.Stored{Row: old}, New: store.Stored{Row: new}}}}

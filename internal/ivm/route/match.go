@@ -14,7 +14,7 @@ import (
 type Watcher[V any] interface {
 	// Hit says that a view has the key of some changes, and returns how many of those it has looked at. It may be given one
 	// change more than once.
-	Hit(view V, changes Run) (work int)
+	Hit(view V, changes Changes) (work int)
 	// Passed says that about PassedLot more runs had a key of the view, but were outside its range.
 	Passed(view V)
 }
@@ -22,22 +22,22 @@ type Watcher[V any] interface {
 // PassedLot is how many runs outside a view's range are reported at once.
 const PassedLot = 1024
 
-// Run is some changes that have the same key, in the order of their points. It is looked up once, so many changes that
+// Changes is some changes that have the same key, in the order of their points. It is looked up once, so many changes that
 // reach many views cost the sum of those numbers, and not their product.
-type Run []changeKey
+type Changes []changeKey
 
 // Change returns the place in the batch of one of the run's changes.
-func (r Run) Change(i int) int { return int(r[i].change) }
+func (cs Changes) Change(i int) int { return int(cs[i].change) }
 
 // within returns the part of a run that concerns a view with some range.
-func (r Run) within(bounds Range) Run {
-	if !r[0].ranged || bounds.Low <= r[0].point && r[len(r)-1].point <= bounds.High {
-		return r
-	} else if bounds.High < r[0].point || r[len(r)-1].point < bounds.Low {
+func (cs Changes) within(bounds Range) Changes {
+	if !cs[0].ranged || bounds.Low <= cs[0].point && cs[len(cs)-1].point <= bounds.High {
+		return cs
+	} else if bounds.High < cs[0].point || cs[len(cs)-1].point < bounds.Low {
 		return nil
 	}
-	r = r[sort.Search(len(r), func(i int) bool { return r[i].point >= bounds.Low }):]
-	return r[:sort.Search(len(r), func(i int) bool { return r[i].point > bounds.High })]
+	cs = cs[sort.Search(len(cs), func(i int) bool { return cs[i].point >= bounds.Low }):]
+	return cs[:sort.Search(len(cs), func(i int) bool { return cs[i].point > bounds.High })]
 }
 
 // Cursor is one goroutine's way through the keys of some changes. It can be used again and again.
@@ -54,7 +54,7 @@ type Cursor[V any] struct {
 
 type reached[V any] struct {
 	view V
-	by   Run
+	by   Changes
 }
 
 // Done reports whether all the keys have been looked up, and the watcher told.
@@ -102,13 +102,13 @@ func (x *Index[V]) keepRegistered(keys []changeKey) []changeKey {
 	return kept
 }
 
-func (c *Cursor[V]) nextRun() (run Run) {
+func (c *Cursor[V]) nextChanges() (changes Changes) {
 	n := 1
 	for c.apart && n < len(c.keys) && c.keys[n].key == c.keys[0].key && c.keys[n].ranged == c.keys[0].ranged {
 		n++
 	}
-	run, c.keys = c.keys[:n], c.keys[n:]
-	return run
+	changes, c.keys = c.keys[:n], c.keys[n:]
+	return changes
 }
 
 // Match tells the watcher of every view that has one of a cursor's keys. It stops after about so much work, of which a lookup
@@ -120,7 +120,7 @@ func (x *Index[V]) Match(c *Cursor[V], w Watcher[V], most int) (work int) {
 				x.fetchOwners(c.keys)
 				unfetched = len(c.keys) - keysAtOnce
 			}
-			work += 1 + x.lookUp(c, c.nextRun())/16
+			work += 1 + x.lookUp(c, c.nextChanges())/16
 		}
 		for len(c.found) > c.told {
 			work, c.told = work+w.Hit(c.found[c.told].view, c.found[c.told].by), c.told+1
@@ -142,13 +142,13 @@ func (x *Index[V]) Match(c *Cursor[V], w Watcher[V], most int) (work int) {
 }
 
 // lookUp lists the views that a run reaches, and returns how many it has looked at.
-func (x *Index[V]) lookUp(c *Cursor[V], run Run) (met int) {
-	bucket, guard := x.bucketOf(run[0].key)
+func (x *Index[V]) lookUp(c *Cursor[V], changes Changes) (met int) {
+	bucket, guard := x.bucketOf(changes[0].key)
 	guard.Lock()
 	defer guard.Unlock()
 	var t tally
-	for part := range guard.crowds[bucket].parts(bucket.all(), run) {
-		if !x.scan(c, run, part, &t) {
+	for part := range guard.crowds[bucket].parts(bucket.all(), changes) {
+		if !x.scan(c, changes, part, &t) {
 			break
 		}
 	}
@@ -164,14 +164,14 @@ func (x *Index[V]) lookUp(c *Cursor[V], run Run) (met int) {
 type tally struct{ met, passed, removed int }
 
 // scan reports false if the run can concern no view.
-func (x *Index[V]) scan(c *Cursor[V], run Run, part []registration, t *tally) bool {
-	check := uint32(run[0].key >> 32)
+func (x *Index[V]) scan(c *Cursor[V], changes Changes, part []registration, t *tally) bool {
+	check := uint32(changes[0].key >> 32)
 	for _, r := range part {
 		if r.check != check {
 			continue
 		}
 		// The sieve costs about as much as judging the change for one view, so it is asked only once there are two.
-		if t.met++; t.met == 2 && !c.apart && c.batch.sieves(&run[0]) {
+		if t.met++; t.met == 2 && !c.apart && c.batch.sieves(&changes[0]) {
 			clear(c.found)
 			c.found = c.found[:0]
 			return false
@@ -181,7 +181,7 @@ func (x *Index[V]) scan(c *Cursor[V], run Run, part []registration, t *tally) bo
 			t.removed++
 			continue
 		}
-		inside := run.within(o.bounds())
+		inside := changes.within(o.bounds())
 		if len(inside) == 0 {
 			if t.passed++; !c.passes.Draws(PassedLot) {
 				continue

@@ -29,11 +29,11 @@ type builder struct {
 
 var builders = sync.Pool{New: func() any { return new(builder) }}
 
-// Apply returns the set with some counts changed, with a hold for the caller, and reports whether a row came, went or got
-// other cells. It reorders the changes, whose rows must be held. To replace a row, take the old version away and add the new.
+// Apply returns the set with some counts changed, with a reference for the caller, and reports whether a row came, went or got
+// other cells. It reorders the changes, whose rows must be retained. To replace a row, take the old version away and add the new.
 func (t *Table) Apply(s Set, changes []Member) (_ Set, visible bool) {
 	if changes = net(changes); len(changes) == 0 {
-		return s.Hold(), false
+		return s.Retain(), false
 	}
 	b, h := builders.Get().(*builder), headerOf(s.block)
 	*b = builder{Table: t, rows: s.Len(), bytes: s.Bytes(), tables: h.tables, lineage: h.lineage, old: b.old, merged: b.merged}
@@ -97,7 +97,7 @@ func (b *builder) follow(s Set, changes []Member) (next Set, followed bool) {
 		pages[number] = b.newPage(members, old)
 	}
 	if next.block == 0 {
-		return s.Hold(), true
+		return s.Retain(), true
 	}
 	return b.finish(next.block), true
 }
@@ -127,7 +127,7 @@ func (b *builder) finish(block slab.Block) Set {
 	if block != 0 {
 		h := headerOf(block)
 		h.rows, h.bytes, h.tables, h.lineage = int32(b.rows), int64(b.bytes), b.tables, b.lineage
-		h.holds.Store(1)
+		h.refs.Store(1)
 	}
 	return Set{block}
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/levada-sync/levada/internal/sys/slab"
 )
 
-// A node has far more rows and sets than its caches hold. One read of memory takes as long as twenty that are begun together,
+// A node has far more rows and sets than its caches have room for. One read of memory takes as long as twenty that are begun together,
 // with nothing between them. So whoever is about to read many first gives them all to one of these functions.
 
 // FetchedAtOnce is how many reads are worth beginning together.
@@ -22,8 +22,8 @@ func (b Bundle) Prefetch() { prefetchWhole(b.block) }
 
 func prefetchWhole(b slab.Block) {
 	const mostLines = 24
-	b.Prefetch(min(b.Size()/mapped.Line+2, mostLines))
+	b.Prefetch(min(b.Size()/mapped.CacheLine+2, mostLines))
 }
 
-// PrefetchSize starts to fetch only what Len, Bytes, Tables, Hold and Release read.
+// PrefetchSize starts to fetch only what Len, Bytes, Tables, Retain and Release read.
 func (s Set) PrefetchSize() { s.block.Prefetch(1) }

@@ -19,7 +19,7 @@ type garbage struct {
 
 type pile struct {
 	blocks []discarded
-	rows   []Row // each with a hold that is to end
+	rows   []Row // each with a reference that is to end
 }
 
 func (p *pile) isEmpty() bool { return len(p.blocks)+len(p.rows) == 0 }
@@ -32,7 +32,7 @@ func (p *pile) empty() {
 	}
 }
 
-// discarded is a Set without a hold, or a Bundle.
+// discarded is a Set without a reference, or a Bundle.
 type discarded struct {
 	block  slab.Block
 	bundle bool
@@ -45,7 +45,7 @@ func (g *garbage) add(d discarded) {
 	g.some.Store(true)
 }
 
-// Release ends a hold on each of some rows. A later Sweep frees those that have no other.
+// Release ends a reference to each of some rows. A later Sweep frees those that have no other.
 func (t *Table) Release(rows ...Row) {
 	if len(rows) > 0 {
 		g := &t.garbage
@@ -102,7 +102,7 @@ func (t *Table) CanSweep() bool {
 	return t.garbage.ripen()
 }
 
-// sweptAtOnce is half a millisecond's work. It is more holds than a slice of a task takes, so a worker that sweeps after each
+// sweptAtOnce is half a millisecond's work. It is more references than a slice of a task takes, so a worker that sweeps after each
 // slice never falls behind.
 const sweptAtOnce = 4096
 
@@ -136,12 +136,12 @@ func (t *Table) Sweep() (more bool) {
 	return t.CanSweep()
 }
 
-// Bundle is a block that has holds on some sets and rows, and bytes that only its owner understands.
+// Bundle is a block that has references to some sets and rows, and bytes that only its owner understands.
 type Bundle struct{ block slab.Block }
 
 type bundleHeader struct{ sets, rows uint32 }
 
-// NewBundle takes over a hold on each of the sets and rows.
+// NewBundle takes over a reference to each of the sets and rows.
 func (t *Table) NewBundle(sets []Set, rows []Row, data []byte) Bundle {
 	b := Bundle{t.heap.Alloc(slab.SizeOf[bundleHeader](1) + slab.SizeOf[Set](len(sets)) + slab.SizeOf[Row](len(rows)) + len(data))}
 	*slab.At[bundleHeader](b.block) = bundleHeader{uint32(len(sets)), uint32(len(rows))}
@@ -163,10 +163,10 @@ func (b Bundle) Contents() (sets []Set, rows []Row, data []byte) {
 // Table returns the table that made the bundle.
 func (b Bundle) Table() *Table { return tableOf(b.block) }
 
-// Unwrap frees the bundle's block, and leaves its holds to the caller.
+// Unwrap frees the bundle's block, and leaves its references to the caller.
 func (b Bundle) Unwrap() { b.Table().heap.Free(b.block) }
 
-// Release ends the bundle, unless it is zero. A later Sweep ends its holds.
+// Release ends the bundle, unless it is zero. A later Sweep ends its references.
 func (b Bundle) Release() {
 	if b.block != 0 {
 		b.Table().garbage.add(discarded{b.block, true})

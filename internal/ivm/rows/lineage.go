@@ -5,7 +5,7 @@ import "github.com/levada-sync/levada/internal/sys/slab"
 // Copying a page must not touch a count in each of its rows, which lie all over memory. So the live versions of a set are
 // linked in a list, its lineage, and so are the live versions of each page.
 //
-// Invariant: a page has a hold on each of its rows that the next version of the page lacks. A set has the pages that the
+// Invariant: a page has a reference to each of its rows that the next version of the page lacks. A set has the pages that the
 // next version of the set lacks. So making or freeing a version touches only the rows in which it differs from its
 // neighbours, versions may be freed in any order, and a client that is stuck keeps one set and no chain of them.
 
@@ -18,13 +18,13 @@ func (t *Table) link(earlier, later slab.Block) {
 	}
 }
 
-// succeed makes a new page the next version of another, which may be zero. The holds on their common rows pass to it.
+// succeed makes a new page the next version of another, which may be zero. The references to their common rows pass to it.
 func (t *Table) succeed(earlier, later page) {
 	t.link(slab.Block(earlier), slab.Block(later))
 	old := sorted(earlier.rows())
 	for _, r := range later.rows() {
 		if !old.has(r) {
-			r.Hold()
+			r.Retain()
 		}
 	}
 }
@@ -39,7 +39,7 @@ func (s *sorted) has(r Row) bool {
 	return len(*s) > 0 && (*s)[0] == r
 }
 
-// free takes a set that has no hold out of its lineage, and adds the rows whose holds that ends to a list.
+// free takes a set that has no reference out of its lineage, and adds the rows whose references that ends to a list.
 func (t *Table) free(s Set, ended []Row) []Row {
 	h := headerOf(s.block)
 	lock := &t.lineages[h.lineage]
@@ -62,14 +62,14 @@ func (t *Table) free(s Set, ended []Row) []Row {
 func (t *Table) freePage(p page, ended []Row) []Row {
 	h := p.header()
 	earlier, later := page(h.earlier).rows(), page(h.later).rows()
-	// A hold ends if neither neighbour has the row. If only the earlier one has, it takes the hold over.
+	// A reference ends if neither neighbour has the row. If only the earlier one has, it takes the reference over.
 	before, after := sorted(earlier), sorted(later)
 	for _, r := range p.rows() {
 		if !before.has(r) && !after.has(r) {
 			ended = append(ended, r)
 		}
 	}
-	// A row that went and came back was held on both sides of this page.
+	// A row that went and came back was retained on both sides of this page.
 	own, after := sorted(p.rows()), sorted(later)
 	for i := 0; i < len(earlier) && len(after) > 0; i++ {
 		if !own.has(earlier[i]) && after.has(earlier[i]) {

@@ -33,7 +33,7 @@ func (o *Overlap) Update(first, second Set) (looked int) {
 			count(new, 1)
 		}
 	})
-	first, second = first.Hold(), second.Hold()
+	first, second = first.Retain(), second.Retain()
 	o.Release()
 	o.first, o.second = first, second
 	return looked

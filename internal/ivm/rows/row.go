@@ -1,10 +1,10 @@
-// Package rows holds the rows that views need, and the immutable sets in which views publish them.
+// Package rows owns the rows that views need, and the immutable sets in which views publish them.
 //
-// A node keeps each version of a row once, outside Go's heap, for as long as anything holds it. A Row or a Set is only a
-// number, so it may be used only while the caller knows of a hold on it; a hold on a set covers the set's rows. Their
+// A node keeps each version of a row once, outside Go's heap, for as long as anything retains it. A Row or a Set is only a
+// number, so it may be used only while the caller knows of a reference to it; a reference to a set covers the set's rows. Their
 // contents never change, so one core can repair a view while another makes a patch from the view's earlier result.
 //
-// Any goroutine may call anything here. Reading, Hold and the Release of a Set take constant time and wait for nobody, so
+// Any goroutine may call anything here. Reading, Retain and the Release of a Set take constant time and wait for nobody, so
 // they may be called under the engine's lock. Only Table.Sweep frees a row or a set, and none that an open Turn can have seen.
 //
 // No price, size or refusal may depend on whether a row was in the Table already, since that would tell of other users.
@@ -33,12 +33,12 @@ type Row struct {
 
 // A row's block has these parts, in which each number but the first is a varint:
 //
-//	holds     4 bytes
+//	refs      4 bytes
 //	item      the table, the length of the cells, and the cells, just as a patch has them
 //	sum       4 bytes, only if the cells have at least summed bytes
 //	key       twice its length, plus one if its bytes follow because the cells do not start with them
 //	version
-const holdsSize, summed = 4, 128
+const refsSize, summed = 4, 128
 
 // content is a row that is not yet in a block.
 type content struct {
@@ -49,7 +49,7 @@ type content struct {
 
 func (c *content) write(heap *slab.Heap) slab.Block {
 	var headRoom, tailRoom [32]byte
-	head := binary.AppendUvarint(binary.AppendUvarint(headRoom[:holdsSize], uint64(c.table)), uint64(len(c.cells)))
+	head := binary.AppendUvarint(binary.AppendUvarint(headRoom[:refsSize], uint64(c.table)), uint64(len(c.cells)))
 	tail, apart := tailRoom[:0], c.key
 	if len(c.cells) >= summed {
 		tail = tail[:4]
@@ -69,11 +69,11 @@ func (c *content) write(heap *slab.Heap) slab.Block {
 	if cells := b.Bytes()[len(head):]; len(c.cells) >= summed { // of the copy, or the caller's buffers would have to be in the heap
 		binary.LittleEndian.PutUint32(cells[len(c.cells):], protocol.Hash(c.table, cells[:len(c.cells)]))
 	}
-	Row{block: b}.holds().Store(1)
+	Row{block: b}.refs().Store(1)
 	return b
 }
 
-func (r Row) holds() *atomic.Int32 { return slab.At[atomic.Int32](r.block) }
+func (r Row) refs() *atomic.Int32 { return slab.At[atomic.Int32](r.block) }
 
 func uvarint(b []byte, at int) (value uint64, end int) {
 	if b[at] < 0x80 {
@@ -86,7 +86,7 @@ func uvarint(b []byte, at int) (value uint64, end int) {
 // item returns the row's block, its table, and where its cells are.
 func (r Row) item() (b []byte, table uint32, start, end int) {
 	b = r.block.Bytes()
-	id, at := uvarint(b, holdsSize)
+	id, at := uvarint(b, refsSize)
 	size, start := uvarint(b, at)
 	return b, uint32(id), start, start + int(size)
 }
@@ -111,7 +111,7 @@ func (r Row) content() content {
 // IsZero reports whether there is no row.
 func (r Row) IsZero() bool { return r.block == 0 }
 
-// Cells returns the row in the encoding that clients get, valid while it is held. The zero Row has none.
+// Cells returns the row in the encoding that clients get, valid while it is retained. The zero Row has none.
 func (r Row) Cells() row.Row {
 	if r.block == 0 {
 		return nil
@@ -125,7 +125,7 @@ func (r Row) KeyCells() row.Row { return r.content().key }
 
 // Table returns the id of the row's table.
 func (r Row) Table() uint32 {
-	id, _ := uvarint(r.block.Bytes(), holdsSize)
+	id, _ := uvarint(r.block.Bytes(), refsSize)
 	return uint32(id)
 }
 
@@ -157,13 +157,13 @@ func (r Row) SameCells(other Row) bool {
 // AppendPut adds the row to the puts of a patch.
 func (r Row) AppendPut(to protocol.Items) protocol.Items {
 	b, _, _, end := r.item()
-	return append(to, b[holdsSize:end]...)
+	return append(to, b[refsSize:end]...)
 }
 
 // PutSize returns how many bytes AppendPut adds.
 func (r Row) PutSize() int {
 	_, _, _, end := r.item()
-	return end - holdsSize
+	return end - refsSize
 }
 
 // AppendDelete adds the row to the deletes of a patch.
@@ -172,10 +172,10 @@ func (r Row) AppendDelete(to protocol.Items) protocol.Items {
 	return to.Append(c.table, c.key)
 }
 
-// Hold keeps the row until Table.Release, and returns it. The caller must know of another hold.
-func (r Row) Hold() Row {
-	if r.holds().Add(1) <= 1 {
-		panic("rows: a row is held again after its last release")
+// Retain keeps the row until Table.Release, and returns it. The caller must know of another reference.
+func (r Row) Retain() Row {
+	if r.refs().Add(1) <= 1 {
+		panic("rows: a row is retained again after its last release")
 	}
 	return r
 }

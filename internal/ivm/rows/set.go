@@ -18,7 +18,7 @@ type Member struct {
 }
 
 // Set is the rows that one view needs at one version. It has at most one version of each row. The zero Set is empty, and
-// holding or releasing it does nothing.
+// retaining or releasing it does nothing.
 //
 // Nearly every set is one page. A large one is a header and a power of two of pages, chosen by the top bits of the keys.
 // Apply copies only the pages that it changes, so a small change of a large set is cheap, and so is the Diff between the two.
@@ -28,7 +28,7 @@ type Set struct{ block slab.Block }
 type header struct {
 	tables uint64 // has the bit of each table id, modulo 64, that a member has or once had
 	bytes  int64
-	holds  atomic.Int32 // of a set
+	refs   atomic.Int32 // of a set
 	rows   int32
 	// The live versions before and after this one (lineage.go), guarded by the lineage's lock.
 	earlier, later slab.Block
@@ -91,28 +91,28 @@ func (s Set) page(i int) page {
 	return slab.From[page](s.block, headerSize)[i]
 }
 
-func (s Set) pages() int { return 1 << s.held().width }
+func (s Set) pages() int { return 1 << s.live().width }
 
 func pageNumber(key Key, width uint8) int { return int(uint64(key) << width >> 32) }
 
-// held returns the header for one of the set's readers. A turn would cover a late reader, but a step that pauses outlasts its
-// turn. So tests ask that every reader know of a hold.
-func (s Set) held() *header {
+// live returns the header for one of the set's readers. A turn would cover a late reader, but a step that pauses outlasts its
+// turn. So tests ask that every reader know of a reference.
+func (s Set) live() *header {
 	h := headerOf(s.block)
-	if invariants.Enabled && s.block != 0 && h.holds.Load() <= 0 {
+	if invariants.Enabled && s.block != 0 && h.refs.Load() <= 0 {
 		panic("rows: a set is read after its last release")
 	}
 	return h
 }
 
 // Len returns the number of distinct rows.
-func (s Set) Len() int { return int(s.held().rows) }
+func (s Set) Len() int { return int(s.live().rows) }
 
 // Bytes returns the size of the rows' cells.
-func (s Set) Bytes() int { return int(s.held().bytes) }
+func (s Set) Bytes() int { return int(s.live().bytes) }
 
 // Tables returns a mask that has the TableBit of every member.
-func (s Set) Tables() uint64 { return s.held().tables }
+func (s Set) Tables() uint64 { return s.live().tables }
 
 // TableBit returns a table's bit in a mask of tables.
 func TableBit(table uint32) uint64 {
@@ -156,7 +156,7 @@ func (s Set) AppendRows(to []Row) []Row {
 
 // from returns the rows of a key's page, from that key on.
 func (s Set) from(key Key) []Row {
-	width := s.held().width
+	width := s.live().width
 	rows := s.page(pageNumber(key, width)).rows()
 	return rows[search(rows, key, width):]
 }
@@ -204,23 +204,23 @@ func (s Set) Find(table uint32, key []byte) Row {
 	return Row{}
 }
 
-// Hold keeps the set and its rows until a Release, and returns it. The caller must know of another hold.
-func (s Set) Hold() Set {
-	if s.block != 0 && headerOf(s.block).holds.Add(1) <= 1 {
-		panic("rows: a set is held again after its last release")
+// Retain keeps the set and its rows until a Release, and returns it. The caller must know of another reference.
+func (s Set) Retain() Set {
+	if s.block != 0 && headerOf(s.block).refs.Add(1) <= 1 {
+		panic("rows: a set is retained again after its last release")
 	}
 	return s
 }
 
-// Release ends a hold. After the last, a later Sweep frees the set.
+// Release ends a reference. After the last, a later Sweep frees the set.
 func (s Set) Release() {
 	if s.block == 0 {
 		return
 	}
-	if holds := headerOf(s.block).holds.Add(-1); holds == 0 {
+	if refs := headerOf(s.block).refs.Add(-1); refs == 0 {
 		tableOf(s.block).garbage.add(discarded{block: s.block})
-	} else if holds < 0 {
-		panic("rows: a set is released more often than it was held")
+	} else if refs < 0 {
+		panic("rows: a set is released more often than it was retained")
 	}
 }
 
@@ -228,7 +228,7 @@ func (s Set) Release() {
 // a row that one set lacks. If both are given, they can still have the same cells.
 func Diff(from, to Set, yield func(old, new Row)) {
 	a, b := cursor{set: from}, cursor{set: to}
-	width := max(from.held().width, to.held().width)
+	width := max(from.live().width, to.live().width)
 	for i := 0; from != to && i < 1<<width; i++ {
 		if from.pages() == to.pages() && from.page(i) == to.page(i) {
 			continue

@@ -194,8 +194,8 @@ func TestASmallChangeOfALargeSetCopiesOnePageAndHoldsOneRow(t *testing.T) {
 		if large.Version(m.Row) != m.Row {
 			want++ // that of its older version
 		}
-		if holds := m.holds().Load(); holds != want {
-			t.Fatalf("a row has %d holds", holds)
+		if refs := m.refs().Load(); refs != want {
+			t.Fatalf("a row has %d holds", refs)
 		}
 	}
 }
@@ -204,7 +204,7 @@ func TestAStuckReaderKeepsItsOwnSetAndNoLaterOne(t *testing.T) {
 	for _, size := range []int{50, 1000} {
 		table := newTable(t, Hasher{})
 		stuck := setOf(table, size)
-		set, alone := stuck.Hold(), table.heap.Usage().Blocks
+		set, alone := stuck.Retain(), table.heap.Usage().Blocks
 		for version := 1; version <= 5*size; version++ {
 			next := rewrite(table, set, version%size, version)
 			set.Release()

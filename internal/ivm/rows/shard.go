@@ -14,7 +14,7 @@ const shardBits = 8
 // the keys, so a search for a row that is absent stops early. Each shard grows by itself, which takes little time.
 //
 // Invariant: each live Key has one slot, at its home or after it with no gap between. The last slot is empty. A slot has
-// the newest version of its row. While older versions live they have one hold on it between them, since it reserves their Key.
+// the newest version of its row. While older versions live they have one reference to it between them, since it reserves their Key.
 type shard struct {
 	sync.Mutex
 	block        slab.Block
@@ -44,10 +44,10 @@ func (s *shard) home(key Key) int {
 	return int(uint64(key&^s.ownBits<<shardBits) * uint64(s.homes) >> 32)
 }
 
-// span returns the slots in which a key is sought, to be fetched ahead. A node has far more than its caches hold.
+// span returns the slots in which a key is sought, to be fetched ahead. A node has far more than its caches have room for.
 func (s *shard) span(key Key) mapped.Span {
 	offset := slab.SizeOf[Row](int(uint64(key<<shardBits) * uint64(s.width.Load()) >> 32))
-	return mapped.Span(s.start.Load()) + mapped.Span(offset&^(mapped.Line-1))
+	return mapped.Span(s.start.Load()) + mapped.Span(offset&^(mapped.CacheLine-1))
 }
 
 // seek returns the place that a key has, or would have.
@@ -103,10 +103,10 @@ func (s *shard) layOut() []Row {
 func (s *shard) addVersion(slot *Row, b slab.Block, newest bool) Row {
 	added, older := Row{slot.Key, b}, s.older[slot.Key]
 	if older == 0 {
-		slot.Hold()
+		slot.Retain()
 	}
 	if replaced := *slot; newest {
-		if *slot = added.Hold(); replaced.holds().Add(-1) == 0 {
+		if *slot = added.Retain(); replaced.refs().Add(-1) == 0 {
 			s.heap.Free(replaced.block)
 			return added
 		}
@@ -121,10 +121,10 @@ func (s *shard) addVersion(slot *Row, b slab.Block, newest bool) Row {
 func (s *shard) release(r Row) {
 	s.Lock()
 	defer s.Unlock()
-	if holds := r.holds().Add(-1); holds > 0 {
+	if refs := r.refs().Add(-1); refs > 0 {
 		return
-	} else if holds < 0 {
-		panic("rows: a row is released more often than it was held")
+	} else if refs < 0 {
+		panic("rows: a row is released more often than it was retained")
 	}
 	slots := s.slots()
 	i := s.seek(slots, r.Key)
@@ -134,7 +134,7 @@ func (s *shard) release(r Row) {
 			s.older[r.Key] = older
 			return
 		}
-		if delete(s.older, r.Key); slots[i].holds().Add(-1) > 0 {
+		if delete(s.older, r.Key); slots[i].refs().Add(-1) > 0 {
 			return
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // comparisons remembers how recent pairs of versions differ, so that all who go from one to the other share the work.
-// An entry holds neither row and has none of their bytes. A newer one simply takes its slot.
+// An entry retains neither row and has none of their bytes. A newer one simply takes its slot.
 type comparisons struct {
 	slots [1 << comparisonBits]atomic.Pointer[comparison]
 	made  atomic.Int64

@@ -44,10 +44,10 @@ func tableOf(b slab.Block) *Table { return b.Owner().(*Table) }
 // Heap returns the table's memory, in which other parts of the engine may keep blocks of their own.
 func (t *Table) Heap() *slab.Heap { return t.heap }
 
-// Close frees everything, whether or not it is held.
+// Close frees everything, whether or not it is retained.
 func (t *Table) Close() { t.heap.Close() }
 
-// CheckEmpty panics unless every hold has been released, and every block of the Heap freed. Nobody may be using the table.
+// CheckEmpty panics unless every reference has been released, and every block of the Heap freed. Nobody may be using the table.
 func (t *Table) CheckEmpty() {
 	t.garbage.closing = true
 	defer func() { t.garbage.closing = false }()
@@ -58,7 +58,7 @@ func (t *Table) CheckEmpty() {
 	}
 }
 
-// Intern returns a stored row as one that stays valid after its reader has closed, with a hold for the caller.
+// Intern returns a stored row as one that stays valid after its reader has closed, with a reference for the caller.
 func (t *Table) Intern(of *row.Table, cells row.Row, version uint64) Row {
 	var room [64]byte
 	return t.intern(&content{of.ID, cells, of.AppendKey(room[:0], cells), version})
@@ -100,7 +100,7 @@ func (t *Table) intern(c *content) Row {
 	for i := s.seek(slots, class); slots[i].block != 0 && slots[i].Key <= class|t.ownBits; i++ {
 		if has := slots[i].content(); has.table == c.table && bytes.Equal(has.key, c.key) {
 			if has.version == c.version && bytes.Equal(has.cells, c.cells) {
-				return slots[i].Hold()
+				return slots[i].Retain()
 			}
 			return s.addVersion(&slots[i], c.write(t.heap), c.version >= has.version)
 		}
@@ -116,7 +116,7 @@ func (t *Table) intern(c *content) Row {
 	return r
 }
 
-// release ends a hold on each of some rows, and frees those that had no other. It may wait for another goroutine.
+// release ends a reference to each of some rows, and frees those that had no other. It may wait for another goroutine.
 func (t *Table) release(rows ...Row) {
 	// Rows and slots lie far apart, so they are taken a few at a time, and the waits for memory overlap.
 	var room [32]Row
@@ -125,10 +125,10 @@ func (t *Table) release(rows ...Row) {
 		for _, r := range some {
 			r.block.Prefetch(1)
 		}
-		last := room[:0] // such a hold ends under the shard's lock, since intern may be about to take another
+		last := room[:0] // such a reference ends under the shard's lock, since intern may be about to take another
 		for _, r := range some {
-			holds := r.holds()
-			if n := holds.Load(); n <= 1 || !holds.CompareAndSwap(n, n-1) {
+			refs := r.refs()
+			if n := refs.Load(); n <= 1 || !refs.CompareAndSwap(n, n-1) {
 				slots[len(last)] = t.shardOf(r.Key).span(r.Key)
 				last = append(last, r)
 			}

@@ -2,7 +2,7 @@ package rows
 
 import "sync/atomic"
 
-// Turn is a short stretch of one goroutine's work, such as a hold of the engine's lock. Nothing that was held at any moment
+// Turn is a short stretch of one goroutine's work, such as one stay under the engine's lock. Nothing that was retained at any moment
 // of a turn is freed before that turn has ended, whoever releases it.
 type Turn struct{ open *atomic.Int32 }
 

@@ -29,7 +29,7 @@ type heartbeat struct {
 }
 
 // promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
-// frame, since until then the client is still waiting. The caller holds the socket's lock.
+// frame, since until then the client is still waiting. The caller owns the socket's lock.
 func (s *Socket) promise(idle bool) {
 	s.heartbeat.silence = s.outbox.cfg.Quick
 	if idle || !s.heartbeat.patched {

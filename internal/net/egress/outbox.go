@@ -2,7 +2,7 @@
 // goroutines that all sockets share, at a pace that the node's link can carry.
 //
 // It promises that a socket's frames leave in order, that queuing one never blocks, and that a client which does not
-// read holds only bounded memory. Any goroutine may call an Outbox or a Socket.
+// read retains only bounded memory. Any goroutine may call an Outbox or a Socket.
 package egress
 
 import (
@@ -25,7 +25,7 @@ const (
 	// wakeEvery is how many waiting sockets are worth another sender; waking costs as much as a write.
 	wakeEvery  = 256
 	maxSenders = 4
-	// burstLength is how many waiting sockets show that the link is what holds them back.
+	// burstLength is how many waiting sockets show that the link is what throttles them.
 	burstLength = 512
 	// maxProbeBytes fit one packet. A longer write may take several round trips.
 	maxProbeBytes = 1200
@@ -47,10 +47,10 @@ type Config struct {
 	// The longest silence of an active socket, and of an idle one.
 	Quick, Idle time.Duration
 
-	// While Starved is set, an unserved socket's frames are held. After MostHeld, it is closed with ErrStarved.
-	Starved    *atomic.Bool
-	MostHeld   time.Duration
-	ErrStarved *protocol.Error
+	// While Starved is set, an unserved socket's frames are delayed. After MostDelayed, it is closed with ErrStarved.
+	Starved     *atomic.Bool
+	MostDelayed time.Duration
+	ErrStarved  *protocol.Error
 }
 
 // priority picks one of the outbox's queues.
@@ -64,7 +64,7 @@ const (
 	priorities
 )
 
-// Outbox holds the sockets that have frames to write, and runs the senders that write them at the node's pace.
+// Outbox has the sockets that have frames to write, and runs the senders that write them at the node's pace.
 //
 // It has a queue for each priority, and senders take the socket that is due first. A prompt frame is due at once, and
 // so passes the others, but for a burst's share. If its socket also waits in another queue, that socket's earlier frames leave with it, in the

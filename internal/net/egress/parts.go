@@ -27,10 +27,10 @@ func (s *Socket) SendInParts() {
 	s.parts.taken = true
 }
 
-// announce precedes a frame. The caller holds the socket's lock.
+// announce precedes a frame. The caller owns the socket's lock.
 func (s *Socket) announce(frame []byte, u priority) {
 	if len(frame) >= LargeFrameBytes && !s.parts.taken {
-		notice, _ := protocol.Marshal(&protocol.Large{Bytes: len(frame)}) // it holds no raw JSON
+		notice, _ := protocol.Marshal(&protocol.Large{Bytes: len(frame)}) // it has no raw JSON
 		s.sendLocked(ws.OpText, notice, u)
 	}
 }

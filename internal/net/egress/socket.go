@@ -52,7 +52,7 @@ type Socket struct {
 	// Deflate has large patches compressed. It is set before the first patch.
 	Deflate bool
 	busy    atomic.Bool
-	held    atomic.Bool // mayWrite has held its frames, so it is in no queue
+	delayed atomic.Bool // mayWrite has delayed its frames, so it is in no queue
 	queues  uint8       // those of the outbox that it is in; guarded by outbox.mu
 	aside   int32       // bytes of the queued that do not make it busy
 	peer    uint32      // a hash of the address of its proxy, or zero
@@ -85,8 +85,8 @@ func (s *Socket) Init(conn net.Conn, o *Outbox, owner Owner) {
 	s.heartbeat.startSilence(clock.Uptime())
 }
 
-// Busy is false while frames are held, since the hold may wait for the very patch that a busy socket is not sent.
-func (s *Socket) Busy() bool { return s.busy.Load() && !s.Held() }
+// Busy is false while frames are delayed, since the delay may wait for the very patch that a busy socket is not sent.
+func (s *Socket) Busy() bool { return s.busy.Load() && !s.Delayed() }
 
 // SendPatch copies the frame. A burst is a patch that thousands of others get at the same time.
 func (s *Socket) SendPatch(frame []byte, burst bool) {
@@ -302,7 +302,7 @@ func (s *Socket) closeLocked(reason *protocol.Error) {
 	if reason != nil {
 		farewell = prompt
 		s.outbox.counters.countClose(reason.Code)
-		text, _ := protocol.Marshal(reason) // it holds no raw JSON
+		text, _ := protocol.Marshal(reason) // it has no raw JSON
 		s.queue(ws.OpText, text, prompt)
 	}
 	s.queue(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""), farewell)

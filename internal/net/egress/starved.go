@@ -3,7 +3,7 @@ package egress
 import "github.com/levada-sync/levada/internal/sys/clock"
 
 // mayWrite is asked only on a starved node, where any goroutine can stand still for seconds while others go on. A patch
-// counts as a heartbeat, so an unserved socket's patches are held too, and by the very goroutine that would write them.
+// counts as a heartbeat, so an unserved socket's patches are delayed too, and by the very goroutine that would write them.
 // A socket whose frames have waited too long is closed.
 func (s *Socket) mayWrite() bool {
 	unserved := s.owner.Unserved()
@@ -14,18 +14,18 @@ func (s *Socket) mayWrite() bool {
 		return true
 	case s.since == 0:
 		s.since = clock.Uptime()
-	case clock.Uptime()-s.since > s.outbox.cfg.MostHeld:
+	case clock.Uptime()-s.since > s.outbox.cfg.MostDelayed:
 		s.dropQueued()
 		s.closeLocked(s.outbox.cfg.ErrStarved)
 		return true
 	}
-	s.held.Store(unserved)
+	s.delayed.Store(unserved)
 	return !unserved
 }
 
-// OfferAgain gives the senders the frames that mayWrite has held.
+// OfferAgain gives the senders the frames that mayWrite has delayed.
 func (s *Socket) OfferAgain() {
-	if s.held.Load() && s.held.Swap(false) {
+	if s.delayed.Load() && s.delayed.Swap(false) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.queued != nil && !s.writing {
@@ -34,5 +34,5 @@ func (s *Socket) OfferAgain() {
 	}
 }
 
-// Held reports whether a starved node is holding the socket's frames.
-func (s *Socket) Held() bool { return s.held.Load() }
+// Delayed reports whether a starved node is delaying the socket's frames.
+func (s *Socket) Delayed() bool { return s.delayed.Load() }

@@ -26,7 +26,7 @@ func schemaFrame(m *protocol.Schema) []byte {
 func welcomeFrame(w protocol.Welcome) []byte {
 	schema := w.Schema
 	w.Schema = nil
-	text, _ := protocol.Marshal(&w) // it holds no raw JSON
+	text, _ := protocol.Marshal(&w) // it has no raw JSON
 	if len(schema) == 0 {
 		return text
 	}

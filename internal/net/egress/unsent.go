@@ -61,8 +61,8 @@ func (s *Socket) Withhold(bytes int) (release func()) {
 	}
 }
 
-// HoldForLoads says how many bytes of loads now wait outside the socket, and whether the client has just read some.
-func (s *Socket) HoldForLoads(bytes int, read bool) {
+// RetainForLoads says how many bytes of loads now wait outside the socket, and whether the client has just read some.
+func (s *Socket) RetainForLoads(bytes int, read bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unsent.add(&s.unsent.loading, bytes-s.unsent.loading); read {
@@ -70,33 +70,33 @@ func (s *Socket) HoldForLoads(bytes int, read bool) {
 	}
 }
 
-// holder is a socket whose patches wait, as it was at one moment.
-type holder struct {
+// laggard is a socket whose patches wait, as it was at one moment.
+type laggard struct {
 	*Socket
 	bytes, ofUser int64
-	held          time.Duration
+	waited        time.Duration
 	isRead        bool // in the later half of that time
 }
 
-func holders(sockets iter.Seq[*Socket]) (all []holder) {
+func laggards(sockets iter.Seq[*Socket]) (all []laggard) {
 	now := clock.Uptime()
 	for s := range sockets {
 		s.mu.Lock()
 		if u := &s.unsent; u.bytes() > 0 {
-			held := now - u.since
-			all = append(all, holder{s, int64(u.bytes()), u.ofUser.Load(), held, now-u.lastRead < held/2})
+			waited := now - u.since
+			all = append(all, laggard{s, int64(u.bytes()), u.ofUser.Load(), waited, now-u.lastRead < waited/2})
 		}
 		s.mu.Unlock()
 	}
 	return all
 }
 
-// blame goes by all that the user holds, so that spreading it over many sockets does not help.
-func (h holder) blame() float64 { return float64(h.ofUser) * h.held.Seconds() }
+// blame goes by all that the user retains, so that spreading it over many sockets does not help.
+func (l laggard) blame() float64 { return float64(l.ofUser) * l.waited.Seconds() }
 
 // FreeUnsent keeps all the patches that wait for their sockets within Config.MostUnsent. The engine bounds only each user's.
 //
-// Holding patches back would let a few accounts that never read stop everybody's. So it closes the sockets of those who have held
+// Throttling patches would let a few accounts that never read stop everybody's. So it closes the sockets of those who have waited with
 // the most for the longest, until a quarter of the room is free. In a crowd on slow links those are the nearest to their end, and
 // nobody would ever get there. So half of the room is kept for the oldest that are being read. A user who has over a quarter of
 // the room gets none of that half, and loses its sockets before any other user loses one that is being read.
@@ -105,19 +105,19 @@ func (o *Outbox) FreeUnsent(sockets iter.Seq[*Socket]) {
 	if most == 0 || o.Unsent() <= most {
 		return
 	}
-	var others []holder
-	all, kept := holders(sockets), int64(0)
-	slices.SortFunc(all, func(a, b holder) int { return cmp.Compare(b.held, a.held) })
-	isGreedy := func(h holder) bool { return h.ofUser > most/4 }
+	var others []laggard
+	all, kept := laggards(sockets), int64(0)
+	slices.SortFunc(all, func(a, b laggard) int { return cmp.Compare(b.waited, a.waited) })
+	isGreedy := func(l laggard) bool { return l.ofUser > most/4 }
 	anyGreedy := slices.ContainsFunc(all, isGreedy)
-	for _, h := range all {
-		if h.isRead && !isGreedy(h) && (anyGreedy || kept+h.bytes <= most/2) {
-			kept += h.bytes
+	for _, l := range all {
+		if l.isRead && !isGreedy(l) && (anyGreedy || kept+l.bytes <= most/2) {
+			kept += l.bytes
 		} else {
-			others = append(others, h)
+			others = append(others, l)
 		}
 	}
-	slices.SortFunc(others, func(a, b holder) int { return cmp.Compare(b.blame(), a.blame()) })
+	slices.SortFunc(others, func(a, b laggard) int { return cmp.Compare(b.blame(), a.blame()) })
 	for over := o.Unsent() - most*3/4; over > 0 && len(others) > 0; over, others = over-others[0].bytes, others[1:] {
 		others[0].Close(ErrSlow)
 		_ = others[0].Conn.TCP().SetWriteDeadline(time.Unix(1, 0)) // which ends the write that is blocked

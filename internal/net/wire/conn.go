@@ -142,5 +142,5 @@ func (s *Conn) HangUp(flushed <-chan struct{}, linger time.Duration) {
 		}
 	case <-time.After(linger):
 	}
-	_ = s.tcp.SetLinger(0) // or the kernel would go on holding what the client does not read
+	_ = s.tcp.SetLinger(0) // or the kernel would go on keeping what the client does not read
 }

@@ -41,6 +41,6 @@ func spanOf(v reflect.Value) mapped.Span {
 		return 0
 	}
 	const most = 16
-	lines := (v.Pointer()%mapped.Line + v.Type().Elem().Size() + mapped.Line - 1) / mapped.Line
+	lines := (v.Pointer()%mapped.CacheLine + v.Type().Elem().Size() + mapped.CacheLine - 1) / mapped.CacheLine
 	return mapped.SpanOf((*byte)(v.UnsafePointer()), min(int(lines), most))
 }

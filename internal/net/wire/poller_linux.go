@@ -28,7 +28,7 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	// As a non-blocking file it is waited for by the runtime's own poller, and holds no thread.
+	// As a non-blocking file it is waited for by the runtime's own poller, and has no thread.
 	err = unix.SetNonblock(fd, true)
 	p := &Poller{file: os.NewFile(uintptr(fd), "epoll"), sockets: map[int32]Waker{}}
 	if err == nil {

@@ -11,8 +11,8 @@ import (
 	"time"
 	"unique"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
-	"github.com/levada-sync/levada/internal/engine/registry"
+	"github.com/levada-sync/levada/internal/engine/groups"
+	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ops/explain"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -41,7 +41,7 @@ type Shape struct {
 	HydrationWork float64 `json:"hydration_work"`
 	RepairWork    float64 `json:"repair_work"`
 
-	cost registry.Cost // at the last sample
+	cost views.Cost // at the last sample
 }
 
 // history is a node's recent past. Only Watch adds to it.
@@ -104,7 +104,7 @@ func growth(before, after int64) float64 {
 	return float64(after - before)
 }
 
-func (h *history) add(p Point, costs []registry.Cost, span time.Duration) {
+func (h *history) add(p Point, costs []views.Cost, span time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.points = append(h.points[max(0, len(h.points)+1-keptPoints):], p)
@@ -148,12 +148,12 @@ func (h *history) last() Point {
 
 // Recent is what the page shows of its own node.
 type Recent struct {
-	Node     NodeStatus       `json:"node"`
-	Points   []Point          `json:"points"`
-	Shapes   []Shape          `json:"shapes"` // the costliest
-	Users    []hub.UserReport `json:"users"`  // who wait, or have waited
-	Refusals []protocol.Error `json:"refusals"`
-	Messages []Message        `json:"messages"`
+	Node     NodeStatus          `json:"node"`
+	Points   []Point             `json:"points"`
+	Shapes   []Shape             `json:"shapes"` // the costliest
+	Users    []groups.UserReport `json:"users"`  // who wait, or have waited
+	Refusals []protocol.Error    `json:"refusals"`
+	Messages []Message           `json:"messages"`
 }
 
 func (s *Server) recent(after float64) Recent {

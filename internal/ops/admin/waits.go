@@ -6,16 +6,16 @@ import (
 	"strings"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/hub"
+	"github.com/levada-sync/levada/internal/engine/groups"
 )
 
 const shownUsers = 12
 
 // Waits is one node's answer to "why did this user wait?", or to "who has waited?".
 type Waits struct {
-	Node   string           `json:"node"`
-	Behind time.Duration    `json:"behind_ns"`
-	Users  []hub.UserReport `json:"users"`
+	Node   string              `json:"node"`
+	Behind time.Duration       `json:"behind_ns"`
+	Users  []groups.UserReport `json:"users"`
 }
 
 func (s *Server) waits(w http.ResponseWriter, r *http.Request) {
@@ -26,19 +26,19 @@ func (s *Server) waits(w http.ResponseWriter, r *http.Request) {
 	}
 	waits := Waits{Node: s.config.Name, Behind: state.Behind}
 	if user := r.FormValue("user"); user != "" {
-		waits.Users = []hub.UserReport{s.config.Engine.User(user)}
+		waits.Users = []groups.UserReport{s.config.Engine.User(user)}
 	} else {
 		waits.Users = s.config.Engine.Users(shownUsers)
 	}
 	answer(w, waits)
 }
 
-var causes = map[hub.Cause]string{
-	hub.SlowConnection: "Its connection was not taking what the node sent. Look at that device and its network.",
-	hub.NodeFull:       "The node had more work than its cores could do, so other users waited too. Add cores or a node.",
-	hub.OwnWork: "The node kept up with other users, and this one asked for far more than its share. " +
+var causes = map[groups.Cause]string{
+	groups.SlowConnection: "Its connection was not taking what the node sent. Look at that device and its network.",
+	groups.NodeFull:       "The node had more work than its cores could do, so other users waited too. Add cores or a node.",
+	groups.OwnWork: "The node kept up with other users, and this one asked for far more than its share. " +
 		"Run levada explain on its queries.",
-	hub.SharedWork: "The user was not far over its share. It waited for work that many users had in common: " +
+	groups.SharedWork: "The user was not far over its share. It waited for work that many users had in common: " +
 		"a crowd of arrivals, a large commit, a costly shared query or a migration.",
 }
 

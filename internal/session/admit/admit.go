@@ -1,7 +1,7 @@
 // Package admit decides when an arriving client gets the node's files, link and cores.
 //
 // An arrival needs the cores three times: for its TLS handshake, to decode its hello, and to load. One Controller gives a
-// turn for each. No turn is held while the node waits for the client. It keeps to three rules:
+// turn for each. No turn is kept while the node waits for the client. It keeps to three rules:
 //
 //   - Enough turns are out to keep the cores busy, and so few that connected clients never queue behind many.
 //   - No client is to give up and dial again, so the handshakes of a crowd come before its loading.
@@ -25,15 +25,15 @@ const (
 	calm, strained = 30 * time.Millisecond, 130 * time.Millisecond
 	// leastShare of the turns to load is left even then, so that the few who come at ordinary times need not wait.
 	leastShare = 8
-	// Handshakes that are held back begin trickleGap apart on each core, and so take about a twentieth of it. On a node that
+	// Handshakes that are throttled begin trickleGap apart on each core, and so take about a twentieth of it. On a node that
 	// is only late they get a fifth, since a flood may be what makes it late, and honest dials wait among the flood's.
 	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
-	// Those shares hold only for a fast core and a cheap key. So if the node gets later still, the one gap grows to the other.
+	// Those shares are right only for a fast core and a cheap key. So if the node gets later still, the one gap grows to the other.
 	farBehind = 500 * time.Millisecond
 	// A client gives a dial 3 s, but once welcomed it waits for as long as it has heartbeats. So loading gives way while more
 	// than manyHandshakes wait. That also leaves each client's patches to be made for a shorter time.
 	manyHandshakes = 256
-	// reviewGap is how often those who are held back by the node's load look at that again.
+	// reviewGap is how often those who are throttled by the node's load look at that again.
 	reviewGap = lateGap
 
 	// crowd is far more waiting clients than there are at ordinary times.
@@ -68,7 +68,7 @@ type Config struct {
 	Loading, Waiting int // the most clients that may do each
 
 	Handshake time.Duration // how long a handshake may wait for its turn
-	Line      time.Duration // how long a client may wait to load
+	MostWait  time.Duration // how long a client may wait to load
 	Turn      time.Duration // after which a load's turn goes to the next client, if the engine has little to open
 
 	Node func() Node // must be quick, and not call the Controller
@@ -86,10 +86,10 @@ const (
 
 // Controller gives arrivals their turns.
 //
-// Invariant: whoever waits is held back by a turn that is out, or else the review is set.
+// Invariant: whoever waits is throttled by a turn that is out, or else the review is set.
 type Controller struct {
 	cfg    Config
-	shaken atomic.Uint32 // counts the handshakes that have had company in the line
+	shaken atomic.Uint32 // counts the handshakes that have had company in the queue
 
 	mu      sync.Mutex
 	out     [stages]int       // turns
@@ -141,7 +141,7 @@ func (c *Controller) loadTurns(node Node) int {
 	return max(int(time.Duration(c.cfg.Loading)*spare/(strained-calm)), c.cfg.Loading/leastShare, 1)
 }
 
-// dispatch gives out the turns that are free. The caller holds the lock.
+// dispatch gives out the turns that are free. The caller owns the lock.
 func (c *Controller) dispatch() {
 	if c.waiters[hello].Len()+c.loads()+c.handshakes() == 0 {
 		return
@@ -220,7 +220,7 @@ func (c *Controller) sleep(woken <-chan struct{}, deadline time.Time, gone <-cha
 	}
 }
 
-// answer takes a waiter off its list. Only its first answer counts. The caller holds the lock.
+// answer takes a waiter off its list. Only its first answer counts. The caller owns the lock.
 func (c *Controller) answer(w *waiter, hasTurn bool) {
 	if w.list == nil {
 		return
@@ -247,7 +247,7 @@ func (c *Controller) end(s stage) {
 // Decode calls f in a turn to decode a hello. It reports false if none came in time, or before gone was closed.
 func (c *Controller) Decode(gone <-chan struct{}, f func()) bool {
 	c.mu.Lock()
-	if !c.await(&waiter{stage: hello}, &c.waiters[hello], false, time.Now().Add(c.cfg.Line), gone) {
+	if !c.await(&waiter{stage: hello}, &c.waiters[hello], false, time.Now().Add(c.cfg.MostWait), gone) {
 		return false
 	}
 	defer c.end(hello)
@@ -278,8 +278,8 @@ func (c *Controller) competing() int {
 // HasCrowd reports whether far more arrivals wait than do at ordinary times.
 func (c *Controller) HasCrowd() bool { return c.competing() > crowd }
 
-// Line returns how long the first client in line has waited to load. Neither strangers nor users who keep asking count.
-func (c *Controller) Line() time.Duration {
+// FirstWait returns how long the first client in the queue has waited to load. Neither strangers nor users who keep asking count.
+func (c *Controller) FirstWait() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.waiters[load].Len() == 0 {

@@ -24,7 +24,7 @@ func newRig(t *testing.T, tune ...func(*Config)) *rig {
 	r := &rig{t: t, loading: make(chan *Place, 1000)}
 	r.node.Store(new(Node))
 	cfg := Config{
-		Cores: 1, Loading: 32, Waiting: 1000, Handshake: patience, Line: 40 * time.Second, Turn: time.Hour,
+		Cores: 1, Loading: 32, Waiting: 1000, Handshake: patience, MostWait: 40 * time.Second, Turn: time.Hour,
 		Node: func() Node { return *r.node.Load() },
 	}
 	for _, change := range tune {
@@ -163,8 +163,8 @@ func TestTheLinesWaitLeavesOutStrangersAndUsersWhoKeepAsking(t *testing.T) {
 		r.arriveAs(greedy)
 		time.Sleep(time.Second)
 		r.arrive(1)
-		if time.Sleep(time.Second / 2); r.Line() != time.Second/2 {
-			t.Errorf("the first in line has waited for %v", r.Line())
+		if time.Sleep(time.Second / 2); r.FirstWait() != time.Second/2 {
+			t.Errorf("the first in line has waited for %v", r.FirstWait())
 		}
 	})
 }
@@ -232,7 +232,7 @@ func TestALineThatStandsStillForWantOfTimeTakesNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, func(c *Config) { c.Loading = 1 })
 		r.arrive(2)
-		time.Sleep(r.cfg.Line/2 + time.Second)
+		time.Sleep(r.cfg.MostWait/2 + time.Second)
 		r.arrive(1) // the node has time to spare
 		r.become(Node{Late: strained})
 		if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS == 0 {

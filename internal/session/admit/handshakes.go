@@ -22,8 +22,8 @@ const (
 // A stranger may dial faster than the node can sign. So what a network has beyond a few waits in a second list, as does a
 // whole crowd behind a load balancer. That list goes in order, or whoever dials again and again would always be ahead.
 //
-// But a client gives a dial only a few seconds, so in a long line the oldest has no time left to use its signature. It would
-// dial again, the line would stay as long, and nobody would ever get through. So those that have waited too long go last.
+// But a client gives a dial only a few seconds, so in a long queue the oldest has no time left to use its signature. It would
+// dial again, the queue would stay as long, and nobody would ever get through. So those that have waited too long go last.
 func (c *Controller) Handshake(network netip.Addr) bool {
 	c.mu.Lock()
 	if c.handshakes() >= MaxUnauthenticated { // Conns has closed the oldest by now
@@ -48,7 +48,7 @@ func (c *Controller) Handshake(network netip.Addr) bool {
 // EndHandshake ends the turn that Handshake gave.
 func (c *Controller) EndHandshake() { c.end(handshake) }
 
-// handshakes returns how many wait. The caller holds the lock, as for the next.
+// handshakes returns how many wait. The caller owns the lock, as for the next.
 func (c *Controller) handshakes() int {
 	return c.waiters[handshake].Len() + c.further.Len() + c.stale.Len()
 }

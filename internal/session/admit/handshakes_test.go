@@ -15,16 +15,16 @@ const patience = 8 * time.Second
 func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 	const dials, signing, dialTimeout = 4000, 10 * time.Millisecond, 3 * time.Second
 	synctest.Test(t, func(t *testing.T) {
-		line := newRig(t)
+		queue := newRig(t)
 		var mu sync.Mutex
 		var crowd sync.WaitGroup
 		inTime, longest := 0, time.Duration(0)
 		for range dials {
 			crowd.Go(func() {
-				dialed, hasTurn := time.Now(), line.Handshake(netip.Addr{})
+				dialed, hasTurn := time.Now(), queue.Handshake(netip.Addr{})
 				if hasTurn {
 					time.Sleep(signing)
-					defer line.EndHandshake()
+					defer queue.EndHandshake()
 				}
 				mu.Lock()
 				defer mu.Unlock()
@@ -35,9 +35,9 @@ func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 			time.Sleep(signing / 2)
 		}
 		crowd.Wait()
-		if inTime < dials/2 || longest > patience+signing || line.Counts().Handshakes != 0 || line.out[handshake] != 0 {
+		if inTime < dials/2 || longest > patience+signing || queue.Counts().Handshakes != 0 || queue.out[handshake] != 0 {
 			t.Errorf("%d were signed for in time, one waited %v, %d still wait, and %d turns are out",
-				inTime, longest, line.Counts().Handshakes, line.out[handshake])
+				inTime, longest, queue.Counts().Handshakes, queue.out[handshake])
 		}
 	})
 }
@@ -46,11 +46,11 @@ func TestHoweverLongACrowdLastsItsSignaturesComeInTime(t *testing.T) {
 func TestOneAddressCannotKeepOthersFromTheirHandshakes(t *testing.T) {
 	const signing = 10 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		line := newRig(t)
+		queue := newRig(t)
 		dial := func(from string) (hasTurn bool) {
-			if hasTurn = line.Handshake(NetworkOf(netip.MustParseAddr(from))); hasTurn {
+			if hasTurn = queue.Handshake(NetworkOf(netip.MustParseAddr(from))); hasTurn {
 				time.Sleep(signing)
-				line.EndHandshake()
+				queue.EndHandshake()
 			}
 			return hasTurn
 		}
@@ -66,20 +66,20 @@ func TestOneAddressCannotKeepOthersFromTheirHandshakes(t *testing.T) {
 			}
 			time.Sleep(signing / 20)
 		}
-		if all.Wait(); len(line.byNetwork) > 0 {
-			t.Errorf("it still counts %v", line.byNetwork)
+		if all.Wait(); len(queue.byNetwork) > 0 {
+			t.Errorf("it still counts %v", queue.byNetwork)
 		}
 	})
 }
 
 func TestTheLineOfHandshakesIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		line := newRig(t, func(c *Config) { c.Handshake = time.Second })
+		queue := newRig(t, func(c *Config) { c.Handshake = time.Second })
 		for range MaxUnauthenticated + 100 {
-			go line.Handshake(netip.Addr{})
+			go queue.Handshake(netip.Addr{})
 		}
-		if synctest.Wait(); line.Counts().Handshakes != MaxUnauthenticated {
-			t.Errorf("%d wait", line.Counts().Handshakes)
+		if synctest.Wait(); queue.Counts().Handshakes != MaxUnauthenticated {
+			t.Errorf("%d wait", queue.Counts().Handshakes)
 		}
 		time.Sleep(2 * time.Second)
 	})
@@ -98,11 +98,11 @@ func TestHandshakesHaveAtMostHalfOfSeveralCores(t *testing.T) {
 func TestStrangersWhoKeepDialingDoNotBuryAnHonestDial(t *testing.T) {
 	const strangers, signing = 50, 2 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		line, end := newRig(t), time.Now().Add(5*time.Second)
+		queue, end := newRig(t), time.Now().Add(5*time.Second)
 		dial := func() {
-			if line.Handshake(netip.Addr{}) {
+			if queue.Handshake(netip.Addr{}) {
 				time.Sleep(signing)
-				line.EndHandshake()
+				queue.EndHandshake()
 			}
 		}
 		var all sync.WaitGroup

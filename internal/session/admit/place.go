@@ -7,20 +7,20 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// ForUser is how many of one user's sockets may be in line or loading. More would fill the line ahead of everyone else.
+// ForUser is how many of one user's sockets may be in the queue or loading. More would fill the queue ahead of everyone else.
 const ForUser = 4
 
 // A user who has asked for a turn within passedFor is passed by the others who ask within as long.
 const passedFor = 2 * time.Second
 
-// User is one user's share of the line. The Controller's lock guards it, and the zero User has taken no place.
+// User is one user's share of the queue. The Controller's lock guards it, and the zero User has taken no place.
 type User struct {
 	places  int
 	asked   time.Time       // when one of its sockets last asked for a turn
 	waiting []chan struct{} // its further sockets, oldest first; each is closed when it is handed a place
 }
 
-// Place is one client's way through the line. Its owner calls Approach, then Load, and in any case Leave. From Approach
+// Place is one client's way through the queue. Its owner calls Approach, then Load, and in any case Leave. From Approach
 // on, somebody must call Loaded.
 type Place struct {
 	c        *Controller
@@ -36,13 +36,13 @@ type Place struct {
 
 // Enter counts a client as waiting, or tells it to come back.
 //
-// A client that waits costs far less than one that dials again. So it is turned away only if the line is full, or if
-// the node has no time to spare and the first in line has used up half of its patience.
+// A client that waits costs far less than one that dials again. So it is turned away only if the queue is full, or if
+// the node has no time to spare and the first in the queue has used up half of its patience.
 func (c *Controller) Enter(gone <-chan struct{}) (*Place, *protocol.Error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	line := &c.waiters[load]
-	hopeless := line.Len() > 0 && time.Since(first(line).since) > c.cfg.Line/2 && c.cfg.Node().Late > calm
+	queue := &c.waiters[load]
+	hopeless := queue.Len() > 0 && time.Since(first(queue).since) > c.cfg.MostWait/2 && c.cfg.Node().Late > calm
 	if c.entered >= c.cfg.Waiting || hopeless {
 		return nil, c.refusal()
 	}
@@ -57,7 +57,7 @@ func (p *Place) Leave() {
 	p.c.entered--
 }
 
-// Refusal tells a client to come back when half of the present line will have gone.
+// Refusal tells a client to come back when half of the present queue will have gone.
 func (c *Controller) Refusal() *protocol.Error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -69,8 +69,8 @@ func (c *Controller) refusal() *protocol.Error {
 	if node.Overloaded {
 		return ErrOverloaded
 	}
-	line := time.Duration(c.entered) * c.loadTime / time.Duration(c.loadTurns(node))
-	return Overloaded(min(max(line/2, LeastRetry), mostRetry), "%d clients are waiting for this node", c.entered)
+	queue := time.Duration(c.entered) * c.loadTime / time.Duration(c.loadTurns(node))
+	return Overloaded(min(max(queue/2, LeastRetry), mostRetry), "%d clients are waiting for this node", c.entered)
 }
 
 // Approach waits for one of the user's places. The client's patience counts from here.
@@ -78,7 +78,7 @@ func (p *Place) Approach(user *User) *protocol.Error {
 	c := p.c
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.deadline = time.Now().Add(c.cfg.Line); user.places < ForUser {
+	if p.deadline = time.Now().Add(c.cfg.MostWait); user.places < ForUser {
 		user.places, p.user = user.places+1, user
 		return nil
 	}
@@ -99,14 +99,14 @@ func (p *Place) Approach(user *User) *protocol.Error {
 func (p *Place) Load() *protocol.Error {
 	c := p.c
 	c.mu.Lock()
-	line := &c.waiters[load]
+	queue := &c.waiters[load]
 	if p.user != nil && !p.returned {
 		if time.Since(p.user.asked) < passedFor {
-			line = &c.again
+			queue = &c.again
 		}
 		p.user.asked = time.Now()
 	}
-	if !c.await(&waiter{stage: load}, line, p.returned, p.deadline, p.gone) {
+	if !c.await(&waiter{stage: load}, queue, p.returned, p.deadline, p.gone) {
 		return c.Refusal()
 	}
 	c.mu.Lock()
@@ -115,19 +115,19 @@ func (p *Place) Load() *protocol.Error {
 	return nil
 }
 
-// loads returns how many wait for a turn to load. The caller holds the lock, as for the next.
+// loads returns how many wait for a turn to load. The caller owns the lock, as for the next.
 func (c *Controller) loads() int { return c.waiters[load].Len() + c.again.Len() }
 
 func (c *Controller) nextLoad() *waiter {
-	line := &c.waiters[load]
-	if line.Len() == 0 || c.again.Len() > 0 && first(line).since.Sub(first(&c.again).since) > passedFor {
-		line = &c.again
+	queue := &c.waiters[load]
+	if queue.Len() == 0 || c.again.Len() > 0 && first(queue).since.Sub(first(&c.again).since) > passedFor {
+		queue = &c.again
 	}
-	return first(line)
+	return first(queue)
 }
 
-// review ends a long turn if the engine has little to open: the group is slow, not the engine, and must not hold up
-// the line.
+// review ends a long turn if the engine has little to open: the group is slow, not the engine, and must not stall
+// the queue.
 func (p *Place) review() {
 	c := p.c
 	c.mu.Lock()

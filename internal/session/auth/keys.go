@@ -47,7 +47,7 @@ type keySet struct {
 
 // fetch is one request to the URL, which all tokens that wait for it share.
 type fetch struct {
-	wanted chan struct{} // holds a value once a token waits
+	wanted chan struct{} // has a value once a token waits
 	done   chan struct{}
 	ok     bool // set before done is closed
 }

@@ -23,7 +23,7 @@ const (
 	// A node that is unfit again within relapseWithin has not really caught up, and is not given briefPatience anew.
 	relapseWithin = 5 * time.Second
 	// busyPatience is how long it keeps them if the fresh nodes are busy too, as they are after the death of a machine.
-	// Each client that it sent away would only join their lines. One that has not caught up by then has more clients than
+	// Each client that it sent away would only join their queues. One that has not caught up by then has more clients than
 	// it can serve.
 	busyPatience = 10 * time.Second
 	// repairPatience is how long a node keeps its clients while it has yet to cross a gap that another has crossed. Every node
@@ -93,8 +93,8 @@ type answer struct {
 
 // Observe takes the node's vitals. It should be called several times in freshWithin.
 func (f *Fitness) Observe(mine Vitals, now time.Time) {
-	keep := func(since *time.Time, holds bool) {
-		if !holds {
+	keep := func(since *time.Time, is bool) {
+		if !is {
 			*since = time.Time{}
 		} else if since.IsZero() {
 			*since = now

@@ -15,7 +15,7 @@ type sending struct {
 // SendSurplus has a part of the clients that wait for this node go to nodes that would serve them sooner. It is called
 // once in a round. send takes the most that should go, and returns how many did.
 //
-// A node that has no copy sends only what the others can load without a line. After a failover the first node to be ready
+// A node that has no copy sends only what the others can load without a queue. After a failover the first node to be ready
 // would otherwise get everybody's clients, just when all other nodes wait for its checkpoint.
 func (p *Peers) SendSurplus(mine Load, now time.Time, send func(most int) int) {
 	if now.Sub(p.sent.at) < sentOnWithin && !p.sentHaveArrived() {
@@ -33,7 +33,7 @@ func (p *Peers) SendSurplus(mine Load, now time.Time, send func(most int) int) {
 		switch {
 		case !p.isRecent(r, now):
 		case mine.HasCopy && r.Open && 2*r.Waiting < mine.Waiting:
-			// This is half of what would even the lines out, since some of the last round's may still be on their way.
+			// This is half of what would even the queues out, since some of the last round's may still be on their way.
 			part = float64(mine.Waiting-r.Waiting) / float64(2*(len(p.heard)+1))
 		case !mine.HasCopy && r.HasCopy && !r.Leaving && !r.Strained && r.Waiting <= longQueue:
 			part = maxIntake / float64(withoutCopy)

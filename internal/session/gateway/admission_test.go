@@ -105,7 +105,7 @@ func TestTheWaitForATurnEnds(t *testing.T) {
 		receive(t, r.joins)
 		r.greet(helloOf(2)).expectError(protocol.Overloaded)
 	}, func(cfg *Config) {
-		cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 1, time.Hour, 200*time.Millisecond
+		cfg.Limits.Loading, cfg.patience.turn, cfg.patience.queue = 1, time.Hour, 200*time.Millisecond
 	})
 }
 
@@ -154,7 +154,7 @@ func TestAnOverloadedNodeKeepsItsClientsAndTakesNoMore(t *testing.T) {
 		g.awaitCalls(t, 1)
 		r.change(func(s *State) { s.Overloaded = false })
 		r.connect(helloOf(2))
-	}, func(cfg *Config) { cfg.patience.line = 50 * time.Millisecond })
+	}, func(cfg *Config) { cfg.patience.queue = 50 * time.Millisecond })
 }
 
 func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {

@@ -138,19 +138,19 @@ type patience struct {
 	message         time.Duration // from a message's first byte to its last, and for the answer to need_content
 	version         time.Duration // for the node to reach a client's version
 	epoch           time.Duration // for Postgres to confirm the epoch
-	line            time.Duration // for a turn to load
+	queue           time.Duration // for a turn to load
 	readAheadGap    time.Duration // between looks at the input of a client that waits for admission
 	turn            time.Duration // for a load, after which an idle engine is given another client
 	write           time.Duration // for a client to take writeChunk bytes
-	held            time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
+	delayed         time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger          time.Duration // for a client to read the last message and hang up
 	drain           time.Duration // over which a draining node sends its clients away, at most
 }
 
 var defaultPatience = patience{
 	hello: 10 * time.Second, unauthenticated: time.Second, message: 30 * time.Second, version: 3 * time.Second,
-	epoch: 5 * time.Second, line: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
-	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second, held: 2 * time.Second,
+	epoch: 5 * time.Second, queue: 45 * time.Second, turn: 500 * time.Millisecond, write: 20 * time.Second,
+	linger: 2 * time.Second, drain: 20 * time.Second, readAheadGap: time.Second, delayed: 2 * time.Second,
 	signature: 8 * time.Second,
 }
 

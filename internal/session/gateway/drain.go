@@ -36,7 +36,7 @@ func (s *Server) Drain(ctx context.Context) {
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 	if deadline, ok := ctx.Deadline(); ok {
-		span = min(span, time.Until(deadline)/2) // the last to be asked may yet have to wait in a line
+		span = min(span, time.Until(deadline)/2) // the last to be asked may yet have to wait in a queue
 		defer time.AfterFunc(time.Until(deadline)*9/10, stopAsking).Stop()
 	}
 	if s.awaitPeer(asking) {
@@ -80,7 +80,7 @@ func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit f
 }
 
 // evacuate asks every client to move, for the first time within span, and again and again until ctx ends. Those that
-// wait in line are sent on, or they would be loaded only to move.
+// wait in the queue are sent on, or they would be loaded only to move.
 func (s *Server) evacuate(ctx context.Context, span time.Duration) {
 	s.evacuations.Add(1)
 	defer s.evacuations.Add(-1)

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/presence"
@@ -45,8 +45,8 @@ type Arrival struct {
 	User     string
 	Claims   query.Values
 	Position protocol.Position
-	Held     resume.Held // what the replica holds at Position; nil if it is to be reset
-	Churn    int         // how many of its keys its record does not account for
+	Replica  resume.Replica // what the replica has at Position; nil if it is to be reset
+	Churn    int            // how many of its keys its record does not account for
 	Settled  uint64
 	Queries  []protocol.Query
 	// The ids of the replica's schema, and of the welcome's.
@@ -56,13 +56,13 @@ type Arrival struct {
 	// Succeeds is the Client of the group that has prepared this one's views, if any. That no longer counts against the user.
 	Succeeds string
 
-	Socket group.Socket
-	Loader group.Loader  // nil if every query is to be answered in one patch
+	Socket patch.Socket
+	Loader patch.Loader  // nil if every query is to be answered in one patch
 	Unsent *atomic.Int64 // the bytes of all the user's patches that wait to be written; nil if this socket sends none
 	Lag    *atomic.Int64 // the engine keeps it at the time.Duration by which this client is behind, beyond State.Behind
 	Serial uint64        // higher for a socket that was accepted later
 	// Record takes a record to store behind the patches, and must not block. It is called when enough has changed.
-	Record func(*group.Record)
+	Record func(*patch.Record)
 	// Loaded is called once: when the first patch has been queued, the group has ended without one, or it waits for
 	// something that other arrivals do not. It must not block.
 	Loaded func()

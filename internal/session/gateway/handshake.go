@@ -140,7 +140,7 @@ func (h *handshake) helloText() ([]byte, error) {
 	return text, h.reader.countText(text)
 }
 
-// lookForToken takes the start of a hello, and is given more of it for as long as that may yet hold an early token.
+// lookForToken takes the start of a hello, and is given more of it for as long as that may yet have an early token.
 func (h *handshake) lookForToken(text []byte, whole bool) error {
 	token, cut := earlyToken(text)
 	h.looked = whole || !cut

@@ -46,7 +46,7 @@ func (p *punctuality) note(now, delay time.Duration) {
 	p.notedAt.Store(int64(now))
 }
 
-// late also holds just after a pause of the whole process, before the heartbeat loop has run again.
+// late is also true just after a pause of the whole process, before the heartbeat loop has run again.
 func (p *punctuality) late(now time.Duration) bool {
 	return now-time.Duration(p.notedAt.Load()) > lateAfter || now < time.Duration(p.lateUntil.Load())
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/record"
@@ -135,10 +135,10 @@ func (c *arrival) enter() error {
 	return nil
 }
 
-// approach waits until the user has few enough other sockets in line.
+// approach waits until the user has few enough other sockets in the queue.
 func (c *arrival) approach() error {
 	defer c.startReadAhead()()
-	if refusal := c.place.Approach(&c.reader.meter.user.line); refusal != nil {
+	if refusal := c.place.Approach(&c.reader.meter.user.queue); refusal != nil {
 		return refusal
 	}
 	return nil
@@ -174,11 +174,11 @@ func (c *arrival) awaitCopy(at protocol.Position) error {
 	if !mustWait() {
 		return nil
 	}
-	line, cancel := context.WithTimeout(c.socket.ctx, cfg.patience.line)
+	queue, cancel := context.WithTimeout(c.socket.ctx, cfg.patience.queue)
 	defer cancel()
-	if looking.Acquire(line, 1) == nil {
+	if looking.Acquire(queue, 1) == nil {
 		defer looking.Release(1)
-		for mustWait() && pause(line, copyReview) {
+		for mustWait() && pause(queue, copyReview) {
 		}
 	}
 	if c.socket.isClosed() {
@@ -279,7 +279,7 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 	loaded, succeeds := endTurn, ""
 	if p := c.prepared; p != nil {
 		succeeds = c.placeholderID()
-		loaded = func() { endTurn(); go p.release() } // the real group holds the views from then on
+		loaded = func() { endTurn(); go p.release() } // the real group has the views from then on
 	}
 	defer func() {
 		if c.group == nil {
@@ -311,17 +311,17 @@ func (c *arrival) join(hello *protocol.Hello, node *standing, r resumption, endT
 		at.Epoch = "" // so that the group does not wait for a version that may never come
 	}
 	c.socket.ChargeTo(&c.reader.meter.user.unsent)
-	var socket group.Socket = c.socket
+	var socket patch.Socket = c.socket
 	if c.verification != nil {
 		socket = c.verification
 	}
-	var loader group.Loader
+	var loader patch.Loader
 	if hello.Parts && !hello.Once { // a visit waits for all its answers anyway
 		loader = c.socket.courier
 	}
 	joined, refusal := c.server.cfg.Engine.Join(Arrival{
 		Epoch: node.Epoch.ID, Client: c.client, User: c.account(), Claims: c.who.Claims,
-		Position: at, Held: r.held, Churn: r.churn,
+		Position: at, Replica: r.replica, Churn: r.churn,
 		Settled: hello.Settled, Queries: hello.Queries,
 		Schema: hello.Schema, Announced: c.announced, Edits: hello.Edits,
 		Socket: socket, Loader: loader, Record: c.recorder(record.NextFence(r.fence, time.Now())), Loaded: loaded,
@@ -344,12 +344,12 @@ func confirmLedgerBehind(s *socket, c *credentials, settled uint64) func() {
 	return func() { s.Close(retire(s.ctx, w, settled)) }
 }
 
-func (c *arrival) recorder(fence record.Fence) func(*group.Record) {
+func (c *arrival) recorder(fence record.Fence) func(*patch.Record) {
 	records, socket := c.records(), c.socket
 	if records == nil || c.visit {
-		return func(*group.Record) {}
+		return func(*patch.Record) {}
 	}
-	return func(r *group.Record) {
+	return func(r *patch.Record) {
 		records.Put(r, fence, func() {
 			if !socket.Unserved() { // any frame counts as a heartbeat
 				socket.Send(&protocol.Stored{Step: r.Position.Step})

@@ -17,7 +17,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
@@ -64,7 +64,7 @@ func withRecords(t *testing.T, url string) func(*Config) {
 func (g *joined) expectHeld(t *testing.T, letters string) {
 	t.Helper()
 	var p protocol.Patch
-	g.Held.Finish(&p) // no row was needed, so it deletes every key
+	g.Replica.Finish(&p) // no row was needed, so it deletes every key
 	if got := lettersOf(p.Deletes); got != letters {
 		t.Fatalf("joined with keys %q, want %q", got, letters)
 	}
@@ -83,7 +83,7 @@ func (g *joined) expectContent(t *testing.T, letters string) {
 	t.Helper()
 	var got []byte
 	for letter := byte('a'); letter <= 'z'; letter++ {
-		if g.Held.Has(&row.Table{Name: "note"}, row.Row{letter}, 2*testVersion) {
+		if g.Replica.Has(&row.Table{Name: "note"}, row.Row{letter}, 2*testVersion) {
 			got = append(got, letter)
 		}
 	}
@@ -101,7 +101,7 @@ func TestANewClientIsWelcomedAndKnownAgain(t *testing.T) {
 		if welcome.Epoch != testEpoch || welcome.Schema == nil || welcome.GraceMS != 30_000 {
 			t.Errorf("welcomed with %+v", welcome)
 		}
-		if g.Client != welcome.Client || g.User != "7" || g.Held != nil || len(g.Queries) != 1 || g.Epoch != testEpoch {
+		if g.Client != welcome.Client || g.User != "7" || g.Replica != nil || len(g.Queries) != 1 || g.Epoch != testEpoch {
 			t.Errorf("joined as %+v", g.Arrival)
 		}
 		p.Close()
@@ -193,7 +193,7 @@ func TestThePatchForABriefContentIsSentOnlyOnceItIsVerified(t *testing.T) {
 			hello := helloOf(1)
 			hello.Content = protocol.NewContent(fingerprints, true)
 			p, g := r.connect(hello)
-			g.Held.Has(table, row.Row{7}, 0)
+			g.Replica.Has(table, row.Row{7}, 0)
 			g.Socket.SendPatch([]byte("first"), false)
 			if !expect[*protocol.Verify](p).Holds(fingerprints) || !g.Socket.Busy() {
 				t.Fatal("the rows are not the client's, or a second patch could pass the first")
@@ -286,7 +286,7 @@ func TestResumingFromTheRecord(t *testing.T) {
 	former, r := newRig(t, withRecords(t, url)), newRig(t, withRecords(t, url))
 	p, g := former.connect(helloOf(1))
 	keys, _ := keysOf("abcd")
-	g.Record(&group.Record{
+	g.Record(&patch.Record{
 		Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 3},
 		Keys: keys, Counts: []uint32{1, 1, 2, 1},
 	})
@@ -313,9 +313,9 @@ func TestResumingFromTheRecord(t *testing.T) {
 		t.Errorf("the message that crossed need_content became %v", ids)
 	}
 
-	again.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 6}})
+	again.Record(&patch.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 6}})
 	expect[*protocol.Stored](ahead)
-	g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 9}})
+	g.Record(&patch.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch, Step: 9}})
 	eventually(t, func() bool { return former.cfg.Records.Stats()["records_fenced"] == 1 },
 		func() any { return former.cfg.Records.Stats() })
 }
@@ -325,7 +325,7 @@ func TestARecordIsNotUsedWhereVersionsCannotBeCompared(t *testing.T) {
 	r.history.Store(&follow.History{ID: 1, Loaded: testVersion})
 	p, g := r.connect(helloOf(1))
 	keys, _ := keysOf("ab")
-	g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch}, Keys: keys, Counts: []uint32{1, 1}})
+	g.Record(&patch.Record{Client: g.Client, Position: protocol.Position{Epoch: testEpoch}, Keys: keys, Counts: []uint32{1, 1}})
 	expect[*protocol.Stored](p)
 	_, trusted := r.connect(resuming(g.Client, "ab", "", ""))
 	trusted.expectHeld(t, "ab")
@@ -351,7 +351,7 @@ func TestARecordIsNotUsedInAnotherEpoch(t *testing.T) {
 		r := newRig(t, withRecords(t, pgtest.Database(t)))
 		p, g := r.connect(helloOf(1))
 		keys, _ := keysOf("ab")
-		g.Record(&group.Record{Client: g.Client, Position: protocol.Position{Epoch: recordedIn}, Keys: keys, Counts: []uint32{1, 1}})
+		g.Record(&patch.Record{Client: g.Client, Position: protocol.Position{Epoch: recordedIn}, Keys: keys, Counts: []uint32{1, 1}})
 		expect[*protocol.Stored](p)
 
 		hello := resuming(g.Client, "ab", "", "")

@@ -236,7 +236,7 @@ func TestAResumeThatEndsBeforeItsTurnCountsAsAJoin(t *testing.T) {
 		}
 		r.greet(helloOf(1)).expectError(protocol.Overloaded)
 	}, func(cfg *Config) {
-		cfg.Limits.SocketsPerUser, cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 3, 1, time.Hour, 200*time.Millisecond
+		cfg.Limits.SocketsPerUser, cfg.Limits.Loading, cfg.patience.turn, cfg.patience.queue = 3, 1, time.Hour, 200*time.Millisecond
 	})
 }
 
@@ -254,7 +254,7 @@ func TestAResumeThatNeverHasATurnCountsAsAJoin(t *testing.T) {
 		loading.Loaded()
 		r.greet(helloOf(1)).expectError(protocol.Overloaded)
 	}, func(cfg *Config) {
-		cfg.Limits.SocketsPerUser, cfg.Limits.Loading, cfg.patience.turn, cfg.patience.line = 3, 1, time.Hour, 200*time.Millisecond
+		cfg.Limits.SocketsPerUser, cfg.Limits.Loading, cfg.patience.turn, cfg.patience.queue = 3, 1, time.Hour, 200*time.Millisecond
 	})
 }
 

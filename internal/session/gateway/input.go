@@ -18,7 +18,7 @@ const (
 	resting // on purpose, since the client is ahead of its rates
 )
 
-// input buffers what a socket receives. It holds a buffer only while there are bytes in it, unless the connection
+// input buffers what a socket receives. It has a buffer only while there are bytes in it, unless the connection
 // cannot be read without blocking.
 type input struct {
 	socket   *socket

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -24,25 +24,25 @@ const (
 
 // waitingLoad is a load with the rows that have yet to be sent.
 type waitingLoad struct {
-	*group.Load
-	rows protocol.Items
-	held int // the length of all its rows, whose memory is freed only with the last
+	*patch.Load
+	rows     protocol.Items
+	retained int // the length of all its rows, whose memory is freed only with the last
 
 	region []byte // that memory, if it lies outside the heap
 }
 
 // newWaitingLoad copies the rows. Many go outside the heap, where each would also let the collector keep as much garbage.
-func newWaitingLoad(l *group.Load, rows protocol.Items) waitingLoad {
+func newWaitingLoad(l *patch.Load, rows protocol.Items) waitingLoad {
 	if len(rows) > roomForQueries {
 		if region, err := mapped.Zeroes(len(rows)); err == nil {
 			mapped.AdviseHuge(region, false)
 			return waitingLoad{l, region[:copy(region, rows)], len(rows), region}
 		}
 	}
-	return waitingLoad{Load: l, rows: slices.Clone(rows), held: len(rows)}
+	return waitingLoad{Load: l, rows: slices.Clone(rows), retained: len(rows)}
 }
 
-// dropLoads lets go of the loads that have ended. The caller holds the lock.
+// dropLoads lets go of the loads that have ended. The caller owns the lock.
 func (c *courier) dropLoads(hasEnded func(waitingLoad) bool) {
 	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool {
 		ended := hasEnded(l)
@@ -54,7 +54,7 @@ func (c *courier) dropLoads(hasEnded func(waitingLoad) bool) {
 }
 
 // window bounds the bytes of loads that the client has not answered. TCP's would not do: what lies in the buffers of the
-// kernel and of each proxy cannot be passed, and those hold minutes of a slow link. It has no clock.
+// kernel and of each proxy cannot be passed, and those buffer minutes of a slow link. It has no clock.
 type window struct {
 	size      int // 0 while no load is under way
 	flying    []flight
@@ -90,14 +90,14 @@ func (w *window) answer(frames uint64, now time.Duration) (news bool) {
 	return news
 }
 
-// Room implements group.Loader.
+// Room implements patch.Loader.
 func (c *courier) Room() int { return roomForQueries }
 
-// Keep implements group.Loader.
+// Keep implements patch.Loader.
 func (c *courier) Keep(keep bool) { c.keep.Store(keep) }
 
-// Load implements group.Loader.
-func (c *courier) Load(l *group.Load, rows protocol.Items) {
+// Load implements patch.Loader.
+func (c *courier) Load(l *patch.Load, rows protocol.Items) {
 	rows, _ = rows.Sliced()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -122,7 +122,7 @@ func (c *courier) close() {
 	c.sendLoads(false)
 }
 
-// sendLoads fills the window: by priority, and then from the load that is nearest to its end. The caller holds the lock.
+// sendLoads fills the window: by priority, and then from the load that is nearest to its end. The caller owns the lock.
 func (c *courier) sendLoads(afterAnswer bool) {
 	c.dropLoads(func(l waitingLoad) bool { return c.closed || l.Cancelled.Load() })
 	slices.SortStableFunc(c.loads, func(a, b waitingLoad) int {
@@ -149,17 +149,17 @@ func (c *courier) sendLoads(afterAnswer bool) {
 	if len(c.loads) == 0 && len(c.window.flying) == 0 {
 		c.loads, c.window = nil, window{} // the link may be another by the next load
 	}
-	c.socket.HoldForLoads(c.heldBytes(), afterAnswer)
+	c.socket.RetainForLoads(c.retainedBytes(), afterAnswer)
 }
 
-// heldBytes is the memory that a client keeps in use by leaving its loads unanswered. Without a load the list is not counted:
-// a patch is then due that empties it, and the charge could hold that patch back.
-func (c *courier) heldBytes() (sum int) {
+// retainedBytes is the memory that a client keeps in use by leaving its loads unanswered. Without a load the list is not counted:
+// a patch is then due that empties it, and the charge could throttle that patch.
+func (c *courier) retainedBytes() (sum int) {
 	if len(c.loads) == 0 {
 		return 0
 	}
 	for _, l := range c.loads {
-		sum += l.held
+		sum += l.retained
 	}
 	return sum + c.list.describedBytes + placeBytes*len(c.list.loaded)
 }

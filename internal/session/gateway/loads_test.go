@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/net/egress/patchtest"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -53,7 +53,7 @@ func TestALoadWaitsForAnswersWhilePatchesPassIt(t *testing.T) {
 		joiner, waiting := new(protocol.Joiner), new(protocol.Waiting)
 		g.Loader.Keep(true)
 		g.Socket.SendPatch(small, false)
-		g.Loader.Load(&group.Load{Sent: func() { sent.Store(true) }}, putsOf(t, large))
+		g.Loader.Load(&patch.Load{Sent: func() { sent.Store(true) }}, putsOf(t, large))
 		g.Socket.SendPatch(small, false)
 		patchtest.WantSame(t, p.patch(joiner, waiting), small)
 		patchtest.WantSame(t, p.patch(joiner, waiting), small)
@@ -83,13 +83,13 @@ func TestALoadThatIsNeverReadIsChargedUntilItsSocketEnds(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloInParts())
 		rows := putsOf(t, patchtest.Of(0, 0, 30_000))
-		g.Loader.Load(new(group.Load), rows)
+		g.Loader.Load(new(patch.Load), rows)
 		if charged := r.outbox.Unsent(); charged != int64(len(rows)) {
 			t.Errorf("%d of %d bytes are charged", charged, len(rows))
 		}
 		p.Close()
 		receive(t, g.left)
-		g.Loader.Load(new(group.Load), rows)
+		g.Loader.Load(new(patch.Load), rows)
 		if synctest.Wait(); r.outbox.Unsent() != 0 {
 			t.Errorf("%d bytes are still charged", r.outbox.Unsent())
 		}
@@ -114,7 +114,7 @@ func TestALoadThatStopsNearItsEndIsChargedForAllThatItHolds(t *testing.T) {
 		g.Loader.Keep(true)
 		g.Socket.SendPatch(patchtest.Of(0, 0, 1), false)
 		p.patch(joiner, waiting)
-		g.Loader.Load(&group.Load{Sent: func() { t.Error("all of the load was sent") }}, rows)
+		g.Loader.Load(&patch.Load{Sent: func() { t.Error("all of the load was sent") }}, rows)
 		for waiting.Bytes < len(rows)*3/4 {
 			frame, _ := p.whole(joiner)
 			_, err := waiting.Add(frame)

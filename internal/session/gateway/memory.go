@@ -17,8 +17,8 @@ type share struct {
 	bytes  int
 }
 
-// grow reports whether there is room for that many more bytes. One user may hold little more than the largest hello, and
-// the second half of the clients' budget is kept for users who hold little. So a user who never finishes its messages
+// grow reports whether there is room for that many more bytes. One user may have little more than the largest hello, and
+// the second half of the clients' budget is kept for users who have little. So a user who never finishes its messages
 // cannot keep those of others from being read.
 func (s *share) grow(bytes int) bool {
 	before := s.charged()
@@ -28,14 +28,14 @@ func (s *share) grow(bytes int) bool {
 		return true
 	}
 	most := int64(largeMessageBytes)
-	var held int64
+	var retained int64
 	if s.user != nil {
-		held = s.user.used.Add(more)
+		retained = s.user.used.Add(more)
 	}
-	if held > modestUserBytes {
+	if retained > modestUserBytes {
 		most /= 2
 	}
-	return s.budget.used.Add(more) <= most && held <= mostUserBytes
+	return s.budget.used.Add(more) <= most && retained <= mostUserBytes
 }
 
 func (s *share) charged() int64 { return int64(max(s.bytes-smallMessageBytes, 0)) }

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -38,7 +38,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(c.server.cfg.patience.line)
+	deadline := time.Now().Add(c.server.cfg.patience.queue)
 	p := &preparation{socket: c.socket, queries: map[uint64]bool{}, loaded: make(chan struct{})}
 	for _, q := range m.Queries {
 		p.queries[hashQuery(q)] = true
@@ -47,7 +47,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	placeholder, err := c.joinPlaceholder(Arrival{
 		Epoch: state.Epoch.ID, Client: c.placeholderID(), User: c.account(),
 		Claims: c.who.Claims, Queries: m.Queries, Announced: announced,
-		Socket: p, Record: func(*group.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
+		Socket: p, Record: func(*patch.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
 	if err != nil {
 		return err

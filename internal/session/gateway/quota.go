@@ -83,9 +83,9 @@ type userQuota struct {
 	mu                         sync.Mutex
 	reading, writing, visiting sched.Bucket
 
-	// turn is held by the one socket that waits for a pool, so more sockets give a user no larger part of it.
+	// turn is taken by the one socket that waits for a pool, so more sockets give a user no larger part of it.
 	turn   chan struct{} // made under mu, when a socket first needs it
-	line   admit.User
+	queue  admit.User
 	unsent atomic.Int64 // bytes of patches that wait for its sockets
 	large  budget       // its part of the memory for large messages
 }

@@ -48,10 +48,10 @@ func (s *standing) knowsChangesSince(at protocol.Position) bool {
 
 // resumption is what was learned of an arriving client's replica.
 type resumption struct {
-	held  resume.Held  // nil if the replica is to be reset
-	churn int          // how many keys have entered or left it since its record
-	fence record.Fence // of the record, if one was read
-	early []message    // that crossed need_content on the way
+	replica resume.Replica // nil if the replica is to be reset
+	churn   int            // how many keys have entered or left it since its record
+	fence   record.Fence   // of the record, if one was read
+	early   []message      // that crossed need_content on the way
 }
 
 type message struct {
@@ -59,7 +59,7 @@ type message struct {
 	heard time.Time
 }
 
-// resume finds out what the client holds. Its keys come from its record if its version can be trusted. Otherwise it is
+// resume finds out what the client has. Its keys come from its record if its version can be trusted. Otherwise it is
 // resumed by content, which it gives in its hello or when asked.
 func (c *arrival) resume(hello *protocol.Hello, node *standing, fetched *record.Fetched, stepAside func()) (r resumption, err error) {
 	content, counters := hello.Content, &c.server.counters
@@ -79,12 +79,12 @@ func (c *arrival) resume(hello *protocol.Hello, node *standing, fetched *record.
 			return r, err
 		}
 	}
-	held, ok := resume.ByContent(content)
+	replica, ok := resume.ByContent(content)
 	if !ok {
 		return r, protocol.Errorf(protocol.BadResume, "the content of the replica is malformed")
 	}
-	if r.held = held; held.NeedsVerifying() {
-		c.verification = newVerification(c.socket, held, c.server.cfg.patience.message)
+	if r.replica = replica; replica.NeedsVerifying() {
+		c.verification = newVerification(c.socket, replica, c.server.cfg.patience.message)
 	}
 	return r, nil
 }
@@ -113,11 +113,11 @@ func (c *arrival) readRecord(hello *protocol.Hello, fetched *record.Fetched, epo
 	}
 	lost, _ := held.Lost.Count()
 	if r.churn = gained + lost; held.Rows == nil {
-		r.held = keys.At(hello.Position.Version)
+		r.replica = keys.At(hello.Position.Version)
 		return true
 	}
 	verifiable := keys.AtWithDigest(hello.Position.Version, *held.Rows)
-	r.held, c.verification = verifiable, newVerification(c.socket, verifiable, c.server.cfg.patience.message)
+	r.replica, c.verification = verifiable, newVerification(c.socket, verifiable, c.server.cfg.patience.message)
 	return true
 }
 

@@ -104,7 +104,7 @@ func startRig(t testing.TB, l net.Listener, tune []func(*Config)) *rig {
 		History: func() follow.History { return *r.history.Load() }, ConfirmEpoch: r.confirmEpoch,
 		Beat: time.Hour, Grace: 30 * time.Second, Log: slog.New(slog.DiscardHandler), patience: defaultPatience,
 	}
-	cfg.patience.held, cfg.patience.signature = time.Hour, time.Hour // a busy machine must not end a socket
+	cfg.patience.delayed, cfg.patience.signature = time.Hour, time.Hour // a busy machine must not end a socket
 	for _, change := range tune {
 		change(&cfg)
 	}

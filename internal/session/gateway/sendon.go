@@ -8,7 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/admit"
 )
 
-// settledWait is how long a client must have waited to be sent on. Most lines are gone by then.
+// settledWait is how long a client must have waited to be sent on. Most queues are gone by then.
 const settledWait = time.Second
 
 var errSoonerElsewhere = admit.Overloaded(admit.LeastRetry, "another node can serve the client sooner")
@@ -38,7 +38,7 @@ func (l *waitingList) add(s *socket, movable bool) (remove func()) {
 	}
 }
 
-// SendOn sends at most so many waiting clients to other nodes, from the back of the line, and returns how many it did.
+// SendOn sends at most so many waiting clients to other nodes, from the back of the queue, and returns how many it did.
 // Those that are sure to know another node go first. The others may have the address of a load balancer.
 func (s *Server) SendOn(most int) (sent int) {
 	l := &s.waitingList

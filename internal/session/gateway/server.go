@@ -13,7 +13,7 @@
 //   - Its reader makes messages of its frames, and charges its user for them (message.go, quota.go, memory.go).
 //   - The heartbeat loop visits it five times a second (heartbeat.go).
 //
-// The package promises that nothing a client does or fails to do blocks the engine, or holds memory or files without
+// The package promises that nothing a client does or fails to do blocks the engine, or retains memory or files without
 // bound. Any goroutine may call a Server, or queue a frame on a socket. One goroutine at a time runs a session.
 package gateway
 
@@ -47,7 +47,7 @@ type Server struct {
 	connLimiter *admit.Conns
 	sessions    *sessionTable
 	admission   *admit.Controller
-	looking     *semaphore.Weighted // held by the one client that looks whether the node has a copy yet
+	looking     *semaphore.Weighted // owned by the one client that looks whether the node has a copy yet
 	waitingList waitingList
 	epochs      *epochCheck
 	primary     *epochCheck
@@ -106,11 +106,11 @@ func New(cfg Config) *Server {
 		MostWrites: cfg.Limits.FramesPerSecond, PaceLoopback: paceLoopback, BehindProxies: cfg.Limits.Proxies > 0,
 		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(longestPassing, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
 		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle,
-		Starved: &s.cpu.starved, MostHeld: cfg.patience.held, ErrStarved: errStarved,
+		Starved: &s.cpu.starved, MostDelayed: cfg.patience.delayed, ErrStarved: errStarved,
 	})
 	s.admission = admit.New(admit.Config{
 		Cores: cores.Most(), Loading: cfg.Limits.Loading, Waiting: cfg.Limits.Waiting,
-		Handshake: cfg.patience.signature, Line: cfg.patience.line, Turn: cfg.patience.turn, Node: s.connected,
+		Handshake: cfg.patience.signature, MostWait: cfg.patience.queue, Turn: cfg.patience.turn, Node: s.connected,
 	})
 	s.decoder.admission = s.admission
 	if !cfg.portable {
@@ -178,8 +178,8 @@ func (s *Server) Crowded() bool { return s.LinkUse() > 0.65 }
 // HasCrowd reports whether far more clients are waiting to be loaded than do at ordinary times.
 func (s *Server) HasCrowd() bool { return s.admission.HasCrowd() || s.connLimiter.HasCrowd() }
 
-// Line returns how long the first client in line has waited to be loaded.
-func (s *Server) Line() time.Duration { return s.admission.Line() }
+// FirstWait returns how long the first client in the queue has waited to be loaded.
+func (s *Server) FirstWait() time.Duration { return s.admission.FirstWait() }
 
 // A node whose work has waited for coresShort uses every core that it can get.
 const coresShort = 30 * time.Millisecond

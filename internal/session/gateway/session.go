@@ -231,7 +231,7 @@ func (c *session) write(w *protocol.Write) {
 	c.writes.Submit(w, c.credentials.who)
 }
 
-// schema returns the node's latest, whose rules hold for every write whatever its client has heard; or nil.
+// schema returns the node's latest, whose rules apply to every write whatever its client has heard; or nil.
 func (s *Server) schema() *row.Schema { return s.cfg.Engine.State().Epoch.Schema }
 
 func unavailable(format string, args ...any) *protocol.Error {

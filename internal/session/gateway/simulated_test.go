@@ -27,7 +27,7 @@ func simulated(t *testing.T, test func(*testing.T, *rig), tune ...func(*Config))
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for goroutines that end at their next timer
 		network := &memoryListener{conns: make(chan net.Conn, 4096), closed: make(chan struct{})}
 		defaults := func(cfg *Config) {
-			cfg.portable, cfg.patience.held = true, defaultPatience.held
+			cfg.portable, cfg.patience.delayed = true, defaultPatience.delayed
 			cfg.timeUsed = uptime // one busy core
 		}
 		r := startRig(t, network, append([]func(*Config){defaults}, tune...))

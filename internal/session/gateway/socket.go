@@ -43,7 +43,7 @@ func (s *socket) Send(m protocol.Message) {
 	}
 }
 
-// SendPatch first tells the client if the line has changed. The node's latest holds for every earlier version too.
+// SendPatch first tells the client if the line has changed. The node's latest is valid for every earlier version too.
 func (s *socket) SendPatch(frame []byte, burst bool) {
 	if told, line := s.line.Load(), s.session.server.cfg.History().Line; told != nil && *told != line {
 		s.line.Store(new(line))

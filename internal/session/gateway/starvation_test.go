@@ -138,18 +138,18 @@ func TestAStarvedNodeHoldsPatchesTooAndThenLetsTheClientGo(t *testing.T) {
 	starved(t, func(t *testing.T, r *rig) {
 		h := r.hearer(1)
 		s := h.Socket.(*socket)
-		holdPatch := func() {
+		delayPatch := func() {
 			h.beatsSoFar()
 			h.overdue.Store(true)
 			// A sender that looked just before may still let a frame through.
-			eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.Held() }, func() any { return "no hold" })
+			eventually(t, func() bool { s.Send(&protocol.NeedContent{}); return s.Delayed() }, func() any { return "no hold" })
 			s.SendPatch([]byte("patch"), false)
-			eventually(t, s.Held, func() any { return "not held" })
+			eventually(t, s.Delayed, func() any { return "not held" })
 		}
-		holdPatch()
+		delayPatch()
 		for h.overdue.Store(false); h.frame().Header.OpCode != ws.OpBinary; {
 		}
-		holdPatch()
+		delayPatch()
 		h.expectError(protocol.Overloaded) // which fails at a patch
 	})
 }

@@ -11,7 +11,7 @@ type counters struct {
 	beats, movesAsked, prepared, sparesRefused atomic.Int64
 	steered, sentOn, earlyHellos               atomic.Int64
 	handshakesSkipped                          atomic.Int64
-	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival holds
+	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival has
 }
 
 // Stats returns the Server's counters. Each error code that has closed a socket has one, called closed_CODE.

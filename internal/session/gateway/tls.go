@@ -14,12 +14,12 @@ import (
 type tlsListener struct {
 	net.Listener
 	config   *tls.Config
-	line     *admit.Controller
+	queue    *admit.Controller
 	counters *counters
 }
 
-func newTLSListener(l net.Listener, config *tls.Config, line *admit.Controller, c *counters) *tlsListener {
-	secure := &tlsListener{Listener: l, config: config.Clone(), line: line, counters: c}
+func newTLSListener(l net.Listener, config *tls.Config, queue *admit.Controller, c *counters) *tlsListener {
+	secure := &tlsListener{Listener: l, config: config.Clone(), queue: queue, counters: c}
 	secure.config.NextProtos = []string{"http/1.1"}  // an HTTP/2 connection cannot be taken over
 	secure.config.DynamicRecordSizingDisabled = true // a part of a frame is of no use to a client
 	secure.config.GetConfigForClient = secure.takeTurn
@@ -31,20 +31,20 @@ func (l *tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wire.Secure(&handshaking{Stream: conn.(wire.Stream), line: l.line}, l.config), nil
+	return wire.Secure(&handshaking{Stream: conn.(wire.Stream), queue: l.queue}, l.config), nil
 }
 
 // handshaking is a connection below TLS. Its handshake gives up its turn before each read or write, so that no turn is
 // spent on waiting for a client.
 type handshaking struct {
 	wire.Stream
-	line    *admit.Controller
+	queue   *admit.Controller
 	hasTurn atomic.Bool
 }
 
 func (c *handshaking) endTurn() {
 	if c.hasTurn.Swap(false) {
-		c.line.EndHandshake()
+		c.queue.EndHandshake()
 	}
 }
 
@@ -68,7 +68,7 @@ func (c *handshaking) Close() error {
 func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := wire.Under(hello.Conn).(*handshaking)
 	peer, _ := c.RemoteAddr().(*net.TCPAddr)
-	hasTurn := l.line.Handshake(admit.NetworkOf(peer.AddrPort().Addr().Unmap()))
+	hasTurn := l.queue.Handshake(admit.NetworkOf(peer.AddrPort().Addr().Unmap()))
 	if c.hasTurn.Store(hasTurn); !hasTurn || wire.PeerHasClosed(c) {
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone

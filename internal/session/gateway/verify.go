@@ -16,22 +16,22 @@ import (
 type verification struct {
 	*socket
 	patience time.Duration
-	held     resume.Verifiable // until the first patch has been made; only the group's task uses it
+	replica  resume.Verifiable // until the first patch has been made; only the group's task uses it
 
-	waiting  atomic.Bool // the first patch is held back, and the engine makes no other
+	waiting  atomic.Bool // the first patch is delayed, and the engine makes no other
 	verified chan struct{}
 }
 
-func newVerification(s *socket, held resume.Verifiable, patience time.Duration) *verification {
-	return &verification{socket: s, held: held, patience: patience, verified: make(chan struct{}, 1)}
+func newVerification(s *socket, replica resume.Verifiable, patience time.Duration) *verification {
+	return &verification{socket: s, replica: replica, patience: patience, verified: make(chan struct{}, 1)}
 }
 
 func (v *verification) Busy() bool { return v.waiting.Load() || v.socket.Busy() }
 
 func (v *verification) SendPatch(frame []byte, burst bool) {
 	var question *protocol.Verify
-	if v.held != nil {
-		question, v.held = v.held.Verify(), nil
+	if v.replica != nil {
+		question, v.replica = v.replica.Verify(), nil
 	}
 	if question == nil {
 		v.socket.SendPatch(frame, burst)

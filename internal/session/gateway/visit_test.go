@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -50,10 +50,10 @@ func TestAVisitHasNoRecord(t *testing.T) {
 	visitor, visit := r.connect(visitOf(1))
 	member, joined := r.connect(helloOf(1))
 	at := protocol.Position{Epoch: testEpoch, Step: 3}
-	visit.Record(&group.Record{Client: visit.Client, Position: at})
+	visit.Record(&patch.Record{Client: visit.Client, Position: at})
 	for range 2 { // the second is stored after all that was queued with the first
 		at.Step++
-		joined.Record(&group.Record{Client: joined.Client, Position: at})
+		joined.Record(&patch.Record{Client: joined.Client, Position: at})
 		expect[*protocol.Stored](member)
 	}
 	visit.Socket.Send(&protocol.Prepared{})

@@ -62,7 +62,7 @@ func (n *node) Subscribe(room string, hear func([]byte)) func() {
 	return func() { set(nil) }
 }
 
-// tab is a client with one seat. Its gate holds unless the test says otherwise.
+// tab is a client with one seat. Its gate is true unless the test says otherwise.
 type tab struct {
 	*Visitor
 	t      *testing.T

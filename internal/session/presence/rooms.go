@@ -4,7 +4,7 @@
 // which is encoded once for all its sockets on this node, and in another for the other nodes. Whoever misses a text gets
 // the whole room instead. All that is known lasts only while its source keeps speaking, so any fault heals by itself.
 //
-// Any goroutine may call anything. One lock guards it all, and is never held while the engine or the Bus is called.
+// Any goroutine may call anything. One lock guards it all, and is never owned while the engine or the Bus is called.
 package presence
 
 import (

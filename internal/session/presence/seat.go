@@ -18,7 +18,7 @@ type seat struct {
 	heard   time.Time
 	release chan func() // gets that of its gate, once
 
-	room    *room // while its gate holds
+	room    *room // while its gate is true
 	inside  bool
 	refusal *protocol.Error // that the client was last told, unless it is inside
 	refused time.Time       // when it was

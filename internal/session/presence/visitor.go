@@ -185,7 +185,7 @@ func (v *Visitor) refuse(id string, why *protocol.Error) {
 }
 
 func (v *Visitor) sendMessage(m protocol.Message) {
-	text, _ := protocol.Marshal(m) // it holds no raw JSON
+	text, _ := protocol.Marshal(m) // it has no raw JSON
 	v.send(text)
 }
 

@@ -7,7 +7,7 @@ import (
 	"math"
 	"sync"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 )
 
 // A stored record, in varints unless a width is given:
@@ -32,9 +32,9 @@ var (
 )
 
 // Encode returns the value that is stored for a record.
-func Encode(r *group.Record) []byte { return appendRecord(nil, r) }
+func Encode(r *patch.Record) []byte { return appendRecord(nil, r) }
 
-func appendRecord(dst []byte, r *group.Record) []byte {
+func appendRecord(dst []byte, r *patch.Record) []byte {
 	start := len(dst)
 	dst = appendNumbers(dst, format, uint64(len(r.Position.Epoch)))
 	dst = append(dst, r.Position.Epoch...)
@@ -45,17 +45,17 @@ func appendRecord(dst []byte, r *group.Record) []byte {
 	s := sorters.Get().(*sorter)
 	defer sorters.Put(s)
 	s.sort(r)
-	dst = s.appendCounts(s.appendRuns(dst))
+	dst = s.appendCounts(s.appendClasses(dst))
 	return binary.LittleEndian.AppendUint32(dst, checksum(r.Client, dst[start:]))
 }
 
-func (s *sorter) appendRuns(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(len(s.runs)))
-	for i := range s.runs {
-		run, previous := &s.runs[i], uint64(0)
-		dst = appendNumbers(dst, uint64(run.table), uint64(run.length), uint64(len(run.keys)))
-		for _, k := range run.keys {
-			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), s.tailOf(run, k)...), k.head
+func (s *sorter) appendClasses(dst []byte) []byte {
+	dst = appendNumbers(dst, uint64(len(s.classes)))
+	for i := range s.classes {
+		class, previous := &s.classes[i], uint64(0)
+		dst = appendNumbers(dst, uint64(class.table), uint64(class.length), uint64(len(class.keys)))
+		for _, k := range class.keys {
+			dst, previous = append(binary.AppendUvarint(dst, k.head-previous), s.tailOf(class, k)...), k.head
 		}
 	}
 	return dst
@@ -64,8 +64,8 @@ func (s *sorter) appendRuns(dst []byte) []byte {
 func (s *sorter) appendCounts(dst []byte) []byte {
 	counts := make([]byte, 0, 1024)
 	var n, further uint64
-	for _, run := range s.runs {
-		for _, k := range run.keys {
+	for _, class := range s.classes {
+		for _, k := range class.keys {
 			if k.count != 1 {
 				counts, n, further = appendNumbers(counts, further, uint64(k.count)), n+1, 0
 			}
@@ -87,7 +87,7 @@ func checksum(client string, body []byte) uint32 {
 }
 
 // Decode fails unless the value is whole, and is this client's.
-func Decode(client string, value []byte) (*group.Record, error) {
+func Decode(client string, value []byte) (*patch.Record, error) {
 	end := len(value) - crc32.Size
 	if end < 0 || binary.LittleEndian.Uint32(value[end:]) != checksum(client, value[:end]) {
 		return nil, errDamaged
@@ -97,12 +97,12 @@ func Decode(client string, value []byte) (*group.Record, error) {
 		return nil, errDamaged
 	}
 	// Room for keys of two or three stored bytes each, which is usual.
-	r := &group.Record{Client: client, Keys: make([]byte, 0, 3*end), Counts: make([]uint32, 0, end/2)}
+	r := &patch.Record{Client: client, Keys: make([]byte, 0, 3*end), Counts: make([]uint32, 0, end/2)}
 	r.Position.Epoch = string(d.take(d.number()))
 	r.Position.Version, r.Position.Step = d.number(), d.number()
 	for n := d.number(); n > 0 && !d.bad; n-- {
 		if id, hash := d.small(), d.take(8); !d.bad {
-			r.Queries = append(r.Queries, group.RecordedQuery{ID: id, Hash: binary.LittleEndian.Uint64(hash)})
+			r.Queries = append(r.Queries, patch.RecordedQuery{ID: id, Hash: binary.LittleEndian.Uint64(hash)})
 		}
 	}
 	for n := d.number(); n > 0 && !d.bad; n-- {
@@ -126,7 +126,7 @@ type decoder struct {
 	bad  bool
 }
 
-func (d *decoder) run(r *group.Record) {
+func (d *decoder) run(r *patch.Record) {
 	table, length := d.small(), uint64(d.small())
 	split := min(length, headBytes)
 	var head uint64

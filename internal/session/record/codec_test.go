@@ -8,19 +8,19 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // typical has 20 queries and 700 rows of five tables, with integer keys that lie in clusters.
-func typical(client string, step uint64) *group.Record {
+func typical(client string, step uint64) *patch.Record {
 	random := rand.New(rand.NewPCG(step, 1))
-	r := &group.Record{Client: client}
+	r := &patch.Record{Client: client}
 	r.Position = protocol.Position{Epoch: "3f2a9c01d4e5b678", Version: 1 << 33, Step: step}
 	for id := range uint32(20) {
-		r.Queries = append(r.Queries, group.RecordedQuery{ID: id, Hash: random.Uint64()})
+		r.Queries = append(r.Queries, patch.RecordedQuery{ID: id, Hash: random.Uint64()})
 	}
 	for cluster := range uint32(20) {
 		id := 1<<24 + random.Uint32N(1<<24)
@@ -33,8 +33,8 @@ func typical(client string, step uint64) *group.Record {
 	return r
 }
 
-func sameRecord(a, b *group.Record) bool {
-	rows := func(r *group.Record) (all []string) {
+func sameRecord(a, b *patch.Record) bool {
+	rows := func(r *patch.Record) (all []string) {
 		for table, key := range r.Keys.All() {
 			all = append(all, fmt.Sprint(table, key, r.Counts[len(all)]))
 		}
@@ -48,7 +48,7 @@ func sameRecord(a, b *group.Record) bool {
 func TestKeysOfEveryShapeComeBack(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 300 {
-		r := &group.Record{Client: "c"}
+		r := &patch.Record{Client: "c"}
 		for range random.IntN(200) {
 			key := make([]byte, random.IntN(20))
 			for i := range key {
@@ -87,8 +87,8 @@ func TestDamageIsNoticed(t *testing.T) {
 
 // FuzzDecode adds the checksum itself, or it would never get past it.
 func FuzzDecode(f *testing.F) {
-	small := &group.Record{Keys: protocol.Items{}.Append(1, []byte("a key of some length")), Counts: []uint32{2}}
-	for _, r := range []*group.Record{typical("", 1), small} {
+	small := &patch.Record{Keys: protocol.Items{}.Append(1, []byte("a key of some length")), Counts: []uint32{2}}
+	for _, r := range []*patch.Record{typical("", 1), small} {
 		value := Encode(r)
 		f.Add(value[:len(value)-4])
 	}

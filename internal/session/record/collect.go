@@ -90,7 +90,7 @@ func (s *Store) collect(ctx context.Context, retention time.Duration, most int64
 	}
 }
 
-// empty lets records be written again, unless something such as a dump holds the table.
+// empty lets records be written again, unless something such as a dump has locked the table.
 func (s *Store) empty(ctx context.Context, size int64) error {
 	s.log.Warn("emptying the table of records, which has outgrown records_mib; is a long transaction open there?",
 		"mib", size>>20)

@@ -63,7 +63,7 @@ func CheckURL(ctx context.Context, url string) error {
 // Script returns the SQL that makes the table of records.
 func Script() string { return installSQL }
 
-// Uninstall drops the table of records, and its schema unless that holds something else.
+// Uninstall drops the table of records, and its schema unless that has something else.
 func Uninstall(ctx context.Context, url string) error {
 	return execOnce(ctx, url, `DO $$ BEGIN
 		DROP TABLE IF EXISTS levada.record;

@@ -3,7 +3,7 @@ package record
 import (
 	"sync"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 
 // entry is one record on its way to the table. It never changes.
 type entry struct {
-	record *group.Record
+	record *patch.Record
 	fence  Fence
 	stored func()
 }
@@ -24,7 +24,7 @@ func (e *entry) size() int {
 	return 200 + len(e.record.Keys) + 4*len(e.record.Counts) + 16*len(e.record.Queries)
 }
 
-// queue holds the latest record of each client until it is written, so a client that returns at once finds it here.
+// queue has the latest record of each client until it is written, so a client that returns at once finds it here.
 type queue struct {
 	filled chan struct{} // signalled by each add
 

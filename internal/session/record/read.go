@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 )
 
 const (
@@ -52,7 +52,7 @@ func (s *Store) Fetch(ctx context.Context, client string, most int) *Fetched {
 
 // Record returns the record, which the caller must not change, or nil if it could not be had quickly.
 // The fence is set whenever a stored value was seen.
-func (f *Fetched) Record(ctx context.Context) (*group.Record, Fence) {
+func (f *Fetched) Record(ctx context.Context) (*patch.Record, Fence) {
 	s := f.store
 	if f.later {
 		f = s.Fetch(ctx, f.client, math.MaxInt)

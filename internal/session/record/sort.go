@@ -7,41 +7,41 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 )
 
-// heldKey is a key as it is sorted. Its bytes past the head stay in the sorter's tails.
-type heldKey struct {
+// sortKey is a key as it is sorted. Its bytes past the head stay in the sorter's tails.
+type sortKey struct {
 	head  uint64
 	tail  uint32
 	count uint32
 }
 
-// keyRun is the keys that share a table and a length.
-type keyRun struct {
+// keyClass is the keys that share a table and a length.
+type keyClass struct {
 	table, length uint32
-	keys          []heldKey
+	keys          []sortKey
 }
 
 // sorter puts a record's keys in order. It is kept for its buffers.
 type sorter struct {
-	runs   []keyRun
-	places map[uint64]int // in runs, by table and length
-	spare  []heldKey
-	tails  []byte
+	classes []keyClass
+	places  map[uint64]int // in runs, by table and length
+	spare   []sortKey
+	tails   []byte
 }
 
-func (s *sorter) tailOf(r *keyRun, k heldKey) []byte {
-	return s.tails[k.tail:][:max(r.length, headBytes)-headBytes]
+func (s *sorter) tailOf(c *keyClass, k sortKey) []byte {
+	return s.tails[k.tail:][:max(c.length, headBytes)-headBytes]
 }
 
-func (s *sorter) sort(r *group.Record) {
-	s.runs, s.tails = s.runs[:0], s.tails[:0]
+func (s *sorter) sort(r *patch.Record) {
+	s.classes, s.tails = s.classes[:0], s.tails[:0]
 	clear(s.places)
 	counts := r.Counts
-	var run *keyRun
+	var class *keyClass
 	for table, key := range r.Keys.All() {
-		k := heldKey{tail: uint32(len(s.tails)), count: counts[0]}
+		k := sortKey{tail: uint32(len(s.tails)), count: counts[0]}
 		counts = counts[1:]
 		if len(key) >= headBytes {
 			k.head, s.tails = binary.BigEndian.Uint64(key), append(s.tails, key[headBytes:]...)
@@ -50,69 +50,69 @@ func (s *sorter) sort(r *group.Record) {
 				k.head = k.head<<8 | uint64(b)
 			}
 		}
-		if run == nil || run.table != table || run.length != uint32(len(key)) {
-			run = s.runOf(table, uint32(len(key)))
+		if class == nil || class.table != table || class.length != uint32(len(key)) {
+			class = s.classOf(table, uint32(len(key)))
 		}
-		run.keys = append(run.keys, k)
+		class.keys = append(class.keys, k)
 	}
-	for i := range s.runs {
-		s.sortRun(&s.runs[i])
+	for i := range s.classes {
+		s.sortClass(&s.classes[i])
 	}
 }
 
-func (s *sorter) runOf(table, length uint32) *keyRun {
+func (s *sorter) classOf(table, length uint32) *keyClass {
 	name := uint64(table)<<32 | uint64(length)
 	place, ok := s.places[name]
 	if !ok {
-		place = len(s.runs)
-		s.places[name], s.runs = place, slices.Grow(s.runs, 1)[:place+1]
-		s.runs[place] = keyRun{table, length, s.runs[place].keys[:0]}
+		place = len(s.classes)
+		s.places[name], s.classes = place, slices.Grow(s.classes, 1)[:place+1]
+		s.classes[place] = keyClass{table, length, s.classes[place].keys[:0]}
 	}
-	return &s.runs[place]
+	return &s.classes[place]
 }
 
-// sortRun sorts by radix on the highest bits in which the heads differ, and compares only the keys that tie in those.
+// sortClass sorts by radix on the highest bits in which the heads differ, and compares only the keys that tie in those.
 // Comparing them all took nine tenths of the time to encode a record.
-func (s *sorter) sortRun(r *keyRun) {
+func (s *sorter) sortClass(c *keyClass) {
 	const worthRadix, radixBits = 16, 24
 	var varies uint64
-	for _, k := range r.keys {
-		varies |= k.head ^ r.keys[0].head
+	for _, k := range c.keys {
+		varies |= k.head ^ c.keys[0].head
 	}
 	unsorted := 64
-	if top := bits.Len64(varies); len(r.keys) >= worthRadix {
+	if top := bits.Len64(varies); len(c.keys) >= worthRadix {
 		unsorted = max(top-radixBits, 0)
 		for shift := unsorted; shift < top; shift += 8 {
-			s.distribute(r, shift)
+			s.distribute(c, shift)
 		}
 	}
-	for rest := r.keys; len(rest) > 0; {
+	for rest := c.keys; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].head>>unsorted == rest[0].head>>unsorted {
 			n++
 		}
 		if n > 1 {
-			slices.SortFunc(rest[:n], func(a, b heldKey) int {
-				return cmp.Or(cmp.Compare(a.head, b.head), bytes.Compare(s.tailOf(r, a), s.tailOf(r, b)))
+			slices.SortFunc(rest[:n], func(a, b sortKey) int {
+				return cmp.Or(cmp.Compare(a.head, b.head), bytes.Compare(s.tailOf(c, a), s.tailOf(c, b)))
 			})
 		}
 		rest = rest[n:]
 	}
 }
 
-func (s *sorter) distribute(r *keyRun, shift int) {
+func (s *sorter) distribute(c *keyClass, shift int) {
 	var starts [256]uint32
-	for _, k := range r.keys {
+	for _, k := range c.keys {
 		starts[byte(k.head>>(shift&63))]++
 	}
 	var total uint32
 	for digit, n := range &starts {
 		starts[digit], total = total, total+n
 	}
-	s.spare = append(s.spare[:0], r.keys...)
+	s.spare = append(s.spare[:0], c.keys...)
 	for _, k := range s.spare {
 		digit := byte(k.head >> (shift & 63))
-		r.keys[starts[digit]] = k
+		c.keys[starts[digit]] = k
 		starts[digit]++
 	}
 }

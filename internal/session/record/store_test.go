@@ -13,7 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
@@ -40,7 +40,7 @@ func until(t testing.TB, what string, holds func() bool) {
 }
 
 // put reports whether the record was said to be stored by the time that it left the queue.
-func put(t testing.TB, s *Store, r *group.Record, fence Fence) bool {
+func put(t testing.TB, s *Store, r *patch.Record, fence Fence) bool {
 	var stored atomic.Bool
 	s.Put(r, fence, func() { stored.Store(true) })
 	until(t, "the queue emptied", func() bool { return s.queue.length() == 0 })
@@ -48,7 +48,7 @@ func put(t testing.TB, s *Store, r *group.Record, fence Fence) bool {
 }
 
 // expect allows for a read that runs out of patience on a busy machine, but not for a wrong one.
-func expect(t *testing.T, s *Store, want *group.Record, wantFence Fence) {
+func expect(t *testing.T, s *Store, want *patch.Record, wantFence Fence) {
 	t.Helper()
 	until(t, "the record was found", func() bool {
 		got, fence := get(t.Context(), s, want.Client)
@@ -145,7 +145,7 @@ func TestNobodyWaitsLongForADatabaseThatHangs(t *testing.T) {
 	if r, _ := get(t.Context(), s, "c"); r != nil || s.failures.Load() > 0 {
 		t.Errorf("the read waited for its statement to end: %v", s.Stats())
 	}
-	big := &group.Record{Keys: make([]byte, 1<<20), Counts: make([]uint32, 1<<19)}
+	big := &patch.Record{Keys: make([]byte, 1<<20), Counts: make([]uint32, 1<<19)}
 	for i := range 100 {
 		r := *big
 		r.Client = strconv.Itoa(i)
@@ -263,7 +263,7 @@ func BenchmarkStorm(b *testing.B) {
 	b.ReportMetric(float64(s.found.Load()), "found")
 }
 
-func get(ctx context.Context, s *Store, client string) (*group.Record, Fence) {
+func get(ctx context.Context, s *Store, client string) (*patch.Record, Fence) {
 	return s.Fetch(ctx, client, math.MaxInt).Record(ctx)
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/engine/group"
+	"github.com/levada-sync/levada/internal/engine/patch"
 )
 
 const (
@@ -28,7 +28,7 @@ RETURNING client`
 
 // Put queues a record, which must not change afterwards, and never blocks. Once the record is durable it calls stored,
 // which must not block. It does not call it for a record that was replaced in the queue, dropped or fenced off.
-func (s *Store) Put(r *group.Record, fence Fence, stored func()) {
+func (s *Store) Put(r *patch.Record, fence Fence, stored func()) {
 	if s.full.Load() || !s.queue.add(&entry{record: r, fence: fence, stored: stored}) {
 		s.dropped.Add(1)
 	}

@@ -12,15 +12,15 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Keys is the keys that a client holds. A dead node's clients need thousands of these at once, so each is one flat hash
+// Keys is the keys that a client has. A dead node's clients need thousands of these at once, so each is one flat hash
 // table, which serves to amend the record, to look up the needed rows, and to find what is left over.
 type Keys struct {
-	keys  []heldKey // in the order in which they were added
-	slots []uint32  // places in keys, from 1; their number is a power of two, and over half are empty
+	keys  []keyEntry // in the order in which they were added
+	slots []uint32   // places in keys, from 1; their number is a power of two, and over half are empty
 	bytes []byte
 }
 
-type heldKey struct {
+type keyEntry struct {
 	table      uint32
 	start, end uint32
 	state      keyState
@@ -45,7 +45,7 @@ func Amend(recorded, gained, gone protocol.Items) *Keys {
 	n, _ := recorded.Count()
 	more, _ := gained.Count()
 	s := &Keys{
-		keys: make([]heldKey, 0, n+more), slots: make([]uint32, 2<<bits.Len(uint(n+more))),
+		keys: make([]keyEntry, 0, n+more), slots: make([]uint32, 2<<bits.Len(uint(n+more))),
 		bytes: make([]byte, 0, len(recorded)+len(gained)),
 	}
 	s.add(recorded)
@@ -67,12 +67,12 @@ func (s *Keys) add(keys protocol.Items) {
 		}
 		start := len(s.bytes)
 		s.bytes = append(s.bytes, key...)
-		s.keys = append(s.keys, heldKey{table: table, start: uint32(start), end: uint32(len(s.bytes))})
+		s.keys = append(s.keys, keyEntry{table: table, start: uint32(start), end: uint32(len(s.bytes))})
 		*slot = uint32(len(s.keys))
 	}
 }
 
-func (s *Keys) cells(k *heldKey) []byte { return s.bytes[k.start:k.end] }
+func (s *Keys) cells(k *keyEntry) []byte { return s.bytes[k.start:k.end] }
 
 // slotOf returns the slot that has a key, or the empty one where it would go.
 func (s *Keys) slotOf(table uint32, key []byte) *uint32 {
@@ -87,7 +87,7 @@ func (s *Keys) slotOf(table uint32, key []byte) *uint32 {
 	}
 }
 
-func (s *Keys) find(table uint32, key []byte) *heldKey {
+func (s *Keys) find(table uint32, key []byte) *keyEntry {
 	if place := *s.slotOf(table, key); place != 0 {
 		return &s.keys[place-1]
 	}

@@ -1,7 +1,7 @@
 // Package resume decides which rows a returning client must be sent.
 //
-// The gateway learns what the client's replica holds, and describes it as a Held. When the client's views are open, its
-// group shows each needed row to that Held, and sends only those that the replica lacks. There are two ways to know:
+// The gateway learns what the client's replica has, and describes it as a Replica. When the client's views are open, its
+// group shows each needed row to that Replica, and sends only those that the replica lacks. There are two ways to know:
 //
 //   - ByKeys takes the replica's keys and its version. It is right only if that version is in the node's own history.
 //     A resumed snapshot of a machine makes that seem so when it is not, which only the digest of the rows can show.
@@ -10,7 +10,7 @@
 // Both are only what the client claims. A lie can cost that client rows, but never brings it a row that it may not read,
 // because only needed rows are ever compared or sent.
 //
-// The package has no state of its own. A Held is made on the socket's goroutine, and then belongs to the group's.
+// The package has no state of its own. A Replica is made on the socket's goroutine, and then belongs to the group's.
 package resume
 
 import (
@@ -20,27 +20,27 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Held is what an arriving client's replica holds. It serves for one patch: Forget comes first if at all, then Has once
+// Replica is what an arriving client's replica has. It serves for one patch: Forget comes first if at all, then Has once
 // for each row that the client's queries need, and then Finish.
-type Held interface {
+type Replica interface {
 	// Forget says that the patch is under a new schema, for which the client empties all tables but those kept.
 	Forget(kept func(table uint32) bool)
-	// Has reports whether the replica holds the row exactly as it is now. If not, the patch must put it. The row last
+	// Has reports whether the replica has the row exactly as it is now. If not, the patch must put it. The row last
 	// changed at the version changed, or before it.
 	Has(t *row.Table, r row.Row, changed uint64) bool
-	// Shows reports whether the replica is known to hold some version of the row. It changes nothing, and may precede the rest.
+	// Shows reports whether the replica is known to have some version of the row. It changes nothing, and may precede the rest.
 	Shows(t *row.Table, r row.Row) bool
 	// Finish makes the patch remove every other row from the replica. It returns how many keys the patch adds to the
 	// replica or removes from it, as far as that is known.
 	Finish(p *protocol.Patch) (moved int)
 }
 
-// ByKeys describes a replica that holds these keys at a version of the node's own history.
-func ByKeys(keys protocol.Items, version uint64) Held { return Amend(keys, nil, nil).At(version) }
+// ByKeys describes a replica that has these keys at a version of the node's own history.
+func ByKeys(keys protocol.Items, version uint64) Replica { return Amend(keys, nil, nil).At(version) }
 
-// At describes a replica that holds the keys at a version of the node's own history. Such a replica holds each row as of
+// At describes a replica that has the keys at a version of the node's own history. Such a replica has each row as of
 // that version, so it lacks only the rows that have changed since. The keys then belong to the result.
-func (s *Keys) At(version uint64) Held { return &byKeys{keys: s, version: version} }
+func (s *Keys) At(version uint64) Replica { return &byKeys{keys: s, version: version} }
 
 type byKeys struct {
 	keys    *Keys
@@ -88,9 +88,9 @@ func (h *byKeys) Finish(p *protocol.Patch) int {
 	return h.gained + p.DeleteCount
 }
 
-// Verifiable is a Held that may take one row for another.
+// Verifiable is a Replica that may take one row for another.
 type Verifiable interface {
-	Held
+	Replica
 	// Verify returns, after Finish, the message by which the client can tell whether it has. It is nil if it has not.
 	Verify() *protocol.Verify
 }
@@ -133,7 +133,7 @@ func ByContent(content protocol.Content) (*Content, bool) {
 	return &Content{index: index, kept: protocol.NewBitmap(index.Len())}, true
 }
 
-// Content is the Held that ByContent returns.
+// Content is the Replica that ByContent returns.
 type Content struct {
 	index  protocol.ContentIndex
 	kept   protocol.Bitmap // by place in index
@@ -152,7 +152,7 @@ func (h *Content) Verify() *protocol.Verify {
 // Forget does nothing, because a row that has the needed bytes is good under any schema.
 func (h *Content) Forget(func(table uint32) bool) {}
 
-// Has implements Held.
+// Has implements Replica.
 func (h *Content) Has(t *row.Table, r row.Row, _ uint64) bool {
 	h.needed++
 	fingerprint := h.index.Salt.Fingerprint(t.Name, r)
@@ -165,7 +165,7 @@ func (h *Content) Has(t *row.Table, r row.Row, _ uint64) bool {
 	return true
 }
 
-// Shows implements Held.
+// Shows implements Replica.
 func (h *Content) Shows(t *row.Table, r row.Row) bool {
 	_, found := h.index.Find(h.index.Salt.Fingerprint(t.Name, r))
 	return found

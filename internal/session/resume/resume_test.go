@@ -52,8 +52,8 @@ func TestAResumeByKeysAgreesWithAMap(t *testing.T) {
 		if keys.Digest() != digest {
 			t.Fatalf("seed %d: the digest is not that of %v", seed, has)
 		}
-		held, emptied := keys.AtWithDigest(version, 0), uint32(random.IntN(6))
-		held.Forget(func(table uint32) bool { return table != emptied })
+		replica, emptied := keys.AtWithDigest(version, 0), uint32(random.IntN(6))
+		replica.Forget(func(table uint32) bool { return table != emptied })
 		maps.DeleteFunc(has, func(n name, _ bool) bool { return n.table == emptied })
 		_, needed := some()
 		wantKept, wantMoved, sum := protocol.NewBitmap(len(inOrder)), 0, uint32(0)
@@ -63,7 +63,7 @@ func TestAResumeByKeysAgreesWithAMap(t *testing.T) {
 			}
 			changed, r := uint64(version+random.IntN(3)-1), row.Row(n.key).Append([]byte("more"))
 			want := has[n] && changed <= version
-			if got := held.Has(&row.Table{ID: n.table, Key: []int{0}}, r, changed); got != want {
+			if got := replica.Has(&row.Table{ID: n.table, Key: []int{0}}, r, changed); got != want {
 				t.Fatalf("seed %d: it has %v: %v", seed, n, got)
 			} else if want {
 				wantKept.Set(slices.Index(inOrder, n))
@@ -74,14 +74,14 @@ func TestAResumeByKeysAgreesWithAMap(t *testing.T) {
 			delete(has, n)
 		}
 		var p protocol.Patch
-		moved, deleted := held.Finish(&p), map[name]bool{}
+		moved, deleted := replica.Finish(&p), map[name]bool{}
 		for table, key := range p.Deletes.All() {
 			deleted[name{table, string(key)}] = true
 		}
 		if !maps.Equal(deleted, has) || p.DeleteCount != len(has) || moved != wantMoved+len(has) {
 			t.Fatalf("seed %d: it deletes %v, want %v, and %d keys moved", seed, deleted, has, moved)
 		}
-		if v := held.Verify(); (v == nil) != (sum == 0) || v != nil && (!bytes.Equal(v.Kept, wantKept) || *v.Digest != sum) {
+		if v := replica.Verify(); (v == nil) != (sum == 0) || v != nil && (!bytes.Equal(v.Kept, wantKept) || *v.Digest != sum) {
 			t.Fatalf("seed %d: it asks %+v, want %v", seed, v, wantKept)
 		}
 	}

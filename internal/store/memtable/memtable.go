@@ -44,7 +44,7 @@ type Arena struct {
 	words  []uint32
 	filter filter.Filter
 
-	_        [mapped.Line]byte // keeps the writer off the readers' cache line
+	_        [mapped.CacheLine]byte // keeps the writer off the readers' cache line
 	used     int
 	random   rand.PCG  // always starts alike, so that the same history gives the same lists, and so the same counts
 	deadRows []deadRow // dead rows that are still in their lists, oldest first

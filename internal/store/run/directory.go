@@ -56,7 +56,7 @@ func padding() (heads [fanOut]uint64) {
 
 // writeTo leaves errors for the file to report.
 func (b *directoryBuilder) writeTo(f *File, hashes filter.Filter) summary {
-	f.pad(mapped.Line)
+	f.pad(mapped.CacheLine)
 	s := summary{
 		start: f.offset(), entries: uint64(b.entries), filterLines: uint64(hashes.Lines()), fenceBytes: uint64(len(b.fences)),
 		lowest: b.lowest, highest: headOf(b.lastKey), nodesSum: uint64(Checksum(0, bytesOf(b.nodes))),
@@ -102,13 +102,13 @@ func (r *Run) loadContents(contents []byte) (err error) {
 	rows, room := summaries[0].entries, 0
 	for _, s := range summaries {
 		size := uint64(len(r.data))
-		if rows == 0 || rows > min(mostRows, size) || s.entries > rows || s.filterLines > size || s.start%mapped.Line != 0 {
+		if rows == 0 || rows > min(mostRows, size) || s.entries > rows || s.filterLines > size || s.start%mapped.CacheLine != 0 {
 			return fmt.Errorf("%w: the file's contents are malformed", ErrDamaged)
 		}
-		room += groups(groups(int(s.entries), leafEntries), leavesInLine) * mapped.Line
+		room += groups(groups(int(s.entries), leafEntries), leavesInLine) * mapped.CacheLine
 	}
 	r.rowBytes = max(int(rowBytes/rows), 1)
-	r.rowLines = min(r.rowBytes/mapped.Line+2, 8)
+	r.rowLines = min(r.rowBytes/mapped.CacheLine+2, 8)
 	if r.memory, err = mapped.Zeroes(room); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ type node struct{ heads, places [fanOut]uint64 }
 // A place is a leaf's offset, and how many cache lines of it to ask the disk for and to prefetch, in a byte each.
 func placeOf(offset uint64, size int) uint64 {
 	const mostLines = 12
-	lines := uint64(groups(int(offset%mapped.Line)+size, mapped.Line))
+	lines := uint64(groups(int(offset%mapped.CacheLine)+size, mapped.CacheLine))
 	return offset<<16 | min(lines, 0xff)<<8 | min(lines, mostLines)
 }
 
@@ -53,7 +53,7 @@ func placeOf(offset uint64, size int) uint64 {
 func (x *Index) extent(t *pager.Turn, number int) (from, to uint64) {
 	x.needNode(t, number/fanOut)
 	place := x.place(number)
-	return place >> 16, (place>>16/mapped.Line + place>>8&0xff) * mapped.Line
+	return place >> 16, (place>>16/mapped.CacheLine + place>>8&0xff) * mapped.CacheLine
 }
 
 func (x *Index) needNode(t *pager.Turn, at int) {
@@ -128,7 +128,7 @@ func (x *Index) nodeOf(t *pager.Turn, key []byte) (at int) {
 }
 
 func (x *Index) nodeSpan(at int) mapped.Span {
-	return mapped.SpanOf(&x.nodes[at], int(unsafe.Sizeof(node{}))/mapped.Line)
+	return mapped.SpanOf(&x.nodes[at], int(unsafe.Sizeof(node{}))/mapped.CacheLine)
 }
 
 // leafOf returns the last leaf whose fence is not greater than key.
@@ -161,7 +161,7 @@ func (x *Index) locate(t *pager.Turn, key []byte) int {
 
 func (x *Index) leafSpan(number int) mapped.Span {
 	place := x.place(number)
-	return mapped.SpanOf(&x.file.data[place>>16], int(place%mapped.Line))
+	return mapped.SpanOf(&x.file.data[place>>16], int(place%mapped.CacheLine))
 }
 
 // rowSpan guesses where a key's row lies among those before a primary leaf, by where the key lies between the
@@ -175,10 +175,10 @@ func (x *Index) rowSpan(number int, key []byte) mapped.Span {
 		return 0
 	}
 	previous, end := x.place(number-1), x.place(number)>>16
-	start := min(previous>>16+(previous&0xff-1)*mapped.Line, end)
+	start := min(previous>>16+(previous&0xff-1)*mapped.CacheLine, end)
 	share := float64(headOf(key)-low) / float64(high-low)
 	guess := int(start) + int(share*float64(end-start))
-	return mapped.SpanOf(&x.run.data[max(guess-mapped.Line, 0)], x.run.rowLines+1)
+	return mapped.SpanOf(&x.run.data[max(guess-mapped.CacheLine, 0)], x.run.rowLines+1)
 }
 
 // seek reads a key's leaf, and returns the first entry that is not less than the key, and whether it is equal.

@@ -59,7 +59,7 @@ func gather(start, end uintptr) {
 	}
 }
 
-// heapMapping returns the mapping that holds the heap, or nothing.
+// heapMapping returns the mapping that has the heap, or nothing.
 func heapMapping() (start, end uintptr) {
 	// Stacks lie in the heap. The address is older than the list, which the heap may outgrow while it is read.
 	inside := uintptr(unsafe.Pointer(&start))

@@ -21,7 +21,7 @@ const (
 	busySpan            = 250 * time.Millisecond
 )
 
-// Meter holds the latest measurements. The zero Meter reads as idle. One goroutine calls Run, and any may read.
+// Meter has the latest measurements. The zero Meter reads as idle. One goroutine calls Run, and any may read.
 type Meter struct {
 	busy   atomic.Uint64 // the bits of a float64
 	waited atomic.Int64  // by the last look, for its core
@@ -54,7 +54,7 @@ func (m *Meter) Run(ctx context.Context, cores int, timeUsed func() time.Duratio
 			return
 		case <-alarm.C:
 		}
-		runtime.Gosched() // a timer's goroutine runs next, so only the back of the line shows how long that is
+		runtime.Gosched() // a timer's goroutine runs next, so only the back of the queue shows how long that is
 		now, usedNow := clock.Uptime(), timeUsed()
 		m.waited.Store(int64(max(now-at-gap, 0)))
 		busy += (float64(usedNow-used)/float64(cores) - busy*float64(now-at)) / float64(max(now-at, busySpan))

@@ -12,7 +12,7 @@ import (
 )
 
 // Line is the size of a cache line.
-const Line = 64
+const CacheLine = 64
 
 // HugePage is the size of a huge page. A file written in aligned pieces of this size can be cached in them.
 const HugePage = 2 << 20
@@ -69,7 +69,7 @@ func ReadAhead(b []byte) {
 	}
 }
 
-// As views aligned bytes as values, which must hold no pointers.
+// As views aligned bytes as values, which must have no pointers.
 func As[T any](b []byte) []T {
 	var one T
 	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(b))), len(b)/int(unsafe.Sizeof(one)))
@@ -84,7 +84,7 @@ func Prefetch[T any](at *T, lines int) { prefetch(uintptr(unsafe.Pointer(at)), l
 func PrefetchSlice[T any](s []T) {
 	const mostLines = 8
 	if len(s) > 0 {
-		Prefetch(&s[0], min(1+len(s)*int(unsafe.Sizeof(s[0]))/Line, mostLines))
+		Prefetch(&s[0], min(1+len(s)*int(unsafe.Sizeof(s[0]))/CacheLine, mostLines))
 	}
 }
 
@@ -96,26 +96,26 @@ type Span uintptr
 
 // SpanOf returns the lines from at onwards, which must be fewer than Line.
 func SpanOf[T any](at *T, lines int) Span {
-	return Span(uintptr(unsafe.Pointer(at))&^(Line-1)) | Span(lines)
+	return Span(uintptr(unsafe.Pointer(at))&^(CacheLine-1)) | Span(lines)
 }
 
 // In returns the offsets of a span in the region that it lies in.
 func (s Span) In(region []byte) (from, to uint64) {
-	from = uint64(uintptr(s)&^(Line-1) - uintptr(unsafe.Pointer(unsafe.SliceData(region))))
-	return from, from + uint64(s%Line)*Line
+	from = uint64(uintptr(s)&^(CacheLine-1) - uintptr(unsafe.Pointer(unsafe.SliceData(region))))
+	return from, from + uint64(s%CacheLine)*CacheLine
 }
 
-// Fetch prefetches many places. A prefetch holds the processor up until its page has been looked up, so those of
+// Fetch prefetches many places. A prefetch stalls the processor until its page has been looked up, so those of
 // different pages overlap only if next to nothing is done between them.
 func Fetch(spans ...Span) {
 	for _, s := range spans {
 		if s != 0 {
-			prefetch(uintptr(s), int(s%Line))
+			prefetch(uintptr(s), int(s%CacheLine))
 		}
 	}
 }
 
-// Discard gives back the memory of the whole pages within part of a region. What they hold afterwards is undefined.
+// Discard gives back the memory of the whole pages within part of a region. What they have afterwards is undefined.
 func Discard(b []byte) {
 	page := os.Getpagesize()
 	if skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) % uintptr(page)); len(b) >= skip+page {

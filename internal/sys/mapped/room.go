@@ -15,7 +15,7 @@ func Memory() int64 {
 	return all
 }
 
-// Room returns how many of those could hold mapped files, with the ones that do now.
+// Room returns how many of those could be given to mapped files, with the ones that are now.
 func Room() int64 {
 	_, room := memoryOf(os.DirFS("/"))
 	return room

@@ -11,7 +11,7 @@ import (
 
 // clock goes round the pages of all files. It evicts those that have not been used since it last came by.
 type clock struct {
-	sync.Mutex        // held while the hand moves
+	sync.Mutex        // owned while the hand moves
 	file       *File  // that the hand is in
 	place      int    // which that had among the pager's files
 	offset     uint64 // of the hand in the file
@@ -101,7 +101,7 @@ func (s pages) dropUnused(age bool) {
 	f.count(-dropped)
 }
 
-// whileMapped calls advise unless the file is closed. The clock holds no file, and the addresses may by now be another's.
+// whileMapped calls advise unless the file is closed. The clock keeps no file open, and the addresses may by now be another's.
 func (f *File) whileMapped(advise func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -16,7 +16,7 @@ type Class uint8
 
 // The classes.
 const (
-	Log        Class = iota // a tick, for which everybody waits; it is never held back
+	Log        Class = iota // a tick, for which everybody waits; it is never throttled
 	Repair                  // of a view that clients have
 	Query                   // that is being opened
 	Background              // reads once and in order, gives way to the others, and leaves nothing in memory
@@ -37,7 +37,7 @@ type Turn struct {
 
 	wanted []pages
 	behind []pages // what a Background turn has read and not yet dropped, oldest first
-	held   int64   // their bytes
+	bytes  int64   // their bytes
 }
 
 // NewTurn returns a turn without a worker.
@@ -133,15 +133,15 @@ func (t *Turn) read(p *Pager) {
 	for _, s := range t.wanted {
 		p.reads.Add(1)
 		if p.bytes.Add(s.size()); t.Class == Background {
-			t.behind, t.held = append(t.behind, s), t.held+s.size()
+			t.behind, t.bytes = append(t.behind, s), t.bytes+s.size()
 		}
 	}
 	clear(t.wanted)
 	t.wanted = t.wanted[:0]
 	// Left to the clock, a merge's gigabytes would send it round so fast that it took the pages that are in use too.
 	const mostBehind = 16 << 20
-	for ; t.held > mostBehind; t.behind = t.behind[1:] {
-		if t.held -= t.behind[0].size(); !p.Fits() {
+	for ; t.bytes > mostBehind; t.behind = t.behind[1:] {
+		if t.bytes -= t.behind[0].size(); !p.Fits() {
 			t.behind[0].dropUnused(false)
 		}
 	}

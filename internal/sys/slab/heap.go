@@ -23,11 +23,11 @@ type Heap struct {
 	resting quarantine
 }
 
-// class has the slabs for one size of block. Each has a lock of its own, which is held for a few nanoseconds.
+// class has the slabs for one size of block. Each has a lock of its own, which is owned for a few nanoseconds.
 type class struct {
 	usage
 	open number // the first of the slabs that have room
-	_    [mapped.Line - 28]byte
+	_    [mapped.CacheLine - 28]byte
 }
 
 type usage struct {
@@ -46,7 +46,7 @@ type state struct {
 const linkAt, smallest = 8, 12
 
 // freeMark is that word. It is random, so that no user's data can pass for it. Each half is a large negative number, so a count
-// of holds that lay there shows a late hold or release.
+// of references that lay there shows a late retain or release.
 var freeMark = rand.Uint64()&^0x4000_0000_4000_0000 | 0xa000_0000_a000_0000
 
 func (b Block) mark() *uint64 { return (*uint64)(b.address()) }

@@ -1,5 +1,5 @@
 // Package slab gives blocks of memory outside Go's heap. The collector neither scans them nor leaves room for garbage
-// beside them, so they must hold no Go pointers, and their owner must free them.
+// beside them, so they must have no Go pointers, and their owner must free them.
 //
 // A Block is a number of four bytes that is unique in the process, so reading one needs no handle. Any goroutine may
 // allocate and free. Under the tag invariants, a freed block is poisoned and rests for a while before it is used again,

@@ -76,28 +76,28 @@ func Taken() map[string]int {
 	return counts
 }
 
-// Invariant: while there are holders, every Size has the value that the seed gives it.
+// Invariant: while there are users, every Size has the value that the seed gives it.
 var (
-	released = sync.NewCond(new(sync.Mutex))
-	heldSeed uint64
-	holders  int
+	released  = sync.NewCond(new(sync.Mutex))
+	seedInUse uint64
+	users     int
 )
 
 // Lower lowers about half of the thresholds, or none if the seed is 0. What the engine builds is valid only under the
-// thresholds that it was built with. So Lower waits until nobody holds another seed, and the caller must close its engines
+// thresholds that it was built with. So Lower waits until nobody has another seed, and the caller must close its engines
 // and copies before it calls release.
 func Lower(seed uint64) (release func()) {
 	released.L.Lock()
 	defer released.L.Unlock()
-	for holders > 0 && heldSeed != seed {
+	for users > 0 && seedInUse != seed {
 		released.Wait()
 	}
-	holders++
+	users++
 	draw(seed)
 	return func() {
 		released.L.Lock()
 		defer released.L.Unlock()
-		if holders--; holders == 0 {
+		if users--; users == 0 {
 			draw(0)
 			released.Broadcast()
 		}
@@ -113,10 +113,10 @@ func roll(seed uint64, name string) int {
 }
 
 func draw(seed uint64) {
-	if seed == heldSeed {
+	if seed == seedInUse {
 		return
 	}
-	heldSeed = seed
+	seedInUse = seed
 	for _, s := range sizes {
 		if s.value = s.usual; Lowers(seed, s.name) {
 			s.value = s.low[roll(seed, s.name)/2%len(s.low)]

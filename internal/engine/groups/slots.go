@@ -1,0 +1,211 @@
+package groups
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/engine/patch"
+	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/sys/mapped"
+)
+
+// slots has the views of a group's complete subscriptions, and the rows that the client was last sent for each.
+//
+// A slot is one place in parallel lists, so that a patch reads only those that it needs.
+//
+// Invariant: the replica's rows are the union of the sent sets. A slot's sent set is its view's newest result, unless the
+// view is not current or its ID is among the changed. While a subscription is being bound to other views, its slots may have
+// the IDs of views that it has released. No patch takes rows then (patcher.cut).
+type slots struct {
+	changed idFilter
+	ids     []views.ID     // of the views; 0 for a slot without one
+	sent    []rows.Set     // each with a reference
+	tables  []patch.Tables // of those
+	owners  []owner
+	size    int // the sum of countsFor over the sent sets
+}
+
+// owner says which subscription a slot belongs to. It is noOwner if the slot is free, or will be once the client is told that
+// the query has ended. Its lowest bit marks the slot of a gate, which never becomes that of a part.
+type owner int64
+
+const noOwner, ofGate owner = 0, 1
+
+func ownerOf(s *subscription) owner { return (owner(s.id) + 1) << 1 }
+
+func (o owner) id() uint32 { return uint32(o>>1 - 1) }
+
+// idFilter is a Bloom filter of IDs, with one hash function.
+type idFilter [4]uint64
+
+func (f *idFilter) add(id views.ID)          { f[id/64%4] |= 1 << (id % 64) }
+func (f *idFilter) mayHave(id views.ID) bool { return f[id/64%4]&(1<<(id%64)) != 0 }
+
+func (ss *slots) prefetch() {
+	mapped.PrefetchSlice(ss.ids)
+	mapped.PrefetchSlice(ss.sent)
+	mapped.PrefetchSlice(ss.tables)
+}
+
+func (ss *slots) set(i int, view views.ID, of owner) {
+	ss.ids[i], ss.owners[i] = view, of
+	ss.changed.add(view)
+}
+
+// assign makes the slots of a complete subscription name its present views. The rows that were sent for a view that it
+// no longer has stay in a slot until the next patch, so they are compared with those of the view that replaces it.
+func (ss *slots) assign(s *subscription) {
+	ss.assignTo(ownerOf(s), s.parts[:])
+	ss.assignTo(ownerOf(s)|ofGate, s.gates)
+}
+
+func (ss *slots) assignTo(to owner, uses []views.Use) {
+	var room [8]int
+	own := room[:0]
+	for i, of := range ss.owners {
+		if of == to {
+			ss.set(i, 0, of)
+			own = append(own, i)
+		}
+	}
+	for _, u := range uses {
+		switch {
+		case u.View == nil:
+		case len(own) > 0:
+			ss.set(own[0], u.ID(), to)
+			own = own[1:]
+		default:
+			ss.set(ss.free(), u.ID(), to)
+		}
+	}
+}
+
+// free returns the place of a free slot, which it adds if there is none.
+func (ss *slots) free() int {
+	for i, id := range ss.ids {
+		if id == 0 && ss.isFree(i) {
+			return i
+		}
+	}
+	ss.ids, ss.sent, ss.tables, ss.owners = extend(ss.ids), extend(ss.sent), extend(ss.tables), extend(ss.owners)
+	return len(ss.ids) - 1
+}
+
+func (ss *slots) isFree(i int) bool { return ss.owners[i] == noOwner && ss.sent[i] == rows.Set{} }
+
+// extend adds a zero to a slice. It grows the slice more gently than append, since a node has so many of them.
+func extend[T any](s []T) []T {
+	if len(s) == cap(s) {
+		s = append(slices.Grow([]T(nil), len(s)+max(len(s)/4, 16)), s...)
+	}
+	return append(s, *new(T))
+}
+
+// vacate has the next patch take a subscription's rows out of the replica.
+func (ss *slots) vacate(s *subscription) {
+	for i, of := range ss.owners {
+		if of&^ofGate == ownerOf(s) {
+			ss.set(i, 0, noOwner)
+		}
+	}
+}
+
+// narrow leaves the ticks of a span at which all the views have a result. The span must not begin before the last patch, so
+// that only the views which have changed since then have to be read.
+func (ss *slots) narrow(registry *views.Registry, span *views.Span) {
+	for _, id := range ss.ids {
+		if id != 0 && ss.isStale(registry, id) {
+			span.Narrow(registry.View(id))
+		}
+	}
+}
+
+// areCurrent reports whether all the views have a result at the latest tick.
+func (ss *slots) areCurrent(registry *views.Registry) bool {
+	for _, id := range ss.ids {
+		if !registry.IsCurrent(id) {
+			return false
+		}
+	}
+	return true
+}
+
+// stale appends the places of the slots whose views may have other rows than were sent.
+func (ss *slots) stale(registry *views.Registry, places []int) []int {
+	for i, id := range ss.ids {
+		if ss.isStale(registry, id) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+func (ss *slots) isStale(registry *views.Registry, id views.ID) bool {
+	return ss.changed.mayHave(id) || !registry.IsCurrent(id)
+}
+
+// takeAt gives each slot its view's rows at a tick. It reports whether some view has news of later ticks, or is long overdue
+// with it.
+func (ss *slots) takeAt(registry *views.Registry, tick int64, sets *patch.Sets) (more bool) {
+	stale := ss.stale(registry, make([]int, 0, 32))
+	ss.changed = idFilter{}
+	for _, i := range stale {
+		var set rows.Set
+		if v := registry.View(ss.ids[i]); v != nil {
+			var superseded bool
+			if set, superseded = v.Rows(tick); superseded {
+				ss.changed.add(v.ID())
+			}
+			more = more || superseded || v.Lags()
+		} else {
+			ss.owners[i] = noOwner
+		}
+		ss.replace(i, set, sets)
+	}
+	ss.lend(sets)
+	return more
+}
+
+// takeInPlace empties the slots of queries that have ended, and leaves the others as they are.
+func (ss *slots) takeInPlace(sets *patch.Sets) {
+	for i, of := range ss.owners {
+		if of == noOwner {
+			ss.replace(i, rows.Set{}, sets)
+		}
+	}
+	ss.lend(sets)
+}
+
+func (ss *slots) replace(i int, set rows.Set, sets *patch.Sets) {
+	if old := ss.sent[i]; old != set {
+		ss.tables[i] = patch.TablesOf(set.Tables())
+		ss.size += countsFor(set) - countsFor(old)
+		ss.sent[i], sets.Replaced = set.Retain(), append(sets.Replaced, patch.Replaced{Place: i, Old: old})
+	}
+}
+
+// lend gives the list of sent sets to a patch, and then removes the free slots at its end. The patch needs no copy, since
+// only the group's own task writes to that list.
+func (ss *slots) lend(sets *patch.Sets) {
+	sets.After, sets.Tables = ss.sent, ss.tables
+	slices.SortFunc(sets.Replaced, func(a, b patch.Replaced) int { return a.Place - b.Place }) // they may come from several passes
+	n := len(ss.ids)
+	for n > 0 && ss.ids[n-1] == 0 && ss.isFree(n-1) {
+		n--
+	}
+	if n < len(ss.ids) {
+		ss.ids, ss.sent, ss.tables, ss.owners = ss.ids[:n], ss.sent[:n], ss.tables[:n], ss.owners[:n]
+	}
+}
+
+// anyStale reports whether some view that has changed has rows at a tick for which a function reports true.
+func (ss *slots) anyStale(registry *views.Registry, tick int64, f func(rows.Set) bool) bool {
+	for _, i := range ss.stale(registry, make([]int, 0, 32)) {
+		if v := registry.View(ss.ids[i]); v != nil {
+			if set, _ := v.Rows(tick); f(set) {
+				return true
+			}
+		}
+	}
+	return false
+}

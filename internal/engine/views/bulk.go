@@ -1,0 +1,117 @@
+package views
+
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
+)
+
+// A commit that reaches very many views or clients is bulk work: a grant to everybody, an update of 5,000 rows, or one row
+// that everybody has. All the repairs and patches that it causes wait behind those of ordinary commits, even of commits
+// that come later or in the same tick. So it does not delay the clients whose views it misses. Each tick's bulk work has
+// a backlog of its own, so a commit that reaches 1,000 clients does not wait for the end of one that is a second's work.
+//
+// An ordinary commit can still get stuck behind a bulk repair: of the same view, or of another view of the same client. That
+// repair is then taken out of the backlog, as in priority inheritance. Often it changes nothing, and its client was a bystander.
+
+var (
+	// bulkReach is the number of repairs and patches from which a commit is bulk work. They take about 10 ms.
+	bulkReach = threshold.New("views that a change reaches", 512, 2, 6)
+	// bulkHits is how many changes of one tick make the repair of a single view bulk work.
+	bulkHits = threshold.New("hits of a view in a tick", 32, 2, 4)
+	// bulkRebindings is how many clients one tick may give other views, before that is bulk work for the rest.
+	bulkRebindings = threshold.New("clients that a tick rebinds", 32, 0, 1)
+)
+
+// reach has, for each change of a tick, the number of repairs and patches that it may cause.
+type reach []int
+
+func (r *reach) reset(changes int) {
+	*r = slices.Grow((*r)[:0], changes)[:changes]
+	clear(*r)
+}
+
+// bulkChanges reports for each change whether its commit is bulk work, or returns nil if none is.
+func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
+	for from, to := 0, 0; from < len(changes); from = to {
+		sum := 0
+		for ; to < len(changes) && sameCause(&changes[from], &changes[to]); to++ {
+			sum += r[to]
+		}
+		if bulkReach.ExceededBy(sum+1) && bulk == nil {
+			bulk = make([]bool, len(changes))
+		}
+		for i := from; i < to && bulkReach.ExceededBy(sum+1); i++ {
+			bulk[i] = true
+		}
+	}
+	return bulk
+}
+
+// sameCause reports whether two changes, with no others between them, are of one commit and one table. Judging each table
+// apart spares the clients of a commit's small side effects. A delete has no version, so all deletes count as one commit.
+func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Version == b.New.Version }
+
+// isBulk reports whether the change of a hit is bulk work.
+func (h hit) isBulk() bool {
+	return h.tick.bulk != nil && h.tick.bulk[h.change]
+}
+
+// areBulkWork reports whether the first commit among some of a view's hits is bulk work: the view has many hits in it, or only
+// those of bulk commits.
+func areBulkWork(hits []hit, w way) bool {
+	ordinary := false
+	for i, h := range hits {
+		switch {
+		case h.tick.end != hits[0].tick.end:
+			return !ordinary
+		case bulkHits.ExceededBy(i + 2), h.change == listedChanges, h.change == allChanges && w != polled:
+			return true
+		}
+		ordinary = ordinary || h.change < 0 || !h.isBulk()
+	}
+	return !ordinary
+}
+
+// haveOrdinaryWork reports whether a commit after the first among some hits is not bulk work.
+func haveOrdinaryWork(hits []hit, w way) bool {
+	for i := 1; i < len(hits); i++ {
+		if hits[i].tick.end != hits[i-1].tick.end && !areBulkWork(hits[i:], w) {
+			return true
+		}
+	}
+	return false
+}
+
+// newsOfRebinding returns what it means for some clients that a step of some class may have changed which views they need. A
+// grant to one user is as urgent as any ordinary commit. Without news, that work joins the backlog.
+func (t *tick) newsOfRebinding(class sched.Class, clients int) News {
+	if t.rebound += clients; class == sched.Bulk || bulkRebindings.ExceededBy(t.rebound) {
+		return NoNews
+	}
+	return ViewNews
+}
+
+// Hurry says that news which is due waits for the view's next repair, or for its first hydration.
+func (v *View) Hurry() {
+	if base := v.base; base != nil && (base.through <= v.through || v.state == empty) {
+		base.Hurry()
+	}
+	if v.state == empty && v.class == sched.Bulk {
+		if v.class = sched.Awaited; v.waitsInBulk() {
+			v.schedule()
+		}
+	}
+	v.goOn()
+}
+
+// goOn takes the view's next repair out of the backlog. That also follows each step, so a view that is several ticks behind
+// catches up while it is in the processor's cache, and its clients get one patch for all those ticks.
+func (v *View) goOn() {
+	if v.state == behind && v.waitsInBulk() {
+		q := v.plan.registry.queue
+		q.Add(&v.task, v.account(sched.Upkeep, q.Now), sched.Awaited, q.Now)
+	}
+}

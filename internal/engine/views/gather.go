@@ -1,0 +1,89 @@
+package views
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm/route"
+)
+
+// gathering has, by their IDs, the changes of one large tick that reach each view. There can be a million such pairs. So
+// matching only lists them, without the lock or the filter. Each view then gets its list as one hit, and judges it in its own step.
+//
+// A view that is younger than the tick needs no list: it starts from that tick on, or else finds the tick when it registers.
+type gathering []gathered
+
+type gathered struct {
+	mu      sync.Mutex // until all is matched; then the registry's lock guards the rest
+	view    *View      // nil if no change reaches it, or it has been told
+	changes []int32    // nil once they are too many to be worth judging
+	hits    int
+}
+
+// add needs no lock, and returns its work.
+func (g gathering) add(v *View, changes route.Changes) (work int) {
+	if int(v.id) >= len(g) || v.takesAll.Load() == hasEnded { // its routes last until its step ends, but another may have its ID
+		return 1
+	}
+	e := &g[v.id]
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch isFirst := e.view == nil; {
+	case !isFirst && e.view != v: // one has ended since the tick came, so the other is younger
+		return 1
+	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges():
+		e.changes, work = nil, 1
+	default:
+		for work = 0; work < len(changes); work++ {
+			e.changes = append(e.changes, int32(changes.Change(work)))
+		}
+	}
+	e.view, e.hits = v, e.hits+work
+	return work
+}
+
+// awaits reports whether a view has yet to be told. All must have been matched.
+func (g gathering) awaits(v *View) bool { return int(v.id) < len(g) && g[v.id].view == v }
+
+// tell gives a view its hit, if it awaits one.
+func (g gathering) tell(v *View, t *tick) {
+	if !g.awaits(v) {
+		return
+	}
+	e, h := &g[v.id], hit{tick: t, change: allChanges}
+	if e.changes != nil {
+		h.change, h.list = listedChanges, new(e.changes)
+	}
+	e.view, e.changes = nil, nil
+	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(e.hits)) {
+		v.hitAndSchedule(h, sched.Bulk)
+	}
+}
+
+// unpackLists puts in the place of each list among the step's hits those of its changes that may concern the view.
+func (s *step) unpackLists() {
+	if !slices.ContainsFunc(s.hits, func(h hit) bool { return h.change == listedChanges }) {
+		return
+	}
+	v, plan := s.view, s.view.plan.build()
+	for _, h := range s.hits {
+		if h.change != listedChanges {
+			continue
+		}
+		slices.Sort(*h.list)
+		for _, change := range slices.Compact(*h.list) {
+			c := &h.tick.Changes[change]
+			swaps := v.body.running == nil && !plan.MovesRows(c) // which is quicker than the filter
+			if !s.fiber.Spend(matchPrice) {
+				s.hits = nil
+				return
+			} else if swaps || v.plan.registry.config.Unfiltered || s.filter.MayConcern(plan, v.Key().ArgsRow(), nil, c) {
+				s.hits = append(s.hits, hit{tick: h.tick, change: change})
+			}
+		}
+	}
+	s.hits = slices.DeleteFunc(s.hits, func(h hit) bool { return h.change == listedChanges })
+	slices.SortFunc(s.hits, compareHits)
+}

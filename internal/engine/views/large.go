@@ -1,0 +1,249 @@
+package views
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// A tick that changes very many rows of a table, or truncates it, is published before the views of that table have their
+// hits. Those views are parked at the tick before, while tasks match the changes in ranges on all cores. Views of other tables,
+// and their clients, go on at once through this tick and later ones.
+
+const (
+	// manyChanges of one table are set apart. Fewer are matched in about a millisecond.
+	manyChanges = 1024
+	// mostLarge bounds the ticks whose changes wait to be matched. Further ones are matched before they are published.
+	mostLarge = 4
+	// mostHelpers is how many cores may work on one tick.
+	mostHelpers = 8
+	// A helper takes a millisecond or two for the keys of so many changes, and a tenth of one under the lock for so many views.
+	changesAtOnce, viewsAtOnce = 1024, 512
+)
+
+// largeTicks is the ticks whose changes are still being matched.
+type largeTicks struct {
+	*Registry
+	all     []*largeTick // the oldest first
+	helpers []*helper
+}
+
+// largeTick is the work that is left of a tick.
+type largeTick struct {
+	*tick
+	routed     []*row.Table // whose changes are matched in ranges
+	nextChange int          // the first that no helper has taken
+	nextView   ID           // the first that has yet to be told of the truncated tables, or 0 if there is none
+	matching   int          // helpers
+	parked     []parkedView
+	gathering  gathering
+	isMatched  bool // so only the views that the gathering awaits are still parked
+	nextTold   int  // the first place in the gathering that may await a view
+}
+
+// setApart chooses what becomes of each table that has many changes. It returns those whose changes are to be matched. The
+// others count as truncated, since hydrating all their views costs less.
+func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
+	many := cmp.Or(r.config.LargeTick, manyChanges)
+	if len(t.Changes) < many {
+		return nil
+	}
+	for _, n := range countByTable(t.Changes) {
+		switch matching := time.Duration(n.changes*(1+t.Templates(n.table))) * matchPrice; {
+		case n.changes < many:
+		case r.plans.hydrationCost(n.table) < matching:
+			t.Apart, t.truncated = append(t.Apart, n.table), append(slices.Clip(t.truncated), n.table)
+		case len(r.all) < mostLarge:
+			t.Apart, routed = append(t.Apart, n.table), append(routed, n.table)
+		}
+	}
+	return routed
+}
+
+// matchPrice is for one unit of matching: making a key, looking one up, or judging a change for a view.
+const matchPrice = 150 * time.Nanosecond
+
+type tableCount struct {
+	table   *row.Table
+	changes int
+}
+
+func countByTable(changes []store.Change) (counts []tableCount) {
+	places, place := map[*row.Table]int{}, 0
+	for i := range changes {
+		if t := changes[i].Table; i == 0 || counts[place].table != t {
+			var seen bool
+			if place, seen = places[t]; !seen {
+				place, places[t], counts = len(counts), len(counts), append(counts, tableCount{table: t})
+			}
+		}
+		counts[place].changes++
+	}
+	return counts
+}
+
+// add queues the matching of what has been set apart of a tick, if any view may need that.
+func (r *largeTicks) add(t *tick, routed []*row.Table) {
+	l, helpers := &largeTick{tick: t, routed: routed, nextChange: len(t.Changes)}, 0
+	if slices.ContainsFunc(t.truncated, func(table *row.Table) bool { return r.plans.hydrationCost(table) > 0 }) {
+		l.nextView, helpers = 1, 1
+	}
+	if routed != nil {
+		l.gathering = make(gathering, len(r.views.byID))
+		l.nextChange, helpers = 0, min(1+len(t.Changes)/r.rangeSize(l), mostHelpers)
+	}
+	if helpers == 0 {
+		return
+	}
+	t.pins++
+	r.all, l.matching = append(r.all, l), helpers
+	for range helpers {
+		h := &helper{of: l, matcher: matcher{registry: r.Registry, tick: t, gathering: l.gathering}}
+		h.task.Job, r.helpers = h, append(r.helpers, h)
+		h.enqueue()
+	}
+}
+
+func (r *largeTicks) rangeSize(l *largeTick) int {
+	if slices.ContainsFunc(l.routed, l.Splits) || slices.ContainsFunc(l.routed, l.Reads) {
+		return cmp.Or(r.config.LargeTick, changesAtOnce/8)
+	}
+	return cmp.Or(r.config.LargeTick, changesAtOnce)
+}
+
+// awaitedBy returns the first large tick that may yet have hits for a hydrated view, or nil.
+func (r *largeTicks) awaitedBy(v *View) *largeTick {
+	for _, l := range r.all {
+		if l.number > v.latestStep() && l.mayHit(v) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (l *largeTick) mayHit(v *View) bool {
+	if l.isMatched {
+		return l.gathering.awaits(v)
+	}
+	return l.truncates(v.plan) || slices.ContainsFunc(l.routed, v.plan.build().Reads)
+}
+
+// handOut lets some views go on, first those for which something waits. It reports whether that was all.
+func (l *largeTick) handOut() bool {
+	parked := l.parked[:min(len(l.parked), viewsAtOnce)]
+	l.parked = l.parked[len(parked):]
+	for _, p := range parked {
+		l.gathering.tell(p.View, l.tick)
+	}
+	unpark(parked)
+	for told := len(parked); told < viewsAtOnce && l.nextTold < len(l.gathering); l.nextTold++ {
+		if v := l.gathering[l.nextTold].view; v != nil {
+			l.gathering.tell(v, l.tick)
+			told++
+		}
+	}
+	return len(l.parked) == 0 && l.nextTold == len(l.gathering)
+}
+
+// helper is a task that works on a large tick, one short step at a time.
+type helper struct {
+	matcher
+	of       *largeTick
+	from, to int // the changes that its step begins
+	spent    time.Duration
+	task     sched.Task
+	payer    sched.Client
+	account  sched.Account
+}
+
+// enqueue puts the next step behind the tasks that wait now, unless the tick's helpers have had less than one core. The work
+// is the node's own, so it runs up no debt.
+func (h *helper) enqueue() {
+	h.account, h.payer = sched.Account{}, sched.Client{Account: &h.account}
+	h.registry.queue.Add(&h.task, &h.payer, sched.Upkeep, min(h.registry.queue.Now, h.tick.arrived+h.spent*mostHelpers))
+}
+
+// Start implements sched.Job.
+func (h *helper) Start() sched.Step {
+	if l := h.of; h.cursor.Done() {
+		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.large.rangeSize(l), len(l.Changes))
+		l.nextChange = h.to
+	}
+	return h
+}
+
+// Run implements sched.Step.
+func (h *helper) Run(fiber *sched.Fiber) {
+	work := 0
+	if h.from < h.to {
+		work, h.from = h.to-h.from+h.registry.index.StartApart(&h.cursor, &h.tick.Batch, h.of.routed, h.from, h.to), h.to
+	}
+	cost := time.Duration(work+h.match()) * matchPrice
+	fiber.Spent(cost)
+	h.spent += max(cost, sched.SliceTime/4) // a step that matches nothing has its work under the lock
+}
+
+// Finish implements sched.Step.
+func (h *helper) Finish(err error) {
+	r, l := h.registry, h.of
+	if crash := (*sched.Panic)(nil); errors.As(err, &crash) {
+		panic(crash) // a view may have been missed, so none can be trusted
+	} else if err != nil {
+		return
+	}
+	r.router.take(&h.matcher)
+	switch {
+	case l.isMatched:
+	case !h.cursor.Done() || l.nextChange < len(l.Changes):
+	case l.nextView != 0:
+		r.large.tellTruncated(l)
+	case l.matching > 1:
+		l.matching--
+		h.end()
+		return
+	default:
+		l.isMatched = true
+		r.queue.StartBacklog(sched.Bulk)
+	}
+	if !l.isMatched || !l.handOut() {
+		h.enqueue()
+		return
+	}
+	l.pins--
+	r.large.all = slices.DeleteFunc(r.large.all, func(other *largeTick) bool { return other == l })
+	r.resume()
+	h.end()
+}
+
+func (h *helper) end() {
+	h.registry.large.helpers = slices.DeleteFunc(h.registry.large.helpers, func(other *helper) bool { return other == h })
+}
+
+// tellTruncated goes on through the views. A tick lists no change of a truncated table, so no route can match. A view that
+// is being hydrated finds out for itself.
+func (r *largeTicks) tellTruncated(l *largeTick) {
+	end := min(int(l.nextView)+viewsAtOnce, len(r.views.byID))
+	for _, v := range r.views.byID[l.nextView:end] {
+		if v != nil && v.isHydrated() && l.isNewsTo(v) && l.truncates(v.plan) {
+			v.hitAndSchedule(hit{tick: l.tick, change: allChanges}, sched.Bulk)
+		}
+	}
+	if l.nextView = ID(end); end == len(r.views.byID) {
+		l.nextView = 0
+	}
+}
+
+// IsMatching reports whether views are parked for a large tick, so that every core is needed.
+func (r *Registry) IsMatching() bool { return len(r.large.all) > 0 }
+
+// Stop cancels the registry's own tasks. No tick may follow.
+func (r *Registry) Stop() {
+	for _, h := range r.large.helpers {
+		r.queue.Cancel(&h.task)
+	}
+}

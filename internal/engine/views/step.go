@@ -1,0 +1,260 @@
+package views
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/pager"
+)
+
+// step is one hydration or one repair of a view.
+type step struct {
+	view     *View
+	tick     *tick       // of its result
+	pinned   *tick       // by the view, unless that has been restarted
+	class    sched.Class // of the work that its result causes
+	hydrates bool
+	first    bool       // it is the view's first hydration
+	last     ivm.Result // of the view's step before
+	size     int        // of the ivm.View, after the step
+	givesUp  bool       // it is a ValueSet that is not even tried
+	repair
+	registration
+	feedChange *ivm.FeedChange // if it has changed the exports of an earlier result
+	in         ivm.Input
+	out        ivm.Output
+	damage     error
+
+	fiber   *sched.Fiber
+	counted int // of the work, which has been reported to the run
+}
+
+// Start implements sched.Job. A view that is behind is repaired, and any other is hydrated.
+func (v *View) Start() sched.Step {
+	r, base := v.plan.registry, v.base
+	if r.ticks.awaitsCommit(v) {
+		r.Await(nil, v)
+		return nil
+	}
+	at := r.hydrationTick(v)
+	if v.state == behind {
+		at = v.pinned.end
+	}
+	// A personal part is never ahead of its base. A new one does not start from before it was asked for: its base may have
+	// outlasted a migration, and an earlier snapshot may lack its tables.
+	if base != nil && base.known() < max(at.number, v.created, v.extra().outgrewAt+1) {
+		if r.Await(base, v); v.task.Class() <= sched.Opening {
+			base.Hurry()
+		}
+		return nil
+	}
+
+	s := r.newStep()
+	s.view, s.tick, s.hydrates = v, at, v.state != behind
+	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited {
+		s.class = sched.Bulk
+	}
+	s.first, s.last, s.size = v.state == empty, v.newest.Result, v.Size()-viewSize
+	v.warmth.use()
+	s.givesUp = s.first && !v.plan.worthGathering()
+	if v.state == behind {
+		s.takeHits()
+	} else if v.pin(at); base != nil {
+		s.in.Feeds = base.resultAt(at.number).Exports
+		feedAfter(v, at)
+	}
+	s.pinned, v.reached = v.pinned, s.tick.number
+	s.last.Retain() // the step may pause, and the view may end meanwhile
+	ivm.RetainAll(s.in.Feeds)
+	s.tick.Snapshot.Retain()
+	return s
+}
+
+// hydrationTick returns the latest tick, or for a personal part the one that its base has reached.
+func (r *Registry) hydrationTick(v *View) *tick {
+	if base := v.base; base != nil && v.state != behind && base.isHydrated() {
+		return r.ticks.at(base.known())
+	}
+	return r.ticks.latest()
+}
+
+// awaitsCommit reports whether a view has outgrown its budget inside a transaction that has yet to end.
+func (ts *ticks) awaitsCommit(v *View) bool { return v.extra().outgrewAt > ts.latest().whole.Tick }
+
+func (r *Registry) newStep() *step {
+	if n := len(r.steps) - 1; n >= 0 {
+		s := r.steps[n]
+		r.steps = r.steps[:n]
+		return s
+	}
+	s := new(step)
+	s.in.Pause = func(work int) bool { return s.fiber.Spend(s.price(work)) }
+	return s
+}
+
+// recycle ends the references that Start took, once nothing of the step is left to run.
+func (s *step) recycle(r *Registry) {
+	const mostSpare, largest = 256, 1024
+	s.tick.Snapshot.Release()
+	ivm.ReleaseAll(s.in.Feeds)
+	s.last.Release()
+	clear(s.in.Changes)
+	clear(s.hits)
+	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
+	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.hits)) <= largest {
+		r.steps = append(r.steps, s)
+	}
+}
+
+// price returns the cost of the work that has not been counted yet.
+func (s *step) price(work int) time.Duration {
+	more := work - s.counted
+	s.counted = work
+	return time.Duration(more) * cmp.Or(s.view.plan.registry.config.ReadPrice, sched.ReadPrice)
+}
+
+// Run implements sched.Step.
+func (s *step) Run(fiber *sched.Fiber) {
+	v, plan, env := s.view, s.view.plan.build(), &s.view.plan.registry.config.Env
+	s.fiber = fiber
+	if s.unpackLists(); !s.hydrates && len(s.hits) == 0 {
+		return
+	}
+	moves := s.movesRows()
+	if !moves && v.body.running == nil && s.swap() {
+		fiber.Spent(s.price(s.out.Work))
+		return
+	}
+	s.in.Snapshot = s.tick.Snapshot.Reader()
+	defer func() { s.damage = cmp.Or(s.damage, s.in.Snapshot.Close()) }()
+	before := v.body
+	if s.first {
+		store.ReadFor(s.in.Snapshot, pager.Query, fiber)
+	} else {
+		store.ReadFor(s.in.Snapshot, pager.Repair, fiber)
+	}
+	switch args := v.Key().ArgsRow(); {
+	case s.givesUp:
+		s.out = v.body.reset(plan, args).GiveUp()
+	case s.hydrates:
+		s.out = v.body.reset(plan, args).Hydrate(env, s.in)
+	default:
+		s.takeIn(v.body.thaw(plan, args, s.last))
+	}
+	if s.out.Err == nil && (s.hydrates || s.from != nil) {
+		if s.register(); s.out.ExportsChanged && len(s.last.Exports) > 0 {
+			s.feedChange = ivm.DiffFeeds(env.Hasher, s.last.Exports, s.out.Exports)
+		}
+	}
+	switch s.size = v.body.running.Size(); {
+	case s.out.Err != nil:
+	case s.first:
+		v.body.freeze()
+	default:
+		const placesPerRead = 16
+		frozen := v.body.cool(before, s.tick, !moves && s.out.RowsChanged)
+		fiber.Spent(time.Duration(frozen/placesPerRead) * sched.ReadPrice)
+	}
+	fiber.Spent(s.price(s.out.Work))
+}
+
+// SliceEnded follows each slice of the view's task. If that is now paused, all that it retains counts as its user's
+// memory, since every user may have several such tasks. And the next slice of a repair may go to another user's account.
+func (v *View) SliceEnded() {
+	if !v.task.Begun() || v.state == ended {
+		return
+	}
+	if v.body.running != nil {
+		size := v.body.running.Size()
+		v.task.Retains(size)
+		v.setSize(max(v.Size(), size+viewSize))
+	}
+	if v.state != empty {
+		v.reviewPayer()
+	}
+}
+
+// Finish implements sched.Step.
+func (s *step) Finish(err error) {
+	v, r := s.view, s.view.plan.registry
+	defer s.recycle(r)
+	if crash := (*sched.Panic)(nil); errors.As(err, &crash) && crash.Fault() {
+		s.damage = fmt.Errorf("%w: %w", store.ErrDamaged, crash)
+	}
+	r.damage = cmp.Or(r.damage, s.damage)
+	switch failure := cmp.Or(s.damage, err, s.out.Err); {
+	case v.state == ended:
+		v.body.release()
+		r.router.setWay(v, unreached)
+	case v.pinned != s.pinned: // it was restarted meanwhile
+		v.hits = nil
+		r.router.setWay(v, unreached)
+		v.schedule()
+	case errors.Is(failure, ivm.ErrOverBudget) && !s.tick.isWhole():
+		v.discard() // those rows may be gone by the commit, and no client may learn of them before it
+		v.extend().outgrewAt = s.tick.number
+		v.schedule()
+	case failure != nil:
+		v.plan.Failures++
+		v.extend().failedAt = s.tick.number
+		v.end(failure)
+	case s.from == nil && v.state == behind: // the filter has turned every hit away
+		s.goOn()
+	default:
+		s.count()
+		s.apply()
+		s.goOn()
+	}
+}
+
+// apply takes in the result of a step that has succeeded.
+func (s *step) apply() {
+	v, out := s.view, &s.out
+	if changesTooOften(v, out) {
+		*out = v.body.reset(v.plan.build(), v.Key().ArgsRow()).GiveUp()
+		s.size = v.body.running.Size()
+		v.plan.registry.index.RemoveOwner(v.owner)
+		v.owner = v.plan.registry.index.NewOwner(v)
+	}
+	if s.first {
+		v.plan.gathered(out.Fact)
+	}
+	s.publish()
+	v.setSize(s.size + viewSize)
+}
+
+// goOn follows a step that has succeeded.
+func (s *step) goOn() {
+	v := s.view
+	v.takesAll.Store(0)
+	s.follow()
+	v.plan.registry.isAhead = v.plan.registry.isAhead || s.tick.number > v.plan.registry.ticks.published.number
+	v.plan.registry.freezer.add(v)
+	v.settle()
+	v.schedule()
+	v.goOn()
+	v.extras.wakeWaiters()
+	v.plan.registry.activities.rest(v)
+}
+
+func (s *step) count() {
+	v, stats, cost, work := s.view, &s.view.plan.registry.Stats, &s.view.plan.Cost, int64(s.out.Work)
+	if s.skips {
+		stats.Skips, stats.Rehydrations = stats.Skips+1, stats.Rehydrations+1
+	}
+	if s.hydrates {
+		v.hydrationWork.Store(int32(min(work, math.MaxInt32)))
+		stats.Hydrations, stats.HydrationWork = stats.Hydrations+1, stats.HydrationWork+work
+		cost.Hydrations, cost.HydrationWork = cost.Hydrations+1, cost.HydrationWork+work
+		return
+	}
+	vain := bit(!s.out.RowsChanged && s.out.Fact == v.newest.Fact)
+	stats.Repairs, stats.RepairWork, stats.VainRepairs = stats.Repairs+1, stats.RepairWork+work, stats.VainRepairs+vain
+	cost.Repairs, cost.RepairWork, cost.VainRepairs = cost.Repairs+1, cost.RepairWork+work, cost.VainRepairs+vain
+}
