@@ -97,7 +97,7 @@ test-timed: prepare
 
 # The race detector, on the packages that have goroutines, and on real nodes and the lab itself through a crash and
 # every scenario. Those nodes also check their invariants. A race ends its process, which fails the run.
-SEQUENTIAL = /(lab/oracle|internal/(ops/config|row|row/.*|dev/typescript|query|query/.*|ivm|ivm/.*|engine/.*))$$
+SEQUENTIAL = /(lab/oracle.*|internal/(ops/config|row|row/.*|dev/typescript|query|query/.*|ivm|ivm/.*|engine/.*))$$
 CONCURRENT = $(OTHERS) | grep -E 'levada/(internal|client|lab)(/|$$)' | grep -Ev '$(SEQUENTIAL)'
 RACE_ENV = $(IN_SCRATCH) LEVADA_TEST_BINARY="$(CURDIR)/bin/race/levada" CGO_ENABLED=1 GORACE=halt_on_error=1
 race: prepare prepare-race
@@ -122,7 +122,7 @@ race-lab:
 	$(RACE_ENV) $(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 
 # The tests of the open bugs, which are expected to fail. KNOWN chooses some, by ID or by area: make known KNOWN='E3 U'.
-# If a tool cannot be fetched, only the tests that need it fail, "for another reason".
+# It fails if one of them fails for another reason than its bug.
 known: export CHECK_CACHE ?= /tmp/levada-check-$(shell id -u)
 known: prepare
 	-@CHECK_BUILT=1 lab/blackbox/run --prepare

@@ -47,7 +47,7 @@ func TestImportsPointOneWay(t *testing.T) {
 				t.Errorf("%s imports %s, which comes after it", from, to)
 			case within(to, "lab") && !within(from, "lab") && !within(from, "cmd/levada-lab") && !strings.Contains(from, "/test/"):
 				t.Errorf("%s imports %s: the product never imports the lab", from, to)
-			case within(from, "lab/check") && to != "protocol" && to != "lab/history":
+			case (within(from, "lab/check") || from == "lab/history") && to != "protocol" && to != "lab/history" && !within(to, "lab/check"):
 				t.Errorf("%s imports %s: the checker shares nothing with the engine but the protocol", from, to)
 			}
 		}

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 )
 
 func migrateCommand() *cobra.Command {
@@ -12,7 +12,7 @@ func migrateCommand() *cobra.Command {
 		Use: "migrate SQL", Short: "Run DDL during an observed run, in such a way that the checker can follow it",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			return check.Migrate(command.Context(), upstream, args[0])
+			return capture.Migrate(command.Context(), upstream, args[0])
 		},
 	}
 	command.Flags().StringVar(&upstream, "upstream", "", "the `URL` of the app's database, for a superuser")

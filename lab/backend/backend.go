@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -84,7 +85,7 @@ func (b Backend) run(ctx context.Context, write request) error {
 		if write.Mutator != Apply {
 			return errRefused
 		}
-		_, err = tx.Exec(ctx, "SELECT pg_logical_emit_message(true, $1, $2::text)", check.MarkPrefix,
+		_, err = tx.Exec(ctx, "SELECT pg_logical_emit_message(true, $1, $2::text)", capture.MarkPrefix,
 			check.MutatorMark(write.Client, write.ID))
 		return err
 	})

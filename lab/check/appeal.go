@@ -12,6 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -53,7 +58,7 @@ func (w *write) sentUnder(s sending) {
 		w.sent = &s
 	}
 	w.sent.varied = w.sent.varied ||
-		!maps.EqualFunc(w.sent.claims, s.claims, func(a, b json.RawMessage) bool { return sameJSON(a, b) })
+		!maps.EqualFunc(w.sent.claims, s.claims, func(a, b json.RawMessage) bool { return pgdata.SameJSON(a, b) })
 }
 
 // appeals has those that wait, by their first version, and those that are being heard.
@@ -107,7 +112,7 @@ func (a *appeal) plan(eras []*era, planned []*effect) bool {
 		}
 		a.rows = append(a.rows, name)
 		for _, e := range eras {
-			a.tables = e.rules[op.table.Name].Write.tables(a.tables)
+			a.tables = e.rules[op.table.Name].Write.Tables(a.tables)
 		}
 	}
 	if slices.ContainsFunc(planned, func(op *effect) bool { return slices.Contains(a.tables, op.table.Name) }) {
@@ -115,17 +120,11 @@ func (a *appeal) plan(eras []*era, planned []*effect) bool {
 	}
 	for _, op := range planned {
 		if len(eras) > 1 ||
-			slices.ContainsFunc(op.table.Key, func(i int) bool { return !op.table.Columns[i].Type.spelledOneWay() }) {
+			slices.ContainsFunc(op.table.Key, func(i int) bool { return !op.table.Columns[i].Type.SpelledOneWay() }) {
 			a.tables = append(a.tables, op.table.Name)
 		}
 	}
 	return true
-}
-
-// spelledOneWay says that equal values have equal text, as 1.5 and 1.50 have not.
-func (t *valueType) spelledOneWay() bool {
-	return slices.Contains([]string{"int", "uuid", "enum", "bool", "date", "time", "timestamp", "bytes"}, t.Kind) ||
-		t.Name == "text" || t.Name == "varchar"
 }
 
 // begin returns the appeals whose first version is before this one.
@@ -138,11 +137,11 @@ func (as *appeals) begin(version uint64) (due []*appeal) {
 }
 
 // touchedBy returns the appeals whose answer a commit may have changed.
-func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
+func (as *appeals) touchedBy(tx *capture.Transaction) (due []*appeal) {
 	as.open = slices.DeleteFunc(as.open, func(a *appeal) bool { return a.dismissed.Load() || a.write.version <= tx.End })
 	e := as.eraAt(tx.End)
 	for _, a := range as.open {
-		concerns := func(c change) bool { return a.concerns(&c, e.catalog[c.Table]) }
+		concerns := func(c capture.Change) bool { return a.concerns(&c, e.catalog[c.Table]) }
 		if e.from != tx.End && !slices.ContainsFunc(tx.Changes, concerns) {
 			continue
 		}
@@ -156,9 +155,9 @@ func (as *appeals) touchedBy(tx *transaction) (due []*appeal) {
 	return due
 }
 
-func (a *appeal) concerns(c *change, t *table) bool {
-	return c.Op == opTruncate || slices.Contains(a.tables, t.Name) ||
-		slices.ContainsFunc(c.keys(t), func(key []string) bool { return slices.Contains(a.rows, nameRow(t, key)) })
+func (a *appeal) concerns(c *capture.Change, t *pgdata.Table) bool {
+	return c.Op == capture.OpTruncate || slices.Contains(a.tables, t.Name) ||
+		slices.ContainsFunc(c.Keys(t), func(key []string) bool { return slices.Contains(a.rows, nameRow(t, key)) })
 }
 
 func (a *appeal) dismiss(doubted bool) {
@@ -168,15 +167,15 @@ func (a *appeal) dismiss(doubted bool) {
 }
 
 // hear dismisses the appeal of a rejection once any op is forbidden, and that of a saved write once each was allowed.
-func (a *appeal) hear(ctx context.Context, j *judge) ([]Violation, error) {
+func (a *appeal) hear(ctx context.Context, j *judge) ([]verdict.Violation, error) {
 	cleared := 0
 	for i, op := range a.write.ops {
-		x := j.translation(&asked{}, a.write.sent.claims, false)
+		x := j.translation(&translate.Asked{}, a.write.sent.claims, false)
 		var allowed, found, plain bool
-		sql := x.allowed(op)
-		err := x.err
+		sql := allowedSQL(x, op)
+		err := x.Err
 		if err == nil {
-			err = j.conn.QueryRow(ctx, sql, x.arguments.values...).Scan(&allowed, &found, &plain)
+			err = j.conn.QueryRow(ctx, sql, x.Arguments.Values...).Scan(&allowed, &found, &plain)
 		}
 		if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 			return nil, err
@@ -205,46 +204,46 @@ func (a *appeal) hear(ctx context.Context, j *judge) ([]Violation, error) {
 const noTriggerSQL = `NOT EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal
 	AND (tgrelid = %s::regclass OR tgrelid IN (SELECT relid FROM pg_partition_tree(%[1]s))))`
 
-// allowed selects whether an op's rule holds for its row before and after, whether the row is there, and whether that
+// allowedSQL selects whether an op's rule holds for its row before and after, whether the row is there, and whether that
 // is the whole story.
-func (x *translation) allowed(op protocol.Op) string {
-	verb, name := opTarget(op)
-	s, rule := x.source(name, true), x.rules[name].Write
-	if rule == nil || x.err != nil {
+func allowedSQL(x *translate.Translation, op protocol.Op) string {
+	verb, name := replica.OpTarget(op)
+	s, rule := x.Source(name, true), x.Rules[name].Write
+	if rule == nil || x.Err != nil {
 		return "SELECT false, true, true"
 	}
 	for name := range op.Row {
-		x.operand(s, name) // which fails if a migration has taken it
+		x.Operand(s, name) // which fails if a migration has taken it
 	}
 	var sameKey, after []string
-	for position, c := range s.table.Columns {
+	for position, c := range s.Table.Columns {
 		value, given := op.Row[c.Name]
-		text := "lab_old." + c.sql()
+		text := "lab_old." + c.SQL()
 		if given {
-			text = x.arguments.bind(x.text(c.Type, value), "", c.Declared)
+			text = x.Arguments.Bind(x.Text(c.Type, value), "", c.Declared)
 		}
-		if slices.Contains(s.table.Key, position) {
-			sameKey = append(sameKey, fmt.Sprintf("%s.%s = %s", s.alias, c.sql(), text))
+		if slices.Contains(s.Table.Key, position) {
+			sameKey = append(sameKey, fmt.Sprintf("%s.%s = %s", s.Alias, c.SQL(), text))
 		}
-		if !slices.Contains(rule.columns(nil, name), Column{name, c.Name}) {
+		if !slices.Contains(rule.Columns(nil, name), pgdata.ColumnName{Table: name, Name: c.Name}) {
 			continue
 		}
-		after = append(after, text+" AS "+c.sql())
+		after = append(after, text+" AS "+c.SQL())
 		if !given && (c.Generated || verb == "insert" || verb == "upsert") {
-			x.fail(errors.New("the rule reads a value that Postgres makes"))
+			x.Fail(errors.New("the rule reads a value that Postgres makes"))
 		}
 	}
-	holds := x.condition(rule, s)
-	old := fmt.Sprintf("SELECT %s.*, %s AS lab_holds FROM %s WHERE %s", s.alias, holds, x.from(s),
+	holds := x.Condition(rule, s)
+	old := fmt.Sprintf("SELECT %s.*, %s AS lab_holds FROM %s WHERE %s", s.Alias, holds, x.From(s),
 		strings.Join(sameKey, " AND "))
-	holdsAfter := fmt.Sprintf("(SELECT %s FROM (SELECT %s) %s)", holds, strings.Join(after, ", "), s.alias)
+	holdsAfter := fmt.Sprintf("(SELECT %s FROM (SELECT %s) %s)", holds, strings.Join(after, ", "), s.Alias)
 	verdict := map[string]string{
 		"insert": "lab_found IS NULL AND " + holdsAfter, "upsert": "(lab_found IS NULL OR lab_holds) AND " + holdsAfter,
 		"update": "lab_holds AND " + holdsAfter, "delete": "lab_holds",
 	}[verb]
 	return fmt.Sprintf("SELECT (%s) IS TRUE, lab_found IS TRUE, %s FROM (SELECT) lab_one "+
 		"LEFT JOIN (SELECT *, true AS lab_found FROM (%s) o) lab_old ON true",
-		verdict, fmt.Sprintf(noTriggerSQL, quote(s.table.SQL)), old)
+		verdict, fmt.Sprintf(noTriggerSQL, pgdata.Quote(s.Table.SQL)), old)
 }
 
 // close gives the verdicts, once every hearing is over.
@@ -259,14 +258,14 @@ func (as *appeals) close() {
 		switch {
 		case a.dismissed.Load():
 		case w.rejected:
-			as.findings.add(Violation{NoNeedlessNo, w.client, w.version, w.firstRow(), fmt.Sprintf(
+			as.findings.Add(verdict.Violation{Promise: verdict.NoNeedlessNo, Client: w.client, Version: w.version, Row: w.firstRow(), Detail: fmt.Sprintf(
 				"write %d was rejected as %s, though nothing called for that since version %d",
 				w.number, w.code, a.from)})
 		case uncleared >= 0:
-			as.findings.add(Violation{WriteRulesHold, w.client, w.version, w.firstRow(), fmt.Sprintf(
+			as.findings.Add(verdict.Violation{Promise: verdict.WriteRulesHold, Client: w.client, Version: w.version, Row: w.firstRow(), Detail: fmt.Sprintf(
 				"write %d was saved, though op %d was not allowed since version %d", w.number, uncleared+1, a.from)})
 		}
-		as.findings.count(func(r *Result) {
+		as.findings.Count(func(r *verdict.Result) {
 			if !a.doubted.Load() && w.rejected {
 				r.CheckedRejections++
 			} else if !a.doubted.Load() {

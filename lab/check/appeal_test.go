@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -52,7 +53,7 @@ func TestARejectionIsNeedlessOnlyIfTheRuleHeldThroughout(t *testing.T) {
 			}
 			f.commit(f.claim(true))
 			f.settle(true, nil)
-			if r := f.finish(); r.ViolationCount != c.needless || r.ByPromise[NoNeedlessNo] != c.needless ||
+			if r := f.finish(); r.ViolationCount != c.needless || r.ByPromise[verdict.NoNeedlessNo] != c.needless ||
 				r.CheckedRejections != c.judged {
 				t.Error(r)
 			}
@@ -90,7 +91,7 @@ func TestASavedWriteIsWrongOnlyIfItsRuleNeverHeld(t *testing.T) {
 			f.commit(f.claim(false) + c.sql)
 			f.settle(false, nil)
 			r := f.finish()
-			if r.ViolationCount != c.wrong || r.ByPromise[WriteRulesHold] != c.wrong || r.CheckedSaves != 1 {
+			if r.ViolationCount != c.wrong || r.ByPromise[verdict.WriteRulesHold] != c.wrong || r.CheckedSaves != 1 {
 				t.Error(r)
 			}
 		})
@@ -143,7 +144,7 @@ func TestEachWriteOfASharedCommitIsJudgedInItsTurn(t *testing.T) {
 				f.recorder.Reported(id, history.Saved, "", nil)
 			}
 			r := f.finish()
-			if r.ViolationCount != c.forbidden+c.lost || r.ByPromise[WriteRulesHold] != c.forbidden || r.ByPromise[NoneLost] != c.lost ||
+			if r.ViolationCount != c.forbidden+c.lost || r.ByPromise[verdict.WriteRulesHold] != c.forbidden || r.ByPromise[verdict.NoneLost] != c.lost ||
 				r.CheckedSaves != len(c.steps) {
 				t.Error(r)
 			}
@@ -163,14 +164,14 @@ func TestAResyncNeedsACause(t *testing.T) {
 		"keys": {held, nil, "e", 2}, "content": {nil, content, "e", 2}, "no offer": {nil, nil, "e", 0},
 		"another epoch": {held, nil, "d", 2}, "malformed content": {held, content[1:], "e", 0},
 	} {
-		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		k := &checker{findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}}
 		client := &client{checker: k}
 		client.current = client.emptyState()
 		client.socket = &socket{epoch: "e", content: c.content,
 			offer: &protocol.Hello{Held: c.held, Position: protocol.Position{Epoch: c.epoch}}}
 		client.checkReset(&protocol.Patch{First: true, Reset: true})
 		client.checkError(&protocol.Error{Code: protocol.BadResume})
-		if got := k.findings.result.ByPromise[NoNeedlessNo]; got != c.needless {
+		if got := k.findings.Result.ByPromise[verdict.NoNeedlessNo]; got != c.needless {
 			t.Errorf("%s: %d are needless", name, got)
 		}
 	}

@@ -3,12 +3,13 @@ package check
 import (
 	"bytes"
 	"fmt"
-	"go/build"
 	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -73,7 +74,7 @@ func TestOnlyACharWithALengthIsPadded(t *testing.T) {
 		CREATE DOMAIN again AS fixed;
 		CREATE TABLE t (free1 bpchar PRIMARY KEY, free2 bpchar[], free3 free, free4 free[],
 			padded1 char(3), padded2 char(3)[], padded3 fixed, padded4 fixed[], padded5 fixeds, padded6 again)`)
-	tables, err := loadCatalog(t.Context(), pgtest.Connect(t, url))
+	tables, err := pgdata.LoadCatalog(t.Context(), pgtest.Connect(t, url))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -96,20 +97,20 @@ func TestCellsAreAsDocumented(t *testing.T) {
 		{"bytes", `"\\x00ff"`, "\x00\xff", `\x00ff`},
 		{"array", `[7, null]`, "\x01\x02\x02\x02\x07\x00", `[1:2]={"7",NULL}`},
 	} {
-		kind := &valueType{Kind: test.kind, Elem: &valueType{Kind: "int"}}
-		c := must(kind.literal([]byte(test.literal)))
-		if text := must(kind.text(c)); string(c) != test.cell || text != test.text {
+		kind := &pgdata.Type{Kind: test.kind, Elem: &pgdata.Type{Kind: "int"}}
+		c := must(kind.Literal([]byte(test.literal)))
+		if text := must(kind.Text(c)); string(c) != test.cell || text != test.text {
 			t.Errorf("%s %s gives %x and %s", test.kind, test.literal, c, text)
 		}
 	}
 }
 
 func TestPrintedArraysAreTheirLiterals(t *testing.T) {
-	texts := &valueType{Kind: "array", Elem: &valueType{Kind: "text"}}
+	texts := &pgdata.Type{Kind: "array", Elem: &pgdata.Type{Kind: "text"}}
 	for printed, literal := range map[string]string{
 		`{}`: `[]`, `{{a,NULL},{"NULL","\"\\"}}`: `[["a", null], ["NULL", "\"\\"]]`, `{""}`: `[""]`,
 	} {
-		if got, want := must(texts.parse(printed)), must(texts.literal([]byte(literal))); !bytes.Equal(got, want) {
+		if got, want := must(texts.Parse(printed)), must(texts.Literal([]byte(literal))); !bytes.Equal(got, want) {
 			t.Errorf("%s gives %x, not %x", printed, got, want)
 		}
 	}
@@ -118,9 +119,9 @@ func TestPrintedArraysAreTheirLiterals(t *testing.T) {
 func FuzzCells(f *testing.F) {
 	f.Add([]byte("\x01\x02\x02\x02\x07\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, kind := range kinds {
-			_, _ = (&valueType{Kind: kind}).text(data)
-			_, _ = (&valueType{Kind: "array", Elem: &valueType{Kind: kind}}).text(data)
+		for _, kind := range pgdata.Kinds {
+			_, _ = (&pgdata.Type{Kind: kind}).Text(data)
+			_, _ = (&pgdata.Type{Kind: "array", Elem: &pgdata.Type{Kind: kind}}).Text(data)
 		}
 	})
 }
@@ -140,7 +141,7 @@ func TestTheCaptureRidesOutRestartsButNotALostSlot(t *testing.T) {
 		}
 		f.conn = pgtest.Connect(t, url)
 		commit := f.commit(fmt.Sprintf(`INSERT INTO "Note" VALUES (%d, 1);
-			SELECT pg_logical_emit_message(true, '%s', 'hot')`, 300+i, MarkPrefix))
+			SELECT pg_logical_emit_message(true, '%s', 'hot')`, 300+i, capture.MarkPrefix))
 		if len(commit.Rows) != 1 || !bytes.Equal(commit.Rows[0].Key, []byte{3, 1, byte(44 + i)}) ||
 			commit.Marks[0] != "hot" {
 			t.Fatalf("after restart %d: %+v", i, commit)
@@ -158,16 +159,5 @@ func TestTheCaptureRidesOutRestartsButNotALostSlot(t *testing.T) {
 	if r.Passed() || r.ViolationCount != 0 || r.CheckedStates != 3 || r.StatesBeyondGap != 1 ||
 		!strings.Contains(r.Gap, "slot") {
 		t.Fatal(r)
-	}
-}
-
-func TestItSharesNoCodeWithTheEngine(t *testing.T) {
-	for _, dir := range []string{".", "../history"} {
-		for _, path := range must(build.ImportDir(dir, 0)).Imports {
-			rest, ours := strings.CutPrefix(path, "github.com/levada-sync/levada/")
-			if ours && rest != "protocol" && rest != "lab/history" {
-				t.Errorf("%s imports %s", dir, path)
-			}
-		}
 	}
 }

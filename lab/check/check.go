@@ -1,11 +1,11 @@
-// Package check decides whether a run kept the promises of docs/promises.md. A Capture reads Postgres's history through
-// its own slot while the load runs. Run then follows each recorded client (see package history) by the protocol's
-// rules, replays the history into a second database, and asks SQL what each state should have been at its version.
+// Package check decides whether a run kept the promises of docs/promises.md. Run follows each recorded client (see
+// package history) by the protocol's rules, replays Postgres's commits (capture), and asks SQL (translate) what each
+// state should have been at its version.
 //
-// It is written from the documents alone, and imports nothing of the product but the frames of package protocol: it has
-// its own decoding of cells and its own translation of queries, so that a mistake in the engine cannot hide itself.
+// It and the packages below it are written from the documents alone, and import nothing of the product but the frames of
+// package protocol, so that a mistake in the engine cannot hide itself.
 //
-// A Capture's methods are for one goroutine. Run starts its own, and has ended them when it returns.
+// Run starts its own goroutines, and has ended them when it returns.
 package check
 
 import (
@@ -25,6 +25,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 )
 
@@ -56,7 +59,7 @@ type Config struct {
 // checker is what is known of a run. All but findings, queries and answers is fixed before clients are read.
 type checker struct {
 	config    Config
-	manifest  *manifest
+	manifest  *capture.Manifest
 	eras      []*era
 	byteOrder bool
 	commits   []uint64
@@ -68,18 +71,18 @@ type checker struct {
 	applied   map[uint64]uint64         // how many client writes each commit applied
 	inquiries map[uint64][]*inquiry     // by commit
 
-	queries  queries
+	queries  translate.Queries
 	answers  sync.Map // a client for the identity of each query that was complete
-	findings findings
+	findings verdict.Findings
 }
 
 // Run checks a run. An error means that it could not; whether the run was right is the Result's Passed.
-func Run(ctx context.Context, config Config) (*Result, error) {
+func Run(ctx context.Context, config Config) (*verdict.Result, error) {
 	started := time.Now()
 	config.MaxStates = cmp.Or(config.MaxStates, defaultMaxStates)
 	config.Workers = cmp.Or(config.Workers, min(runtime.GOMAXPROCS(0), maxWorkers))
 	k := &checker{config: config, ledger: ledger{}, madeIDs: map[writeName][][2]string{}, applied: map[uint64]uint64{}}
-	k.findings.result.ByPromise = map[Promise]int{}
+	k.findings.Result.ByPromise = map[verdict.Promise]int{}
 	k.openInquiries()
 	if err := k.readCapture(); err != nil {
 		return nil, err
@@ -93,21 +96,21 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	k.closeInquiries()
 	k.closeSuspicions()
-	result := &k.findings.result
+	result := &k.findings.Result
 	result.Commits, result.Gap, result.Seconds = len(k.commits), k.manifest.Gap, time.Since(started).Seconds()
-	slices.SortStableFunc(result.Violations, func(a, b Violation) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortStableFunc(result.Violations, func(a, b verdict.Violation) int { return cmp.Compare(a.Version, b.Version) })
 	return result, nil
 }
 
 func (k *checker) readCapture() (err error) {
-	if k.manifest, err = readManifest(k.config.Capture); err != nil {
+	if k.manifest, err = capture.ReadManifest(k.config.Capture); err != nil {
 		return err
 	}
 	k.eras, k.changes = []*era{{catalog: k.inByteOrder(k.manifest.Catalog)}}, map[int]int{}
-	if k.eras[0].rules, err = parseRules(k.config.Rules); err != nil {
+	if k.eras[0].rules, err = translate.ParseRules(k.config.Rules); err != nil {
 		return err
 	}
-	return readTransactions(k.config.Capture, func(tx *transaction) error {
+	return capture.ReadTransactions(k.config.Capture, func(tx *capture.Transaction) error {
 		k.commits, k.micros = append(k.commits, tx.End), append(k.micros, tx.Micros)
 		for _, c := range tx.Changes {
 			k.changes[c.Table]++
@@ -161,7 +164,7 @@ func (c *client) conclude() (states []*state) {
 	lots := rand.New(rand.NewPCG(c.config.Seed, name.Sum64()))
 	c.ids.conclude()
 	epoch := ""
-	c.findings.count(func(r *Result) {
+	c.findings.Count(func(r *verdict.Result) {
 		r.Clients++
 		for _, s := range c.states {
 			if !s.final {
@@ -219,14 +222,14 @@ func (s *sample) all() []*state {
 // hearing is a question for a judge at one version.
 type hearing struct {
 	version uint64
-	decide  func(*judge) ([]Violation, error)
+	decide  func(*judge) ([]verdict.Violation, error)
 }
 
 func (k *checker) hearings(ctx context.Context, states []*state) ([]hearing, error) {
 	all, err := k.spotChecks(ctx)
 	all = append(all, k.probes(ctx)...)
 	for _, s := range states {
-		all = append(all, hearing{s.checkAt, func(j *judge) ([]Violation, error) { return j.state(ctx, s) }})
+		all = append(all, hearing{s.checkAt, func(j *judge) ([]verdict.Violation, error) { return j.state(ctx, s) }})
 	}
 	slices.SortFunc(all, func(a, b hearing) int { return cmp.Compare(a.version, b.version) })
 	return all, err
@@ -262,7 +265,7 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 		}
 		return nil
 	}
-	err = readTransactions(k.config.Capture, func(tx *transaction) error {
+	err = capture.ReadTransactions(k.config.Capture, func(tx *capture.Transaction) error {
 		if err := hearUpTo(tx.End - 1); err != nil {
 			return err
 		}
@@ -272,7 +275,7 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 		err = hearUpTo(1<<64 - 1)
 	}
 	if err == nil {
-		err = court.replay.flush(ctx)
+		err = court.replay.Flush(ctx)
 	}
 	err = cmp.Or(err, court.wait())
 	appeals.close()

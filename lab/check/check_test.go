@@ -10,6 +10,10 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -37,7 +41,7 @@ type story struct {
 }
 
 // notes returns some notes, or others if the story has this flaw.
-func (s story) notes(ids string, flawed map[string]string) map[string]*heldRow {
+func (s story) notes(ids string, flawed map[string]string) map[string]*replica.Row {
 	if other, ok := flawed[s.flaw]; ok {
 		ids = other
 	}
@@ -124,7 +128,7 @@ const (
 	note7 = `{"id": 7, "team": 2, "order": 1}`
 )
 
-func (s story) window() map[string]*heldRow {
+func (s story) window() map[string]*replica.Row {
 	return s.notes("2, 3", map[string]string{"endless grace": "2, 3, 5", "close never leaves": "2, 3, 5"})
 }
 
@@ -175,7 +179,7 @@ func (s story) beSaved() {
 	case "doubled write":
 		s.commit(update)
 	case "mutator run again":
-		s.commit(`SELECT pg_logical_emit_message(true, '` + MarkPrefix + `', '` + MutatorMark("g", s.last) + `')`)
+		s.commit(`SELECT pg_logical_emit_message(true, '` + capture.MarkPrefix + `', '` + MutatorMark("g", s.last) + `')`)
 	case "ledger forgotten":
 		s.commit(`DELETE FROM levada.ledger; INSERT INTO levada.ledger VALUES ('g', 1)`)
 	case "last update never sent":
@@ -187,7 +191,7 @@ func (s story) beSaved() {
 	s.patch(protocol.Patch{}, s.window())
 }
 
-func tell(t *testing.T, flaw string, maxStates int) *Result {
+func tell(t *testing.T, flaw string, maxStates int) *verdict.Result {
 	s := story{newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules), flaw}
 	s.config.MaxStates = maxStates
 	s.read()
@@ -210,7 +214,7 @@ func TestACorrectHistoryPasses(t *testing.T) {
 func TestASampleIsStatedAndKeepsTheLastState(t *testing.T) {
 	t.Parallel()
 	r := tell(t, "last update never sent", 2)
-	if r.RecordedStates != 6 || r.CheckedStates != 2 || r.ByPromise[Converges] != 1 {
+	if r.RecordedStates != 6 || r.CheckedStates != 2 || r.ByPromise[verdict.Converges] != 1 {
 		t.Fatal(r)
 	}
 }
@@ -219,43 +223,43 @@ func TestEachMistakeIsNamed(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		flaw    string
-		promise Promise
+		promise verdict.Promise
 		row     string
-		also    []Promise // that the mistake breaks too
+		also    []verdict.Promise // that the mistake breaks too
 	}{
-		{"dropped delete", OneVersion, "Note(1)", []Promise{RightAnswers}},
-		{"torn transaction", OneVersion, "Note(3)", nil},
-		{"window not refilled", RightAnswers, "Note(3)", []Promise{OneVersion}},
-		{"version goes back", OnlyForward, "", nil},
-		{"version is no commit", OneVersion, "", []Promise{OnlyForward}},
-		{"wrong digest", RightPatches, "", []Promise{Converges}},
-		{"leaked row", OnlyReadable, "Note(9)", []Promise{RightAnswers}},
-		{"unneeded row", OnlyNeeded, "Note(3)", nil},
-		{"endless grace", GraceEnds, "", nil},
-		{"close never leaves", GraceEnds, "", nil},
-		{"late drop", GraceEnds, "", nil},
-		{"grace cut short", GraceEnds, "", nil},
-		{"open query dropped", QueriesAnswered, "", nil},
-		{"complete query left loading", QueriesAnswered, "", []Promise{OneVersion, RightAnswers}},
-		{"doubled write", AtMostOnce, "Note(2)", nil},
-		{"mutator run again", AtMostOnce, "", nil},
-		{"ledger forgotten", AtMostOnce, "", nil},
-		{"lost write", NoneLost, "Note(2)", nil},
-		{"lost delete", NoneLost, "Note(4)", nil},
-		{"saved with no commit", SavedIsCommitted, "Note{", nil},
-		{"rejection reported saved", SavedIsCommitted, "Note{", []Promise{SettledByLedger}},
-		{"effects before the ledger", SettledByLedger, "", nil},
-		{"rejection under another code", SettledByLedger, "", nil},
-		{"revived rejection", NeverShownAgain, "Note(7)", nil},
-		{"pending write not shown", ShowsReplica, "Note(7)", nil},
-		{"rejected write has effect", RejectedIsNothing, "Note(7)", nil},
-		{"forbidden write applied", WriteRulesHold, "Note{", nil},
-		{"last update never sent", Converges, "Note(2)", nil},
+		{"dropped delete", verdict.OneVersion, "Note(1)", []verdict.Promise{verdict.RightAnswers}},
+		{"torn transaction", verdict.OneVersion, "Note(3)", nil},
+		{"window not refilled", verdict.RightAnswers, "Note(3)", []verdict.Promise{verdict.OneVersion}},
+		{"version goes back", verdict.OnlyForward, "", nil},
+		{"version is no commit", verdict.OneVersion, "", []verdict.Promise{verdict.OnlyForward}},
+		{"wrong digest", verdict.RightPatches, "", []verdict.Promise{verdict.Converges}},
+		{"leaked row", verdict.OnlyReadable, "Note(9)", []verdict.Promise{verdict.RightAnswers}},
+		{"unneeded row", verdict.OnlyNeeded, "Note(3)", nil},
+		{"endless grace", verdict.GraceEnds, "", nil},
+		{"close never leaves", verdict.GraceEnds, "", nil},
+		{"late drop", verdict.GraceEnds, "", nil},
+		{"grace cut short", verdict.GraceEnds, "", nil},
+		{"open query dropped", verdict.QueriesAnswered, "", nil},
+		{"complete query left loading", verdict.QueriesAnswered, "", []verdict.Promise{verdict.OneVersion, verdict.RightAnswers}},
+		{"doubled write", verdict.AtMostOnce, "Note(2)", nil},
+		{"mutator run again", verdict.AtMostOnce, "", nil},
+		{"ledger forgotten", verdict.AtMostOnce, "", nil},
+		{"lost write", verdict.NoneLost, "Note(2)", nil},
+		{"lost delete", verdict.NoneLost, "Note(4)", nil},
+		{"saved with no commit", verdict.SavedIsCommitted, "Note{", nil},
+		{"rejection reported saved", verdict.SavedIsCommitted, "Note{", []verdict.Promise{verdict.SettledByLedger}},
+		{"effects before the ledger", verdict.SettledByLedger, "", nil},
+		{"rejection under another code", verdict.SettledByLedger, "", nil},
+		{"revived rejection", verdict.NeverShownAgain, "Note(7)", nil},
+		{"pending write not shown", verdict.ShowsReplica, "Note(7)", nil},
+		{"rejected write has effect", verdict.RejectedIsNothing, "Note(7)", nil},
+		{"forbidden write applied", verdict.WriteRulesHold, "Note{", nil},
+		{"last update never sent", verdict.Converges, "Note(2)", nil},
 	} {
 		t.Run(test.flaw, func(t *testing.T) {
 			t.Parallel()
 			r := tell(t, test.flaw, 0)
-			named := slices.ContainsFunc(r.Violations, func(v Violation) bool {
+			named := slices.ContainsFunc(r.Violations, func(v verdict.Violation) bool {
 				return v.Promise == test.promise && strings.HasPrefix(v.Row, test.row) &&
 					v.Client != "" && v.Version != 0
 			})
@@ -275,15 +279,15 @@ func TestALateDropIsSeenInTheTimesOfCommits(t *testing.T) {
 	t.Parallel()
 	closed := time.Unix(1000, 0)
 	for lastCommit, want := range map[int]int{35: 0, 37: 1} {
-		c := &client{checker: &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}},
-			now: closed.Add(time.Hour), throttled: true, current: &state{complete: map[uint32]*asked{1: {}}},
+		c := &client{checker: &checker{findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}},
+			now: closed.Add(time.Hour), throttled: true, current: &state{complete: map[uint32]*translate.Asked{1: {}}},
 			socket: &socket{grace: 30 * time.Second, patched: true,
 				queries: map[uint32]*opening{1: {closed: closing{sent: closed, heard: closed}}}}}
 		for _, seconds := range []int{29, 31, lastCommit} {
 			c.socket.clock.patch(closed.Add(time.Duration(seconds) * time.Second))
 			c.checkGrace(false)
 		}
-		if got := c.findings.result.ByPromise[GraceEnds]; got != want {
+		if got := c.findings.Result.ByPromise[verdict.GraceEnds]; got != want {
 			t.Errorf("%d violations for a query still synced after %d s, want %d", got, lastCommit, want)
 		}
 	}
@@ -299,7 +303,7 @@ func TestNewClaimsCountFromThePatchThatSaysSo(t *testing.T) {
 	f.patch(states(protocol.Complete, 1), f.rows("Note: id <= 2"))
 	f.patch(protocol.Patch{Claims: true}, f.rows("Note: id <= 2"))
 	f.patch(protocol.Patch{}, f.rows("Note: id = 1"))
-	if r := f.finish(); r.ByPromise[OnlyReadable] != 1 || r.ByPromise[Converges] != 0 {
+	if r := f.finish(); r.ByPromise[verdict.OnlyReadable] != 1 || r.ByPromise[verdict.Converges] != 0 {
 		t.Fatal(r)
 	}
 }

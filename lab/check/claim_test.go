@@ -6,13 +6,15 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/translate"
 )
 
 func TestRulesReadClaimsAsDocumented(t *testing.T) {
 	t.Parallel()
-	conn := must(connect(t.Context(), pgtest.Database(t, familySQL)))
+	conn := must(pgdata.Connect(t.Context(), pgtest.Database(t, familySQL)))
 	defer conn.Close(t.Context())
-	tables := must(loadCatalog(t.Context(), conn))
+	tables := must(pgdata.LoadCatalog(t.Context(), conn))
 	var claims map[string]json.RawMessage
 	const token = `{"sub": "02", "app": {"c": 10, "role": "admin", "roles": ["a", "b"], "level": 3}, "mixed": [1, "x"]}`
 	if err := json.Unmarshal([]byte(token), &claims); err != nil {
@@ -35,10 +37,10 @@ func TestRulesReadClaimsAsDocumented(t *testing.T) {
 		`{"not": [{"auth": "app.missing"}, "contains", "c"]}`: "",
 	} {
 		k := &checker{byteOrder: true}
-		only := &era{catalog: tables, rules: must(parseRules([]byte(`{"p": {"read": ` + rule + `}}`)))}
+		only := &era{catalog: tables, rules: must(translate.ParseRules([]byte(`{"p": {"read": ` + rule + `}}`)))}
 		trial := &trial{judge: &judge{k, only, conn}, claims: claims}
 		var ids []string
-		for _, row := range must(trial.ask(t.Context(), k.queries.ask([]byte(`{"from": "p"}`), nil), false)).Rows {
+		for _, row := range must(trial.ask(t.Context(), k.queries.Ask([]byte(`{"from": "p"}`), nil), false)).Rows {
 			ids = append(ids, strings.Trim(row.Tag, "p()"))
 		}
 		if got := strings.Join(ids, " "); got != want {
@@ -49,10 +51,10 @@ func TestRulesReadClaimsAsDocumented(t *testing.T) {
 
 func TestAClaimOfAnotherTypeThanAPartOfJSONPassesNoDenial(t *testing.T) {
 	t.Parallel()
-	conn := must(connect(t.Context(), pgtest.Database(t, `CREATE TABLE p (id int PRIMARY KEY, meta jsonb);
+	conn := must(pgdata.Connect(t.Context(), pgtest.Database(t, `CREATE TABLE p (id int PRIMARY KEY, meta jsonb);
 		INSERT INTO p VALUES (1, '{"a": 7}'), (2, '{"a": 8}'), (3, '{"a": "7"}'), (4, '{"a": [8, "7"]}'), (5, '{}')`)))
 	defer conn.Close(t.Context())
-	tables := must(loadCatalog(t.Context(), conn))
+	tables := must(pgdata.LoadCatalog(t.Context(), conn))
 	const test = `[["meta", "a"], "=", {"auth": "org"}]`
 	for rule, want := range map[string]string{
 		test: "1", `{"not": ` + test + `}`: "2", `[["meta", "a"], "is not", {"auth": "org"}]`: "2 5",
@@ -60,10 +62,10 @@ func TestAClaimOfAnotherTypeThanAPartOfJSONPassesNoDenial(t *testing.T) {
 		`{"not": [["meta", "a"], "overlaps", [{"auth": "org"}]]}`:                       "",
 	} {
 		k := &checker{byteOrder: true}
-		only := &era{catalog: tables, rules: must(parseRules([]byte(`{"p": {"read": ` + rule + `}}`)))}
+		only := &era{catalog: tables, rules: must(translate.ParseRules([]byte(`{"p": {"read": ` + rule + `}}`)))}
 		trial := &trial{judge: &judge{k, only, conn}, claims: map[string]json.RawMessage{"org": []byte("7")}}
 		var ids []string
-		for _, row := range must(trial.ask(t.Context(), k.queries.ask([]byte(`{"from": "p"}`), nil), false)).Rows {
+		for _, row := range must(trial.ask(t.Context(), k.queries.Ask([]byte(`{"from": "p"}`), nil), false)).Rows {
 			ids = append(ids, strings.Trim(row.Tag, "p()"))
 		}
 		if got := strings.Join(ids, " "); got != want {

@@ -12,6 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -38,7 +41,7 @@ type client struct {
 	expired   bool
 	writes    []*write
 	ids       idCheck
-	watches   map[int]*asked
+	watches   map[int]*translate.Asked
 	lastShown protocol.Position
 }
 
@@ -62,7 +65,7 @@ type socket struct {
 }
 
 type opening struct {
-	*asked
+	*translate.Asked
 	number  int // among the socket's, from 1
 	mayLoad bool
 	sent    time.Time
@@ -71,13 +74,13 @@ type opening struct {
 	under   *description // its schema then; nil for the welcome's
 }
 
-func (c *client) violate(promise Promise, row, format string, args ...any) {
-	c.findings.add(Violation{promise, c.name, c.current.position.Version, row, fmt.Sprintf(format, args...)})
+func (c *client) violate(promise verdict.Promise, row, format string, args ...any) {
+	c.findings.Add(verdict.Violation{Promise: promise, Client: c.name, Version: c.current.position.Version, Row: row, Detail: fmt.Sprintf(format, args...)})
 }
 
 func (k *checker) readClient(path string) (*client, error) {
 	c := &client{checker: k, name: strings.TrimSuffix(filepath.Base(path), history.Extension),
-		schemas: map[string]*description{}, watches: map[int]*asked{}}
+		schemas: map[string]*description{}, watches: map[int]*translate.Asked{}}
 	c.ids = idCheck{client: c, inserters: map[string]*write{}}
 	c.current = c.emptyState()
 	ended := false
@@ -97,7 +100,7 @@ func (k *checker) readClient(path string) (*client, error) {
 }
 
 func (c *client) emptyState() *state {
-	return &state{client: c, rows: newRowSet(), complete: map[uint32]*asked{}}
+	return &state{client: c, rows: replica.NewRowSet(), complete: map[uint32]*translate.Asked{}}
 }
 
 func (c *client) take(event *history.Event) error {
@@ -122,7 +125,7 @@ func (c *client) take(event *history.Event) error {
 	case history.Reported:
 		return c.reported(event)
 	case history.Watched:
-		c.watches[event.Watch] = c.queries.ask(event.Query, event.Params)
+		c.watches[event.Watch] = c.queries.Ask(event.Query, event.Params)
 	case history.Showed:
 		return c.showed(event)
 	case history.Ended:
@@ -136,7 +139,7 @@ func (c *client) take(event *history.Event) error {
 func (c *client) frame(event *history.Event) error {
 	if event.Kind == history.Received {
 		if whole, err := c.inboxes.join(event); err != nil {
-			c.violate(RightPatches, "", "the next patch is wrong: %v", err)
+			c.violate(verdict.RightPatches, "", "the next patch is wrong: %v", err)
 			return nil
 		} else if !whole {
 			return nil
@@ -210,7 +213,7 @@ func (c *client) open(opened []protocol.Query, version uint64) {
 	s := c.socket
 	for _, q := range opened {
 		s.opens++
-		s.queries[q.ID] = &opening{asked: c.queries.ask(q.Query, q.Params), number: s.opens, sent: c.now,
+		s.queries[q.ID] = &opening{Asked: c.queries.Ask(q.Query, q.Params), number: s.opens, sent: c.now,
 			since: version, under: s.patchedUnder, mayLoad: q.MayLoad}
 	}
 }
@@ -238,7 +241,7 @@ func (c *client) resumedState(position protocol.Position) *state {
 	}
 	s := c.latestState(func(s *state) bool { return s.position == position })
 	if s == nil {
-		c.violate(RightPatches, "", "it resumed from %+v, where no patch had taken it", position)
+		c.violate(verdict.RightPatches, "", "it resumed from %+v, where no patch had taken it", position)
 	}
 	return s
 }
@@ -260,7 +263,7 @@ func (c *client) patch(frame []byte) {
 	next, patch, err := c.nextState(frame)
 	if err != nil {
 		// As a client does, the checker applies none of it and leaves the socket.
-		c.violate(RightPatches, "", "the next patch is wrong: %v", err)
+		c.violate(verdict.RightPatches, "", "the next patch is wrong: %v", err)
 		c.socket = nil
 		return
 	}
@@ -268,7 +271,7 @@ func (c *client) patch(frame []byte) {
 	before := c.current
 	c.current, c.states = next, append(c.states, next)
 	if next.position.Epoch == before.position.Epoch && patch.Version < before.position.Version {
-		c.violate(OnlyForward, "", "its version went back from %d", before.position.Version)
+		c.violate(verdict.OnlyForward, "", "its version went back from %d", before.position.Version)
 	}
 	if patch.Claims {
 		c.socket.claims = c.socket.latest
@@ -279,7 +282,7 @@ func (c *client) patch(frame []byte) {
 		if i, real := slices.BinarySearch(c.commits, patch.Version); real {
 			c.socket.clock.patch(time.UnixMicro(c.micros[i]))
 		} else if patch.Version > c.manifest.Start {
-			c.violate(OneVersion, "", "no commit ends at its version")
+			c.violate(verdict.OneVersion, "", "no commit ends at its version")
 		}
 		c.checkLedger(patch)
 	}
@@ -333,7 +336,7 @@ func (c *client) takeQueries(patch *protocol.Patch, before *state) {
 		clear(c.current.complete)
 		for _, id := range c.socket.hello {
 			if !slices.ContainsFunc(patch.Queries, func(q protocol.QueryState) bool { return q.ID == id }) {
-				c.violate(QueriesAnswered, "", "the first patch has no state for query %d of the hello", id)
+				c.violate(verdict.QueriesAnswered, "", "the first patch has no state for query %d of the hello", id)
 			}
 		}
 	}
@@ -346,16 +349,16 @@ func (c *client) takeQueries(patch *protocol.Patch, before *state) {
 			c.refused(q, told, before)
 		}
 		switch {
-		case told.State == protocol.Complete && (q == nil || q.err != nil):
-			c.violate(QueriesAnswered, "", "query %d is called complete, but is not open or not well formed", told.ID)
+		case told.State == protocol.Complete && (q == nil || q.Err != nil):
+			c.violate(verdict.QueriesAnswered, "", "query %d is called complete, but is not open or not well formed", told.ID)
 			continue
 		case told.State == protocol.Complete:
-			c.current.complete[told.ID] = q.asked
-			c.answers.LoadOrStore(c.identity(q.asked), c.name)
+			c.current.complete[told.ID] = q.Asked
+			c.answers.LoadOrStore(c.identity(q.Asked), c.name)
 			continue
 		case told.State == protocol.Loading:
 			if q == nil || !c.socket.offer.Parts || c.current.complete[told.ID] != nil || patch.First && !q.mayLoad {
-				c.violate(QueriesAnswered, "", "query %d is left loading, but is complete, is not open or may not be", told.ID)
+				c.violate(verdict.QueriesAnswered, "", "query %d is left loading, but is complete, is not open or may not be", told.ID)
 			}
 			continue
 		case told.State == protocol.Refused && told.Code == protocol.Migrating: // the node keeps it
@@ -363,9 +366,9 @@ func (c *client) takeQueries(patch *protocol.Patch, before *state) {
 			continue
 		case told.State == protocol.Refused || q == nil:
 		case q.closed.sent.IsZero():
-			c.violate(QueriesAnswered, "", "query %d was dropped while open: %s", told.ID, q.text)
+			c.violate(verdict.QueriesAnswered, "", "query %d was dropped while open: %s", told.ID, q.Text)
 		case c.now.Sub(q.closed.sent) < c.socket.grace-graceEarly && c.current.complete[told.ID] != nil:
-			c.violate(GraceEnds, "", "query %d was dropped only %v after its close", told.ID, c.now.Sub(q.closed.sent))
+			c.violate(verdict.GraceEnds, "", "query %d was dropped only %v after its close", told.ID, c.now.Sub(q.closed.sent))
 		}
 		delete(c.current.complete, told.ID)
 		delete(c.socket.queries, told.ID)
@@ -376,21 +379,21 @@ func (c *client) takeQueries(patch *protocol.Patch, before *state) {
 func (c *client) converged() {
 	for _, w := range c.writes {
 		if w.outcome == "" {
-			c.violate(Converges, "", "write %d never had an outcome", w.number)
+			c.violate(verdict.Converges, "", "write %d never had an outcome", w.number)
 		}
 	}
 	if c.socket == nil || !c.socket.patched {
-		c.violate(Converges, "", "it ended with no working socket")
+		c.violate(verdict.Converges, "", "it ended with no working socket")
 		return
 	}
 	c.checkGrace(true)
 	for id, q := range c.socket.queries {
 		if q.closed.sent.IsZero() && c.current.complete[id] == nil {
-			c.violate(Converges, "", "query %d was never complete or refused: %s", id, q.text)
+			c.violate(verdict.Converges, "", "query %d was never complete or refused: %s", id, q.Text)
 		}
 	}
 	if _, err := c.socket.schema.in(c.eraAt(c.manifest.End)); err != nil {
-		c.violate(Converges, "", "by the last commit, %v", err)
+		c.violate(verdict.Converges, "", "by the last commit, %v", err)
 		return
 	}
 	last := *c.current

@@ -9,12 +9,16 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/verdict"
 )
 
 // court is the second database: the replay that moves it, and the judges that read it. One goroutine drives it.
 type court struct {
 	*checker
-	replay *replay
+	replay *capture.Replay
 	era    *era
 	stage  *pgx.Conn // for rehearsals
 	judges []*judge
@@ -37,13 +41,13 @@ func (k *checker) openCourt(ctx context.Context) (*court, error) {
 // sit connects the replay and the judges, for one era.
 func (c *court) sit(ctx context.Context, e *era) (err error) {
 	c.era, c.judges, c.idle = e, nil, make(chan *judge, c.config.Workers)
-	if c.stage, err = connect(ctx, c.config.Replay); err != nil {
+	if c.stage, err = pgdata.Connect(ctx, c.config.Replay); err != nil {
 		return err
 	}
-	if c.replay, err = startReplay(ctx, c.config.Replay, e.catalog, c.changes); err != nil {
+	if c.replay, err = capture.StartReplay(ctx, c.config.Replay, e.catalog, c.changes); err != nil {
 		return err
 	}
-	err = c.replay.lanes[0].conn.QueryRow(ctx, `SELECT datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')
+	err = c.replay.Lanes[0].Conn.QueryRow(ctx, `SELECT datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')
 		FROM pg_database WHERE datname = current_database()`).Scan(&c.byteOrder)
 	for err == nil && len(c.judges) < c.config.Workers {
 		var j *judge
@@ -56,13 +60,13 @@ func (c *court) sit(ctx context.Context, e *era) (err error) {
 }
 
 // pass takes the next commit, and hears what it raises about writes.
-func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, appeals *appeals) error {
+func (c *court) pass(ctx context.Context, tx *capture.Transaction, effects *effects, appeals *appeals) error {
 	hearAll := func(due []*appeal) (err error) {
 		for _, a := range due {
 			if isRehearsed(a.write.code) {
-				err = cmp.Or(err, c.replay.flush(ctx), a.rehearse(ctx, c.stage, c.era))
+				err = cmp.Or(err, c.replay.Flush(ctx), a.rehearse(ctx, c.stage, c.era))
 			} else {
-				err = cmp.Or(err, c.hear(ctx, func(j *judge) ([]Violation, error) { return a.hear(ctx, j) }))
+				err = cmp.Or(err, c.hear(ctx, func(j *judge) ([]verdict.Violation, error) { return a.hear(ctx, j) }))
 			}
 		}
 		return err
@@ -73,9 +77,9 @@ func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, app
 	spans, unplaced := effects.place(tx)
 	rest, due := *tx, appeals.within(tx, spans)
 	for _, state := range slices.Sorted(maps.Keys(due)) {
-		part := transaction{Changes: tx.Changes[len(tx.Changes)-len(rest.Changes) : state]}
+		part := capture.Transaction{Changes: tx.Changes[len(tx.Changes)-len(rest.Changes) : state]}
 		rest.Changes = tx.Changes[state:]
-		if err := cmp.Or(c.replay.add(ctx, &part), c.wait()); err != nil { // after which most of them have been dismissed
+		if err := cmp.Or(c.replay.Add(ctx, &part), c.wait()); err != nil { // after which most of them have been dismissed
 			return err
 		}
 		if err := hearAll(slices.DeleteFunc(due[state], func(a *appeal) bool { return a.dismissed.Load() })); err != nil {
@@ -86,7 +90,7 @@ func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, app
 		return err
 	}
 	for _, idle := range effects.audit(tx, spans, unplaced) {
-		if err := c.hear(ctx, func(j *judge) ([]Violation, error) { return idle.checkIdle(ctx, j.conn) }); err != nil {
+		if err := c.hear(ctx, func(j *judge) ([]verdict.Violation, error) { return idle.checkIdle(ctx, j.conn) }); err != nil {
 			return err
 		}
 	}
@@ -94,13 +98,13 @@ func (c *court) pass(ctx context.Context, tx *transaction, effects *effects, app
 }
 
 // add replays a commit. A new era waits for every judge, since no snapshot hides DDL.
-func (c *court) add(ctx context.Context, tx *transaction) error {
+func (c *court) add(ctx context.Context, tx *capture.Transaction) error {
 	if e := c.eraAt(tx.End); e.from == tx.End {
-		if err := cmp.Or(c.replay.flush(ctx), c.wait()); err != nil {
+		if err := cmp.Or(c.replay.Flush(ctx), c.wait()); err != nil {
 			return err
 		}
 		if tx.Migration != nil {
-			if _, err := c.replay.lanes[0].conn.Exec(ctx, tx.Migration.Replay); err != nil {
+			if _, err := c.replay.Lanes[0].Conn.Exec(ctx, tx.Migration.Replay); err != nil {
 				return fmt.Errorf("replaying %.200s: %w", tx.Migration.Replay, err)
 			}
 		}
@@ -109,12 +113,12 @@ func (c *court) add(ctx context.Context, tx *transaction) error {
 			return err
 		}
 	}
-	return c.replay.add(ctx, tx)
+	return c.replay.Add(ctx, tx)
 }
 
 // hear gives a case to a judge, who sees the database with all that has been added to the replay and nothing later.
-func (c *court) hear(ctx context.Context, decide func(*judge) ([]Violation, error)) error {
-	if err := c.replay.flush(ctx); err != nil {
+func (c *court) hear(ctx context.Context, decide func(*judge) ([]verdict.Violation, error)) error {
+	if err := c.replay.Flush(ctx); err != nil {
 		return err
 	}
 	j := <-c.idle
@@ -123,7 +127,7 @@ func (c *court) hear(ctx context.Context, decide func(*judge) ([]Violation, erro
 	}
 	c.busy.Go(func() {
 		violations, err := decide(j)
-		c.findings.add(violations...)
+		c.findings.Add(violations...)
 		c.fail(err)
 		_, err = j.conn.Exec(ctx, "COMMIT") // which empties the temporary tables
 		c.fail(err)
@@ -153,7 +157,7 @@ func (c *court) close(ctx context.Context) {
 		c.stage.Close(ctx)
 	}
 	if c.replay != nil {
-		c.replay.close(ctx)
+		c.replay.Close(ctx)
 	}
 	for _, j := range c.judges {
 		j.conn.Close(ctx)

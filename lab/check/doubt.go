@@ -9,6 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -40,11 +44,11 @@ const maxDoubtedRows = 20_000
 // inquiry is the work on one Doubt. The commit was owed from when the client first needed any of the rows.
 type inquiry struct {
 	Doubt
-	changes []change // of the Rows
-	probes  []probe  // in order; the last is at the patch's version
-	letIn   *int64   // in the Result
+	changes []capture.Change // of the Rows
+	probes  []probe          // in order; the last is at the patch's version
+	letIn   *int64           // in the Result
 
-	needs [2]map[string]*asked // for Access: the rows before the commit, and after it; nil if SQL could not say
+	needs [2]map[string]*translate.Asked // for Access: the rows before the commit, and after it; nil if SQL could not say
 }
 
 // probe is what SQL says of the row at one version. With an error it says neither: a query may be one that was refused.
@@ -54,24 +58,24 @@ type probe struct {
 }
 
 func (k *checker) openInquiries() {
-	k.inquiries, k.findings.result.LetIn = map[uint64][]*inquiry{}, make([]int64, len(k.config.Doubts))
+	k.inquiries, k.findings.Result.LetIn = map[uint64][]*inquiry{}, make([]int64, len(k.config.Doubts))
 	for i, d := range k.config.Doubts {
-		k.inquiries[d.Commit] = append(k.inquiries[d.Commit], &inquiry{Doubt: d, letIn: &k.findings.result.LetIn[i]})
+		k.inquiries[d.Commit] = append(k.inquiries[d.Commit], &inquiry{Doubt: d, letIn: &k.findings.Result.LetIn[i]})
 	}
 }
 
 // readDoubted gives each inquiry into a commit the changes of its rows.
-func (k *checker) readDoubted(tx *transaction) error {
+func (k *checker) readDoubted(tx *capture.Transaction) error {
 	if len(tx.Marks) > 0 {
 		k.marked = append(k.marked, len(k.commits)-1)
 	}
 	if !slices.ContainsFunc(k.inquiries[tx.End], func(q *inquiry) bool { return len(q.Rows) > 0 }) {
 		return nil
 	}
-	byID := map[uint64]change{}
+	byID := map[uint64]capture.Change{}
 	for _, c := range tx.Changes {
 		if t := k.eraAt(tx.End).catalog[c.Table]; !t.Own && c.Values != nil {
-			touches, err := c.touches(t)
+			touches, err := c.Touches(t)
 			if err != nil {
 				return err
 			}
@@ -121,7 +125,7 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 		for i, place := range places {
 			p := &q.probes[i]
 			p.next = k.micros[min(place+1, last)]
-			all = append(all, hearing{k.commits[place], func(j *judge) ([]Violation, error) {
+			all = append(all, hearing{k.commits[place], func(j *judge) ([]verdict.Violation, error) {
 				needed, err := q.isNeeded(ctx, j)
 				if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 					return nil, err
@@ -136,7 +140,7 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 
 func (q *inquiry) accessProbes(ctx context.Context) (both []hearing) {
 	for i, version := range []uint64{q.Commit - 1, q.Commit} {
-		both = append(both, hearing{version, func(j *judge) (_ []Violation, err error) {
+		both = append(both, hearing{version, func(j *judge) (_ []verdict.Violation, err error) {
 			q.needs[i], err = q.needed(ctx, j, func(string) bool { return true })
 			if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 				return nil, err
@@ -151,7 +155,7 @@ func (q *inquiry) accessProbes(ctx context.Context) (both []hearing) {
 // question was the wrong one, and nothing is excused.
 func (k *checker) closeInquiries() {
 	for _, q := range slices.Concat(slices.Collect(maps.Values(k.inquiries))...) {
-		same := func(*asked, *asked) bool { return true }
+		same := func(*translate.Asked, *translate.Asked) bool { return true }
 		if before, after := q.needs[0], q.needs[1]; before != nil && after != nil && !maps.EqualFunc(before, after, same) {
 			place, _ := slices.BinarySearch(k.commits, q.Commit)
 			*q.letIn = k.micros[place]
@@ -172,22 +176,22 @@ func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {
 }
 
 // needed returns the rows, by their tags, that are needed by those of the client's queries that read a wanted table.
-func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string) bool) (map[string]*asked, error) {
+func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string) bool) (map[string]*translate.Asked, error) {
 	t := &trial{judge: j}
 	if err := json.Unmarshal(q.Claims, &t.claims); err != nil {
 		return nil, err
 	}
-	needed := map[string]*asked{}
+	needed := map[string]*translate.Asked{}
 	for _, opened := range q.Queries {
-		a := j.queries.ask(opened.Query, opened.Params)
-		if a.err != nil || !slices.ContainsFunc(a.query.tables(nil), wanted) {
+		a := j.queries.Ask(opened.Query, opened.Params)
+		if a.Err != nil || !slices.ContainsFunc(a.Query.Tables(nil), wanted) {
 			continue
 		}
 		answer, err := t.ask(ctx, a, false)
 		if err != nil {
 			return nil, err
 		}
-		answer.needs(needed, a)
+		answer.Needs(needed, a)
 	}
 	return needed, nil
 }
@@ -198,25 +202,25 @@ func (q *inquiry) readableRows(ctx context.Context, j *judge) (tables, tags []st
 	if err := json.Unmarshal(q.Claims, &claims); err != nil {
 		return nil, nil, err
 	}
-	keys := map[*table][]string{}
+	keys := map[*pgdata.Table][]string{}
 	for _, c := range q.changes {
 		t := j.eraAt(q.Commit).catalog[c.Table]
-		key := c.newKey(t)
+		key := c.NewKey(t)
 		for i, position := range t.Key {
-			key[i] = quote(key[i]) + "::" + t.Columns[position].Type.SQL
+			key[i] = pgdata.Quote(key[i]) + "::" + t.Columns[position].Type.SQL
 		}
 		keys[t] = append(keys[t], "("+strings.Join(key, ", ")+")")
 	}
 	for t, listed := range keys {
-		x := j.translation(&asked{}, claims, false)
-		s := x.source(t.Name, false)
+		x := j.translation(&translate.Asked{}, claims, false)
+		s := x.Source(t.Name, false)
 		sql := fmt.Sprintf("SELECT ARRAY(SELECT %s FROM %s WHERE (%s) IN (VALUES %s) AND %s)",
-			s.tag(), x.from(s), strings.Join(s.key(), ", "), strings.Join(listed, ", "), x.readable(s))
-		if x.err != nil {
-			return nil, nil, x.err
+			s.Tag(), x.From(s), strings.Join(s.Key(), ", "), strings.Join(listed, ", "), x.Readable(s))
+		if x.Err != nil {
+			return nil, nil, x.Err
 		}
 		var found []string
-		if err := j.conn.QueryRow(ctx, sql, x.arguments.values...).Scan(&found); err != nil {
+		if err := j.conn.QueryRow(ctx, sql, x.Arguments.Values...).Scan(&found); err != nil {
 			return nil, nil, err
 		}
 		tables, tags = append(tables, t.Name), append(tags, found...)

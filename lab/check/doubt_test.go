@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -13,7 +14,7 @@ func rowID(table string, key []byte) uint64 {
 	return uint64(crc32.ChecksumIEEE(append([]byte(table), key...)))
 }
 
-func doubtOf(c Commit, entered []Touch, patch Commit, who string, queries ...protocol.Query) Doubt {
+func doubtOf(c capture.Commit, entered []capture.Touch, patch capture.Commit, who string, queries ...protocol.Query) Doubt {
 	d := Doubt{Commit: c.End, Patch: patch.End, Claims: []byte(`{"sub": "` + who + `"}`), Queries: queries}
 	for _, touch := range entered {
 		d.Rows = append(d.Rows, rowID(touch.Table, touch.Key))
@@ -26,13 +27,13 @@ func TestADoubtOfALargeCommitGoesByTheRowsThatEntered(t *testing.T) {
 	f := newForger(t, pgtest.Database(t, ledgerSQL, notesSQL), notesRules)
 	large := f.commit(`INSERT INTO "Note" VALUES (6, 2, 1), (7, 1, 2)`)
 	joined := f.commit(`BEGIN; INSERT INTO "Team Member" VALUES (2, 'ann');
-		SELECT pg_logical_emit_message(true, '` + MarkPrefix + `', 'hot'); COMMIT`)
+		SELECT pg_logical_emit_message(true, '` + capture.MarkPrefix + `', 'hot'); COMMIT`)
 	patch := f.commit(`UPDATE "Note" SET title = 'x' WHERE id = 5`)
 	hidden, inSight, unknown := large.Rows[0], large.Rows[1], patch.Rows[0]
 	f.config.RowID = rowID
 	var want []int64
 	for _, ruleOnly := range []bool{false, true} {
-		for _, entered := range [][]Touch{{hidden}, {inSight}, {hidden, inSight}, {hidden, unknown}, {}} {
+		for _, entered := range [][]capture.Touch{{hidden}, {inSight}, {hidden, inSight}, {hidden, unknown}, {}} {
 			d := doubtOf(large, entered, patch, "ann", topNotes)
 			d.RuleOnly = ruleOnly
 			f.config.Doubts = append(f.config.Doubts, d)
@@ -51,7 +52,7 @@ func TestADoubtIsLiftedOnlyWhileTheRowWasOutOfSight(t *testing.T) {
 	inSight := f.commit(`INSERT INTO "Note" VALUES (7, 1, 2)`)
 	f.commit(`UPDATE "Note" SET title = 'x' WHERE id = 5`)
 	joined := f.commit(`INSERT INTO "Team Member" VALUES (2, 'ann')`)
-	doubt := func(c Commit, who string, queries ...protocol.Query) Doubt {
+	doubt := func(c capture.Commit, who string, queries ...protocol.Query) Doubt {
 		return doubtOf(c, c.Rows, joined, who, queries...)
 	}
 	f.config.RowID = rowID
@@ -72,7 +73,7 @@ func TestACommitIsFoundToHaveChangedAccessOnlyIfItDid(t *testing.T) {
 	joined := f.commit(`INSERT INTO "Team Member" VALUES (2, 'ann')`)
 	other := f.commit(`INSERT INTO "Team Member" VALUES (1, 'bob')`)
 	left := f.commit(`DELETE FROM "Team Member" WHERE who = 'ann'`)
-	for _, c := range []Commit{joined, other, left} {
+	for _, c := range []capture.Commit{joined, other, left} {
 		f.config.Doubts = append(f.config.Doubts, Doubt{
 			Commit: c.End, Patch: left.End, Claims: []byte(`{"sub": "ann"}`), Queries: []protocol.Query{topNotes}, Access: true,
 		})

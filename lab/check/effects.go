@@ -11,6 +11,11 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -18,7 +23,7 @@ import (
 type effect struct {
 	write  *write
 	verb   string
-	table  *table
+	table  *pgdata.Table
 	key    []string
 	values map[int]*string // by column, but for the key's
 
@@ -33,7 +38,9 @@ type rowName struct {
 	key   string
 }
 
-func nameRow(t *table, key []string) rowName { return rowName{t.Index, strings.Join(key, "\x00")} }
+func nameRow(t *pgdata.Table, key []string) rowName {
+	return rowName{t.Index, strings.Join(key, "\x00")}
+}
 
 // effects compares recorded writes with the commits in Postgres's history.
 type effects struct {
@@ -55,8 +62,8 @@ func (k *checker) planEffects(ctx context.Context, conn *pgx.Conn, writes []*wri
 				return nil, err
 			}
 			if err != nil && w.applied() {
-				k.findings.add(Violation{WriteRulesHold, w.client, w.version, w.firstRow(),
-					fmt.Sprintf("write %d was applied, though it is not well formed: %v", w.number, err)})
+				k.findings.Add(verdict.Violation{Promise: verdict.WriteRulesHold, Client: w.client, Version: w.version, Row: w.firstRow(),
+					Detail: fmt.Sprintf("write %d was applied, though it is not well formed: %v", w.number, err)})
 			}
 			if err == nil && planned.key != nil {
 				name := nameRow(planned.table, planned.key)
@@ -71,8 +78,8 @@ func (w *write) applied() bool { return w.version != 0 && !w.rejected }
 
 // planEffect leaves the key nil for an insert that lets Postgres choose it.
 func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op protocol.Op) (*effect, error) {
-	verb, name := opTarget(op)
-	t, err := k.eraAt(w.version).catalog.table(name)
+	verb, name := replica.OpTarget(op)
+	t, err := k.eraAt(w.version).catalog.Table(name)
 	if err != nil {
 		return nil, err
 	}
@@ -80,17 +87,17 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 	names := slices.Sorted(maps.Keys(op.Row))
 	var casts []string
 	for _, name := range names {
-		c, err := t.column(name)
+		c, err := t.Column(name)
 		if err != nil {
 			return nil, err
 		}
-		text, err := c.Type.literalText(op.Row[name])
+		text, err := c.Type.LiteralText(op.Row[name])
 		if err != nil {
 			return nil, err
 		}
-		casts = append(casts, new(translation).arguments.bind(text, "", c.Declared))
-		value, _ := c.Type.literal(op.Row[name])
-		isKey := slices.Contains(t.Key, t.position(name))
+		casts = append(casts, new(translate.Translation).Arguments.Bind(text, "", c.Declared))
+		value, _ := c.Type.Literal(op.Row[name])
+		isKey := slices.Contains(t.Key, t.Position(name))
 		e.unique = e.unique || !isKey && !t.Rewrites && isTimeOf(w, c.Type, value) ||
 			isKey && len(t.Key) == 1 && verb == "insert" && isNewID(c.Type, value)
 	}
@@ -99,9 +106,9 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 		return nil, err
 	}
 	for i, stored := range results[0].Rows[0] {
-		e.values[t.position(names[i])] = nil
+		e.values[t.Position(names[i])] = nil
 		if stored != nil {
-			e.values[t.position(names[i])] = new(string(stored))
+			e.values[t.Position(names[i])] = new(string(stored))
 		}
 	}
 	for _, position := range t.Key {
@@ -114,40 +121,35 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 	return e, nil
 }
 
-func isTimeOf(w *write, t *valueType, value cell) bool {
-	micros, err := value.int()
-	distance := time.Duration(micros+secondsBefore2000*1e6-w.micros) * time.Microsecond
+func isTimeOf(w *write, t *pgdata.Type, value pgdata.Cell) bool {
+	micros, err := value.Int()
+	distance := time.Duration(micros+pgdata.SecondsBefore2000*1e6-w.micros) * time.Microsecond
 	return t.Kind == "timestamp" && err == nil && micros%1e6 != 0 && distance.Abs() < time.Minute
 }
 
-func isNewID(t *valueType, value cell) bool {
-	id, err := value.int()
+func isNewID(t *pgdata.Type, value pgdata.Cell) bool {
+	id, err := value.Int()
 	return t.Kind == "uuid" && len(value) == 16 && binary.BigEndian.Uint64(value) != 0 ||
 		t.Kind == "int" && err == nil && id >= 1<<40
 }
 
 // shownBy says whether a change leaves the row as the effect would.
-func (e *effect) shownBy(c *change, t *table) bool {
-	if e.verb == "delete" || c.Op == opDelete {
-		return e.verb == "delete" && c.Op == opDelete
+func (e *effect) shownBy(c *capture.Change, t *pgdata.Table) bool {
+	if e.verb == "delete" || c.Op == capture.OpDelete {
+		return e.verb == "delete" && c.Op == capture.OpDelete
 	}
 	for position, want := range e.values {
 		if position >= len(c.Marks) || t.Columns[position].Name == "" { // the column is yet to be added, or is gone
 			return false
 		}
 		switch mark := c.Marks[position]; {
-		case mark == markUnchanged || e.table.Rewrites:
-		case (want == nil) != (mark == markNull),
-			want != nil && !e.table.Columns[position].Type.sameText(*want, c.Values[position]):
+		case mark == capture.MarkUnchanged || e.table.Rewrites:
+		case (want == nil) != (mark == capture.MarkNull),
+			want != nil && !e.table.Columns[position].Type.SameText(*want, c.Values[position]):
 			return false
 		}
 	}
-	return e.verb != "insert" || c.Op == opInsert
-}
-
-// sameText allows for the spaces of a json value, which Postgres keeps as whoever sent it spelled them.
-func (t *valueType) sameText(a, b string) bool {
-	return a == b || t.Name == "json" && sameJSON([]byte(a), []byte(b))
+	return e.verb != "insert" || c.Op == capture.OpInsert
 }
 
 // RestoreMark is what the lab gives to MarkPrefix in a commit that puts back rows which it had deleted. A client's values
@@ -155,7 +157,7 @@ func (t *valueType) sameText(a, b string) bool {
 const RestoreMark = "restore"
 
 // audit checks one commit. It returns the effects that changed nothing, which is right if the row was as they leave it.
-func (e *effects) audit(tx *transaction, spans map[*write]span, unplaced []*effect) (idle []*effect) {
+func (e *effects) audit(tx *capture.Transaction, spans map[*write]span, unplaced []*effect) (idle []*effect) {
 	seen := map[*effect]int{}
 	e.migrated(tx)
 	restores := slices.Contains(tx.Marks, RestoreMark)
@@ -186,7 +188,7 @@ func (e *effects) audit(tx *transaction, spans map[*write]span, unplaced []*effe
 			case planned.mayBeIdle() && !changed:
 				idle = append(idle, planned)
 			default:
-				e.findings.add(planned.lost())
+				e.findings.Add(planned.lost())
 			}
 		}
 	}
@@ -194,7 +196,7 @@ func (e *effects) audit(tx *transaction, spans map[*write]span, unplaced []*effe
 }
 
 // migrated takes note of what a migration left, since it may bring back a write's values without repeating it.
-func (e *effects) migrated(tx *transaction) {
+func (e *effects) migrated(tx *capture.Transaction) {
 	for i := 0; tx.Migration != nil && i < len(tx.Migration.Rows); i++ {
 		c := &tx.Migration.Rows[i]
 		t := tx.Migration.Catalog[c.Table]
@@ -209,13 +211,13 @@ func (e *effect) sameRow(other *effect) bool {
 	return e.table != nil && other.table != nil && e.table.Index == other.table.Index && slices.Equal(e.key, other.key)
 }
 
-func (e *effect) lost() Violation {
+func (e *effect) lost() verdict.Violation {
 	if e.write.usesIDs {
-		return Violation{RealIDs, e.write.client, e.write.version, e.table.describe(e.key), fmt.Sprintf(
+		return verdict.Violation{Promise: verdict.RealIDs, Client: e.write.client, Version: e.write.version, Row: e.table.Describe(e.key), Detail: fmt.Sprintf(
 			"the ledger has write %d as saved, but that commit lacks its %s with the real ids", e.write.number, e.verb)}
 	}
-	return Violation{NoneLost, e.write.client, e.write.version, e.table.describe(e.key),
-		fmt.Sprintf("the ledger has write %d as saved, but that commit lacks its %s", e.write.number, e.verb)}
+	return verdict.Violation{Promise: verdict.NoneLost, Client: e.write.client, Version: e.write.version, Row: e.table.Describe(e.key),
+		Detail: fmt.Sprintf("the ledger has write %d as saved, but that commit lacks its %s", e.write.number, e.verb)}
 }
 
 // appeared blames an effect that came outside its write's commit, unless another write there may have done the same.
@@ -229,24 +231,24 @@ func (e *effects) appeared(planned *effect, version uint64) {
 		}
 	}
 	w := planned.write
-	promise, detail := AtMostOnce, fmt.Sprintf("was applied here, but its id was claimed at version %d", w.version)
+	promise, detail := verdict.AtMostOnce, fmt.Sprintf("was applied here, but its id was claimed at version %d", w.version)
 	if w.rejected {
-		promise, detail = RejectedIsNothing, "was applied here, though it was rejected"
+		promise, detail = verdict.RejectedIsNothing, "was applied here, though it was rejected"
 	}
-	e.findings.add(Violation{promise, w.client, version, planned.table.describe(planned.key),
-		fmt.Sprintf("write %d %s", w.number, detail)})
+	e.findings.Add(verdict.Violation{Promise: promise, Client: w.client, Version: version, Row: planned.table.Describe(planned.key),
+		Detail: fmt.Sprintf("write %d %s", w.number, detail)})
 }
 
 // checkIdle asks a database at the write's version whether there was indeed nothing to do.
-func (e *effect) checkIdle(ctx context.Context, conn *pgx.Conn) ([]Violation, error) {
+func (e *effect) checkIdle(ctx context.Context, conn *pgx.Conn) ([]verdict.Violation, error) {
 	args := make([]any, len(e.key))
 	for i, text := range e.key {
 		args[i] = text
 	}
 	var exists bool
-	sql := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE %s)", e.table.SQL, keyEquals(e.table, 0))
+	sql := fmt.Sprintf("SELECT EXISTS (SELECT FROM %s WHERE %s)", e.table.SQL, capture.KeyEquals(e.table, 0))
 	if err := conn.QueryRow(ctx, sql, args...).Scan(&exists); err != nil || exists != (e.verb == "delete") {
 		return nil, err
 	}
-	return []Violation{e.lost()}, nil
+	return []verdict.Violation{e.lost()}, nil
 }

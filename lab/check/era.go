@@ -5,24 +5,22 @@ import (
 	"maps"
 	"slices"
 	"sort"
+
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/translate"
 )
 
 // era is a stretch of the history with one catalog and one set of rules.
 type era struct {
 	from    uint64 // its first version
-	catalog catalog
-	rules   map[string]rule
+	catalog pgdata.Catalog
+	rules   map[string]translate.Rule
 	wanted  map[string]*wanted // of the tables whose settings have been stored since the start
 
-	altered []Column // by what began it, or left unsynced by that
-	began   stamp    // that commit, which is before from if no event trigger told of it
-	visible int64    // a time by which every SELECT could see that commit, or 0
-}
-
-// stamp is a commit's version and time.
-type stamp struct {
-	Version uint64
-	Micros  int64
+	altered []pgdata.ColumnName // by what began it, or left unsynced by that
+	began   capture.Stamp       // that commit, which is before from if no event trigger told of it
+	visible int64               // a time by which every SELECT could see that commit, or 0
 }
 
 // wanted is what the configuration says of a table. It is nil for one that it does not list.
@@ -45,10 +43,10 @@ func (k *checker) unheardAt(version uint64) bool {
 }
 
 // readEra starts an era at a commit that migrates, or that stores rules.
-func (k *checker) readEra(tx *transaction) error {
+func (k *checker) readEra(tx *capture.Transaction) error {
 	last := k.eras[len(k.eras)-1]
 	if stored := settingsIn(tx, last.catalog); stored != nil || tx.Migration != nil {
-		next := &era{from: tx.End, catalog: last.catalog, began: stamp{tx.End, tx.Micros}}
+		next := &era{from: tx.End, catalog: last.catalog, began: capture.Stamp{Version: tx.End, Micros: tx.Micros}}
 		if m := tx.Migration; m != nil {
 			next.catalog, next.altered, next.began = k.inByteOrder(m.Catalog), slices.Clone(m.Altered), m.Began
 		}
@@ -57,14 +55,14 @@ func (k *checker) readEra(tx *transaction) error {
 		}
 		k.eras = append(k.eras, next)
 	}
-	if slices.Contains(tx.Marks, visibleMark) {
+	if slices.Contains(tx.Marks, capture.VisibleMark) {
 		k.eras[len(k.eras)-1].visible = tx.Micros
 	}
 	return nil
 }
 
 // inByteOrder gives a catalog's columns that order where the configuration asks for it.
-func (k *checker) inByteOrder(tables catalog) catalog {
+func (k *checker) inByteOrder(tables pgdata.Catalog) pgdata.Catalog {
 	for _, t := range tables {
 		for _, c := range t.Columns {
 			if slices.Contains(k.config.ByteOrder[t.Name], c.Name) { // a dropped column has no name, and no type
@@ -79,17 +77,17 @@ func (e *era) configure(before *era, stored map[string]*wanted) error {
 	e.rules, e.wanted = maps.Clone(before.rules), map[string]*wanted{}
 	maps.Copy(e.wanted, before.wanted)
 	for name, w := range stored {
-		var r rule
-		if w != nil && !isNull(w.Rules) {
+		var r translate.Rule
+		if w != nil && !pgdata.IsNull(w.Rules) {
 			if err := json.Unmarshal(w.Rules, &r); err != nil {
 				return err
 			}
 		}
 		e.rules[name], e.wanted[name] = r, w
-		t, _ := e.catalog.table(name)
+		t, _ := e.catalog.Table(name)
 		for i := 0; t != nil && i < len(t.Columns); i++ {
 			if c := t.Columns[i].Name; !w.lists(c) || slices.Contains(r.Secret, c) {
-				e.altered = append(e.altered, Column{name, c})
+				e.altered = append(e.altered, pgdata.ColumnName{Table: name, Name: c})
 			}
 		}
 	}
@@ -97,13 +95,13 @@ func (e *era) configure(before *era, stored map[string]*wanted) error {
 }
 
 // settingsIn returns what a commit stores of the configuration, by table.
-func settingsIn(tx *transaction, tables catalog) (stored map[string]*wanted) {
+func settingsIn(tx *capture.Transaction, tables pgdata.Catalog) (stored map[string]*wanted) {
 	for _, c := range tx.Changes {
-		if c.Table >= len(tables) || tables[c.Table].Name != settingsName || c.Values == nil {
+		if c.Table >= len(tables) || tables[c.Table].Name != capture.SettingsName || c.Values == nil {
 			continue
 		}
 		var note struct{ Wanted *wanted }
-		name, i := tables[c.Table].position("name"), tables[c.Table].position("note")
+		name, i := tables[c.Table].Position("name"), tables[c.Table].Position("note")
 		if min(name, i) >= 0 && json.Unmarshal([]byte(c.Values[i]), &note) == nil {
 			if stored == nil {
 				stored = map[string]*wanted{}

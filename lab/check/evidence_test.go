@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/translate"
 )
 
 // Parents p have children c, which have grandchildren g. The rules hide c(20).
@@ -94,19 +96,19 @@ var familyCases = []struct{ query, results, others string }{
 
 func TestResultsAndEvidence(t *testing.T) {
 	t.Parallel()
-	conn := must(connect(t.Context(), pgtest.Database(t, familySQL)))
+	conn := must(pgdata.Connect(t.Context(), pgtest.Database(t, familySQL)))
 	defer conn.Close(t.Context())
 	k := &checker{byteOrder: true}
-	only := &era{catalog: must(loadCatalog(t.Context(), conn)), rules: must(parseRules([]byte(familyRules)))}
+	only := &era{catalog: must(pgdata.LoadCatalog(t.Context(), conn)), rules: must(translate.ParseRules([]byte(familyRules)))}
 	trial := &trial{judge: &judge{k, only, conn},
 		claims: map[string]json.RawMessage{"hidden": []byte(`"20"`), "list": []byte("[1, 7]")}}
 	for _, test := range familyCases {
-		a := k.queries.ask([]byte(`{"from": "p", `+test.query+"}"), nil)
-		if a.err != nil {
-			t.Fatal(test.query, a.err)
+		a := k.queries.Ask([]byte(`{"from": "p", `+test.query+"}"), nil)
+		if a.Err != nil {
+			t.Fatal(test.query, a.Err)
 		}
-		got, needed := must(trial.ask(t.Context(), a, false)), map[string]*asked{}
-		got.needs(needed, a)
+		got, needed := must(trial.ask(t.Context(), a, false)), map[string]*translate.Asked{}
+		got.Needs(needed, a)
 		var ids []string
 		for _, row := range got.Rows {
 			ids = append(ids, strings.Trim(row.Tag, "p()"))

@@ -13,6 +13,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -36,31 +40,31 @@ type forger struct {
 	url      string
 	conn     *pgx.Conn
 	config   Config
-	capture  *Capture
-	commits  chan Commit
+	capture  *capture.Capture
+	commits  chan capture.Commit
 	recorder *history.Recorder
-	schema   schema
+	schema   replica.Schema
 	now      time.Time
 
 	version  uint64
 	position protocol.Position
-	held     map[string]*heldRow
+	held     map[string]*replica.Row
 	last     uint64
-	code     protocol.Code // of its rejections
-	marked   Commit        // that followed the last migration
+	code     protocol.Code  // of its rejections
+	marked   capture.Commit // that followed the last migration
 }
 
 func newForger(t *testing.T, url, rules string) *forger {
-	f := &forger{t: t, url: url, conn: pgtest.Connect(t, url), commits: make(chan Commit, 100), now: time.Now(),
+	f := &forger{t: t, url: url, conn: pgtest.Connect(t, url), commits: make(chan capture.Commit, 100), now: time.Now(),
 		code:   protocol.Forbidden,
 		config: Config{Capture: t.TempDir(), Histories: t.TempDir(), Replay: url, Rules: []byte(rules), Workers: 2}}
-	f.capture = must(StartCapture(t.Context(), CaptureConfig{Upstream: url, Dir: f.config.Capture, KeepBase: true,
-		OnCommit: func(c Commit) { f.commits <- c }}))
+	f.capture = must(capture.Start(t.Context(), capture.Config{Upstream: url, Dir: f.config.Capture, KeepBase: true,
+		OnCommit: func(c capture.Commit) { f.commits <- c }}))
 	f.recorder = must(history.NewRecorder(f.config.Histories, "ann", func() time.Time { return f.now }))
 	return f
 }
 
-func (f *forger) commit(sql string) Commit {
+func (f *forger) commit(sql string) capture.Commit {
 	f.t.Helper()
 	pgtest.Exec(f.t, f.url, sql)
 	select {
@@ -69,7 +73,7 @@ func (f *forger) commit(sql string) Commit {
 		return commit
 	case <-time.After(time.Minute):
 		f.t.Fatal("the capture did not see", sql)
-		return Commit{}
+		return capture.Commit{}
 	}
 }
 
@@ -79,7 +83,7 @@ func token(claims string) string {
 	return "e30." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".c2ln"
 }
 
-func (f *forger) describe(all catalog, revision uint64) json.RawMessage {
+func (f *forger) describe(all pgdata.Catalog, revision uint64) json.RawMessage {
 	var tables []any
 	for _, t := range all {
 		if !t.Own {
@@ -88,38 +92,38 @@ func (f *forger) describe(all catalog, revision uint64) json.RawMessage {
 		}
 	}
 	described := must(json.Marshal(map[string]any{"tables": tables}))
-	f.schema = must(parseSchema(described, all))
+	f.schema = must(replica.ParseSchema(described, all))
 	return described
 }
 
 func (f *forger) connect(claims string, queries ...protocol.Query) {
 	f.send(&protocol.Hello{Token: token(claims), Queries: queries, Parts: true})
-	described := f.describe(f.capture.manifest.Catalog, 0)
+	described := f.describe(f.capture.Manifest.Catalog, 0)
 	welcome := &protocol.Welcome{Client: "g", Epoch: "e", SchemaID: "s", Schema: described,
 		BeatMS: 3000, GraceMS: 30_000}
 	f.recorder.Received(1, false, must(protocol.Marshal(welcome)))
 }
 
 // rows reads rows as they are now. Each selector is "TABLE: CONDITION".
-func (f *forger) rows(selectors ...string) map[string]*heldRow {
-	rows := map[string]*heldRow{}
+func (f *forger) rows(selectors ...string) map[string]*replica.Row {
+	rows := map[string]*replica.Row{}
 	for _, selector := range selectors {
 		name, condition, _ := strings.Cut(selector, ": ")
-		t := must(f.schema.named(name))
+		t := must(f.schema.Named(name))
 		found, _ := f.conn.Query(f.t.Context(), fmt.Sprintf("SELECT to_json(r) FROM %s r WHERE %s", t.SQL, condition))
 		for _, values := range must(pgx.CollectRows(found, pgx.RowTo[map[string]json.RawMessage])) {
-			cells, row := must(t.literals(values, nil)), &heldRow{table: t}
+			cells, row := must(t.Literals(values, nil)), &replica.Row{Table: t}
 			for _, c := range cells {
-				row.data = appendCell(row.data, c)
+				row.Data = pgdata.AppendCell(row.Data, c)
 			}
-			rows[t.place(cells)] = row
+			rows[t.Place(cells)] = row
 		}
 	}
 	return rows
 }
 
 // patch takes the replica to these rows at the latest version, unless the patch says another.
-func (f *forger) patch(patch protocol.Patch, rows map[string]*heldRow) {
+func (f *forger) patch(patch protocol.Patch, rows map[string]*replica.Row) {
 	patch.First, patch.FromVersion, patch.FromStep = f.position.Step == 0, f.position.Version, f.position.Step
 	if patch.Version == 0 {
 		patch.Version = f.version
@@ -133,8 +137,8 @@ func (f *forger) patch(patch protocol.Patch, rows map[string]*heldRow) {
 		}
 	}
 	for _, row := range rows {
-		patch.Puts, patch.PutCount = patch.Puts.Append(row.table.id, row.data), patch.PutCount+1
-		patch.Digest += protocol.Hash(row.table.id, row.data)
+		patch.Puts, patch.PutCount = patch.Puts.Append(row.Table.ID, row.Data), patch.PutCount+1
+		patch.Digest += protocol.Hash(row.Table.ID, row.Data)
 	}
 	f.recorder.Received(1, true, patch.Append(nil))
 	f.held, f.position = rows, protocol.Position{Version: patch.Version, Step: f.position.Step + 1}
@@ -167,7 +171,7 @@ func (f *forger) claim(rejected bool) string {
 		"DO UPDATE SET last = excluded.last, rejected = excluded.rejected;", f.last, rejections)
 }
 
-func (f *forger) settle(rejected bool, rows map[string]*heldRow) {
+func (f *forger) settle(rejected bool, rows map[string]*replica.Row) {
 	ledger, outcome := &protocol.Ledger{Last: f.last}, history.Saved
 	if rejected {
 		ledger.Rejected, outcome = []protocol.Rejection{{ID: f.last, Code: f.code}}, history.Rejected
@@ -176,7 +180,7 @@ func (f *forger) settle(rejected bool, rows map[string]*heldRow) {
 	f.recorder.Reported(f.last, outcome, "", nil)
 }
 
-func (f *forger) finish() *Result {
+func (f *forger) finish() *verdict.Result {
 	f.t.Helper()
 	if err := f.recorder.End(true); err != nil {
 		f.t.Fatal(err)
@@ -185,7 +189,7 @@ func (f *forger) finish() *Result {
 		f.t.Fatal(err)
 	}
 	if f.config.Replay == f.url {
-		if err := Rewind(f.t.Context(), f.url, f.config.Capture); err != nil {
+		if err := capture.Rewind(f.t.Context(), f.url, f.config.Capture); err != nil {
 			f.t.Fatal(err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -129,10 +130,10 @@ func (c *client) checkGrace(atEnd bool) {
 			continue
 		}
 		if c.lagged.After(due) && c.socket.clock.reached.Sub(due) <= graceLate && !atEnd {
-			c.findings.count(func(r *Result) { r.UntimedDrops++ })
+			c.findings.Count(func(r *verdict.Result) { r.UntimedDrops++ })
 			q.closed.untimed, q.closed.overdue = true, time.Time{}
 		} else {
-			c.violate(GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
+			c.violate(verdict.GraceEnds, "", "query %d is still synced %v after it was closed", id, now.Sub(q.closed.heard))
 			delete(c.socket.queries, id)
 		}
 	}

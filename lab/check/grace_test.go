@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -38,16 +40,16 @@ func TestALateDropIsExcusedOnlyByTheLabsOwnHindrance(t *testing.T) {
 		"frames that may have been stale": {hindrances: cut("a", 17, 23), behind: 30, last: 23},
 	} {
 		k := &checker{config: Config{Hindrances: c.hindrances},
-			findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+			findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}}
 		later := &opening{number: 2}
 		client := &client{
-			checker: k, throttled: c.throttled, now: at(0), current: &state{complete: map[uint32]*asked{1: {}}},
+			checker: k, throttled: c.throttled, now: at(0), current: &state{complete: map[uint32]*translate.Asked{1: {}}},
 			socket: &socket{addr: "a", patched: true, grace: 15 * time.Second, opens: 1,
 				queries: map[uint32]*opening{1: {number: 1}, 2: later}},
 		}
 		client.close([]uint32{1}, c.left > 0)
 		second := 0.0
-		for k.findings.result.ViolationCount == 0 && second < 100 {
+		for k.findings.Result.ViolationCount == 0 && second < 100 {
 			second++
 			client.now = at(second)
 			if second == c.answered {
@@ -73,9 +75,9 @@ func TestALateDropToAClientThatLagsMakesTheCheckInvalid(t *testing.T) {
 		"it lagged only before":           {lagged: 14, committed: 10},
 		"the frame was made late as well": {lagged: 21, committed: 21},
 	} {
-		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		k := &checker{findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}}
 		client := &client{
-			checker: k, now: at(0), lagged: at(c.lagged), current: &state{complete: map[uint32]*asked{1: {}}},
+			checker: k, now: at(0), lagged: at(c.lagged), current: &state{complete: map[uint32]*translate.Asked{1: {}}},
 			socket: &socket{patched: true, grace: 15 * time.Second, queries: map[uint32]*opening{1: {}}},
 		}
 		client.close([]uint32{1}, false)
@@ -84,7 +86,7 @@ func TestALateDropToAClientThatLagsMakesTheCheckInvalid(t *testing.T) {
 			client.now = at(second)
 			client.checkGrace(false)
 		}
-		r := &k.findings.result
+		r := &k.findings.Result
 		r.CheckedStates, r.CheckedQueries, r.CheckedRows, r.FinalStates = 1, 1, 1, 1
 		if r.Passed() || r.UntimedDrops != c.untimed || r.ViolationCount != 1-c.untimed {
 			t.Errorf("%s: %v", name, r)
@@ -97,9 +99,9 @@ func TestADropIsTimedByWhenFramesArrived(t *testing.T) {
 	t.Parallel()
 	at := func(second int64) int64 { return (1000 + second) * 1e6 }
 	for arrived, want := range map[int64]int{at(16): 0, at(21): 1, 0: 1} {
-		k := &checker{findings: findings{result: Result{ByPromise: map[Promise]int{}}}}
+		k := &checker{findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}}
 		client := &client{
-			checker: k, current: &state{complete: map[uint32]*asked{1: {}}},
+			checker: k, current: &state{complete: map[uint32]*translate.Asked{1: {}}},
 			socket: &socket{patched: true, grace: 15 * time.Second, queries: map[uint32]*opening{1: {}}},
 		}
 		beat := must(protocol.Marshal(&protocol.Beat{}))
@@ -112,7 +114,7 @@ func TestADropIsTimedByWhenFramesArrived(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if r := &k.findings.result; r.ByPromise[GraceEnds] != want || r.UntimedDrops != 0 {
+		if r := &k.findings.Result; r.ByPromise[verdict.GraceEnds] != want || r.UntimedDrops != 0 {
 			t.Errorf("with the last beat arriving at %d: %v", arrived, r)
 		}
 	}

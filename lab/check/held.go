@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -12,7 +13,7 @@ import (
 // checkHeld judges the ledger's entry for a write.
 func (c *client) checkHeld(sent *protocol.Write, version uint64, code protocol.Code) {
 	if code == protocol.WriteHeld && sent.Hold == "" {
-		c.findings.add(Violation{NoNeedlessNo, c.name, version, "", fmt.Sprintf(
+		c.findings.Add(verdict.Violation{Promise: verdict.NoNeedlessNo, Client: c.name, Version: version, Row: "", Detail: fmt.Sprintf(
 			"write id %d was held, though Postgres had lost nothing; its bases were %q and %q", sent.ID, sent.Basis, sent.Bases)})
 	}
 }
@@ -24,9 +25,9 @@ func (c *client) checkHold(w *write, sent *protocol.Write) {
 	}
 	due := w.withheld || c.ids.resolve(w, min(c.current.settled, w.number-1)).needsHeld
 	if sent.Hold != "" && !due {
-		c.violate(NoNeedlessNo, w.firstRow(), "it had write %d held for no cause: %s", w.number, sent.Hold)
+		c.violate(verdict.NoNeedlessNo, w.firstRow(), "it had write %d held for no cause: %s", w.number, sent.Hold)
 	} else if sent.Hold == "" && w.withheld && !sent.Barrier {
-		c.violate(AtMostOnce, w.firstRow(), "it sent write %d again as a new group, though Postgres cannot know it", w.number)
+		c.violate(verdict.AtMostOnce, w.firstRow(), "it sent write %d again as a new group, though Postgres cannot know it", w.number)
 	}
 	w.traceless = sent.Origin == "" && !sent.Barrier
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -26,7 +27,7 @@ func TestAHoldIsNeedlessInAHistoryThatLostNothing(t *testing.T) {
 			f.commit(f.claim(true))
 			f.patch(protocol.Patch{Ledger: &protocol.Ledger{Last: 1, Rejected: []protocol.Rejection{{ID: 1, Code: f.code}}}}, nil)
 			f.recorder.Reported(1, history.Unknown, f.code, nil)
-			if r := f.finish(); r.ViolationCount != 1 || r.ByPromise[NoNeedlessNo] != 1 {
+			if r := f.finish(); r.ViolationCount != 1 || r.ByPromise[verdict.NoNeedlessNo] != 1 {
 				t.Error(r)
 			}
 		})

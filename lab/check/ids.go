@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -58,7 +59,7 @@ func (c *idCheck) takeReal(w *write, id uint64) {
 	made := c.client.madeIDs[writeName{c.client.group, id}]
 	inserts := slices.DeleteFunc(slices.Clone(w.ops), func(op protocol.Op) bool { return op.Serial == "" })
 	if !slices.EqualFunc(inserts, made, func(op protocol.Op, pair [2]string) bool { return op.Insert == pair[0] }) {
-		c.client.violate(RealIDs, w.firstRow(), "write %d left %d ids to Postgres, but the ledger has %v", w.number, len(inserts), made)
+		c.client.violate(verdict.RealIDs, w.firstRow(), "write %d left %d ids to Postgres, but the ledger has %v", w.number, len(inserts), made)
 		return
 	}
 	w.realIDs = map[string]string{}
@@ -110,12 +111,12 @@ func (c *idCheck) checkSent(w *write, sent *protocol.Write) (orphan bool) {
 	switch {
 	case c.client.beyondGap(c.client.current.position.Version): // the ids that the client has learned are not in the capture
 	case want.waits:
-		c.client.violate(RealIDs, w.firstRow(), "write %d was sent before the real ids of earlier writes were known", w.number)
+		c.client.violate(verdict.RealIDs, w.firstRow(), "write %d was sent before the real ids of earlier writes were known", w.number)
 	case want.orphan && (!sent.Barrier || sent.Ops != nil):
-		c.client.violate(RealIDs, w.firstRow(), "write %d was sent, though it uses the id of a row that was not saved", w.number)
+		c.client.violate(verdict.RealIDs, w.firstRow(), "write %d was sent, though it uses the id of a row that was not saved", w.number)
 	case !want.orphan && !want.is(sent):
 		ops, _ := json.Marshal(sent.Ops)
-		c.client.violate(RealIDs, want.firstRow(), "write %d was not sent with the real ids, but as %.300s", w.number, ops)
+		c.client.violate(verdict.RealIDs, want.firstRow(), "write %d was not sent with the real ids, but as %.300s", w.number, ops)
 	}
 	return want.orphan
 }
@@ -129,10 +130,10 @@ func (c *idCheck) checkReported(w *write, event *history.Event) {
 		reported[fmt.Sprint(temporary)] = fmt.Sprint(real)
 	}
 	if !maps.Equal(reported, w.realIDs) || (event.Code == missingID) != (w.code == missingID) {
-		c.client.violate(RealIDs, w.firstRow(), "write %d was reported with the ids %v and the code %q, and should have %v and %q",
+		c.client.violate(verdict.RealIDs, w.firstRow(), "write %d was reported with the ids %v and the code %q, and should have %v and %q",
 			w.number, reported, event.Code, w.realIDs, w.code)
 	}
-	c.client.findings.count(func(r *Result) { r.CheckedIDs += len(reported) })
+	c.client.findings.Count(func(r *verdict.Result) { r.CheckedIDs += len(reported) })
 }
 
 // conclude gives each write the operations that Postgres should have run, to be compared with its commit.
@@ -140,7 +141,7 @@ func (c *idCheck) conclude() {
 	for _, w := range c.client.writes {
 		final := c.resolve(w, w.number)
 		w.ops = final.ops
-		c.client.findings.count(func(r *Result) {
+		c.client.findings.Count(func(r *verdict.Result) {
 			if w.applied() {
 				r.CheckedReferences += final.references
 			} else if w.code == missingID {

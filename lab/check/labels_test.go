@@ -3,14 +3,15 @@ package check
 import (
 	"testing"
 
+	"github.com/levada-sync/levada/lab/check/pgdata"
 	"github.com/levada-sync/levada/protocol"
 )
 
 func TestALabelMustNameATypeThatItsColumnHasHad(t *testing.T) {
-	typed := func(as valueType) *era {
-		return &era{catalog: catalog{{Name: "a", Columns: []*column{{Name: "doc", Type: &as}}}}}
+	typed := func(as pgdata.Type) *era {
+		return &era{catalog: pgdata.Catalog{{Name: "a", Columns: []*pgdata.Column{{Name: "doc", Type: &as}}}}}
 	}
-	k := &checker{eras: []*era{typed(valueType{Name: "text"}), typed(valueType{Name: "_jsonb", Elem: &valueType{Name: "jsonb"}})}}
+	k := &checker{eras: []*era{typed(pgdata.Type{Name: "text"}), typed(pgdata.Type{Name: "_jsonb", Elem: &pgdata.Type{Name: "jsonb"}})}}
 	w := &write{ops: []protocol.Op{{Update: "a"}}}
 	for label, right := range map[string]bool{"text": true, "jsonb[]": true, "jsonb": false, "int8": false} {
 		labels := map[string]string{"doc": label}

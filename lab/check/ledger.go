@@ -9,6 +9,10 @@ import (
 	"sort"
 	"strconv"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -48,15 +52,15 @@ func (l ledger) fate(group string, id uint64) (version uint64, rejected bool, co
 }
 
 // readLedger notes a commit's claims, and checks them for all clients, whether or not they have a history.
-func (k *checker) readLedger(tx *transaction) error {
+func (k *checker) readLedger(tx *capture.Transaction) error {
 	var group, appRow string
 	var applied, rejected uint64
 	for _, c := range tx.Changes {
 		t := k.eraAt(tx.End).catalog[c.Table]
 		if !t.Own {
-			appRow = t.describe(c.Key)
+			appRow = t.Describe(c.Key)
 		}
-		if t.Name != ledgerName || c.Values == nil {
+		if t.Name != pgdata.LedgerName || c.Values == nil {
 			continue
 		}
 		group = c.Key[0]
@@ -71,9 +75,9 @@ func (k *checker) readLedger(tx *transaction) error {
 			k.ledger[group] = append(k.ledger[group], next)
 			applied += next.last - next.after - uint64(len(next.rejected))
 			rejected += uint64(len(next.rejected))
-		case next.last < next.after || c.Op == opInsert && next.after > 0:
-			k.findings.add(Violation{AtMostOnce, group, tx.End, "",
-				fmt.Sprintf("its ledger had reached write %d, and starts again from %d", next.after, next.last)})
+		case next.last < next.after || c.Op == capture.OpInsert && next.after > 0:
+			k.findings.Add(verdict.Violation{Promise: verdict.AtMostOnce, Client: group, Version: tx.End, Row: "",
+				Detail: fmt.Sprintf("its ledger had reached write %d, and starts again from %d", next.after, next.last)})
 		}
 	}
 	k.checkMutators(tx)
@@ -83,9 +87,9 @@ func (k *checker) readLedger(tx *transaction) error {
 	switch {
 	case group == "" || appRow == "" || applied > 0:
 	case rejected > 0:
-		k.findings.add(Violation{RejectedIsNothing, group, tx.End, appRow, "a rejection's commit changed it"})
+		k.findings.Add(verdict.Violation{Promise: verdict.RejectedIsNothing, Client: group, Version: tx.End, Row: appRow, Detail: "a rejection's commit changed it"})
 	default:
-		k.findings.add(Violation{AtMostOnce, group, tx.End, appRow, "a commit that claimed no new write id changed it"})
+		k.findings.Add(verdict.Violation{Promise: verdict.AtMostOnce, Client: group, Version: tx.End, Row: appRow, Detail: "a commit that claimed no new write id changed it"})
 	}
 	return nil
 }
@@ -96,7 +100,7 @@ func MutatorMark(client string, id uint64) string { return fmt.Sprintf(mutatorMa
 
 const mutatorMark = "mutator %s %d"
 
-func (k *checker) checkMutators(tx *transaction) {
+func (k *checker) checkMutators(tx *capture.Transaction) {
 	for _, mark := range tx.Marks {
 		var group string
 		var id uint64
@@ -104,16 +108,16 @@ func (k *checker) checkMutators(tx *transaction) {
 			continue
 		}
 		if version, rejected, _ := k.ledger.fate(group, id); version != tx.End || rejected {
-			k.findings.add(Violation{AtMostOnce, group, tx.End, "",
-				fmt.Sprintf("the mutator of write id %d ran in a commit that did not claim it", id)})
+			k.findings.Add(verdict.Violation{Promise: verdict.AtMostOnce, Client: group, Version: tx.End, Row: "",
+				Detail: fmt.Sprintf("the mutator of write id %d ran in a commit that did not claim it", id)})
 		}
 	}
 }
 
-func parseClaim(t *table, c *change, after uint64) (claim, error) {
-	last, err := strconv.ParseUint(c.Values[t.position("last")], 10, 64)
+func parseClaim(t *pgdata.Table, c *capture.Change, after uint64) (claim, error) {
+	last, err := strconv.ParseUint(c.Values[t.Position("last")], 10, 64)
 	next := claim{after: after, last: last}
-	if position := t.position("rejected"); err == nil && c.Marks[position] == markText {
+	if position := t.Position("rejected"); err == nil && c.Marks[position] == capture.MarkText {
 		err = next.listed.AddEntries([]byte(c.Values[position]))
 	}
 	for _, r := range next.listed.Rejected {
@@ -159,12 +163,12 @@ func (c *client) wrote(event *history.Event) error {
 func (c *client) sentWrite(sent *protocol.Write) {
 	number := c.base + sent.ID
 	if sent.ID == 0 || number > uint64(len(c.writes)) || sent.Hold == "" && !c.writes[number-1].usesIDs && !c.writes[number-1].is(sent) {
-		c.violate(InOrder, "", "what it sent as write id %d is not the app's write %d", sent.ID, number)
+		c.violate(verdict.InOrder, "", "what it sent as write id %d is not the app's write %d", sent.ID, number)
 		return
 	}
 	w := c.writes[number-1]
 	if label := c.wrongLabel(w, sent); label != "" {
-		c.violate(InOrder, w.firstRow(), "it sent write %d with the label %s, which that column has never had", number, label)
+		c.violate(verdict.InOrder, w.firstRow(), "it sent write %d with the label %s, which that column has never had", number, label)
 	}
 	c.checkHold(w, sent)
 	orphan := w.usesIDs && sent.Hold == "" && c.ids.checkSent(w, sent)
@@ -180,7 +184,7 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	if w.version != 0 && !w.rejected && rejected { // the first try stands
 		return
 	} else if w.version != 0 && !w.rejected {
-		c.violate(AtMostOnce, "", "write %d was applied at %d, and as a new group at %d", number, w.version, version)
+		c.violate(verdict.AtMostOnce, "", "write %d was applied at %d, and as a new group at %d", number, w.version, version)
 	}
 	w.version, w.rejected, w.code = version, rejected, code
 	if orphan { // its id was used up by a barrier
@@ -188,8 +192,8 @@ func (c *client) sentWrite(sent *protocol.Write) {
 	}
 	c.ids.takeReal(w, sent.ID)
 	if w.expectRejected && !w.rejected {
-		c.findings.add(Violation{WriteRulesHold, c.name, version, w.firstRow(),
-			fmt.Sprintf("write %d was applied", number)})
+		c.findings.Add(verdict.Violation{Promise: verdict.WriteRulesHold, Client: c.name, Version: version, Row: w.firstRow(),
+			Detail: fmt.Sprintf("write %d was applied", number)})
 	}
 }
 
@@ -215,7 +219,7 @@ func (w *write) is(sent *protocol.Write) bool {
 	}
 	made, _ := json.Marshal(w.ops)
 	text, _ := json.Marshal(ops)
-	return w.mutator == sent.Mutator && (w.mutator != "" || sameJSON(made, text))
+	return w.mutator == sent.Mutator && (w.mutator != "" || pgdata.SameJSON(made, text))
 }
 
 // isOpaque says that only the app knows what the write does.
@@ -226,7 +230,7 @@ func (w *write) firstRow() string {
 	if len(w.ops) == 0 {
 		return ""
 	}
-	_, name := opTarget(w.ops[0])
+	_, name := replica.OpTarget(w.ops[0])
 	row, _ := json.Marshal(w.ops[0].Row)
 	return fmt.Sprintf("%s%.200s", name, row)
 }
@@ -238,10 +242,10 @@ func (c *client) checkLedger(patch *protocol.Patch) {
 	if patch.Ledger != nil {
 		told = patch.Ledger.Last
 	} else if patch.First {
-		c.violate(SettledByLedger, "", "a first patch has no ledger")
+		c.violate(verdict.SettledByLedger, "", "a first patch has no ledger")
 	}
 	if told != want {
-		c.violate(SettledByLedger, "", "its writes are settled up to %d, but the ledger has %d", told, want)
+		c.violate(verdict.SettledByLedger, "", "its writes are settled up to %d, but the ledger has %d", told, want)
 		return
 	}
 	for id := before + 1; id <= told; id++ {
@@ -253,7 +257,7 @@ func (c *client) checkLedger(patch *protocol.Patch) {
 		}
 		known := c.base+id <= uint64(len(c.writes)) && c.writes[c.base+id-1].outcome != ""
 		if _, _, code := c.ledger.fate(c.group, id); code != listed && !known {
-			c.violate(SettledByLedger, "",
+			c.violate(verdict.SettledByLedger, "",
 				"write id %d is rejected as %q by the patch, and as %q by the ledger", id, listed, code)
 		}
 	}
@@ -265,7 +269,7 @@ func (c *client) reported(event *history.Event) error {
 	}
 	w := c.writes[event.Write-1]
 	if w.outcome != "" && w.outcome != event.Outcome {
-		c.violate(SettledByLedger, w.firstRow(),
+		c.violate(verdict.SettledByLedger, w.firstRow(),
 			"write %d was reported %s, then %s", w.number, w.outcome, event.Outcome)
 	}
 	w.outcome = event.Outcome
@@ -274,19 +278,19 @@ func (c *client) reported(event *history.Event) error {
 		if w.code == protocol.WriteHeld && w.number <= c.current.settled || event.Code == protocol.WriteHeld && w.version == 0 && c.manifest.Gap != "" {
 			break
 		} else if !c.expired {
-			c.violate(SettledByLedger, w.firstRow(),
+			c.violate(verdict.SettledByLedger, w.firstRow(),
 				"write %d was given up, though the client had not expired", w.number)
 		}
 	case w.version == 0 && c.manifest.Gap != "":
 	case w.outcome == history.Saved && (w.version == 0 || w.rejected):
-		c.violate(SavedIsCommitted, w.firstRow(), "write %d was reported saved, but no commit applied it", w.number)
+		c.violate(verdict.SavedIsCommitted, w.firstRow(), "write %d was reported saved, but no commit applied it", w.number)
 	case w.outcome == history.Rejected && w.code == protocol.WriteHeld:
-		c.violate(SettledByLedger, w.firstRow(), "write %d was held, but reported rejected", w.number)
+		c.violate(verdict.SettledByLedger, w.firstRow(), "write %d was held, but reported rejected", w.number)
 	case w.outcome == history.Rejected && w.version != 0 && !w.rejected:
-		c.violate(RejectedIsNothing, w.firstRow(),
+		c.violate(verdict.RejectedIsNothing, w.firstRow(),
 			"write %d was reported rejected, but applied at %d", w.number, w.version)
 	case w.number > c.current.settled:
-		c.violate(SettledByLedger, w.firstRow(),
+		c.violate(verdict.SettledByLedger, w.firstRow(),
 			"write %d was reported %s before a patch settled it", w.number, w.outcome)
 	default:
 		c.ids.checkReported(w, event)

@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -19,7 +22,7 @@ const triggerSQL = `CREATE FUNCTION nothing() RETURNS event_trigger LANGUAGE plp
 
 // migrate runs DDL. Unless the story has this flaw, the client is then told of it, and its tables are emptied.
 func (s story) migrate(sql, untoldIn string) {
-	if err := Migrate(s.t.Context(), s.url, sql); err != nil {
+	if err := capture.Migrate(s.t.Context(), s.url, sql); err != nil {
 		s.t.Fatal(err)
 	}
 	s.version, s.marked = (<-s.commits).End, <-s.commits
@@ -29,13 +32,13 @@ func (s story) migrate(sql, untoldIn string) {
 }
 
 func (s story) tellSchema(id string) {
-	described := s.describe(must(loadCatalog(s.t.Context(), s.conn)), s.version)
+	described := s.describe(must(pgdata.LoadCatalog(s.t.Context(), s.conn)), s.version)
 	s.recorder.Received(1, false, must(json.Marshal(
 		map[string]any{"type": "schema", "schema_id": id, "schema": described})))
 	s.held = nil
 }
 
-func tellOfMigrations(t *testing.T, flaw string) *Result {
+func tellOfMigrations(t *testing.T, flaw string) *verdict.Result {
 	s := story{newForger(t, pgtest.Database(t, ledgerSQL, settingsSQL, triggerSQL, notesSQL), notesRules), flaw}
 	s.config.Replay = pgtest.Database(t, notesSQL)
 	s.connect(`{"sub": "ann"}`, topNotes, oneNote)
@@ -43,11 +46,11 @@ func tellOfMigrations(t *testing.T, flaw string) *Result {
 
 	s.migrate(`ALTER TABLE "Note" ADD luck float8 DEFAULT random(), ADD n int DEFAULT 7`, "-")
 	if flaw == "default left out" {
-		must(s.schema.named("Note")).columns[6] = &column{Name: "none", Type: &valueType{Kind: "int"}}
+		must(s.schema.Named("Note")).Sent[6] = &pgdata.Column{Name: "none", Type: &pgdata.Type{Kind: "int"}}
 	}
 	s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
 	touched := s.commit(`UPDATE "Note" SET n = 8, luck = 0.5 WHERE id = 1`).Rows[0]
-	if cells := must(splitCells(touched.Row)); len(cells) != 7 || touched.Columns[6] != "n" || cells[6][0] != 8 {
+	if cells := must(pgdata.SplitCells(touched.Row)); len(cells) != 7 || touched.Columns[6] != "n" || cells[6][0] != 8 {
 		t.Errorf("a touch has the cells %v of %v", cells, touched.Columns)
 	}
 	s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
@@ -74,12 +77,12 @@ func tellOfMigrations(t *testing.T, flaw string) *Result {
 
 func TestMigrationsAndNewRulesAreFollowed(t *testing.T) {
 	t.Parallel()
-	for flaw, want := range map[string][]Promise{
+	for flaw, want := range map[string][]verdict.Promise{
 		"":                     nil,
-		"default left out":     {OneVersion},
-		"renamed column kept":  {RightPatches, Converges},
-		"never answered again": {Converges},
-		"old rule followed":    {OneVersion, RightAnswers, OnlyReadable, Converges},
+		"default left out":     {verdict.OneVersion},
+		"renamed column kept":  {verdict.RightPatches, verdict.Converges},
+		"never answered again": {verdict.Converges},
+		"old rule followed":    {verdict.OneVersion, verdict.RightAnswers, verdict.OnlyReadable, verdict.Converges},
 	} {
 		t.Run(flaw, func(t *testing.T) {
 			t.Parallel()
@@ -96,7 +99,7 @@ func TestAMigrationGivesEveryRowThatItLeaves(t *testing.T) {
 	f := newForger(t, pgtest.Database(t, ledgerSQL, triggerSQL, notesSQL), notesRules)
 	const rewrite = `ALTER TABLE "Note" DROP edited, ALTER "order" TYPE numeric(12,2);
 		ALTER TABLE "Note" RENAME title TO t`
-	if err := errors.Join(Migrate(t.Context(), f.url, rewrite), f.capture.Finish(t.Context())); err != nil {
+	if err := errors.Join(capture.Migrate(t.Context(), f.url, rewrite), f.capture.Finish(t.Context())); err != nil {
 		t.Fatal(err)
 	}
 	c := <-f.commits
@@ -120,7 +123,7 @@ func TestWithoutTheTriggerOldValuesMayStayOnlyUntilASelectSeesTheNew(t *testing.
 			s.patch(protocol.Patch{}, s.held)
 		}
 		s.patch(protocol.Patch{}, s.notes("1, 2, 5", nil))
-		if r := s.finish(); r.Passed() == stale || stale && r.ByPromise[OneVersion] != 3 {
+		if r := s.finish(); r.Passed() == stale || stale && r.ByPromise[verdict.OneVersion] != 3 {
 			t.Error(r)
 		}
 	}
@@ -128,15 +131,15 @@ func TestWithoutTheTriggerOldValuesMayStayOnlyUntilASelectSeesTheNew(t *testing.
 
 func TestAChangeOfItsTableMakesAMigrationCountAtOnce(t *testing.T) {
 	t.Parallel()
-	c := &Capture{catalog: catalog{{Name: "migrated"}, {Name: "other"}, {Name: settingsName}}}
-	for _, next := range []change{{Table: 0}, {Table: 2, Key: []string{"migrated"}}} {
-		m := &migration{Tables: []string{"migrated"}, Unheard: true}
-		all := []*transaction{
-			{Migration: m}, {Changes: []change{{Table: 1}, {Table: 2, Key: []string{"other"}}}}, {Changes: []change{next}},
-			{Marks: []string{visibleMark}},
+	c := &capture.Capture{Catalog: pgdata.Catalog{{Name: "migrated"}, {Name: "other"}, {Name: capture.SettingsName}}}
+	for _, next := range []capture.Change{{Table: 0}, {Table: 2, Key: []string{"migrated"}}} {
+		m := &capture.Migration{Tables: []string{"migrated"}, Unheard: true}
+		all := []*capture.Transaction{
+			{Migration: m}, {Changes: []capture.Change{{Table: 1}, {Table: 2, Key: []string{"other"}}}}, {Changes: []capture.Change{next}},
+			{Marks: []string{capture.VisibleMark}},
 		}
 		for i, tx := range all {
-			c.postpone(tx)
+			c.Postpone(tx)
 			if (tx.Migration == m) != (i == 2) {
 				t.Errorf("%+v: commit %d has the migration %v", next, i, tx.Migration)
 			}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -53,7 +54,7 @@ func TestAPendingRowShowsOnlyWhatItWasGivenAndIsListedByItsConstantDefaults(t *t
 				shown = nil
 			}
 			f.recorder.Showed(1, f.position.Step, 1, !c.partial, shown)
-			if r := f.finish(); (r.ByPromise[ShowsReplica] > 0) != c.wrong {
+			if r := f.finish(); (r.ByPromise[verdict.ShowsReplica] > 0) != c.wrong {
 				t.Error(r)
 			}
 		})

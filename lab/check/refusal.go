@@ -8,20 +8,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// suspicion is a refusal as bad_query or undeclared that no migration explains. It is needless if a node has answered
-// the same query.
-type suspicion struct {
-	Violation
-	identity string
-}
-
 // identity has all that can make a query bad: its text and parameters, the claims if it reads any, and its types.
-func (c *client) identity(a *asked) string {
-	parts := []string{a.text}
-	if strings.Contains(a.text, `"auth"`) {
+func (c *client) identity(a *translate.Asked) string {
+	parts := []string{a.Text}
+	if strings.Contains(a.Text, `"auth"`) {
 		claims := maps.Clone(c.current.claims)
 		delete(claims, "exp")
 		text, _ := json.Marshal(claims) // they came out of JSON
@@ -29,20 +25,13 @@ func (c *client) identity(a *asked) string {
 	}
 	tables := c.eraAt(c.current.position.Version).catalog
 	var types []string
-	for _, named := range a.query.columns(nil, "") {
-		if column := tables.column(named); column != nil {
+	for _, named := range a.Query.Columns(nil, "") {
+		if column := tables.Column(named); column != nil {
 			types = append(types, column.Declared)
 		}
 	}
 	slices.Sort(types)
 	return strings.Join(append(parts, types...), "\x00")
-}
-
-func (c catalog) column(named Column) *column {
-	if t, _ := c.table(named.Table); t != nil && t.position(named.Name) >= 0 {
-		return t.Columns[t.position(named.Name)]
-	}
-	return nil
 }
 
 // A node refuses a query that has waited for longestWait, which is the default of budget.wait_s. A history can have the time
@@ -54,9 +43,9 @@ const (
 
 // refused judges a refusal in the latest patch. Neither a budget nor a node's memory can be derived from the documents.
 func (c *client) refused(q *opening, told protocol.QueryState, before *state) {
-	c.findings.count(func(r *Result) { r.Refusals++ })
-	needless := c.current.violation(NoNeedlessNo, "", "query %d was refused as %s (%s): %s",
-		told.ID, told.Code, told.Message, q.text)
+	c.findings.Count(func(r *verdict.Result) { r.Refusals++ })
+	needless := c.current.violation(verdict.NoNeedlessNo, "", "query %d was refused as %s (%s): %s",
+		told.ID, told.Code, told.Message, q.Text)
 	if c.socket.patched && before.complete[told.ID] != nil {
 		q.since, q.under = before.position.Version, c.socket.patchedUnder
 	}
@@ -68,23 +57,23 @@ func (c *client) refused(q *opening, told protocol.QueryState, before *state) {
 			return
 		} else if waited := c.now.Sub(q.sent); waited < longestWait-waitBlur {
 			needless.Detail = fmt.Sprintf("only %v after it was opened, %s", waited, needless.Detail)
-			c.findings.add(needless)
+			c.findings.Add(needless)
 		}
 	case protocol.BadQuery, protocol.Undeclared, protocol.Migrating:
 		if c.manifest.Gap != "" {
 			return
 		}
-		if q.err != nil || !c.isUndisturbed(q, told.Code) {
+		if q.Err != nil || !c.isUndisturbed(q, told.Code) {
 			break
 		} else if told.Code != protocol.Migrating {
-			c.findings.suspect(suspicion{needless, c.identity(q.asked)})
+			c.findings.Suspect(verdict.Suspicion{Violation: needless, Identity: c.identity(q.Asked)})
 			return
 		}
 		fallthrough
 	default:
-		c.findings.add(needless)
+		c.findings.Add(needless)
 	}
-	c.findings.count(func(r *Result) { r.CheckedRefusals++ })
+	c.findings.Count(func(r *verdict.Result) { r.CheckedRefusals++ })
 }
 
 // isUndisturbed says that the client's schema had every column that a query depends on when it was opened, or last
@@ -94,12 +83,12 @@ func (c *client) isUndisturbed(q *opening, code protocol.Code) bool {
 	eras := slices.DeleteFunc(slices.Clone(c.eras[first:]), func(e *era) bool {
 		return e.from > c.current.position.Version && e.began.Micros > c.now.Add(linkBlur).UnixMicro()
 	})
-	var needed []Column
+	var needed []pgdata.ColumnName
 	for _, e := range eras {
-		needed = append(needed, e.needs(q.query, code == protocol.Migrating)...)
+		needed = append(needed, e.needs(q.Query, code == protocol.Migrating)...)
 	}
 	for _, named := range needed {
-		start, now := c.eras[0].catalog.column(named), eras[0].catalog.column(named)
+		start, now := c.eras[0].catalog.Column(named), eras[0].catalog.Column(named)
 		if start == nil || now == nil || start.Type.Kind != now.Type.Kind || !c.socket.schema.has(named) ||
 			!q.openedUnder(c.socket).has(named) ||
 			slices.ContainsFunc(eras[1:], func(e *era) bool { return slices.Contains(e.altered, named) }) {
@@ -117,45 +106,39 @@ func (q *opening) openedUnder(s *socket) *description {
 }
 
 // needs lists the columns that a query names, and its tables' keys. A table that is missing gives one without a name.
-func (e *era) needs(q *query, withRules bool) (all []Column) {
-	all = slices.DeleteFunc(q.columns(nil, ""), func(c Column) bool { return c.Table == "" })
-	tables := q.tables(nil)
+func (e *era) needs(q *translate.Query, withRules bool) (all []pgdata.ColumnName) {
+	all = slices.DeleteFunc(q.Columns(nil, ""), func(c pgdata.ColumnName) bool { return c.Table == "" })
+	tables := q.Tables(nil)
 	for i, named := 0, len(tables); withRules && i < named; i++ {
 		r := e.rules[tables[i]]
-		all, tables = r.Read.columns(all, tables[i]), r.Read.tables(tables)
-		all = r.familyColumns(all, tables[i])
+		all, tables = r.Read.Columns(all, tables[i]), r.Read.Tables(tables)
+		all = r.FamilyColumns(all, tables[i])
 		for _, f := range r.Families {
-			tables = f.Read.tables(tables)
+			tables = f.Read.Tables(tables)
 		}
 		for _, secret := range r.Secret {
-			all = append(all, Column{tables[i], secret})
+			all = append(all, pgdata.ColumnName{Table: tables[i], Name: secret})
 		}
 	}
 	for _, name := range tables {
-		t, err := e.catalog.table(name)
+		t, err := e.catalog.Table(name)
 		if err != nil {
-			return []Column{{Table: name}}
+			return []pgdata.ColumnName{{Table: name}}
 		}
 		for _, position := range t.Key {
-			all = append(all, Column{name, t.Columns[position].Name})
+			all = append(all, pgdata.ColumnName{Table: name, Name: t.Columns[position].Name})
 		}
 	}
 	return all
 }
 
-func (f *findings) suspect(s suspicion) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.suspicions = append(f.suspicions, s)
-}
-
 // closeSuspicions needs every history to have been read.
 func (k *checker) closeSuspicions() {
-	for _, s := range k.findings.suspicions {
-		if client, answered := k.answers.Load(s.identity); answered {
+	for _, s := range k.findings.Suspicions {
+		if client, answered := k.answers.Load(s.Identity); answered {
 			s.Detail += fmt.Sprintf("; it was complete for %s", client)
-			k.findings.add(s.Violation)
-			k.findings.count(func(r *Result) { r.CheckedRefusals++ })
+			k.findings.Add(s.Violation)
+			k.findings.Count(func(r *verdict.Result) { r.CheckedRefusals++ })
 		}
 	}
 }

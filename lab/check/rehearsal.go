@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -37,7 +39,7 @@ func (a *appeal) rehearse(ctx context.Context, conn *pgx.Conn, e *era) error {
 		return errors.Join(failure, err)
 	}
 	if failure != nil {
-		unfit := strings.HasPrefix(sqlState(failure), dataException)
+		unfit := strings.HasPrefix(capture.SqlState(failure), dataException)
 		a.dismiss(unfit != (a.write.code == protocol.BadWrite))
 		return nil
 	}
@@ -70,38 +72,38 @@ SELECT %s OR EXISTS (SELECT FROM pg_trigger JOIN changed ON id = tgrelid WHERE N
 // rowOp is an op that names only what was synced, with its values as SQL that takes the type of its column.
 type rowOp struct {
 	verb   string
-	table  *table
+	table  *pgdata.Table
 	row    map[string]json.RawMessage
 	values map[string]string
 }
 
 // readOp takes the schema that the client had, which shows what was synced until the configuration is stored anew.
 func (e *era) readOp(op protocol.Op, told *description) (*rowOp, error) {
-	verb, name := opTarget(op)
-	t, err := e.catalog.table(name)
+	verb, name := replica.OpTarget(op)
+	t, err := e.catalog.Table(name)
 	if err != nil {
 		return nil, err
 	}
 	r := &rowOp{verb, t, op.Row, map[string]string{}}
 	for name, literal := range op.Row {
-		c, err := t.column(name)
+		c, err := t.Column(name)
 		if err != nil {
 			return nil, err
 		}
 		if w, stored := e.wanted[t.Name]; c.Generated || stored && !w.lists(name) ||
-			!stored && !told.has(Column{t.Name, name}) {
+			!stored && !told.has(pgdata.ColumnName{Table: t.Name, Name: name}) {
 			return nil, fmt.Errorf("%s is not synced", name)
 		}
-		text, err := c.Type.literalText(literal)
+		text, err := c.Type.LiteralText(literal)
 		r.values[name] = "NULL"
 		if err != nil {
 			return nil, err
 		} else if text != nil {
-			r.values[name] = quote(*text)
+			r.values[name] = pgdata.Quote(*text)
 		}
 	}
 	for _, position := range t.Key {
-		if c := t.Columns[position]; verb != "insert" && isNull(op.Row[c.Name]) {
+		if c := t.Columns[position]; verb != "insert" && pgdata.IsNull(op.Row[c.Name]) {
 			return nil, fmt.Errorf("it lacks %s", c.Name)
 		}
 	}
@@ -113,12 +115,12 @@ func (r *rowOp) statement() string {
 	for position, c := range r.table.Columns {
 		value, given := r.values[c.Name]
 		if slices.Contains(r.table.Key, position) {
-			key, sameKey = append(key, c.sql()), append(sameKey, c.sql()+" = "+value)
+			key, sameKey = append(key, c.SQL()), append(sameKey, c.SQL()+" = "+value)
 		} else if given {
-			set = append(set, c.sql()+" = "+value)
+			set = append(set, c.SQL()+" = "+value)
 		}
 		if given {
-			names, values = append(names, c.sql()), append(values, value)
+			names, values = append(names, c.SQL()), append(values, value)
 		}
 	}
 	insert := fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", r.table.SQL, strings.Join(names, ", "),
@@ -153,15 +155,15 @@ func (r *rowOp) doubt(code protocol.Code, e *era) string {
 	if code == protocol.Constraint && (r.verb == "insert" || r.verb == "upsert") {
 		var given []string
 		for name := range maps.Keys(r.values) {
-			given = append(given, quote(name))
+			given = append(given, pgdata.Quote(name))
 		}
-		doubts = append(doubts, fmt.Sprintf(madeSQL, quote(r.table.SQL), strings.Join(given, ", ")))
+		doubts = append(doubts, fmt.Sprintf(madeSQL, pgdata.Quote(r.table.SQL), strings.Join(given, ", ")))
 	}
 	for position, c := range r.table.Columns {
 		value, given := r.values[c.Name]
 		switch isKey := slices.Contains(r.table.Key, position); {
 		case code != protocol.BadWrite || c.Name == "":
-		case e.rules[r.table.Name].Write == nil, given && !c.Type.isPlain(r.row[c.Name]), isKey && !given,
+		case e.rules[r.table.Name].Write == nil, given && !c.Type.IsPlain(r.row[c.Name]), isKey && !given,
 			c.Generated, given && !isKey && r.verb == "delete":
 			return "true"
 		case given && c.Declared != c.Type.SQL && c.Type.Kind != "json": // it may have to be rounded
@@ -170,24 +172,4 @@ func (r *rowOp) doubt(code protocol.Code, e *era) string {
 		}
 	}
 	return strings.Join(doubts, " OR ")
-}
-
-// plainLiterals has, for each kind, spellings that protocol/README.md certainly allows.
-var plainLiterals = map[string]*regexp.Regexp{
-	"bool":      regexp.MustCompile(`^(true|false)$`),
-	"int":       regexp.MustCompile(`^"?-?\d+"?$`),
-	"float":     regexp.MustCompile(`^-?\d+(\.\d+)?$`),
-	"numeric":   regexp.MustCompile(`^"?-?\d+(\.\d+)?"?$`),
-	"text":      regexp.MustCompile(`^"`),
-	"enum":      regexp.MustCompile(`^"`),
-	"json":      regexp.MustCompile(``),
-	"uuid":      regexp.MustCompile(`^"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"$`),
-	"bytes":     regexp.MustCompile(`^"\\\\x([0-9a-f]{2})*"$`),
-	"date":      regexp.MustCompile(`^"\d{4}-\d\d-\d\d"$`),
-	"time":      regexp.MustCompile(`^"\d\d:\d\d:\d\d(\.\d{1,6})?"$`),
-	"timestamp": regexp.MustCompile(`^"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,6})?(Z|[-+]\d\d:\d\d)"$`),
-}
-
-func (t *valueType) isPlain(literal json.RawMessage) bool {
-	return isNull(literal) || plainLiterals[t.Kind] != nil && plainLiterals[t.Kind].Match(literal)
 }

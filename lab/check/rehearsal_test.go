@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -19,22 +22,22 @@ INSERT INTO shop VALUES (1, 'a'), (2, 'b'); INSERT INTO item VALUES (1, 1)`
 const shopRules = `{"shop": {"write": true}, "item": {"write": true},
 	"sale": {"write": true}, "offer": {"write": true}}`
 
-type verdict int
+type ruling int
 
 const (
-	undecided verdict = iota
+	undecided ruling = iota
 	caused
 	needless
 )
 
-func (v verdict) require(t *testing.T, r *Result, judged int) {
+func (v ruling) require(t *testing.T, r *verdict.Result, judged int) {
 	t.Helper()
-	if r.ViolationCount != r.ByPromise[NoNeedlessNo] || verdict(judged+r.ViolationCount) != v {
+	if r.ViolationCount != r.ByPromise[verdict.NoNeedlessNo] || ruling(judged+r.ViolationCount) != v {
 		t.Error(r)
 	}
 }
 
-func (f *forger) reject(code protocol.Code, ops string, meanwhile ...string) *Result {
+func (f *forger) reject(code protocol.Code, ops string, meanwhile ...string) *verdict.Result {
 	f.code = code
 	f.write(false, "["+ops+"]")
 	for _, sql := range meanwhile {
@@ -58,7 +61,7 @@ func TestARejectionIsNeedlessIfTheWriteRanThroughout(t *testing.T) {
 		code        protocol.Code
 		ops, schema string
 		meanwhile   []string
-		want        verdict
+		want        ruling
 	}{
 		"a good write":          {code: bad, ops: edit(`"name": "c", "price": 1.5`) + "," + item, want: needless},
 		"no such column":        {code: bad, ops: edit(`"colour": "c"`), want: caused},
@@ -94,7 +97,7 @@ func TestARejectionIsNeedlessIfTheWriteRanThroughout(t *testing.T) {
 // The node has heard of neither migration, and rejects a write for the name that the first gave to its column.
 func TestABadWriteIsNeedlessOnceItsColumnIsBack(t *testing.T) {
 	t.Parallel()
-	for sentAfter, want := range map[time.Duration]verdict{-time.Millisecond: caused, 25 * time.Millisecond: needless} {
+	for sentAfter, want := range map[time.Duration]ruling{-time.Millisecond: caused, 25 * time.Millisecond: needless} {
 		s := story{newForger(t, pgtest.Database(t, ledgerSQL, triggerSQL, shopSQL), shopRules), "untold"}
 		s.config.Replay = pgtest.Database(t, shopSQL)
 		s.connect(`{}`)
@@ -109,7 +112,7 @@ func TestABadWriteIsNeedlessOnceItsColumnIsBack(t *testing.T) {
 
 func TestARejectionByARuleIsJudgedAcrossMigrations(t *testing.T) {
 	t.Parallel()
-	for using, want := range map[string]verdict{"name": needless, "reverse(name || 'z')": caused} {
+	for using, want := range map[string]ruling{"name": needless, "reverse(name || 'z')": caused} {
 		const rules = `{"shop": {"write": ["name", "=", "a"]}}`
 		s := story{newForger(t, pgtest.Database(t, ledgerSQL, triggerSQL, shopSQL), rules), "untold"}
 		s.config.Replay = pgtest.Database(t, shopSQL)
@@ -130,11 +133,11 @@ func TestAWriteThatIsSentAfterNewRulesGoesByThem(t *testing.T) {
 		f.connect(`{}`)
 		f.patch(protocol.Patch{}, nil)
 		f.commit(`INSERT INTO levada.synced VALUES ('item', '{"wanted": {"rules": {"write": false}}}')`)
-		f.now = f.commit(VisibleSQL).Time.Add(sentAfter)
+		f.now = f.commit(capture.VisibleSQL).Time.Add(sentAfter)
 		f.write(false, `[{"delete": "item", "row": {"id": 1}}]`)
 		f.commit(f.claim(false) + "DELETE FROM item")
 		f.settle(false, nil)
-		if r := f.finish(); r.ViolationCount != wrong || r.ByPromise[WriteRulesHold] != wrong {
+		if r := f.finish(); r.ViolationCount != wrong || r.ByPromise[verdict.WriteRulesHold] != wrong {
 			t.Error(r)
 		}
 	}
@@ -153,7 +156,7 @@ func TestARefusalNeedsACause(t *testing.T) {
 		query, ddl string // a query to open, if topNotes is not the one refused
 		message    string
 		after      time.Duration
-		want       verdict
+		want       ruling
 	}{
 		"a bug":                       {code: protocol.Internal, want: needless},
 		"a budget":                    {code: protocol.OverBudget},
@@ -179,7 +182,7 @@ func TestARefusalNeedsACause(t *testing.T) {
 			s.connect(`{"sub": "bob"}`, topNotes)
 			s.patch(states(protocol.Complete, 1), s.notes("9", nil))
 			s.now = s.now.Add(c.after)
-			id, rows := uint32(1), map[string]*heldRow(nil)
+			id, rows := uint32(1), map[string]*replica.Row(nil)
 			if c.query != "" {
 				id, rows = 2, s.held
 				s.send(&protocol.Open{Queries: []protocol.Query{{ID: id, Query: []byte(c.query)}}})
@@ -210,7 +213,7 @@ func TestAMutatorsEffectsAreCheckedIfTheyAreKnown(t *testing.T) {
 		f.settle(false, nil)
 	}
 	r := f.finish()
-	if r.ViolationCount != 1 || r.Violations[0].Promise != NoneLost || r.Violations[0].Row != "item(5)" {
+	if r.ViolationCount != 1 || r.Violations[0].Promise != verdict.NoneLost || r.Violations[0].Row != "item(5)" {
 		t.Error(r)
 	}
 }

@@ -8,83 +8,20 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/translate"
 	"github.com/levada-sync/levada/protocol"
 )
-
-// heldRow is a row on a client. It never changes, so states share it.
-type heldRow struct {
-	table    *synced
-	data     []byte
-	families families // that are held
-	sights   []sight  // by column, if a pending write has made the row
-}
-
-func (t *synced) cells(data []byte) ([]cell, error) {
-	cells, err := splitCells(data)
-	if want := len(t.columns) + len(t.nameless); err != nil {
-		return cells, err
-	} else if len(cells) != want {
-		return cells, fmt.Errorf("a row of %s has %d cells, not %d", t.Name, len(cells), want)
-	}
-	for _, place := range slices.Backward(t.nameless) {
-		cells = slices.Delete(cells, place, place+1)
-	}
-	return cells, err
-}
-
-func (r *heldRow) cells() []cell {
-	cells, _ := r.table.cells(r.data)
-	return cells
-}
-
-// place returns the name under which a replica keeps a row: the item of its key.
-func (t *synced) place(cells []cell) string {
-	var key []byte
-	for _, position := range t.key {
-		key = appendCell(key, cells[position])
-	}
-	return string(protocol.Items{}.Append(t.id, key))
-}
-
-func (t *synced) describeRow(cells []cell) string {
-	key := make([]string, len(t.key))
-	for i, position := range t.key {
-		key[i], _ = t.columns[position].Type.text(cells[position])
-	}
-	return t.describe(key)
-}
-
-// literals returns a row from values by column, on top of an older row if there is one.
-func (t *synced) literals(values map[string]json.RawMessage, older *heldRow) ([]cell, error) {
-	cells := make([]cell, len(t.columns))
-	if older != nil {
-		cells = older.cells()
-	}
-	for i, c := range t.columns {
-		if value, ok := values[c.Name]; ok {
-			var err error
-			if cells[i], err = c.Type.literal(value); err != nil {
-				return nil, fmt.Errorf("%s.%s: %w", t.Name, c.Name, err)
-			}
-		}
-	}
-	return cells, nil
-}
-
-// rowSet copies in constant time, which is what lets every state of a client be kept.
-type rowSet = btree.Map[string, *heldRow]
 
 // state is a replica after one patch. It does not change once the next patch is applied, except to gain shows.
 type state struct {
 	client     *client
 	position   protocol.Position
-	schema     schema
-	rows       *rowSet
+	schema     replica.Schema
+	rows       *replica.RowSet
 	digest     uint32            // of rows
 	aggregates map[string][]byte // the rows of the table of aggregates, by key
-	complete   map[uint32]*asked
+	complete   map[uint32]*translate.Asked
 	claims     map[string]json.RawMessage
 	settled    uint64 // the app's last write that the ledger has settled
 
@@ -98,17 +35,17 @@ type state struct {
 }
 
 // adopt empties the tables that a new schema has revised or lost.
-func (s *state) adopt(next schema) {
+func (s *state) adopt(next replica.Schema) {
 	for _, old := range s.schema {
-		kept := next.keeps(old)
-		if kept && slices.Equal(old.nameless, next[old.id].nameless) {
+		kept := next.Keeps(old)
+		if kept && slices.Equal(old.Nameless, next[old.ID].Nameless) {
 			continue
 		}
 		places, rows := s.rows.KeyValues()
 		for i, row := range rows {
-			if row.table.id == old.id && kept {
-				s.rows.Set(places[i], &heldRow{table: next[old.id], data: row.data, families: row.families})
-			} else if row.table.id == old.id {
+			if row.Table.ID == old.ID && kept {
+				s.rows.Set(places[i], &replica.Row{Table: next[old.ID], Data: row.Data, Families: row.Families})
+			} else if row.Table.ID == old.ID {
 				s.set(places[i], nil)
 			}
 		}
@@ -117,16 +54,16 @@ func (s *state) adopt(next schema) {
 }
 
 // keep leaves only the rows that a patch by content keeps, each in the table of its name in the next schema.
-func (s *state) keep(patch *protocol.Patch, next schema, content protocol.Content) error {
+func (s *state) keep(patch *protocol.Patch, next replica.Schema, content protocol.Content) error {
 	index, _ := content.Index()
 	rows := s.rows.Values()
-	s.rows, s.digest, s.schema = newRowSet(), 0, next
+	s.rows, s.digest, s.schema = replica.NewRowSet(), 0, next
 	for _, row := range rows {
-		for _, piece := range row.pieces() {
-			if !patch.Keeps(index, index.Salt.Fingerprint(row.table.Name, piece)) {
+		for _, piece := range row.Pieces() {
+			if !patch.Keeps(index, index.Salt.Fingerprint(row.Table.Name, piece)) {
 				continue
 			}
-			t, err := next.named(row.table.Name)
+			t, err := next.Named(row.Table.Name)
 			if err == nil {
 				err = s.put(t, piece, nil)
 			}
@@ -139,48 +76,48 @@ func (s *state) keep(patch *protocol.Patch, next schema, content protocol.Conten
 }
 
 // set puts a row in its place, or with nil takes it out.
-func (s *state) set(place string, row *heldRow) {
-	var old *heldRow
+func (s *state) set(place string, row *replica.Row) {
+	var old *replica.Row
 	if row == nil {
 		old, _ = s.rows.Delete(place)
 	} else {
 		old, _ = s.rows.Set(place, row)
 	}
-	for _, piece := range old.pieces() {
-		s.digest -= protocol.Hash(old.table.id, piece)
+	for _, piece := range old.Pieces() {
+		s.digest -= protocol.Hash(old.Table.ID, piece)
 	}
-	for _, piece := range row.pieces() {
-		s.digest += protocol.Hash(row.table.id, piece)
+	for _, piece := range row.Pieces() {
+		s.digest += protocol.Hash(row.Table.ID, piece)
 	}
 }
 
 // put takes a row or a piece. Deleted has what the same patch has deleted, by place.
-func (s *state) put(t *synced, piece []byte, deleted map[string]families) error {
-	data, family, err := t.splitPiece(piece)
+func (s *state) put(t *replica.Table, piece []byte, deleted map[string]translate.Families) error {
+	data, family, err := t.SplitPiece(piece)
 	if err != nil {
 		return err
 	}
-	cells, err := t.cells(data)
+	cells, err := t.Cells(data)
 	if err != nil {
 		return err
 	}
-	place := t.place(cells)
+	place := t.Place(cells)
 	if deleted[place]&family != 0 {
-		return errors.New("it both deletes and puts " + t.describeRow(cells))
-	} else if !bytes.Equal(t.mix(data, family, nil).data, data) {
-		return errors.New("a piece has a cell of another family, in " + t.describeRow(cells))
+		return errors.New("it both deletes and puts " + t.DescribeRow(cells))
+	} else if !bytes.Equal(t.Mix(data, family, nil).Data, data) {
+		return errors.New("a piece has a cell of another family, in " + t.DescribeRow(cells))
 	}
 	older, _ := s.rows.Get(place)
-	s.set(place, t.mix(data, family, older))
+	s.set(place, t.Mix(data, family, older))
 	return nil
 }
 
 // delete takes out a row or a piece, and notes that in deleted.
-func (s *state) delete(t *synced, key []byte, deleted map[string]families) error {
-	key, family, err := t.splitPiece(key)
-	place := string(protocol.Items{}.Append(t.id, key))
-	if old, _ := s.rows.Get(place); old != nil && old.families&^family != 0 {
-		s.set(place, t.mix(old.data, old.families&^family, nil))
+func (s *state) delete(t *replica.Table, key []byte, deleted map[string]translate.Families) error {
+	key, family, err := t.SplitPiece(key)
+	place := string(protocol.Items{}.Append(t.ID, key))
+	if old, _ := s.rows.Get(place); old != nil && old.Families&^family != 0 {
+		s.set(place, t.Mix(old.Data, old.Families&^family, nil))
 	} else {
 		s.set(place, nil)
 	}
@@ -194,19 +131,19 @@ func (s *state) piece(table uint32, key []byte) []byte {
 	if t == nil {
 		return nil
 	}
-	key, family, _ := t.splitPiece(key)
+	key, family, _ := t.SplitPiece(key)
 	held, _ := s.rows.Get(string(protocol.Items{}.Append(table, key)))
-	if held == nil || held.families&family == 0 {
+	if held == nil || held.Families&family == 0 {
 		return nil
 	}
-	return held.pieces()[slices.Index(held.families.each(), family)]
+	return held.Pieces()[slices.Index(held.Families.Each(), family)]
 }
 
 // apply returns the state with a patch's rows and schema, and nothing else of it.
-func (s state) apply(patch *protocol.Patch, under schema, content protocol.Content) (*state, error) {
+func (s state) apply(patch *protocol.Patch, under replica.Schema, content protocol.Content) (*state, error) {
 	s.rows, s.complete, s.shows = s.rows.Copy(), maps.Clone(s.complete), nil
 	if patch.Reset {
-		s.rows, s.digest = newRowSet(), 0
+		s.rows, s.digest = replica.NewRowSet(), 0
 	}
 	if !patch.ByContent {
 		s.adopt(under)
@@ -219,7 +156,7 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 	if err := s.applyAggregates(patch, content); err != nil {
 		return nil, err
 	}
-	deleted := map[string]families{}
+	deleted := map[string]translate.Families{}
 	for id, key := range patch.Deletes.All() {
 		if t := s.schema[id]; t != nil {
 			if err := s.delete(t, key, deleted); err != nil {
@@ -241,91 +178,13 @@ func (s state) apply(patch *protocol.Patch, under schema, content protocol.Conte
 	return &s, nil
 }
 
-func newRowSet() *rowSet { return btree.NewMap[string, *heldRow](8) }
-
-// opTarget returns an op's verb and table.
-func opTarget(op protocol.Op) (verb, table string) {
-	switch {
-	case op.Insert != "":
-		return "insert", op.Insert
-	case op.Update != "":
-		return "update", op.Update
-	case op.Upsert != "":
-		return "upsert", op.Upsert
-	}
-	return "delete", op.Delete
-}
-
 // withWrites returns the state's rows with some writes on top. A write that cannot be run locally changes nothing.
-func (s *state) withWrites(writes []*write) *rowSet {
+func (s *state) withWrites(writes []*write) *replica.RowSet {
 	rows := s.rows.Copy()
 	for _, w := range writes {
-		if attempt := rows.Copy(); s.schema.run(w.ops, attempt) == nil {
+		if attempt := rows.Copy(); s.schema.Run(w.ops, attempt) == nil {
 			rows = attempt
 		}
 	}
 	return rows
-}
-
-// find returns the row with the key that these cells have, and its place. A numeric key has many spellings, such as 1.5
-// and 1.50, which all name one row.
-func (t *synced) find(rows *rowSet, cells []cell) (place string, found *heldRow) {
-	place = t.place(cells)
-	found, _ = rows.Get(place)
-	if found != nil || !slices.ContainsFunc(t.key, func(i int) bool { return t.columns[i].Type.Kind == "numeric" }) {
-		return place, found
-	}
-	rows.Scan(func(at string, held *heldRow) bool {
-		differs := func(i int) bool { return !t.columns[i].Type.same(held.cells()[i], cells[i]) }
-		if held.table.id == t.id && !slices.ContainsFunc(t.key, differs) {
-			place, found = at, held
-		}
-		return found == nil
-	})
-	return place, found
-}
-
-// run passes over the tables and the columns that the schema lacks, as docs/client.md says that a client does.
-func (s schema) run(ops []protocol.Op, rows *rowSet) error {
-	for _, op := range ops {
-		verb, name := opTarget(op)
-		t, err := s.named(name)
-		if err != nil {
-			continue
-		}
-		cells, err := t.literals(op.Row, nil)
-		if err != nil {
-			return err
-		}
-		place, older := t.find(rows, cells)
-		gives := func(c *column) bool { return op.Row[c.Name] != nil }
-		var sights []sight
-		switch {
-		case verb == "delete":
-			rows.Delete(place)
-			continue
-		case verb == "update" && older == nil, slices.ContainsFunc(t.key, func(i int) bool { return cells[i] == nil }):
-			continue
-		case verb != "insert" && older != nil:
-			cells, _ = t.literals(op.Row, older)
-			sights = older.afterUpdate(gives)
-		default:
-			sights = t.fillIn(verb, gives, cells)
-		}
-		for _, place := range t.nameless {
-			cells = slices.Insert(cells, place, nil)
-		}
-		var data []byte
-		for _, c := range cells {
-			data = appendCell(data, c)
-		}
-		held := t.all()
-		if older != nil && verb != "insert" {
-			held = older.families
-		}
-		made := t.mix(data, held, nil)
-		made.sights = sights
-		rows.Set(place, made)
-	}
-	return nil
 }

@@ -5,18 +5,20 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
 	"github.com/levada-sync/levada/protocol"
 )
 
 func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
-	priced := func(id uint32, name string) *synced {
-		return &synced{table: &table{Name: name}, id: id, key: []int{0, 1}, columns: []*column{
-			{Name: "price", Type: &valueType{Kind: "numeric"}},
-			{Name: "shop", Type: &valueType{Kind: "text"}},
-			{Name: "note", Type: &valueType{Kind: "text"}},
+	priced := func(id uint32, name string) *replica.Table {
+		return &replica.Table{Table: &pgdata.Table{Name: name}, ID: id, KeyCells: []int{0, 1}, Sent: []*pgdata.Column{
+			{Name: "price", Type: &pgdata.Type{Kind: "numeric"}},
+			{Name: "shop", Type: &pgdata.Type{Kind: "text"}},
+			{Name: "note", Type: &pgdata.Type{Kind: "text"}},
 		}}
 	}
-	tables := schema{1: priced(1, "a"), 2: priced(2, "b")}
+	tables := replica.Schema{1: priced(1, "a"), 2: priced(2, "b")}
 	const setUp = `{"insert": "a", "row": {"price": "14.50", "shop": "x", "note": "other table"}},
 		{"insert": "b", "row": {"price": "14.50", "shop": "w", "note": "other shop"}},
 		{"insert": "b", "row": {"price": "14.50", "shop": "x", "note": "old"}}`
@@ -32,11 +34,11 @@ func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
 		if err := json.Unmarshal([]byte("["+setUp+", {"+op+"}]"), &ops); err != nil {
 			t.Fatal(err)
 		}
-		rows := newRowSet()
-		err := tables.run(ops, rows)
+		rows := replica.NewRowSet()
+		err := tables.Run(ops, rows)
 		var notes []string
 		for _, held := range rows.Values() {
-			notes = append(notes, string(held.cells()[2]))
+			notes = append(notes, string(held.Cells()[2]))
 		}
 		if got := fmt.Sprint(notes); err != nil || got != want {
 			t.Errorf("after %s the rows are %s, not %s: %v", op, got, want, err)
@@ -45,9 +47,9 @@ func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
 }
 
 func TestAPendingWriteIsShownWithoutWhatTheReplicaLacks(t *testing.T) {
-	s := &state{rows: newRowSet(), schema: schema{1: {
-		table: &table{Name: "a"}, id: 1, key: []int{0},
-		columns: []*column{{Name: "id", Type: &valueType{Kind: "text"}}, {Name: "n", Type: &valueType{Kind: "int"}}},
+	s := &state{rows: replica.NewRowSet(), schema: replica.Schema{1: {
+		Table: &pgdata.Table{Name: "a"}, ID: 1, KeyCells: []int{0},
+		Sent: []*pgdata.Column{{Name: "id", Type: &pgdata.Type{Kind: "text"}}, {Name: "n", Type: &pgdata.Type{Kind: "int"}}},
 	}}}
 	for second, want := range map[string]int{
 		`"insert": "a", "row": {"id": "y"}`:              2,

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -55,7 +56,7 @@ func TestAWriteThatIsDoubledAcrossAMigrationIsFound(t *testing.T) {
 	s.migrate(`ALTER TABLE "Note" ADD n int DEFAULT 7`, "-")
 	s.patch(protocol.Patch{}, s.notes("1, 2", nil))
 	save(2, first)
-	if r := s.finish(); r.ByPromise[AtMostOnce] != 1 {
+	if r := s.finish(); r.ByPromise[verdict.AtMostOnce] != 1 {
 		t.Fatalf("a doubled write gives %v", r.Violations)
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -43,11 +46,11 @@ func TestRowsShownAsLiterals(t *testing.T) {
 			f.recorder.Watched(1, []byte(c.query), nil)
 			f.commit(`UPDATE doc SET body = 'null', parts = ARRAY['null', '1']::jsonb[]`)
 			rows := f.rows("owner: true", "seat: true")
-			doc := must(f.schema.named("doc"))
-			cells := []cell{intCell(1), intCell(1), cell("null"), must(doc.columns[3].Type.parse(`{"null",1}`))}
-			rows[doc.place(cells)] = &heldRow{table: doc}
+			doc := must(f.schema.Named("doc"))
+			cells := []pgdata.Cell{pgdata.IntCell(1), pgdata.IntCell(1), pgdata.Cell("null"), must(doc.Sent[3].Type.Parse(`{"null",1}`))}
+			rows[doc.Place(cells)] = &replica.Row{Table: doc}
 			for _, value := range cells {
-				rows[doc.place(cells)].data = appendCell(rows[doc.place(cells)].data, value)
+				rows[doc.Place(cells)].Data = pgdata.AppendCell(rows[doc.Place(cells)].Data, value)
 			}
 			f.patch(states(protocol.Complete, 1, 2, 3), rows)
 			var shown []history.Row
@@ -55,7 +58,7 @@ func TestRowsShownAsLiterals(t *testing.T) {
 				t.Fatal(err)
 			}
 			f.recorder.Showed(1, f.position.Step, 0, true, shown)
-			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[ShowsReplica] ||
+			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[verdict.ShowsReplica] ||
 				!c.wrong && r.CheckedShows != 1 {
 				t.Error(r)
 			}
@@ -102,7 +105,7 @@ func TestAShownAggregateIsPostgressUnlessAWriteIsPending(t *testing.T) {
 				f.commit(f.claim(true))
 				f.settle(true, f.held)
 			}
-			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[ShowsReplica] ||
+			if r := f.finish(); r.Passed() == c.wrong || r.ViolationCount != r.ByPromise[verdict.ShowsReplica] ||
 				(r.CheckedShownAggregates == 0) != c.pending {
 				t.Error(r)
 			}

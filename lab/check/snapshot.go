@@ -13,6 +13,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/replica"
+	"github.com/levada-sync/levada/lab/check/translate"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -34,7 +39,7 @@ func (k *checker) spotChecks(ctx context.Context) (all []hearing, err error) {
 			if s.Final {
 				version = k.manifest.End
 			}
-			all = append(all, hearing{version, func(j *judge) ([]Violation, error) { return j.spotCheck(ctx, s) }})
+			all = append(all, hearing{version, func(j *judge) ([]verdict.Violation, error) { return j.spotCheck(ctx, s) }})
 		}
 	}
 	return all, nil
@@ -45,35 +50,35 @@ func (k *checker) spotChecks(ctx context.Context) (all []hearing, err error) {
 type spotCheck struct {
 	trial
 	snapshot *history.Snapshot
-	needed   map[string]*asked // by tag; a row is taken out when it is found in the snapshot
+	needed   map[string]*translate.Asked // by tag; a row is taken out when it is found in the snapshot
 }
 
 // keyedHash is a row of a snapshot.
 type keyedHash struct {
-	key  []cell
+	key  []pgdata.Cell
 	hash uint32
 }
 
 // part is a table, or one column family of it.
 type part struct {
 	table  uint32
-	family families
+	family translate.Families
 }
 
-func (j *judge) spotCheck(ctx context.Context, s *history.Snapshot) ([]Violation, error) {
+func (j *judge) spotCheck(ctx context.Context, s *history.Snapshot) ([]verdict.Violation, error) {
 	// A trial takes from its state only what names a violation.
 	named := &state{
 		client: &client{name: s.Client}, position: protocol.Position{Version: s.Version},
 		final: s.Final, checkAt: j.manifest.End,
 	}
-	c := &spotCheck{trial: trial{judge: j, state: named}, snapshot: s, needed: map[string]*asked{}}
+	c := &spotCheck{trial: trial{judge: j, state: named}, snapshot: s, needed: map[string]*translate.Asked{}}
 	err := c.run(ctx)
-	if errors.As(err, new(nonsense)) || strings.HasPrefix(sqlState(err), dataException) {
-		c.violate(OneVersion, "", "it cannot be compared with Postgres: %v", err)
+	if errors.As(err, new(nonsense)) || strings.HasPrefix(capture.SqlState(err), dataException) {
+		c.violate(verdict.OneVersion, "", "it cannot be compared with Postgres: %v", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("checking a snapshot of %s at version %d: %w", s.Client, s.Version, err)
 	}
-	j.findings.count(func(r *Result) {
+	j.findings.Count(func(r *verdict.Result) {
 		r.SpotChecks++
 		r.SpotCheckedRows += len(s.Hashes)
 		if s.Final {
@@ -88,9 +93,9 @@ func (j *judge) spotCheck(ctx context.Context, s *history.Snapshot) ([]Violation
 
 func (c *spotCheck) run(ctx context.Context) error {
 	if _, real := slices.BinarySearch(c.commits, c.snapshot.Version); !real && c.snapshot.Version > c.manifest.Start {
-		c.violate(OneVersion, "", "no commit ends at its version")
+		c.violate(verdict.OneVersion, "", "no commit ends at its version")
 	}
-	tables, err := parseSchema(c.snapshot.Schema, c.era.catalog)
+	tables, err := replica.ParseSchema(c.snapshot.Schema, c.era.catalog)
 	if err != nil {
 		return nonsense{fmt.Errorf("its schema is not Postgres's at that version: %w", err)}
 	}
@@ -106,7 +111,7 @@ func (c *spotCheck) run(ctx context.Context) error {
 	}
 	c.compareTotals(held[part{aggregateTable, 1}])
 	for _, id := range slices.Sorted(maps.Keys(tables)) {
-		for _, family := range tables[id].all().each() {
+		for _, family := range tables[id].All().Each() {
 			if rows := held[part{id, family}]; rows == nil {
 				continue
 			} else if err := c.compareTable(ctx, tables[id], family, rows); err != nil {
@@ -115,7 +120,7 @@ func (c *spotCheck) run(ctx context.Context) error {
 		}
 	}
 	for _, tag := range slices.Sorted(maps.Keys(c.needed)) {
-		c.violate(OneVersion, tag, "it is missing, and needed by %s", c.needed[tag].text)
+		c.violate(verdict.OneVersion, tag, "it is missing, and needed by %s", c.needed[tag].Text)
 	}
 	return nil
 }
@@ -123,37 +128,37 @@ func (c *spotCheck) run(ctx context.Context) error {
 func (c *spotCheck) findNeeded(ctx context.Context) error {
 	done := map[string]bool{}
 	for _, q := range c.snapshot.Queries {
-		a := c.queries.ask(q.Query, q.Params)
-		if a.err != nil {
-			return nonsense{fmt.Errorf("a complete query is not well formed: %w", a.err)}
+		a := c.queries.Ask(q.Query, q.Params)
+		if a.Err != nil {
+			return nonsense{fmt.Errorf("a complete query is not well formed: %w", a.Err)}
 		}
-		if done[a.text] {
+		if done[a.Text] {
 			continue
 		}
 		answer, err := c.ask(ctx, a, false)
 		if err != nil {
 			return err
 		}
-		answer.needs(c.needed, a)
-		if err := c.findTotals(a.query, answer, a); err != nil {
+		answer.Needs(c.needed, a)
+		if err := c.findTotals(a.Query, answer, a); err != nil {
 			return err
 		}
-		done[a.text] = true
+		done[a.Text] = true
 	}
 	return nil
 }
 
-func (c *spotCheck) heldByTable(tables schema) (_ map[part][]keyedHash, err error) {
+func (c *spotCheck) heldByTable(tables replica.Schema) (_ map[part][]keyedHash, err error) {
 	held, hashes := map[part][]keyedHash{}, c.snapshot.Hashes
 	for id, data := range c.snapshot.Keys.All() {
 		of := part{id, 1}
 		if t := tables[id]; t != nil {
-			if data, of.family, err = t.splitPiece(data); err != nil {
+			if data, of.family, err = t.SplitPiece(data); err != nil {
 				return nil, err
 			}
 		}
-		key, err := splitCells(data)
-		fits := id == aggregateTable && len(key) == 2 || tables[id] != nil && len(key) == len(tables[id].key)
+		key, err := pgdata.SplitCells(data)
+		fits := id == aggregateTable && len(key) == 2 || tables[id] != nil && len(key) == len(tables[id].KeyCells)
 		if err != nil || !fits || len(hashes) == 0 {
 			return nil, fmt.Errorf("it has a malformed key of table %d", id)
 		}
@@ -163,30 +168,30 @@ func (c *spotCheck) heldByTable(tables schema) (_ map[part][]keyedHash, err erro
 }
 
 // compareTable reads Postgres's row for each held key, as text, and encodes it as the protocol would.
-func (c *spotCheck) compareTable(ctx context.Context, t *synced, family families, held []keyedHash) error {
-	x := c.translation(&asked{}, c.claims, false)
-	sql, err := x.rowsByKey(t, family, held)
+func (c *spotCheck) compareTable(ctx context.Context, t *replica.Table, family translate.Families, held []keyedHash) error {
+	x := c.translation(&translate.Asked{}, c.claims, false)
+	sql, err := rowsByKeySQL(x, t, family, held)
 	if err != nil {
 		return nonsense{err}
 	}
-	rows, _ := c.conn.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, x.arguments.values...)...)
+	rows, _ := c.conn.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, x.Arguments.Values...)...)
 	defer rows.Close()
 	for i := 0; rows.Next(); i++ {
 		values := rows.RawValues()
-		tag, readable, texts := pieceTag(string(values[0]), family), string(values[1]), values[2:]
+		tag, readable, texts := translate.PieceTag(string(values[0]), family), string(values[1]), values[2:]
 		switch {
 		case readable == "":
-			c.violate(OneVersion, tag, "Postgres has no such row at this version")
+			c.violate(verdict.OneVersion, tag, "Postgres has no such row at this version")
 		case readable == "f":
-			c.violate(OnlyReadable, tag, "the read rule denies it to this user")
+			c.violate(verdict.OnlyReadable, tag, "the read rule denies it to this user")
 		case c.needed[tag] == nil:
-			c.violate(OnlyNeeded, tag, "no complete query needs it")
-		case len(t.nameless) > 0: // its hash covers a cell that Postgres no longer has
+			c.violate(verdict.OnlyNeeded, tag, "no complete query needs it")
+		case len(t.Nameless) > 0: // its hash covers a cell that Postgres no longer has
 		default:
-			if hash, err := t.hashOf(texts, family); err != nil {
+			if hash, err := t.HashOf(texts, family); err != nil {
 				return fmt.Errorf("%s: %w", tag, err)
 			} else if hash != held[i].hash {
-				c.violate(OneVersion, tag, "its values are not those that Postgres has")
+				c.violate(verdict.OneVersion, tag, "its values are not those that Postgres has")
 			}
 		}
 		delete(c.needed, tag)
@@ -194,51 +199,35 @@ func (c *spotCheck) compareTable(ctx context.Context, t *synced, family families
 	return rows.Err()
 }
 
-// rowsByKey selects, for each key in order, the row's tag, whether the user may read it, and its columns. All but the
+// rowsByKeySQL selects, for each key in order, the row's tag, whether the user may read it, and its columns. All but the
 // tag are NULL if there is no such row.
-func (x *translation) rowsByKey(t *synced, family families, held []keyedHash) (string, error) {
-	real := x.source(t.Name, false)
-	readable := x.readable(real)
+func rowsByKeySQL(x *translate.Translation, t *replica.Table, family translate.Families, held []keyedHash) (string, error) {
+	real := x.Source(t.Name, false)
+	readable := x.Readable(real)
 	var columns, arrays, fields, key, sameKey []string
-	var ruled families // as the rules have them, whatever the node's schema says
-	for i, c := range t.columns {
-		columns = append(columns, real.alias+"."+c.sql())
-		if t.familyOf(i)&family != 0 {
-			ruled |= x.rules[t.Name].familyOf(c.Name)
+	var ruled translate.Families // as the rules have them, whatever the node's schema says
+	for i, c := range t.Sent {
+		columns = append(columns, real.Alias+"."+c.SQL())
+		if t.FamilyOf(i)&family != 0 {
+			ruled |= x.Rules[t.Name].FamilyOf(c.Name)
 		}
 	}
-	readable = "(" + readable + " AND " + x.has(real, ruled) + ")"
-	for i, position := range t.key {
-		c, texts := t.columns[position], make(pgtype.FlatArray[string], len(held))
+	readable = "(" + readable + " AND " + x.Has(real, ruled) + ")"
+	for i, position := range t.KeyCells {
+		c, texts := t.Sent[position], make(pgtype.FlatArray[string], len(held))
 		for n, row := range held {
 			var err error
-			if texts[n], err = c.Type.text(row.key[i]); err != nil {
+			if texts[n], err = c.Type.Text(row.key[i]); err != nil {
 				return "", fmt.Errorf("a key of %s: %w", t.Name, err)
 			}
 		}
-		x.arguments.values = append(x.arguments.values, texts)
-		arrays, fields = append(arrays, fmt.Sprintf("$%d::text[]", len(x.arguments.values))), append(fields, fmt.Sprintf("k%d", i))
+		x.Arguments.Values = append(x.Arguments.Values, texts)
+		arrays, fields = append(arrays, fmt.Sprintf("$%d::text[]", len(x.Arguments.Values))), append(fields, fmt.Sprintf("k%d", i))
 		key = append(key, fmt.Sprintf("held.k%d::%s", i, c.Type.SQL))
 		sameKey = append(sameKey, fmt.Sprintf("%s::%s = %s", columns[position], c.Type.SQL, key[i]))
 	}
 	return fmt.Sprintf("SELECT %s, p.* FROM unnest(%s) WITH ORDINALITY held (%s, n) "+
 		"LEFT JOIN LATERAL (SELECT %s IS TRUE, %s FROM %s WHERE %s OFFSET 0) p ON true ORDER BY held.n",
-		tagOf(t.table, key), strings.Join(arrays, ", "), strings.Join(fields, ", "),
-		readable, strings.Join(columns, ", "), x.from(real), strings.Join(sameKey, " AND ")), x.err
-}
-
-// hashOf takes a row's columns as Postgres prints them, with nil for NULL. It hashes the row, or one piece of it.
-func (t *synced) hashOf(texts [][]byte, family families) (uint32, error) {
-	var data []byte
-	for i, text := range texts {
-		var value cell
-		if text != nil {
-			var err error
-			if value, err = t.columns[i].Type.parse(string(text)); err != nil {
-				return 0, err
-			}
-		}
-		data = appendCell(data, value)
-	}
-	return protocol.Hash(t.id, t.mix(data, family, nil).pieces()[0]), nil
+		translate.TagOf(t.Table, key), strings.Join(arrays, ", "), strings.Join(fields, ", "),
+		readable, strings.Join(columns, ", "), x.From(real), strings.Join(sameKey, " AND ")), x.Err
 }

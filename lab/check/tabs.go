@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/levada-sync/levada/lab/check/verdict"
+)
 
 // tabs follows who leads a group that several browser tabs share. A history of one client never uses it.
 //
@@ -36,7 +40,7 @@ func (c *client) helloFromTab(tab, number int) {
 	switch place := slices.Index(c.tabs.leaders, tab); {
 	case tab == 0:
 	case place < 0:
-		c.violate(OneLeader, "", "tab %d sent a hello, although it knew that it did not lead", tab)
+		c.violate(verdict.OneLeader, "", "tab %d sent a hello, although it knew that it did not lead", tab)
 	case place < len(c.tabs.leaders)-1:
 		c.tabs.setAside(number, &branch{current: c.current})
 	case c.socket != nil && c.socket.tab != tab:

@@ -3,6 +3,8 @@ package check
 import (
 	"cmp"
 	"slices"
+
+	"github.com/levada-sync/levada/lab/check/capture"
 )
 
 // Several writes can share a commit. Each is then judged by the states between that commit's changes, as if it had its own.
@@ -16,7 +18,7 @@ func (e *effect) mayBeIdle() bool {
 }
 
 // place fits each client's writes to a shared commit's changes, in their order. It also returns the effects that find no room.
-func (e *effects) place(tx *transaction) (spans map[*write]span, unplaced []*effect) {
+func (e *effects) place(tx *capture.Transaction) (spans map[*write]span, unplaced []*effect) {
 	if e.applied[tx.End] < 2 {
 		return nil, nil
 	}
@@ -55,7 +57,7 @@ func (e *effects) place(tx *transaction) (spans map[*write]span, unplaced []*eff
 }
 
 // deletesAlone reports whether an effect is a delete, and no write that can be before it in its commit is known to have the same.
-func (e *effects) deletesAlone(tx *transaction, planned *effect) bool {
+func (e *effects) deletesAlone(tx *capture.Transaction, planned *effect) bool {
 	return planned.verb == "delete" && !slices.ContainsFunc(e.byRow[nameRow(planned.table, planned.key)], func(other *effect) bool {
 		return other.verb == "delete" && other.write.version == tx.End &&
 			(other.write.client != planned.write.client || other.write.number < planned.write.number)
@@ -73,7 +75,7 @@ func (e *effects) mustShow(w *write) (needed []*effect) {
 }
 
 // showing returns the places, within a range, of the changes that could be an effect's.
-func (e *effects) showing(tx *transaction, planned *effect, from, to int) (at []int) {
+func (e *effects) showing(tx *capture.Transaction, planned *effect, from, to int) (at []int) {
 	name, tables := nameRow(planned.table, planned.key), e.eraAt(tx.End).catalog
 	for i := from; i < to; i++ {
 		if c := &tx.Changes[i]; c.Table == name.table && nameRow(tables[c.Table], c.Key) == name && planned.shownBy(c, tables[c.Table]) {
@@ -85,28 +87,28 @@ func (e *effects) showing(tx *transaction, planned *effect, from, to int) (at []
 
 // holdsWithin reports whether the row of an effect that may be idle is as that would leave it, at some state of a span.
 // It is not known if the commit does not change that row.
-func (e *effects) holdsWithin(tx *transaction, planned *effect, s span) (holds, known bool) {
+func (e *effects) holdsWithin(tx *capture.Transaction, planned *effect, s span) (holds, known bool) {
 	name, wanted, since := nameRow(planned.table, planned.key), planned.verb != "delete", 0
 	var exists bool
 	note := func(until int) { holds = holds || exists == wanted && since <= s.latestEnd && until >= s.earliestBegin }
 	for i := range tx.Changes {
 		c := &tx.Changes[i]
 		t := e.eraAt(tx.End).catalog[c.Table]
-		keys := c.keys(t)
+		keys := c.Keys(t)
 		at := slices.IndexFunc(keys, func(key []string) bool { return nameRow(t, key) == name })
 		if at < 0 {
 			continue
 		}
-		exists = c.Op != opInsert && at == 0
+		exists = c.Op != capture.OpInsert && at == 0
 		note(i)
-		exists, since, known = c.Op != opDelete && nameRow(t, keys[len(keys)-1]) == name, i+1, true
+		exists, since, known = c.Op != capture.OpDelete && nameRow(t, keys[len(keys)-1]) == name, i+1, true
 	}
 	note(len(tx.Changes))
 	return holds && known, known
 }
 
 // within returns the appeals of a shared commit's own writes, by the states within it in which their answer may have changed.
-func (as *appeals) within(tx *transaction, spans map[*write]span) map[int][]*appeal {
+func (as *appeals) within(tx *capture.Transaction, spans map[*write]span) map[int][]*appeal {
 	due, tables := map[int][]*appeal{}, as.eraAt(tx.End).catalog
 	for _, a := range as.open {
 		for i := 0; i < spans[a.write].latestBegin && !a.dismissed.Load(); i++ {

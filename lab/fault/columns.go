@@ -11,12 +11,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/pgdata"
+	"github.com/levada-sync/levada/lab/check/translate"
 )
 
 // column is one of the workload's own, with what is needed to change it and to change it back.
 type column struct {
-	check.Column
+	pgdata.ColumnName
 	table, name string // quoted
 	declared    string
 	kind        string // in pg_type
@@ -105,17 +106,17 @@ const dropStep = "drop a query's column"
 // ownSteps change columns that the workload's queries and rules read, drawn by the seed. A write rule's values are
 // never changed, since a write that must be rejected might then be allowed.
 func (m *migration) ownSteps(ctx context.Context) (steps []step, err error) {
-	readers, err := check.ReadersOf(m.workload.RulesJSON(), m.workload.Queries)
+	readers, err := translate.ReadersOf(m.workload.RulesJSON(), m.workload.Queries)
 	if err != nil {
 		return nil, err
 	}
-	free := func(c *column) bool { return !c.key && !slices.Contains(readers.WriteRules, c.Column) }
+	free := func(c *column) bool { return !c.key && !slices.Contains(readers.WriteRules, c.ColumnName) }
 	all := func(*column) bool { return true }
 	// A table whose listed key is gone stays hidden until another list is applied.
 	renamable := func(c *column) bool { return !c.key || m.listed[c.Table].Columns == nil }
 	for _, s := range []struct {
 		name   string
-		among  []check.Column
+		among  []pgdata.ColumnName
 		suits  func(*column) bool
 		change func(*column) change
 	}{
@@ -163,14 +164,14 @@ func (m *migration) inOrder(table string) bool {
 }
 
 // draw returns a column for which Postgres takes a change and its undoing, or nil.
-func (m *migration) draw(ctx context.Context, among []check.Column, plan func(*column) change) (*column, error) {
+func (m *migration) draw(ctx context.Context, among []pgdata.ColumnName, plan func(*column) change) (*column, error) {
 	conn, err := pgx.Connect(ctx, m.url)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close(ctx)
 	for _, i := range m.random.Perm(len(among)) {
-		c := &column{Column: among[i]}
+		c := &column{ColumnName: among[i]}
 		err := conn.QueryRow(ctx, columnSQL, c.Table, c.Name, mostMigrated).
 			Scan(&c.table, &c.name, &c.declared, &c.kind, &c.key, &c.indexed, &c.settings, &c.rebuild)
 		if errors.Is(err, pgx.ErrNoRows) {

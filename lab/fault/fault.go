@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/report"
 )
 
@@ -156,7 +156,7 @@ func (s *Script) Judge(r *report.Report) []string {
 		return []string{"the fault did not happen"}
 	}
 	problems := s.ledger.problems
-	if s.rig.frozeLong.Load() && r.Check != nil && r.Check.ByPromise[check.GraceEnds] > 0 {
+	if s.rig.frozeLong.Load() && r.Check != nil && r.Check.ByPromise[verdict.GraceEnds] > 0 {
 		problems = append(problems, "a node was frozen for over a second at a time, as so light a load calls for")
 	}
 	for i, injury := range s.ledger.sorted() {

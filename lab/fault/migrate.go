@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/report"
 )
 
@@ -86,7 +86,7 @@ func (m *migration) ddl(ctx context.Context, sql string) func() error {
 			if err != nil || done {
 				return err
 			}
-			return check.Migrate(ctx, m.url, sql+"; COMMENT ON SCHEMA public IS "+number)
+			return capture.Migrate(ctx, m.url, sql+"; COMMENT ON SCHEMA public IS "+number)
 		})
 	}
 }
@@ -110,7 +110,7 @@ func (m *migration) apply(ctx context.Context, config []byte) func() error {
 			} else if unstored != "" {
 				return fmt.Errorf("levada apply stored other rules or columns than it was given, for %s", unstored)
 			}
-			return query(ctx, m.url, check.VisibleSQL)
+			return query(ctx, m.url, capture.VisibleSQL)
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 )
 
 const slotDropped, failover, epochEnded = "drop the slot", "fail over", "end the epoch"
@@ -157,6 +157,6 @@ func failOverPostgres(ctx context.Context, s *Stage) error {
 		})
 		s.primary.Kill()
 		s.primary, s.standby = s.standby, s.primary
-		return errors.Join(err, s.primary.TakeOver(ctx, s.standby, check.SlotPrefix+"*"))
+		return errors.Join(err, s.primary.TakeOver(ctx, s.standby, capture.SlotPrefix+"*"))
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -233,7 +233,7 @@ func (t *timeline) auditReplaced(d delivery) {
 			continue
 		}
 		if at, _ := t.around(c.row, d.from); t.differs(at, c.columns, content{sum: c.was}, false) {
-			t.violations.add(t.tally, check.OneVersion, "a row was stale until a later patch", "client", d.client,
+			t.violations.add(t.tally, verdict.OneVersion, "a row was stale until a later patch", "client", d.client,
 				"changed", t.commits[t.touches[at].commit].version, "held", d.from)
 		}
 	}
@@ -269,7 +269,7 @@ func (t *timeline) audit(u *user, stayed bool) {
 		}
 	}
 	for _, column := range lacked {
-		c.violation(u, check.OneVersion, "a schema lacked a column that no migration was hiding", column)
+		c.violation(u, verdict.OneVersion, "a schema lacked a column that no migration was hiding", column)
 	}
 	if owed != nil {
 		c.miss(measure.NeverArrived, owed.time, "a column that other clients had")
@@ -277,9 +277,9 @@ func (t *timeline) audit(u *user, stayed bool) {
 	for _, m := range missed {
 		detail := fmt.Sprintf("it was changed at version %d, and the replica is at %+v", m.version, u.replica.position)
 		if m.version <= u.replica.position.Version {
-			c.violation(u, check.OneVersion, "a row is not as Postgres has it", detail)
+			c.violation(u, verdict.OneVersion, "a row is not as Postgres has it", detail)
 		} else if stayed {
-			c.violation(u, check.Converges, "a row's last change never arrived", detail)
+			c.violation(u, verdict.Converges, "a row's last change never arrived", detail)
 		}
 		c.miss(measure.NeverArrived, m.time, "before the client stopped")
 	}

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/workload"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -283,14 +283,14 @@ func (c *crowd) miss(kind measure.Count, at measure.Time, why any) {
 	c.lastMiss.Store(text)
 }
 
-func (c *crowd) violation(u *user, promise check.Promise, what string, detail any) {
+func (c *crowd) violation(u *user, promise verdict.Promise, what string, detail any) {
 	c.violations.add(c.tally, promise, what, "client", u.name, "claims", string(u.who.Claims), "detail", detail)
 }
 
 // violations counts each in a tally, and logs the first few with their details.
 type violations struct{ count atomic.Int64 }
 
-func (v *violations) add(tally *measure.Tally, promise check.Promise, what string, details ...any) {
+func (v *violations) add(tally *measure.Tally, promise verdict.Promise, what string, details ...any) {
 	text := fmt.Sprintf("promise %d (%s)", int(promise), what)
 	if v.count.Add(1) <= loggedViolations {
 		slog.Error(text, details...)

@@ -13,7 +13,7 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/backend"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
@@ -104,7 +104,7 @@ func (f *full) stop(stayed bool) {
 	f.client.Close()
 	f.tellers.Wait()
 	if err := f.recorder.End(stayed); err != nil {
-		f.user.crowd.violation(f.user, check.Converges, "a history could not be recorded, so it is unchecked", err)
+		f.user.crowd.violation(f.user, verdict.Converges, "a history could not be recorded, so it is unchecked", err)
 	}
 }
 
@@ -277,7 +277,7 @@ func (f *full) applied(p *protocol.Patch, _ protocol.Position) {
 		f.user.replica.salted = &f.salted
 		defer func() { f.user.replica.salted = nil }()
 		if err := f.user.patched(p, f.node, at); err != nil {
-			f.user.crowd.violation(f.user, check.RightPatches, "the Go client applied a patch that did not fit", err)
+			f.user.crowd.violation(f.user, verdict.RightPatches, "the Go client applied a patch that did not fit", err)
 		}
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/workload"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 )
 
 // Guests are few, so each is far busier than the workload's users.
@@ -102,7 +102,7 @@ func (g *guests) ask(what string) {
 		g.crowd.tally.Event("a guest %s", event)
 	}
 	for _, problem := range answer.Problems {
-		g.crowd.violation(g.all[0].user, check.Converges, "a guest's own program found fault", problem)
+		g.crowd.violation(g.all[0].user, verdict.Converges, "a guest's own program found fault", problem)
 	}
 }
 

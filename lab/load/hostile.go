@@ -15,7 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -97,7 +97,7 @@ func (a *attacker) greet(ctx context.Context, hello *protocol.Hello, read bool) 
 }
 
 // mustBeRefused counts anything but an error or a beat as a violation.
-func (a *attacker) mustBeRefused(ctx context.Context, promise check.Promise, what string, hello *protocol.Hello) {
+func (a *attacker) mustBeRefused(ctx context.Context, promise verdict.Promise, what string, hello *protocol.Hello) {
 	s := a.greet(ctx, hello, false)
 	for s != nil && s.receive(func(frame []byte, _ bool) error {
 		switch message, _ := protocol.Unmarshal(frame); message.(type) {
@@ -128,7 +128,7 @@ func (a *attacker) forgeTokens(ctx context.Context) {
 		"an expired token":            sign(jwt.SigningMethodHS256, secret, -time.Hour),
 		"a token with other's claims": strings.Join(spliced, "."),
 	} {
-		a.mustBeRefused(ctx, check.OnlyGoodTokens, what, &protocol.Hello{Protocol: protocol.Version, Token: token})
+		a.mustBeRefused(ctx, verdict.OnlyGoodTokens, what, &protocol.Hello{Protocol: protocol.Version, Token: token})
 	}
 }
 
@@ -143,7 +143,7 @@ func (a *attacker) stealGroup(ctx context.Context) {
 		}
 		victim.mu.Unlock()
 		if hello.Client != "" {
-			a.mustBeRefused(ctx, check.OwnClientID, "another user's client id", hello)
+			a.mustBeRefused(ctx, verdict.OwnClientID, "another user's client id", hello)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/client/link"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -38,7 +38,7 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 	u.terms = served(u.terms, from.schema, u.replica.position)
 	if p.Reset && had != nil {
 		u.crowd.miss(measure.Resynced, at, "the node reset the replica")
-		u.crowd.violation(u, check.NoNeedlessNo, "a replica was reset though it was offered", u.replica.position)
+		u.crowd.violation(u, verdict.NoNeedlessNo, "a replica was reset though it was offered", u.replica.position)
 	}
 	if had != nil && epoch != from.Epoch {
 		u.crowd.tally.Event("%s", NewEpoch)
@@ -171,7 +171,7 @@ func (u *user) settled(code protocol.Code, at measure.Time) {
 	u.writing, u.lastSaved = u.writing[1:], code == ""
 	u.waited(measure.Settle, w.due, at)
 	if code == "" && w.kind.Expect != "" {
-		u.crowd.violation(u, check.WriteRulesHold, "a write that the rules must refuse was saved", w.kind.Name)
+		u.crowd.violation(u, verdict.WriteRulesHold, "a write that the rules must refuse was saved", w.kind.Name)
 	} else if code != "" {
 		u.crowd.tally.Event("write %s was rejected: %s", w.kind.Name, code)
 	}
@@ -180,7 +180,7 @@ func (u *user) settled(code protocol.Code, at measure.Time) {
 // lost takes the end of a socket, or of a try for one.
 func (u *user) lost(reason error, at measure.Time) {
 	if errors.Is(reason, core.ErrBadPatch) {
-		u.crowd.violation(u, check.RightPatches, "a patch did not fit the replica", reason)
+		u.crowd.violation(u, verdict.RightPatches, "a patch did not fit the replica", reason)
 		u.crowd.miss(measure.Resynced, at, "after a wrong patch")
 	}
 	if !u.live {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/internal/dev/workload"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -188,7 +188,7 @@ func (t *thin) takePatch(frame []byte) error {
 
 func (t *thin) settle(ledger *protocol.Ledger) {
 	if ledger.Last < t.settled || ledger.Last > t.settled+uint64(t.risked) {
-		t.user.crowd.violation(t.user, check.SettledByLedger, "a ledger lost a write, or settled one never sent",
+		t.user.crowd.violation(t.user, verdict.SettledByLedger, "a ledger lost a write, or settled one never sent",
 			fmt.Sprintf("it is at %d, with %d settled and %d more sent", ledger.Last, t.settled, t.risked))
 		return
 	}
@@ -200,7 +200,7 @@ func (t *thin) settle(ledger *protocol.Ledger) {
 			}
 		}
 		if code == protocol.WriteHeld { // none of the lab's faults loses a commit that a device has seen
-			t.user.crowd.violation(t.user, check.NoNeedlessNo, "a write was held though nothing was lost", t.writes[0].Basis)
+			t.user.crowd.violation(t.user, verdict.NoNeedlessNo, "a write was held though nothing was lost", t.writes[0].Basis)
 		}
 		t.settleOne(code)
 	}

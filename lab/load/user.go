@@ -10,7 +10,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/levada-sync/levada/internal/dev/workload"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -256,7 +256,7 @@ func (u *user) leave(stayed bool) {
 		u.crowd.tally.Outage(*u.outage)
 	}
 	if stayed && !u.live && !u.endedLive {
-		u.crowd.violation(u, check.Converges, "a client was still without a node after the faults had ended", nil)
+		u.crowd.violation(u, verdict.Converges, "a client was still without a node after the faults had ended", nil)
 	} else {
 		u.crowd.timeline.audit(u, stayed)
 	}
@@ -274,11 +274,11 @@ func (u *user) countUnanswered() {
 			continue
 		}
 		u.crowd.miss(measure.NeverOpened, o.due, "by the end")
-		u.crowd.violation(u, check.Converges, "a query was never answered", nil)
+		u.crowd.violation(u, verdict.Converges, "a query was never answered", nil)
 	}
 	for _, w := range u.writing {
 		u.crowd.miss(measure.NeverSettled, w.due, "by the end")
-		u.crowd.violation(u, check.Converges, "a write was never settled", w.kind.Name)
+		u.crowd.violation(u, verdict.Converges, "a write was never settled", w.kind.Name)
 	}
 }
 

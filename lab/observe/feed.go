@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
@@ -21,7 +21,7 @@ const (
 )
 
 // committed takes a commit from the lab's slot.
-func (o *observer) committed(c check.Commit) {
+func (o *observer) committed(c capture.Commit) {
 	commit := part.Commit{
 		Version: c.End, Time: measure.Time(c.Time.UnixMicro()), Hot: slices.Contains(c.Marks, load.HotMark),
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -44,7 +45,7 @@ func Read(dir string) (*Observation, error) {
 
 // Check runs the checker on the run's folder, and settles the samples that were in doubt. The database at replay must
 // hold the app's rows as they were when the run began, and is left with those of its end.
-func (o *Observation) Check(ctx context.Context, dir, replay string, states int) (*check.Result, error) {
+func (o *Observation) Check(ctx context.Context, dir, replay string, states int) (*verdict.Result, error) {
 	rules, err := os.ReadFile(filepath.Join(dir, rulesFile))
 	if err != nil {
 		return nil, err

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/part"
 )
 
@@ -38,7 +38,7 @@ func (s *layouts) isSynced(table, column string) bool {
 }
 
 // take notes tables as they are from a version on.
-func (s *layouts) take(version uint64, tables []check.Table) {
+func (s *layouts) take(version uint64, tables []capture.Table) {
 	for _, t := range tables {
 		synced := map[string]uint64{}
 		for _, name := range t.Columns {
@@ -53,13 +53,13 @@ func (s *layouts) take(version uint64, tables []check.Table) {
 	}
 }
 
-func (s *layouts) tables(c check.Commit) (untold []part.Table) {
+func (s *layouts) tables(c capture.Commit) (untold []part.Table) {
 	s.take(c.End, c.Migrated)
 	untold, s.untold = s.untold, nil
 	return untold
 }
 
-func (s *layouts) touches(c check.Commit) (touches []part.Touch, fresh []part.Layout) {
+func (s *layouts) touches(c capture.Commit) (touches []part.Touch, fresh []part.Layout) {
 	for _, t := range c.Rows {
 		touch := part.Touch{Row: part.NewRowID(part.TableID(t.Table), t.Key), Op: part.Op(t.Op)}
 		if t.Row != nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 )
@@ -109,9 +110,9 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	if err != nil {
 		return nil, err
 	}
-	capture, err := check.StartCapture(ctx, check.CaptureConfig{
+	capturing, err := capture.Start(ctx, capture.Config{
 		Upstream: o.Plan.Upstream, Standby: o.Plan.Standby, Dir: filepath.Join(o.Dir, captureDir),
-		OnStart:  func(tables []check.Table) { o.layouts.take(0, tables) },
+		OnStart:  func(tables []capture.Table) { o.layouts.take(0, tables) },
 		OnCommit: o.committed, Convert: func(stamp time.Time) time.Time { return keeper.convert(ctx, stamp) },
 	})
 	if err != nil {
@@ -125,7 +126,7 @@ func Run(ctx context.Context, config Config) (*Observation, error) {
 	err = o.conduct(ctx)
 	finishing, cancel := context.WithTimeout(ctx, slotPatience)
 	defer cancel()
-	if finishErr := capture.Finish(finishing); err == nil {
+	if finishErr := capturing.Finish(finishing); err == nil {
 		err = finishErr
 	}
 	o.mu.Lock()

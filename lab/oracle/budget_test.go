@@ -1,11 +1,15 @@
 package oracle
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/lab/oracle/cases"
+)
 
 // Only one of the two queries fits the user's budget. A hidden row that matches the first takes that off its common view, so
 // the second is ready sooner.
 func TestAHiddenRowDoesNotDecideWhichQueryIsOverTheUsersBudget(t *testing.T) {
-	c, err := ParseCase([]byte(`{
+	c, err := cases.ParseCase([]byte(`{
 		"tables": [{"name":"articles","columns":[{"name":"id","type":"int2"},{"name":"u","type":"int2"},{"name":"x","type":"int8"}],"key":["id"]}],
 		"rules": {"articles":{"not":{"exists":{"from":"articles","on":{"id":"id"},"where":["u","=",{"auth":"sub"}]}}}},
 		"queries": [

@@ -8,6 +8,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/store/storetest"
+	"github.com/levada-sync/levada/lab/oracle/cases"
+	"github.com/levada-sync/levada/lab/oracle/draw"
 )
 
 // A compiler remembers what it has worked out for earlier requests. This draws many for each query of a case, from so few
@@ -15,23 +17,22 @@ import (
 func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
 	compiled, seeds := 0, *seedCount/6
 	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
-		g := newGenerator(seed)
-		schema := g.c.schema()
-		rules, err := query.ParseRules(schema, g.c.rulesJSON())
+		c, requests := draw.Requests(seed, 40)
+		schema := c.Schema()
+		rules, err := query.ParseRules(schema, c.RulesJSON())
 		if err != nil {
 			t.Fatal(err)
 		}
 		used, users := query.NewCompiler(schema, rules), map[string]*query.User{}
-		for i := range 40 * len(g.c.Queries) {
-			n := i % len(g.c.Queries)
-			text, params, claims := encode(g.c.Queries[n]), drawParams(g.params[n]), g.values.claims(g.values.valueOf(integers))
-			who := string(encode(claims))
+		for i, r := range requests {
+			text, params, claims := cases.Encode(c.Queries[i%len(c.Queries)]), r.Params, r.Claims
+			who := string(cases.Encode(claims))
 			if users[who] == nil {
-				users[who] = used.For(rawValues(claims))
+				users[who] = used.For(cases.RawValues(claims))
 			}
 			got := formsOf(users[who], text, params, uint64(i))
-			if want := formsOf(query.NewCompiler(schema, rules).For(rawValues(claims)), text, params, uint64(i)); got != want {
-				t.Fatalf("seed %d: the forms differ for %s\nwith %s and %s", seed, text, encode(params), who)
+			if want := formsOf(query.NewCompiler(schema, rules).For(cases.RawValues(claims)), text, params, uint64(i)); got != want {
+				t.Fatalf("seed %d: the forms differ for %s\nwith %s and %s", seed, text, cases.Encode(params), who)
 			}
 			if got != "" {
 				compiled++
@@ -46,7 +47,7 @@ func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
 // formsOf describes a request's gates, and its views if those find nothing, if they hold, and for some facts that are drawn
 // from a seed. It is empty for a refusal.
 func formsOf(user *query.User, text []byte, params object, seed uint64) (keys string) {
-	request, err := user.Request(text, rawValues(params))
+	request, err := user.Request(text, cases.RawValues(params))
 	if err != nil {
 		return ""
 	}

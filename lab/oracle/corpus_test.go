@@ -13,14 +13,18 @@ import (
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/lab/oracle/cases"
+	"github.com/levada-sync/levada/lab/oracle/pgsql"
+	"github.com/levada-sync/levada/lab/oracle/reference"
+	"github.com/levada-sync/levada/lab/oracle/sim"
 	"github.com/levada-sync/levada/protocol"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
-func openPostgres(t *testing.T, url string) *Postgres {
+func openPostgres(t *testing.T, url string) *pgsql.Postgres {
 	t.Helper()
-	pg, err := NewPostgres(t.Context(), pgtest.Connect(t, url))
+	pg, err := pgsql.NewPostgres(t.Context(), pgtest.Connect(t, url))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,11 +33,11 @@ func openPostgres(t *testing.T, url string) *Postgres {
 
 // corpus is one file of testdata/corpus.
 type corpus struct {
-	Case
+	cases.Case
 	enums     map[string][]string
-	rows      []change
-	bound     binding
-	questions []question
+	rows      []cases.Change
+	bound     cases.Binding
+	questions []pgsql.Question
 	expected  []string
 	lines     []int
 }
@@ -43,7 +47,7 @@ func readCorpus(t *testing.T, path string) *corpus {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &corpus{Case: Case{Rules: object{}, Families: map[string][]Family{}}, enums: map[string][]string{}}
+	c := &corpus{Case: cases.Case{Rules: object{}, Families: map[string][]cases.Family{}}, enums: map[string][]string{}}
 	for i, line := range strings.Split(string(text), "\n") {
 		if err := c.read(line, i+1); err != nil {
 			t.Fatalf("%s:%d: %v", path, i+1, err)
@@ -61,27 +65,27 @@ func (c *corpus) read(line string, number int) error {
 		c.enums[words[0]] = words[1:]
 	case "table":
 		key := slices.Index(words, "key")
-		table := &Table{Name: words[0], Key: words[key+1:]}
+		table := &cases.Table{Name: words[0], Key: words[key+1:]}
 		for _, column := range words[1:key] {
 			column, nullable := strings.CutSuffix(column, "?")
 			name, typeName, _ := strings.Cut(column, ":")
-			table.Columns = append(table.Columns, Column{name, typeName, c.enums[typeName], nullable})
+			table.Columns = append(table.Columns, cases.Column{Name: name, Type: typeName, Labels: c.enums[typeName], Nullable: nullable})
 		}
 		c.Tables, c.Rules[table.Name] = append(c.Tables, table), true
 	case "family":
 		table := c.Tables[len(c.Tables)-1].Name
-		c.Families[table] = append(c.Families[table], Family{Columns: words})
+		c.Families[table] = append(c.Families[table], cases.Family{Columns: words})
 	case "row":
 		return c.readRow(words[0], rest[strings.Index(rest, "["):])
 	case "params":
-		c.bound.params = nil
-		return decode([]byte(rest), &c.bound.params)
+		c.bound.Params = nil
+		return cases.Decode([]byte(rest), &c.bound.Params)
 	case "claims":
-		c.bound.claims = nil
-		return decode([]byte(rest), &c.bound.claims)
+		c.bound.Claims = nil
+		return cases.Decode([]byte(rest), &c.bound.Claims)
 	case "query":
-		c.questions = append(c.questions, question{commits: 1, binding: c.bound})
-		return decode([]byte(rest), &c.questions[len(c.questions)-1].query)
+		c.questions = append(c.questions, pgsql.Question{Commits: 1, Binding: c.bound})
+		return cases.Decode([]byte(rest), &c.questions[len(c.questions)-1].Query)
 	case "=>":
 		c.expected, c.lines = append(c.expected, rest), append(c.lines, number)
 	default:
@@ -92,50 +96,50 @@ func (c *corpus) read(line string, number int) error {
 
 func (c *corpus) readRow(name, list string) error {
 	var literals []any
-	err := decode([]byte(list), &literals)
+	err := cases.Decode([]byte(list), &literals)
 	table, values := c.Tables[len(c.Tables)-1], object{}
 	for i, v := range literals {
 		values[table.Columns[i].Name] = v
 	}
-	r := newModel(&c.Case).record(table, values)
-	r.label = name
-	c.rows = append(c.rows, change{table: table, new: r})
+	r := cases.NewModel(&c.Case).Record(table, values)
+	r.Label = name
+	c.rows = append(c.rows, cases.Change{Table: table, New: r})
 	return err
 }
 
 // clientAnswer gives every row to a real client, and has it answer the question.
-func (c *corpus) clientAnswer(t *testing.T, q question) string {
-	schema, now := c.schema(), time.Unix(0, 0)
-	patch, records := protocol.Patch{First: true, Reset: true, Version: 1}, []*record{}
+func (c *corpus) clientAnswer(t *testing.T, q pgsql.Question) string {
+	schema, now := c.Schema(), time.Unix(0, 0)
+	patch, records := protocol.Patch{First: true, Reset: true, Version: 1}, []*cases.Record{}
 	for _, inserted := range c.rows {
-		id := schema.Table(inserted.table.Name).ID
-		for _, sent := range newReference(&c.Case, nil, binding{}).sentWhole(inserted.new) {
-			patch.Puts, patch.PutCount = patch.Puts.Append(id, sent.cells), patch.PutCount+1
-			patch.Digest += protocol.Hash(id, sent.cells)
+		id := schema.Table(inserted.Table.Name).ID
+		for _, sent := range reference.New(&c.Case, nil, cases.Binding{}).SentWhole(inserted.New) {
+			patch.Puts, patch.PutCount = patch.Puts.Append(id, sent.Cells), patch.PutCount+1
+			patch.Digest += protocol.Hash(id, sent.Cells)
 		}
-		records = append(records, inserted.new)
+		records = append(records, inserted.New)
 	}
 	text, id := schema.Public()
 	whole, _ := replica.New(text)
-	if _, err := whole.Compile(encode(q.query), rawValues(q.params), rawValues(q.claims)); err != nil {
+	if _, err := whole.Compile(cases.Encode(q.Query), cases.RawValues(q.Params), cases.RawValues(q.Claims)); err != nil {
 		return "error"
 	}
 	welcome, _ := protocol.Marshal(&protocol.Welcome{Client: "c", Epoch: "e", SchemaID: id, Schema: text})
 	client := core.New(core.Config{Addrs: []string{"node"}, Rand: rand.New(rand.NewPCG(1, 1))}, now)
-	client.SetToken(now, sign(q.claims))
+	client.SetToken(now, sim.Sign(q.Claims))
 	socket := client.Take().Socket
 	client.Connected(now, socket)
 	client.Receive(now, socket, welcome, false)
 	client.Receive(now, socket, patch.Append(nil), true)
-	if _, err := client.Open(encode(q.query), rawValues(q.params)); err != nil {
+	if _, err := client.Open(cases.Encode(q.Query), cases.RawValues(q.Params)); err != nil {
 		t.Fatal(err)
 	}
 	effects := client.Take()
 	if effects.Hangup != nil {
 		t.Fatal(effects.Hangup)
 	}
-	labelOf := func(r replica.Row) string { return labelAmong(records, r) }
-	return render(effects.Changed[0].Result.Rows, labelOf)
+	labelOf := func(r replica.Row) string { return reference.LabelAmong(records, r) }
+	return sim.Render(effects.Changed[0].Result.Rows, labelOf)
 }
 
 func TestCorpus(t *testing.T) {
@@ -156,8 +160,8 @@ func TestCorpus(t *testing.T) {
 			if c.expected[i] == "error" {
 				continue
 			}
-			q.of = &c.Case
-			got, err := pg.answers(t.Context(), &c.Case, [][]change{c.rows}, []question{q})
+			q.Of = &c.Case
+			got, err := pg.Answers(t.Context(), &c.Case, [][]cases.Change{c.rows}, []pgsql.Question{q})
 			if err != nil || got[0] != c.expected[i] {
 				t.Errorf("%s:%d: Postgres says %q, %v", path, c.lines[i], got, err)
 			}

@@ -18,6 +18,10 @@ import (
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/lab/oracle/cases"
+	"github.com/levada-sync/levada/lab/oracle/pgsql"
+	"github.com/levada-sync/levada/lab/oracle/reference"
+	"github.com/levada-sync/levada/lab/oracle/sim"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -29,7 +33,7 @@ type liveRun struct {
 	clients []*liveClient
 
 	mu sync.Mutex // guards what follows and the clients' fields; never held while a client is called
-	*history
+	*sim.History
 	deadline time.Time
 	timeout  *time.Timer // ends ctx at the deadline
 }
@@ -38,7 +42,7 @@ type liveRun struct {
 type liveClient struct {
 	salt protocol.Salt // of its latest content
 	*liveRun
-	*witness
+	*sim.Witness
 	options client.Options
 	client  *client.Client
 	queries []*client.Query // the clock's first
@@ -78,7 +82,7 @@ func (r *liveRun) untimed(f func()) {
 	})
 }
 
-func (r *liveRun) clock() *Table { return r.Tables[len(r.Tables)-1] }
+func (r *liveRun) clock() *cases.Table { return r.Tables[len(r.Tables)-1] }
 
 func (r *liveRun) run(addr string) {
 	var cancel context.CancelFunc
@@ -104,65 +108,65 @@ func (r *liveRun) run(addr string) {
 	})
 }
 
-func (r *liveRun) do(step Step) {
+func (r *liveRun) do(step cases.Step) {
 	switch c := r.clients[step.Client]; step.Do {
-	case doCommit:
+	case cases.DoCommit:
 		r.commit(step.Ops, nil)
-	case doWrite:
+	case cases.DoWrite:
 		r.commit(step.Ops, c)
-	case doOpen:
-		c.open(newOpening(r.Queries[step.N], step.Values))
-	case doClose:
+	case cases.DoOpen:
+		c.open(sim.NewOpening(r.Queries[step.N], step.Values))
+	case cases.DoClose:
 		if n := 1 + step.N; n < len(c.queries) {
 			c.queries[n].Close()
 			c.queries = slices.Delete(c.queries, n, n+1)
 		}
-	case doClaims:
+	case cases.DoClaims:
 		c.sign(step.Values)
 		c.client.RefreshToken()
-	case doReconnect, doCrash:
+	case cases.DoReconnect, cases.DoCrash:
 		r.locked(func() { c.conn.Close() })
-	case doReload:
+	case cases.DoReload:
 		c.client.Close()
 		c.start()
 	}
 }
 
 // commit runs a transaction, as the client's write if there is one and row operations can say the same.
-func (r *liveRun) commit(ops []Op, by *liveClient) {
-	var v *version
+func (r *liveRun) commit(ops []cases.Op, by *liveClient) {
+	var v *sim.Version
 	r.locked(func() {
-		v = r.add(append(slices.Clone(ops), Op{Table: r.clock().Name, Put: object{"commits": number(len(r.versions))}}))
+		v = r.Add(append(slices.Clone(ops), cases.Op{Table: r.clock().Name, Put: object{"commits": cases.Number(len(r.Versions))}}))
 	})
 	var statements []string
 	var write []client.Op
-	for _, c := range v.changes {
-		statements = append(statements, changeSQL(c))
+	for _, c := range v.Changes {
+		statements = append(statements, pgsql.ChangeSQL(c))
 		switch {
 		case by == nil:
-		case c.new == nil:
-			write = append(write, client.Delete(c.table.Name, keyOf(c.table, c.old.values)))
-		case c.old == nil || maps.Equal(keyOf(c.table, c.old.values), keyOf(c.table, c.new.values)):
-			write = append(write, client.Upsert(c.table.Name, c.new.values))
+		case c.New == nil:
+			write = append(write, client.Delete(c.Table.Name, cases.KeyOf(c.Table, c.Old.Values)))
+		case c.Old == nil || maps.Equal(cases.KeyOf(c.Table, c.Old.Values), cases.KeyOf(c.Table, c.New.Values)):
+			write = append(write, client.Upsert(c.Table.Name, c.New.Values))
 		}
-		if r.Rules[c.table.Name] == nil {
+		if r.Rules[c.Table.Name] == nil {
 			by = nil
 		}
 	}
 	if by == nil || len(write) < len(statements) {
 		_, err := r.conn.Exec(r.t.Context(), strings.Join(statements, ";"))
-		must(err)
+		cases.Must(err)
 		return
 	}
 	w, err := by.client.Write(write...)
-	must(err)
-	must(w.Wait(r.ctx))
+	cases.Must(err)
+	cases.Must(w.Wait(r.ctx))
 	// Postgres streams a commit a moment before its queries see it, and the next commit may change these rows.
 	const sql = "SELECT coalesce(max(last), 0) >= $2 FROM levada.ledger WHERE client = $1"
 	for s, visible := by.client.Snapshot(), false; !visible; {
-		must(r.conn.QueryRow(r.ctx, sql, s.Client, s.LastWrite).Scan(&visible))
+		cases.Must(r.conn.QueryRow(r.ctx, sql, s.Client, s.LastWrite).Scan(&visible))
 	}
-	r.locked(func() { r.counts["writes"]++ })
+	r.locked(func() { r.Counts["writes"]++ })
 }
 
 // calm waits until every client has every commit, every query and its claims.
@@ -172,19 +176,19 @@ func (r *liveRun) calm() {
 			select {
 			case <-c.checked:
 			case <-r.ctx.Done():
-				fail("stuck", "%+v", c.client.Snapshot().Status)
+				cases.Fail("stuck", "%+v", c.client.Snapshot().Status)
 			}
 		}
 		if stats := c.client.Stats(); stats.BadPatches+stats.Resets > 0 {
-			fail("resync", "%+v", stats)
+			cases.Fail("resync", "%+v", stats)
 		}
 	}
 }
 
 func (c *liveClient) current() (is bool) {
 	c.locked(func() {
-		partial := func(q *client.Query) bool { return c.results[q.ID()].State == client.Partial }
-		is = c.commits == c.latest().commits && c.who.text == identify(c.token).text &&
+		partial := func(q *client.Query) bool { return c.Results[q.ID()].State == client.Partial }
+		is = c.commits == c.Latest().Commits && c.Who.Text == sim.Identify(c.token).Text &&
 			!slices.ContainsFunc(c.queries, partial)
 	})
 	return is
@@ -216,36 +220,36 @@ func (r *liveRun) addClient(addr string, claims object) {
 }
 
 func (c *liveClient) sign(claims object) {
-	token, err := auth.Sign(testAuth, rawValues(claims), time.Now().Add(time.Hour))
-	must(err)
+	token, err := auth.Sign(testAuth, cases.RawValues(claims), time.Now().Add(time.Hour))
+	cases.Must(err)
 	c.locked(func() { c.token = token })
 }
 
 // start makes the client, from its storage if it has any, and opens the queries that it had.
 func (c *liveClient) start() {
-	openings := []*opening{newOpening(object{"from": c.clock().Name}, nil)}
+	openings := []*sim.Opening{sim.NewOpening(object{"from": c.clock().Name}, nil)}
 	c.locked(func() {
 		for _, q := range c.queries[min(len(c.queries), 1):] {
-			openings = append(openings, c.openings[q.ID()])
+			openings = append(openings, c.Openings[q.ID()])
 		}
-		c.witness, c.queries = newWitness(c.liveRun.history), nil
+		c.Witness, c.queries = sim.NewWitness(c.liveRun.History), nil
 	})
 	var err error
 	c.client, err = client.New(c.options)
-	must(err)
+	cases.Must(err)
 	for i, o := range openings {
 		c.open(o)
 		if i == 0 {
 			_, err := c.queries[0].Complete(c.ctx)
-			must(err)
+			cases.Must(err)
 		}
 	}
 }
 
-func (c *liveClient) open(o *opening) {
-	c.locked(func() { c.openings[uint32(len(c.openings)+1)] = o })
-	q, err := c.client.Open(string(encode(o.query)), o.params)
-	must(err)
+func (c *liveClient) open(o *sim.Opening) {
+	c.locked(func() { c.Openings[uint32(len(c.Openings)+1)] = o })
+	q, err := c.client.Open(string(cases.Encode(o.Query)), o.Params)
+	cases.Must(err)
 	c.queries = append(c.queries, q)
 }
 
@@ -254,7 +258,7 @@ func (c *liveClient) observer() client.Observer {
 	return client.Observer{
 		Sent: func(frame []byte) {
 			message, _ := protocol.Unmarshal(frame)
-			c.locked(func() { c.sent(message); c.noteSalt(message) })
+			c.locked(func() { c.Sent(message); c.noteSalt(message) })
 		},
 		Received: func(frame []byte, _ bool) {
 			message, _ := protocol.Unmarshal(frame)
@@ -298,8 +302,8 @@ func (c *liveClient) learnTables(text []byte) {
 		return
 	}
 	schema, err := row.ParseSchema(text)
-	must(err)
-	for _, t := range c.engine.Tables[1:] {
+	cases.Must(err)
+	for _, t := range c.Engine.Tables[1:] {
 		if told := schema.Table(t.Name); told != nil {
 			c.tableIDs[told.ID] = told
 		}
@@ -332,20 +336,20 @@ func (c *liveClient) check(p *protocol.Patch, s *client.Snapshot) {
 	}
 	for _, state := range p.Queries {
 		if state.State == protocol.Refused && !strings.Contains(state.Message, "too large") {
-			fail("refused", "%s", fmt.Sprint(state))
+			cases.Fail("refused", "%s", fmt.Sprint(state))
 		}
 	}
 	var held []string
 	for item, cells := range c.rows {
 		if told := c.tableIDs[item.Table]; item.Table != row.AggregateTable { // the answers check those
-			held = append(held, heldLabel(c.engine.Table(told.Name), told, cells))
+			held = append(held, reference.HeldLabel(c.Engine.Table(told.Name), told, cells))
 		}
 	}
-	v := c.versions[c.commits]
-	c.applied(p)
-	c.checkRows(v, held)
-	c.results = s.Results
+	v := c.Versions[c.commits]
+	c.Applied(p)
+	c.CheckRows(v, held)
+	c.Results = s.Results
 	if s.Pending == 0 {
-		c.checkAnswers(v, slices.Collect(maps.Keys(s.Results)))
+		c.CheckAnswers(v, slices.Collect(maps.Keys(s.Results)))
 	}
 }

@@ -21,6 +21,10 @@ import (
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/threshold"
+	"github.com/levada-sync/levada/lab/oracle/cases"
+	"github.com/levada-sync/levada/lab/oracle/draw"
+	"github.com/levada-sync/levada/lab/oracle/pgsql"
+	"github.com/levada-sync/levada/lab/oracle/sim"
 )
 
 var (
@@ -36,14 +40,14 @@ var testAuth = auth.Config{Secret: "a secret of at least thirty-two bytes"}
 // TestWholeNode runs cases with nothing simulated: Postgres, slot, log, copy, engine, records, writes and sockets.
 // The cases of one node run at the same time, each in tables of its own.
 func TestWholeNode(t *testing.T) {
-	total := Counts{}
+	total := sim.Counts{}
 	for first := uint64(0); first < *nodeSeeds; first += casesForEachNode {
 		t.Run(fmt.Sprint(*firstSeed+first), func(t *testing.T) {
-			var cases []*Case
+			var batch []*cases.Case
 			for seed := first; seed < min(first+casesForEachNode, *nodeSeeds); seed++ {
-				cases = append(cases, withClock(Generate(*firstSeed+seed)))
+				batch = append(batch, withClock(draw.Case(*firstSeed+seed)))
 			}
-			runOnNode(t, cases, total)
+			runOnNode(t, batch, total)
 		})
 	}
 	logCounts(t, total)
@@ -67,16 +71,16 @@ func TestWholeNodeUnderLoad(t *testing.T) {
 				lowered++
 			}
 			t.Cleanup(threshold.Lower(lowered))
-			var cases []*Case
+			var batch []*cases.Case
 			for n := range uint64(casesAtOnce) {
-				c := generateLong(FirstLongSeed+first+n, users)
+				c := draw.Long(draw.FirstLongSeed+first+n, users)
 				for i := range c.Steps {
 					c.Steps[i].Noise = uint32((i + 1) % 40) // at 0, all clients must catch up
 				}
-				cases = append(cases, withClock(c))
+				batch = append(batch, withClock(c))
 			}
-			total, taken := Counts{}, pathsFromNow()
-			runOnNode(t, cases, total)
+			total, taken := sim.Counts{}, pathsFromNow()
+			runOnNode(t, batch, total)
 			total[restarts] = taken()[restarts]
 			if logCounts(t, total); total[restarts] > 0 || !invariants.Enabled {
 				left, inVain = left-1, 0
@@ -87,27 +91,27 @@ func TestWholeNodeUnderLoad(t *testing.T) {
 
 // withClock adds a table whose one row counts the case's commits. Each client syncs it, which tells the test how many
 // commits a patch has: Postgres does not tell a transaction its own version.
-func withClock(c *Case) *Case {
-	clock := &Table{Name: fmt.Sprint("clock", c.Seed), Key: []string{"id"},
-		Columns: []Column{{Name: "id", Type: "int4"}, {Name: "commits", Type: "int4"}}}
+func withClock(c *cases.Case) *cases.Case {
+	clock := &cases.Table{Name: fmt.Sprint("clock", c.Seed), Key: []string{"id"},
+		Columns: []cases.Column{{Name: "id", Type: "int4"}, {Name: "commits", Type: "int4"}}}
 	c.Tables, c.Rules[clock.Name] = append(c.Tables, clock), true
 	c.Queries = append(c.Queries, object{"from": clock.Name})
 	return c
 }
 
-func runOnNode(t *testing.T, cases []*Case, total Counts) {
-	all := &Case{Rules: object{}, Families: map[string][]Family{}}
-	for _, c := range cases {
+func runOnNode(t *testing.T, batch []*cases.Case, total sim.Counts) {
+	all := &cases.Case{Rules: object{}, Families: map[string][]cases.Family{}}
+	for _, c := range batch {
 		all.Tables, all.Queries = append(all.Tables, c.Tables...), append(all.Queries, c.Queries...)
 		for name, rule := range c.Rules {
 			all.Rules[name] = rule
 		}
 		maps.Copy(all.Families, c.Families)
 	}
-	url := pgtest.DatabaseWith(t, localpg.ByteOrder, citextSQL, strings.Join(slices.Concat(createSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
-	runs := make([]*liveRun, len(cases))
-	for i, c := range cases {
-		runs[i] = &liveRun{t: t, history: newHistory(c), conn: pgtest.Connect(t, url)}
+	url := pgtest.DatabaseWith(t, localpg.ByteOrder, pgsql.CitextSQL, strings.Join(slices.Concat(pgsql.CreateSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
+	runs := make([]*liveRun, len(batch))
+	for i, c := range batch {
+		runs[i] = &liveRun{t: t, History: sim.NewHistory(c), conn: pgtest.Connect(t, url)}
 		if i%2 == 0 { // these rows come by the first copy, and the others through the log
 			runs[i].commit(c.Steps[0].Ops, nil)
 			c.Steps = c.Steps[1:]
@@ -124,17 +128,17 @@ func runOnNode(t *testing.T, cases []*Case, total Counts) {
 	running.Wait()
 	pg := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder))
 	for _, r := range runs {
-		if failure := (&Report{Counts: r.counts, history: r.history}).Verify(t.Context(), pg); failure != nil {
+		if failure := (&sim.Report{Counts: r.Counts, History: r.History}).Verify(t.Context(), pg); failure != nil {
 			t.Errorf("seed %d: %v", r.Seed, failure)
 		}
-		total.add(r.counts)
+		total.Add(r.Counts)
 	}
 }
 
 // reindex makes and drops indexes until it is stopped. That changes no answer, but each is a migration, and a simulated
 // node cannot have one built.
-func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Counts) (stop func()) {
-	conn, g := pgtest.Connect(t, url), blankGenerator(*firstSeed, 2)
+func reindex(t *testing.T, n *node.Node, url string, tables []*cases.Table, total sim.Counts) (stop func()) {
+	conn, g := pgtest.Connect(t, url), draw.BlankGenerator(*firstSeed, 2)
 	stopping, made := make(chan struct{}), 0
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -148,9 +152,9 @@ func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Coun
 				continue
 			}
 			made++
-			table, name := pick(g, tables...), fmt.Sprint("passing", g.IntN(len(tables)))
-			column, other := pick(g, table.Columns...).Name, pick(g, table.Columns...).Name
-			on := pick(g, "USING hash ("+column+")", "("+column+" DESC)", "("+other+", "+column+")")
+			table, name := draw.Pick(g, tables...), fmt.Sprint("passing", g.IntN(len(tables)))
+			column, other := draw.Pick(g, table.Columns...).Name, draw.Pick(g, table.Columns...).Name
+			on := draw.Pick(g, "USING hash ("+column+")", "("+column+" DESC)", "("+other+", "+column+")")
 			sql := fmt.Sprintf("DROP INDEX IF EXISTS %s; CREATE INDEX %[1]s ON %s %s", name, table.Name, on)
 			if _, err := conn.Exec(t.Context(), sql); err != nil {
 				t.Log(err) // it may lose a deadlock
@@ -160,14 +164,14 @@ func reindex(t *testing.T, n *node.Node, url string, tables []*Table, total Coun
 	return func() { close(stopping); running.Wait(); total["indexes made"] += made }
 }
 
-func indexSQL(tables []*Table) (statements []string) {
+func indexSQL(tables []*cases.Table) (statements []string) {
 	for _, t := range tables {
 		for _, index := range t.Indexes {
-			text := fmt.Sprintf("CREATE INDEX ON %s (%s)", t.Name, joinMapped(index.Order, func(pair []string) string {
+			text := fmt.Sprintf("CREATE INDEX ON %s (%s)", t.Name, cases.JoinMapped(index.Order, func(pair []string) string {
 				return strings.Join(pair, " ")
 			}))
 			for i, test := range index.Only {
-				term := new(translator).test(test[0].(string), t.column(test[0]), test[1].(string), test[2])
+				term := new(pgsql.Translator).Test(test[0].(string), t.Column(test[0]), test[1].(string), test[2])
 				text += []string{" WHERE ", " AND "}[min(i, 1)] + term
 			}
 			statements = append(statements, text)
@@ -177,7 +181,7 @@ func indexSQL(tables []*Table) (statements []string) {
 }
 
 // startNode declares the case's queries, and the node serves no others.
-func startNode(t *testing.T, url string, c *Case) *node.Node {
+func startNode(t *testing.T, url string, c *cases.Case) *node.Node {
 	tables, declared := object{}, object{}
 	for i, q := range c.Queries {
 		declared[fmt.Sprint("q", i)] = q
@@ -187,10 +191,10 @@ func startNode(t *testing.T, url string, c *Case) *node.Node {
 		for _, column := range table.Columns {
 			columns = append(columns, column.Name)
 		}
-		tables[table.Name] = object{"columns": columns, "exclude": []string{strings.Trim(labelColumn, `"`)}}
+		tables[table.Name] = object{"columns": columns, "exclude": []string{strings.Trim(pgsql.LabelColumn, `"`)}}
 	}
-	settings, err := config.Parse("test", encode(object{
-		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.rulesJSON(), "grace_s": 0.2,
+	settings, err := config.Parse("test", cases.Encode(object{
+		"auth": object{"secret": testAuth.Secret}, "tables": tables, "rules": c.RulesJSON(), "grace_s": 0.2,
 		"text_order": "levada", "queries": declared,
 	}), os.LookupEnv)
 	if err != nil {

@@ -20,6 +20,10 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/threshold"
+	"github.com/levada-sync/levada/lab/oracle/cases"
+	"github.com/levada-sync/levada/lab/oracle/draw"
+	"github.com/levada-sync/levada/lab/oracle/pgsql"
+	"github.com/levada-sync/levada/lab/oracle/sim"
 )
 
 var (
@@ -33,17 +37,19 @@ var (
 	dumpFile      = flag.String("dump", "", "a file for each seed's questions and answers, as a line of JSON")
 )
 
+type object = map[string]any
+
 const maxFailures = 3
 
 // judge runs cases on one goroutine.
 type judge struct {
 	t   *testing.T
 	dir string
-	pg  *Postgres
+	pg  *pgsql.Postgres
 }
 
-func (j judge) run(c *Case, askPostgres bool) (*Report, *Failure) {
-	report, failure := Run(c, j.dir, nil)
+func (j judge) run(c *cases.Case, askPostgres bool) (*sim.Report, *cases.Failure) {
+	report, failure := sim.Run(c, j.dir, nil)
 	if failure == nil && askPostgres {
 		failure = report.Verify(j.t.Context(), j.pg)
 	}
@@ -51,14 +57,14 @@ func (j judge) run(c *Case, askPostgres bool) (*Report, *Failure) {
 }
 
 // keep shrinks a failing case, and writes it where TestKeptCases will find it.
-func (j judge) keep(c *Case, failure *Failure) {
+func (j judge) keep(c *cases.Case, failure *cases.Failure) {
 	if !*shrinks {
 		j.t.Errorf("seed %d: %.4000v", c.Seed, failure)
 		return
 	}
 	path, askPostgres := filepath.Join(*keepDir, fmt.Sprintf("seed-%d.json", c.Seed)), failure.Kind == "postgres"
 	j.t.Logf("shrinking seed %d, which can take minutes: %.2000v", c.Seed, failure)
-	c = Shrink(c, func(smaller *Case) bool {
+	c = cases.Shrink(c, func(smaller *cases.Case) bool {
 		_, again := j.run(smaller, askPostgres)
 		if again != nil && again.Kind == failure.Kind {
 			failure = again
@@ -82,7 +88,7 @@ func TestRandomCases(t *testing.T) {
 
 // TestRandomAggregates runs cases in which some queries and relations are aggregates. It takes the same flags.
 func TestRandomAggregates(t *testing.T) {
-	total := runSeeds(t, FirstAggregateSeed+*firstSeed)
+	total := runSeeds(t, draw.FirstAggregateSeed+*firstSeed)
 	if *seedCount >= 100 && total["distinct answers with aggregates"] < total["distinct answers"]/3 {
 		t.Error("the cases have too few aggregates")
 	}
@@ -90,7 +96,7 @@ func TestRandomAggregates(t *testing.T) {
 
 // TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
 func TestRandomFamilies(t *testing.T) {
-	total := runSeeds(t, FirstFamilySeed+*firstSeed)
+	total := runSeeds(t, draw.FirstFamilySeed+*firstSeed)
 	if *seedCount >= 100 && total["distinct answers that lack columns"] < total["distinct answers with rows"]/3 {
 		t.Error("too few answers lack a column")
 	}
@@ -98,14 +104,14 @@ func TestRandomFamilies(t *testing.T) {
 
 // TestRandomSearches runs cases whose queries search by words. It takes the same flags.
 func TestRandomSearches(t *testing.T) {
-	if total := runSeeds(t, FirstSearchSeed+*firstSeed); *seedCount >= 100 && total["lookups by words"] == 0 {
+	if total := runSeeds(t, draw.FirstSearchSeed+*firstSeed); *seedCount >= 100 && total["lookups by words"] == 0 {
 		t.Error("no search used an index")
 	}
 }
 
 // TestRandomNested runs cases whose queries test the insides of arrays and JSON. It takes the same flags.
 func TestRandomNested(t *testing.T) {
-	total := runSeeds(t, FirstNestedSeed+*firstSeed)
+	total := runSeeds(t, draw.FirstNestedSeed+*firstSeed)
 	for _, name := range []string{"lookups by the contents of arrays and JSON", "lookups in an index of a part of JSON"} {
 		if *seedCount >= 500 && total[name] == 0 {
 			t.Errorf("no case had %s", name)
@@ -114,11 +120,11 @@ func TestRandomNested(t *testing.T) {
 }
 
 // TestRandomJSONClaims runs cases whose rules compare claims with parts of JSON of any type. It takes the same flags.
-func TestRandomJSONClaims(t *testing.T) { runSeeds(t, FirstJSONClaimSeed+*firstSeed) }
+func TestRandomJSONClaims(t *testing.T) { runSeeds(t, draw.FirstJSONClaimSeed+*firstSeed) }
 
 // TestRandomTokens runs cases whose rules test rows against the user's lists. It takes the same flags.
 func TestRandomTokens(t *testing.T) {
-	total := runSeeds(t, FirstTokenSeed+*firstSeed)
+	total := runSeeds(t, draw.FirstTokenSeed+*firstSeed)
 	for _, name := range []string{"queries that join a common view", "queries that go on to another common view"} {
 		if *seedCount >= 100 && total[name] < total["seeds"]/5 {
 			t.Errorf("%d cases had only %d %s", total["seeds"], total[name], name)
@@ -128,7 +134,7 @@ func TestRandomTokens(t *testing.T) {
 
 // TestRandomLags runs cases in which commits keep coming while single views stand still for seconds. It takes the same flags.
 func TestRandomLags(t *testing.T) {
-	total := runSeeds(t, FirstLagSeed+*firstSeed)
+	total := runSeeds(t, draw.FirstLagSeed+*firstSeed)
 	for _, name := range []string{
 		"views that skip ticks", "views that lose their ticks", "personal parts", "slices that stand still for over a second",
 	} {
@@ -145,7 +151,7 @@ func TestRandomLags(t *testing.T) {
 // knows of. It takes the same flags, but runs two thirds of the seeds, and asks Postgres about a twentieth as many.
 func TestRandomLongLives(t *testing.T) {
 	taken := pathsFromNow()
-	runSomeSeeds(t, FirstLongSeed+*firstSeed, *seedCount*2/3, *postgresEvery*20)
+	runSomeSeeds(t, draw.FirstLongSeed+*firstSeed, *seedCount*2/3, *postgresEvery*20)
 	for name, times := range taken() {
 		if times == 0 && invariants.Enabled && *seedCount >= 500 {
 			t.Errorf("no case had %s", name)
@@ -155,9 +161,9 @@ func TestRandomLongLives(t *testing.T) {
 }
 
 // pathsFromNow returns a function that tells how often each path has been taken since.
-func pathsFromNow() func() Counts {
+func pathsFromNow() func() sim.Counts {
 	before := threshold.Taken()
-	return func() Counts {
+	return func() sim.Counts {
 		taken := threshold.Taken()
 		for name := range taken {
 			taken[name] -= before[name]
@@ -166,12 +172,12 @@ func pathsFromNow() func() Counts {
 	}
 }
 
-func runSeeds(t *testing.T, first uint64) Counts {
+func runSeeds(t *testing.T, first uint64) sim.Counts {
 	return runSomeSeeds(t, first, *seedCount, *postgresEvery)
 }
 
-func runSomeSeeds(t *testing.T, first, count, askEvery uint64) Counts {
-	url, total := pgtest.DatabaseWith(t, localpg.ByteOrder), Counts{}
+func runSomeSeeds(t *testing.T, first, count, askEvery uint64) sim.Counts {
+	url, total := pgtest.DatabaseWith(t, localpg.ByteOrder), sim.Counts{}
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
 	var dumps bytes.Buffer
@@ -181,7 +187,7 @@ func runSomeSeeds(t *testing.T, first, count, askEvery uint64) Counts {
 		j := judge{t, t.TempDir(), openPostgres(t, url)}
 		workers.Go(func() {
 			for n := next.Add(1) - 1; n < count && failures.Load() < maxFailures; n = next.Add(1) - 1 {
-				c := Generate(first + n)
+				c := draw.Case(first + n)
 				report, failure := j.run(c, n%askEvery == 0)
 				if failure != nil {
 					if failures.Add(1) <= maxFailures {
@@ -190,7 +196,7 @@ func runSomeSeeds(t *testing.T, first, count, askEvery uint64) Counts {
 					continue
 				}
 				mu.Lock()
-				total.add(report.Counts)
+				total.Add(report.Counts)
 				digest += report.Digest
 				if *dumpFile != "" {
 					dumps.Write(append(report.Dump(), '\n'))
@@ -210,21 +216,14 @@ func runSomeSeeds(t *testing.T, first, count, askEvery uint64) Counts {
 	return total
 }
 
-func (total Counts) add(run Counts) {
-	total["seeds"]++
-	for name, count := range run {
-		total[name] += count
-	}
-}
-
-func logCounts(t *testing.T, total Counts) {
+func logCounts(t *testing.T, total sim.Counts) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%10d %s", total[name], name)
 	}
 }
 
 // checkReach fails if the cases have stopped reaching some part of the engine.
-func checkReach(t *testing.T, total Counts) {
+func checkReach(t *testing.T, total sim.Counts) {
 	for _, name := range []string{
 		"answers from Postgres", "distinct answers with rows", "distinct answers with evidence",
 		"shared parts", "personal parts", "common views", "gates that find a row", "gates that gather",
@@ -261,11 +260,11 @@ func TestKeptCases(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			c, err := ParseCase(text)
+			c, err := cases.ParseCase(text)
 			if err != nil {
 				t.Fatal(err)
 			}
-			report, failure := Run(c, t.TempDir(), t.Output())
+			report, failure := sim.Run(c, t.TempDir(), t.Output())
 			if failure == nil {
 				failure = report.Verify(t.Context(), pg)
 			}
@@ -278,12 +277,12 @@ func TestKeptCases(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(40) {
-		written, err := ParseCase(Generate(seed).JSON())
+		written, err := cases.ParseCase(draw.Case(seed).JSON())
 		if err != nil {
 			t.Fatal(err)
 		}
-		first, failure := Run(Generate(seed), t.TempDir(), nil)
-		second, again := Run(written, t.TempDir(), nil)
+		first, failure := sim.Run(draw.Case(seed), t.TempDir(), nil)
+		second, again := sim.Run(written, t.TempDir(), nil)
 		if failure != nil || again != nil || first.Digest != second.Digest || !maps.Equal(first.Counts, second.Counts) {
 			t.Fatalf("seed %d ran differently from its file: %v, %v", seed, failure, again)
 		}
@@ -295,11 +294,11 @@ func TestSeedsReplayExactlyInAnotherProcess(t *testing.T) {
 	const child = "ORACLE_PRINT_DIGESTS"
 	if os.Getenv(child) != "" {
 		for n := range *seedCount {
-			seed := *firstSeed + n + n%2*FirstAggregateSeed
+			seed := *firstSeed + n + n%2*draw.FirstAggregateSeed
 			if n%20 == 19 {
-				seed += FirstLongSeed - FirstAggregateSeed
+				seed += draw.FirstLongSeed - draw.FirstAggregateSeed
 			}
-			report, failure := Run(Generate(seed), t.TempDir(), nil)
+			report, failure := sim.Run(draw.Case(seed), t.TempDir(), nil)
 			if failure != nil {
 				t.Fatalf("seed %d: %v", seed, failure)
 			}
@@ -334,17 +333,17 @@ func TestSeedsReplayExactlyInAnotherProcess(t *testing.T) {
 func TestACrashAfterEveryEvent(t *testing.T) {
 	fewEvents, mostEvents := *crashEvents/2, *crashEvents
 	j := judge{t: t, dir: t.TempDir()}
-	for seed, cases := *firstSeed, 0; cases < *crashSeeds && !t.Failed(); seed++ {
-		c := Generate(seed)
+	for seed, tried := *firstSeed, 0; tried < *crashSeeds && !t.Failed(); seed++ {
+		c := draw.Case(seed)
 		c.Knobs.Crashes = nil
 		report, _ := j.run(c, false) // a failure is TestRandomCases's to tell
 		if report == nil || report.Counts["events"] < fewEvents || report.Counts["events"] > mostEvents {
 			continue
 		}
-		cases++
+		tried++
 		t.Logf("seed %d has %d events", seed, report.Counts["events"])
 		for i := 0; i < 2*report.Counts["events"] && !t.Failed(); i++ {
-			c.Knobs.Crashes = []Crash{{After: 1 + i/2, Victim: i, Back: i % 3}}
+			c.Knobs.Crashes = []cases.Crash{{After: 1 + i/2, Victim: i, Back: i % 3}}
 			if crashed, failure := j.run(c, false); failure != nil {
 				j.keep(c, failure)
 			} else if crashed.Counts["crashes within a step"] != 1 {
@@ -355,12 +354,12 @@ func TestACrashAfterEveryEvent(t *testing.T) {
 }
 
 func TestShrinkKeepsOnlyWhatTheFailureNeeds(t *testing.T) {
-	truncates := func(c *Case) bool { return bytes.Contains(c.JSON(), []byte(`"truncate":true`)) }
+	truncates := func(c *cases.Case) bool { return bytes.Contains(c.JSON(), []byte(`"truncate":true`)) }
 	seed := uint64(0)
-	for !truncates(Generate(seed)) {
+	for !truncates(draw.Case(seed)) {
 		seed++
 	}
-	if c := Shrink(Generate(seed), truncates); len(c.Steps) != 1 || len(c.Steps[0].Ops) != 1 || len(c.Queries) != 0 {
+	if c := cases.Shrink(draw.Case(seed), truncates); len(c.Steps) != 1 || len(c.Steps[0].Ops) != 1 || len(c.Queries) != 0 {
 		t.Fatalf("%s", c.JSON())
 	}
 }

@@ -12,11 +12,12 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/row/words"
+	"github.com/levada-sync/levada/lab/oracle/pgsql"
 )
 
 func TestEveryCharacterIsSplitIntoWordsAsTheDocumentedSQLSplitsIt(t *testing.T) {
 	t.Parallel()
-	if page, err := os.ReadFile("../../docs/search.md"); err != nil || !strings.Contains(string(page), searchSQL) {
+	if page, err := os.ReadFile("../../docs/search.md"); err != nil || !strings.Contains(string(page), pgsql.SearchSQL) {
 		t.Errorf("docs/search.md does not have search.sql (%v)", err)
 	}
 	var texts []string
@@ -29,7 +30,7 @@ func TestEveryCharacterIsSplitIntoWordsAsTheDocumentedSQLSplitsIt(t *testing.T) 
 		}
 		texts = append(texts, string(text))
 	}
-	rows, _ := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder, "")).conn.Query(t.Context(),
+	rows, _ := openPostgres(t, pgtest.DatabaseWith(t, localpg.ByteOrder, "")).Conn.Query(t.Context(),
 		"SELECT array_to_string(pg_temp.search_words(t), ' ') FROM unnest($1::text[]) t", texts)
 	answers, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil || len(answers) != len(texts) {

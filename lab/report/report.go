@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 )
 
@@ -71,7 +71,7 @@ type Report struct {
 	Violations       int64            `json:"violations"`
 	Broken           string           `json:"broken,omitempty"`   // how many of which promise, in one line
 	ViolationsInLoad map[string]int64 `json:"violations_in_load"` // that the clients saw for themselves
-	Check            *check.Result    `json:"check"`
+	Check            *verdict.Result  `json:"check"`
 
 	Recovery *Recovery `json:"recovery,omitempty"`
 	Failure  *Failure  `json:"failure,omitempty"`
@@ -174,7 +174,7 @@ type Moment struct {
 }
 
 // Checked takes the checker's result, which is nil if it has not run, and gives the verdict.
-func (r *Report) Checked(result *check.Result) {
+func (r *Report) Checked(result *verdict.Result) {
 	r.Check, r.Violations, r.Broken = result, 0, ""
 	kinds := map[string]int64{}
 	maps.Copy(kinds, r.ViolationsInLoad)

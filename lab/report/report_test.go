@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/observe"
 	"github.com/levada-sync/levada/lab/part"
 )
 
-var clean = &check.Result{CheckedStates: 1, CheckedQueries: 1, CheckedRows: 1, FinalStates: 1}
+var clean = &verdict.Result{CheckedStates: 1, CheckedQueries: 1, CheckedRows: 1, FinalStates: 1}
 
 // steady is a run of the seconds from 100 to 160, each with these direct writes and 100 deliveries of 10 ms.
 func steady(writesPerS int64) *observe.Observation {
@@ -34,7 +34,7 @@ func steady(writesPerS int64) *observe.Observation {
 	return seen
 }
 
-func judge(seen *observe.Observation, result *check.Result) *Report {
+func judge(seen *observe.Observation, result *verdict.Result) *Report {
 	r := New(seen)
 	r.Checked(result)
 	return r
@@ -60,11 +60,11 @@ func TestWhatFailsARun(t *testing.T) {
 		"fell short":   judge(steady(950), clean),
 		"1 violations": judge(broken, clean),
 		"2 × promise 12": judge(steady(1000),
-			&check.Result{ViolationCount: 2, ByPromise: map[check.Promise]int{12: 2}}),
+			&verdict.Result{ViolationCount: 2, ByPromise: map[verdict.Promise]int{12: 2}}),
 		"did not take place":         judge(idle, clean),
 		"a drill did not take place": judge(undrilled, clean),
 		"not checked":                judge(steady(1000), nil),
-		"checked in full":            judge(steady(1000), &check.Result{}),
+		"checked in full":            judge(steady(1000), &verdict.Result{}),
 	} {
 		if r.Passed || !strings.Contains(r.Err().Error(), want) {
 			t.Errorf("want %q, got %v", want, r.Err())

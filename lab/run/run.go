@@ -22,6 +22,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/backend"
 	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/fault"
 	"github.com/levada-sync/levada/lab/load"
@@ -109,7 +110,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	checked, checkErr := seen.Check(ctx, r.observed(), replay.URL(database.Name), r.CheckedStates)
 	r.done("checking")
 	if seen.Tally.Events[load.NewEpoch] > 0 && (r.fault == nil || !r.fault.EndedEpoch()) {
-		seen.Tally.Violation("%v: an epoch ended with no fault to end it", check.NoNeedlessNo)
+		seen.Tally.Violation("%v: an epoch ended with no fault to end it", verdict.NoNeedlessNo)
 	}
 	result = report.New(seen)
 	result.Took = r.took

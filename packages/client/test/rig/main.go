@@ -17,6 +17,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/lab/check"
+	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/verdict"
 )
 
 type request struct {
@@ -33,7 +35,7 @@ type request struct {
 type rig struct {
 	cluster *devcluster.Cluster
 	rules   json.RawMessage
-	capture *check.Capture
+	capture *capture.Capture
 }
 
 func main() {
@@ -90,7 +92,7 @@ func (r *rig) do(ctx context.Context, q request) (value any, err error) {
 	case "restart":
 		err = r.cluster.Nodes[q.Node].Restart(ctx)
 	case "capture":
-		r.capture, err = check.StartCapture(ctx, check.CaptureConfig{
+		r.capture, err = capture.Start(ctx, capture.Config{
 			Upstream: r.cluster.Upstream, Dir: r.captureDir(), KeepBase: true,
 		})
 	case "check":
@@ -148,14 +150,14 @@ func sql(ctx context.Context, url, statements string) ([]string, error) {
 }
 
 // check ends the nodes, since it rewinds their database.
-func (r *rig) check(ctx context.Context, histories string) (*check.Result, error) {
+func (r *rig) check(ctx context.Context, histories string) (*verdict.Result, error) {
 	if err := r.capture.Finish(ctx); err != nil {
 		return nil, err
 	}
 	for _, p := range r.cluster.Processes() {
 		p.Kill()
 	}
-	if err := check.Rewind(ctx, r.cluster.Upstream, r.captureDir()); err != nil {
+	if err := capture.Rewind(ctx, r.cluster.Upstream, r.captureDir()); err != nil {
 		return nil, err
 	}
 	return check.Run(ctx, check.Config{

@@ -1,0 +1,105 @@
+package reference
+
+import (
+	"maps"
+
+	"github.com/levada-sync/levada/lab/oracle/cases"
+)
+
+// This file is "Which rows a replica holds" of protocol/README.md, sentence by sentence.
+
+// Needs returns the rows that a query needs for one parent, some of them more than once.
+func (r *Evaluator) Needs(q object, parent *cases.Record) (rows []*cases.Record) {
+	if q["aggregate"] != nil {
+		return nil
+	} else if q["via"] != nil {
+		q = JunctionOf(q)
+	}
+	found := 0
+	for _, candidate := range r.joined(q, parent, r.Table(q["from"]).Order(q)) {
+		if found == cases.Limit(q) {
+			break
+		}
+		match, evidence := r.judgeRow(q, candidate)
+		rows = append(rows, evidence...)
+		if !match {
+			continue
+		}
+		found++
+		rows = append(rows, r.sentAsResult(q, candidate)...)
+		for _, related := range cases.Fields(q["related"]) {
+			rows = append(rows, r.Needs(cases.Fields(related), candidate)...)
+		}
+	}
+	return rows
+}
+
+// splitJunction returns the two halves of a many-to-many relation, as new objects.
+func splitJunction(q object) (junction, target object) {
+	target = maps.Clone(q)
+	delete(target, "via")
+	return maps.Clone(cases.Fields(q["via"])), target
+}
+
+// judgeRow returns whether a row passes a query's cursor and where, and the evidence of that.
+func (r *Evaluator) judgeRow(q object, candidate *cases.Record) (bool, []*cases.Record) {
+	if !r.pastCursor(q, candidate) {
+		return false, nil
+	}
+	return r.judge(cases.Where(q), candidate, false)
+}
+
+// judge returns whether a condition, or its negation, is true, and the evidence of that.
+func (r *Evaluator) judge(cond any, on *cases.Record, negated bool) (bool, []*cases.Record) {
+	c, ok := cond.(object)
+	switch {
+	case !ok:
+		return r.eval(cond, on) == truthOf(!negated), nil
+	case c["not"] != nil:
+		return r.judge(c["not"], on, !negated)
+	case c["exists"] != nil:
+		found, evidence := r.judgeExists(cases.Fields(c["exists"]), on)
+		return found != negated, evidence
+	case c["and"] != nil:
+		return r.judgeParts(cases.Items(c["and"]), on, negated, negated)
+	}
+	return r.judgeParts(cases.Items(c["or"]), on, negated, !negated)
+}
+
+func (r *Evaluator) judgeExists(q object, parent *cases.Record) (bool, []*cases.Record) {
+	if q["via"] != nil {
+		junction, target := splitJunction(q)
+		q, junction["where"] = junction, object{"exists": target}
+	}
+	if cases.Limit(q) == 0 {
+		return false, nil
+	}
+	var against []*cases.Record
+	for _, candidate := range r.joined(q, parent, r.Table(q["from"]).Order(nil)) {
+		match, evidence := r.judgeRow(q, candidate)
+		if match {
+			return true, append(evidence, r.sent(candidate, r.UsedFamilies(q))...)
+		}
+		against = append(against, evidence...)
+	}
+	return false, against
+}
+
+// judgeParts judges an "or", for which one true branch is enough, or an "and", for which one false branch is.
+func (r *Evaluator) judgeParts(parts []any, on *cases.Record, negated, enough bool) (bool, []*cases.Record) {
+	var deciding, others []*cases.Record
+	for _, part := range parts {
+		switch is, evidence := r.judge(part, on, negated); {
+		case is != enough:
+			others = append(others, evidence...)
+		case len(evidence) == 0:
+			return enough, nil
+		default:
+			deciding = append(deciding, evidence...)
+		}
+	}
+	if deciding != nil {
+		return enough, deciding
+	}
+	return !enough, others
+}
