@@ -49,8 +49,12 @@ func TestABugShowsOnlyIfItsTestFailsForItsReason(t *testing.T) {
 		{"lost 0 rows", nil, didNotShow},
 		{"no Postgres", failed, otherFailure},
 	} {
-		if got, _ := b.judge(c.output, c.err); got != c.want {
+		got, _ := b.judge(c.output, c.err)
+		if got != c.want {
 			t.Errorf("%q and %v: got %q, want %q", c.output, c.err, got, c.want)
+		}
+		if err := outcome(map[verdict]int{shows: 1, got: 1}); (err != nil) != (c.want == otherFailure) {
+			t.Errorf("%q: the command ends with %v", c.want, err)
 		}
 	}
 }

@@ -1,11 +1,13 @@
 // Command known runs the tests of the bugs that are still open, which are expected to fail. See CONTRIBUTING.md.
 //
-// What a test does never fails the command, since many of these bugs show only by chance or under load. It fails only
-// if the list is wrong: a test does not exist or build, or docs/known-issues.md does not have the same bugs.
+// A test may pass, since many of these bugs show only by chance or under load. The command fails if a test fails for
+// another reason than its bug, does not exist or build, or if docs/known-issues.md does not have the same bugs.
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -49,5 +51,13 @@ func run(ctx context.Context, checkOnly bool, names []string) error {
 	count := runAll(ctx, bugs)
 	fmt.Printf("Known bugs: %d. %d show, %d did not show this time, and %d failed for another reason. Outputs are in %s.\n",
 		len(bugs), count[shows], count[didNotShow], count[otherFailure], outputDir)
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), outcome(count))
+}
+
+// outcome fails for a test that broke in some other way, which would hide both a new bug and the fix of its own.
+func outcome(count map[verdict]int) error {
+	if count[otherFailure] > 0 {
+		return errors.New("a test failed for another reason than its bug: read its output, and mend the test or the product")
+	}
+	return nil
 }
