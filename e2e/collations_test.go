@@ -93,11 +93,9 @@ func TestTextWhoseOrderIsRefusedIsStillTestedGroupedAndPagedThrough(t *testing.T
 	}
 	for _, text := range []string{`"after": {"code": "B"}`, `"where": ["code", "<=", "B"]`,
 		`"where": {"or": [["n", "is not", 1], ["swedish", "<=", "B"]]}`,
-		// These only look like the end of a page, since the key does not break the ties of that column.
 		`"where": {"or": [["n", "is not", null], ["code", "<=", "B"]]}`,
 		`"order": [["plain", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], {"exists": {"from": "band", "where": ["code", "<=", "B"]}}]}`,
-		// These have its whole shape, or a part of it.
 		`"order": [["n", "asc"]], "where": {"and": [["n", "<=", 1], {"or": [["n", "is not", 1], ["code", "<=", "B"]]}]}`,
 		`"order": [["n", "asc"]], "where": {"or": [["n", "is not", 1], ["code", "<=", "B"]]}`,
 		`"order": [["n", "asc"]], "where": {"and": [["n", "<=", 2], {"or": [["n", "is not", 1], ["code", "<=", "B"]]}]}`,

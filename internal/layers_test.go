@@ -12,7 +12,8 @@ const module = "github.com/levada-sync/levada/"
 
 // layers is the way of a row through a node. A package may import only those before it, and what is below its own folder.
 var layers = strings.Fields(`
-	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row internal/query
+	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row
+	internal/query internal/query/permit internal/query/compile internal/query/declare
 	internal/pg internal/changelog internal/store internal/follow internal/ivm
 	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover internal/session/resume
 	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress

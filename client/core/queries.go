@@ -310,14 +310,10 @@ func (q *openQuery) awaitAnswer() {
 
 // shown is the result as the app gets it.
 func (q *openQuery) shown() Result {
-	if q.compiled == nil || q.compiled.Refusal == nil {
-		if q.result.State == Complete && q.inDoubt {
-			return Result{State: Partial, Rows: q.result.Rows}
-		}
-		return q.result
+	if q.result.State == Complete && q.inDoubt {
+		return Result{State: Partial, Rows: q.result.Rows}
 	}
-	message := q.compiled.Refusal.Error() + `; to end a page at a row, use "through"`
-	return Result{State: Refused, Reason: &protocol.Error{Code: protocol.BadQuery, Message: message}}
+	return q.result
 }
 
 // alive reports whether the node keeps the query, or is about to be sent it.

@@ -17,8 +17,6 @@ type Query struct {
 	root *query.Query
 	// HasAggregate says that its answer depends on Complete.
 	HasAggregate bool
-	// Refusal is set for a filter that a node would take for the end of an older client's page, and so answer wrongly.
-	Refusal error
 	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
 	Complete bool
 
@@ -40,7 +38,7 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Query{root: root, HasAggregate: template.HasAggregate(), Refusal: template.SpelledEnd()}, nil
+	return &Query{root: root, HasAggregate: template.HasAggregate()}, nil
 }
 
 // Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row

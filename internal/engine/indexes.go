@@ -11,8 +11,9 @@ import (
 	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -66,7 +67,7 @@ func (x *indexes) review(in *instance) {
 }
 
 // foresee works out the indexes of the declared queries, while ticks go on. It releases the snapshot.
-func (x *indexes) foresee(compiler *query.Compiler, snapshot store.Snapshot) {
+func (x *indexes) foresee(compiler *compile.Compiler, snapshot store.Snapshot) {
 	defer snapshot.Release()
 	schema := compiler.Schema()
 	x.mu.Lock()
@@ -92,7 +93,7 @@ func (x *indexes) foresee(compiler *query.Compiler, snapshot store.Snapshot) {
 
 func (x *indexes) warnOfMisfits(schema *row.Schema, ofDeclared error) {
 	const remedy = "unless a column is only being backfilled, correct them and run levada apply"
-	if _, err := query.RulesOf(schema); err != nil {
+	if _, err := permit.RulesOf(schema); err != nil {
 		x.log.Warn("some rules do not fit the schema, so their tables are closed; "+remedy, "error", err)
 	}
 	if ofDeclared != nil {
@@ -102,7 +103,7 @@ func (x *indexes) warnOfMisfits(schema *row.Schema, ofDeclared error) {
 
 // declaredIndexes adds to some indexes those that the schema's declared queries need in a snapshot.
 func (x *indexes) declaredIndexes(
-	compiler *query.Compiler, declared *declare.Set, snapshot store.Snapshot, known []store.IndexSpec,
+	compiler *compile.Compiler, declared *declare.Set, snapshot store.Snapshot, known []store.IndexSpec,
 ) (all []store.IndexSpec) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	reader := snapshot.Reader()

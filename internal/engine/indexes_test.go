@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -45,7 +46,7 @@ func startIndexed(t *testing.T, tables []*row.Table, rules, queries string, fill
 
 // hydrate returns the work and the memory of a query's first view.
 func (n indexedNode) hydrate(t *testing.T, text string) (work, bytes int) {
-	n.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env) {
+	n.Borrow(func(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env) {
 		request, err := compiler.Request([]byte(text), nil)
 		if err != nil {
 			t.Error(err)

@@ -9,6 +9,8 @@ import (
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/slab"
@@ -69,7 +71,7 @@ func (e *Engine) Refusals() []protocol.QueryState {
 }
 
 // Subscribers returns how many open queries use the view of a form.
-func (e *Engine) Subscribers(key query.Key) int {
+func (e *Engine) Subscribers(key compile.Key) int {
 	return ask(e, func(_ *instance, h *groups.Hub) int { return h.Views().Subscribers(key) })
 }
 
@@ -84,7 +86,7 @@ func (e *Engine) Users(most int) []groups.UserReport {
 }
 
 // Borrow lends f the copy at the latest tick. It reports false if there is none. The instance cannot end before f does.
-func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, ivm.Env)) bool {
+func (e *Engine) Borrow(f func(*compile.Compiler, store.Snapshot, ivm.Env)) bool {
 	done := ask(e, func(in *instance, h *groups.Hub) chan struct{} {
 		_, snapshot := h.Views().Latest()
 		compiler, done := h.Compiler(), make(chan struct{})
@@ -104,12 +106,12 @@ func (e *Engine) Borrow(f func(*query.Compiler, store.Snapshot, ivm.Env)) bool {
 }
 
 // SampleParts implements gateway.Config's function. It reads the last rows by key, which are mostly the newest.
-func (e *Engine) SampleParts(rules *query.Rules) (sample query.PartSample) {
+func (e *Engine) SampleParts(rules *permit.Rules) (sample query.PartSample) {
 	const sampled = 256
-	e.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, _ ivm.Env) {
+	e.Borrow(func(compiler *compile.Compiler, snapshot store.Snapshot, _ ivm.Env) {
 		reader := snapshot.Reader()
 		defer func() { _, _ = recover(), reader.Close() }() // damage to the copy is left for a view to find
-		sample = rules.SampleParts(func(t *row.Table) iter.Seq[row.Row] {
+		sample = query.SampleParts(rules.Parts, func(t *row.Table) iter.Seq[row.Row] {
 			return func(yield func(row.Row) bool) {
 				if !compiler.Schema().Has(t) {
 					return

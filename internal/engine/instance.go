@@ -11,7 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/gateway"
@@ -83,11 +83,11 @@ func (in *instance) now() time.Duration { return time.Since(in.started) }
 
 // compilers returns the function that makes the compiler of each schema in turn. That is called under the lock, so it reads
 // none of the rules or declarations.
-func compilers(config Config) func(*row.Schema) *query.Compiler {
-	var compiler *query.Compiler
+func compilers(config Config) func(*row.Schema) *compile.Compiler {
+	var compiler *compile.Compiler
 	var declared *declare.Set
-	return func(schema *row.Schema) *query.Compiler {
-		compiler, declared = query.CompilerOf(schema, compiler), declare.Of(schema, declared)
+	return func(schema *row.Schema) *compile.Compiler {
+		compiler, declared = compile.CompilerOf(schema, compiler), declare.Of(schema, declared)
 		compiler.Policy = declared.Policy(!config.DeclaredOnly, config.Log)
 		return compiler
 	}

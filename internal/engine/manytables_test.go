@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/storetest"
 )
@@ -23,7 +24,7 @@ func followMigration(t testing.TB, count int) func() {
 	schema := row.NewSchema(tables)
 	schema.Rules, schema.Queries = []byte("{"+strings.Join(rules, ",")+"}"), []byte("{"+strings.Join(queries, ",")+"}")
 	next := compilers(Config{DeclaredOnly: true, Log: slog.Default()})
-	open := func(c *query.Compiler) query.Request {
+	open := func(c *compile.Compiler) compile.Request {
 		user := c.For(query.Values{"sub": []byte("1")})
 		r, err := user.Request([]byte(`{"from": "t0", "where": ["id", ">", 3], "limit": 20}`), nil)
 		if views, viewsErr := user.Views(r, nil); err != nil || viewsErr != nil || user.Admit(r) != nil || views.Own == nil {
@@ -35,7 +36,7 @@ func followMigration(t testing.TB, count int) func() {
 	request := open(first)
 	return func() {
 		later := next(schema)
-		if open(later); first.Sieve(schema).Fate(request) != query.Untouched || !later.Alike(request) {
+		if open(later); first.Sieve(schema).Fate(request) != compile.Untouched || !later.Alike(request) {
 			t.Fatal("the query was disturbed")
 		}
 	}

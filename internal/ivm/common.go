@@ -5,11 +5,12 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
-// A common view (query/common.go) publishes the tokens that it mentions beside its rows. A mention is kept just like
+// A common view (compile/common.go) publishes the tokens that it mentions beside its rows. A mention is kept just like
 // evidence: with the entry of the row whose verdict it could change, and counted while that entry is shown. So a row
 // that fails only for want of a token has an entry, and is judged again when its subqueries change.
 //
@@ -66,9 +67,9 @@ func isMention(of rows.Row) bool { return of.Table() == row.LedgerTable }
 // keepMentions drops the mentions from start on, but for those from mark on.
 func (j *judge) keepMentions(start, mark int) { j.mentions = slices.Delete(j.mentions, start, mark) }
 
-// Next is query.Common.Next for a result of that common view.
-func (r *Result) Next(c *query.Common) *query.Common {
-	if r.Fact == query.Holds {
+// Next is compile.Common.Next for a result of that common view.
+func (r *Result) Next(c *compile.Common) *compile.Common {
+	if r.Fact == compile.Something {
 		return nil
 	}
 	return c.Next(func(token []byte) bool { return !r.Mentions.Find(0, token).IsZero() })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/threshold"
@@ -47,7 +48,7 @@ func (v *View) TurnAway(changes int) bool {
 
 // MayNarrow reports whether a view of the plan has a choice of routes.
 func (p *Plan) MayNarrow() bool {
-	return (len(p.Lists[0].Source.Covers) > 1 || len(p.Lists[0].axes) > 1) && p.Kind != query.PersonalRows
+	return (len(p.Lists[0].Source.Covers) > 1 || len(p.Lists[0].axes) > 1) && p.Kind != compile.PersonalRows
 }
 
 func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
@@ -63,7 +64,7 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 	case !had && !has:
 		return false
 	// A personal part may yet be given other parents for an earlier tick, so its windows say nothing about this one.
-	case n.number < 0, v == nil, v.lists == nil, n.Query.Aggregate != nil, v.plan.Kind == query.PersonalRows, n.isSparse(), f.steps.Left <= 0:
+	case n.number < 0, v == nil, v.lists == nil, n.Query.Aggregate != nil, v.plan.Kind == compile.PersonalRows, n.isSparse(), f.steps.Left <= 0:
 		return true
 	}
 	// This follows stage.change.

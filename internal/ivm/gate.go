@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -22,14 +22,14 @@ var errTooBroad = errors.New("the view is too broad to be of use")
 // right, and it needs no further changes.
 func (v *View) GiveUp() Output {
 	v.release()
-	*v = View{plan: v.plan, args: v.args, result: Result{Fact: query.Holds, Exports: make([]rows.Set, v.plan.exports)}}
+	*v = View{plan: v.plan, args: v.args, result: Result{Fact: compile.Something, Exports: make([]rows.Set, v.plan.exports)}}
 	return Output{Result: v.result, ExportsChanged: true, Routes: Routes{Replace: true}}
 }
 
-func (p *pass) fact() query.Fact {
+func (p *pass) fact() compile.Fact {
 	entries := p.lists[0].entries
-	if p.plan.Kind == query.AnyRow && len(entries) > 0 {
-		return query.Holds
+	if p.plan.Kind == compile.AnyRow && len(entries) > 0 {
+		return compile.Something
 	}
 	p.checkBudget(len(entries), 0)
 	var values []row.Cell
@@ -38,5 +38,5 @@ func (p *pass) fact() query.Fact {
 			values = append(values, value)
 		}
 	}
-	return query.FactOf(p.plan.Lists[0].Query.Table.Type(p.plan.gather), values)
+	return compile.FactOf(p.plan.Lists[0].Query.Table.Type(p.plan.gather), values)
 }

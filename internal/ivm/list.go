@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -104,7 +105,7 @@ func (s *stage) start() {
 	case s.node.isSparse():
 		s.startSparse()
 	case s.node.Parent != nil:
-	case s.plan.Kind == query.PersonalRows:
+	case s.plan.Kind == compile.PersonalRows:
 		s.startFeed()
 	case s.fresh:
 		hash, _ := s.hashJoin(s.node, nil, true)

@@ -10,7 +10,8 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -53,7 +54,7 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		check(err)
 		huge = huge.Append(cell)
 	}
-	rules, err := query.ParseRules(schema, []byte(`{"post": {"read": true}}`))
+	rules, err := permit.ParseRules(schema, []byte(`{"post": {"read": true}}`))
 	check(err)
 
 	for where, want := range map[string]struct{ rows, routed int }{
@@ -69,7 +70,7 @@ func TestTestsOfArraysAndJSONAreIndexedAndRouted(t *testing.T) {
 		`[["meta", "by", "name"], "<", "n1"]`:                                        {20, 40},
 		`[["meta", "by", "id"], ">", 998], "order": [["id", "desc"]], "limit": 30`:   {20, 40},
 	} {
-		db, compiler := storetest.Open(t, schema), query.NewCompiler(schema, rules)
+		db, compiler := storetest.Open(t, schema), compile.NewCompiler(schema, rules)
 		tick, err := db.Apply([]row.Transaction{{Version: 2, Ops: inserts}})
 		check(err)
 		request, err := compiler.Request([]byte(`{"from": "post", "where": `+where+`}`), nil)

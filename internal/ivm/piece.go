@@ -7,7 +7,7 @@ import (
 )
 
 // A view reads whole rows from the copy, and judges those. But of a table that is divided into column families, it keeps only
-// the families that the node's query uses (query/family.go). So no set that a view publishes has a cell that the user may
+// the families that the node's query uses (permit/family.go). So no set that a view publishes has a cell that the user may
 // not read, and no budget counts one.
 
 // sendsEntries reports whether the entries of a list are what its clients are sent. A list that uses several families keeps

@@ -21,13 +21,15 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
 // Plan is how to run every form of one shape.
 type Plan struct {
-	Kind query.Kind
+	Kind compile.Kind
 	// Lists has the operators that keep rows, each after its parent.
 	Lists []*Node
 	// Templates are those of every route that a view of this plan may register.
@@ -68,7 +70,7 @@ type Node struct {
 	heeds    store.Columns  // those, and the columns of the families that it keeps (piece.go)
 	unjoined *access.Source // of a list that leaves out its empty windows (pinned.go): all the user's rows
 
-	shortcut *query.Shortcut // of the Source's Rest; may be nil
+	shortcut *permit.Shortcut // of the Source's Rest; may be nil
 
 	// Of a subquery:
 	reverse        *access.Source // the parent's rows that one of its rows joins to
@@ -80,7 +82,7 @@ type Node struct {
 }
 
 // NewPlan plans a form, and so every form with the same shape.
-func NewPlan(form query.Form) *Plan {
+func NewPlan(form compile.Form) *Plan {
 	p := &Plan{Kind: form.Kind, gather: form.Gather, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
 	p.childSites = map[*access.Cover]*site{}
 	for _, root := range form.Generic() {
@@ -109,7 +111,7 @@ func (p *Plan) Sources() (all []*access.Source) {
 	return slices.DeleteFunc(all, func(s *access.Source) bool { return s == nil })
 }
 
-func (p *Plan) isGate() bool { return p.Kind == query.AnyRow || p.Kind == query.ValueSet }
+func (p *Plan) isGate() bool { return p.Kind == compile.AnyRow || p.Kind == compile.ValueSet }
 
 func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	n := &Node{Query: q, Parent: parent, Hidden: p.isGate(), number: len(p.Lists), order: q.Order, export: p.exports}
@@ -126,11 +128,11 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	}
 	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
-	if p.Kind == query.ValueSet {
+	if p.Kind == compile.ValueSet {
 		n.reads = n.reads.With(p.gather)
 	}
 	n.decides, n.reads = n.decides.With(q.Aggregate.Columns()...), n.reads.With(q.Aggregate.Columns()...)
-	fed, byKey := parent == nil && p.Kind == query.PersonalRows, parent != nil && query.NamesKey(q.On, parent.Query.Table)
+	fed, byKey := parent == nil && p.Kind == compile.PersonalRows, parent != nil && query.NamesKey(q.On, parent.Query.Table)
 	if (fed || byKey) && n.isPinned() && q.Aggregate == nil {
 		if n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret); byKey {
 			p.planReversal(n)
@@ -150,7 +152,7 @@ func conjunction(tests []*query.Cond) *query.Cond { return &query.Cond{Op: query
 func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
 	q := n.Query
 	n.Source = access.NewSource(q.Table, q.On, q.Where, readOrder, p.secret)
-	n.shortcut = query.ShortcutOf(n.Source.Rest)
+	n.shortcut = permit.ShortcutOf(n.Source.Rest)
 	p.nodes, p.tables = append(p.nodes, n), p.tables|rows.TableBit(q.Table.ID)
 	for _, j := range q.On {
 		n.decides = n.decides.With(j.Child)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
@@ -22,7 +22,7 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 	}
 	// A source without an order can give a row twice, so its rows are counted only once they have been sorted.
 	unordered, sortAt := n.Source.Order == nil, 1024
-	if s.plan.Kind == query.ValueSet { // which is to give up as soon as it has too many
+	if s.plan.Kind == compile.ValueSet { // which is to give up as soon as it has too many
 		sortAt = mostGathered + 1
 	}
 	outcome := s.Each(q, func(found store.Stored) bool {
@@ -30,7 +30,7 @@ func (s *stage) refill(w *window, from, to, passing int) int {
 		if v.matters() {
 			size = s.addRead(found, v)
 		}
-		if !v.passes && v.matters() && s.plan.Kind == query.CommonRows {
+		if !v.passes && v.matters() && s.plan.Kind == compile.CommonRows {
 			s.failing++
 			s.checkMentions(s.failing - s.rows)
 		}

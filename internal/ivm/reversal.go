@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/threshold"
@@ -174,7 +175,7 @@ func (p *Plan) planReversal(n *Node) {
 	}
 	n.seenInEntries = parent.Query.Families == 0 ||
 		!slices.ContainsFunc(on, func(j query.Join) bool { return t.FamilyOf(j.Parent)&parent.Query.Families == 0 })
-	if parent.Parent == nil && p.Kind != query.PersonalRows && parent.Source.Order != nil {
+	if parent.Parent == nil && p.Kind != compile.PersonalRows && parent.Source.Order != nil {
 		n.reverseInOrder = access.NewSource(t, backwards, tests, parent.order, p.secret)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
@@ -109,7 +110,7 @@ func (p *Plan) planRoutes() {
 	for _, n := range p.nodes {
 		constants := termsOf(n.Source.Covers[0], access.FromTest)
 		switch {
-		case n.Parent == nil && p.Kind != query.PersonalRows:
+		case n.Parent == nil && p.Kind != compile.PersonalRows:
 			n.axes = n.Source.Axes()
 			p.planCovers(n, n.Source, true)
 			continue

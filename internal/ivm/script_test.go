@@ -14,6 +14,8 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -67,7 +69,7 @@ func TestScripts(t *testing.T) {
 type script struct {
 	*testing.T
 	out      strings.Builder
-	compiler *query.Compiler
+	compiler *compile.Compiler
 	store    *store.Store
 	snapshot store.Snapshot
 	version  uint64
@@ -75,7 +77,7 @@ type script struct {
 	env          Env
 	lookups      int
 	index        *route.Index[*scriptView]
-	compiled     *query.Compiled
+	compiled     *compile.Compiled
 	common       bool
 	gates, parts []*scriptView
 }
@@ -117,9 +119,9 @@ func (s *script) define(text string) {
 		rules = strings.Join(readable, ",") + "}"
 	}
 	schema := row.NewSchema(tables)
-	parsed, err := query.ParseRules(schema, []byte("{"+rules))
+	parsed, err := permit.ParseRules(schema, []byte("{"+rules))
 	s.must(err)
-	s.compiler, s.store = query.NewCompiler(schema, parsed), storetest.Open(s, schema)
+	s.compiler, s.store = compile.NewCompiler(schema, parsed), storetest.Open(s, schema)
 	s.snapshot = s.store.Snapshot()
 }
 
@@ -139,7 +141,7 @@ func (s *script) open(text string, user, spare int, common bool) {
 	s.chooseParts()
 }
 
-func (s *script) facts() (facts []query.Fact) {
+func (s *script) facts() (facts []compile.Fact) {
 	for _, gate := range s.gates {
 		facts = append(facts, gate.result.Fact)
 	}
@@ -165,7 +167,7 @@ func (s *script) chooseParts() {
 	}
 }
 
-func (s *script) hydrate(name string, form query.Form, feeds []rows.Set) *scriptView {
+func (s *script) hydrate(name string, form compile.Form, feeds []rows.Set) *scriptView {
 	v := &scriptView{View: NewView(NewPlan(form), form.Key.ArgsRow()), name: name}
 	s.index.AddTemplates(v.plan.Templates)
 	s.run(v, "hydrated", v.Hydrate, Input{Feeds: feeds})
@@ -274,7 +276,7 @@ func (s *script) findings(v *scriptView) (lines []string) {
 	switch fact := v.result.Fact; {
 	case v.lists == nil:
 		return []string{"it has given up"}
-	case v.plan.Kind == query.CommonRows:
+	case v.plan.Kind == compile.CommonRows:
 		var users []int
 		for user := range 100 {
 			key := v.plan.Lists[0].Query.Table.Type(0).AppendJoinKey([]byte{0}, storetest.IntRow(user).Cell(0))
@@ -284,9 +286,9 @@ func (s *script) findings(v *scriptView) (lines []string) {
 		}
 		lines = append(lines, fmt.Sprint("it mentions the users ", users))
 	case !v.plan.isGate():
-	case fact == query.Nothing:
+	case fact == compile.Nothing:
 		return []string{"it finds nothing"}
-	case fact == query.Holds:
+	case fact == compile.Something:
 		return []string{"it finds a row"}
 	default:
 		return []string{"it finds the values " + cells(row.Row(fact))}

@@ -13,7 +13,8 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -25,7 +26,7 @@ type notes struct {
 	table    *row.Table
 	db       *store.Store
 	tick     store.Tick // that inserted the rows
-	compiler *query.Compiler
+	compiler *compile.Compiler
 	env      *ivm.Env
 	clauses  string // further ones for each search, such as an order
 }
@@ -46,9 +47,9 @@ func newNotes(t *testing.T, all []row.Row) *notes {
 	n := &notes{T: t, table: &row.Table{Name: "note", Key: []int{0}, Columns: []row.Column{
 		{Name: "id", Type: row.Type{Kind: row.Int, Name: "int4"}}, {Name: "title", Type: text}, {Name: "body", Type: text}}}}
 	schema := row.NewSchema([]*row.Table{row.Ledger(), n.table})
-	rules, err := query.ParseRules(schema, []byte(`{"note": {"read": true}}`))
+	rules, err := permit.ParseRules(schema, []byte(`{"note": {"read": true}}`))
 	n.check(err)
-	n.db, n.compiler = storetest.Open(t, schema), query.NewCompiler(schema, rules)
+	n.db, n.compiler = storetest.Open(t, schema), compile.NewCompiler(schema, rules)
 	n.env = &ivm.Env{Rows: rows.NewTable(rows.Hasher{}), Advisor: new(access.Advisor), MaxRows: len(all), MaxBytes: 1 << 30}
 	var inserts []row.Op
 	for _, r := range all {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/invariants"
@@ -50,7 +50,7 @@ var ErrFull = errors.New("this node has no room for more rows")
 // ErrAbandoned is the error of a pass whose Pause asked for that.
 var ErrAbandoned = errors.New("the run was abandoned")
 
-// View is one running query.Form. It knows nothing of ticks or subscribers, which registry.View adds.
+// View is one running compile.Form. It knows nothing of ticks or subscribers, which registry.View adds.
 // After a pass that ends in an error, it can only be hydrated again. It retains rows until it is closed or frozen.
 type View struct {
 	plan     *Plan
@@ -67,10 +67,10 @@ type View struct {
 // Result is what a view has found at one tick. Nothing in it ever changes. The view retains its sets only until
 // its next pass, so whoever keeps a Result must Retain it.
 type Result struct {
-	Rows     rows.Set   // that a client needs; none for a gate
-	Mentions rows.Set   // of a common view: the users for whom its rows may be wrong
-	Exports  []rows.Set // the join values that personal parts need, by query.Query.Feed
-	Fact     query.Fact // of a gate; Holds for a common view that has given up
+	Rows     rows.Set     // that a client needs; none for a gate
+	Mentions rows.Set     // of a common view: the users for whom its rows may be wrong
+	Exports  []rows.Set   // the join values that personal parts need, by query.Query.Feed
+	Fact     compile.Fact // of a gate; Something for a common view that has given up
 }
 
 // Input is what one pass of a view is given.
@@ -245,7 +245,7 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 }
 
 func (p *pass) pause() {
-	if p.plan.Kind == query.ValueSet && p.Work >= sliceWork {
+	if p.plan.Kind == compile.ValueSet && p.Work >= sliceWork {
 		panic(abort{errTooBroad})
 	}
 	if p.PauseAt = p.Work + or(p.env.Tuning.SliceWork, sliceWork); p.in.Pause != nil && !p.in.Pause(p.Work) {
@@ -305,7 +305,7 @@ func (p *pass) repair() {
 	}
 	switch {
 	case p.lists == nil: // it has given up
-	case p.plan.Kind == query.AnyRow && p.concerned(), p.routes.overgrown(p):
+	case p.plan.Kind == compile.AnyRow && p.concerned(), p.routes.overgrown(p):
 		p.hydrate()
 	default:
 		p.runLists()
@@ -329,7 +329,7 @@ func (p *pass) runLists() {
 	}
 	for _, n := range p.plan.Lists {
 		s := p.beginStage(n)
-		if n.Parent == nil && p.plan.Kind == query.PersonalRows {
+		if n.Parent == nil && p.plan.Kind == compile.PersonalRows {
 			operator(feed{}).apply(s, p.in.Changes)
 		}
 		for _, sub := range n.below {
@@ -340,7 +340,7 @@ func (p *pass) runLists() {
 		} else {
 			operator(s.list).apply(s, p.in.Changes)
 		}
-		if n.Parent == nil && p.plan.Kind != query.PersonalRows && (s.fresh || s.reread) {
+		if n.Parent == nil && p.plan.Kind != compile.PersonalRows && (s.fresh || s.reread) {
 			s.watchRoot()
 		}
 	}
@@ -383,11 +383,11 @@ func (p *pass) publish() {
 
 func (p *pass) checkBudget(count, bytes int) {
 	switch {
-	case p.plan.Kind == query.ValueSet && count > or(p.env.Tuning.Gathered, mostGathered):
+	case p.plan.Kind == compile.ValueSet && count > or(p.env.Tuning.Gathered, mostGathered):
 		panic(abort{errTooBroad})
 	case p.plan.isGate():
 	case count <= p.env.MaxRows && bytes <= p.env.MaxBytes:
-	case p.plan.Kind == query.CommonRows: // some user's own view may be smaller
+	case p.plan.Kind == compile.CommonRows: // some user's own view may be smaller
 		panic(abort{errTooBroad})
 	default:
 		panic(abort{p.env.OverBudget()})

@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/storetest"
 )
@@ -35,10 +36,10 @@ func readIssues(t *testing.T, text string, paused func(charged, remembered int))
 	}
 	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: ops}})
 	s.must(err)
-	rules, err := query.ParseRules(schema,
+	rules, err := permit.ParseRules(schema,
 		[]byte(`{"person": {"read": true}, "project": {"read": true}, "state": {"read": true}, "issue": {"read": true}}`))
 	s.must(err)
-	compiler := query.NewCompiler(schema, rules)
+	compiler := compile.NewCompiler(schema, rules)
 	request, err := compiler.Request([]byte(text), nil)
 	s.must(err)
 	compiled, err := compiler.For(nil).Compile(request)
@@ -107,9 +108,9 @@ func TestAListCopiesNoWitnessAgainAndAgain(t *testing.T) {
 	}
 	tick, err := storetest.Open(t, schema).Apply([]row.Transaction{{Version: 2, Ops: ops}})
 	s.must(err)
-	rules, err := query.ParseRules(schema, []byte(`{"person": {"read": true}, "project": {"read": true}, "issue": {"read": true}}`))
+	rules, err := permit.ParseRules(schema, []byte(`{"person": {"read": true}, "project": {"read": true}, "issue": {"read": true}}`))
 	s.must(err)
-	compiler := query.NewCompiler(schema, rules)
+	compiler := compile.NewCompiler(schema, rules)
 	request, err := compiler.Request([]byte(`{"from": "issue", "where": {"and": [`+hasAuthor+`, {"not": {"exists":
 		{"from": "project", "on": {"id": "project"}}}}]}, "order": [["id", "asc"]], "limit": 5}`), nil)
 	s.must(err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ops/admin"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -27,7 +27,7 @@ func (n *Node) startAdmin(s *workerGroup) {
 // indexes calls an index ready only once queries can use it, which is from the tick after it was built.
 func (n *Node) indexes() []store.IndexStatus {
 	statuses := n.follower.IndexStatus()
-	n.engine.Borrow(func(_ *query.Compiler, served store.Snapshot, _ ivm.Env) {
+	n.engine.Borrow(func(_ *compile.Compiler, served store.Snapshot, _ ivm.Env) {
 		for i := range statuses {
 			statuses[i] = statuses[i].In(served)
 		}

@@ -99,7 +99,7 @@ func parseAggregate(fields map[string]any, q *Query, parent *row.Table) (*Aggreg
 		return nil, errors.New("group must be a list of columns")
 	}
 	for _, name := range names {
-		column, err := findColumn(q.Table, name, func(t *row.Type) error {
+		column, err := FindColumn(q.Table, name, func(t *row.Type) error {
 			return cmp.Or(t.CheckEquality(), t.CheckGroup(), checkOneSpelling(t))
 		})
 		if err != nil {
@@ -131,9 +131,9 @@ func parseFunction(tree any, t *row.Table) (a *Aggregate, err error) {
 	}
 	switch a = (&Aggregate{Function: Function(function)}); a.Function {
 	case Sum, Avg:
-		a.Column, err = findColumn(t, words[1], checkSummable)
+		a.Column, err = FindColumn(t, words[1], checkSummable)
 	case Min, Max:
-		a.Column, err = findColumn(t, words[1], (*row.Type).CheckOrder)
+		a.Column, err = FindColumn(t, words[1], (*row.Type).CheckOrder)
 	}
 	return a, err
 }
@@ -163,14 +163,14 @@ var (
 func (b *binder) nameAggregates(t *Template, root *Query) {
 	var request []traced.Value
 	for _, name := range slices.Sorted(slices.Values(t.Params)) {
-		request = append(request, traced.Constant([]byte{0}), b.read(paramNumber(slices.Index(t.Params, name))))
+		request = append(request, traced.Constant([]byte{0}), b.Read(paramNumber(slices.Index(t.Params, name))))
 	}
 	params := traced.Concat(request...)
 	var visit func(q *Query, path string)
 	visit = func(q *Query, path string) {
 		if q.Aggregate != nil {
 			q.Aggregate = new(*q.Aggregate)
-			q.Aggregate.name = derive(aggregateName{t, path}, params)
+			q.Aggregate.name = traced.Derived(aggregateName{t, path}, params)
 		}
 		for _, r := range q.Related {
 			if q.Junction {
@@ -190,7 +190,7 @@ type aggregateName struct {
 }
 
 func (a aggregateName) Append(dst []byte, params row.Row) ([]byte, error) {
-	return binary.BigEndian.AppendUint64(dst, protocol.Fingerprint(a.path, slices.Concat(a.of.text, params))), nil
+	return binary.BigEndian.AppendUint64(dst, protocol.Fingerprint(a.path, slices.Concat(a.of.Text, params))), nil
 }
 
 func (e *encoder) aggregate(a *Aggregate) {

@@ -10,28 +10,50 @@ import (
 
 // Bind fills in the params and claims of a query. A claim that is missing, or not of its column's type, is NULL.
 func (t *Template) Bind(params, claims Values) (*Query, error) {
-	b := binderFor(claims)
+	in := InputsOf(claims)
 	for _, name := range t.Params {
-		b.in.params = b.in.params.Append(row.Cell(params[name]))
+		in.Params = in.Params.Append(row.Cell(params[name]))
 	}
-	return b.bind(t)
+	return (&Binding{Source: &in}).Query(t)
 }
 
-func (b binder) bind(t *Template) (*Query, error) {
-	b.params = t.Params
-	q := b.query(t.root)
-	if b.err != nil {
-		return nil, b.err
+// Binding fills in one query and its rules, on one goroutine.
+type Binding struct {
+	Source   traced.Source // Inputs, or something that passes on to them the names that it does not know
+	Trace    *traced.Trace // nil if what it binds is never reused
+	Examples bool          // every param and claim has some value of its type
+
+	types []*row.Type // as which claims have been parsed
+}
+
+// ForClaims returns a Binding for rules alone.
+func ForClaims(claims Values) *Binding { return &Binding{Source: new(InputsOf(claims))} }
+
+// Read returns an input of the Source.
+func (b *Binding) Read(name any) traced.Value { return b.Trace.Read(b.Source, name) }
+
+// HasClaim reports whether the token has one of this name.
+func (b *Binding) HasClaim(name string) bool {
+	return !traced.Is(traced.Empty{}, b.Read(claimName(name)))
+}
+
+// Query fills in a template.
+func (b *Binding) Query(t *Template) (*Query, error) {
+	binder := b.binder()
+	binder.params = t.Params
+	q := binder.query(t.root)
+	if binder.err != nil {
+		return nil, binder.err
 	}
 	if t.aggregates {
-		b.nameAggregates(t, q)
+		binder.nameAggregates(t, q)
 	}
 	return q, nil
 }
 
 // binder keeps the first mistake, and carries on with NULL.
 type binder struct {
-	*binding
+	*Binding
 	params   []string // the names of the inputs' params
 	rule     bool
 	err      error
@@ -39,21 +61,7 @@ type binder struct {
 	unusable int // how many times a claim has been read and found unusable (claim.go)
 }
 
-// binding is what the binders of one query and its rules have in common.
-type binding struct {
-	in       inputs
-	trace    *traced.Trace // nil if what they bind is never reused
-	examples bool          // every param and claim has some value of its type (example.go)
-	types    []*row.Type   // as which claims have been parsed
-}
-
-func (b *binding) binder() binder { return binder{binding: b, bytes: b.trace.Meter(maxOperandBytes)} }
-
-func binderFor(claims Values) binder {
-	return (&binding{in: inputs{claims: &claimReader{claims: claims}}}).binder()
-}
-
-func (b *binding) read(name any) traced.Value { return b.trace.Read(&b.in, name) }
+func (b *Binding) binder() binder { return binder{Binding: b, bytes: b.Trace.Meter(maxOperandBytes)} }
 
 func (b *binder) fail(format string, args ...any) {
 	if b.err == nil {
@@ -85,7 +93,7 @@ func (b *binder) cond(t *condTemplate) *Cond {
 	}
 	// A list, an And, an Or and an Exists can only lose by a NULL inside them. The rest could gain.
 	if b.rule && b.unusable > before && t.op != In && t.op != Overlaps && t.op != And && t.op != Or && t.op != Exists {
-		return never
+		return Never
 	}
 	return c
 }
@@ -93,9 +101,8 @@ func (b *binder) cond(t *condTemplate) *Cond {
 func (b *binder) bindCond(t *condTemplate) *Cond {
 	switch t.op {
 	case True, False:
-		return constant(t.op == True)
+		return Constant(t.op == True)
 	case And, Or:
-		b.checkTies(t.ties)
 		parts := make([]*Cond, 0, 16)
 		for _, p := range t.parts {
 			parts = append(parts, b.cond(p))
@@ -104,13 +111,13 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 			!t.parts[0].table.Columns[parts[0].Column].Nullable {
 			return parts[0] // which is one range of an index
 		}
-		return combine(t.op, parts...)
+		return Combine(t.op, parts...)
 	case Exists, NotExists:
 		where := b.cond(t.query.where)
 		if t.query.Limit == 0 {
-			where = never
+			where = Never
 		}
-		return exists(t.op, t.rule, &t.query.Query, t.query.On, where)
+		return NewExists(t.op, t.rule, &t.query.Query, t.query.On, where)
 	case After:
 		cursor := make([]traced.Value, len(t.order))
 		for i, s := range t.order {
@@ -119,7 +126,7 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 		if t.through {
 			return upToAndIncluding(t.table, t.order, cursor)
 		}
-		return &Cond{Op: After, Order: t.order, Inclusive: t.inclusive, values: traced.Concat(cursor...)}
+		return &Cond{Op: After, Order: t.order, Inclusive: t.inclusive, Operands: traced.Concat(cursor...)}
 	case In, NotIn:
 		return b.membership(t)
 	case Contains, NotContains, Overlaps, NotOverlaps:
@@ -141,14 +148,14 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 	if t.isPattern() {
 		value = b.derive(checkedPattern{}, value)
 	}
-	if isNull := is(hasNull{}, value); isNull && t.is {
-		return &Cond{Op: choose(t.op == NotEqual, IsNull, NotNull), Column: t.column}
+	if isNull := traced.Is(traced.HasNull{}, value); isNull && t.is {
+		return &Cond{Op: Choose(t.op == NotEqual, IsNull, NotNull), Column: t.column}
 	} else if isNull {
-		return never
+		return Never
 	}
-	c := &Cond{Op: t.op, Column: t.column, values: value, claims: t.claims()}
+	c := &Cond{Op: t.op, Column: t.column, Operands: value, Claims: t.claims()}
 	if t.is && t.op == NotEqual {
-		return combine(Or, c, &Cond{Op: IsNull, Column: t.column})
+		return Combine(Or, c, &Cond{Op: IsNull, Column: t.column})
 	}
 	if t.op == Like && !b.rule && t.table.Type(t.column).PlainText() {
 		return withPrefix(c, t.table.Type(t.column))
@@ -158,15 +165,15 @@ func (b *binder) comparison(t *condTemplate) *Cond {
 
 // withPrefix adds to a pattern the range of texts that start as it does, which an index can seek to.
 func withPrefix(like *Cond, t *row.Type) *Cond {
-	switch traced.Ask(firstWildcard{}, like.values) {
+	switch traced.Ask(firstWildcard{}, like.Operands) {
 	case -1:
-		return equalTo(like.Column, like.values)
+		return EqualTo(like.Column, like.Operands)
 	case 0:
 		return like
 	}
-	return combine(And, like,
-		&Cond{Op: GreaterEqual, Column: like.Column, values: derive(prefixBound{t, false}, like.values)},
-		&Cond{Op: Less, Column: like.Column, values: derive(prefixBound{t, true}, like.values)})
+	return Combine(And, like,
+		&Cond{Op: GreaterEqual, Column: like.Column, Operands: traced.Derived(prefixBound{t, false}, like.Operands)},
+		&Cond{Op: Less, Column: like.Column, Operands: traced.Derived(prefixBound{t, true}, like.Operands)})
 }
 
 // values returns the list of a test, sorted and without repeats.
@@ -180,19 +187,19 @@ func (b *binder) values(t *condTemplate) traced.Value {
 
 func (b *binder) membership(t *condTemplate) *Cond {
 	values := b.values(t)
-	if is(hasNull{}, values) {
+	if traced.Is(traced.HasNull{}, values) {
 		if t.op == NotIn {
-			return never // nothing is known to differ from NULL
+			return Never // nothing is known to differ from NULL
 		}
-		values = derive(withoutNull{}, values)
+		values = traced.Derived(withoutNull{}, values)
 	}
 	switch {
-	case is(empty{}, values):
-		return constant(t.op == NotIn)
-	case is(several{}, values):
-		return &Cond{Op: t.op, Column: t.column, values: values, claims: t.claims()}
+	case traced.Is(traced.Empty{}, values):
+		return Constant(t.op == NotIn)
+	case traced.Is(traced.Several{}, values):
+		return &Cond{Op: t.op, Column: t.column, Operands: values, Claims: t.claims()}
 	}
-	return &Cond{Op: choose(t.op == NotIn, Equal, NotEqual), Column: t.column, values: values, claims: t.claims()}
+	return &Cond{Op: Choose(t.op == NotIn, Equal, NotEqual), Column: t.column, Operands: values, Claims: t.claims()}
 }
 
 func (b *binder) derive(d traced.Derivation, of traced.Value) traced.Value {
@@ -206,21 +213,21 @@ func (b *binder) derive(d traced.Derivation, of traced.Value) traced.Value {
 
 func (b *binder) value(v operand, t *row.Type) traced.Value { return b.operand(v, t, false) }
 
-// operand returns the run of an operand's values. Unless it may be a list, that has one cell.
+// operand returns the list of an operand's values. Unless it may be a list, that has one cell.
 func (b *binder) operand(v operand, t *row.Type, list bool) (values traced.Value) {
 	switch {
 	case v.source == fromLiteral:
-		return single(v.literal)
-	case b.examples:
-		return single(exampleOf(t))
+		return traced.Single(v.literal)
+	case b.Examples:
+		return traced.Single(ExampleOf(t))
 	case b.bytes.Over():
 		return null
 	case v.source == fromParam:
 		values = b.param(v.name, parsed{as: t, list: list})
 	default:
-		as := parsed{as: b.typeLike(t), list: list, claim: true, subject: v.name == subjectClaim}
-		values = b.derive(as, b.read(claimName(v.name)))
-		b.unusable += traced.Ask(hasNull{}, values)
+		as := parsed{as: b.TypeLike(t), list: list, claim: true, subject: v.name == SubjectClaim}
+		values = b.derive(as, b.Read(claimName(v.name)))
+		b.unusable += traced.Ask(traced.HasNull{}, values)
 	}
 	if b.bytes.Add(values); b.bytes.Over() {
 		b.fail("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
@@ -229,8 +236,8 @@ func (b *binder) operand(v operand, t *row.Type, list bool) (values traced.Value
 }
 
 func (b *binder) param(name string, as parsed) traced.Value {
-	text := b.read(paramNumber(slices.Index(b.params, name)))
-	if is(empty{}, text) {
+	text := b.Read(paramNumber(slices.Index(b.params, name)))
+	if traced.Is(traced.Empty{}, text) {
 		b.fail("the param %.60q is missing", name)
 		return null
 	}
@@ -242,9 +249,9 @@ func (b *binder) param(name string, as parsed) traced.Value {
 	return values
 }
 
-// typeLike returns the first type that surely makes the same value of any claim, as the types of all columns of user ids do.
+// TypeLike returns the first type that surely makes the same value of any claim, as the types of all columns of user ids do.
 // Rules name the same few claims many times over, and each is then parsed once.
-func (b *binding) typeLike(t *row.Type) *row.Type {
+func (b *Binding) TypeLike(t *row.Type) *row.Type {
 	for _, other := range b.types {
 		simple := t.Kind == row.Int || t.Kind == row.UUID || t.Kind == row.Text && t.Fold == other.Fold && t.Width == other.Width
 		if t == other || simple && t.Kind == other.Kind && t.Name == other.Name {
@@ -253,4 +260,23 @@ func (b *binding) typeLike(t *row.Type) *row.Type {
 	}
 	b.types = append(b.types, t)
 	return t
+}
+
+// ExampleOf returns some value of a type, or nil if it knows none. A pattern is one that only a trigram index can serve.
+func ExampleOf(t *row.Type) row.Cell {
+	switch {
+	case t == patternType:
+		return row.Cell("%example%")
+	case t.Kind == row.Enum && len(t.Labels) > 0:
+		return row.Cell(t.Labels[0])
+	}
+	for _, text := range []string{
+		`1`, `false`, `"00"`, `"2000-01-01T00:00:00Z"`, `"2000-01-01T00:00:00"`, `"2000-01-01"`, `"00:00:00"`,
+		`"00000000-0000-0000-0000-000000000001"`, `""`, `[]`,
+	} {
+		if value, err := t.ParseJSON([]byte(text)); err == nil && value != nil {
+			return value
+		}
+	}
+	return nil
 }

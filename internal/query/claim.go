@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -19,8 +21,8 @@ import (
 // A part of a jsonb value has its type row by row, and jsonclaim.go does the like for it.
 
 const (
-	// subjectClaim names the user.
-	subjectClaim = "sub"
+	// SubjectClaim names the user.
+	SubjectClaim = "sub"
 	// maxClaimName bounds the work of following a name into nested claims.
 	maxClaimName = 256
 )
@@ -28,7 +30,7 @@ const (
 // claimReader finds the claims of one token.
 type claimReader struct {
 	claims  Values
-	objects map[string]Values // the claims that hold further claims, by their full names
+	objects map[string]Values // the claims that have further claims, by their full names
 }
 
 // find returns the JSON of the claim with a name, or nil if the token lacks it. A dot in the name leads into an
@@ -50,12 +52,12 @@ func (r *claimReader) find(name string) json.RawMessage {
 	return nil
 }
 
-// object decodes a claim that holds further claims, once however often it is named.
+// object decodes a claim that has further claims, once however often it is named.
 func (r *claimReader) object(name string, text json.RawMessage) Values {
 	object, ok := r.objects[name]
 	if !ok {
 		var decoded Values
-		_ = json.Unmarshal(text, &decoded) // anything but an object holds no claims
+		_ = json.Unmarshal(text, &decoded) // anything but an object has no claims
 		if r.objects == nil {
 			r.objects = map[string]Values{}
 		}
@@ -89,7 +91,7 @@ type claimTest struct {
 	claim operand
 	// test is on the only column of a table that stands for the claim, and has the type of the constants.
 	test *condTemplate
-	// contains says that the claim is a list, and that the test must hold for some element or, if negated, for none.
+	// contains says that the claim is a list, and that the test must be true of some element or, if negated, for none.
 	contains, negated bool
 }
 
@@ -145,9 +147,9 @@ func typeOfConstants(tree any) *row.Type {
 
 func (c *claimTest) operandType() *row.Type { return c.test.table.Type(0) }
 
-// Answer implements traced.Question. It says whether any value of a run passes the test.
+// Answer implements traced.Question. It says whether any value of a list passes the test.
 func (c *claimTest) Answer(values, _ row.Row) int {
-	for value := range cellsOf(values) {
+	for value := range values.All() {
 		if c.test.fixed.Test(c.test.table, row.Row{}.Append(value)) {
 			return 1
 		}
@@ -157,11 +159,11 @@ func (c *claimTest) Answer(values, _ row.Row) int {
 
 func (b *binder) claimTest(c *claimTest) *Cond {
 	before := b.unusable
-	found := is(c, b.operand(c.claim, c.operandType(), c.contains))
+	found := traced.Is(c, b.operand(c.claim, c.operandType(), c.contains))
 	if c.contains && c.negated {
-		return constant(!found && b.unusable == before)
+		return Constant(!found && b.unusable == before)
 	}
-	return constant(found)
+	return Constant(found)
 }
 
 // ClaimUse is one way in which the rules read a claim.
@@ -171,49 +173,63 @@ type ClaimUse struct {
 	List bool
 }
 
-// noteClaims records how a rule reads claims.
-func (r *Rules) noteClaims(rule *condTemplate) {
-	if rule == nil {
-		return
-	}
-	note := func(v operand, of *row.Type, list bool) {
-		known := func(u ClaimUse) bool { return u.Name == v.name && u.Type.Name == of.Name && u.List == list }
-		if v.source == fromClaim && !slices.ContainsFunc(r.claims, known) {
-			r.claims = append(r.claims, ClaimUse{v.name, of, list})
-		}
-	}
-	for _, part := range rule.parts {
-		r.noteClaims(part)
-	}
-	if rule.query != nil {
-		r.noteClaims(rule.query.where)
-	}
-	if c := rule.claim; c != nil {
-		note(c.claim, c.operandType(), c.contains)
-	}
-	for i, v := range rule.operands {
-		note(v, rule.typeOfOperand(i), rule.list)
-		if v.source == fromClaim && rule.typeOfOperand(i) == row.Scalar {
-			r.parts = append(r.parts, comparedPart{test: rule, claim: v})
-		}
-	}
-}
-
 // UnusableClaim is a claim that some rule reads, and that cannot grant anything to a certain token.
 type UnusableClaim struct {
 	ClaimUse
 	Missing bool // the token lacks it, or it is null; otherwise it is not of the type
 }
 
-// Unusable lists the claims that the rules read and that a token does not supply.
-func (r *Rules) Unusable(claims Values) (all []UnusableClaim) {
-	b := binderFor(claims)
-	for _, use := range r.claims {
+// Unusable lists the claims among some that a token does not supply.
+func Unusable(uses []ClaimUse, claims Values) (all []UnusableClaim) {
+	b := ForClaims(claims).binder()
+	for _, use := range uses {
 		from, before := operand{source: fromClaim, name: use.Name}, b.unusable
 		if b.operand(from, use.Type, use.List); b.unusable > before {
-			text := b.in.claims.find(use.Name)
-			all = append(all, UnusableClaim{use, text == nil || string(text) == "null"})
+			text := b.Read(claimName(use.Name)).Bytes()
+			all = append(all, UnusableClaim{use, len(text) == 0 || string(text) == "null"})
 		}
 	}
 	return all
+}
+
+// ClaimSet has a bit for each claim that a condition's values came from. Two claims may share a bit, which can cost
+// some sharing but changes no answer.
+type ClaimSet uint64
+
+const (
+	FromSubject ClaimSet = 1 << iota // the token's sub
+	FromGate                         // a list that a gate gathered, which many users may have in common
+	namedClaims = iota               // the first bit of the other claims
+)
+
+// claims returns the claims that a test reads.
+func (c *condTemplate) claims() (set ClaimSet) {
+	for _, v := range c.operands {
+		switch {
+		case v.source != fromClaim:
+		case v.name == SubjectClaim:
+			set |= FromSubject
+		default:
+			set |= 1 << (namedClaims + crc32.ChecksumIEEE([]byte(v.name))%(64-namedClaims))
+		}
+	}
+	return set
+}
+
+// NamesUser reports whether a test says that a column equals the token's sub. Few rows of a table pass such a test.
+func (c *Cond) NamesUser() bool { return c.Op == Equal && c.Claims&FromSubject != 0 }
+
+// FromAccess reports whether a test is an In whose list says what the user has access to, such as their projects.
+func (c *Cond) FromAccess() bool { return c.Op == In && c.Claims != 0 }
+
+// AllClaims returns the claims that a condition depends on, at any depth.
+func (c *Cond) AllClaims() ClaimSet {
+	set := c.Claims
+	for _, p := range c.Parts {
+		set |= p.AllClaims()
+	}
+	if c.Query != nil {
+		set |= c.Query.Where.AllClaims()
+	}
+	return set
 }

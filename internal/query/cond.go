@@ -4,24 +4,27 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
+// The two constant conditions.
 var (
-	always = &Cond{Op: True}
-	never  = &Cond{Op: False}
+	Always = &Cond{Op: True}
+	Never  = &Cond{Op: False}
 )
 
-func constant(truth bool) *Cond {
+// Constant returns Always or Never.
+func Constant(truth bool) *Cond {
 	if truth {
-		return always
+		return Always
 	}
-	return never
+	return Never
 }
 
-// combine makes a canonical And or Or: flat, without constants or repeats, and sorted, which puts cheap parts first.
-func combine(op Op, parts ...*Cond) *Cond {
-	neutral := constant(op == And)
+// Combine makes a canonical And or Or: flat, without constants or repeats, and sorted, which puts cheap parts first.
+func Combine(op Op, parts ...*Cond) *Cond {
+	neutral := Constant(op == And)
 	matters := func(p *Cond) bool { return p.Op != neutral.Op }
 	if i := slices.IndexFunc(parts, matters); i >= 0 && !slices.ContainsFunc(parts[i+1:], matters) {
 		return parts[i] // and not a copy, or every condition around it would be copied too
@@ -41,9 +44,9 @@ func combine(op Op, parts ...*Cond) *Cond {
 	// Of two equal tests, the one whose value came from a claim is kept, because that tells the planner whose rows it finds.
 	// A rule's test is kept before that, because it must not wait for the rest of the rule as a client's costly one does.
 	slices.SortFunc(flat, func(a, b *Cond) int {
-		return cmp.Or(compareConds(a, b), compareBools(a.Costly(), b.Costly()), cmp.Compare(b.claims, a.claims))
+		return cmp.Or(compareConds(a, b), compareBools(a.Costly(), b.Costly()), cmp.Compare(b.Claims, a.Claims))
 	})
-	switch flat = slices.CompactFunc(flat, sameCond); len(flat) {
+	switch flat = slices.CompactFunc(flat, Same); len(flat) {
 	case 0:
 		return neutral
 	case 1:
@@ -52,17 +55,17 @@ func combine(op Op, parts ...*Cond) *Cond {
 	return &Cond{Op: op, Parts: slices.Clone(flat)}
 }
 
-// exists makes a canonical Exists or NotExists of a subquery, with another join and condition.
-func exists(op Op, rule bool, q *Query, on []Join, where *Cond) *Cond {
+// NewExists makes a canonical Exists or NotExists of a subquery, with another join and condition.
+func NewExists(op Op, rule bool, q *Query, on []Join, where *Cond) *Cond {
 	if where.Op == False {
-		return constant(op == NotExists)
+		return Constant(op == NotExists)
 	}
 	first := &Query{Table: q.Table, On: on, Where: where, Order: q.Table.Indexes[0].Order, Limit: 1, Families: q.Families}
 	return &Cond{Op: op, Rule: rule, Query: first}
 }
 
-// mapParts rebuilds an And or an Or from what f makes of its parts.
-func (c *Cond) mapParts(f func(*Cond) *Cond) *Cond {
+// MapParts rebuilds an And or an Or from what f makes of its parts.
+func (c *Cond) MapParts(f func(*Cond) *Cond) *Cond {
 	parts := make([]*Cond, 0, 16)
 	for _, p := range c.Parts {
 		parts = append(parts, f(p))
@@ -70,10 +73,10 @@ func (c *Cond) mapParts(f func(*Cond) *Cond) *Cond {
 	if slices.Equal(parts, c.Parts) {
 		return c
 	}
-	return combine(c.Op, parts...)
+	return Combine(c.Op, parts...)
 }
 
-// Conjuncts returns the conditions that must all hold for c to.
+// Conjuncts returns the conditions that must all be true for c to be.
 func (c *Cond) Conjuncts() []*Cond {
 	switch c.Op {
 	case True:
@@ -89,7 +92,8 @@ func (c *Cond) Local() bool {
 	return c.Query == nil && !c.Op.IsMention() && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
 }
 
-func sameCond(a, b *Cond) bool { return compareConds(a, b) == 0 }
+// Same reports whether two canonical conditions are one.
+func Same(a, b *Cond) bool { return compareConds(a, b) == 0 }
 
 func compareConds(a, b *Cond) int {
 	if a == b {
@@ -98,7 +102,7 @@ func compareConds(a, b *Cond) int {
 	if c := cmp.Or(cmp.Compare(a.Op, b.Op), compareBools(b.Rule, a.Rule), cmp.Compare(a.Column, b.Column)); c != 0 {
 		return c
 	}
-	if c := cmp.Or(compareBools(a.Inclusive, b.Inclusive), cmp.Compare(a.token.number, b.token.number), compareNested(a.Nested, b.Nested)); c != 0 {
+	if c := cmp.Or(compareBools(a.Inclusive, b.Inclusive), cmp.Compare(a.Token.Number, b.Token.Number), compareNested(a.Nested, b.Nested)); c != 0 {
 		return c
 	}
 	if a.Query != nil {
@@ -110,7 +114,7 @@ func compareConds(a, b *Cond) int {
 	}
 	return cmp.Or(
 		slices.CompareFunc(a.Parts, b.Parts, compareConds),
-		compareValues(a.values, b.values),
+		compareValues(a.Operands, b.Operands),
 		slices.CompareFunc(a.Order, b.Order, func(x, y row.Sort) int {
 			return cmp.Or(cmp.Compare(x.Column, y.Column), compareBools(x.Desc, y.Desc), compareBools(x.NullsLow, y.NullsLow))
 		}))
@@ -127,4 +131,33 @@ func bit(set bool) byte {
 		return 1
 	}
 	return 0
+}
+
+// WithWhere returns an Exists or a NotExists with another condition, and with some or all of its joins.
+func (c *Cond) WithWhere(on []Join, where *Cond) *Cond {
+	if where == c.Query.Where && len(on) == len(c.Query.On) {
+		return c
+	}
+	return NewExists(c.Op, c.Rule, c.Query, on, where)
+}
+
+// EqualTo makes the test that a column has a value.
+func EqualTo(column int, value traced.Value) *Cond {
+	return &Cond{Op: Equal, Column: column, Operands: value}
+}
+
+// Anywhere reports whether a function is true of a condition or of any part of it, at any depth.
+func (c *Cond) Anywhere(is func(*Cond) bool) bool {
+	return is(c) || slices.ContainsFunc(c.Parts, func(p *Cond) bool { return p.Anywhere(is) }) ||
+		c.Query != nil && c.Query.Where.Anywhere(is)
+}
+
+// Costly reports whether a condition of a form has, at any depth, a test whose cost the client chooses.
+func (c *Cond) Costly() bool { return c.Anywhere(func(c *Cond) bool { return c.CostlyTest }) }
+
+// NamesKey reports whether a join has all the key columns of the parent, so that a child has at most one parent.
+func NamesKey(on []Join, parent *row.Table) bool {
+	return !slices.ContainsFunc(parent.Key, func(column int) bool {
+		return !slices.ContainsFunc(on, func(j Join) bool { return j.Parent == column })
+	})
 }

@@ -13,8 +13,8 @@ import (
 // claim "7" differs from the 7 of a row, and would pass a rule that means to keep 7 out. So wherever a rule could grant
 // because a claim and a part do not match, it also asks for the part's type.
 //
-// HasType holds if a part, or an element of a part that is a list, has one of the JSON types that the Values name.
-// LacksType holds otherwise, also for a part that is missing.
+// HasType is true if a part, or an element of a part that is a list, has one of the JSON types that the Values name.
+// LacksType is true otherwise, also for a part that is missing.
 
 // The names of the types that a claim can have, as jsonb_typeof gives them, in cells of row.Scalar.
 var booleanName, numberName, stringName = row.Cell(`"boolean`), row.Cell(`"number`), row.Cell(`"string`)
@@ -34,40 +34,40 @@ func typeName(scalar row.Cell) row.Cell {
 
 // denyOtherTypes makes a rule's nested test grant nothing by a row whose part has another type than a claim in the test.
 func (b *binder) denyOtherTypes(t *condTemplate, test *Cond) *Cond {
-	holdsIfTypesDiffer := t.op == NotEqual || t.op == NotIn || t.op == NotContains || t.op == NotOverlaps
-	if !b.rule || t.table.Type(t.column).Kind != row.JSON || holdsIfTypesDiffer == t.denying {
+	trueIfTypesDiffer := t.op == NotEqual || t.op == NotIn || t.op == NotContains || t.op == NotOverlaps
+	if !b.rule || t.table.Type(t.column).Kind != row.JSON || trueIfTypesDiffer == t.denying {
 		return test // which already denies where the types differ
 	}
 	others := b.otherTypes(t)
-	if is(empty{}, others) {
+	if traced.Is(traced.Empty{}, others) {
 		return test
 	}
-	types := &Cond{Op: choose(t.denying, LacksType, HasType), Column: t.column, values: others}
-	return combine(choose(t.denying, And, Or), test, t.nest(types))
+	types := &Cond{Op: Choose(t.denying, LacksType, HasType), Column: t.column, Operands: others}
+	return Combine(Choose(t.denying, And, Or), test, t.nest(types))
 }
 
 // otherTypes names each type that some claim of a test, or some element of one, does not have.
 func (b *binder) otherTypes(t *condTemplate) traced.Value {
 	defer func(bytes traced.Meter) { b.bytes = bytes }(b.bytes)
-	b.bytes = b.trace.Meter(maxOperandBytes) // the test itself has counted these values
+	b.bytes = b.Trace.Meter(maxOperandBytes) // the test itself has counted these values
 	var claims []traced.Value
 	for _, v := range t.operands {
 		switch {
 		case v.source != fromClaim:
 		case t.isPattern():
-			claims = append(claims, single(stringName)) // a pattern is a string, as that name is
+			claims = append(claims, traced.Single(stringName)) // a pattern is a string, as that name is
 		default:
 			claims = append(claims, b.operand(v, row.Scalar, t.list))
 		}
 	}
-	return derive(typesOtherThan{}, traced.Concat(claims...))
+	return traced.Derived(typesOtherThan{}, traced.Concat(claims...))
 }
 
 type typesOtherThan struct{}
 
 func (typesOtherThan) Append(dst []byte, claims row.Row) ([]byte, error) {
 	for _, name := range []row.Cell{booleanName, numberName, stringName} {
-		for claim := range cellsOf(claims) {
+		for claim := range claims.All() {
 			if !slices.Equal(typeName(claim), name) {
 				dst = row.Row(dst).Append(name)
 				break
@@ -92,22 +92,19 @@ func hasType(part row.Part, names row.Row, steps *Steps) bool {
 	return false
 }
 
-// comparedPart is a part of a jsonb value that a rule compares with a claim.
-type comparedPart struct {
+// ComparedPart is a part of a jsonb value that a rule compares with a claim.
+type ComparedPart struct {
 	test  *condTemplate
 	claim operand
 	types row.Row // the names of those that it has in a sample
 }
 
 // PartSample has the types that some rows have in the parts which rules compare with claims. It serves only to warn.
-type PartSample []comparedPart
-
-// ComparesParts reports whether a PartSample of the rules would have anything.
-func (r *Rules) ComparesParts() bool { return len(r.parts) > 0 }
+type PartSample []ComparedPart
 
 // SampleParts takes a function that gives some rows of a table.
-func (r *Rules) SampleParts(rowsOf func(*row.Table) iter.Seq[row.Row]) PartSample {
-	sample := slices.Clone(r.parts)
+func SampleParts(parts []ComparedPart, rowsOf func(*row.Table) iter.Seq[row.Row]) PartSample {
+	sample := slices.Clone(parts)
 	for i, p := range sample {
 		for _, name := range []row.Cell{booleanName, numberName, stringName} {
 			for cells := range rowsOf(p.test.table) {
@@ -124,8 +121,8 @@ func (r *Rules) SampleParts(rowsOf func(*row.Table) iter.Seq[row.Row]) PartSampl
 // Mistyped lists the claims that have a type which no row of the sample has in the part that they are compared with.
 func (s PartSample) Mistyped(claims Values) (all []UnusableClaim) {
 	for _, p := range s {
-		b := binderFor(claims)
-		for value := range cellsOf(b.operand(p.claim, row.Scalar, p.test.list).Bytes()) {
+		b := ForClaims(claims).binder()
+		for value := range b.operand(p.claim, row.Scalar, p.test.list).Bytes().All() {
 			if name := typeName(value); name != nil && p.types != nil && !contains(row.Scalar, p.types, name, &Steps{Left: math.MaxInt}) {
 				all = append(all, UnusableClaim{ClaimUse: ClaimUse{p.claim.name, p.test.table.Type(p.test.column), p.test.list}})
 				break

@@ -24,12 +24,12 @@ func (c *condTemplate) subject(tree any, check func(*row.Type) error) (err error
 	}
 	path, hasPath := tree.([]any)
 	if !hasPath && !c.op.TakesElements() {
-		c.column, err = findColumn(c.table, tree, check)
+		c.column, err = FindColumn(c.table, tree, check)
 		return err
 	}
 	c.nested = true
 	if !hasPath {
-		c.column, err = findColumn(c.table, tree, (*row.Type).CheckElements)
+		c.column, err = FindColumn(c.table, tree, (*row.Type).CheckElements)
 		return err
 	}
 	if len(path) == 0 || len(path) > 1+row.MaxPath {
@@ -42,7 +42,7 @@ func (c *condTemplate) subject(tree any, check func(*row.Type) error) (err error
 		}
 		c.path = append(c.path, key)
 	}
-	c.column, err = findColumn(c.table, path[0], func(t *row.Type) error {
+	c.column, err = FindColumn(c.table, path[0], func(t *row.Type) error {
 		if t.Name != "jsonb" {
 			return errors.New("is of type " + t.Name + ", and a path needs a jsonb column")
 		}
@@ -59,9 +59,9 @@ func ElementType(column *row.Type) *row.Type { return cmp.Or(column.Elem, row.Sc
 
 // elements binds a test of a list's elements. Its values end with NULL if that was among them, and are never none.
 func (b *binder) elements(t *condTemplate) *Cond {
-	c := &Cond{Op: t.op, Column: t.column, values: b.values(t), claims: t.claims()}
-	if is(empty{}, c.values) { // every list contains all of these, and overlaps none; and no list overlaps NULL
-		c.Op, c.values = choose(t.op == Contains || t.op == NotOverlaps, Overlaps, NotOverlaps), null
+	c := &Cond{Op: t.op, Column: t.column, Operands: b.values(t), Claims: t.claims()}
+	if traced.Is(traced.Empty{}, c.Operands) { // every list contains all of these, and overlaps none; and no list overlaps NULL
+		c.Op, c.Operands = Choose(t.op == Contains || t.op == NotOverlaps, Overlaps, NotOverlaps), null
 	}
 	return c
 }
@@ -72,12 +72,12 @@ func (t *condTemplate) nest(c *Cond) *Cond {
 	case True, False:
 		return c
 	case And, Or:
-		return c.mapParts(t.nest)
+		return c.MapParts(t.nest)
 	}
 	nested := *c
 	nested.Op, nested.Nested = Nested, &NestedTest{t.path, c.Op}
 	if c.Op >= Like && c.Op <= NotILike {
-		nested.values = derive(asScalar{}, c.values) // so that all its values are of one type
+		nested.Operands = traced.Derived(asScalar{}, c.Operands) // so that all its values are of one type
 	}
 	return &nested
 }
@@ -143,7 +143,7 @@ func (c *Cond) testNested(t *row.Type, cell row.Cell, values row.Row, steps *Ste
 	if op >= Like && op <= NotILike {
 		t = &row.Type{Kind: row.Text, Lower: lower}
 	}
-	test := Cond{Op: op, values: traced.Constant(values)}
+	test := Cond{Op: op, Operands: traced.Constant(values)}
 	return test.testCell(t, cell, nil, steps)
 }
 

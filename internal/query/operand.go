@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -43,4 +44,30 @@ func (r *operandReader) parse(t *row.Type, text []byte) (row.Cell, error) {
 		}
 	}
 	return nil, fmt.Errorf("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
+}
+
+// CheckValues refuses a query whose values, with those of its rules, are too many. A param can be used many times.
+func (b *Binding) CheckValues(q *Query) error {
+	weight := b.Trace.Meter(maxOperandBytes)
+	if q.weigh(&weight); weight.Over() {
+		return fmt.Errorf("%w: its values are over %d bytes", ErrShape, maxOperandBytes)
+	}
+	return nil
+}
+
+func (q *Query) weigh(m *traced.Meter) {
+	q.Where.weigh(m)
+	for _, r := range q.Related {
+		r.Query.weigh(m)
+	}
+}
+
+func (c *Cond) weigh(m *traced.Meter) {
+	m.Add(c.Operands)
+	for _, p := range c.Parts {
+		p.weigh(m)
+	}
+	if c.Query != nil {
+		c.Query.weigh(m)
+	}
 }

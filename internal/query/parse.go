@@ -32,20 +32,14 @@ var ErrShape = errors.New("query too large")
 
 // Template is a checked query whose params and claims are not yet filled in.
 type Template struct {
-	// Params names the params that the query uses.
-	Params []string
+	Text   []byte
+	Params []string     // the names of those that it uses
+	Uses   []int        // of each param
+	Tables []*row.Table // that it names
+	Weight int          // about its bytes while it is open, apart from its params and its rows
 
-	root   *queryTemplate
-	uses   []int // of each param
-	text   []byte
-	schema *row.Schema
-	tables []*row.Table // that it names
-	weight int
-
-	aggregates bool  // it has one
-	spelledEnd error // see SpelledEnd
-
-	compiler *Compiler // that parsed it, if any
+	root       *queryTemplate
+	aggregates bool // it has one
 }
 
 type queryTemplate struct {
@@ -63,7 +57,7 @@ type relatedTemplate struct {
 type parser struct {
 	schema     *row.Schema
 	rule       bool
-	denying    bool // it is inside an odd number of "not exists", so a test that holds can only take rows away
+	denying    bool // it is inside an odd number of "not exists", so a test that is true can only take rows away
 	tables     []*row.Table
 	params     []string
 	uses       []int
@@ -72,10 +66,6 @@ type parser struct {
 	tests      int
 	aggregates bool
 	literals   operandReader
-
-	readsPageEnds bool // see pageend.go
-	pageEnds      pageEnds
-	spelledEnd    error
 }
 
 // HasAggregate reports whether the query or any of its relations is an aggregate.
@@ -86,12 +76,11 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	if len(text) > MaxBytes {
 		return nil, fmt.Errorf("%w: over %d bytes", ErrShape, MaxBytes)
 	}
-	tree, err := decode(text)
+	tree, err := Decode(text)
 	if err != nil {
 		return nil, err
 	}
-	fields, _ := tree.(map[string]any)
-	p := parser{schema: schema, readsPageEnds: fields["through"] == nil}
+	p := parser{schema: schema}
 	root, err := p.query(tree, nil, 0)
 	if err != nil {
 		return nil, err
@@ -99,12 +88,21 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	root.findFamilies(true)
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
-		Params: p.params, root: root, uses: p.uses, weight: weight,
-		text: bytes.Clone(text), schema: schema, tables: p.tables, aggregates: p.aggregates, spelledEnd: p.spelledEnd,
+		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Tables: p.tables, Weight: weight, root: root, aggregates: p.aggregates,
 	}, nil
 }
 
-func decode(text []byte) (tree any, err error) {
+// Unparsed returns a Template that cannot be bound, for a query that does not fit the schema yet. Its params are all those given.
+func Unparsed(text []byte, params Values) *Template {
+	t := &Template{Text: bytes.Clone(text), Params: slices.Sorted(maps.Keys(params)), Weight: baseWeight + len(text)}
+	for name, value := range params {
+		t.Weight += partWeight + len(name) + len(value)
+	}
+	return t
+}
+
+// Decode reads JSON for the functions here that take a tree.
+func Decode(text []byte) (tree any, err error) {
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.UseNumber()
 	if err := d.Decode(&tree); err != nil {
@@ -113,8 +111,8 @@ func decode(text []byte) (tree any, err error) {
 	return tree, nil
 }
 
-// object returns tree as an object, which if any names are given may have no others.
-func object(tree any, what string, names ...string) (map[string]any, error) {
+// Object returns tree as an object, which if any names are given may have no others.
+func Object(tree any, what string, names ...string) (map[string]any, error) {
 	fields, ok := tree.(map[string]any)
 	if !ok {
 		return nil, fmt.Errorf("%s must be an object", what)
@@ -130,7 +128,7 @@ func object(tree any, what string, names ...string) (map[string]any, error) {
 func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Keys(fields)) }
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
-	fields, err := object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "through", "limit",
+	fields, err := Object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "through", "limit",
 		"related", "aggregate", "group", "select")
 	if err != nil {
 		return nil, err
@@ -170,7 +168,7 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	if fields["related"] == nil {
 		return q, nil
 	}
-	related, err := object(fields["related"], "related")
+	related, err := Object(fields["related"], "related")
 	if err != nil {
 		return nil, err
 	}
@@ -185,9 +183,9 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 }
 
 // manyToMany returns the junction that a subquery goes by way of, with the rest of the subquery as its one relation.
-// The limit then holds for each junction row, which gives a client at least the first rows of all of them together.
+// The limit then applies to each junction row, which gives a client at least the first rows of all of them together.
 func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int) (*queryTemplate, error) {
-	via, err := object(fields["via"], "via", "from", "on")
+	via, err := Object(fields["via"], "via", "from", "on")
 	if err != nil {
 		return nil, err
 	} else if parent == nil {
@@ -208,13 +206,6 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 
 func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
 	all := &condTemplate{op: And}
-	if p.readsPageEnds {
-		defer func(outer pageEnds) { p.pageEnds = outer }(p.pageEnds)
-		p.pageEnds = findPageEnds(fields["where"], &q.Query)
-		if all.ties = p.pageEnds.ties; all.ties != nil {
-			p.spelledEnd = all.ties[0].refusal
-		}
-	}
 	if fields["after"] != nil && fields["start"] != nil {
 		return nil, errors.New("give either after or start")
 	}
@@ -242,14 +233,14 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*con
 		}
 		all.parts = append(all.parts, c)
 	}
-	if len(all.parts) == 1 && all.ties == nil {
+	if len(all.parts) == 1 {
 		return all.parts[0], nil
 	}
 	return all, nil
 }
 
 func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
-	fields, err := object(tree, "a cursor")
+	fields, err := Object(tree, "a cursor")
 	if err != nil {
 		return nil, err
 	}
@@ -280,8 +271,8 @@ func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
 	return c, nil
 }
 
-// findColumn also refuses a column whose type fails the check for its use, if there is one.
-func findColumn(t *row.Table, name any, check func(*row.Type) error) (int, error) {
+// FindColumn returns the column that a tree names. It refuses a column whose type fails the check for its use, if there is one.
+func FindColumn(t *row.Table, name any, check func(*row.Type) error) (int, error) {
 	text, _ := name.(string)
 	column := t.Column(text)
 	if column < 0 {
@@ -302,17 +293,17 @@ func parseOn(tree any, child, parent *row.Table) ([]Join, error) {
 	if parent == nil {
 		return nil, errors.New("only a subquery has a parent")
 	}
-	fields, err := object(tree, "it")
+	fields, err := Object(tree, "it")
 	if err != nil {
 		return nil, err
 	}
 	var on []Join
 	for _, name := range sortedNames(fields) {
 		var j Join
-		if j.Child, err = findColumn(child, name, (*row.Type).CheckEquality); err != nil {
+		if j.Child, err = FindColumn(child, name, (*row.Type).CheckEquality); err != nil {
 			return nil, err
 		}
-		if j.Parent, err = findColumn(parent, fields[name], (*row.Type).CheckEquality); err != nil {
+		if j.Parent, err = FindColumn(parent, fields[name], (*row.Type).CheckEquality); err != nil {
 			return nil, err
 		}
 		if err := child.Type(j.Child).CheckJoin(parent.Type(j.Parent)); err != nil {
@@ -336,7 +327,7 @@ func parseOrder(tree any, t *row.Table) ([]row.Sort, error) {
 		if len(words) != 2 && !placesNulls || words[1] != "asc" && words[1] != "desc" {
 			return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"], and may add "nulls first" or "nulls last"`)
 		}
-		column, err := findColumn(t, words[0], (*row.Type).CheckOrder)
+		column, err := FindColumn(t, words[0], (*row.Type).CheckOrder)
 		if err != nil {
 			return nil, err
 		}

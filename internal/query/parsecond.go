@@ -11,25 +11,23 @@ import (
 
 // condTemplate is a condition with its negations pushed down and its values still open.
 type condTemplate struct {
-	op         Op
-	table      *row.Table
-	column     int
-	operands   []operand
-	list       bool // the one operand is a param or claim that holds a whole list
-	is         bool // an Equal or NotEqual for which NULL is a value like any other
-	nested     bool // it tests the inside of its column: its elements, or what path leads to
-	breaksTies bool // see pageEnds
-	denying    bool // see parser.denying
-	path       []string
-	order      []row.Sort
-	inclusive  bool
-	through    bool // an After that keeps just the rows which it would otherwise leave out
-	parts      []*condTemplate
-	ties       []tie // of an And that is a query's whole condition
-	query      *queryTemplate
-	rule       bool
-	fixed      *Cond // what a test with only literals always binds to
-	claim      *claimTest
+	op        Op
+	table     *row.Table
+	column    int
+	operands  []operand
+	list      bool // the one operand is a param or claim that is a whole list
+	is        bool // an Equal or NotEqual for which NULL is a value like any other
+	nested    bool // it tests the inside of its column: its elements, or what path leads to
+	denying   bool // see parser.denying
+	path      []string
+	order     []row.Sort
+	inclusive bool
+	through   bool // an After that keeps just the rows which it would otherwise leave out
+	parts     []*condTemplate
+	query     *queryTemplate
+	rule      bool
+	fixed     *Cond // what a test with only literals always binds to
+	claim     *claimTest
 }
 
 // operand is a literal, a param or a claim.
@@ -55,7 +53,8 @@ var tests = map[string][2]Op{
 	"contains": {Contains, NotContains}, "overlaps": {Overlaps, NotOverlaps}, "search": {Search, NotSearch},
 }
 
-func choose(negated bool, plain, negation Op) Op {
+// Choose returns an Op, or its negation.
+func Choose(negated bool, plain, negation Op) Op {
 	if negated {
 		return negation
 	}
@@ -69,7 +68,7 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 	}
 	switch tree := tree.(type) {
 	case bool:
-		return &condTemplate{op: constant(tree != negated).Op}, nil
+		return &condTemplate{op: Constant(tree != negated).Op}, nil
 	case []any:
 		return p.test(tree, t, negated)
 	case map[string]any:
@@ -78,9 +77,9 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 		case tree["not"] != nil:
 			return p.cond(tree["not"], t, !negated, depth+1)
 		case tree["and"] != nil:
-			return p.parts(choose(negated, And, Or), tree["and"], t, negated, depth)
+			return p.parts(Choose(negated, And, Or), tree["and"], t, negated, depth)
 		case tree["or"] != nil:
-			return p.parts(choose(negated, Or, And), tree["or"], t, negated, depth)
+			return p.parts(Choose(negated, Or, And), tree["or"], t, negated, depth)
 		case tree["exists"] != nil:
 			outer := p.denying
 			p.denying = outer != negated
@@ -94,7 +93,7 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 			if q.Junction {
 				q.where, q.related = &condTemplate{op: Exists, query: q.related[0].query, rule: p.rule}, nil
 			}
-			return &condTemplate{op: choose(negated, Exists, NotExists), query: q, rule: p.rule}, nil
+			return &condTemplate{op: Choose(negated, Exists, NotExists), query: q, rule: p.rule}, nil
 		}
 	}
 	return nil, errors.New("a condition is true, false, [COLUMN, TEST, VALUE], or an object with one of and, or, not, exists")
@@ -128,15 +127,15 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if !ok {
 		return nil, fmt.Errorf("there is no test %.60q", name)
 	}
-	c := &condTemplate{op: choose(negated, ops[0], ops[1]), table: t, is: name == "is" || name == "is not"}
+	c := &condTemplate{op: Choose(negated, ops[0], ops[1]), table: t, is: name == "is" || name == "is not"}
 	if c.op.IsSearch() && p.rule {
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
-	c.breaksTies, c.denying = p.pageEnds.keyTests[&triple[0]], p.denying
+	c.denying = p.denying
 	if err := c.subject(triple[0], c.typeCheck(triple[2], p.rule)); err != nil {
 		return nil, err
 	}
-	if err := t.Type(c.column).CheckIgnoringCase(); err != nil && c.op.ignoresCase() {
+	if err := t.Type(c.column).CheckIgnoringCase(); err != nil && c.op.IgnoresCase() {
 		return nil, fmt.Errorf("%s.%s %w", t.Name, t.Columns[c.column].Name, err)
 	}
 	values, takesList := triple[2:], name == "in" || c.op.TakesElements()
@@ -157,7 +156,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		c.operands = append(c.operands, v)
 	}
 	if !slices.ContainsFunc(c.operands, func(v operand) bool { return v.source != fromLiteral }) {
-		b := binderFor(nil)
+		b := ForClaims(nil).binder()
 		b.rule = p.rule
 		c.fixed = b.cond(c)
 		c.operands = nil // they are most of what a long list would keep
@@ -175,7 +174,7 @@ func (c *condTemplate) typeCheck(value any, inRule bool) func(*row.Type) error {
 		return (*row.Type).CheckLike
 	case c.op >= Less && c.op <= GreaterEqual && inRule:
 		return (*row.Type).CheckRangeInRule
-	case c.op >= Less && c.op <= GreaterEqual && !c.breaksTies:
+	case c.op >= Less && c.op <= GreaterEqual:
 		return (*row.Type).CheckRange
 	}
 	return (*row.Type).CheckEquality
@@ -183,7 +182,8 @@ func (c *condTemplate) typeCheck(value any, inRule bool) func(*row.Type) error {
 
 func (c *condTemplate) isPattern() bool { return c.op >= Like && c.op <= NotILike }
 
-func (op Op) ignoresCase() bool { return op == ILike || op == NotILike }
+// IgnoresCase reports whether the Op is ILike or NotILike.
+func (op Op) IgnoresCase() bool { return op == ILike || op == NotILike }
 
 var patternType = &row.Type{Kind: row.Text, Name: "text"}
 

@@ -1,8 +1,8 @@
-// Package query owns the query language. It parses and checks a query, joins it with the user's read rules, and puts
-// the result in a canonical form, so that all users who need the same rows can share one view. It does not decide how
-// the rows are found; packages ivm and ivm/access do that.
+// Package query owns the query language: its trees, how they are parsed from JSON and filled with params and claims, and what
+// each test means for one row. Nodes and the Go client share it. Package permit joins a query with the rules, package compile
+// turns the result into the forms of views, and packages ivm and ivm/access find the rows.
 //
-// Trees are never changed once returned, and any goroutine may use anything here.
+// Trees are never changed once returned. Any goroutine may use anything here but a Binding and its Inputs.
 package query
 
 import (
@@ -30,7 +30,7 @@ type Query struct {
 
 	// Select lists the columns that an answer shows, or is nil for all. Only a client uses it.
 	Select []int
-	// Families and Chosen are none unless the table is divided into column families (family.go) and the query is no rule's.
+	// Families and Chosen are none unless the table is divided into column families (permit/family.go) and the query is no rule's.
 	// Families are then those that the query uses, and that a view keeps of its rows. Chosen are those that an answer shows.
 	Families, Chosen row.Families
 
@@ -88,7 +88,7 @@ const (
 	NotExists
 	And
 	Or
-	Mention    // the Column has one of the tokens that a common view is granted (common.go)
+	Mention    // the Column has one of the tokens that a common view is granted (compile/common.go)
 	NotMention // it is not NULL, and has none
 	HasType    // this and the next are only the Op of a NestedTest in a rule (jsonclaim.go)
 	LacksType
@@ -101,9 +101,9 @@ const (
 //
 //   - compareConds, or conditions that differ only in it are taken for repeats, and one is dropped;
 //   - encoder.cond, or queries that differ only in it share one view;
-//   - the callers of exists, which rebuild a subquery from the fields that matter when read rules are applied, and lose
+//   - the callers of NewExists, which rebuild a subquery from the fields that matter when read rules are applied, and lose
 //     anything else. So test it on a table that has a rule;
-//   - scope.go, which drops conditions that others imply, and gate.go, which takes a subquery to need only one row;
+//   - permit/scope.go, which drops conditions that others imply, and compile/gate.go, which takes a subquery to need only one row;
 //   - Cond.reads and ivm's appendColumns, which say what columns it depends on;
 //   - the other evaluators: both clients, the SQL of write rules (write/rule.go), and the oracle.
 type Cond struct {
@@ -112,27 +112,27 @@ type Cond struct {
 	Inclusive bool
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
 	Rule bool
-	// costly marks a test whose cost the client chooses (costly.go). It changes no answer, so compareConds ignores it.
-	costly bool
-	token  tokenKind // of a Mention or NotMention
-	slot   int32     // in a generic form: which argument holds the Values, or the number of the subquery
+	// CostlyTest marks a test whose cost the client chooses (permit/costly.go). It changes no answer, so compareConds ignores it.
+	CostlyTest bool
+	Token      TokenKind // of a Mention or NotMention
+	slot       int32     // in a generic form: which argument has the Values, or the number of the subquery
 
-	Column int          // of a test
-	values traced.Value // see Values
-	Order  []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched
-	Nested *NestedTest  // of Nested, whose Values are of the column's ElementType
-	Parts  []*Cond      // of And and Or: two or more
-	Query  *Query       // of Exists and NotExists; only its Table, On, Where and Families matter
-	claims claimSet     // from which the Values came
+	Column   int          // of a test
+	Operands traced.Value // of a test, as the compiler has them; see Values
+	Order    []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched
+	Nested   *NestedTest  // of Nested, whose Values are of the column's ElementType
+	Parts    []*Cond      // of And and Or: two or more
+	Query    *Query       // of Exists and NotExists; only its Table, On, Where and Families matter
+	Claims   ClaimSet     // from which the Values came
 }
 
 // Values returns those of a test that has been bound: one for a comparison, any number for In and NotIn, none of them NULL;
 // a cursor; or words.Needles.
-func (c *Cond) Values() []row.Cell { return slices.Collect(cellsOf(c.values.Bytes())) }
+func (c *Cond) Values() []row.Cell { return slices.Collect(c.Operands.Bytes().All()) }
 
 // With returns a test with some Values.
 func (c Cond) With(values ...row.Cell) *Cond {
-	c.values = traced.Constant(appendCells(nil, values))
+	c.Operands = traced.Constant(appendCells(nil, values))
 	return &c
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/row/words"
 )
@@ -23,7 +24,7 @@ func (c *condTemplate) searched(tree any) error {
 		return fmt.Errorf("a search takes from 1 to %d columns", MaxSearched)
 	}
 	for _, name := range names {
-		column, err := findColumn(c.table, name, func(t *row.Type) error {
+		column, err := FindColumn(c.table, name, func(t *row.Type) error {
 			if t.Kind != row.Text {
 				return errors.New("is of type " + t.Name + ", and a search needs text columns")
 			}
@@ -46,21 +47,21 @@ func (op Op) IsSearch() bool { return op == Search || op == NotSearch }
 // search binds a search by words. Every row has all the words of a text that has none.
 func (b *binder) search(t *condTemplate) *Cond {
 	text := b.value(t.operands[0], patternType)
-	if is(hasNull{}, text) {
-		return never
+	if traced.Is(traced.HasNull{}, text) {
+		return Never
 	}
 	needles := b.derive(needlesOf{}, text)
-	if is(empty{}, needles) {
-		return constant(t.op == Search)
+	if traced.Is(traced.Empty{}, needles) {
+		return Constant(t.op == Search)
 	}
-	return &Cond{Op: t.op, Column: t.column, Order: t.order, values: needles, claims: t.claims()}
+	return &Cond{Op: t.op, Column: t.column, Order: t.order, Operands: needles, Claims: t.claims()}
 }
 
 // needlesOf derives the words.Needles of a text.
 type needlesOf struct{}
 
-func (needlesOf) Append(dst []byte, run row.Row) ([]byte, error) {
-	text := run.Cell(0)
+func (needlesOf) Append(dst []byte, cells row.Row) ([]byte, error) {
+	text := cells.Cell(0)
 	if len(text) > MaxSearch {
 		return dst, fmt.Errorf("%w: the text of a search is over %d bytes", ErrShape, MaxSearch)
 	}

@@ -63,12 +63,12 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *Steps) bool {
 	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args, steps)
 }
 
-// Args returns the values of a test, as a run of cells.
+// Args returns the values of a test, as a list of cells.
 func (c *Cond) Args(args *row.Split) row.Row {
 	if args != nil {
 		return row.Row(args.Cell(int(c.slot)))
 	}
-	return c.values.Bytes()
+	return c.Operands.Bytes()
 }
 
 func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Steps) bool {
@@ -101,7 +101,7 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 		cell, value = bytewise(cell, steps), bytewise(value, steps)
 	}
 	text, pattern, fold := t.ForLike(cell), t.Fold.Apply(value), false
-	if c.Op.ignoresCase() && t.Fold == "" {
+	if c.Op.IgnoresCase() && t.Fold == "" {
 		text, pattern, fold = lowered(t.IgnoringCase(), text, pattern, steps)
 	}
 	return like(text, pattern, fold, steps) == (c.Op == Like || c.Op == ILike)

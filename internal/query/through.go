@@ -29,23 +29,23 @@ func (p *parser) through(tree any, q *queryTemplate) (*condTemplate, error) {
 	return c, nil
 }
 
-// upToAndIncluding holds for the rows that are not after some values. For the order (a, id) it is
+// upToAndIncluding is true of the rows that are not after some values. For the order (a, id) it is
 // a <= x AND (a IS NOT x OR id <= y): the bound on each column stands by itself, so that a scan of an index can end there.
 func upToAndIncluding(t *row.Table, order []row.Sort, values []traced.Value) *Cond {
-	rest := always
+	rest := Always
 	for i, by := range slices.Backward(order) {
 		isNull, nullsFirst := &Cond{Op: IsNull, Column: by.Column}, by.Desc != by.NullsLow
-		upTo, differs := always, &Cond{Op: NotNull, Column: by.Column}
-		if value := values[i]; !is(hasNull{}, value) {
-			upTo = &Cond{Op: choose(by.Desc, LessEqual, GreaterEqual), Column: by.Column, values: value}
-			differs = combine(Or, &Cond{Op: NotEqual, Column: by.Column, values: value}, isNull)
+		upTo, differs := Always, &Cond{Op: NotNull, Column: by.Column}
+		if value := values[i]; !traced.Is(traced.HasNull{}, value) {
+			upTo = &Cond{Op: Choose(by.Desc, LessEqual, GreaterEqual), Column: by.Column, Operands: value}
+			differs = Combine(Or, &Cond{Op: NotEqual, Column: by.Column, Operands: value}, isNull)
 			if nullsFirst && t.Columns[by.Column].Nullable {
-				upTo = combine(Or, upTo, isNull)
+				upTo = Combine(Or, upTo, isNull)
 			}
 		} else if nullsFirst {
 			upTo = isNull
 		}
-		rest = combine(And, upTo, combine(Or, differs, rest))
+		rest = Combine(And, upTo, Combine(Or, differs, rest))
 	}
 	return rest
 }

@@ -38,13 +38,12 @@ func TestThroughKeepsJustTheRowsThatAfterLeavesOut(t *testing.T) {
 	}
 }
 
-func TestOnlyAQueryWithoutThroughMaySpellTheEndOfAPage(t *testing.T) {
+func TestAFilterThatSpellsTheEndOfAPageIsJudgedAsAnyOther(t *testing.T) {
 	const page = `{"from": "host", "order": [["rack", "asc"]],
 		"where": {"and": [["rack", "<=", "b"], {"or": [["rack", "is not", "b"], ["ip", "<=", "::2"]]}]}`
-	if template, err := Parse(hosts, []byte(page+`}`)); err != nil || template.SpelledEnd() == nil {
-		t.Errorf("an older client's page was not taken for one: %v", err)
-	}
-	if _, err := Parse(hosts, []byte(page+`, "through": []}`)); err == nil {
-		t.Error("a range of an inet was accepted")
+	for _, end := range []string{`}`, `, "through": []}`} {
+		if _, err := Parse(hosts, []byte(page+end)); err == nil {
+			t.Error("a range of an inet was accepted")
+		}
 	}
 }

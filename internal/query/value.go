@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 
@@ -15,52 +14,34 @@ import (
 )
 
 // The compiler never sees a param, a claim or a fact. It has them as traced.Values, and all that it does with one is a
-// question or a derivation, most of which are in this file. That is what lets one compilation serve many users (prepared.go).
+// question or a derivation, most of which are in this file. That is what lets one compilation serve many users (package compile).
 //
-// Once it has been parsed, a Value is a run of cells: one cell for a single value, and any number for a list or a cursor.
+// Once it has been parsed, a Value is a list of cells: one cell for a single value, and any number for a list or a cursor.
 
-// inputs is the traced.Source of one compilation.
-type inputs struct {
-	params row.Row // the JSON of each
-	claims *claimReader
-	facts  []Fact
+// Inputs is the traced.Source of one user's params and claims. One goroutine may use it.
+type Inputs struct {
+	Params row.Row // the JSON of each of Template.Params
+	claims claimReader
 }
 
-// The names of the inputs. A param or a claim is its JSON, or empty if it is missing.
+// InputsOf returns Inputs that have no params yet.
+func InputsOf(claims Values) Inputs { return Inputs{claims: claimReader{claims: claims}} }
+
+// The names of the inputs. Each is its JSON, or empty if it is missing.
 type (
 	paramNumber int
 	claimName   string
-	factNumber  int
-	anyFacts    struct{} // is empty unless there are facts
 )
 
 // Append implements traced.Source.
-func (in *inputs) Append(dst []byte, name any) []byte {
-	switch name := name.(type) {
-	case paramNumber:
-		return append(dst, in.params.Cell(int(name))...)
-	case claimName:
-		return append(dst, in.claims.find(string(name))...)
-	case factNumber:
-		return append(dst, in.facts[name]...)
+func (in *Inputs) Append(dst []byte, name any) []byte {
+	if number, ok := name.(paramNumber); ok {
+		return append(dst, in.Params.Cell(int(number))...)
 	}
-	return append(dst, "1"[:min(len(in.facts), 1)]...)
+	return append(dst, in.claims.find(string(name.(claimName)))...)
 }
 
-var null = single(nil)
-
-func single(c row.Cell) traced.Value { return traced.Constant(row.Row{}.Append(c)) }
-
-func cellsOf(run row.Row) iter.Seq[row.Cell] {
-	return func(yield func(row.Cell) bool) {
-		for len(run) > 0 {
-			var c row.Cell
-			if c, run = run.Next(); !yield(c) {
-				return
-			}
-		}
-	}
-}
+var null = traced.Single(nil)
 
 func appendCells(dst row.Row, cells []row.Cell) row.Row {
 	for _, c := range cells {
@@ -69,40 +50,7 @@ func appendCells(dst row.Row, cells []row.Cell) row.Row {
 	return dst
 }
 
-// derive is traced.Derive for a derivation that cannot fail.
-func derive(d traced.Derivation, of traced.Value) traced.Value {
-	v, _ := traced.Derive(d, of)
-	return v
-}
-
-func is(q traced.Question, v traced.Value) bool { return traced.Ask(q, v) != 0 }
-
-// empty asks whether a Value has no bytes.
-type empty struct{}
-
-func (empty) Answer(v, _ row.Row) int { return int(bit(len(v) == 0)) }
-
-// several asks whether a run has more than one cell.
-type several struct{}
-
-func (several) Answer(run, _ row.Row) int {
-	_, rest := run.Next()
-	return int(bit(len(rest) > 0))
-}
-
-// hasNull asks whether any cell of a run is NULL.
-type hasNull struct{}
-
-func (hasNull) Answer(run, _ row.Row) int {
-	for c := range cellsOf(run) {
-		if c == nil {
-			return 1
-		}
-	}
-	return 0
-}
-
-// byBytes asks how two runs sort, cell by cell.
+// byBytes asks how two lists sort, cell by cell.
 type byBytes struct{}
 
 func (byBytes) Answer(a, b row.Row) int {
@@ -124,11 +72,6 @@ func compareValues(a, b traced.Value) int {
 	return traced.Compare(byBytes{}, a, b)
 }
 
-// equalAs asks whether two single values are equal.
-type equalAs struct{ *row.Type }
-
-func (t equalAs) Answer(a, b row.Row) int { return int(bit(t.Equal(a.Cell(0), b.Cell(0)))) }
-
 // passes asks whether a single value passes a test with some values.
 type passes struct {
 	of *row.Type
@@ -136,11 +79,11 @@ type passes struct {
 }
 
 func (p passes) Answer(value, values row.Row) int {
-	test := Cond{Op: p.op, values: traced.Constant(values)}
-	return int(bit(test.testCell(p.of, value.Cell(0), nil, &Steps{Left: math.MaxInt})))
+	test := Cond{Op: p.op, Operands: traced.Constant(values)}
+	return traced.Truth(test.testCell(p.of, value.Cell(0), nil, &Steps{Left: math.MaxInt}))
 }
 
-// parsed derives a run from the JSON of a param or a claim.
+// parsed derives a list from the JSON of a param or a claim.
 type parsed struct {
 	as      *row.Type
 	list    bool // an array is a list of values, and a single value is a list of one
@@ -173,7 +116,7 @@ func (p parsed) Append(dst []byte, text row.Row) ([]byte, error) {
 type sortedSet struct{ *row.Type }
 
 func (t sortedSet) Append(dst []byte, list row.Row) ([]byte, error) {
-	values := slices.AppendSeq(make([]row.Cell, 0, 16), cellsOf(list))
+	values := slices.AppendSeq(make([]row.Cell, 0, 16), list.All())
 	if len(values) > MaxListLength {
 		return dst, fmt.Errorf("%w: a list has over %d values", ErrShape, MaxListLength)
 	}
@@ -185,7 +128,7 @@ func (t sortedSet) Append(dst []byte, list row.Row) ([]byte, error) {
 type withoutNull struct{}
 
 func (withoutNull) Append(dst []byte, list row.Row) ([]byte, error) {
-	for c := range cellsOf(list) {
+	for c := range list.All() {
 		if c != nil {
 			dst = row.Row(dst).Append(c)
 		}
@@ -196,17 +139,17 @@ func (withoutNull) Append(dst []byte, list row.Row) ([]byte, error) {
 // checkedPattern derives a single value that is the same, if it is a valid pattern.
 type checkedPattern struct{}
 
-func (checkedPattern) Append(dst []byte, run row.Row) ([]byte, error) {
-	if endsInEscape(run.Cell(0)) {
+func (checkedPattern) Append(dst []byte, cells row.Row) ([]byte, error) {
+	if endsInEscape(cells.Cell(0)) {
 		return dst, errors.New("a pattern must not end with a backslash")
 	}
-	return append(dst, run...), nil
+	return append(dst, cells...), nil
 }
 
 // firstWildcard asks where a pattern has its first: -1 for nowhere, 0 for at its start, and 1 for later.
 type firstWildcard struct{}
 
-func (firstWildcard) Answer(run, _ row.Row) int { return min(wildcardIn(run.Cell(0)), 1) }
+func (firstWildcard) Answer(cells, _ row.Row) int { return min(wildcardIn(cells.Cell(0)), 1) }
 
 func wildcardIn(pattern row.Cell) int { return bytes.IndexAny(pattern, `%_\`) }
 
@@ -216,11 +159,19 @@ type prefixBound struct {
 	high bool
 }
 
-func (p prefixBound) Append(dst []byte, run row.Row) ([]byte, error) {
-	pattern := run.Cell(0)
+func (p prefixBound) Append(dst []byte, cells row.Row) ([]byte, error) {
+	pattern := cells.Cell(0)
 	bound, high := p.of.PrefixRange(pattern[:wildcardIn(pattern)])
 	if p.high {
 		bound = high
 	}
 	return row.Row(dst).Append(bound), nil
+}
+
+// PassedBy reports whether a test is true of a row in which its column has a value.
+func (c *Cond) PassedBy(t *row.Type, value traced.Value) bool {
+	if c.Op == Nested { // which is too rare to be worth a question
+		return c.testCell(t, value.Bytes().Cell(0), nil, &Steps{Left: math.MaxInt})
+	}
+	return traced.Compare(passes{t, c.Op}, value, c.Operands) != 0
 }

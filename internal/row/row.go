@@ -5,7 +5,9 @@
 package row
 
 import (
+	"bytes"
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/bits"
 )
@@ -48,6 +50,28 @@ func (r Row) Cell(column int) Cell {
 	}
 	c, _ := r.Next()
 	return c
+}
+
+// All yields the cells in order.
+func (r Row) All() iter.Seq[Cell] {
+	return func(yield func(Cell) bool) {
+		for rest := r; len(rest) > 0; {
+			var c Cell
+			if c, rest = rest.Next(); !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// Has reports whether one of the cells has these bytes.
+func (r Row) Has(cell []byte) bool {
+	for other := range r.All() {
+		if bytes.Equal(other, cell) {
+			return true
+		}
+	}
+	return false
 }
 
 // Count returns the number of cells in untrusted bytes, and whether they are well formed.

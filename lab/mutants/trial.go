@@ -46,7 +46,7 @@ var trials = map[string]trial{
 	"declare-tests":   {"./internal/query/declare", ""},
 	"gateway-tests":   {"./internal/session/gateway", ""},
 	"hub-tests":       {"./internal/engine/groups", "-test.run Hidden|Common|CutShort|LosesAccess"},
-	"query-tests":     {"./internal/query", ""},
+	"query-tests":     {"./internal/query/compile", ""},
 	"replica-tests":   {"./client/replica", ""},
 	"store-tests":     {"./internal/store", "-test.run Random|Kept"},
 	"write-tests":     {"./internal/write", ""},

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/lab/oracle/cases"
 	"github.com/levada-sync/levada/lab/oracle/draw"
@@ -19,11 +20,11 @@ func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
 		c, requests := draw.Requests(seed, 40)
 		schema := c.Schema()
-		rules, err := query.ParseRules(schema, c.RulesJSON())
+		rules, err := permit.ParseRules(schema, c.RulesJSON())
 		if err != nil {
 			t.Fatal(err)
 		}
-		used, users := query.NewCompiler(schema, rules), map[string]*query.User{}
+		used, users := compile.NewCompiler(schema, rules), map[string]*compile.User{}
 		for i, r := range requests {
 			text, params, claims := cases.Encode(c.Queries[i%len(c.Queries)]), r.Params, r.Claims
 			who := string(cases.Encode(claims))
@@ -31,7 +32,7 @@ func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
 				users[who] = used.For(cases.RawValues(claims))
 			}
 			got := formsOf(users[who], text, params, uint64(i))
-			if want := formsOf(query.NewCompiler(schema, rules).For(cases.RawValues(claims)), text, params, uint64(i)); got != want {
+			if want := formsOf(compile.NewCompiler(schema, rules).For(cases.RawValues(claims)), text, params, uint64(i)); got != want {
 				t.Fatalf("seed %d: the forms differ for %s\nwith %s and %s", seed, text, cases.Encode(params), who)
 			}
 			if got != "" {
@@ -46,7 +47,7 @@ func TestWhatACompilerRemembersChangesNoForm(t *testing.T) {
 
 // formsOf describes a request's gates, and its views if those find nothing, if they hold, and for some facts that are drawn
 // from a seed. It is empty for a refusal.
-func formsOf(user *query.User, text []byte, params object, seed uint64) (keys string) {
+func formsOf(user *compile.User, text []byte, params object, seed uint64) (keys string) {
 	request, err := user.Request(text, cases.RawValues(params))
 	if err != nil {
 		return ""
@@ -56,8 +57,8 @@ func formsOf(user *query.User, text []byte, params object, seed uint64) (keys st
 		return ""
 	}
 	forms, random := c.Gates, rand.New(rand.NewPCG(seed, 1))
-	for _, facts := range [][]query.Fact{
-		slices.Repeat([]query.Fact{query.Nothing}, len(c.Gates)), slices.Repeat([]query.Fact{query.Holds}, len(c.Gates)),
+	for _, facts := range [][]compile.Fact{
+		slices.Repeat([]compile.Fact{compile.Nothing}, len(c.Gates)), slices.Repeat([]compile.Fact{compile.Something}, len(c.Gates)),
 		drawFacts(random, c.Gates), drawFacts(random, c.Gates),
 	} {
 		own, common := c.Parts(facts)
@@ -73,12 +74,12 @@ func formsOf(user *query.User, text []byte, params object, seed uint64) (keys st
 }
 
 // drawFacts gives the gates that gather values short lists of small numbers, which often equal each other or a param.
-func drawFacts(random *rand.Rand, gates []query.Form) (facts []query.Fact) {
+func drawFacts(random *rand.Rand, gates []compile.Form) (facts []compile.Fact) {
 	for _, gate := range gates {
-		fact := query.Holds
-		if gate.Kind == query.ValueSet {
+		fact := compile.Something
+		if gate.Kind == compile.ValueSet {
 			first := random.IntN(4)
-			fact = query.Fact(storetest.IntRow([]int{first, first + 1 + random.IntN(2)}[:1+random.IntN(2)]...))
+			fact = compile.Fact(storetest.IntRow([]int{first, first + 1 + random.IntN(2)}[:1+random.IntN(2)]...))
 		}
 		facts = append(facts, fact)
 	}

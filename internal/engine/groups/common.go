@@ -5,7 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 )
 
 // commonUse is a subscription's reference to the common views (query/common.go) that decide which views it has.
@@ -17,8 +17,8 @@ type commonUse struct {
 	watches  [2]views.Watch
 	revision uint32 // of the watches, when the parts were chosen
 	// The two choices, only while the subscription is watching.
-	own    []query.Form
-	others *query.Common
+	own    []compile.Form
+	others *compile.Common
 	// moves limits how often it may choose again, since each time views may be hydrated anew.
 	moves sched.Bucket
 }
@@ -69,7 +69,7 @@ func (c *commonUse) release(registry *views.Registry) {
 }
 
 // setChoices gives the subscription the views that follow from its gates' facts at some revisions.
-func (s *subscription) setChoices(views query.Views, revisions uint32) {
+func (s *subscription) setChoices(views compile.Views, revisions uint32) {
 	g, old := s.group, s.common
 	s.revisions, s.common = revisions, nil
 	if views.Common != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -14,7 +15,7 @@ import (
 type compileStep struct {
 	group      *Group
 	generation int
-	compiler   *query.Compiler
+	compiler   *compile.Compiler
 	claims     query.Values
 	queries    []compilation
 	done       int // how many of them
@@ -24,16 +25,16 @@ type compileStep struct {
 type compilation struct {
 	of      *subscription
 	text    *protocol.Query
-	request query.Request
+	request compile.Request
 	// chooses says that the gates are known, and that only the parts are to be chosen, for these facts.
 	chooses   bool
-	facts     []query.Fact
+	facts     []compile.Fact
 	revisions uint32
 	// keeps says that the subscription's views may be kept if the new schema has not touched their tables. After the
 	// step, it says that they are to be kept.
 	keeps bool
 
-	views query.Views
+	views compile.Views
 	err   error
 }
 
@@ -58,7 +59,7 @@ func (g *Group) startCompiling() sched.Step {
 		}
 		c := compilation{of: s, text: s.text, request: s.request, keeps: s.state == compiling && s.bound}
 		if s.state == choosing {
-			c.chooses, c.facts = true, make([]query.Fact, len(s.gates))
+			c.chooses, c.facts = true, make([]compile.Fact, len(s.gates))
 			for i := range s.gates {
 				c.facts[i], c.revisions = s.gates[i].Fact(), c.revisions+s.gates[i].Revision()
 			}
@@ -86,7 +87,7 @@ func (step *compileStep) Run(fiber *sched.Fiber) {
 	}
 }
 
-func (c *compilation) run(user *query.User) (err error) {
+func (c *compilation) run(user *compile.User) (err error) {
 	if !c.chooses {
 		c.keeps = c.keeps && user.Alike(c.request)
 		if c.text != nil {

@@ -15,6 +15,8 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/internal/store"
@@ -91,12 +93,12 @@ func newNode(t testing.TB, tune ...func(*Config)) *node {
 func newNodeOf(t testing.TB, rules string, tables []*row.Table, tune ...func(*Config)) *node {
 	schema := row.NewSchema(append([]*row.Table{row.Ledger()}, tables...))
 	schema.Rules = []byte(rules)
-	if _, err := query.RulesOf(schema); err != nil {
+	if _, err := permit.RulesOf(schema); err != nil {
 		t.Fatal(err)
 	}
 	config := Config{
 		Epoch:    row.Epoch{ID: "test", Schema: schema},
-		Compiler: func(schema *row.Schema) *query.Compiler { return query.CompilerOf(schema, nil) },
+		Compiler: func(schema *row.Schema) *compile.Compiler { return compile.CompilerOf(schema, nil) },
 		Views: views.Config{Buckets: 1 << 14, Env: ivm.Env{
 			Hasher: rows.Hasher{Seed: 1}, MaxRows: 1000, MaxBytes: 64 << 20,
 		}},

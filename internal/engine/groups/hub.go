@@ -25,6 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/resume"
 	"github.com/levada-sync/levada/internal/store"
@@ -36,7 +37,7 @@ import (
 type Config struct {
 	Epoch row.Epoch // with the schema of the first tick
 	// Compiler makes the compiler for a schema. It is called once for each.
-	Compiler func(*row.Schema) *query.Compiler
+	Compiler func(*row.Schema) *compile.Compiler
 	Views    views.Config
 	Limits   Limits
 
@@ -193,7 +194,7 @@ func (h *Hub) Version() uint64 { return h.version }
 func (h *Hub) Public() *row.Public { return h.schemas.Latest.Whole }
 
 // Compiler returns the compiler for the schema of that version.
-func (h *Hub) Compiler() *query.Compiler { return h.schemas.Latest.Compiler }
+func (h *Hub) Compiler() *compile.Compiler { return h.schemas.Latest.Compiler }
 
 // Poll queues the work whose time has come, and returns when more may.
 func (h *Hub) Poll() (next time.Duration) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/storetest"
 	"github.com/levada-sync/levada/protocol"
@@ -250,7 +250,7 @@ func TestARunOfMigrationsLeavesFewSchemas(t *testing.T) {
 		n.wait(0)
 		n.migrate(func(s *row.Schema) { addColumn(s.Tables[3], uint32(i+1)) })
 	}
-	schemas := map[*query.Compiler]bool{}
+	schemas := map[*compile.Compiler]bool{}
 	for _, g := range n.groups {
 		schemas[g.schema.Compiler] = true
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -49,7 +50,7 @@ func (r *RoomGate) Release() {
 		r.tell("", nil)
 		r.tell, g.rooms = nil, slices.DeleteFunc(g.rooms, func(other *RoomGate) bool { return other == r })
 		g.hub.queue.Cancel(&r.task)
-		r.bind(nil, query.RoomGate{})
+		r.bind(nil, compile.RoomGate{})
 	}
 }
 
@@ -124,9 +125,9 @@ func (r *RoomGate) tellFact() {
 	case err != nil:
 		logRoomBug(err)
 		r.tell("", errRoomUnknown)
-	case !ready, gate.View != nil && gate.Fact() != query.Holds && !registry.FactIsCommitted(gate.View, r):
+	case !ready, gate.View != nil && gate.Fact() != compile.Something && !registry.FactIsCommitted(gate.View, r):
 		r.tell("", nil)
-	case gate.View == nil || gate.Fact() != query.Holds:
+	case gate.View == nil || gate.Fact() != compile.Something:
 		r.tell("", errRoomForbidden)
 	case !r.group.hasSession():
 		r.tell("", nil)
@@ -152,7 +153,7 @@ func logRoomBug(err error) {
 }
 
 // bind lets go of the old view last, so that one which stays the same is not hydrated again.
-func (r *RoomGate) bind(schema *rollover.Version, gate query.RoomGate) {
+func (r *RoomGate) bind(schema *rollover.Version, gate compile.RoomGate) {
 	h, was := r.group.hub, r.schema
 	var old views.Use
 	h.registry.Move(&old, &r.view[0])
@@ -170,7 +171,7 @@ type roomStep struct {
 	schema *rollover.Version
 	claims query.Values
 
-	gate   query.RoomGate
+	gate   compile.RoomGate
 	misfit error
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/views"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -22,7 +22,7 @@ type session struct {
 	// The gate is always of the latest schema, whichever the group is on. So a new rule waits for no rehearsal.
 	schema   *rollover.Version
 	gate     [1]views.Use // may have no view
-	want     query.Fact
+	want     compile.Fact
 	state    sessionState
 	bound    bool          // or else it waits for the next schema
 	wasValid bool          // it has been true for the group's present claims
@@ -97,11 +97,11 @@ func (s *session) release(h *Hub) {
 	}
 }
 
-func (s *session) fact() (_ query.Fact, ready bool, err error) {
+func (s *session) fact() (_ compile.Fact, ready bool, err error) {
 	if ready, _, err = inspect(s.gate[:]); ready && s.gate[0].View != nil {
 		return s.gate[0].Fact(), true, err
 	}
-	return query.Nothing, ready, err
+	return compile.Nothing, ready, err
 }
 
 func (g *Group) reviewSession() {

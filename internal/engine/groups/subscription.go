@@ -8,7 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -43,7 +43,7 @@ type subscription struct {
 	load     *load
 
 	text    *protocol.Query // until it has been parsed
-	request query.Request
+	request compile.Request
 
 	gates   []views.Use
 	common  *commonUse    // if it may share a common view
@@ -225,7 +225,7 @@ func (s *subscription) bindingClass() sched.Class {
 }
 
 // setGates gives the subscription the gates of a new compilation.
-func (s *subscription) setGates(gates []query.Form) {
+func (s *subscription) setGates(gates []compile.Form) {
 	registry, old := s.group.hub.registry, s.gates
 	s.bound, s.gates = false, make([]views.Use, len(gates))
 	for i, form := range gates {
@@ -237,7 +237,7 @@ func (s *subscription) setGates(gates []query.Form) {
 	s.become(gating)
 }
 
-func (s *subscription) setParts(forms []query.Form) {
+func (s *subscription) setParts(forms []compile.Form) {
 	registry := s.group.hub.registry
 	var old [2]views.Use
 	registry.Move(&old[0], &s.parts[0])

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -26,7 +26,7 @@ const (
 
 // Version is one schema, with what later migrations have left of it.
 type Version struct {
-	Compiler *query.Compiler
+	Compiler *compile.Compiler
 	// Client is the schema as its clients see it from the tick Since on. No patch may be made under it at an earlier tick.
 	Client *ClientSchema
 	Since  int64
@@ -35,7 +35,7 @@ type Version struct {
 	// Ends is when its clients must have moved on, or 0 if it is the latest.
 	Ends time.Duration
 
-	sieve   *query.Sieve // nil until the next migration
+	sieve   *compile.Sieve // nil until the next migration
 	clients int
 }
 
@@ -64,8 +64,8 @@ func newClientSchema(whole, left *row.Schema) *ClientSchema {
 func (v *Version) Outdated() bool { return v.sieve != nil }
 
 // Serves reports whether a query that has compiled under this version still gets its right answer under it.
-func (v *Version) Serves(r query.Request) bool {
-	return v.sieve == nil || v.sieve.Fate(r) == query.Untouched
+func (v *Version) Serves(r compile.Request) bool {
+	return v.sieve == nil || v.sieve.Fate(r) == compile.Untouched
 }
 
 // Versions is the latest whole schema, and the earlier ones that have clients.
@@ -74,12 +74,12 @@ type Versions struct {
 
 	all        []*Version
 	adapter    *store.SchemaAdapter
-	compile    func(*row.Schema) *query.Compiler
+	compile    func(*row.Schema) *compile.Compiler
 	unfinished *row.Schema // of a migration whose transaction has not ended yet
 }
 
 // New starts at a schema. It calls compile once for that, and once for each later one. The result is to be closed.
-func New(first *row.Schema, compile func(*row.Schema) *query.Compiler) *Versions {
+func New(first *row.Schema, compile func(*row.Schema) *compile.Compiler) *Versions {
 	vs := &Versions{adapter: store.NewSchemaAdapter(first), compile: compile}
 	vs.adopt(first, 0)
 	return vs

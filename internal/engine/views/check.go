@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 )
 
 // Check panics unless the registry's invariants are true. It takes the number of uses that the caller knows each view to have,
@@ -15,7 +15,7 @@ func (r *Registry) Check(uses map[*View]int) {
 	var counted Stats
 	pins, planViews := map[*tick]int{}, map[*plan]int64{}
 	for v := range r.views.all() {
-		key := r.keyOf(query.Form{Key: v.Key()}, v.base, v.subscribers()[0].Subscriber)
+		key := r.keyOf(compile.Form{Key: v.Key()}, v.base, v.subscribers()[0].Subscriber)
 		require(r.View(v.id) == v && r.views.find(key) == v, "a view is not where the registry looks for it")
 		require(len(v.subscribers()) > 0 && len(v.subscribers()) == uses[v], "a view's subscribers are not those who use it")
 		checkView(v)

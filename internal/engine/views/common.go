@@ -5,11 +5,11 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// Watch is a Use of the first part of a query.Common, by one who only needs to know whether that mentions its user's tokens.
+// Watch is a Use of the first part of a compile.Common, by one who only needs to know whether that mentions its user's tokens.
 // The subscriber is told when that may have changed, and never of the view's rows.
 type Watch struct {
 	Use
@@ -19,7 +19,7 @@ type Watch struct {
 
 // Watch is Acquire for a Watch. It reports false, and does nothing, if the view would be new, and those like it have lately
 // served too few users to be worth hydrating.
-func (r *Registry) Watch(w *Watch, c *query.Common, s Subscriber, class sched.Class) bool {
+func (r *Registry) Watch(w *Watch, c *compile.Common, s Subscriber, class sched.Class) bool {
 	form := c.Parts[0]
 	if p := r.plans.byShape[form.Key.Shape]; p != nil && r.views.find(r.keyOf(form, nil, s)) == nil && !p.sharing.of(c).allows() {
 		return false
@@ -39,9 +39,9 @@ func (r *Registry) appendHashes(hashes []uint32, tokens row.Row) []uint32 {
 	return hashes
 }
 
-// Judge is query.Common.Next for the latest result of a Watch's view, which must be Ready. It also returns the tick of that
+// Judge is compile.Common.Next for the latest result of a Watch's view, which must be Ready. It also returns the tick of that
 // result.
-func (r *Registry) Judge(w *Watch, c *query.Common) (next *query.Common, since int64) {
+func (r *Registry) Judge(w *Watch, c *compile.Common) (next *compile.Common, since int64) {
 	next, first, sharing := w.newest.Next(c), !w.judged, &w.plan.sharing
 	switch w.judged = true; {
 	case first && (next != c || c.Round > 0):
@@ -61,7 +61,7 @@ func (r *Registry) Judge(w *Watch, c *query.Common) (next *query.Common, since i
 // sharing is how well the common views of one shape have lately paid off: those that users try first, and the others.
 type sharing struct{ first, later balance }
 
-func (s *sharing) of(c *query.Common) *balance {
+func (s *sharing) of(c *compile.Common) *balance {
 	if c.Round > 0 {
 		return &s.later
 	}
@@ -132,8 +132,8 @@ func (u *Use) Revision() uint32 { return u.extra().revision }
 // Revision returns a number that grows whenever the Watch may have to be judged again.
 func (w *Watch) Revision() uint32 { return w.extra().revision + w.mentions }
 
-// IsCommon reports whether the view is the first part of a query.Common.
-func (v *View) IsCommon() bool { return v.plan.Form.Kind == query.CommonRows }
+// IsCommon reports whether the view is the first part of a compile.Common.
+func (v *View) IsCommon() bool { return v.plan.Form.Kind == compile.CommonRows }
 
 // Shared reports whether the view has any other subscriber.
 func (w *Watch) Shared() bool {

@@ -9,14 +9,14 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // Cost is what the views of one plan have cost.
 type Cost struct {
-	Form query.Form // of one of those views
+	Form compile.Form // of one of those views
 
 	Views, Memory             int64 // now
 	Hydrations, HydrationWork int64
@@ -49,7 +49,7 @@ type plans struct {
 
 var mostUnusedPlans = threshold.New("unused plans", 512, 1, 2)
 
-func (ps *plans) use(form query.Form, r *Registry) *plan {
+func (ps *plans) use(form compile.Form, r *Registry) *plan {
 	p := ps.byShape[form.Key.Shape]
 	if p == nil {
 		p = &plan{registry: r, Cost: Cost{Form: form}, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
@@ -93,12 +93,12 @@ func (ps *plans) hydrationCost(t *row.Table) (cost time.Duration) {
 // have given up, most further ones do so at once. Their queries then keep the subquery, which is always right.
 func (p *plan) worthGathering() bool {
 	const patience, retryEvery = 16, 16
-	return p.Form.Kind != query.ValueSet || p.tooBroad < patience || p.tooBroad%retryEvery == 0
+	return p.Form.Kind != compile.ValueSet || p.tooBroad < patience || p.tooBroad%retryEvery == 0
 }
 
 // gathered follows the first hydration of each view.
-func (p *plan) gathered(fact query.Fact) {
-	if p.tooBroad++; fact != query.Holds {
+func (p *plan) gathered(fact compile.Fact) {
+	if p.tooBroad++; fact != compile.Something {
 		p.tooBroad = 0
 	}
 }

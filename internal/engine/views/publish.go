@@ -6,7 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 )
 
 // publish adds the step's result to the view, and tells whoever depends on it.
@@ -85,6 +85,6 @@ const (
 )
 
 func changesTooOften(v *View, out *ivm.Output) bool {
-	return v.plan.Form.Kind == query.ValueSet && v.state != empty && out.Fact != v.newest.Fact &&
+	return v.plan.Form.Kind == compile.ValueSet && v.state != empty && out.Fact != v.newest.Fact &&
 		!v.extend().facts.Take(v.plan.registry.queue.Now, factEvery, factBurst*factEvery)
 }

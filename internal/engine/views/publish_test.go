@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 )
 
 // retainProbe notes whether anybody retains a set when its view tells of a new state, which is partway through publish.
@@ -32,7 +32,7 @@ func TestFormerMentionsAreHeldUntilTheyHaveBeenCompared(t *testing.T) {
 	r.subscribers()[0].Subscriber = probe
 
 	s := step{view: r.View, tick: f.ticks.latest()}
-	s.out.Rows, s.out.Fact = r.newest.Rows, query.Holds
+	s.out.Rows, s.out.Fact = r.newest.Rows, compile.Something
 	s.publish()
 	r.subscribers()[0].Subscriber = r
 	f.expect("the former mentions are held", probe.held, true)

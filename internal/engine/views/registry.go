@@ -22,7 +22,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/threshold"
@@ -96,7 +96,7 @@ type Stats struct {
 }
 
 type viewKey struct {
-	query.Key
+	compile.Key
 	base  *View
 	alone Subscriber // only with Config.Unshared
 }
@@ -163,7 +163,7 @@ func (r *Registry) Err() error { return r.damage }
 
 // Acquire fills in a Use of the view of a form. A personal part needs the view of its shared part as base, and must be
 // released before that. If the view is new, it is hydrated by a task of the given class.
-func (r *Registry) Acquire(u *Use, form query.Form, base *View, s Subscriber, class sched.Class) {
+func (r *Registry) Acquire(u *Use, form compile.Form, base *View, s Subscriber, class sched.Class) {
 	key := r.keyOf(form, base, s)
 	v := r.views.find(key)
 	if v == nil {
@@ -181,7 +181,7 @@ func (r *Registry) Acquire(u *Use, form query.Form, base *View, s Subscriber, cl
 	}
 }
 
-func (r *Registry) keyOf(form query.Form, base *View, s Subscriber) viewKey {
+func (r *Registry) keyOf(form compile.Form, base *View, s Subscriber) viewKey {
 	if !r.config.Unshared {
 		s = nil
 	}
@@ -248,7 +248,7 @@ func (r *Registry) Retire(gone func(t *row.Table, column int) bool) {
 }
 
 // Subscribers returns how many uses the view of a shared part or a gate has.
-func (r *Registry) Subscribers(key query.Key) int {
+func (r *Registry) Subscribers(key compile.Key) int {
 	if v := r.views.find(viewKey{Key: key}); v != nil {
 		return len(v.subscribers())
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -20,7 +21,7 @@ import (
 type fixture struct {
 	*testing.T
 	*Registry
-	compiler *query.Compiler
+	compiler *compile.Compiler
 	table    *row.Table
 	store    *store.Store
 	version  uint64
@@ -39,11 +40,11 @@ func newFixture(t *testing.T) *fixture {
 	table := storetest.IntTable("post", 1, []string{"id", "board"}, []row.Sort{{Column: 1}})
 	notes := storetest.IntTable("note", 1, []string{"id"})
 	schema := row.NewSchema([]*row.Table{row.Ledger(), table, notes})
-	rules, err := query.ParseRules(schema, []byte(`{"post": {"read": true}, "note": {"read": true}}`))
+	rules, err := permit.ParseRules(schema, []byte(`{"post": {"read": true}, "note": {"read": true}}`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{T: t, compiler: query.NewCompiler(schema, rules), table: table, store: storetest.Open(t, schema), version: 1, paused: 1}
+	f := &fixture{T: t, compiler: compile.NewCompiler(schema, rules), table: table, store: storetest.Open(t, schema), version: 1, paused: 1}
 	f.Registry = New(
 		Config{Buckets: 64, Env: ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: 100, MaxBytes: 1 << 20}},
 		&sched.Queue{Now: time.Hour}, store.Tick{Version: 1, Snapshot: countedSnapshot{f.store.Snapshot(), &f.paused}})

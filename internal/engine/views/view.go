@@ -9,7 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
@@ -115,7 +115,7 @@ const (
 	ended
 )
 
-func (r *Registry) newView(key viewKey, form query.Form, class sched.Class) *View {
+func (r *Registry) newView(key viewKey, form compile.Form, class sched.Class) *View {
 	v := &View{activity: &r.activities.resting, plan: r.plans.use(form, r), args: key.Args, base: key.base, class: class}
 	r.activities.rouse(v)
 	v.through = 0
@@ -171,11 +171,11 @@ func (v *View) Err() error { return v.extra().err }
 func (v *View) FailedAt() int64 { return v.extra().failedAt }
 
 // Key returns the name of the view's form.
-func (v *View) Key() query.Key { return query.Key{Shape: v.plan.Form.Key.Shape, Args: v.args} }
+func (v *View) Key() compile.Key { return compile.Key{Shape: v.plan.Form.Key.Shape, Args: v.args} }
 
 // Fact returns a gate's latest fact. The gate has no result from before that became true.
 // The fact may be from inside a transaction, so no client may learn of it but through a Span or FactIsCommitted.
-func (v *View) Fact() query.Fact { return v.newest.Fact }
+func (v *View) Fact() compile.Fact { return v.newest.Fact }
 
 // Rows returns the view's rows at a tick in its Span, and whether it is known to have others at a later tick.
 func (v *View) Rows(tick int64) (set rows.Set, superseded bool) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -110,7 +111,7 @@ func (s *Source) covers(outer *Cover, conjuncts []*query.Cond) []*Cover {
 		}
 	}
 	slices.SortFunc(plain.Terms, byColumn)
-	plain.checked = slices.DeleteFunc(query.RulesFirst(plain.Tests), func(c *query.Cond) bool { return !s.checks(c) })
+	plain.checked = slices.DeleteFunc(permit.RulesFirst(plain.Tests), func(c *query.Cond) bool { return !s.checks(c) })
 	plain.ranges = rangesAmong(plain.Tests)
 	all := []*Cover{plain}
 	for _, c := range conjuncts {

@@ -16,6 +16,8 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -225,7 +227,7 @@ func tryShapes(
 // open hydrates a query's gates and its view, and counts their reads. It fails if the view lacks one of some rows, since a
 // plan that reads little is worth nothing unless it finds them.
 func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.Row) error {
-	compiled, err := compile(b.schema, rules, text)
+	compiled, err := compileFor(b.schema, rules, text)
 	if err != nil {
 		return err
 	}
@@ -234,7 +236,7 @@ func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.
 	if env.Advisor = b.advisor; *outliers > 0 {
 		env.Trace = func(s *access.Source, p access.Path) { paths[describePath(s, p)] += p.Work }
 	}
-	hydrate := func(form query.Form) ivm.Output {
+	hydrate := func(form compile.Form) ivm.Output {
 		plan := b.plans[form.Key.Shape]
 		if plan == nil {
 			plan = ivm.NewPlan(form)
@@ -249,7 +251,7 @@ func (b *bench) open(o *outcome, text, rules string, t *row.Table, wanted []row.
 		err = errors.Join(err, out.Err)
 		return out
 	}
-	var facts []query.Fact
+	var facts []compile.Fact
 	for _, gate := range compiled.Gates {
 		facts = append(facts, hydrate(gate).Fact)
 	}
@@ -288,12 +290,12 @@ func (w *world) tryView(b *bench, o *outcome, shape uint64) error {
 	return err
 }
 
-func compile(schema *row.Schema, rules, text string) (*query.Compiled, error) {
-	parsed, err := query.ParseRules(schema, []byte(rules))
+func compileFor(schema *row.Schema, rules, text string) (*compile.Compiled, error) {
+	parsed, err := permit.ParseRules(schema, []byte(rules))
 	if err != nil {
 		return nil, err
 	}
-	compiler := query.NewCompiler(schema, parsed)
+	compiler := compile.NewCompiler(schema, parsed)
 	request, err := compiler.Request([]byte(text), nil)
 	if err != nil {
 		return nil, err

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -83,8 +84,8 @@ func NewSource(
 
 func newSource(t *row.Table, terms []Term, where *query.Cond, order []row.Sort, secret func(*row.Index) bool) *Source {
 	s := &Source{Table: t, Order: order, where: where, secret: secret}
-	conjuncts := query.RulesFirst(where.Conjuncts())
-	s.guarded = slices.ContainsFunc(conjuncts, (*query.Cond).Guards)
+	conjuncts := permit.RulesFirst(where.Conjuncts())
+	s.guarded = slices.ContainsFunc(conjuncts, permit.Guards)
 	for _, c := range conjuncts {
 		if s.checks(c) {
 			s.Tests = append(s.Tests, c)

@@ -28,7 +28,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ops/explain"
 	"github.com/levada-sync/levada/internal/pg/upstream"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -160,7 +160,7 @@ func (s *Server) explain(w http.ResponseWriter, r *http.Request) {
 	defer s.explaining.Unlock()
 	var report *explain.Report
 	var err error
-	lent := s.config.Engine.Borrow(func(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env) {
+	lent := s.config.Engine.Borrow(func(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env) {
 		report, err = explain.Run(compiler, snapshot, env, question)
 	})
 	switch {

@@ -17,7 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/ops/explain"
 	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/upstream"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/write"
@@ -210,7 +210,7 @@ func (s *Status) judgeTables(tablesErr error, schema *row.Schema) {
 	if schema == nil {
 		return
 	}
-	if _, err := query.RulesOf(schema); err != nil {
+	if _, err := permit.RulesOf(schema); err != nil {
 		s.problem("some rules do not fit the schema, so their tables are closed: %s. Unless a column is only being "+
 			"backfilled, correct them and run levada apply", strings.ReplaceAll(err.Error(), "\n", "; "))
 	}

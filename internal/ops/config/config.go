@@ -19,8 +19,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine"
 	"github.com/levada-sync/levada/internal/pg/upstream"
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
@@ -322,7 +322,7 @@ func badSort(sort []string) bool {
 
 // CheckRules finds the mistakes in the rules and the declared queries that only the schema shows.
 func (c *Config) CheckRules(schema *row.Schema) error {
-	_, err := query.ParseRules(schema, c.Rules)
+	_, err := permit.ParseRules(schema, c.Rules)
 	if err == nil {
 		_, err = c.Declared(schema)
 	}

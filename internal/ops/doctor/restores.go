@@ -9,7 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/pg/upstream"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -32,15 +32,15 @@ const uuidTablesSQL = `select format('%s: other columns: %s; triggers: %s', name
 func (d *doctor) adviseOnRestores(ctx context.Context, db *upstream.DB, schema *row.Schema) {
 	d.note("a dump without the schema levada has triggers that cannot be restored. To leave them out, give pg_restore "+
 		"--use-list app.list after this:\n%s", listFilter)
-	rules, err := query.ParseRules(schema, d.config.Rules)
+	rules, err := permit.ParseRules(schema, d.config.Rules)
 	if err != nil {
 		return
 	}
 	var written, candidates []string
 	safe := d.config.SafeWrites()
 	for _, t := range schema.Tables[row.LedgerTable+1:] {
-		allows := func(v query.Verb) bool { return rules.Writes.Allows(t, v) }
-		if !safe.All && !slices.Contains(safe.Names, t.Name) && slices.ContainsFunc([]query.Verb{query.Insert, query.Update, query.Delete}, allows) {
+		allows := func(v permit.Verb) bool { return rules.Writes.Allows(t, v) }
+		if !safe.All && !slices.Contains(safe.Names, t.Name) && slices.ContainsFunc([]permit.Verb{permit.Insert, permit.Update, permit.Delete}, allows) {
 			written = append(written, t.Name)
 		}
 	}

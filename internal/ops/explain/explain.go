@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -39,8 +40,8 @@ type Report struct {
 	Common    bool `json:"common"`
 	Mentioned bool `json:"mentioned"`
 
-	Key         query.Key `json:"-"` // of its first part
-	Subscribers int       `json:"subscribers"`
+	Key         compile.Key `json:"-"` // of its first part
+	Subscribers int         `json:"subscribers"`
 
 	// Indexes are those that would save much reading. A node builds them in its own copy once the query is in use.
 	Indexes []string `json:"indexes"`
@@ -68,7 +69,7 @@ type Part struct {
 }
 
 // Run answers a question. A query that is over budget has a report; one that is malformed, an error.
-func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Question) (r *Report, err error) {
+func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Question) (r *Report, err error) {
 	defer func() {
 		if p := recover(); p != nil { // a question must not end a node
 			r, err = nil, fmt.Errorf("explaining failed, which is a bug: %v", p)
@@ -89,10 +90,10 @@ func Run(compiler *query.Compiler, snapshot store.Snapshot, env ivm.Env, q Quest
 	r, began := new(Report), time.Now()
 	defer func() { r.Took = time.Since(began) }()
 
-	var facts []query.Fact
+	var facts []compile.Fact
 	for _, form := range compiled.Gates {
 		t := r.try(&env, reader, form, nil)
-		gate := Gate{Text: t.words.query(t.plan.Lists[0].Query), Holds: t.Fact != query.Nothing, Read: t.Work}
+		gate := Gate{Text: t.words.query(t.plan.Lists[0].Query), Holds: t.Fact != compile.Nothing, Read: t.Work}
 		gate.Values, _ = row.Row(t.Fact).Count()
 		r.Gates, facts = append(r.Gates, gate), append(facts, t.Fact)
 		r.plans = append(r.plans, t.plan)

@@ -9,6 +9,8 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/storetest"
@@ -36,7 +38,7 @@ var tables = []struct {
 // fixture is a real copy of those tables, with an index on task (project).
 type fixture struct {
 	*testing.T
-	compiler *query.Compiler
+	compiler *compile.Compiler
 	store    *store.Store
 }
 
@@ -47,7 +49,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	all[2].Indexes = []*row.Index{{Order: []row.Sort{{Column: 1}}}}
 	schema := row.NewSchema(all)
-	parsed, err := query.ParseRules(schema, []byte(rules))
+	parsed, err := permit.ParseRules(schema, []byte(rules))
 	must(t, err)
 	var ops []row.Op
 	for _, spec := range tables {
@@ -55,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 			ops = append(ops, storetest.IntOp(row.Insert, schema.Table(spec.name), spec.values(i)...))
 		}
 	}
-	f := &fixture{t, query.NewCompiler(schema, parsed), storetest.Open(t, schema)}
+	f := &fixture{t, compile.NewCompiler(schema, parsed), storetest.Open(t, schema)}
 	tick, err := f.store.Apply([]row.Transaction{{Version: 2, Ops: ops}})
 	must(t, err)
 	tick.Snapshot.Release()

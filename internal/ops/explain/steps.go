@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -45,7 +46,7 @@ const (
 	fewRows     = 128
 )
 
-func (r *Report) try(env *ivm.Env, reader store.Reader, form query.Form, feeds []rows.Set) *trial {
+func (r *Report) try(env *ivm.Env, reader store.Reader, form compile.Form, feeds []rows.Set) *trial {
 	t := &trial{plan: ivm.NewPlan(form), words: words{form.Key.ArgsRow()}, tallies: map[*access.Source]*tally{}}
 	var sources []*access.Source
 	view := ivm.NewView(t.plan, form.Key.ArgsRow())

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -15,16 +16,16 @@ const listedValues = 5
 type words struct{ args row.Row }
 
 // Shape names all queries with the shape of a form, in one line. It has none of their values, so it shows nobody's data.
-func Shape(form query.Form) string {
+func Shape(form compile.Form) string {
 	var texts []string
 	for _, root := range form.Generic() {
 		text := words{}.query(root)
-		if root.Limit != query.NoLimit && form.Kind != query.AnyRow {
+		if root.Limit != query.NoLimit && form.Kind != compile.AnyRow {
 			text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Order), root.Limit)
 		}
 		texts = append(texts, text+related(root))
 	}
-	kinds := map[query.Kind]string{query.PersonalRows: "personal part: ", query.AnyRow: "read rule: ", query.ValueSet: "read rule: "}
+	kinds := map[compile.Kind]string{compile.PersonalRows: "personal part: ", compile.AnyRow: "read rule: ", compile.ValueSet: "read rule: "}
 	return kinds[form.Kind] + strings.Join(texts, "; ")
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -58,7 +58,7 @@ func outdatedRules(notes []note) error {
 	schema := row.NewSchema(tables)
 	schema.Rules, _ = json.Marshal(rules) // both came out of JSON
 	schema.Queries, _ = json.Marshal(queries)
-	problems := query.OutdatedRules(schema)
+	problems := permit.OutdatedRules(schema)
 	if _, err := declare.Parse(schema, schema.Queries); errors.Is(err, row.ErrNoOffset) {
 		problems = append(problems, err)
 	}

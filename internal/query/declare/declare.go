@@ -133,7 +133,7 @@ func (s *Set) read(name string) (*declaration, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := reader{declaration: true, schema: s.schema}
+	r := reader{declaration: true}
 	pattern := r.query(tree, true)
 	return &declaration{name, tree, pattern}, r.err
 }
@@ -189,7 +189,7 @@ func (s *Set) candidatesFor(text []byte) *candidates {
 	if err != nil {
 		return found
 	}
-	r := reader{schema: s.schema}
+	r := reader{}
 	if found.query = r.query(tree, true); r.err != nil {
 		return found
 	}

@@ -92,10 +92,10 @@ var cases = []struct {
 }, {
 	"pages", `'order': [['a', 'desc']], 'limit': 10, 'paged': true`,
 	[]string{`'order': [['a', 'desc']], 'limit': 10, 'after': {'a': '1', 'id': '2'}`,
-		`'order': [['a', 'desc']], 'where': {'and': [['a', '>=', '5'], {'or': [['a', 'is not', '5'], ['id', '<=', '2']]}]}`,
-		`'order': [['a', 'desc']], 'where': {'and': [['a', 'is', null], {'or': [['a', 'is not', null], ['id', '<=', '2']]}]}`},
+		`'order': [['a', 'desc']], 'through': {'a': '5', 'id': '2'}`,
+		`'order': [['a', 'desc']], 'through': {'a': null, 'id': '2'}`},
 	[]string{`'order': [['a', 'desc']], 'after': {'a': '1'}`, `'order': [['a', 'desc']], 'where': ['b', '>=', '5']`,
-		`'order': [['a', 'desc']], 'limit': 11, 'where': ['a', '>=', '5']`},
+		`'order': [['a', 'desc']], 'limit': 11, 'through': {'a': '5'}`},
 }, {
 	"subqueries", `'where': {'not': {'exists': {'from': 'u', 'on': {'t': 'id'}, 'where': {'optional': ['id', '=', $x]}}}},
 		'related': {'u': {'from': 'u', 'on': {'t': 'id'}, 'limit': 5}}`,

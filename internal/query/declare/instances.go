@@ -105,8 +105,7 @@ func (e *expansion) cond(tree any) any {
 	case (name == "and" || name == "or") && isList:
 		kept := []any{}
 		for _, part := range parts {
-			// Only a filter that is left out is dropped. A declared true can be a part of the end of a page.
-			if expanded := e.cond(part); expanded != true || part == true || name == "or" {
+			if expanded := e.cond(part); expanded != true || name == "or" {
 				kept = append(kept, expanded)
 			}
 		}

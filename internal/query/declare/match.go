@@ -32,8 +32,7 @@ type binding struct {
 }
 
 func (m *matcher) query(want, got *queryNode) bool {
-	chosen := slices.IndexFunc(want.orders, func(o ordering) bool { return o.text == got.orders[0].text })
-	if want.fixed != got.fixed || chosen < 0 || !m.rows(want, got, want.orders[chosen]) {
+	if want.fixed != got.fixed || !slices.Contains(want.orders, got.orders[0]) || !m.rows(want, got) {
 		return false
 	}
 	sameCursor := want.paged || sameFields(want.after, got.after, m.operand) && sameFields(want.start, got.start, m.operand)
@@ -50,30 +49,14 @@ func sameFields[T any](want, got map[string]*T, match func(want, got *T) bool) b
 }
 
 // rows compares the filters and the limit. A page that ends at a row has no limit, so that rows can move into it.
-func (m *matcher) rows(want, got *queryNode, order ordering) bool {
-	if want.limit != query.NoLimit && got.limit > want.limit {
-		return false
-	}
-	if (want.limit == query.NoLimit || got.limit != query.NoLimit) && (m.sameThrough(want, got) || m.cond(want.where, got.where)) {
-		return true
-	}
-	if !want.paged || !m.cond(order.page, got.where) {
-		return false
-	}
-	return slices.ContainsFunc(order.page.parts[len(want.where.parts):], func(end *condNode) bool {
-		return slices.ContainsFunc(got.where.parts, func(part *condNode) bool { return m.cond(end, part) })
-	})
-}
-
-// sameThrough compares the filters of two queries that have the same number of "through" cursors, and those cursors.
-func (m *matcher) sameThrough(want, got *queryNode) bool {
-	before := len(m.bound)
+func (m *matcher) rows(want, got *queryNode) bool {
+	declared := min(len(want.through), len(got.through))
+	ends := got.through[declared:]
+	endsAtRow := slices.ContainsFunc(ends, func(cursor map[string]*operand) bool { return len(cursor) > 0 })
+	limited := want.limit == query.NoLimit || got.limit <= want.limit && (got.limit != query.NoLimit || endsAtRow)
 	same := func(want, got map[string]*operand) bool { return sameFields(want, got, m.operand) }
-	if len(want.through) > 0 && slices.EqualFunc(want.through, got.through, same) && m.cond(want.filter, got.filter) {
-		return true
-	}
-	m.bound = m.bound[:before]
-	return false
+	return limited && (want.paged || !endsAtRow) &&
+		slices.EqualFunc(want.through, got.through[:declared], same) && m.cond(want.where, got.where)
 }
 
 // cond leaves the bindings as they were if it fails.

@@ -104,36 +104,19 @@ func TestADeclaredNumberMatchesHoweverItIsSpelled(t *testing.T) {
 	}
 }
 
-// The builder writes true for the bound of through({a: null, id}).
-func TestADeclaredPageCanEndAtNull(t *testing.T) {
-	schema := row.NewSchema([]*row.Table{row.Ledger(), {Name: "t", Key: []int{0}, Columns: []row.Column{
-		{Name: "id", Type: row.Type{Kind: row.Other, Name: "inet", Compares: row.ByEquality}},
-		{Name: "a", Type: row.Type{Kind: row.Text, Name: "text"}},
-	}}})
-	page := `{'from': 't', 'order': [['a', 'asc']], 'where': {'and': [true, {'or': [['a', 'is not', null], ['id', '<=', '::1']]}]}}`
-	set, err := Parse(schema, jsonOf(`{'q': `+page+`}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := set.Check(jsonOf(page), nil); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestThroughAndItsSpellingAsAFilterMatchEachOther(t *testing.T) {
+func TestOnlyACursorEndsAPage(t *testing.T) {
 	integer := row.Type{Kind: row.Int, Name: "int4"}
 	schema := row.NewSchema([]*row.Table{row.Ledger(), {Name: "t", Key: []int{0}, Columns: []row.Column{
 		{Name: "id", Type: integer}, {Name: "a", Type: integer},
 	}}})
 	const sorted = `{'from': 't', 'order': [['a', 'desc']], `
-	ends := []string{`'through': {'a': 1, 'id': 2}}`, `'through': [{'a': 1, 'id': 2}]}`,
-		`'where': {'and': [{'or': [['a', '>=', 1], ['a', 'is', null]]}, {'or': [['a', 'is not', 1], ['id', '<=', 2]]}]}}`}
+	ends := []string{`'through': {'a': 1, 'id': 2}}`, `'through': [{'a': 1, 'id': 2}]}`}
 	for _, declared := range append(ends, `'limit': 5, 'paged': true}`) {
 		set, err := Parse(schema, jsonOf(`{'q': `+sorted+declared+`}`))
 		if err != nil {
 			t.Fatal(err)
 		}
-		for i, sent := range append(ends, `'through': []}`, `'through': {}}`) {
+		for i, sent := range append(ends, `'through': []}`, `'through': {}}`, `'where': ['a', '>=', 1]}`) {
 			if _, err := set.Check(jsonOf(sorted+sent), nil); (err == nil) != (i < len(ends)) {
 				t.Errorf("%s for %s: %v", sent, declared, err)
 			}

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"math/big"
-	"slices"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
-	"github.com/levada-sync/levada/internal/row"
 )
 
 // These bound one declaration, and with it the number of its representative instances.
@@ -22,25 +20,15 @@ const (
 
 // queryNode is a query or a subquery, from a declaration or from a client, in the form in which the two are compared.
 type queryNode struct {
-	fixed   string     // the fields that cannot vary, such as "from" and "on", as canonical JSON
-	where   *condNode  // always an "and", without nested ones
-	orders  []ordering // a client's query has exactly one
-	limit   int64      // query.NoLimit if there is none
+	fixed   string    // the fields that cannot vary, such as "from" and "on", as canonical JSON
+	where   *condNode // always an "and", without nested ones
+	orders  []string  // as canonical JSON; a client's query has exactly one
+	limit   int64     // query.NoLimit if there is none
 	after   map[string]*operand
 	start   map[string]*operand
 	related map[string]*queryNode
 	paged   bool
-
-	// where is made of these. A cursor's condition has another shape for NULL, so a param matches that only here.
-	filter  *condNode
 	through []map[string]*operand
-}
-
-// ordering is one of the orders that a query may have.
-type ordering struct {
-	text string // canonical JSON
-	// page, in a paged declaration, is its "where" with the conditions that end a page at a row in this order.
-	page *condNode
 }
 
 // condNode is a condition. Two can match only if their kinds are equal.
@@ -69,9 +57,7 @@ type operand struct {
 // reader turns decoded JSON into nodes. It keeps the first mistake, and leaves most mistakes for query.Parse to find.
 type reader struct {
 	declaration bool // whether "optional", "orders", "paged" and "max" mean anything
-	schema      *row.Schema
 	optionals   int
-	pages       int
 	err         error
 }
 
@@ -106,17 +92,13 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		defer delete(fields, name)
 		return fields[name]
 	}
-	filters := []any{take("where")}
-	var through []map[string]*operand
+	q := &queryNode{where: r.conjunction(take("where")), limit: query.NoLimit}
 	for _, cursor := range query.ThroughCursors(take("through")) {
-		through = append(through, readFields(cursor, r.operand))
-		filters = append(filters, r.asFilter(cursor, fields))
+		q.through = append(q.through, readFields(cursor, r.operand))
 	}
-	if len(filters) > 1 && fields["orders"] != nil {
+	if len(q.through) > 0 && fields["orders"] != nil {
 		r.fail(`"through" needs one "order"`)
 	}
-	q := &queryNode{filter: r.conjunction(filters[0]), through: through, limit: query.NoLimit}
-	q.where = &condNode{kind: "and", parts: slices.Concat(q.filter.parts, r.conjunction(map[string]any{"and": filters[1:]}).parts)}
 	q.after, q.start = readFields(take("after"), r.operand), readFields(take("start"), r.operand)
 	q.related = readFields(take("related"), func(child any) *queryNode { return r.query(child, shown) })
 	if limit, ok := fields["limit"].(json.Number); ok && shown { // in an "exists", a lower limit could change the filter
@@ -130,11 +112,7 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 	}
 	for _, order := range orders {
 		sorts, _ := order.([]any)
-		o := ordering{text: canonical(append([]any{}, sorts...))}
-		if q.paged {
-			o.page = &condNode{kind: "and", parts: slices.Concat(q.where.parts, r.pageEnd(fields["from"], sorts))}
-		}
-		q.orders = append(q.orders, o)
+		q.orders = append(q.orders, canonical(append([]any{}, sorts...)))
 	}
 	q.fixed = canonical(fields)
 	return q
@@ -269,7 +247,7 @@ func literal(tree any) *operand {
 	return o
 }
 
-// withoutExponent writes out a number such as 1e-7, unless it is far beyond what a float holds.
+// withoutExponent writes out a number such as 1e-7, unless it is far beyond what a float can be.
 func withoutExponent(number string) string {
 	const longest, exponentDigits = 32, 3
 	_, exponent, found := strings.Cut(strings.ToLower(number), "e")

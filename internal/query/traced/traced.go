@@ -245,7 +245,7 @@ func (m *Meter) Add(v Value) {
 // Over reports whether the limit has been passed.
 func (m *Meter) Over() bool { return m.left < 0 }
 
-func (b *bound) holds(f *Frame) bool {
+func (b *bound) allows(f *Frame) bool {
 	sum := b.constants
 	for _, place := range b.places {
 		sum += len(f.values[place])

@@ -68,7 +68,7 @@ func (t *Tree[T]) Find(f *Frame, from Source) (outcome T, found bool) {
 				return outcome, false
 			}
 		}
-		if n.branches == nil && n.bound.holds(f) {
+		if n.branches == nil && n.bound.allows(f) {
 			return n.outcome, true
 		}
 		n = n.next(answer)

@@ -8,6 +8,7 @@ import (
 	timerate "golang.org/x/time/rate"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 )
@@ -24,7 +25,7 @@ type claimMonitor struct {
 
 	mu       sync.Mutex
 	schema   *row.Schema // whose rules these are
-	rules    *query.Rules
+	rules    *permit.Rules
 	parts    query.PartSample
 	sampled  time.Time
 	warnings map[query.UnusableClaim]*timerate.Sometimes // at most two for each use of a claim in the rules
@@ -36,7 +37,7 @@ func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, cfg *Config)
 	}
 	var missing, mistyped bool
 	rules, parts := m.rulesOf(schema), m.partsOf(cfg.SampleParts)
-	for _, claim := range append(rules.Unusable(who.Claims), parts.Mistyped(who.Claims)...) {
+	for _, claim := range append(query.Unusable(rules.Claims, who.Claims), parts.Mistyped(who.Claims)...) {
 		message := "a token lacks a claim that the rules read, so the tests of that claim grant it nothing"
 		if claim.Missing {
 			missing = true
@@ -55,11 +56,11 @@ func (m *claimMonitor) check(schema *row.Schema, who auth.Identity, cfg *Config)
 	}
 }
 
-func (m *claimMonitor) rulesOf(schema *row.Schema) *query.Rules {
+func (m *claimMonitor) rulesOf(schema *row.Schema) *permit.Rules {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.schema != schema {
-		m.rules, _ = query.RulesOf(schema) // the engine tells the operator of any that do not fit
+		m.rules, _ = permit.RulesOf(schema) // the engine tells the operator of any that do not fit
 		m.schema, m.warnings = schema, map[query.UnusableClaim]*timerate.Sometimes{}
 		m.parts, m.sampled = nil, time.Time{}
 	}
@@ -67,11 +68,11 @@ func (m *claimMonitor) rulesOf(schema *row.Schema) *query.Rules {
 }
 
 // partsOf returns a recent sample of the parts of jsonb values that the rules compare with claims.
-func (m *claimMonitor) partsOf(sample func(*query.Rules) query.PartSample) query.PartSample {
+func (m *claimMonitor) partsOf(sample func(*permit.Rules) query.PartSample) query.PartSample {
 	const sampleEvery = time.Minute
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if sample != nil && m.rules.ComparesParts() && time.Since(m.sampled) > sampleEvery {
+	if sample != nil && len(m.rules.Parts) > 0 && time.Since(m.sampled) > sampleEvery {
 		m.parts, m.sampled = sample(m.rules), time.Now()
 	}
 	return m.parts

@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/presence"
@@ -60,7 +61,7 @@ type Config struct {
 	// EarlierSecret, if set, returns upstream.Identity.EarlierSecret.
 	EarlierSecret func() []byte
 	// SampleParts, if set, looks at some rows of the Engine's copy, since only rows have the type of a part of a jsonb value.
-	SampleParts func(*query.Rules) query.PartSample
+	SampleParts func(*permit.Rules) query.PartSample
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
 	// HasPeers, if set, reports whether another node could take this one's clients.

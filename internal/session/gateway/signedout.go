@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/record"
@@ -19,7 +19,7 @@ var (
 	errSignedOutWrite = protocol.Errorf(protocol.Unauthorized, "a signed-out client cannot write")
 
 	signedOutIdentity = auth.Identity{
-		SignedOut: true, Claims: query.SignedOutClaims(), Expires: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
+		SignedOut: true, Claims: permit.SignedOutClaims(), Expires: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
 	}
 )
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -177,9 +178,9 @@ func (b *checkBuilder) refuseFixed() {
 	}
 	b.add(" WHEN ")
 	b.cond(b.readFixed, b.row)
-	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(query.Update, b.fixed[0])))
+	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(permit.Update, b.fixed[0])))
 	for _, column := range b.fixed {
-		b.add(" WHEN ", b.differs(column), " THEN ", b.refusal(b.unwritable(query.Update, column)))
+		b.add(" WHEN ", b.differs(column), " THEN ", b.refusal(b.unwritable(permit.Update, column)))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -129,7 +130,7 @@ func (b *checkBuilder) leaveToTriggers(test, note string, verdict func()) {
 // nothing from the defaults that it could not learn by giving them, whatever a trigger makes of the row.
 func (p *Policy) givable(o *operation) bool {
 	return !slices.ContainsFunc(columnsRead(o.fresh, o.table), func(column int) bool {
-		return o.lacks(column) && (o.table.Columns[column].Serial || !p.rules.Writes.Writable(o.table, query.Insert, column))
+		return o.lacks(column) && (o.table.Columns[column].Serial || !p.rules.Writes.Writable(o.table, permit.Insert, column))
 	})
 }
 

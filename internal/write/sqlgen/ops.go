@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -31,8 +32,8 @@ type operation struct {
 	drawn      []int        // those of columns whose values are their defaults; see drawn.go
 	references []int        // the given columns whose values are temporary ids of earlier operations
 
-	stored query.Permission // for a row that exists: that of an update or of a delete
-	fresh  *query.Cond      // for a new row
+	stored permit.Permission // for a row that exists: that of an update or of a delete
+	fresh  *query.Cond       // for a new row
 	read   *query.Cond
 	bounds *deleteBounds // of a delete that has no rule of its own
 	// readFixed is read, and that the user may read the fixed columns, which a rule of their own may hide.

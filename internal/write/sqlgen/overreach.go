@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -32,7 +32,7 @@ const anyColumns = math.MaxInt16
 
 // boundDelete gives a delete its bounds, or rejects it if the node can already tell that it would pass them.
 func (p *Policy) boundDelete(o *operation) *protocol.Error {
-	if p.rules.Writes.HasOwnRule(o.table, query.Delete) {
+	if p.rules.Writes.HasOwnRule(o.table, permit.Delete) {
 		return nil
 	}
 	if names := p.rules.Writes.Resets(o.table); names != nil {
@@ -43,8 +43,8 @@ func (p *Policy) boundDelete(o *operation) *protocol.Error {
 }
 
 // mostColumns returns how many columns a table may have in Postgres, so that a delete resets no unsynced one that matters.
-func mostColumns(rules *query.WriteRules, t *row.Table) (most int) {
-	if !rules.HoldsUsers(t) || !rules.Allows(t, query.Insert) {
+func mostColumns(rules *permit.WriteRules, t *row.Table) (most int) {
+	if !rules.IsOfUsers(t) || !rules.Allows(t, permit.Insert) {
 		return anyColumns
 	}
 	for _, c := range t.Columns {
@@ -56,7 +56,7 @@ func mostColumns(rules *query.WriteRules, t *row.Table) (most int) {
 }
 
 // cascadesOf goes by the table that each name stands for, which during a backfill is the hidden one.
-func cascadesOf(schema *row.Schema, rules *query.WriteRules) (c cascades) {
+func cascadesOf(schema *row.Schema, rules *permit.WriteRules) (c cascades) {
 	deletable, closed := map[string]int{}, map[string]int{}
 	for _, t := range schema.Tables[row.LedgerTable+1:] {
 		switch {

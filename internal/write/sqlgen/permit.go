@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -17,18 +18,18 @@ var nobody = &query.Cond{Op: query.False}
 
 // permit gives an operation its rules and sorts its columns. It rejects what is forbidden whatever the database holds.
 func (p *Policy) permit(o *operation, claims query.Values) *protocol.Error {
-	o.stored, o.fresh = query.Permission{Before: nobody, After: nobody}, nobody
+	o.stored, o.fresh = permit.Permission{Before: nobody, After: nobody}, nobody
 	if o.verb == remove {
-		o.stored = p.rules.Writes.Permission(o.table, query.Delete, claims)
+		o.stored = p.rules.Writes.Permission(o.table, permit.Delete, claims)
 	}
 	if o.verb == insert || o.verb == upsert {
-		o.fresh = p.rules.Writes.Permission(o.table, query.Insert, claims).After
+		o.fresh = p.rules.Writes.Permission(o.table, permit.Insert, claims).After
 		o.unwanted = p.checkInsert(o)
 	}
 	if o.verb == update || o.verb == upsert {
-		o.stored = p.rules.Writes.Permission(o.table, query.Update, claims)
+		o.stored = p.rules.Writes.Permission(o.table, permit.Update, claims)
 		for _, column := range o.columns {
-			if p.rules.Writes.Writable(o.table, query.Update, column) {
+			if p.rules.Writes.Writable(o.table, permit.Update, column) {
 				o.changed = append(o.changed, column)
 			} else if !o.isKey(column) {
 				o.fixed = append(o.fixed, column)
@@ -61,13 +62,13 @@ func (p *Policy) permit(o *operation, claims query.Values) *protocol.Error {
 
 // checkInsert returns why a new row may not be given the operation's columns, or nil.
 func (p *Policy) checkInsert(o *operation) *protocol.Error {
-	refused := func(column int) bool { return !p.rules.Writes.Writable(o.table, query.Insert, column) }
+	refused := func(column int) bool { return !p.rules.Writes.Writable(o.table, permit.Insert, column) }
 	if i := slices.IndexFunc(o.columns, refused); i >= 0 {
-		return o.unwritable(query.Insert, o.columns[i])
+		return o.unwritable(permit.Insert, o.columns[i])
 	}
 	for i, column := range o.columns {
 		c := &o.table.Columns[column]
-		if !c.Serial || p.rules.Writes.Lists(o.table, query.Insert, column) {
+		if !c.Serial || p.rules.Writes.Lists(o.table, permit.Insert, column) {
 			continue
 		}
 		id, err := strconv.ParseInt(string(o.values[i]), 10, 64)
@@ -80,7 +81,7 @@ func (p *Policy) checkInsert(o *operation) *protocol.Error {
 	return nil
 }
 
-func (o *operation) unwritable(verb query.Verb, column int) *protocol.Error {
+func (o *operation) unwritable(verb permit.Verb, column int) *protocol.Error {
 	if c := o.table.Columns[column]; c.ReadOnly() {
 		return RejectOp(o.number, protocol.BadWrite, "column %q is generated, so it cannot be written", c.Name)
 	}

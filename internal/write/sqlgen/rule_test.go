@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/tabletest"
 )
@@ -156,11 +157,11 @@ func (f *fixture) rows(sql string, args [][]byte) (firstCells []string) {
 
 func (f *fixture) rule(cond any) *query.Cond {
 	text, _ := json.Marshal(map[string]any{"t": map[string]any{"delete": cond}})
-	rules, err := query.ParseRules(awkward, text)
+	rules, err := permit.ParseRules(awkward, text)
 	if err != nil {
 		f.Fatalf("%s: %v", text, err)
 	}
-	return rules.Writes.Permission(awkward.Table("t"), query.Delete, nil).Before
+	return rules.Writes.Permission(awkward.Table("t"), permit.Delete, nil).Before
 }
 
 func selectIDs(c *query.Cond) (string, [][]byte) {
@@ -232,7 +233,7 @@ func TestRulesDependOnNeitherTheSessionsZoneNorAColumnsWidth(t *testing.T) {
 		`{"exists": {"from": "t", "on": {"naive": "zoned"}}}`, `{"exists": {"from": "t", "on": {"zoned": "naive"}}}`,
 		`["id", "<", 100000]`, `["id", "in", [1, 100000]]`,
 	} {
-		rules, err := query.ParseRules(schema, []byte(`{"t": {"read": `+cond+`}}`))
+		rules, err := permit.ParseRules(schema, []byte(`{"t": {"read": `+cond+`}}`))
 		if err != nil {
 			t.Fatal(err)
 		}

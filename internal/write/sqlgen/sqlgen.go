@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/protocol"
@@ -24,8 +25,8 @@ type Policy struct {
 	Of     *row.Schema // from which it was made
 	Schema *row.Schema // as it will be after its backfills
 
-	rules    *query.Rules
-	lookups  query.Lookups
+	rules    *permit.Rules
+	lookups  permit.Lookups
 	cascades cascades
 	active   sync.Map // has each use of a table that was found not to be inert
 	entries  sync.Map // the SQL of each entry that has been needed; the rules allow only so many
@@ -34,7 +35,7 @@ type Policy struct {
 // NewPolicy returns the policy of a node's schema.
 func NewPolicy(schema *row.Schema) *Policy {
 	p := &Policy{Of: schema, Schema: schema.Backfilled()}
-	p.rules, _ = query.RulesOf(p.Schema) // the engine tells the operator of any that do not fit
+	p.rules, _ = permit.RulesOf(p.Schema) // the engine tells the operator of any that do not fit
 	p.cascades, p.lookups = cascadesOf(p.Schema, p.rules.Writes), p.rules.Writes.Lookups()
 	return p
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/oracle/cases"
 	"github.com/levada-sync/levada/lab/oracle/reference"
@@ -177,8 +179,8 @@ func (c *simClient) checkCurrent(v *Version) {
 	}
 	for _, id := range c.open {
 		if reason := c.Results[id].Reason; reason != nil && reason.Code == protocol.Migrating {
-			rules, _ := query.RulesOf(v.engine)
-			if _, err := query.NewCompiler(v.engine, rules).Request(cases.Encode(c.Openings[id].Query), nil); err == nil {
+			rules, _ := permit.RulesOf(v.engine)
+			if _, err := compile.NewCompiler(v.engine, rules).Request(cases.Encode(c.Openings[id].Query), nil); err == nil {
 				cases.Fail("stuck", "client %d: query %d still waits for a migration", c.number, id)
 			}
 		}

@@ -11,18 +11,19 @@ import (
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
-	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/lab/oracle/cases"
 )
 
-func (n *simNode) newCompiler(schema *row.Schema) *query.Compiler {
+func (n *simNode) newCompiler(schema *row.Schema) *compile.Compiler {
 	if !n.migrates {
-		_, err := query.RulesOf(schema)
+		_, err := permit.RulesOf(schema)
 		cases.Must(err)
 	}
-	return query.CompilerOf(schema, nil)
+	return compile.CompilerOf(schema, nil)
 }
 
 func (n *simNode) begin(epoch row.Epoch, version uint64) {

@@ -81,9 +81,7 @@ export function toWire(schema: Schema, query: QueryAst): WireQuery {
     params[param] = operand;
     return { param };
   });
-  // Unless a query has `through`, a node may take a filter with this part for the end of an older client's page.
-  const through = fixed.through ?? (/"or":.*"is not"/s.test(JSON.stringify(fixed)) ? [] : undefined);
-  return { text: JSON.stringify({ ...fixed, through, paged: undefined }), params: JSON.stringify(params) };
+  return { text: JSON.stringify({ ...fixed, paged: undefined }), params: JSON.stringify(params) };
 }
 
 export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: Schema, body: Body): Body {
