@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -329,9 +330,56 @@ func TestATemporaryIDOutlivesEachRestoreThatItsRowDoes(t *testing.T) {
 			}
 			d.comeBack()
 			d.keeps("hh")
-			w.expect("SELECT string_agg(title, ' ' ORDER BY id) FROM book WHERE id <= 3", "edited new new", d)
+			const titles = "SELECT string_agg(title, ' ' ORDER BY id) FROM book WHERE id <= 3"
+			w.expect(titles, "edited new new", d)
+			for range 2 {
+				if err := d.retry(); !errors.Is(err, client.ErrHeld) {
+					t.Errorf("a retry by a lost row's temporary id gave %v", err)
+				}
+			}
+			w.expect(titles, "edited new new", d)
 		})
 	}
+}
+
+func TestATemporaryIDIsGoodAgainOnceTheRestoreThatLostItsRowIsUndone(t *testing.T) {
+	t.Parallel()
+	w, _ := startLibrary(t)
+	d := w.device(1)
+	restore := w.snapshotDisks()
+	insert, id := client.InsertNew("book", "id", client.Values{"title": "mine"})
+	d.save(insert)
+	undo := w.snapshotDisks()
+	for _, putBack := range []func(){restore, undo} {
+		d.leave()
+		w.killLevada()
+		putBack()
+		w.startLevada()
+		d.comeBack()
+		d.sync()
+	}
+	d.save(client.Update("book", client.Values{"id": id, "title": "edited"}))
+	w.expect(titlesSQL, "edited", d)
+}
+
+// Nobody has paused, and the fence has stayed, so only the ledger shows the loss.
+func TestATemporaryIDReachesNoRowOnceTheLedgersRowsHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	w, run := startLibrary(t)
+	d := w.device(1)
+	kept, _ := client.InsertNew("book", "id", client.Values{"title": "kept"})
+	d.save(kept)
+	run(`pg_dump --data-only -t book -t book_id_seq -t levada.ledger -f rows.sql "$APP"`)
+	insert, id := client.InsertNew("book", "id", client.Values{"title": "mine"})
+	d.save(insert)
+	d.leave()
+	d.retitle(id, "edited")
+	run(`psql -1 -v ON_ERROR_STOP=1 -c 'DELETE FROM book' -c 'DELETE FROM levada.ledger' -f rows.sql "$APP"`)
+	w.exec(newBooks)
+	w.device(2).sync()
+	d.comeBack()
+	d.keeps("h")
+	w.expect(titlesSQL, "kept new", d)
 }
 
 func TestNoWriteIsRejectedWhileARestoreTakesTheTablesApart(t *testing.T) {

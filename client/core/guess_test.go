@@ -54,7 +54,7 @@ func TestALabelMayHaveTemporaryIDs(t *testing.T) {
 			settling, bill, want = savedWith(1, "note", "3"), "3", `"3"`
 		}
 		h.patch(settling, nil)
-		got := string(h.writes.pending[0].message().Guessed)
+		got := string(h.writes.message(&h.writes.pending[0]).Guessed)
 		if h.writes.sentHere != 1 || !strings.HasPrefix(got, `[["task",["bill ",`+want) || !strings.HasSuffix(got, `["step",[0,":x"]]]`) {
 			t.Errorf("the bill is saved: %v; the mutator is sent with %q", saved, got)
 		}

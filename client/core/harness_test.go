@@ -36,6 +36,7 @@ type harness struct {
 	line    string
 	rewound bool
 	client  string
+	former  map[string]uint64
 	notes   map[int64]string // that the client should hold
 	results map[uint32]Result
 	disk    []byte
@@ -121,7 +122,7 @@ func (h *harness) connect() *protocol.Hello {
 	h.Connected(h.now, h.last.Socket)
 	hello := h.take().Send[0].(*protocol.Hello)
 	h.say(&protocol.Welcome{
-		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound, Line: h.line,
+		Client: h.client, Epoch: h.epoch, History: h.history, Rewound: h.rewound, Line: h.line, Former: h.former,
 		SchemaID: "s", Schema: []byte(testSchema), BeatMS: beat.Milliseconds(),
 	})
 	return hello

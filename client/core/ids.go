@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -16,7 +15,8 @@ import (
 // or arguments. Such a write is sent only once the real id is known, and has taken the temporary one's place.
 //
 // After a restore, Postgres may give the same real id to another row. So a real id keeps the basis of the patch that
-// brought it, and passes that on to each write that it is put in.
+// brought it, and passes that on to each write that it is put in, and to that write's retries. Such a write is also held
+// while the id is lost (former.go).
 
 // Temporary ids have 16 digits. They are above the ids of a sequence, so a new row sorts last, as it will once it is
 // saved. They fit in a double, as the TypeScript client's must.
@@ -48,9 +48,10 @@ func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(ran
 
 // madeID is what became of a temporary id.
 type madeID struct {
-	Temporary string `json:"temporary"`
-	Real      string `json:"real,omitempty"`  // empty if the row was not saved
-	Basis     string `json:"basis,omitempty"` // of the patch that brought Real
+	Temporary string   `json:"temporary"`
+	Real      string   `json:"real,omitempty"`  // empty if the row was not saved
+	Basis     string   `json:"basis,omitempty"` // of the patch that brought Real
+	Insert    ledgerID `json:"insert,omitzero"`
 }
 
 // span is the first and the last of some temporary ids.
@@ -146,16 +147,17 @@ func (w *pendingWrite) makes(id []byte) bool {
 	return false
 }
 
-// addBasis keeps only the latest version of each line, since whatever has that has the earlier ones.
+// covers reports whether whatever has one basis has another too.
+func covers(basis, other string) bool {
+	line, version, _ := protocol.SplitBasis(basis)
+	otherLine, otherVersion, _ := protocol.SplitBasis(other)
+	return line == otherLine && version >= otherVersion
+}
+
+// addBasis keeps only the latest version of each line.
 func (w *pendingWrite) addBasis(basis string) {
-	line, version, ok := protocol.SplitBasis(basis)
-	covers := func(other string) bool {
-		otherLine, otherVersion, _ := protocol.SplitBasis(other)
-		return otherLine == line && otherVersion >= version
-	}
-	if ok && !covers(w.Basis) && !slices.ContainsFunc(w.Bases, covers) {
-		ofLine := func(other string) bool { return strings.HasPrefix(other, line+":") }
-		w.Bases = append(slices.DeleteFunc(w.Bases, ofLine), basis)
+	if basis != "" && !slices.ContainsFunc(w.Bases, func(had string) bool { return covers(had, basis) }) {
+		w.Bases = append(slices.DeleteFunc(w.Bases, func(had string) bool { return covers(basis, had) }), basis)
 	}
 }
 
@@ -172,6 +174,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 		made, settled := ws.realIDs[string(id)]
 		if made.Real != "" {
 			w.addBasis(made.Basis)
+			w.Inserts = w.Inserts.with(made.Insert)
 			isText = isText || made.Real[0] == '"'
 			return []byte(made.Real)
 		} else if ws.kept.heldIDs[string(id)] && !w.makes(id) {
@@ -205,7 +208,7 @@ func (ws *writes) waits(place int) (waits bool) {
 }
 
 // learn remembers what became of the last settled write's temporary ids, and returns the real ones by the temporary.
-func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]int64) {
+func (ws *writes) learn(client string, w *pendingWrite, result protocol.Result) (ids map[int64]int64) {
 	made, guessed := map[string][]string{}, map[string]int{}
 	for _, row := range protocol.GuessedRows(w.Guessed) {
 		guessed[row.Table]++
@@ -221,7 +224,7 @@ func (ws *writes) learn(w *pendingWrite, result protocol.Result) (ids map[int64]
 		for i, temporary := range w.Temporary[table] {
 			entry := madeID{Temporary: temporary}
 			if protocol.IsRealID(real[i]) {
-				entry.Real, entry.Basis = real[i], ws.basis()
+				entry.Real, entry.Basis, entry.Insert = real[i], ws.basis(), ledgerID{client, ws.settled}
 			}
 			if id, err := strconv.ParseInt(entry.Real, 10, 64); err == nil {
 				if ids == nil {

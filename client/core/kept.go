@@ -25,6 +25,7 @@ var (
 // Why the client itself has a write held.
 const (
 	holdForID     = "it uses the temporary id of a held write"
+	holdForLostID = "it uses the id of a row that the database has lost"
 	holdForExpiry = "it was sent under a client id that has expired, so it may be saved already"
 	holdToAsk     = "it was held before the client's storage was restored"
 )
@@ -121,7 +122,7 @@ func (c *Core) Kept() []KeptWrite {
 	return list
 }
 
-// Retry takes a write off the list, and queues it as made on today's rows. A held write keeps its origin, so that Postgres
+// Retry takes a write off the list, and queues it as made on today's rows, but for the real ids that it was given. A held write keeps its origin, so that Postgres
 // runs only one retry, however many copies of the saved state there are.
 func (c *Core) Retry(ref uint64) (newRef uint64, err error) {
 	ws := &c.writes
@@ -132,7 +133,8 @@ func (c *Core) Retry(ref uint64) (newRef uint64, err error) {
 	k := ws.kept.writes[place]
 	w := pendingWrite{
 		Ops: cloneOps(k.Write.Ops), Mutator: k.Write.Mutator, Args: k.Write.Args, Guessed: k.Write.Guessed,
-		Temporary: k.Write.Temporary, Unsure: k.maybeSaved(ws.line),
+		Temporary: k.Write.Temporary, Bases: slices.Clone(k.Write.Bases), Inserts: slices.Clone(k.Write.Inserts),
+		Unsure: k.maybeSaved(ws.line),
 	}
 	if k.held() && k.Write.Origin != "" {
 		w.Origin, w.Retry = k.Write.Origin, true

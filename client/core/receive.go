@@ -105,6 +105,7 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 		c.client, c.driver.out.Save = w.Client, true
 	}
 	c.welcome = w
+	c.writes.hearOfFormer(w.Former)
 	return nil
 }
 

@@ -34,6 +34,7 @@ type saved struct {
 	Pending []pendingWrite `json:"pending,omitempty"`
 	MadeIDs []madeID       `json:"made_ids,omitempty"`
 	Forgot  spans          `json:"forgotten_ids,omitempty"`
+	Former  ledgerIDs      `json:"former,omitempty"`
 	Kept    []keptWrite    `json:"kept,omitempty"`
 	Line    string         `json:"line,omitempty"`
 	User    string         `json:"user,omitempty"`
@@ -80,7 +81,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
 		Claims: c.held.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Kept: c.writes.kept.writes, Line: c.writes.line,
+		Kept: c.writes.kept.writes, Line: c.writes.line, Former: c.writes.former,
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -143,7 +144,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
-	c.writes.forgotten, c.writes.line, c.writes.at = s.Forgot, s.Line, s.Position
+	c.writes.forgotten, c.writes.former, c.writes.line, c.writes.at = s.Forgot, s.Former, s.Line, s.Position
 	for _, id := range s.MadeIDs {
 		c.writes.remember(id)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -66,7 +67,8 @@ type writes struct {
 	madeIDs []madeID          // of settled writes, oldest first
 	realIDs map[string]madeID // the same, by the temporary id
 
-	forgotten spans // of the ids that no longer fit in madeIDs
+	forgotten spans     // of the ids that no longer fit in madeIDs
+	former    ledgerIDs // the ledger's last write, under the client ids of which it has lost some
 
 	kept keptList
 
@@ -88,6 +90,8 @@ type pendingWrite struct {
 	Bases []string `json:"bases,omitempty"`
 	Retry bool     `json:"retry,omitempty"`
 	Hold  string   `json:"hold,omitempty"`
+	// Inserts are the writes that made the real ids which it has been given.
+	Inserts ledgerIDs `json:"inserts,omitempty"`
 	// Unsure says that an earlier try may have been applied without Postgres knowing.
 	Unsure bool `json:"unsure,omitempty"`
 
@@ -212,7 +216,7 @@ func (ws *writes) moveTo(line string, at protocol.Position) {
 }
 
 func (ws *writes) show(w *pendingWrite) {
-	if ws.held.replica == nil || w.Doomed || w.Hold != "" {
+	if ws.held.replica == nil || w.Doomed || w.Hold != "" || ws.usesLostID(w) {
 		return
 	}
 	if w.shownAt.IsZero() {
@@ -270,7 +274,7 @@ func (ws *writes) send(unsaved bool) {
 			ws.resolveAt(ws.sentHere)
 		}
 		ws.fixGuessed(&ws.pending[ws.sentHere])
-		message := ws.pending[ws.sentHere].message()
+		message := ws.message(&ws.pending[ws.sentHere])
 		message.ID, message.Settled = ws.settled+1+uint64(ws.sentHere), ws.acknowledged
 		ws.driver.send(message)
 	}
@@ -279,14 +283,17 @@ func (ws *writes) send(unsaved bool) {
 	}
 }
 
-func (w *pendingWrite) message() *protocol.Write {
-	m := &protocol.Write{Origin: w.Origin, Run: w.run(), Basis: w.Basis, Bases: w.Bases, Retry: w.Retry, Hold: w.Hold}
+func (ws *writes) message(w *pendingWrite) *protocol.Write {
+	m := &protocol.Write{Origin: w.Origin, Run: w.run(), Basis: w.Basis, Retry: w.Retry, Hold: w.Hold}
+	m.Bases = slices.DeleteFunc(slices.Clone(w.Bases), func(basis string) bool { return covers(w.Basis, basis) })
 	switch {
 	case w.Hold != "":
 	case w.Recalled: // an operation on no table is rejected, so the ledger tells it from the write itself
 		m.Ops = []protocol.Op{{}}
 	case w.Doomed, w.Barrier:
 		m.Barrier = true
+	case ws.usesLostID(w):
+		m.Hold = holdForLostID
 	default:
 		m.Ops, m.Mutator, m.Args, m.Guessed, m.Bigints = w.Ops, w.Mutator, w.Args, w.Guessed, sixteenDigits.Match(w.Args)
 	}
@@ -327,7 +334,7 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 			result, entry = ledger.Outcome(ws.settled)
 			reason, outcome.Err = w.verdict(entry)
 		}
-		outcome.IDs, outcome.Value = ws.learn(&w, result), result.Value
+		outcome.IDs, outcome.Value = ws.learn(client, &w, result), result.Value
 		if w.mayStillBeHeld(entry) {
 			w.Hold, w.Run, w.Recalled = holdToAsk, ws.run, false
 			again = append(again, w)
@@ -355,7 +362,7 @@ func (ws *writes) rejectOwnerless(client string) {
 		return
 	}
 	for _, w := range ws.pending {
-		ws.learn(&w, protocol.Result{})
+		ws.learn(client, &w, protocol.Result{})
 		ws.driver.out.Settled = append(ws.driver.out.Settled, Outcome{Ref: w.Ref, Client: client, Err: ErrSignedOut})
 	}
 	ws.pending, ws.restored, ws.driver.out.Save = nil, 0, true
@@ -366,6 +373,7 @@ func (ws *writes) rejectOwnerless(client string) {
 // may have been. Postgres knows those again by their origins. The others need a person.
 func (c *Core) newGroup(reason *protocol.Error) {
 	ws := &c.writes
+	ws.hearOfLoss(c.client, reason.LostFrom)
 	ws.passOnIDs()
 	for i := 0; reason.Code == protocol.ClientExpired && i < ws.sentEver; i++ {
 		if w := &ws.pending[i]; !w.Traced && !w.Barrier && (!w.Doomed || w.Recalled) {

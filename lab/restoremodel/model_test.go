@@ -109,6 +109,12 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"a real id has a basis", realIDHasNoBasis,
 			"sync; back up the files; queue an insert; run write 0; sync; swap in the files; " +
 				"app inserts; sync; queue an edit by temporary id; run write 1"},
+		{"a retry keeps that basis", retryDropsTheIDsBasis,
+			"sync; back up the files; queue an insert; run write 0; sync; swap in the files; " +
+				"app inserts; sync; queue an edit by temporary id; run write 1; sync; retry 1; run write 1"},
+		{"a lost id is good again once the ledger has its insert", lostIDStaysLost,
+			"sync; back up the files; queue an insert; run write 0; sync; swap in the files; sync; " +
+				"swap in the files; sync; queue an edit by temporary id; run write 1"},
 		{"a write's basis is what its tab shows", basisIsTheStoredOne,
 			"back up the files; app inserts; sync; second tab catches up; swap in the files; " +
 				"sync; queue an insert, in the second tab; run write 0"},

@@ -36,6 +36,8 @@ const (
 	clientIDsOutliveGeneration
 	policyIgnoresGeneration
 	realIDHasNoBasis
+	retryDropsTheIDsBasis
+	lostIDStaysLost
 	basisIsTheStoredOne
 	retryIsANewWrite
 	warningIsStale
@@ -137,6 +139,7 @@ type device struct {
 	writes    [mostWrites]write
 	realID    uint8 // of the first write
 	idBasis   basis
+	idLost    bool // the ledger was last heard to be short of that write
 }
 
 type imageKind uint8

@@ -47,16 +47,16 @@ func (w *world) tabEvents(es *events, i uint8, where string, shown replica) {
 			queue(thing != 0, "queue an edit of a seen row", editSeen, uint8(id), thing)
 		}
 	}
-	// A person retries against today's rows, so an edit that has a real id now means the row that has that id.
-	es.often(x.state == kept && w.left.retries > 0 && (x.id == 0 || shown.rows[x.id] != 0), [...]string{"retry 0", "retry 1", "retry 2"}[i]+where, func(w *world) {
+	// A person retries against today's rows, so an edit of a seen row now means the row that has that id. One by a temporary id does not.
+	es.often(x.state == kept && w.left.retries > 0 && (x.kind != editSeen || shown.rows[x.id] != 0), [...]string{"retry 0", "retry 1", "retry 2"}[i]+where, func(w *world) {
 		w.left.retries--
 		x := &w.device.writes[i]
 		if w.flaw != warningIsStale {
 			x.warned = x.warned || x.firstMadeIn != shown.generation
 		}
 		x.state, x.try, x.basis, x.seen, x.overruled = queued, 100-w.left.retries, made, shown.commits, x.overruled || x.warned
-		if x.id != 0 {
-			x.kind, x.thing = editSeen, shown.rows[x.id]
+		if x.kind == editSeen {
+			x.thing = shown.rows[x.id]
 		}
 	})
 }
@@ -74,6 +74,9 @@ func (w *world) maySend(i uint8) bool {
 func (w *world) patch() {
 	v := &w.device
 	v.replica = w.node
+	if v.realID != 0 && v.generation == v.idBasis.generation {
+		v.idLost = v.ledger[0].outcome == 0 || v.idLost && w.flaw == lostIDStaysLost
+	}
 	for i := range v.writes {
 		x, e := &v.writes[i], v.ledger[i]
 		if x.state != queued || e.outcome == 0 || e.try != x.try {
@@ -83,7 +86,7 @@ func (w *world) patch() {
 		case e.outcome == held, e.outcome == heldMaybeSaved:
 			x.state, x.warned = kept, x.warned && w.flaw != warningIsStale || e.outcome == heldMaybeSaved
 		case e.outcome == saved && x.kind == insertSerial:
-			v.realID, v.idBasis = e.id, v.basis
+			v.realID, v.idBasis, v.idLost = e.id, v.basis, false
 		}
 	}
 }
@@ -91,7 +94,7 @@ func (w *world) patch() {
 // judge reports whether Postgres has all of a write's bases, and whether those are of its generation.
 func (w *world) judge(x *write) (sound, sameGeneration bool) {
 	bases := []basis{x.basis}
-	if x.kind == editOwn && x.id != 0 && w.flaw != realIDHasNoBasis {
+	if x.kind == editOwn && x.id != 0 && w.flaw != realIDHasNoBasis && (x.try == 0 || w.flaw != retryDropsTheIDsBasis) {
 		bases = append(bases, x.idBasis)
 	}
 	first := w.db.generation == 1 || w.flaw == emptyBasisPasses
@@ -131,6 +134,8 @@ func (w *world) run(i uint8) string {
 		return ""
 	case !safe && x.seen&^had != 0:
 		return "a write ran though Postgres lacks what its tab had shown"
+	case x.kind == editOwn && w.device.idLost && d.has(x.idBasis):
+		return "a write was refused though Postgres has its row"
 	case x.kind == insertSerial:
 		e.id = d.add(ownThing)
 	case x.kind != insertUUID && d.rows[x.id] != x.thing:

@@ -13,8 +13,8 @@ import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
 export const OUTCOMES_KEPT = 20_000;
 
-/** Where a block's real ids came from: the patch, and the write in the ledger. */
-export type IdSource = readonly [basis: string, client: string, write: number];
+/** Where a block's real ids came from: the patch, and the write in the ledger. It has the ids while they are hidden (realids.ts). */
+export type IdSource = readonly [basis: string, client: string, write: number, hidden?: RealIds, lost?: boolean];
 
 /** An outcome as it is stored. `value` is what a mutator returned, as `encodeArgs` left it. */
 export type Settlement = Outcome<{ readonly ids?: RealIds; readonly value?: Json }>;

@@ -5,6 +5,7 @@ import { fromText } from "../replica/bytes.ts";
 import type { GroupState } from "../storage/storage.ts";
 import { latestBases } from "./basis.ts";
 import { MAX_MESSAGE_BYTES } from "./limits.ts";
+import { idsForWrites } from "./realids.ts";
 import { LACKS_ID, TOO_LARGE, standIn } from "./results.ts";
 
 /** The fields of a `write` message that say which write it is, and what its device had seen. */
@@ -36,7 +37,7 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
   const text = JSON.stringify(contents);
   // This leaves out the write's own block, which a retry's first try has left without ids.
   const known = blocks.possible.filter((block) => state.ids?.[block] !== undefined);
-  const ids = Object.fromEntries(known.map((block) => [block, state.ids![block]!]));
+  const ids = Object.fromEntries(known.map((block) => [block, idsForWrites(state, block)!]));
   const ofIds = blocks.possible.flatMap((block) => state.idSources?.[block]?.[0] || []);
   const all = latestBases(head.basis ? [head.basis, ...ofIds] : ofIds).filter((basis) => basis !== head.basis);
   const bases = all.length > 0 ? all : undefined;
