@@ -9,15 +9,18 @@ root=$(dirname "$0")/..
 case=${1:-}
 tallyboard="--workload $root/examples/tallyboard/workload"
 slice="$tallyboard --clients 13333 --node-cores 3 --bounds slice"
+crash="$tallyboard --nodes 2 --clients 16666 --first-share 0.2 --fault kill-node"
 
 case $case in
 slice) flags=$slice ;;
 deletes) flags="$slice --only-rates --rate delete=3000" ;;
-crash) flags="$tallyboard --nodes 2 --clients 16666 --first-share 0.2 --node-cores 3 --fault kill-node --bounds crash" ;;
+crash) flags="$crash --scale 0.2 --commits 3000 --node-cores 3 --bounds crash" ;;
+tight-crash) flags="$crash --node-cores 2 --link-packets 30000 --bounds tight-crash" ;;
+unloaded) flags="$tallyboard --scale 0.01 --clients 400 --node-cores 3 --bounds unloaded" ;;
 small) flags="$tallyboard --scale 0.025 --embedded --node-cores 2" ;;
 peer) flags="$tallyboard --scale 0.1 --commits 100 --clients 10000 --embedded --node-cores 4" ;;
 awkward) flags="--workload $root/examples/quaydesk/workload --clients 6667 --node-cores 3" ;;
-*) echo "usage: $0 slice|deletes|crash|small|peer|awkward [FLAGS]" >&2; exit 2 ;;
+*) echo "usage: $0 slice|deletes|crash|tight-crash|unloaded|small|peer|awkward [FLAGS]" >&2; exit 2 ;;
 esac
 shift
 
@@ -42,6 +45,7 @@ jq -r --arg name "$name" '
 	  "p50/p99/max ms: commit \(.commit_ms | waits)", "without hot \(.commit_without_hot_ms | waits)",
 	  "smallest \(.smallest_audiences_ms | waits)", "open \(.open_ms | waits)", "settle \(.settle_ms | waits)",
 	  "load \(.first_load_ms | waits)", "hot row \(.hot_row_ms.max | round)",
+	  "action \(.action_ms | waits)", "stalled share \(.stalled_share)", "\(.clients_per_core | round) clients a core",
 	  "direct write \(.generators.direct_write_ms | waits)", "lab lag \(.generators.load_lag_ms.p99 | round)",
 	  "cores \(.busy_cores | cores) + \(.shared_cores | cores) shared",
 	  "anon \(.anon_bytes / 1e6 | round) MB", "\(.bytes_per_client / 1e3 | round) KB a client",

@@ -53,3 +53,19 @@ func TestOddWorkloadBesideSlowClients(t *testing.T) {
 		t.Error("want no miss")
 	}
 }
+
+// Where no network namespace can be made, the lab must say so.
+func TestOddWorkloadOverANarrowLink(t *testing.T) {
+	const flags = light + " --nodes 1 --tls --link-packets 500"
+	probe := exec.Command("unshare", "--map-current-user", "--keep-caps", "--net", "tc", "qdisc")
+	if probe.Run() != nil {
+		output, err := lab(t, "run "+flags+" --levada "+clustertest.Binary(t)).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "unshare") && !strings.Contains(string(output), "iproute2") {
+			t.Errorf("got %v:\n%s", err, output)
+		}
+		return
+	}
+	if r := short(t, flags); r.LinkPackets != 500 || r.Misses != 0 {
+		t.Errorf("want a link, and no miss; got %d packets a second, and %d misses", r.LinkPackets, r.Misses)
+	}
+}

@@ -58,7 +58,8 @@ func addShelfFlag(flags *pflag.FlagSet, shelf *string) {
 type shapeFlags struct {
 	workloadFlags
 	part.Shape
-	rates map[string]string
+	rates    map[string]string
+	baseline string
 }
 
 func (f *shapeFlags) add(flags *pflag.FlagSet) {
@@ -87,6 +88,8 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")
 	flags.StringVar(&f.Bounds, "bounds", report.DefaultBounds,
 		"the `set` of bounds to compare with: "+strings.Join(report.BoundSets(), ", "))
+	flags.StringVar(&f.baseline, "baseline", "",
+		"an earlier build's report of the same run, as a JSON `file`, for the bound on clients for each core")
 }
 
 // shape takes the number of recorded states that the checker may compare with SQL.
@@ -98,6 +101,13 @@ func (f *shapeFlags) shape(states int) (part.Shape, error) {
 	shape.Data, shape.Rates = f.data, map[string]float64{}
 	if !slices.Contains(report.BoundSets(), shape.Bounds) {
 		return shape, fmt.Errorf("--bounds %s: choose %s", shape.Bounds, strings.Join(report.BoundSets(), ", "))
+	}
+	if f.baseline != "" {
+		baseline, err := report.Read(f.baseline)
+		if err != nil {
+			return shape, fmt.Errorf("--baseline: %w", err)
+		}
+		shape.BaselinePerCore = baseline.ClientsPerCore
 	}
 	for name, text := range f.rates {
 		rate, err := strconv.ParseFloat(text, 64)

@@ -61,6 +61,8 @@ func runCommand() *cobra.Command {
 	shape.add(flags)
 	flags.IntVar(&options.Nodes, "nodes", 1, "how many nodes")
 	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node to so many cores, and all else off them")
+	flags.IntVar(&shape.LinkPackets, "link-packets", 0,
+		"how many packets a second each node may send its clients; more are queued, and then lost")
 	flags.StringVar(&options.Fault, "fault", "",
 		"one, or several with , (in turn) or + (at once), of "+strings.Join(fault.Names(), ", "))
 	flags.Float64Var(&firstShare, "first-share", 0, "give the first node this share of the clients, and every fault")

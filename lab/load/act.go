@@ -125,7 +125,7 @@ func (c *crowd) watchSelf(ctx context.Context) {
 	}()
 	workload.Arrivals(ctx, func() float64 { return 0.01 }, func(due time.Time) {
 		_, _ = probe.Write(binary.BigEndian.AppendUint64(nil, uint64(c.clock.At(due)))) // the reader outlives us
-		c.tally.Add(measure.Bytes, c.clock.Now(), c.bytes.Swap(0))
+		c.tally.Add(measure.Bytes, c.clock.Now(), c.dialer.Received.Swap(0))
 		c.tally.Add(measure.Patches, c.clock.Now(), c.patches.Swap(0))
 	})
 }

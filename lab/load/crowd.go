@@ -21,6 +21,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/network"
 	"github.com/levada-sync/levada/lab/part"
 )
 
@@ -42,7 +43,7 @@ type crowd struct {
 	clock     *measure.Clock
 	tally     *measure.Tally
 	timeline  *timeline
-	dialer    *dialer
+	dialer    *network.Dialer
 	histories string // a folder
 	schemas   sync.Map
 	snapshots snapshots
@@ -56,7 +57,6 @@ type crowd struct {
 	stopped    atomic.Bool // no more navigation
 	live       atomic.Int64
 	violations violations
-	bytes      atomic.Int64
 	patches    atomic.Int64
 	delivered  atomic.Int64 // counts the patches that only commits can have caused
 	lastMiss   atomic.Value // a string
@@ -72,8 +72,9 @@ func Clients(
 	defer cancel()
 	c := &crowd{
 		ctx: ctx, share: share, plan: share.Plan, clock: link.Clock, tally: measure.NewTally(),
-		dialer: newDialer(source, share.Plan.Authority),
+		dialer: network.NewDialer(source, share.Plan.Authority),
 	}
+	c.dialer.Spares = c.plan.Spares
 	var err error
 	if c.histories, err = os.MkdirTemp("", "levada-histories-"); err != nil {
 		return nil, err
@@ -129,7 +130,7 @@ func (c *crowd) list(ctx context.Context) (err error) {
 	c.paneNames = c.workload.PaneNames()
 	from, to := c.share.Share(c.plan.Clients)
 	c.seats = make([]atomic.Pointer[user], to-from)
-	c.dialer.spread(len(c.seats), c.plan.Nodes)
+	c.dialer.Spread(len(c.seats), c.plan.Nodes)
 	c.roles = c.cast()
 	if c.resting, err = c.workload.ListClients(ctx, c.plan.Upstream, c.plan.Data, from+1, to); err != nil {
 		return err
@@ -180,9 +181,10 @@ func (c *crowd) ramp(ctx context.Context) error {
 // seat puts a new user in a seat. It calls loaded when all the user's first queries are answered.
 func (c *crowd) seat(seat int, due measure.Time, wait measure.Wait, loaded func()) error {
 	c.serial++
+	firstSeat, _ := c.share.Share(c.plan.Clients)
 	u := &user{
 		crowd: c, who: c.resting[0], name: fmt.Sprintf("client-%d-%d", c.share.Index, c.serial),
-		random:  c.random(c.serial),
+		seat: int32(firstSeat + seat), random: c.random(c.serial),
 		arrival: arrival{due: due, wait: wait, loaded: loaded},
 	}
 	c.resting = c.resting[1:]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/lab/network"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -16,7 +17,7 @@ type dialed struct {
 	full *full
 
 	writing   sync.Mutex // the answer to the request can come, and the hello be written, before the first Write is over
-	sent      departures
+	sent      network.Departures
 	lastWrite []byte // the latest write message
 
 	mu      sync.Mutex
@@ -31,7 +32,7 @@ func (d *dialed) Write(data []byte) (int, error) {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	n, err := d.Conn.Write(data)
-	for _, message := range d.sent.take(data[:n]) {
+	for _, message := range d.sent.Take(data[:n]) {
 		if is[*protocol.Close](message) {
 			d.full.recorder.Left(message)
 		} else if is[*protocol.Write](message) {
@@ -51,7 +52,7 @@ func (d *dialed) latestWrite() []byte {
 func (d *dialed) sendAgain(message []byte) bool {
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	if len(d.sent.pending)+len(d.sent.message) > 0 {
+	if d.sent.Midway() {
 		return false
 	}
 	_, err := d.Conn.Write(ws.MustCompileFrame(ws.MaskFrame(ws.NewTextFrame(message))))

@@ -45,7 +45,7 @@ type full struct {
 	// Under the client's lock.
 	socket     int
 	answered   bool  // the latest hello has had a frame
-	plain      int64 // what the line would have received by now without compression
+	plain      int64 // what the uplink would have received by now without compression
 	hadPending bool
 
 	mu      sync.Mutex
@@ -77,7 +77,7 @@ func newFull(u *user) (f *full, err error) {
 }
 
 func (f *full) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := f.user.line.dial(ctx, network, addr)
+	conn, err := f.user.uplink.Dial(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +201,7 @@ func (f *full) tellAll() {
 
 // beforeHello starts a socket in the history. One that prepares a hand-over is not in it until then.
 func (f *full) beforeHello(addr string) {
-	f.plain = f.user.line.received.Load()
+	f.plain = f.user.uplink.Received.Load()
 	f.socket, f.answered = f.socket+1, false
 	f.greeted.Store(&addr)
 	f.setServed(false)
@@ -237,11 +237,11 @@ func (f *full) end() bool {
 
 func (f *full) addr() string { return *f.greeted.Load() }
 
-// countAsPlain is line.countAsPlain for a client that shows only whole, decompressed patches. It keeps the line's count at
+// countAsPlain adds what compression saved, for a client that shows only whole, plain patches. It keeps the uplink's count at
 // no less than their lengths, so that a load which was cut still counts for what it brought.
 func (f *full) countAsPlain(frame []byte) {
 	f.plain += int64(len(frame))
-	f.user.line.received.Add(max(f.plain-f.user.line.received.Load(), 0))
+	f.user.uplink.Received.Add(max(f.plain-f.user.uplink.Received.Load(), 0))
 }
 
 func (f *full) received(frame []byte, binary bool) {
@@ -265,7 +265,7 @@ func (f *full) received(frame []byte, binary bool) {
 	case *protocol.Welcome:
 		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.welcomed(m) })
 	case *protocol.Move:
-		f.user.line.asked.Store(true)
+		f.user.uplink.Asked.Store(true)
 	case *protocol.Schema:
 		f.tell(func(measure.Time) { f.node, _ = f.user.crowd.told(f.node, m) })
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check/verdict"
+	"github.com/levada-sync/levada/lab/network"
 )
 
 // Guests are few, so each is far busier than the workload's users.
@@ -55,7 +56,7 @@ func (c *crowd) inviteGuests(ctx context.Context, command string) (*guests, erro
 	if command == "" {
 		return g, nil
 	}
-	tap, err := startTap(ctx, c.dialer)
+	tap, err := network.StartTap(ctx, c.dialer)
 	if err != nil {
 		return nil, err
 	}

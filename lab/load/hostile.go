@@ -17,6 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/network"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -70,26 +71,26 @@ func (a *attacker) hello(queries []protocol.Query) *protocol.Hello {
 }
 
 // dial returns a socket that lasts as long as ctx, or nil.
-func (a *attacker) dial(ctx context.Context) *socket {
+func (a *attacker) dial(ctx context.Context) *network.Socket {
 	dialing, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	s, err := dialSocket(dialing, &line{crowd: a.user.crowd}, a.addr, "", nil)
+	s, err := network.DialSocket(dialing, &network.Uplink{Dialer: a.user.crowd.dialer}, a.addr, "", nil)
 	if err != nil {
 		return nil
 	}
-	context.AfterFunc(ctx, s.close)
+	context.AfterFunc(ctx, s.Close)
 	return s
 }
 
-func (a *attacker) greet(ctx context.Context, hello *protocol.Hello, read bool) *socket {
+func (a *attacker) greet(ctx context.Context, hello *protocol.Hello, read bool) *network.Socket {
 	s := a.dial(ctx)
 	if s == nil {
 		return nil
 	}
-	s.send(hello)
+	s.Send(hello)
 	if read {
 		go func() {
-			for s.receive(func([]byte, bool) error { return nil }) == nil {
+			for s.Receive(func([]byte, bool) error { return nil }) == nil {
 			}
 		}()
 	}
@@ -99,7 +100,7 @@ func (a *attacker) greet(ctx context.Context, hello *protocol.Hello, read bool) 
 // mustBeRefused counts anything but an error or a beat as a violation.
 func (a *attacker) mustBeRefused(ctx context.Context, promise verdict.Promise, what string, hello *protocol.Hello) {
 	s := a.greet(ctx, hello, false)
-	for s != nil && s.receive(func(frame []byte, _ bool) error {
+	for s != nil && s.Receive(func(frame []byte, _ bool) error {
 		switch message, _ := protocol.Unmarshal(frame); message.(type) {
 		case *protocol.Beat:
 			return nil
@@ -159,9 +160,9 @@ func (a *attacker) sendGarbage(ctx context.Context) {
 		for range 1 + rand.N(3) {
 			text[rand.N(len(text))] = byte(rand.N(128))
 		}
-		s.sendFrame(ws.NewTextFrame(text))
+		s.SendFrame(ws.NewTextFrame(text))
 		measure.Sleep(ctx, attackGap)
-		_, _ = s.conn.Write(text)
+		_, _ = s.Conn.Write(text)
 	}
 }
 
@@ -185,16 +186,16 @@ func (a *attacker) reconnect(ctx context.Context) {
 
 // flood sends a message on each of several sockets, again and again. A socket whose backlog grows too long closes.
 func (a *attacker) flood(ctx context.Context, queries int, message func(n int) protocol.Message) {
-	var sockets []*socket
+	var sockets []*network.Socket
 	for range floodSockets {
 		if s := a.greet(ctx, a.hello(a.bombs(queries)), true); s != nil {
 			sockets = append(sockets, s)
 		}
 	}
 	for n := 1; measure.Sleep(ctx, attackGap); n++ {
-		frame := compileMessage(message(n)) // once, since the attackers share their process with the clients that are timed
+		frame := network.CompileMessage(message(n)) // once, since the attackers share their process with the clients that are timed
 		for _, s := range sockets {
-			s.sendBytes(frame)
+			s.SendBytes(frame)
 		}
 	}
 }

@@ -51,7 +51,8 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
 			wait: u.commitWait(p), claims: u.who.Claims, sub: u.claims["sub"], queries: u.queries,
-			client: u.name, continues: continues, onlyCommits: continues && len(p.Queries) == 0 && !p.Claims,
+			client: u.name, seat: u.seat,
+			continues: continues, onlyCommits: continues && len(p.Queries) == 0 && !p.Claims,
 			reloaded: had != nil && had.id != from.schema.id && p.PutCount > len(changes),
 		})
 	}
@@ -135,16 +136,18 @@ func (u *user) connected(at measure.Time) {
 		u.crowd.countLive(u, -1)
 		u.crowd.tally.Event("%s", HandedOver)
 	}
-	u.line.asked.Store(false)
+	u.uplink.Asked.Store(false)
 	u.live, u.addr = true, u.device.addr()
 	u.crowd.countLive(u, 1)
 	if u.outage == nil {
 		return
 	}
-	u.outage.Back, u.outage.ResumeBytes = at, u.line.received.Load()-u.outage.ResumeBytes
-	u.outage.ResumeUpBytes = u.line.sent.Load() - u.outage.ResumeUpBytes
+	u.outage.Back, u.outage.ResumeBytes = at, u.uplink.Received.Load()-u.outage.ResumeBytes
+	u.outage.ResumeUpBytes = u.uplink.Sent.Load() - u.outage.ResumeUpBytes
+	u.outage.HandshakeBytes = u.uplink.Handshakes.Load() - u.outage.HandshakeBytes
 	if u.scenario == nil {
 		u.crowd.tally.Outage(*u.outage)
+		u.crowd.tally.NoteStall(u.seat, u.outage.Lost, at)
 	} else if u.scenario.resumed != "" {
 		u.crowd.tally.Event("%s", u.scenario.resumed)
 	}
@@ -154,7 +157,7 @@ func (u *user) connected(at measure.Time) {
 func (u *user) loaded(at measure.Time) {
 	u.waited(u.arrival.wait, u.arrival.due, at)
 	u.arrival.loaded()
-	u.arrival.loaded, u.arrival.bytes, u.arrival.upBytes = nil, u.line.received.Load(), u.line.sent.Load()
+	u.arrival.loaded, u.arrival.bytes, u.arrival.upBytes = nil, u.uplink.Received.Load(), u.uplink.Sent.Load()
 	for _, name := range u.crowd.paneNames {
 		if p := u.panes[name]; p != nil && p.EveryS > 0 {
 			u.navigateAfter(p, at)
@@ -192,10 +195,10 @@ func (u *user) lost(reason error, at measure.Time) {
 	u.live = false
 	u.crowd.countLive(u, -1)
 	u.outage = &measure.Outage{
-		Lost: at, ResumeBytes: u.line.received.Load(), FirstLoadBytes: u.arrival.bytes,
-		ResumeUpBytes: u.line.sent.Load(), FirstUpBytes: u.arrival.upBytes,
+		Lost: at, ResumeBytes: u.uplink.Received.Load(), FirstLoadBytes: u.arrival.bytes,
+		ResumeUpBytes: u.uplink.Sent.Load(), FirstUpBytes: u.arrival.upBytes, HandshakeBytes: u.uplink.Handshakes.Load(),
 	}
-	u.line.orphaned.Store(true)
+	u.uplink.Orphaned.Store(true)
 	if u.scenario == nil {
 		u.crowd.miss(measure.Dropped, at, describe(reason))
 	}

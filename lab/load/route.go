@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client/link"
-	"github.com/levada-sync/levada/internal/sys/unread"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/network"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -34,8 +34,8 @@ type route struct {
 type connection struct {
 	number  uint64
 	cancel  context.CancelFunc
-	socket  *socket // nil until the dial is through
-	greeted bool    // its hello has been made, so whatever else the user does must be sent after the welcome
+	socket  *network.Socket // nil until the dial is through
+	greeted bool            // its hello has been made, so whatever else the user does must be sent after the welcome
 }
 
 func (t *thin) start() {
@@ -85,10 +85,10 @@ func (t *thin) noteUnheard(now time.Time) {
 	if t.socket == nil {
 		return
 	}
-	if readAt := t.socket.lastRead(); readAt.After(r.heardAt) { // a long frame is still arriving
+	if readAt := t.socket.LastRead(); readAt.After(r.heardAt) { // a long frame is still arriving
 		r.Heard(readAt, r.present.number)
 	}
-	if (r.spare != nil || !r.Deadline(true).After(now)) && unread.Waits(t.socket.conn) {
+	if (r.spare != nil || !r.Deadline(true).After(now)) && t.socket.Unread() {
 		r.Heard(now, r.present.number)
 	}
 }
@@ -118,7 +118,7 @@ func (t *thin) followLink() {
 		r.present = t.dial(e.Socket, e.Dial, "", hello)
 	} else if e.SendHello {
 		r.present.greeted = true
-		r.present.socket.send(hello)
+		r.present.socket.Send(hello)
 	}
 	if r.present != nil && r.present.greeted {
 		t.socket = r.present.socket
@@ -127,7 +127,7 @@ func (t *thin) followLink() {
 		r.spare = t.dial(e.Spare, e.DialSpare, protocol.SpareQuery, nil)
 	}
 	if e.Prepare {
-		r.spare.socket.send((*protocol.Prepare)(t.hello()))
+		r.spare.socket.Send((*protocol.Prepare)(t.hello()))
 	}
 	r.setTimer()
 }
@@ -156,7 +156,7 @@ func (r *route) setTimer() {
 
 // transmit sends a message on the present socket.
 func (t *thin) transmit(m protocol.Message) {
-	t.socket.send(m)
+	t.socket.Send(m)
 	t.route.Sent(time.Now())
 	t.route.setTimer()
 }
@@ -177,12 +177,12 @@ func (t *thin) dial(number uint64, addr, query string, hello *protocol.Hello) *c
 
 // serve dials, and reads until the socket ends.
 func (t *thin) serve(ctx context.Context, c *connection, addr, query string, hello []byte) error {
-	s, err := dialSocket(ctx, &t.user.line, addr, query, hello)
+	s, err := network.DialSocket(ctx, &t.user.uplink, addr, query, hello)
 	if err != nil {
 		return err
 	}
-	defer s.close()
-	defer context.AfterFunc(ctx, s.close)()
+	defer s.Close()
+	defer context.AfterFunc(ctx, s.Close)()
 	t.tell(func(now time.Time) {
 		t.noteUnheard(now)
 		c.socket = s
@@ -193,7 +193,7 @@ func (t *thin) serve(ctx context.Context, c *connection, addr, query string, hel
 		return ctx.Err()
 	}
 	for err == nil {
-		err = s.receive(take)
+		err = s.Receive(take)
 	}
 	return err
 }

@@ -107,23 +107,23 @@ func spell(plan *part.Plan, share float64) time.Duration {
 func absence(ctx context.Context, u *user) {
 	const writesOfKind = 5
 	for measure.Sleep(ctx, spell(u.crowd.plan, 0.1)) {
-		u.line.setOffline(true)
+		u.uplink.SetOffline(true)
 		away := spell(u.crowd.plan, 0.5)
 		for i := 0; i < writesOfKind && measure.Sleep(ctx, away/writesOfKind); i++ {
 			for _, kind := range u.crowd.workload.ClientWrites {
 				u.write(kind, u.crowd.clock.Now())
 			}
 		}
-		u.line.setOffline(false)
+		u.uplink.SetOffline(false)
 		for !u.isQuiet() && measure.Sleep(ctx, 100*time.Millisecond) {
 		}
 	}
 }
 
 func readSlowly(ctx context.Context, u *user) {
-	u.line.setTrickling(true)
+	u.uplink.SetTrickling(true)
 	<-ctx.Done()
-	u.line.setTrickling(false)
+	u.uplink.SetTrickling(false)
 	u.crowd.tally.Event(trickled)
 }
 

@@ -36,8 +36,8 @@ func (a *attacker) keepKnocking(ctx context.Context, hello []byte, gap time.Dura
 	for measure.Sleep(ctx, gap) {
 		brief, cancel := context.WithCancel(ctx)
 		if s := a.dial(brief); s != nil {
-			_, _ = s.conn.Write(hello) // the node may hang up first
-			for s.receive(func([]byte, bool) error { return nil }) == nil {
+			_, _ = s.Conn.Write(hello) // the node may hang up first
+			for s.Receive(func([]byte, bool) error { return nil }) == nil {
 			}
 			a.user.crowd.tally.Event(knocked)
 		}

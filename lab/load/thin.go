@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check/verdict"
+	"github.com/levada-sync/levada/lab/network"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -19,9 +20,9 @@ type thin struct {
 	user  *user
 	route route
 
-	socket   *socket // from the hello on
-	node     *node   // from the welcome on
-	live     bool    // from the first patch on
+	socket   *network.Socket // from the hello on
+	node     *node           // from the welcome on
+	live     bool            // from the first patch on
 	deferred []protocol.Message
 
 	client  string
@@ -86,6 +87,8 @@ func (t *thin) write(ops []protocol.Op, _ *workload.ClientWrite) error {
 	return nil
 }
 
+func (t *thin) nextWrite() uint64 { return t.settled + uint64(len(t.writes)) + 1 }
+
 // basis is empty before the first patch.
 func (t *thin) basis() string { return protocol.Basis(t.line, protocol.Position{Version: t.version}) }
 
@@ -126,18 +129,18 @@ func (t *thin) takeMessage(message protocol.Message) (err error) {
 	case *protocol.Line:
 		t.nextLine = m.Line
 	case *protocol.NeedContent:
-		t.socket.send(&protocol.Have{Content: t.user.replica.content(t.route.Brief(true))})
+		t.socket.Send(&protocol.Have{Content: t.user.replica.content(t.route.Brief(true))})
 		t.user.crowd.tally.Event("a node had no use of a record, and asked for the content")
 	case *protocol.Verify:
 		if m.Holds(t.user.replica.fingerprints()) {
-			t.socket.send(&protocol.Verified{})
+			t.socket.Send(&protocol.Verified{})
 		} else {
 			t.route.Mistaken(time.Now())
 		}
 	case *protocol.Stored:
 		t.user.replica.recorded(m.Step)
 	case *protocol.Move:
-		t.user.line.asked.Store(true)
+		t.user.uplink.Asked.Store(true)
 	case *protocol.Error:
 		t.takeError(m)
 	}
@@ -153,14 +156,15 @@ func (t *thin) takeWelcome(w *protocol.Welcome) (err error) {
 	}
 	t.client, t.nextLine = w.Client, w.Line
 	for _, m := range t.deferred {
-		t.socket.send(m)
+		t.socket.Send(m)
 	}
 	t.deferred = nil
 	return nil
 }
 
 func (t *thin) takePatch(frame []byte) error {
-	t.user.line.countAsPlain(frame)
+	// A resume is measured as a share of a first load, which must not depend on which of the two was compressed.
+	t.user.uplink.Received.Add(int64(protocol.PatchSize(frame) - len(frame)))
 	var p protocol.Patch
 	if p.Decode(frame) != nil || t.node == nil || p.First == t.live || p.First && p.Ledger == nil {
 		t.user.replica.forget()

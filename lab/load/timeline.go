@@ -28,6 +28,7 @@ const (
 // slot has failed.
 type timeline struct {
 	attack     attackAccounts
+	actions    actions
 	tally      *measure.Tally
 	violations violations
 	calls      chan func()
@@ -59,6 +60,7 @@ type commit struct {
 	version uint64
 	time    measure.Time
 	hot     bool
+	action  action // that led to it, if that was taken in this process
 	clients int32
 	lastMS  float32 // of the deliveries that are not in doubt
 
@@ -87,6 +89,7 @@ type delivery struct {
 	reloaded    bool // a migration had it send a table again
 	continues   bool // it follows another patch on the same socket, under the same schema
 	client      string
+	seat        int32
 	sub         []byte // of its user
 	claims      json.RawMessage
 	queries     []protocol.Query // that the client had open or in their grace period
@@ -134,7 +137,8 @@ func (t *timeline) add(batch []part.Commit) {
 	for _, c := range batch {
 		index := int32(len(t.commits))
 		large := c.Hot || len(c.Touches) >= largeCommitRows || len(c.Tables) > 0 && index > 0
-		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot, large: large})
+		t.commits = append(t.commits, commit{version: c.Version, time: c.Time, hot: c.Hot, large: large,
+			action: t.actions.end(c.Claims)})
 		if large {
 			t.large = append(t.large, index)
 		}
@@ -238,7 +242,7 @@ func (t *timeline) sample(d delivery) {
 			!slices.Contains(t.certain, index) {
 			t.doubt(measure.Doubt{
 				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
-				Hot: c.hot, Rows: t.rowsThatEntered(index),
+				Seat: d.seat, Hot: c.hot, Rows: t.rowsThatEntered(index),
 			})
 			continue
 		}
@@ -248,6 +252,10 @@ func (t *timeline) sample(d delivery) {
 		}
 		if wait != measure.StrictCommit && wait != measure.OddCommit {
 			c.delivered(d.at)
+			t.tally.NoteStall(d.seat, c.time, d.at)
+			if c.action.due != 0 && c.action.seat != d.seat {
+				t.tally.Waited(measure.Action, c.action.due, d.at)
+			}
 		}
 		if wait == measure.Commit && bystander {
 			c.bystanderMS = max(c.bystanderMS, float32(d.at.MS(c.time)))
@@ -271,7 +279,7 @@ func (t *timeline) suspectHotCommits(d delivery) {
 		if c := t.commits[index]; c.hot && !slices.Contains(t.owed, index) && !slices.Contains(t.doubted, index) {
 			t.doubt(measure.Doubt{
 				Commit: c.version, Patch: d.to, From: c.time, Until: d.at, Claims: d.claims, Queries: d.queries,
-				Hot: true, Access: true,
+				Seat: d.seat, Hot: true, Access: true,
 			})
 		}
 	}

@@ -197,3 +197,23 @@ func TestAHotGrantIsTimedFromItsOwnCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnActionCountsUntilAnotherUsersReplicaHasIt(t *testing.T) {
+	const writer, other = 1, 2
+	commits := commitsOf("a=0", "a=1", "a=2")
+	commits[1].Claims = []part.Claim{{Group: "g", Last: 7}}
+	times := newTimeline(measure.NewTally())
+	times.actions.begin("g", action{write: 7, due: 1.5e6, seat: writer})
+	times.actions.begin("g", action{write: 8, due: 1.6e6, seat: writer})
+	times.add(commits)
+	for _, seat := range []int32{writer, other} {
+		changes := []change{{row: commits[1].Touches[0].Row}}
+		times.sample(delivery{from: 1, to: 2, at: 3.25e6, wait: measure.Commit, changes: changes, seat: seat})
+	}
+	if h := times.tally.Sum(always, measure.Action); h.Count != 1 || h.Max != 1750 {
+		t.Errorf("got %d samples of up to %v ms, want one of 1750", h.Count, h.Max)
+	}
+	if !times.tally.Stalls[measure.Stall{Seat: other, Second: 2}] || len(times.actions.pending["g"]) != 1 {
+		t.Errorf("the stalls are %v, and these actions are left: %v", times.tally.Stalls, times.actions.pending)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/network"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -35,7 +36,8 @@ type user struct {
 	who      workload.Client
 	claims   workload.Values
 	scenario *scenario // nil for a healthy user
-	line     line
+	seat     int32     // among those of the whole run
+	uplink   network.Uplink
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -93,7 +95,7 @@ func (u *user) start(full bool) (err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	_ = json.Unmarshal(u.who.Claims, &u.claims) // the workload has checked them
-	u.line.crowd, u.panes, u.opening = u.crowd, map[string]*pane{}, map[uint32]opening{}
+	u.uplink.Dialer, u.panes, u.opening = u.crowd.dialer, map[string]*pane{}, map[uint32]opening{}
 	u.subscriptions, u.checkedAtEnd = subscriptions{}, u.random.Float64() < u.crowd.endChance()
 	if !full {
 		u.device = newThin(u)
@@ -188,6 +190,9 @@ func (u *user) write(kind *workload.ClientWrite, due measure.Time) bool {
 		params = p.params
 	}
 	for kind, ops := range kind.Chain(u.random, time.UnixMicro(int64(u.crowd.clock.Now())), params, u.claims) {
+		if t, ok := u.device.(*thin); ok && u.scenario == nil {
+			u.crowd.timeline.actions.begin(t.client, action{write: t.nextWrite(), due: due, seat: u.seat})
+		}
 		if err := u.device.write(ops, kind); err != nil {
 			u.crowd.miss(measure.NeverSettled, due, err)
 		} else {
@@ -285,6 +290,7 @@ func (u *user) countUnanswered() {
 func (u *user) waited(wait measure.Wait, from, until measure.Time) {
 	if u.scenario == nil {
 		u.crowd.tally.Waited(wait, from, until)
+		u.crowd.tally.NoteStall(u.seat, from, until)
 		u.crowd.timeline.attack.waited(u.crowd.tally, u.claims["sub"], from, until)
 	}
 }

@@ -22,7 +22,8 @@ const (
 type Doubt struct {
 	Commit, Patch uint64 // their versions
 	From, Until   Time
-	Hot           bool // the commit was made by a script with every_s
+	Seat          int32 // of the client
+	Hot           bool  // the commit was made by a script with every_s
 	Claims        json.RawMessage
 	Queries       []protocol.Query
 	Rows          []uint64 // the part.RowID of each row of the commit that the patch brought
@@ -111,4 +112,5 @@ func (t *Tally) count(d Doubt, letIn Time) {
 		wait, t.Hot[d.Commit] = HotCommit, Reach{d.From, reach.Clients, max(reach.LastMS, d.Until.MS(from))}
 	}
 	t.histogram(wait, from.Second()).Add(d.Until.MS(from), 1)
+	t.noteStall(d.Seat, from, d.Until)
 }

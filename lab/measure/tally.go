@@ -2,7 +2,9 @@ package measure
 
 import (
 	"fmt"
+	"maps"
 	"sync"
+	"time"
 )
 
 // Wait is a kind of wait. Each is filed under the second in which it began.
@@ -19,6 +21,7 @@ const (
 	Smallest     Wait = "smallest"      // the last delivery of a commit with one of the smallest audiences
 	Bystander    Wait = "bystander"     // for each large change, the longest wait of a client that it did not touch
 
+	Action      Wait = "action" // from when a user's write was due until another user's replica had it
 	Open        Wait = "open"
 	Settle      Wait = "settle"
 	FirstLoad   Wait = "first load"
@@ -63,10 +66,20 @@ var Misses = map[Count]Wait{
 type Outage struct {
 	Lost, Back     Time  // Back is 0 if it never came back
 	ResumeBytes    int64 // received from Lost to Back
+	HandshakeBytes int64 // the part of those that TLS's handshakes took
 	FirstLoadBytes int64
 	ResumeUpBytes  int64 // sent from Lost to Back, in all tries
 	FirstUpBytes   int64 // sent for the first load
 }
+
+// Stall says that a client began a wait of over StallLength in a second. A client that replaces another takes its Seat.
+type Stall struct {
+	Seat   int32
+	Second Second
+}
+
+// StallLength is the wait that a person notices.
+const StallLength = time.Second
 
 // Reach is how one commit got to its audience.
 type Reach struct {
@@ -82,6 +95,7 @@ type Tally struct {
 	Waits   map[Wait]map[Second]*Histogram
 	Counts  map[Count]map[Second]int64
 	Outages []Outage
+	Stalls  map[Stall]bool
 	Hot     map[uint64]Reach // by version
 	Doubts  []Doubt          // the longest first
 
@@ -96,7 +110,7 @@ type Tally struct {
 func NewTally() *Tally {
 	return &Tally{
 		Waits: map[Wait]map[Second]*Histogram{}, Counts: map[Count]map[Second]int64{}, Hot: map[uint64]Reach{},
-		Events: map[string]int64{}, Violations: map[string]int64{},
+		Stalls: map[Stall]bool{}, Events: map[string]int64{}, Violations: map[string]int64{},
 	}
 }
 
@@ -119,6 +133,19 @@ func (t *Tally) Waited(wait Wait, from, until Time) {
 	t.histogram(wait, from.Second()).Add(until.MS(from), 1)
 	if wait == Commit || wait == HotCommit || wait == ResumeCommit {
 		t.recent.Add(until.MS(from), 1)
+	}
+}
+
+// NoteStall takes any wait of a healthy client, and records it if it is a Stall.
+func (t *Tally) NoteStall(seat int32, from, until Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.noteStall(seat, from, until)
+}
+
+func (t *Tally) noteStall(seat int32, from, until Time) {
+	if until > from.Add(StallLength) {
+		t.Stalls[Stall{seat, from.Second()}] = true
 	}
 }
 
@@ -224,6 +251,7 @@ func (t *Tally) Merge(other *Tally) {
 		t.doubt(d)
 	}
 	t.Outages = append(t.Outages, other.Outages...)
+	maps.Copy(t.Stalls, other.Stalls)
 }
 
 // Snapshot returns a copy that no other goroutine uses.

@@ -25,6 +25,9 @@ func (o *observer) committed(c capture.Commit) {
 	commit := part.Commit{
 		Version: c.End, Time: measure.Time(c.Time.UnixMicro()), Hot: slices.Contains(c.Marks, load.HotMark),
 	}
+	for group, last := range c.Claims {
+		commit.Claims = append(commit.Claims, part.Claim{Group: group, Last: last})
+	}
 	commit.Tables = o.layouts.tables(c)
 	commit.Touches, commit.Layouts = o.layouts.touches(c)
 	o.mu.Lock()

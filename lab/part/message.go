@@ -102,7 +102,14 @@ type Commit struct {
 	Hot     bool
 	Layouts []Layout // that no earlier commit had; they are numbered from 0 through the whole run
 	Touches []Touch
+	Claims  []Claim
 	Tables  []Table // that it migrated; the first commit also has all as they were at the start
+}
+
+// Claim says that a commit settled a group's writes up to an id.
+type Claim struct {
+	Group string
+	Last  uint64
 }
 
 // Table is one of the app's, from a version on.

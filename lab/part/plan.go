@@ -37,7 +37,10 @@ type Shape struct {
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario
 	FirstShare    float64 // of the clients, that try the first node first; if zero, every node has an equal share
-	Bounds        string  // names the set of bounds that the report compares its figures with
+	LinkPackets   int     // that each node may send its clients in a second; if zero, there is no limit
+
+	Bounds          string  // names the set of bounds that the report compares its figures with
+	BaselinePerCore float64 // the clients for each core of an earlier build in the same run, if known
 }
 
 // Plan is a Shape made definite, and where to send it.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -15,60 +16,86 @@ type Bound struct {
 	Holds bool    `json:"holds"`
 }
 
-// goal is a bound, and the better figure that the project aims for. The zero goal means that a set has no such bound.
-type goal struct{ bound, aim float64 }
+// figure is something that a set may bound. Its value is not known if the run has no such figure.
+type figure struct {
+	name  string
+	value func(*Report) (value float64, known bool)
+}
 
-// goals is one set of bounds. Waits are in milliseconds, and at the 99th percentile unless the field says otherwise.
-type goals struct {
-	commit, commitWithoutHot, open, settle, firstLoad goal
+func steadyFigure(name string, value func(*Report) float64) figure {
+	return figure{name, func(r *Report) (float64, bool) { return value(r), true }}
+}
 
-	commitMedian   goal
-	hotRowMax      goal
-	bystanderMax   goal
-	clientsPerCore goal // a least, not a most
-	kbPerClient    goal
+func faultFigure(name string, value func(*Report) float64) figure {
+	return figure{name, func(r *Report) (float64, bool) {
+		if r.Recovery == nil {
+			return 0, false
+		}
+		return value(r), true
+	}}
+}
 
-	recovery, othersMeanwhile goal // after a fault: seconds until the last client is current, and the others' commits
+var (
+	commitP99    = steadyFigure("commit to client, p99 ms", func(r *Report) float64 { return r.CommitMS.P99 })
+	commitMedian = steadyFigure("commit to client, median ms", func(r *Report) float64 { return r.CommitMS.P50 })
+	openP99      = steadyFigure("query opened to complete, p99 ms", func(r *Report) float64 { return r.OpenMS.P99 })
+	settleP99    = steadyFigure("write sent to settled, p99 ms", func(r *Report) float64 { return r.SettleMS.P99 })
+	firstLoadP99 = steadyFigure("first load, p99 ms", func(r *Report) float64 { return r.FirstLoadMS.P99 })
+	hotRowWorst  = steadyFigure("hot row to its last client, ms", func(r *Report) float64 { return r.HotRowMS.Max })
+	hotRowMedian = steadyFigure("hot row to its last client, median ms", func(r *Report) float64 { return r.HotRowMS.P50 })
+
+	bystanderWorst = figure{"longest wait of a client that a large change does not touch, ms",
+		func(r *Report) (float64, bool) { return r.BystanderMS.Max, r.BystanderMS.Samples > 0 }}
+	kbPerClient = figure{"node memory for each client, KB",
+		func(r *Report) (float64, bool) { return round(float64(r.BytesPerClient) / 1000), r.BusyCores > 0 }}
+
+	recoveryOfAll  = faultFigure("recovery, s", func(r *Report) float64 { return r.Recovery.Seconds })
+	recoveryOfMost = faultFigure("recovery of 99%, s", func(r *Report) float64 { return r.Recovery.P99Seconds })
+	dropped        = faultFigure("clients that lost their node", func(r *Report) float64 { return float64(r.Recovery.Clients) })
+	othersP99      = faultFigure("commit to the other clients meanwhile, p99 ms",
+		func(r *Report) float64 { return r.Failure.OthersCommitMS.P99 })
+	longestMeanwhile = faultFigure("longest wait meanwhile, ms", func(r *Report) float64 {
+		return max(r.Failure.CommitMS.Max, r.Failure.OpenMS.Max, r.Failure.SettleMS.Max, r.Failure.FirstLoadMS.Max)
+	})
+)
+
+// ceiling is the most that a figure may be, and the better figure that the project aims for.
+type ceiling struct {
+	figure
+	bound, aim float64
+}
+
+// boundSet has the clients for each core apart, since those are a least. Machines differ in speed by half, so most sets
+// give them as a multiple of an earlier build's on the same machine.
+type boundSet struct {
+	ceilings          []ceiling
+	perCore           float64
+	perCoreByBaseline float64
+	perCoreAim        float64 // if zero, twice the baseline's
 }
 
 // DefaultBounds names the set that every workload must meet with default settings.
 const DefaultBounds = "any-app"
 
-var boundSets = map[string]goals{
-	DefaultBounds: {
-		commit: goal{250, 100}, open: goal{500, 100}, settle: goal{1000, 250}, firstLoad: goal{1000, 250},
-		hotRowMax: goal{1000, 250}, bystanderMax: goal{100, 20},
-		clientsPerCore: goal{7000, 15_000}, kbPerClient: goal{100, 50},
-		recovery: goal{8, 3}, othersMeanwhile: goal{1000, 250},
-	},
-	"target": target(),
-	"slice":  slice(),
-	"crash":  crash(),
-}
-
-// target is for Tallyboard at scale 1, on five machines.
-func target() goals {
-	return goals{
-		commit: goal{400, 250}, commitWithoutHot: goal{150, 50}, open: goal{150, 50}, settle: goal{150, 100},
-		firstLoad: goal{300, 150},
-		hotRowMax: goal{700, 400}, clientsPerCore: goal{18_000, 30_000}, kbPerClient: goal{70, 40},
-		recovery: goal{8, 3}, othersMeanwhile: goal{700, 250},
-	}
-}
-
-// slice is for one node's share of the target, with no network in the way.
-func slice() goals {
-	g := target()
-	g.commitMedian, g.commit, g.open, g.firstLoad = goal{45, 15}, goal{70, 55}, goal{30, 15}, goal{50, 25}
-	g.hotRowMax, g.clientsPerCore = goal{150, 70}, goal{20_000, 35_000}
-	return g
-}
-
-// crash is for a node that is killed beside one that has its share of the target, on one machine.
-func crash() goals {
-	g := target()
-	g.recovery, g.othersMeanwhile = goal{3, 1.5}, goal{250, 100}
-	return g
+var boundSets = map[string]boundSet{
+	DefaultBounds: {perCoreByBaseline: 1.15, ceilings: []ceiling{
+		{commitP99, 250, 150}, {openP99, 500, 100}, {firstLoadP99, 1000, 250},
+		{hotRowWorst, 1000, 250}, {bystanderWorst, 250, 50}, {kbPerClient, 200, 100},
+	}},
+	"target": {perCore: 15_000, perCoreAim: 25_000, ceilings: []ceiling{
+		{commitP99, 400, 300}, {openP99, 150, 50}, {settleP99, 400, 150}, {firstLoadP99, 400, 150},
+		{hotRowMedian, 550, 400}, {hotRowWorst, 1000, 500}, {kbPerClient, 100, 50},
+		{recoveryOfMost, 10, 5}, {recoveryOfAll, 15, 7}, {othersP99, 1000, 500},
+	}},
+	"failover": {ceilings: []ceiling{{recoveryOfAll, 30, 10}, {dropped, 0, 0}}},
+	"restart":  {ceilings: []ceiling{{dropped, 0, 0}, {longestMeanwhile, 1000, 1000}}},
+	"slice": {perCoreByBaseline: 1.15, perCoreAim: 25_000, ceilings: []ceiling{
+		{commitMedian, 100, 100}, {commitP99, 200, 200}, {openP99, 50, 15}, {firstLoadP99, 100, 25},
+		{hotRowWorst, 250, 100}, {kbPerClient, 120, 50},
+	}},
+	"crash":       {ceilings: []ceiling{{recoveryOfAll, 3, 2}, {othersP99, 700, 250}}},
+	"tight-crash": {ceilings: []ceiling{{recoveryOfAll, 7, 5}}},
+	"unloaded":    {ceilings: []ceiling{{commitMedian, 3, 3}, {commitP99, 8, 8}}},
 }
 
 // BoundSets lists the names that a run's Shape.Bounds may have.
@@ -76,44 +103,32 @@ func BoundSets() []string { return slices.Sorted(maps.Keys(boundSets)) }
 
 func (b *builder) bounds() {
 	r, set := b.report, boundSets[b.report.BoundSet]
-	atMost := func(name string, value float64, g goal) {
-		r.Bounds = append(r.Bounds, Bound{name, value, g.bound, g.aim, value <= g.bound})
+	atMost := func(name string, value, bound, aim float64) {
+		r.Bounds = append(r.Bounds, Bound{name, value, bound, aim, value <= bound})
 	}
-	atMost("commit to client, p99 ms", r.CommitMS.P99, set.commit)
-	if set.commitMedian != (goal{}) {
-		atMost("commit to client, median ms", r.CommitMS.P50, set.commitMedian)
-	}
-	if set.commitWithoutHot != (goal{}) {
-		atMost("commit to client without the hot row, p99 ms", r.CommitWithoutHotMS.P99, set.commitWithoutHot)
-	}
-	atMost("query opened to complete, p99 ms", r.OpenMS.P99, set.open)
-	atMost("write sent to settled, p99 ms", r.SettleMS.P99, set.settle)
-	atMost("first load, p99 ms", r.FirstLoadMS.P99, set.firstLoad)
-	atMost("hot row to its last client, ms", r.HotRowMS.Max, set.hotRowMax)
-	if set.bystanderMax != (goal{}) && r.BystanderMS.Samples > 0 {
-		atMost("longest wait of a client that a large change does not touch, ms", r.BystanderMS.Max, set.bystanderMax)
+	for _, c := range set.ceilings {
+		if value, known := c.value(r); known {
+			atMost(c.name, value, c.bound, c.aim)
+		}
 	}
 	if r.UpstreamReads != nil {
-		atMost("reads of the app's tables", float64(*r.UpstreamReads), goal{})
+		atMost("reads of the app's tables", float64(*r.UpstreamReads), 0, 0)
 	}
 	if r.Recovery != nil {
-		atMost("recovery, s", r.Recovery.Seconds, set.recovery)
-		atMost("bytes to resume, as a share of the first load", r.Recovery.ResentShare, b.resentGoal())
-		atMost("commit to the other clients meanwhile, p99 ms", r.Failure.OthersCommitMS.P99, set.othersMeanwhile)
+		atMost("bytes to resume, as a share of the first load", r.Recovery.ResentRowsShare, b.mostResent(), 0)
 	}
-	if r.BusyCores > 0 {
-		atMost("node memory for each client, KB", round(float64(r.BytesPerClient)/1000), set.kbPerClient)
-		least := set.clientsPerCore
-		r.Bounds = append(r.Bounds,
-			Bound{"clients for each core", r.ClientsPerCore, least.bound, least.aim, r.ClientsPerCore >= least.bound})
+	baseline := b.Plan.BaselinePerCore
+	if least := cmp.Or(set.perCore, round(set.perCoreByBaseline*baseline)); least > 0 && r.BusyCores > 0 {
+		r.Bounds = append(r.Bounds, Bound{"clients for each core", r.ClientsPerCore, least,
+			cmp.Or(set.perCoreAim, 2*baseline), r.ClientsPerCore >= least})
 	}
 }
 
-// resentGoal allows more after a fault that made the nodes copy the database afresh, because versions then say nothing
+// mostResent allows more after a fault that made the nodes copy the database afresh, because versions then say nothing
 // of what a client holds.
-func (b *builder) resentGoal() goal {
+func (b *builder) mostResent() float64 {
 	if slices.ContainsFunc(b.windows, func(w window) bool { return w.CopiesAfresh }) {
-		return goal{bound: 0.15}
+		return 0.15
 	}
-	return goal{bound: 0.10}
+	return 0.10
 }

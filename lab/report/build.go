@@ -38,7 +38,7 @@ func New(observed *observe.Observation) *Report {
 		Missed: []string{}, Problems: []string{}, Warnings: []string{},
 		Workload: seen.Name, Scale: plan.Scale, Seed: plan.Seed,
 		Nodes: len(plan.Nodes), Seconds: plan.Seconds, WarmupS: plan.WarmupSeconds, Churn: plan.Churn,
-		Clients: plan.Clients, FullClients: plan.FullClients, TLS: plan.Authority != nil,
+		Clients: plan.Clients, FullClients: plan.FullClients, TLS: plan.Authority != nil, LinkPackets: plan.LinkPackets,
 		BoundSet: cmp.Or(plan.Bounds, DefaultBounds),
 		Events:   seen.Tally.Events, ViolationsInLoad: seen.Tally.Violations,
 		ClockErrorMS: round(seen.ClockDoubt.Seconds() * 1000),
@@ -120,6 +120,7 @@ func (b *builder) waits() {
 	r.CommitStrictMS = b.calmWaits(measure.Commit, measure.HotCommit, measure.ResumeCommit, measure.StrictCommit)
 	r.SmallestAudiencesMS, r.UnhealthyCommitMS = b.calmWaits(measure.Smallest), b.calmWaits(measure.OddCommit)
 	r.OpenMS, r.SettleMS = b.calmWaits(measure.Open), b.calmWaits(measure.Settle)
+	r.ActionMS, r.StalledShare = b.calmWaits(measure.Action), b.stalledShare()
 	r.FirstLoadMS, r.RampLoadMS = b.calmWaits(measure.FirstLoad), summarize(b.Tally.Sum(always, measure.RampLoad))
 	if r.FirstLoadMS.Samples == 0 {
 		r.FirstLoadMS = r.RampLoadMS
@@ -136,6 +137,18 @@ func (b *builder) waits() {
 	if b.Plan.Seconds < leastSeconds {
 		b.warn("a run of under %d s is a test, and its figures are no measurement", leastSeconds)
 	}
+}
+
+// stalledShare takes a last minute that is not whole for a whole one.
+func (b *builder) stalledShare() float64 {
+	type clientMinute struct{ seat, minute int }
+	stalled := map[clientMinute]bool{}
+	for stall := range b.Tally.Stalls {
+		if b.measured(stall.Second) {
+			stalled[clientMinute{int(stall.Seat), int(stall.Second-b.Schedule.From) / 60}] = true
+		}
+	}
+	return float64(len(stalled)) / float64(b.Plan.Clients*((b.Plan.Seconds+59)/60))
 }
 
 func (b *builder) hotRow(wanted func(measure.Second) bool) Waits {

@@ -21,6 +21,9 @@ type Recovery struct {
 	Clients     int     `json:"clients"`      // that lost their node
 	ResumeBytes int64   `json:"resume_bytes"`
 
+	P99Seconds      float64 `json:"p99_seconds"` // until 99% of those that lost their node were current
+	ResentRowsShare float64 `json:"resent_share_without_handshakes"`
+
 	// The bytes that those clients sent are shares of the same first loads, which count only what they received.
 	UploadShare      float64 `json:"upload_share"`       // to resume: hellos with their queries, keys or content
 	FirstUploadShare float64 `json:"first_upload_share"` // for their first loads: the hello and its queries
@@ -77,11 +80,15 @@ func (b *builder) findWindows() {
 			belongs := outage.Lost <= max(w.To.Add(noticeTime), w.recovered)
 			if outage.Lost >= w.From.Add(-2*b.ClockDoubt) && belongs {
 				w.outages = append(w.outages, outage)
-				w.recovered = max(w.recovered, cmp.Or(outage.Back, outage.Lost.Add(missMS*time.Millisecond)))
+				w.recovered = max(w.recovered, backAt(outage))
 				break
 			}
 		}
 	}
+}
+
+func backAt(o measure.Outage) measure.Time {
+	return cmp.Or(o.Back, o.Lost.Add(missMS*time.Millisecond))
 }
 
 // endOfStall returns when clients that kept their sockets were last served late, in an unbroken run from the fault.
@@ -110,24 +117,27 @@ func (b *builder) failure() {
 		failure.Misses += b.Tally.Total(b.failing, miss)
 	}
 	recovery := new(Recovery)
-	var firstLoads, uploads, firstUploads int64
+	var firstLoads, handshakes, uploads, firstUploads int64
 	seconds := func(t measure.Time) float64 { return round(t.MS(b.Schedule.From.Start()) / 1000) }
 	for _, w := range b.windows {
 		stall := round(b.Tally.Sum(w.has, deliveries...).Max / 1000)
 		failure.Windows = append(failure.Windows,
 			Window{w.Name, seconds(w.From), seconds(w.To), seconds(w.recovered), len(w.outages), stall})
 		recovery.Seconds = max(recovery.Seconds, round(w.recovered.MS(w.From)/1000))
+		var back measure.Histogram
 		for _, outage := range w.outages {
+			back.Add(backAt(outage).MS(w.From), 1)
 			recovery.Clients++
 			if outage.Back != 0 {
 				recovery.ResumeBytes += outage.ResumeBytes
-				firstLoads += outage.FirstLoadBytes
+				firstLoads, handshakes = firstLoads+outage.FirstLoadBytes, handshakes+outage.HandshakeBytes
 				uploads, firstUploads = uploads+outage.ResumeUpBytes, firstUploads+outage.FirstUpBytes
 			}
 		}
+		recovery.P99Seconds = max(recovery.P99Seconds, round(back.Quantile(0.99)/1000))
 	}
 	share := func(bytes int64) float64 { return round(float64(bytes) / float64(max(1, firstLoads))) }
-	recovery.ResentShare = share(recovery.ResumeBytes)
+	recovery.ResentShare, recovery.ResentRowsShare = share(recovery.ResumeBytes), share(recovery.ResumeBytes-handshakes)
 	recovery.UploadShare, recovery.FirstUploadShare = share(uploads), share(firstUploads)
 	b.report.Recovery, b.report.Failure = recovery, failure
 	if b.report.CommitMS.Samples == 0 {

@@ -27,14 +27,15 @@ type Report struct {
 
 	Origin Origin `json:"origin"`
 
-	Workload string  `json:"workload"`
-	Scale    float64 `json:"scale"`
-	Seed     int64   `json:"seed"`
-	Nodes    int     `json:"nodes"`
-	Seconds  int     `json:"seconds"`
-	WarmupS  int     `json:"warmup_s"`
-	Churn    float64 `json:"churn"`
-	TLS      bool    `json:"tls"`
+	Workload    string  `json:"workload"`
+	Scale       float64 `json:"scale"`
+	Seed        int64   `json:"seed"`
+	Nodes       int     `json:"nodes"`
+	Seconds     int     `json:"seconds"`
+	WarmupS     int     `json:"warmup_s"`
+	Churn       float64 `json:"churn"`
+	TLS         bool    `json:"tls"`
+	LinkPackets int     `json:"link_packets,omitempty"` // that each node may send its clients in a second
 
 	Clients        int     `json:"clients"` // all of them are sampled
 	FullClients    int     `json:"full_clients"`
@@ -48,6 +49,7 @@ type Report struct {
 	CommitWithoutHotMS  Waits `json:"commit_without_hot_ms"`
 	CommitStrictMS      Waits `json:"commit_strict_ms"`
 	SmallestAudiencesMS Waits `json:"smallest_audiences_ms"`
+	ActionMS            Waits `json:"action_ms"` // from one user's write to another's replica
 	OpenMS              Waits `json:"open_ms"`
 	SettleMS            Waits `json:"settle_ms"`
 	FirstLoadMS         Waits `json:"first_load_ms"`
@@ -57,6 +59,8 @@ type Report struct {
 	BystanderMS         Waits `json:"bystander_ms"`    // one sample for each large change: its slowest untouched client
 	HotDeliveryMS       Waits `json:"hot_delivery_ms"` // one sample for each client that such a commit reached
 	HotRowClients       int   `json:"hot_row_clients"`
+
+	StalledShare float64 `json:"stalled_share"` // of the client-minutes, those with a wait over 1 s; in failure windows too
 
 	Misses       int64                   `json:"misses"` // those in failure windows too
 	MissesByKind map[measure.Count]int64 `json:"misses_by_kind"`

@@ -87,12 +87,13 @@ func TestFailureWindow(t *testing.T) {
 	seen.Faults = []part.Fault{{Name: "cut", From: 120e6, To: 120e6}}
 	seen.Tally.Outages = []measure.Outage{
 		{Lost: 124e6, Back: 125e6, ResumeBytes: 10, FirstLoadBytes: 1000, ResumeUpBytes: 200, FirstUpBytes: 100},
-		{Lost: 125e6, Back: 127e6, ResumeBytes: 30, FirstLoadBytes: 1000},
+		{Lost: 125e6, Back: 127e6, ResumeBytes: 30, HandshakeBytes: 20, FirstLoadBytes: 1000},
 	}
 	seen.Tally.Add(measure.Dropped, 124e6, 2)
 	seen.Tally.Waited(measure.ResumeCommit, 120e6, 127e6)
 	r := judge(seen, clean)
-	want := Recovery{Seconds: 7, ResentShare: 0.02, Clients: 2, ResumeBytes: 40, UploadShare: 0.1, FirstUploadShare: 0.05}
+	want := Recovery{Seconds: 7, ResentShare: 0.02, Clients: 2, ResumeBytes: 40, UploadShare: 0.1, FirstUploadShare: 0.05,
+		P99Seconds: 7, ResentRowsShare: 0.01}
 	if *r.Recovery != want || r.Misses != 2 ||
 		r.CommitMS.Max != 10 || r.Failure.CommitMS.Max != 7000 || r.Failure.OthersCommitMS.Max != 10 ||
 		r.CommitMS.Samples+r.Failure.CommitMS.Samples != 6001 {
@@ -162,10 +163,11 @@ func TestAStandstillIsNamedAndExcusesNothing(t *testing.T) {
 
 func TestEachSetOfBoundsHasItsOwnVerdict(t *testing.T) {
 	for set, want := range map[string]string{
-		"":       "PASSED, within the bounds of any-app",
-		"target": "MISSED: query opened to complete, p99 ms: 300 against 150",
-		"crash":  "MISSED: query opened to complete, p99 ms: 300 against 150",
-		"slice":  "MISSED: query opened to complete, p99 ms: 300 against 30",
+		"":         "PASSED, within the bounds of any-app",
+		"target":   "MISSED: query opened to complete, p99 ms: 300 against 150",
+		"crash":    "PASSED, within the bounds of crash",
+		"slice":    "MISSED: query opened to complete, p99 ms: 300 against 50",
+		"unloaded": "MISSED: commit to client, median ms: 10 against 3; commit to client, p99 ms: 10 against 8",
 	} {
 		seen := steady(1000)
 		seen.Plan.Clients, seen.Plan.Bounds = 10_000, set
@@ -173,5 +175,29 @@ func TestEachSetOfBoundsHasItsOwnVerdict(t *testing.T) {
 		if r := judge(seen, clean); !strings.HasPrefix(r.Verdict, want) {
 			t.Errorf("want %q, got %q", want, r.Verdict)
 		}
+	}
+}
+
+func TestClientsForEachCoreAreBoundedByABaseline(t *testing.T) {
+	for baseline, want := range map[float64]string{
+		0: "PASSED", 1700: "PASSED", 1800: "MISSED: clients for each core: 2000 against 2070",
+	} {
+		seen := steady(1000)
+		seen.Plan.BaselinePerCore = baseline
+		if r := judge(seen, clean); !strings.HasPrefix(r.Verdict, want) {
+			t.Errorf("beside %v: want %q, got %q", baseline, want, r.Verdict)
+		}
+	}
+}
+
+func TestEachClientMinuteWithALongWaitCountsOnce(t *testing.T) {
+	seen := steady(1000)
+	seen.Tally.NoteStall(1, 110e6, 112e6)
+	seen.Tally.NoteStall(1, 150e6, 152e6)
+	seen.Tally.NoteStall(2, 110e6, 111e6) // not over a second
+	seen.Tally.NoteStall(3, 95e6, 99e6)   // in the warm-up
+	seen.Tally.Doubt(measure.Doubt{Seat: 4, From: 120e6, Until: 123e6})
+	if r := judge(seen, clean); r.StalledShare != 2.0/1000 {
+		t.Errorf("got %v, want two minutes of a thousand", r.StalledShare)
 	}
 }

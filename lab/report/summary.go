@@ -18,7 +18,7 @@ func (r *Report) waitsTable() (rows []namedWaits) {
 		{"  unhealthy clients", r.UnhealthyCommitMS},
 		{fmt.Sprintf("hot row, last of %d", r.HotRowClients), r.HotRowMS},
 		{"beside a large change", r.BystanderMS},
-		{"open", r.OpenMS}, {"settle", r.SettleMS}, {"first load", r.FirstLoadMS},
+		{"action to another replica", r.ActionMS}, {"open", r.OpenMS}, {"settle", r.SettleMS}, {"first load", r.FirstLoadMS},
 	}
 	if f := r.Failure; f != nil {
 		all = append(all, namedWaits{"in failure: commit", f.CommitMS},
@@ -53,11 +53,13 @@ func (r *Report) facts() []string {
 		fmt.Sprintf("generators: %.0f of %.0f direct and %.0f of %.0f client writes/s; %.2f cores; lag p99 %.1f ms",
 			g.DirectWrites.PerS, g.DirectWrites.WantedPerS, g.ClientWrites.PerS, g.ClientWrites.WantedPerS,
 			g.ClientsCores+g.WritersCores+g.ObserverCores, g.LoadLagMS.P99),
-		fmt.Sprintf("misses: %d; upstream reads: %s; clock error: %.2f ms", r.Misses, reads, r.ClockErrorMS),
+		fmt.Sprintf("client-minutes with a wait over 1 s: %.3f%%; misses: %d; upstream reads: %s; clock error: %.2f ms",
+			100*r.StalledShare, r.Misses, reads, r.ClockErrorMS),
 	}
-	if r.Recovery != nil {
-		facts = append(facts, fmt.Sprintf("recovery: %d clients, %.2f s, %.1f%% resent, %.1f%% uploaded",
-			r.Recovery.Clients, r.Recovery.Seconds, 100*r.Recovery.ResentShare, 100*r.Recovery.UploadShare))
+	if c := r.Recovery; c != nil {
+		facts = append(facts, fmt.Sprintf(
+			"recovery: %d clients, %.2f s, 99%% in %.2f s; %.1f%% resent, %.1f%% without handshakes; %.1f%% uploaded",
+			c.Clients, c.Seconds, c.P99Seconds, 100*c.ResentShare, 100*c.ResentRowsShare, 100*c.UploadShare))
 	}
 	var phases []string
 	for _, p := range r.Took {

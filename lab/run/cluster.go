@@ -16,6 +16,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/lab/chokepoint"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
@@ -139,9 +140,12 @@ func (r *runner) startParts(ctx context.Context, config observe.Config, end cont
 	commands := [][]string{{"writers"}}
 	for i := range config.Loaders {
 		command := []string{"clients"}
-		if i > 0 {
+		if r.Shape.LinkPackets > 0 {
+			command = append(command, "--source", chokepoint.Source(i))
+		} else if i > 0 {
 			command = append(command, "--source", fmt.Sprintf("127.0.%d.%d", (i+1)/256, (i+1)%256))
-		} else if r.ProfileDir != "" {
+		}
+		if i == 0 && r.ProfileDir != "" {
 			command = append(command, "--profile", r.ProfileDir)
 		}
 		if i == 0 && r.Guests != "" {

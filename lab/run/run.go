@@ -23,6 +23,7 @@ import (
 	"github.com/levada-sync/levada/lab/backend"
 	"github.com/levada-sync/levada/lab/check"
 	"github.com/levada-sync/levada/lab/check/verdict"
+	"github.com/levada-sync/levada/lab/chokepoint"
 	"github.com/levada-sync/levada/lab/database"
 	"github.com/levada-sync/levada/lab/fault"
 	"github.com/levada-sync/levada/lab/load"
@@ -146,6 +147,11 @@ func (r *runner) prepare() (err error) {
 			return err
 		}
 	}
+	if r.Shape.LinkPackets > 0 {
+		if err := chokepoint.Isolate(); err != nil {
+			return err
+		}
+	}
 	parent, err := filepath.Abs(cmp.Or(r.WorkDir, os.TempDir()))
 	if err := errors.Join(err, os.MkdirAll(parent, 0o755)); err != nil {
 		return err
@@ -188,6 +194,11 @@ func (r *runner) load(ctx context.Context) (*observe.Observation, error) {
 		return nil, err
 	}
 	defer r.stopCluster(cluster)
+	if packets := r.Shape.LinkPackets; packets > 0 {
+		if err := chokepoint.Limit(ctx, cluster.Addrs(), packets); err != nil {
+			return nil, err
+		}
+	}
 	r.done("first copy")
 	seen, err := r.observe(ctx, cluster)
 	r.crashes = crashed(cluster)

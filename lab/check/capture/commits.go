@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/levada-sync/levada/lab/check/pgdata"
@@ -121,10 +122,10 @@ type Commit struct {
 	Time time.Time // Postgres's commit timestamp
 	Rows []Touch   // of the app's tables; none for a heartbeat or a rejection
 
-	Truncated []string // tables
-	Migrated  []Table  // Rows then starts with every row of theirs
-	Ledger    bool     // it changed the ledger, as a client's write does
-	Marks     []string // its transactional messages with the prefix MarkPrefix
+	Truncated []string          // tables
+	Migrated  []Table           // Rows then starts with every row of theirs
+	Claims    map[string]uint64 // for each group whose ledger row it changed, the last write that is settled
+	Marks     []string          // its transactional messages with the prefix MarkPrefix
 }
 
 // Table is one of the app's, with the columns that Postgres streams.
@@ -210,8 +211,14 @@ func commitOf(c pgdata.Catalog, tx *Transaction) (Commit, error) {
 	}
 	for i := range changes {
 		t := c[changes[i].Table]
+		if t.Name == pgdata.LedgerName && changes[i].Values != nil {
+			last, _ := strconv.ParseUint(changes[i].Values[t.Position("last")], 10, 64) // the checker reports a bad one
+			if commit.Claims == nil {
+				commit.Claims = map[string]uint64{}
+			}
+			commit.Claims[changes[i].Key[0]] = last
+		}
 		if t.Own {
-			commit.Ledger = commit.Ledger || t.Name == pgdata.LedgerName
 			continue
 		}
 		if changes[i].Op == OpTruncate {

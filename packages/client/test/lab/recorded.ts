@@ -10,7 +10,7 @@ import { enableAggregates } from "../../src/view/aggregate.ts";
 export type Line = { kind: string } & Record<string, unknown>;
 
 export type RecordedOptions = Pick<ClientOptions<Schema>, "url" | "schema" | "user" | "token"> & {
-  /** The address of the lab's relay, which says when each frame arrived. See lab/load/tap.go. */
+  /** The address of the lab's relay, which says when each frame arrived. See lab/network/tap.go. */
   tap?: string;
 };
 

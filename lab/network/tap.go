@@ -1,4 +1,4 @@
-package load
+package network
 
 import (
 	"bufio"
@@ -17,14 +17,14 @@ import (
 // tapBacklog is how many frames the tap reads ahead of a guest. A guest gets some tens a second.
 const tapBacklog = 1 << 14
 
-// startTap starts a relay that tells guests when each of a node's messages arrived, and returns its address. It runs until
+// StartTap starts a relay that tells guests when each of a node's messages arrived, and returns its address. It runs until
 // ctx ends.
 //
 // A browser shows a page only when it handles a message, which on a busy page can be many seconds after the message came.
 // The checker would blame the node for that. So a guest dials ws://TAP/NODE/sync in place of ws://NODE/sync. The tap
 // reads from the node without waiting for the guest, and puts {"arrived_us": TIME} before each message. If the nodes
 // ask for TLS, it is the tap that speaks it.
-func startTap(ctx context.Context, d *dialer) (addr string, err error) {
+func StartTap(ctx context.Context, d *Dialer) (addr string, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -43,7 +43,7 @@ func startTap(ctx context.Context, d *dialer) (addr string, err error) {
 }
 
 // relay passes every failure on as a closed connection, which is all that a browser could tell of it.
-func relay(ctx context.Context, guest net.Conn, d *dialer) {
+func relay(ctx context.Context, guest net.Conn, d *Dialer) {
 	defer guest.Close()
 	fromGuest := bufio.NewReader(guest)
 	request, err := http.ReadRequest(fromGuest)
@@ -56,7 +56,9 @@ func relay(ctx context.Context, guest net.Conn, d *dialer) {
 	if err != nil {
 		return
 	}
-	node = d.secure(node, request.Host)
+	if node, err = d.secure(ctx, node, request.Host); err != nil {
+		return
+	}
 	defer node.Close()
 	if request.Write(node) != nil {
 		return

@@ -1,4 +1,4 @@
-package load
+package network
 
 import (
 	"bufio"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/sys/unread"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -28,9 +29,9 @@ var processStart = time.Now()
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// socket is a thin device's WebSocket. One goroutine reads it. Any may send, and never waits.
-type socket struct {
-	conn   net.Conn
+// Socket is a thin device's WebSocket. One goroutine reads it. Any may send, and never waits.
+type Socket struct {
+	Conn   net.Conn
 	reader *bufio.Reader
 	header [ws.MaxHeaderSize]byte
 	readAt atomic.Int64 // when bytes last came, since processStart
@@ -41,15 +42,15 @@ type socket struct {
 	sending bool
 }
 
-// dialSocket waits for as long as the context lasts. If a hello is given, it sends that as a browser does.
-func dialSocket(ctx context.Context, l *line, addr, query string, hello []byte) (*socket, error) {
-	conn, err := l.dial(ctx, "tcp", addr)
+// DialSocket waits for as long as the context lasts. If a hello is given, it sends that as a browser does.
+func DialSocket(ctx context.Context, uplink *Uplink, addr, query string, hello []byte) (*Socket, error) {
+	conn, err := uplink.Dial(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{conn: conn}
+	s := &Socket{Conn: conn}
 	s.reader = bufio.NewReaderSize(s, readBytes)
-	defer context.AfterFunc(ctx, s.close)()
+	defer context.AfterFunc(ctx, s.Close)()
 	// One byte at a time from the buffer, so that the handshake takes none of the first frame.
 	target := &url.URL{Scheme: "ws", Host: addr, Path: "/sync", RawQuery: query}
 	var dialer ws.Dialer
@@ -58,11 +59,11 @@ func dialSocket(ctx context.Context, l *line, addr, query string, hello []byte) 
 	}
 	_, agreed, err := dialer.Upgrade(handshake{s.reader, conn}, target)
 	if err != nil {
-		s.close()
+		s.Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	if hello != nil && agreed.Protocol != protocol.Subprotocol {
-		s.sendFrame(ws.NewTextFrame(hello))
+		s.SendFrame(ws.NewTextFrame(hello))
 	}
 	return s, nil
 }
@@ -75,16 +76,20 @@ type handshake struct {
 func (h handshake) Read(into []byte) (int, error) { return h.reader.Read(into[:1]) }
 
 // Read fills the socket's own buffer.
-func (s *socket) Read(into []byte) (int, error) {
-	n, err := s.conn.Read(into)
+func (s *Socket) Read(into []byte) (int, error) {
+	n, err := s.Conn.Read(into)
 	s.readAt.Store(int64(time.Since(processStart)))
 	return n, err
 }
 
-func (s *socket) lastRead() time.Time { return processStart.Add(time.Duration(s.readAt.Load())) }
+// Unread reports whether the kernel has bytes that have yet to be read.
+func (s *Socket) Unread() bool { return unread.Waits(s.Conn) }
 
-// receive passes the next message to take, which must not keep it.
-func (s *socket) receive(take func(message []byte, binary bool) error) error {
+// LastRead returns when bytes last came.
+func (s *Socket) LastRead() time.Time { return processStart.Add(time.Duration(s.readAt.Load())) }
+
+// Receive passes the next message to take, which must not keep it.
+func (s *Socket) Receive(take func(message []byte, binary bool) error) error {
 	var whole *[]byte
 	var binary bool
 	for {
@@ -123,33 +128,36 @@ func (s *socket) receive(take func(message []byte, binary bool) error) error {
 	}
 }
 
-func (s *socket) control(header ws.Header) error {
+func (s *Socket) control(header ws.Header) error {
 	payload := make([]byte, min(header.Length, ws.MaxControlFramePayloadSize))
 	_, err := io.ReadFull(s.reader, payload)
 	if header.OpCode == ws.OpPing {
-		s.sendFrame(ws.NewPongFrame(payload))
+		s.SendFrame(ws.NewPongFrame(payload))
 	}
 	return err
 }
 
 func compileFrame(frame ws.Frame) []byte { return ws.MustCompileFrame(ws.MaskFrameInPlace(frame)) }
 
-func compileMessage(m protocol.Message) []byte {
+// CompileMessage returns a frame for SendBytes.
+func CompileMessage(m protocol.Message) []byte {
 	text, _ := protocol.Marshal(m) // all raw JSON in it has been decoded once
 	return compileFrame(ws.NewTextFrame(text))
 }
 
-func (s *socket) send(m protocol.Message) { s.sendBytes(compileMessage(m)) }
+// Send queues a message.
+func (s *Socket) Send(m protocol.Message) { s.SendBytes(CompileMessage(m)) }
 
-func (s *socket) sendFrame(frame ws.Frame) { s.sendBytes(compileFrame(frame)) }
+// SendFrame masks a frame, and queues it.
+func (s *Socket) SendFrame(frame ws.Frame) { s.SendBytes(compileFrame(frame)) }
 
-// sendBytes leaves the writing to a goroutine that lives only while there is something to write, so that a node that
+// SendBytes leaves the writing to a goroutine that lives only while there is something to write, so that a node that
 // holds one socket back holds up no other.
-func (s *socket) sendBytes(frame []byte) {
+func (s *Socket) SendBytes(frame []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.unsent, s.backlog = append(s.unsent, frame), s.backlog+len(frame); s.backlog > maxUnsent {
-		s.close()
+		s.Close()
 	}
 	if !s.sending {
 		s.sending = true
@@ -158,7 +166,7 @@ func (s *socket) sendBytes(frame []byte) {
 }
 
 // flush leaves a failure for the reader to find, which may first get the node's error.
-func (s *socket) flush() {
+func (s *Socket) flush() {
 	for {
 		s.mu.Lock()
 		frames := s.unsent
@@ -167,8 +175,9 @@ func (s *socket) flush() {
 		if frames == nil {
 			return
 		}
-		_, _ = frames.WriteTo(s.conn)
+		_, _ = frames.WriteTo(s.Conn)
 	}
 }
 
-func (s *socket) close() { _ = s.conn.Close() }
+// Close ends the connection without a goodbye.
+func (s *Socket) Close() { _ = s.Conn.Close() }

@@ -1,4 +1,4 @@
-package load
+package network
 
 import (
 	"net"
@@ -12,8 +12,8 @@ func TestALargeCrowdDialsFromTwoAddresses(t *testing.T) {
 	}
 	defer l.Close()
 	for clients, want := range map[int]int{manyClients: 1, manyClients + 1: 2} {
-		d, sources := newDialer(nil, nil), map[string]bool{}
-		d.spread(clients, []string{l.Addr().String()})
+		d, sources := NewDialer(nil, nil), map[string]bool{}
+		d.Spread(clients, []string{l.Addr().String()})
 		for range 4 {
 			conn, err := d.DialContext(t.Context(), "tcp", l.Addr().String())
 			if err != nil {

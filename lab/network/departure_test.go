@@ -1,4 +1,4 @@
-package load
+package network
 
 import (
 	"fmt"
@@ -20,10 +20,10 @@ func TestAMessageDepartsWithItsLastByte(t *testing.T) {
 		ends = append(ends, len(stream))
 	}
 	for size := 1; size <= len(stream); size++ {
-		var d departures
+		var d Departures
 		var got []string
 		for piece, written := range slices.Collect(slices.Chunk(stream, size)) {
-			for _, message := range d.take(written) {
+			for _, message := range d.Take(written) {
 				got = append(got, fmt.Sprint(piece, " ", string(message)))
 			}
 		}

@@ -1,4 +1,4 @@
-package load
+package network
 
 import (
 	"bytes"
@@ -7,15 +7,15 @@ import (
 	"github.com/gobwas/ws"
 )
 
-// departures finds the messages in what a client writes to a WebSocket, however its writes divide them.
-type departures struct {
+// Departures finds the messages in what a client writes to a WebSocket, however its writes divide them.
+type Departures struct {
 	upgraded bool
 	pending  []byte // of the request, or of a frame
 	message  []byte // its earlier frames
 }
 
-// take returns the messages that these bytes complete.
-func (d *departures) take(written []byte) (messages [][]byte) {
+// Take returns the messages that these bytes complete.
+func (d *Departures) Take(written []byte) (messages [][]byte) {
 	d.pending = append(d.pending, written...)
 	if !d.upgraded {
 		var rest []byte
@@ -43,3 +43,6 @@ func (d *departures) take(written []byte) (messages [][]byte) {
 		}
 	}
 }
+
+// Midway reports whether a message has been begun and not finished.
+func (d *Departures) Midway() bool { return len(d.pending)+len(d.message) > 0 }

@@ -1,4 +1,4 @@
-package load
+package network
 
 import (
 	"bytes"
@@ -27,7 +27,7 @@ func TestTheTapTellsWhenAMessageArrivedAndNotWhenItWasRead(t *testing.T) {
 		written <- r.URL.String() + " " + string(hello)
 	}))
 	defer node.Close()
-	tap, err := startTap(t.Context(), newDialer(nil, nil))
+	tap, err := StartTap(t.Context(), NewDialer(nil, nil))
 	if err != nil {
 		t.Fatal(err)
 	}
