@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/follow/peer"
 )
 
 const (
@@ -124,8 +126,8 @@ func TestLogThatLosesAllItsDisks(t *testing.T) {
 	live.awaitCount(missed)
 	live.want(0, 1, 0)
 	old = w.restart(old)
-	if s := old.awaitCount(w.grow(1)); s.begunAt < missed || old.gaps.Load() != 1 {
-		t.Errorf("began with %d of %d rows, after %d gaps", s.begunAt, missed, old.gaps.Load())
+	if s := old.awaitCount(w.grow(1)); s.begunAt < missed || old.Stats()["log_gaps"] != 1 {
+		t.Errorf("began with %d of %d rows, after %d gaps", s.begunAt, missed, old.Stats()["log_gaps"])
 	}
 	old.want(0, 0, 1)
 }
@@ -250,13 +252,16 @@ func TestTailerCutOffFromTheLogGivesUpTheSlot(t *testing.T) {
 func TestCutCheckpointFallsBackToPostgres(t *testing.T) {
 	w := newWorld(t, 1)
 	w.grow(50_000)
-	source := w.current()
-	const debt = 1 << 50 // in bytes, which no rate pays off, so the transfer cannot end by itself
-	giver := source.checkpointServer
-	giver.limiter.SetBurst(debt)
-	giver.limiter.ReserveN(time.Now(), debt)
+	var giving atomic.Bool
+	cut := make(chan struct{})
+	source := startNode(t, w.url, t.TempDir(), w.connect(), func(c *Config) {
+		c.Strain = func() Strain { giving.Store(true); <-cut; return Strain{} } // so the transfer cannot end by itself
+	})
+	source.awaitCount(1)
 	n := w.node()
-	await(t, "a transfer", func() bool { return len(giver.slots) > 0 })
+	await(t, "a transfer", giving.Load)
+	source.peers.Close()
+	close(cut)
 	source.stop()
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)
@@ -272,14 +277,14 @@ func TestANodeCatchesUpThoughTheLogNoLongerReachesItsCheckpoint(t *testing.T) {
 	must(t, err)
 	current, err := f.awaitPostgres(t.Context())
 	must(t, err)
-	_, err = f.replace(t.Context(), current, ErrNewEpoch)
+	_, err = f.fetcher.Replace(t.Context(), current.origin, current.secret, ErrNewEpoch)
 	must(t, err)
 	source.stop()
 	w.loseLog()
 	n := runNode(t, f)
 	n.awaitCount(w.grow(1))
-	if n.want(0, 0, 1); n.repairs.Load() != 1 {
-		t.Errorf("%d repairs", n.repairs.Load())
+	if n.want(0, 0, 1); n.Stats()["copy_repairs"] != 1 {
+		t.Errorf("%d repairs", n.Stats()["copy_repairs"])
 	}
 }
 
@@ -312,7 +317,7 @@ func TestHundredNodesStartAtOnceWithOneCopyFromPostgres(t *testing.T) {
 	var copies, checkpoints int64
 	for _, n := range nodes {
 		n.awaitCount(1)
-		copies, checkpoints = copies+n.postgresCopies.Load(), checkpoints+n.checkpoints.Load()
+		copies, checkpoints = copies+n.Stats()["postgres_copies"], checkpoints+n.Stats()["checkpoints_taken"]
 	}
 	if copies != 1 || checkpoints != 99 {
 		t.Errorf("%d copies from Postgres and %d checkpoints", copies, checkpoints)
@@ -345,17 +350,17 @@ func TestCheckpointOverTLS(t *testing.T) {
 
 func TestCheckpointNeedsBothSecrets(t *testing.T) {
 	w := newWorld(t, 1)
-	source := w.current().checkpointServer
+	source := w.current().peers
 	identity, err := database(w.url).Installation.Identity(t.Context())
 	must(t, err)
 	for authorization, want := range map[string]int{
 		"": http.StatusUnauthorized,
-		credential(nil, clusterSecret, source.nonce):             http.StatusUnauthorized,
-		credential(identity.Secret, "", source.nonce):            http.StatusUnauthorized,
-		credential(identity.Secret, clusterSecret, "another's"):  http.StatusUnauthorized,
-		credential(identity.Secret, clusterSecret, source.nonce): http.StatusOK,
+		peer.Credential(nil, clusterSecret, source.Nonce):             http.StatusUnauthorized,
+		peer.Credential(identity.Secret, "", source.Nonce):            http.StatusUnauthorized,
+		peer.Credential(identity.Secret, clusterSecret, "another's"):  http.StatusUnauthorized,
+		peer.Credential(identity.Secret, clusterSecret, source.Nonce): http.StatusOK,
 	} {
-		request, _ := http.NewRequest(http.MethodGet, source.url+"/checkpoint", nil)
+		request, _ := http.NewRequest(http.MethodGet, source.URL+"/checkpoint", nil)
 		request.Header.Set("Authorization", authorization)
 		response, err := http.DefaultClient.Do(request)
 		must(t, err)

@@ -92,7 +92,7 @@ func TestAFirstCopyGoesOnWhereItStopped(t *testing.T) {
 	must(t, err)
 	current, err := f.awaitPostgres(t.Context())
 	must(t, err)
-	if f.copyPostgres(t.Context(), current) == nil {
+	if _, err := f.fetcher.Replace(t.Context(), current.origin, current.secret, ErrNewEpoch); err == nil {
 		t.Fatal("the first try succeeded")
 	}
 	must(t, f.Close())
@@ -106,7 +106,7 @@ func TestAFirstCopyGoesOnWhereItStopped(t *testing.T) {
 		t.Errorf("it has the sum %d and the count %d; want 3 and %d", sum, n.state().count, count)
 	}
 	const extra, shadow = 3, 2 // the backfill may have begun, and waits at the third row
-	if read, scans := n.postgresRows.Load(), n.postgresScans.Load(); scans == 0 || read > extra+shadow+scans*(count+1+extra+shadow) {
+	if read, scans := n.Stats()["postgres_rows"], n.Stats()["postgres_scans"]; scans == 0 || read > extra+shadow+scans*(count+1+extra+shadow) {
 		t.Errorf("it read %d rows and keys, in a copy and %d scans", read, scans)
 	}
 }

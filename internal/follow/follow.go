@@ -1,10 +1,8 @@
 // Package follow keeps a node's copy current, and gives its ticks to a Sink.
 //
-// It continues from the disk when it can. Otherwise it takes a checkpoint from another node, or a copy from Postgres.
-// A repair brings the copy up to date wherever the log cannot: after a lost slot, within the same run of ticks, and after a
-// first copy or a fetch that was interrupted or took long.
-// A Sink sees a copy only after it has caught up, and only at versions that are commits. While Postgres or the log is
-// down, ticks merely stop. Run belongs to one goroutine; Behind, Outdated, History, ReportDamage and Stats are for any.
+// It owns the data folder, and makes sure that the folder, the log and the database belong together. It then decides which of
+// its parts the copy needs: fetch gets a new copy, apply turns the log into ticks, and mend takes the copy over a gap in the log.
+// Run belongs to one goroutine. The other methods are for any, unless they say otherwise.
 package follow
 
 import (
@@ -22,7 +20,14 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/follow/apply"
+	"github.com/levada-sync/levada/internal/follow/feed"
+	"github.com/levada-sync/levada/internal/follow/fetch"
+	"github.com/levada-sync/levada/internal/follow/mend"
+	"github.com/levada-sync/levada/internal/follow/peer"
+	"github.com/levada-sync/levada/internal/follow/retry"
 	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -39,14 +44,14 @@ type Config struct {
 	Secret        string                  // the cluster secret
 	TLS           *tls.Config             // for both ends of a transfer; nil for none
 	Strain        func() Strain           // if set, slows what is given to another node
-	Idle          func() bool             // if set, reports that slowing it would protect fewer clients than it holds up
+	Idle          func() bool             // if set, reports that slowing it would protect fewer clients than it delays
 
 	// Pace, if set, takes when a whole tick was begun, and returns when the next is wanted.
 	Pace func(began time.Time)
 
-	// Identified, if set, is told the installation's secrets before each run of ticks. A restore can bring others.
+	// Identified, if set, is told the installation's secrets before each series of ticks. A restore can bring others.
 	Identified func(upstream.Identity)
-	// CaughtUp, if set, is called before each run of ticks, once the copy is known to be of this database.
+	// CaughtUp, if set, is called before each series of ticks, once the copy is known to be of this database.
 	CaughtUp func()
 
 	Logger *slog.Logger
@@ -58,59 +63,78 @@ var (
 		"correct --upstream or --data, or, if that database is gone for good, empty the folder; " +
 		"if this one was restored from its backup, run levada resume first")
 	// ErrNewEpoch is the reason for Sink.End when Postgres has begun another epoch.
-	ErrNewEpoch = errors.New("a new epoch has begun")
+	ErrNewEpoch = feed.ErrNewEpoch
+)
 
-	errUnproven = errors.New("the copy has not got past its snapshot, and Postgres may have been restored since")
+// The types of the parts that callers meet.
+type (
+	Sink    = apply.Sink
+	History = apply.History
+	Strain  = fetch.Strain
 )
 
 // Follower owns a data folder.
 type Follower struct {
-	config           Config
-	logger           *slog.Logger
-	copy             *store.Store
-	last             *lastSchema
-	checkpointServer *checkpointServer // nil without PeerListen
-	clock            clock
-	arrival          *arrival // nil once the copy has caught up
-	logOf            string   // the database against which the log has been checked
+	*apply.Progress
+
+	config Config
+	logger *slog.Logger
+	copy   *store.Store
+	last   *lastSchema
+	logOf  string // the database against which the log has been checked
+	gaps   atomic.Int64
+
+	peers   *peer.Endpoint
+	giver   *fetch.Giver
+	fetcher *fetch.Fetcher
+	mender  *mend.Mender
 
 	mu        sync.Mutex
-	interrupt context.CancelCauseFunc // ends the run of ticks, if there is one
-
-	history  atomic.Pointer[History]
-	outdated atomic.Pointer[finding]
-
-	version, applied, postgresCopies, checkpoints, gaps, repairs, postgresScans, postgresRows atomic.Int64
-
-	repairing atomic.Bool
-	gapEnd    atomic.Uint64
+	interrupt context.CancelCauseFunc // ends the series of ticks, if there is one
 }
 
 // Open locks the data folder and listens for other nodes.
-func Open(config Config) (*Follower, error) {
-	config.Logger = cmp.Or(config.Logger, slog.Default())
-	f := &Follower{config: config, logger: config.Logger, clock: clock{start: time.Now()}}
-	var err error
+func Open(config Config) (_ *Follower, err error) {
+	f := &Follower{config: config, logger: cmp.Or(config.Logger, slog.Default()), Progress: apply.NewProgress()}
 	if f.copy, err = store.OpenWithin(config.Dir, config.Memory); err != nil {
 		return nil, err
 	}
 	f.last = openLastSchema(filepath.Clean(config.Dir)+".schema", f.copy, f.logger)
-	if config.PeerListen != "" && config.TLS != nil && len(config.TLS.Certificates) == 0 {
-		f.logger.Warn("with --tls-ca and no --tls-cert this node offers no checkpoint, so new nodes copy from Postgres")
-	} else if config.PeerListen != "" {
-		if f.checkpointServer, err = startCheckpointServer(f); err != nil {
-			f.copy.Close()
-			return nil, err
-		}
+	f.peers, err = peer.Open(peer.Config{
+		Listen: config.PeerListen, Advertise: config.PeerAdvertise, Secret: config.Secret, TLS: config.TLS,
+		Bus: config.Log.Bus, Logger: f.logger,
+	})
+	if err != nil {
+		f.copy.Close()
+		return nil, err
+	}
+	for path, handler := range config.PeerRoutes {
+		f.peers.Routes.Handle(path, handler)
+	}
+	f.fetcher = fetch.New(fetch.Config{
+		Dir: config.Dir, Copy: f.copy, Upstream: config.Upstream, Log: config.Log, Peers: f.peers, Logger: f.logger,
+		Began: f.last.note, Took: func(history, horizon uint64) { f.mender.Fetched(history, horizon) },
+	})
+	var giving, mending error
+	f.giver, giving = fetch.NewGiver(fetch.GiverConfig{
+		Copy: f.copy, Peers: f.peers, History: func() uint64 { return f.History().ID }, Damaged: f.ReportDamage,
+		Strain: config.Strain, Idle: config.Idle, Logger: f.logger,
+	})
+	f.mender, mending = mend.New(mend.Config{
+		Dir: config.Dir, Copy: f.copy, Upstream: config.Upstream, Log: config.Log, Peers: f.peers, Fetcher: f.fetcher, Logger: f.logger,
+	})
+	if err = cmp.Or(giving, mending); err != nil {
+		f.Close()
+		return nil, err
 	}
 	return f, nil
 }
 
 // Close saves the copy and unlocks the folder. Run must have returned.
 func (f *Follower) Close() error {
-	if f.checkpointServer != nil {
-		f.checkpointServer.close()
-	}
+	f.giver.Close()
+	f.peers.Close()
+	f.mender.Close()
 	return f.copy.Close()
 }
 
@@ -121,40 +145,18 @@ func (f *Follower) Want(specs []store.IndexSpec) { f.copy.Want(specs) }
 func (f *Follower) IndexStatus() []store.IndexStatus { return f.copy.IndexStatus() }
 
 // PeerURL returns where other nodes reach Config.PeerListen, or "" if there is none.
-func (f *Follower) PeerURL() string {
-	if f.checkpointServer == nil {
-		return ""
-	}
-	return f.checkpointServer.url
-}
+func (f *Follower) PeerURL() string { return f.peers.URL }
 
-// Behind returns the age of the copy's latest commit. In a quiet database that is up to one heartbeat.
-func (f *Follower) Behind() time.Duration { return f.clock.behind(time.Now()) }
+// Mending is mend.Mender.Mending.
+func (f *Follower) Mending() bool { return f.mender.Mending() }
 
-// History says when the versions in a copy can be compared with a version that came from elsewhere.
-type History struct {
-	// ID names one run of the Postgres server. The versions that nodes reach under one ID are all in one line of commits.
-	// Under two IDs they may not be, because Postgres may have been restored in between.
-	ID uint64
-	// Loaded is the version at which the copy was taken from Postgres. It does not know when a row changed before that.
-	Loaded uint64
-	// Ledger is the one that the copy is of, as upstream.LedgerSQL names it.
-	Ledger uint32
-	// Line is the copy's, as in row.Transaction. Its fence has reached every version of this run of ticks, so it holds for a
-	// client that lags too. It alone changes while Postgres runs on.
-	Line string
-}
-
-// History returns the copy's. It changes before the Sink gets the first tick that it is about.
-func (f *Follower) History() History { return *cmp.Or(f.history.Load(), new(History)) }
-
-// Age returns how long ago a commit was made, given its time by Postgres's clock.
-func (f *Follower) Age(commit time.Time) time.Duration { return f.clock.age(commit, time.Now()) }
+// GapEnd is mend.Mender.GapEnd.
+func (f *Follower) GapEnd() uint64 { return f.mender.GapEnd() }
 
 // ReportDamage takes the error of a failed read of the copy, which is then replaced. It does not wait.
 func (f *Follower) ReportDamage(err error) { f.Restart(fmt.Errorf("%w: %w", store.ErrDamaged, err)) }
 
-// Restart ends the sink's run of ticks for a reason, and begins another after a pause. It does not wait.
+// Restart ends the sink's series of ticks for a reason, and begins another after a pause. It does not wait.
 func (f *Follower) Restart(reason error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -166,21 +168,18 @@ func (f *Follower) Restart(reason error) {
 // Stats returns counters for the operator.
 func (f *Follower) Stats() map[string]int64 {
 	stats := f.copy.Stats()
-	maps.Copy(stats, f.config.Log.Stats())
-	maps.Copy(stats, map[string]int64{
-		"copy_version": f.version.Load(), "copy_ticks": f.applied.Load(), "behind_ms": f.Behind().Milliseconds(),
-		"log_gaps":        f.gaps.Load(),
-		"postgres_copies": f.postgresCopies.Load(), "checkpoints_taken": f.checkpoints.Load(),
-		"copy_repairs": f.repairs.Load(), "postgres_scans": f.postgresScans.Load(), "postgres_rows": f.postgresRows.Load(),
-	})
+	for _, part := range []func() map[string]int64{f.config.Log.Stats, f.Progress.Stats, f.fetcher.Stats, f.mender.Stats} {
+		maps.Copy(stats, part())
+	}
+	stats["log_gaps"] = f.gaps.Load()
 	return stats
 }
 
-// Run feeds the sink until the context ends, and then ends its run of ticks and returns nil. It outlasts every
+// Run feeds the sink until the context ends, and then ends its series of ticks and returns nil. It outlasts every
 // failure, and returns an error only if the folder, the log and the database do not belong together.
 func (f *Follower) Run(ctx context.Context, sink Sink) error {
 	var defect error // what is wrong with the copy, though the store takes it for whole
-	for pause := (backoff{most: mostPause}); ; {
+	for pause := (retry.Backoff{Most: retry.MostPause}); ; {
 		current, err := f.awaitPostgres(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -198,16 +197,16 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 			defect = err
 		}
 		f.logger.Warn("stopped following the log; starting again", "reason", err)
-		if served > mostPause || errors.Is(err, ErrNewEpoch) {
-			pause.reset()
+		if served > retry.MostPause || errors.Is(err, ErrNewEpoch) {
+			pause.Reset()
 		}
-		if !pause.wait(ctx) {
+		if !pause.Wait(ctx) {
 			return nil
 		}
 	}
 }
 
-// follow makes one run of ticks, if it gets so far, and says how long that lasted and why it ended.
+// follow makes one series of ticks, if it gets so far, and says how long that lasted and why it ended.
 func (f *Follower) follow(ctx context.Context, current *postgresState, defect *error, sink Sink) (time.Duration, error) {
 	releaseCopyLock := func() {}
 	if why := f.whyReplace(current, *defect); why != nil {
@@ -215,10 +214,10 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 		f.last.note(f.copy.Origin())
 		forked, err := false, f.recallColumns(ctx, current)
 		if err == nil && f.copy.Err() == nil && !errors.Is(why, store.ErrDamaged) {
-			forked, err = f.fork(ctx, current)
+			forked, err = f.mender.Fork(ctx, current.origin, f.History().ID)
 		}
 		if err == nil && !forked {
-			releaseCopyLock, err = f.replace(ctx, current, why)
+			releaseCopyLock, err = f.fetcher.Replace(ctx, current.origin, current.secret, why)
 		}
 		if err != nil {
 			return 0, err
@@ -230,24 +229,18 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
 	t := f.startTicker(current)
-	defer t.close()
-	defer f.repairing.Store(false)
-	defer f.gapEnd.Store(0)
-	if err := t.settleDraft(ctx); err != nil {
-		return 0, err
-	}
-	first, err := t.catchUp(ctx)
+	defer t.Close()
+	first, err := t.CatchUp(ctx)
 	if err != nil {
 		return 0, err
 	}
-	f.arrival = nil
 	f.config.Upstream.Installation.FollowedHere()
 	if f.config.CaughtUp != nil {
 		f.config.CaughtUp()
 	}
-	if f.checkpointServer != nil {
-		defer f.checkpointServer.open(current.origin.Epoch.ID, current.secret, f.config.Secret)()
-		defer time.AfterFunc(copyLockLinger, releaseCopyLock).Stop()
+	if f.peers.URL != "" {
+		defer f.giver.Offer(current.origin.Epoch.ID, current.secret)()
+		defer time.AfterFunc(fetch.LockLinger, releaseCopyLock).Stop()
 	} else {
 		releaseCopyLock()
 	}
@@ -257,13 +250,24 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	f.mu.Unlock()
 	began := time.Now()
 	sink.Begin(f.copy.Origin().Epoch, first)
-	var watching sync.WaitGroup
-	watching.Go(func() { t.watchStall(ctx) })
-	defer watching.Wait()
-	err = t.feed(ctx, sink)
+	err = t.Run(ctx, sink)
 	interrupt(nil)
 	sink.End(err)
 	return time.Since(began), err
+}
+
+func (f *Follower) startTicker(current *postgresState) *apply.Ticker {
+	f.last.note(f.copy.Origin())
+	return apply.Start(apply.Config{
+		Feed:   &feed.Feed{Upstream: f.config.Upstream, Log: f.config.Log, Copy: f.copy, Epoch: current.origin.Epoch.ID, Dir: f.config.Dir},
+		Mender: f.mender, Progress: f.Progress, Pace: f.config.Pace, Logger: f.logger,
+		History: current.origin.History, Ledger: current.ledger, Secret: current.secret,
+		Migrated: func(schema *row.Schema) {
+			if f.last.misleadsAbout(schema) {
+				f.last.note(f.copy.Origin())
+			}
+		},
+	})
 }
 
 func (f *Follower) whyReplace(current *postgresState, defect error) error {
@@ -275,7 +279,7 @@ func (f *Follower) whyReplace(current *postgresState, defect error) error {
 	}
 	// The log can show that it continues a commit, but nothing in it names a snapshot.
 	if f.copy.Committed().IsZero() && f.copy.Origin().History != current.origin.History {
-		return errUnproven
+		return apply.ErrUnproven
 	}
 	return nil
 }

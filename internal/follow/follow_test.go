@@ -179,22 +179,3 @@ func TestARestartKeepsTheCopy(t *testing.T) {
 	n.awaitCount(w.grow(1))
 	n.want(1, 1, 0)
 }
-
-func TestBehindIgnoresSkew(t *testing.T) {
-	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
-		now := time.Now()
-		c := &clock{start: now}
-		c.compare(now.Add(skew), now)
-		now = now.Add(time.Minute)
-		if age := c.reached(now.Add(skew-3*time.Second), now); age != 3*time.Second {
-			t.Errorf("skew %v: a commit of 3 s ago is %v old", skew, age)
-		}
-		if behind := c.behind(now.Add(time.Second)); behind != 4*time.Second {
-			t.Errorf("skew %v: a second later the copy is %v behind", skew, behind)
-		}
-		c.reached(now.Add(skew+time.Hour), now) // Postgres's clock was put forward
-		if behind := c.behind(now.Add(time.Second)); behind != time.Second {
-			t.Errorf("skew %v: a second after a step the copy is %v behind", skew, behind)
-		}
-	}
-}

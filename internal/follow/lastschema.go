@@ -25,7 +25,7 @@ type lastSchemaJSON struct {
 	Schema   json.RawMessage `json:"schema"`
 }
 
-// openLastSchema prefers whatever is left of a copy to the file, which an earlier release does not keep up.
+// openLastSchema prefers whatever is left of a copy to the file, which may have missed a migration.
 func openLastSchema(path string, copy *store.Store, logger *slog.Logger) *lastSchema {
 	l := &lastSchema{path: path, logger: logger}
 	var kept lastSchemaJSON

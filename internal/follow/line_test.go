@@ -31,8 +31,8 @@ func TestANodesLineHoldsForAllThatItHasShown(t *testing.T) {
 	unlogged := w.loseSlot(dropSlot)
 	w.addTailer()
 	for _, n := range []*node{first, second} {
-		if n.awaitCount(unlogged); w.wantVouched(n) == before || n.repairs.Load() != 1 {
-			t.Errorf("the line is %s after %d repairs", n.History().Line, n.repairs.Load())
+		if n.awaitCount(unlogged); w.wantVouched(n) == before || n.Stats()["copy_repairs"] != 1 {
+			t.Errorf("the line is %s after %d repairs", n.History().Line, n.Stats()["copy_repairs"])
 		}
 	}
 }
@@ -55,8 +55,8 @@ func TestACopyWithACommitThatPostgresHasLostIsReplaced(t *testing.T) {
 			if stopped {
 				n = w.restart(n)
 			}
-			await(t, "the next epoch", func() bool { return n.awaitCount(unlogged).epoch != kept.epoch || n.repairs.Load() > 0 })
-			if n.repairs.Load() > 0 {
+			await(t, "the next epoch", func() bool { return n.awaitCount(unlogged).epoch != kept.epoch || n.Stats()["copy_repairs"] > 0 })
+			if n.Stats()["copy_repairs"] > 0 {
 				t.Error("the copy was repaired as if nothing had forked")
 			}
 			w.wantVouched(n)

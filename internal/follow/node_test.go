@@ -123,7 +123,7 @@ func (n *node) Tick(tick store.Tick) {
 	for _, change := range tick.Changes {
 		if change.Table.Name == "item" {
 			n.put(change.New.Row)
-			if change.Old.Row != nil && change.Old.Row.Cell(0).Int() != 0 && n.repairs.Load() > 0 { // only a repair gives a row again
+			if change.Old.Row != nil && change.Old.Row.Cell(0).Int() != 0 && n.Stats()["copy_repairs"] > 0 { // only a repair gives a row again
 				s.rows--
 			}
 		}
@@ -179,9 +179,9 @@ func (n *node) awaitCount(count int64) seen {
 func (n *node) want(ends int, copies, checkpoints int64) {
 	n.t.Helper()
 	s := n.state()
-	if len(s.ends) != ends || n.postgresCopies.Load() != copies || n.checkpoints.Load() != checkpoints {
+	if len(s.ends) != ends || n.Stats()["postgres_copies"] != copies || n.Stats()["checkpoints_taken"] != checkpoints {
 		n.t.Errorf("ended for %v, made %d copies, took %d checkpoints; want %d, %d and %d",
-			s.ends, n.postgresCopies.Load(), n.checkpoints.Load(), ends, copies, checkpoints)
+			s.ends, n.Stats()["postgres_copies"], n.Stats()["checkpoints_taken"], ends, copies, checkpoints)
 	}
 }
 

@@ -8,38 +8,17 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/follow/retry"
 	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
-
-const askTimeout = 5 * time.Second
 
 // postgresState is what Postgres says that a copy should be of.
 type postgresState struct {
 	origin store.Origin
 	secret []byte
 	ledger uint32
-}
-
-// retry asks Postgres until it answers.
-func (f *Follower) retry(ctx context.Context, ask func(context.Context) error) error {
-	logged := time.Now()
-	for pause := (backoff{most: time.Second}); ; {
-		attempt, cancel := context.WithTimeout(ctx, askTimeout)
-		err := ask(attempt)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if time.Since(logged) > progressEvery {
-			f.logger.Warn("waiting for Postgres", "error", err)
-			logged = time.Now()
-		}
-		if !pause.wait(ctx) {
-			return context.Cause(ctx)
-		}
-	}
 }
 
 // awaitPostgres returns the current epoch, once it has made sure that the data folder and the log are this database's.
@@ -50,7 +29,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 		identity, err = db.Installation.Identity(ctx)
 		return err
 	}
-	if err := f.retry(ctx, identify); err != nil {
+	if err := retry.Ask(ctx, f.logger, identify); err != nil {
 		return nil, err
 	}
 	for {
@@ -62,7 +41,7 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 		}
 		before := identity
 		current := &postgresState{origin: store.Origin{Database: before.Database}, secret: before.Secret, ledger: before.Ledger}
-		err := f.retry(ctx, func(ctx context.Context) (err error) {
+		err := retry.Ask(ctx, f.logger, func(ctx context.Context) (err error) {
 			if current.origin.History, err = db.History(ctx); err != nil {
 				return err
 			}
@@ -118,23 +97,4 @@ func (f *Follower) Check(ctx context.Context, database string) error {
 		f.logOf = database
 	}
 	return err
-}
-
-// superseded reports whether Postgres says that another epoch is now the current one.
-func (f *Follower) superseded(ctx context.Context, epoch string) bool {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	current, err := f.config.Upstream.CurrentEpoch(ctx)
-	return err == nil && current.ID != epoch
-}
-
-// walEnd returns a position that no commit so far is past, and the history that it is in. It also compares the clocks.
-func (f *Follower) walEnd(ctx context.Context) (position, history uint64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	now, err := f.config.Upstream.Now(ctx)
-	if err == nil {
-		f.clock.compare(now.Clock, time.Now())
-	}
-	return now.Position, now.History, err
 }

@@ -196,7 +196,7 @@ func (n *Node) watchHealth(ctx context.Context) error {
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
 			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
 			PostgresLost: n.writer.Trouble().Unwritable(state.Behind), LogLost: n.logLost(),
-			Outdated: n.follower.Outdated(), Repairing: n.follower.Repairing(),
+			Outdated: n.follower.Outdated(), Repairing: n.follower.Mending(),
 			Version: state.Version, GapEnd: n.follower.GapEnd(),
 		}
 		h.mu.Lock()

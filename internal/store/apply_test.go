@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
@@ -64,7 +65,7 @@ func (w *world) advance(t testing.TB, s *Store, transactions int) {
 }
 
 func runFiles(t testing.TB, dir string) []string {
-	paths, err := filepath.Glob(filepath.Join(dir, "copy", "*"+runSuffix))
+	paths, err := filepath.Glob(filepath.Join(dir, "copy", "*"+folder.RunSuffix))
 	must(t, err)
 	return paths
 }

@@ -101,11 +101,11 @@ func TestTicksGoOnWhileTheDiskIsStuck(t *testing.T) {
 	w, tune := newWorld(2), testTuning()
 	tune.flushBytes = 1 << 10
 	s, _ := openLoaded(t, w, tune, 500)
-	s.engine.folder.mu.Lock()
+	s.engine.folder.Naming.Lock()
 	w.advance(t, s, 300)
 	w.checkStore(t, s)
 	stats := s.Stats()
-	s.engine.folder.mu.Unlock()
+	s.engine.folder.Naming.Unlock()
 	if stats["copy_flushes"] > 0 || stats["copy_waits"] > 0 {
 		t.Fatal(stats)
 	}

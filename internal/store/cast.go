@@ -29,8 +29,8 @@ func castOf(l layer, t *row.Table) *row.Cast {
 	return t.From(tableOf(l))
 }
 
-// holding returns the table that has a layer, or nil. A migration can give a table another id.
-func (l *layout) holding(source layer) *layers {
+// having returns the table that has a layer, or nil. A migration can give a table another id.
+func (l *layout) having(source layer) *layers {
 	for i := range l.tables {
 		if slices.Contains(l.tables[i].all, source) {
 			return &l.tables[i]

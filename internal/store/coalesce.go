@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
@@ -99,11 +100,11 @@ taking:
 
 func (c *coalescer) add(op *row.Op, version uint64) error {
 	if int(op.Table) >= len(c.schema.Tables) {
-		return damaged("a change names table %d, which its schema lacks", op.Table)
+		return run.Damaged("a change names table %d, which its schema lacks", op.Table)
 	}
 	t := c.schema.Tables[op.Table]
 	if !wellFormed(t, op) {
-		return damaged("a change does not fit the columns of %s", t.Name)
+		return run.Damaged("a change does not fit the columns of %s", t.Name)
 	}
 	if slices.Contains(c.overgrown.tables, t) {
 		return nil
@@ -120,7 +121,7 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 	if op.Kind != row.Insert {
 		edit := c.find(t, op.Key, op.Row)
 		if edit.New.Row == nil {
-			return damaged("it lacks a row of %s that Postgres changed", t.Name)
+			return run.Damaged("it lacks a row of %s that Postgres changed", t.Name)
 		}
 		if len(op.Kept) > 0 && op.Kind == row.Update {
 			if next = fillKept(next, edit.New.Row, op.Kept); !c.overgrown.admits(t, next) {
@@ -133,7 +134,7 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 	if op.Kind != row.Delete {
 		edit := c.find(t, nil, next)
 		if edit.New.Row != nil {
-			return damaged("it already has a row of %s that Postgres added", t.Name)
+			return run.Damaged("it already has a row of %s that Postgres added", t.Name)
 		} else if op.Kind == row.Insert || op.Key != nil {
 			edit.noteDetour()
 		}

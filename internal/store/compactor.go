@@ -70,7 +70,7 @@ func (c *compactor) loop(ctx context.Context, retryNow <-chan struct{}, next fun
 		case errors.Is(err, ErrDamaged):
 			e.fail(err)
 		case err != nil && !errors.Is(err, errOvertaken) && ctx.Err() == nil:
-			slog.Warn(work.warning+"; make room on its disk", "dir", e.folder.path, "err", err)
+			slog.Warn(work.warning+"; make room on its disk", "dir", e.folder.Path, "err", err)
 			c.awaitRetry(ctx, retryNow, retry) // soon at first: a file that was just deleted has room until its last reader lets go
 			retry = min(2*retry, diskRetry)
 		}
@@ -137,7 +137,7 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 	for _, r := range inputs {
 		size += liveBytes(r)
 	}
-	if t := e.current.layout.holding(inputs[0].Run); t != nil {
+	if t := e.current.layout.having(inputs[0].Run); t != nil {
 		full := t.runs[min(growing(t.runs, limit), len(t.runs)-1):] // or else the largest
 		largest = !slices.ContainsFunc(full, func(r *runFile) bool { return !slices.Contains(inputs, r) })
 	}
@@ -149,13 +149,13 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 			return ctx.Err()
 		}
 		s := e.snapshot()
-		t := s.layout.holding(inputs[0].Run)
+		t := s.layout.having(inputs[0].Run)
 		s.Release()
 		if (t == nil || growing(t.runs, limit) < manyRuns) && c.roomLeft.Load() == 0 {
 			time.Sleep(2 * slice)
 		}
 		rested = time.Now()
-		return cmp.Or(ctx.Err(), e.folder.checkRoom(size, 0))
+		return cmp.Or(ctx.Err(), e.folder.CheckRoom(size, 0))
 	}
-	return pace, largest, e.folder.checkRoom(size, size)
+	return pace, largest, e.folder.CheckRoom(size, size)
 }

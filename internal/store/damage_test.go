@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/checkpoint"
+	"github.com/levada-sync/levada/internal/store/folder"
 )
 
 func flipBit(t *testing.T, w *world, path string) (undo func()) {
@@ -30,8 +32,8 @@ func TestDamageToAnyFileIsFoundAtOpen(t *testing.T) {
 	s, dir := openLoaded(t, w, testTuning(), 300)
 	w.advance(t, s, 20)
 	must(t, s.Close())
-	origin := filepath.Join(dir, "copy", originFile)
-	for _, path := range append(runFiles(t, dir), filepath.Join(dir, "copy", manifestFile), origin) {
+	origin := filepath.Join(dir, "copy", "origin")
+	for _, path := range append(runFiles(t, dir), filepath.Join(dir, "copy", "manifest"), origin) {
 		content, err := os.ReadFile(path)
 		must(t, err)
 		for round := range 30 {
@@ -151,15 +153,15 @@ func TestARefusedCheckpointDeletesNothing(t *testing.T) {
 // FuzzRestore seals the head itself, or no change to it would get past its checksums.
 func FuzzRestore(f *testing.F) {
 	rest := bytes.NewReader(checkpointOf(f, newWorld(0), 4))
-	origin, manifest, _, err := readCheckpointHead(rest)
+	origin, m, err := checkpoint.ReadHead(rest)
 	must(f, err)
 	files, _ := io.ReadAll(rest)
-	f.Add(origin.encode(), manifest, files)
+	f.Add(origin.Encode(), m.Append(nil), files)
 	s := reopened(f, f.TempDir())
 	f.Fuzz(func(t *testing.T, origin, manifest, files []byte) {
-		_ = s.Restore(bytes.NewReader(append([]byte(checkpointMagic), files...)), acceptAny) // only must not crash
+		_ = s.Restore(bytes.NewReader(append([]byte(checkpoint.Magic), files...)), acceptAny) // only must not crash
 		must(t, s.Wipe())
-		stream := append(appendSection(appendSection([]byte(checkpointMagic), origin), manifest), files...)
+		stream := append(folder.AppendSection(folder.AppendSection([]byte(checkpoint.Magic), origin), manifest), files...)
 		if err := s.Restore(bytes.NewReader(stream), acceptAny); err != nil {
 			if s.State() != Empty {
 				t.Fatalf("%v left a %v copy", err, s.State())

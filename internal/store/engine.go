@@ -10,10 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
@@ -57,7 +61,7 @@ var errClosed = errors.New("the copy was closed")
 // The Store replaces the engine whenever the copy is loaded, restored or rolled back.
 type engine struct {
 	tuning
-	folder    *folder
+	folder    *folder.Folder
 	compactor *compactor
 	indexer   *indexer
 	stop      context.CancelFunc
@@ -86,9 +90,9 @@ type engine struct {
 	// arenaReaders is the snapshots that may still be reading the active memtables, oldest first. A dead row is unlinked
 	// from its skip lists only when the oldest of them is at or past its death.
 	arenaReaders []*snapshot
-	// maybeHeld is all the snapshots that may still be held, in the order of their ticks. The runs keep the deaths that
+	// maybeRetained is all the snapshots that may still be retained, in the order of their ticks. The runs keep the deaths that
 	// the oldest must not see.
-	maybeHeld []*snapshot
+	maybeRetained []*snapshot
 	// beingCopied has the layers that a flush, merge or rewrite has claimed, so that no other takes them. For each it
 	// lists the rows that have died since the claim, which install must mark dead in the new run too.
 	beingCopied map[layer]*[]uint64
@@ -98,6 +102,43 @@ type engine struct {
 	// Changing current takes both mu and currentMu, so that taking a snapshot need not wait for a tick.
 	currentMu sync.Mutex
 	current   *snapshot
+}
+
+// openEngine starts the copy in a folder.
+func openEngine(dir folder.Dir, origin Origin, tune tuning, wanted *atomic.Pointer[indexRequest]) (*engine, error) {
+	m, err := dir.Manifest(origin.Epoch.Schema) // so that the caller's tables are the copy's
+	if err != nil {
+		return nil, err
+	}
+	runs := make([]*runFile, len(m.Runs))
+	var group errgroup.Group
+	group.SetLimit(cores.Most())
+	for i, named := range m.Runs {
+		group.Go(func() error {
+			r, saved, err := dir.OpenRun(named)
+			if err == nil {
+				runs[i] = newRunFile(named.ID, r)
+				runs[i].saved = saved
+			}
+			return err
+		})
+	}
+	e := &engine{tuning: tune, folder: dir.Open(origin, m, 2*int64(tune.memtableLimit), tune.manifestMarks)}
+	if err = group.Wait(); err == nil {
+		dir.RemoveStrays(m)
+		e.time.Store(m.Time)
+		e.line.Store(&m.Line)
+		err = e.start(m.Version, m.Schema, runs, wanted)
+	}
+	if err != nil {
+		for _, r := range runs {
+			if r != nil {
+				r.Close()
+			}
+		}
+		return nil, err
+	}
+	return e, nil
 }
 
 // start runs the engine on the runs of a manifest.
@@ -160,7 +201,7 @@ func (e *engine) renewArena(l *layout, need int) error {
 	if err != nil {
 		return err
 	}
-	l.active = &arena{a, holders{free: a.Close}}
+	l.active = &arena{a, owners{free: a.Close}}
 	for id, t := range l.schema.Tables {
 		l.tables[id].active = a.NewTable(t, l.tables[id].localSpecs())
 	}
@@ -174,7 +215,7 @@ func (e *engine) publish(l *layout, tick uint64) {
 	if l.snapshots.Add(1) == 1 {
 		l.complete()
 		// A released snapshot still points to its layout, and a flush makes one of those for each table.
-		e.maybeHeld = slices.DeleteFunc(e.maybeHeld, (*snapshot).isReleased)
+		e.maybeRetained = slices.DeleteFunc(e.maybeRetained, (*snapshot).isReleased)
 		e.arenaReaders = slices.DeleteFunc(e.arenaReaders, (*snapshot).isReleased)
 	}
 	next, previous := &snapshot{engine: e, layout: l, tick: tick}, e.current
@@ -182,7 +223,7 @@ func (e *engine) publish(l *layout, tick uint64) {
 	e.currentMu.Lock()
 	e.current = next
 	e.currentMu.Unlock()
-	e.maybeHeld = append(e.maybeHeld, next)
+	e.maybeRetained = append(e.maybeRetained, next)
 	e.arenaReaders = append(e.arenaReaders, next)
 	if previous != nil {
 		previous.Release()
@@ -220,10 +261,10 @@ func (e *engine) stopWorkers() {
 }
 
 func (e *engine) close() {
-	e.folder.close()
+	e.folder.Close()
 	e.stopWorkers()
-	if _, m, err := readStoredManifest(e.folder.path); err == nil && errors.Is(e.failed(), errClosed) {
-		removeStrays(e.folder.path, m)
+	if m, err := e.folder.Manifest(nil); err == nil && errors.Is(e.failed(), errClosed) {
+		e.folder.RemoveStrays(m)
 	}
 
 	e.mu.Lock()
@@ -316,7 +357,7 @@ func (e *engine) makeRoom(more bool) error {
 		l, need := e.current.layout, e.roomNeeded()
 		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit
 		switch {
-		case e.compactor.holdsTicks():
+		case e.compactor.delaysTicks():
 		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes):
 			return e.flusher.start(need)
 		case fits:
@@ -379,14 +420,14 @@ func (e *engine) truncate(l *layout, tables []*row.Table) {
 	}
 }
 
-// trimDeaths frees the records of the deaths that every held snapshot already sees. It spares the runs that are being
-// copied, because a merge reads them at its own tick without holding a snapshot.
+// trimDeaths frees the records of the deaths that every retained snapshot already sees. It spares the runs that are being
+// copied, because a merge reads them at its own tick without retaining a snapshot.
 func (e *engine) trimDeaths() {
-	e.maybeHeld = slices.DeleteFunc(e.maybeHeld, (*snapshot).isReleased)
+	e.maybeRetained = slices.DeleteFunc(e.maybeRetained, (*snapshot).isReleased)
 	for _, t := range e.current.layout.tables {
 		for _, r := range t.runs {
 			if e.beingCopied[r.Run] == nil {
-				r.TrimDeaths(e.maybeHeld[0].tick)
+				r.TrimDeaths(e.maybeRetained[0].tick)
 			}
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/levada-sync/levada/internal/store/checkpoint"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -25,11 +27,11 @@ func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
 	var head bytes.Buffer
 	requests := sync.OnceValue(func() io.Reader {
 		var ids bytes.Buffer
-		_, _, m, err := readCheckpointHead(&head)
+		_, m, err := checkpoint.ReadHead(&head)
 		if err != nil {
 			return iotest.ErrReader(err)
 		}
-		for _, r := range smallestFirst(m.runs) {
+		for _, r := range checkpoint.SmallestFirst(m.Runs) {
 			_ = binary.Write(&ids, binary.LittleEndian, r.ID)
 		}
 		return &ids
@@ -128,7 +130,7 @@ func TestAnIdlePeerTakesOverTheRunOfASlowOne(t *testing.T) {
 			}
 			must(t, err)
 			w.checkStore(t, joiner)
-			if parts, _ := filepath.Glob(filepath.Join(joiner.dir, "*"+runSuffix+".*"+run.UnfinishedSuffix)); len(parts) > 0 {
+			if parts, _ := filepath.Glob(filepath.Join(joiner.dir.Path, "*"+folder.RunSuffix+".*"+run.UnfinishedSuffix)); len(parts) > 0 {
 				t.Errorf("the slow peer has left %v", parts)
 			}
 		})

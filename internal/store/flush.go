@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
@@ -15,11 +16,11 @@ import (
 // the copy is saved: the flush ends by writing a manifest.
 type flush struct {
 	at      *snapshot
-	version uint64  // to put in the manifest, if whole
-	time    int64   // of that version
-	line    string  // likewise
-	whole   bool    // inside a transaction the runs are written but not named, so a crash forgets them
-	retired []runID // before the snapshot, so its manifest names none of them
+	version uint64         // to put in the manifest, if whole
+	time    int64          // of that version
+	line    string         // likewise
+	whole   bool           // inside a transaction the runs are written but not named, so a crash forgets them
+	retired []folder.RunID // before the snapshot, so its manifest names none of them
 }
 
 // runs returns all the runs of the flush's version: those of its snapshot, and those that it has made.
@@ -40,10 +41,10 @@ var errMidTransaction = errors.New("the copy cannot be saved inside a transactio
 // flusher runs an engine's flushes, one at a time, and knows what is saved. The engine's mu guards it.
 type flusher struct {
 	engine   *engine
-	underWay *flush       // or nil
-	saved    uint64       // the manifest's version
-	retired  []runID      // runs that have left the layout; their files stay until a manifest no longer names them
-	finished atomic.Int64 // for Stats
+	underWay *flush         // or nil
+	saved    uint64         // the manifest's version
+	retired  []folder.RunID // runs that have left the layout; their files stay until a manifest no longer names them
+	finished atomic.Int64   // for Stats
 }
 
 // start freezes the active memtables, and opens new ones with room for need bytes. No flush may be under way.
@@ -63,12 +64,12 @@ func (fl *flusher) startInto(l *layout, need int) error {
 		}
 		for i := 0; i < len(t.runs) && !fl.engine.midTransaction; i++ {
 			t.runs[i].CutMarks()
-			t.runs[i].deadAtCut = t.runs[i].DeadCells.Load()
+			t.runs[i].saved.Dead = t.runs[i].DeadCells.Load()
 		}
 	}
 	fl.engine.publish(l, fl.engine.current.tick)
 	at := fl.engine.current.another() // the flush reads only what is frozen
-	fl.engine.maybeHeld = append(fl.engine.maybeHeld, at)
+	fl.engine.maybeRetained = append(fl.engine.maybeRetained, at)
 	fl.underWay = &flush{
 		at: at, version: fl.engine.version.Load(), time: fl.engine.time.Load(), line: *fl.engine.line.Load(),
 		whole: !fl.engine.midTransaction, retired: fl.retired,
@@ -146,7 +147,7 @@ func (fl *flusher) loop(ctx context.Context) {
 		fl.engine.compactor.reviewRoom()
 		fl.engine.mu.Lock()
 		if err != nil {
-			fl.engine.fail(fl.engine.folder.unsaved(err))
+			fl.engine.fail(fl.engine.folder.Unsaved(err))
 		} else if fl.retired = append(fl.retired, kept...); f.whole {
 			fl.saved = f.version
 		}
@@ -159,7 +160,7 @@ func (fl *flusher) loop(ctx context.Context) {
 }
 
 // run returns the retired runs that must stay on disk for now.
-func (fl *flusher) run(ctx context.Context, f *flush) (kept []runID, err error) {
+func (fl *flusher) run(ctx context.Context, f *flush) (kept []folder.RunID, err error) {
 	pace := func() error { runtime.Gosched(); return ctx.Err() }
 	var made []*replacement
 	defer func() {
@@ -169,7 +170,7 @@ func (fl *flusher) run(ctx context.Context, f *flush) (kept []runID, err error) 
 	}()
 	for _, t := range f.at.layout.tables {
 		for _, rows := range t.frozen {
-			spec, name := fl.engine.folder.newRun(rows.Table(), pace)
+			spec, name := fl.engine.folder.NewRun(rows.Table(), pace)
 			spec.Rows = rows.Rows()
 			r, err := run.Write(spec, func(w *run.Writer) error { return rows.Fill(w, f.at.tick) })
 			if err != nil {
@@ -179,11 +180,11 @@ func (fl *flusher) run(ctx context.Context, f *flush) (kept []runID, err error) 
 		}
 	}
 	if f.whole {
-		if err := fl.engine.folder.save(f, f.runs(made)); err != nil {
+		if err := fl.save(f, f.runs(made)); err != nil {
 			return nil, err
 		}
 	}
-	kept = fl.engine.folder.remove(f.retired)
+	kept = fl.engine.folder.Remove(f.retired)
 	for _, r := range made {
 		if err := fl.engine.install(r, pace); err != nil {
 			return nil, err
@@ -198,6 +199,18 @@ func (fl *flusher) run(ctx context.Context, f *flush) (kept []runID, err error) 
 	l.frozen = nil
 	fl.engine.publish(l, fl.engine.current.tick)
 	return kept, nil
+}
+
+// save replaces the manifest by one that names some runs, as they were at a flush.
+func (fl *flusher) save(as *flush, runs []*runFile) error {
+	m := folder.Manifest{Version: as.version, Time: as.time, Line: as.line, Schema: as.at.layout.schema}
+	for _, r := range runs {
+		if err := fl.engine.folder.SaveMarks(r.id, r.Run, &r.saved, as.at.tick); err != nil {
+			return err
+		}
+		m.Name(r.id, r.Run, r.saved, as.at.tick)
+	}
+	return fl.engine.folder.Save(m)
 }
 
 // retire notes that some runs have left the layout, so that a later flush deletes their files.

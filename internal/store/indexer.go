@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/cores"
 )
@@ -140,7 +141,7 @@ func (n *indexer) pass(build bool) error {
 		case err != nil:
 			status.State, status.Err = IndexFailed, fmt.Errorf("build an index of %s: %w", status.Spec, err)
 			slog.Warn("an index cannot be built, so some queries will be slow; make room on the copy's disk",
-				"dir", n.engine.folder.path, "err", status.Err)
+				"dir", n.engine.folder.Path, "err", status.Err)
 		default:
 			cost := n.costs[local.ID]
 			cost.buildTime = cmp.Or(cost.buildTime, time.Since(started))
@@ -233,10 +234,10 @@ func (n *indexer) backfill(local localIndex, wanted *indexRequest, build bool) e
 		if r == nil {
 			return err
 		}
-		side, err := e.folder.openSide(r, local)
+		side, err := e.openSide(r, local)
 		if errors.Is(err, errNoSide) && build {
 			cores.Rush()
-			side, err = e.folder.buildSide(r, local, min(max(cores.Most()-1, 1), mostBuilders), pace) // one core is left for ticks
+			side, err = e.buildSide(r, local, min(max(cores.Most()-1, 1), mostBuilders), pace) // one core is left for ticks
 		}
 		err = e.finishSide(r, local, side, err)
 		if r.release(); err != nil {
@@ -349,14 +350,14 @@ func (e *engine) awaitLacking(local localIndex) (*runFile, error) {
 // run meanwhile then neither matters: the run's files may even have been deleted under the builder.
 func (e *engine) finishSide(r *runFile, local localIndex, side *run.Side, err error) error {
 	e.mu.Lock()
-	replaced := e.current.layout.holding(r.Run) == nil
+	replaced := e.current.layout.having(r.Run) == nil
 	if err == nil {
 		r.attach(side)
 		e.publish(e.current.layout.clone(), e.current.tick)
 	}
 	e.mu.Unlock()
 	if replaced {
-		_ = os.Remove(r.id.sidePath(e.folder.path, local.ID)) // a stray file goes when the store is next opened
+		_ = os.Remove(r.id.SidePath(e.folder.Path, local.ID)) // a stray file goes when the store is next opened
 		return nil
 	}
 	return err
@@ -377,13 +378,13 @@ func (n *indexer) localBytes(local localIndex) (size int64) {
 func (n *indexer) removeUnwantedSides() {
 	s := n.engine.snapshot()
 	defer s.Release()
-	locals := map[runID][]localIndex{}
+	locals := map[folder.RunID][]localIndex{}
 	for _, t := range s.layout.tables {
 		for _, r := range t.runs {
 			locals[r.id] = t.locals
 		}
 	}
-	removeSides(n.engine.folder.path, func(id runID, index uint64) bool {
+	n.engine.folder.RemoveSides(func(id folder.RunID, index uint64) bool {
 		wanted, known := locals[id]
 		return known && !slices.ContainsFunc(wanted, func(l localIndex) bool { return l.ID == index })
 	})

@@ -11,10 +11,10 @@ import (
 // This file has the checks that the build tag "invariants" switches on. With that tag a reader also lends only copies
 // of rows, and poisons them when it is closed; see reader.lend.
 
-// checkHeld panics if a snapshot is used after its last holder has released it. Its memory may have been unmapped by
+// checkRetained panics if a snapshot is used after its last owner has released it. Its memory may have been unmapped by
 // then, but only a flush or a merge at the wrong moment would show that.
-func (s *snapshot) checkHeld() {
-	if invariants.Enabled && s.holders.Load() <= 0 {
+func (s *snapshot) checkRetained() {
+	if invariants.Enabled && s.owners.Load() <= 0 {
 		panic("store: a snapshot was used after it had been released")
 	}
 }

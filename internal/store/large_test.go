@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
@@ -74,16 +75,16 @@ func TestAFlushSavesOnlyTheNewDeaths(t *testing.T) {
 	tune.manifestMarks = 1 << 10
 	s, dir := openLoaded(t, newWorld(0), tune, 0)
 	changeAll(t, s, 0, rows, 1, insertOwn)
-	var last manifestRun
+	var last folder.Run
 	written, turns := 0, 0
 	for i := range flushes {
 		changeAll(t, s, i*4, rows, 400, remove)
-		_, m, err := readStoredManifest(s.dir)
+		m, err := s.dir.Manifest(nil)
 		must(t, err)
-		if m.runs[0].Filed.File != last.Filed.File {
+		if m.Runs[0].Filed.File != last.Filed.File {
 			last.Filed.Seal.Size, turns = 0, turns+1
 		}
-		written, last = written+len(m.runs[0].marks)+int(m.runs[0].Filed.Seal.Size-last.Filed.Seal.Size), m.runs[0]
+		written, last = written+len(m.Runs[0].Latest)+int(m.Runs[0].Filed.Seal.Size-last.Filed.Seal.Size), m.Runs[0]
 	}
 	const dead, entries = rows / 4, 3 // of each row
 	if written > 16*dead*entries || turns < 2 {
@@ -96,7 +97,7 @@ func TestAFlushSavesOnlyTheNewDeaths(t *testing.T) {
 	}
 	must(t, s.Close())
 
-	path := last.ID.marksPath(s.dir, last.Filed.File)
+	path := last.ID.MarksPath(s.dir.Path, last.Filed.File)
 	must(t, os.Truncate(path, last.Filed.Seal.Size))
 	for _, damage := range []func(){
 		func() { flipBit(t, newWorld(0), path) }, func() { must(t, os.Truncate(path, 0)) }, func() { must(t, os.Remove(path)) },
@@ -112,26 +113,26 @@ func TestAFlushSavesOnlyTheNewDeaths(t *testing.T) {
 
 // afterPowerCut copies a folder as a power cut may leave it at worst: with noise for every byte that neither the manifest
 // nor a side file's final name vouches for. It reports whether a run was being written.
-func afterPowerCut(t *testing.T, f *folder) (dir string, torn bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	_, m, err := readStoredManifest(f.path)
+func afterPowerCut(t *testing.T, f *folder.Folder) (dir string, torn bool) {
+	f.Naming.Lock()
+	defer f.Naming.Unlock()
+	m, err := f.Manifest(nil)
 	must(t, err)
 	vouched := map[string]int64{}
-	for _, r := range m.runs {
-		vouched[r.ID.path(f.path)], vouched[r.ID.marksPath(f.path, r.Filed.File)] = r.Seal.Size, r.Filed.Seal.Size
+	for _, r := range m.Runs {
+		vouched[r.ID.Path(f.Path)], vouched[r.ID.MarksPath(f.Path, r.Filed.File)] = r.Seal.Size, r.Filed.Seal.Size
 	}
 	dir = t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, "copy"), 0o700))
-	paths, _ := filepath.Glob(filepath.Join(f.path, "*"))
+	paths, _ := filepath.Glob(filepath.Join(f.Path, "*"))
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if os.IsNotExist(err) {
 			continue
 		}
-		if kind := filepath.Ext(path); kind != "" && kind != sideSuffix {
+		if kind := filepath.Ext(path); kind != "" && kind != folder.SideSuffix {
 			rand.Read(content[vouched[path]:])
-			torn = torn || kind == runSuffix && vouched[path] == 0
+			torn = torn || kind == folder.RunSuffix && vouched[path] == 0
 		}
 		must(t, os.WriteFile(filepath.Join(dir, "copy", filepath.Base(path)), content, 0o600))
 	}

@@ -9,10 +9,11 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/folder"
 )
 
 func sideFiles(t testing.TB, dir string) []string {
-	paths, err := filepath.Glob(filepath.Join(dir, "copy", "*"+sideSuffix))
+	paths, err := filepath.Glob(filepath.Join(dir, "copy", "*"+folder.SideSuffix))
 	must(t, err)
 	return paths
 }
@@ -184,8 +185,8 @@ func TestTicksGoOnWhileAnIndexIsBuilt(t *testing.T) {
 	input, local := table.runs[0], table.locals[0]
 	input.retain()
 	defer input.release()
-	must(t, os.Remove(input.id.sidePath(s.dir, local.ID)))
-	side, err := s.engine.folder.buildSide(input, local, 1, func() error { w.advance(t, s, 5); return nil })
+	must(t, os.Remove(input.id.SidePath(s.dir.Path, local.ID)))
+	side, err := s.engine.buildSide(input, local, 1, func() error { w.advance(t, s, 5); return nil })
 	must(t, err)
 	s.engine.mu.Lock()
 	input.detachUnwanted(nil)

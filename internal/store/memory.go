@@ -86,11 +86,11 @@ func (w *warmer) load(ctx context.Context, files []*run.Mapping) {
 // withFiles calls use with the runs and side files, smallest first. They stay mapped meanwhile.
 func (w *warmer) withFiles(use func([]*run.Mapping)) {
 	now := w.engine.snapshot()
-	held := now.another()
+	kept := now.another()
 	now.Release()
-	defer held.Release()
+	defer kept.Release()
 	var files []*run.Mapping
-	for _, t := range held.layout.tables {
+	for _, t := range kept.layout.tables {
 		for _, r := range t.runs {
 			files = append(files, &r.Mapping)
 		}

@@ -107,7 +107,7 @@ func (c *compactor) merge(ctx context.Context, inputs []*runFile, tick uint64) e
 	// The inputs have the same cells and indexes, but an enum may have gained labels between their revisions of the table.
 	// The merged run needs a revision that knows every label in its rows.
 	latest := slices.MaxFunc(inputs, func(a, b *runFile) int { return labelCount(a.Table) - labelCount(b.Table) })
-	spec, id := c.engine.folder.newRun(latest.Table, pace)
+	spec, id := c.engine.folder.NewRun(latest.Table, pace)
 	spec.Largest = largest
 	var runs []*run.Run
 	var sources []layer

@@ -6,6 +6,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/memtable"
+	"github.com/levada-sync/levada/internal/store/run"
 )
 
 // Cut splits transactions into those for the next Apply and the rest. A commit that migrates or prunes is kept apart from earlier
@@ -77,9 +78,9 @@ func (e *engine) enterSchema(text []byte) error {
 	was := e.current.layout.schema
 	schema, err := was.Amended(text)
 	if err != nil {
-		return damaged("%v", err)
+		return run.Damaged("%v", err)
 	} else if schema.Number != was.Number+1 {
-		return damaged("schema %d does not follow its own, %d", schema.Number, was.Number)
+		return run.Damaged("schema %d does not follow its own, %d", schema.Number, was.Number)
 	}
 	l, carried, need := e.layoutFor(schema)
 	if len(carried) > e.mostCarried || need > l.active.Room() {

@@ -263,7 +263,7 @@ func TestARewriteThatIsOvertakenKeepsItsClaim(t *testing.T) {
 	must(t, e.compactor.rewrite(t.Context(), input, passed, tick))
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.current.layout.holding(input.Run) == nil || e.beingCopied[input.Run] == nil {
+	if e.current.layout.having(input.Run) == nil || e.beingCopied[input.Run] == nil {
 		t.Error("the run was replaced, or anybody can claim it")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/load"
 )
 
 func testOrigin() Origin {
@@ -175,7 +176,7 @@ func (w *world) load(t testing.TB, s *Store, rows int) {
 	t.Helper()
 	loader, err := s.Load(w.origin, w.version)
 	must(t, err)
-	sinks := []*Sink{loader.Sink(), loader.Sink()}
+	sinks := []*load.Sink{loader.Sink(), loader.Sink()}
 	for range rows {
 		table := w.table()
 		if r := w.row(table); w.rows[table.ID][primaryKey(table, r)].Row == nil {

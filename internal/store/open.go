@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
@@ -25,10 +26,6 @@ var (
 
 	errNoCopy = errors.New("there is no whole copy")
 )
-
-func damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
-}
 
 // State is what a folder holds.
 type State uint8
@@ -44,11 +41,11 @@ func (s State) String() string { return [...]string{"empty", "whole", "damaged"}
 
 // Store is a folder that holds at most one copy.
 //
-// Load, Restore, Rollback, Wipe, Apply and Close belong to one goroutine. The other methods are for any goroutine.
+// Load, Fetch, Rollback, Wipe, Apply and Close belong to one goroutine. The other methods are for any goroutine.
 // A snapshot stays readable until it is released, whatever happens to the store.
 type Store struct {
 	tuning
-	dir     string
+	dir     folder.Dir
 	lock    *os.File
 	request atomic.Pointer[indexRequest] // replaced under mu
 
@@ -95,7 +92,7 @@ func open(dir string, tune tuning) (*Store, error) {
 	if tune.pager == nil {
 		tune.pager = pager.New(0)
 	}
-	s := &Store{dir: filepath.Join(dir, "copy"), lock: lock, tuning: tune}
+	s := &Store{dir: folder.Dir{Path: filepath.Join(dir, "copy"), Durable: tune.durable, Pager: tune.pager}, lock: lock, tuning: tune}
 	s.request.Store(&indexRequest{share: 1})
 	if err := s.mountSaved(); err != nil {
 		lock.Close()
@@ -106,7 +103,7 @@ func open(dir string, tune tuning) (*Store, error) {
 
 // mountSaved opens what the folder holds.
 func (s *Store) mountSaved() error {
-	origin, err := readOrigin(s.dir)
+	origin, err := s.dir.Origin()
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return nil
@@ -114,7 +111,7 @@ func (s *Store) mountSaved() error {
 		s.set(Origin{}, nil, err)
 		return nil
 	case err != nil:
-		return fmt.Errorf("open the copy in %s: %w", s.dir, err)
+		return fmt.Errorf("open the copy in %s: %w", s.dir.Path, err)
 	}
 	return s.mount(origin)
 }
@@ -123,7 +120,7 @@ func (s *Store) mountSaved() error {
 func (s *Store) mount(origin Origin) error {
 	e, err := openEngine(s.dir, origin, s.tuning, &s.request)
 	if err != nil && !errors.Is(err, ErrDamaged) {
-		return fmt.Errorf("open the copy in %s: %w", s.dir, err)
+		return fmt.Errorf("open the copy in %s: %w", s.dir.Path, err)
 	}
 	if e != nil {
 		e.indexer.reconcile(false) // after a Rollback, plans go on with the indexes that they had
@@ -294,40 +291,6 @@ func (s *Store) Rollback() error {
 	origin := s.Origin()
 	s.set(origin, nil, nil)
 	return s.mount(origin)
-}
-
-// Wipe leaves the folder Empty.
-func (s *Store) Wipe() error {
-	s.set(Origin{}, nil, nil)
-	if err := removeOrigin(s.dir, s.durable); err != nil {
-		return fmt.Errorf("wipe the copy: %w", err)
-	}
-	return os.RemoveAll(s.dir)
-}
-
-// prepare makes an empty folder for a new copy.
-func (s *Store) prepare() error {
-	if err := s.Wipe(); err != nil {
-		return err
-	}
-	if err := os.Mkdir(s.dir, 0o700); err != nil {
-		return fmt.Errorf("start a copy: %w", err)
-	}
-	if s.durable {
-		return syncPath(filepath.Dir(s.dir))
-	}
-	return nil
-}
-
-// adopt makes a copy of the runs in the folder.
-func (s *Store) adopt(origin Origin, manifest []byte) error {
-	if err := writeManifest(s.dir, manifest, s.durable); err != nil {
-		return err
-	}
-	if err := writeSealed(filepath.Join(s.dir, originFile), origin.encode(), s.durable); err != nil {
-		return err
-	}
-	return cmp.Or(s.mount(origin), s.Err())
 }
 
 // Close saves the copy, as far as it is whole, and unlocks the folder.

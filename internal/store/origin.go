@@ -1,95 +1,70 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
-	"encoding/json"
+	"context"
 	"errors"
-	"hash/crc32"
-	"os"
-	"path/filepath"
+	"fmt"
+	"io"
 
-	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/store/checkpoint"
+	"github.com/levada-sync/levada/internal/store/folder"
+	"github.com/levada-sync/levada/internal/store/load"
 )
 
-// Origin says whose rows a copy holds.
-type Origin struct {
-	Database string    // opaque to the store
-	Epoch    row.Epoch // its schema is in the manifest, since it changes with the version
-	// Loaded is the version of the snapshot that the rows were first copied from. A row that has not changed since claims
-	// that version, however old it is.
-	Loaded  uint64
-	History uint64 // of Postgres at that snapshot; opaque to the store
-	Horizon uint64 // likewise: the first transaction whose work the load may have missed
-	// Draft says that the load's pieces were read at different times. Until its first commit the copy is then of no version.
-	Draft bool
-	// Forked names the copy of another epoch that the draft was made of, if any; see Store.Fork.
-	Forked string
+// This file has the ways in which a store comes by a copy, or gives its own to another.
+
+// Origin says whose rows a copy has.
+type Origin = folder.Origin
+
+// Wipe leaves the folder Empty.
+func (s *Store) Wipe() error {
+	s.set(Origin{}, nil, nil)
+	return s.dir.Wipe()
 }
 
-// The origin's file is written last and removed first, so a folder without it is empty whatever else it holds.
-const originFile = "origin"
-
-type originJSON struct {
-	Database string `json:"database"`
-	Epoch    string `json:"epoch"`
-	Loaded   uint64 `json:"loaded"`
-	History  uint64 `json:"history"`
-	Horizon  uint64 `json:"horizon,omitempty"`
-	Draft    bool   `json:"draft,omitempty"`
-	Forked   string `json:"forked,omitempty"`
+// prepare makes an empty folder for a new copy.
+func (s *Store) prepare() error {
+	s.set(Origin{}, nil, nil)
+	return s.dir.Prepare()
 }
 
-func (o Origin) encode() []byte {
-	text, _ := json.Marshal(originJSON{o.Database, o.Epoch.ID, o.Loaded, o.History, o.Horizon, o.Draft, o.Forked}) // cannot fail
-	return text
-}
-
-func decodeOrigin(text []byte) (Origin, error) {
-	var o originJSON
-	if err := json.Unmarshal(text, &o); err != nil {
-		return Origin{}, damaged("origin: %v", err)
+// adopt makes a copy of the runs in the folder. If that fails, the store has none open.
+func (s *Store) adopt(origin Origin, m folder.Manifest) error {
+	if err := s.dir.Adopt(origin, m); err != nil {
+		return err
 	}
-	return Origin{o.Database, row.Epoch{ID: o.Epoch}, o.Loaded, o.History, o.Horizon, o.Draft, o.Forked}, nil
-}
-
-func readOrigin(dir string) (Origin, error) {
-	text, err := readSealed(filepath.Join(dir, originFile))
+	err := cmp.Or(s.mount(origin), s.Err())
 	if err != nil {
-		return Origin{}, err
+		s.set(Origin{}, nil, nil)
 	}
-	return decodeOrigin(text)
+	return err
+}
+
+// Load wipes the store and starts a copy whose rows are all of one version.
+func (s *Store) Load(origin Origin, version uint64) (*load.Loader, error) {
+	if err := s.prepare(); err != nil {
+		return nil, err
+	}
+	return s.LoadTarget().Continue(origin, version)
+}
+
+// LoadTarget is for going on with the load that Unfinished returns.
+func (s *Store) LoadTarget() load.Target {
+	return load.Target{Dir: s.dir, SpillBytes: s.spillBytes, LargestRun: s.largestRun, RunLimit: s.runLimit, Adopt: s.adopt}
+}
+
+// Unfinished returns the folder's interrupted load. That is zero if there is none.
+func (s *Store) Unfinished() load.Unfinished {
+	if s.State() != Empty {
+		return load.Unfinished{}
+	}
+	return s.LoadTarget().Unfinished()
 }
 
 // Remains returns the origin and the schema of a copy that cannot be opened, because it is unfinished, of another format, or
 // has a damaged run. It is zero if those cannot be read either.
-func (s *Store) Remains() Origin {
-	origin, err := readOrigin(s.dir)
-	if err != nil {
-		return s.Unfinished().Origin
-	}
-	content, _ := readSealed(filepath.Join(s.dir, manifestFile)) // there is then no head
-	_, content, _ = bytes.Cut(content, []byte("\n"))
-	m, _, err := decodeHead(content, nil)
-	if err != nil {
-		return Origin{}
-	}
-	origin.Epoch.Schema = m.schema
-	return origin
-}
-
-func removeOrigin(dir string, durable bool) error {
-	err := os.Remove(filepath.Join(dir, originFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	if err != nil || !durable {
-		return err
-	}
-	return syncPath(dir)
-}
+func (s *Store) Remains() Origin { return cmp.Or(s.dir.Remains(), s.Unfinished().Origin) }
 
 // Fork makes the copy a draft of another origin, as of an earlier version. Its rows keep their own, which may be later.
 // A failure may leave the store Empty.
@@ -98,54 +73,57 @@ func (s *Store) Fork(origin Origin, version uint64) error {
 		return err
 	}
 	s.set(Origin{}, nil, nil)
-	_, m, err := readManifest(s.dir)
-	if err = cmp.Or(removeOrigin(s.dir, s.durable), err); err != nil {
+	m, err := s.dir.WholeManifest()
+	if err = cmp.Or(s.dir.Disown(), err); err != nil {
 		return err
 	}
-	m.version, m.time, m.line = version, 0, ""
-	origin.Epoch.Schema, origin.Loaded, origin.Draft = m.schema, version, true
-	return s.adopt(origin, m.append(nil))
+	m.Version, m.Time, m.Line = version, 0, ""
+	origin.Epoch.Schema, origin.Loaded, origin.Draft = m.Schema, version, true
+	return s.adopt(origin, m)
 }
 
-// writeSealed replaces a file, all or nothing, by content and its checksum.
-func writeSealed(path string, content []byte, durable bool) error {
-	next := path + ".next"
-	sealed := binary.LittleEndian.AppendUint32(content, run.Checksum(0, content))
-	if err := os.WriteFile(next, sealed, 0o600); err != nil {
-		return err
-	}
-	if !durable {
-		return os.Rename(next, path)
-	}
-	if err := syncPath(next); err != nil {
-		return err
-	}
-	if err := os.Rename(next, path); err != nil {
-		return err
-	}
-	return syncPath(filepath.Dir(path))
-}
-
-func readSealed(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return unseal(content, path)
-}
-
-func unseal(content []byte, name string) ([]byte, error) {
-	end := len(content) - crc32.Size
-	if end < 0 || run.Checksum(0, content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
-		return nil, damaged("%s fails its checksum", name)
-	}
-	return content[:end], nil
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
+// Give offers a whole version of the copy to a Fetch, while ticks go on. It is the present version; or, inside a
+// transaction, the last that was saved. Merged runs keep their disk space until it returns.
+func (s *Store) Give(ctx context.Context, w io.Writer, requests io.Reader) error {
+	e, err := s.whole()
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	for err = e.flusher.sync(); errors.Is(err, errMidTransaction) && e.awaitWholeTick(); {
+		err = e.flusher.sync()
+	}
+	if err != nil && !errors.Is(err, errMidTransaction) {
+		return err
+	}
+	err = checkpoint.Give(ctx, e.folder, w, requests)
+	if errors.Is(err, ErrDamaged) {
+		e.fail(err)
+	}
+	return err
+}
+
+// Peer is a connection to another store's Give.
+type Peer = checkpoint.Peer
+
+// Fetch replaces the copy by a source's, if accept returns nil for it. Nothing is deleted before that; a failure
+// after it leaves the store Empty. For the helpers, see checkpoint.Receiver.Fetch.
+func (s *Store) Fetch(source Peer, helpers []func() (Peer, error), accept func(origin Origin, version uint64) error) error {
+	origin, m, err := checkpoint.ReadHead(source)
+	if err != nil {
+		return fmt.Errorf("read a checkpoint: %w", err)
+	}
+	if err := accept(origin, m.Version); err != nil {
+		return err
+	}
+	if err := s.prepare(); err != nil {
+		return err
+	}
+	if err = (checkpoint.Receiver{Dir: s.dir, SmallRun: s.smallRun, IdleGiver: s.idleGiver}).Fetch(m, source, helpers); err == nil {
+		source.Close()
+		err = s.adopt(origin, m)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("restore a checkpoint: %w", err), s.Wipe())
+	}
+	return nil
 }

@@ -18,12 +18,12 @@ func (e *engine) prune(transactions []row.Transaction) ([]row.Transaction, *row.
 	}
 	l, tick := e.current.layout, e.current.tick+1
 	if int(op.Table) >= len(l.tables) {
-		return nil, nil, damaged("a change names table %d, which its schema lacks", op.Table)
+		return nil, nil, run.Damaged("a change names table %d, which its schema lacks", op.Table)
 	}
 	table := l.schema.Tables[op.Table]
 	portion, err := row.ParsePortion(table, op.Row)
 	if err != nil {
-		return nil, nil, damaged("%v", err)
+		return nil, nil, run.Damaged("%v", err)
 	}
 	e.midTransaction = true
 	for _, layer := range l.tables[table.ID].all {

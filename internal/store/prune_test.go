@@ -33,7 +33,7 @@ func TestACheckpointBesideAPruneIsOfThePresentVersion(t *testing.T) {
 	tune := testTuning()
 	tune.flushBytes, tune.memtableLimit = 8<<10, 8<<10
 	s, _ := openLoaded(t, newWorld(0), tune, 0)
-	s.engine.folder.mu.Lock()
+	s.engine.folder.Naming.Lock()
 	key := plainKey(1).Cell(0)
 	portion := row.Portion{{{Ranges: []row.Range{{Low: key, High: key}}}}}
 	var pruning sync.WaitGroup
@@ -47,7 +47,7 @@ func TestACheckpointBesideAPruneIsOfThePresentVersion(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	asked := s.Version()
-	time.AfterFunc(20*time.Millisecond, s.engine.folder.mu.Unlock)
+	time.AfterFunc(20*time.Millisecond, s.engine.folder.Naming.Unlock)
 	var checkpoint bytes.Buffer
 	must(t, s.Checkpoint(t.Context(), &checkpoint))
 	restored := reopened(t, t.TempDir())

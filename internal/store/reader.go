@@ -52,7 +52,7 @@ func (r *reader) ReadFor(class pager.Class, worker Worker) {
 }
 
 func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
-	r.snapshot.checkHeld()
+	r.snapshot.checkRetained()
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
 	mapped.Fetch(layers.filterSpans(make([]mapped.Span, 0, manyRuns), hash)...) // they arrive while the largest run is searched
@@ -114,7 +114,7 @@ func (r *reader) Indexes(t *row.Table) []*row.Index {
 // overwrite. A caller that keeps a row too long would otherwise go wrong only after a merge, which few tests reach.
 func (r *reader) lend(cells row.Row, version uint64) Stored {
 	if r.snapshot.engine.poison {
-		r.snapshot.checkHeld()
+		r.snapshot.checkRetained()
 		cells = bytes.Clone(cells)
 		r.lent = append(r.lent, cells)
 	}
@@ -156,8 +156,8 @@ type cursor struct {
 	sieve   *Sieve      // or nil
 
 	// Rows are read in batches, so that guarding against a fault in a mapped file is paid for once for each batch.
-	batch       [16]Stored
-	given, held int
+	batch         [16]Stored
+	given, filled int
 
 	ties   ties
 	bounds []byte
@@ -168,7 +168,7 @@ type cursor struct {
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
 func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
-	r.snapshot.checkHeld()
+	r.snapshot.checkRetained()
 	c := r.spare
 	if c != nil {
 		r.spare = c.spare
@@ -176,7 +176,7 @@ func (r *reader) Scan(x *row.Index, low, high []byte, reverse bool) Cursor {
 		c = cursors.Get().(*cursor)
 	}
 	c.reader, c.open, c.started, c.sign, c.sources = r, true, false, 1, c.sources[:0]
-	c.lead, c.given, c.held = 0, 0, 0
+	c.lead, c.given, c.filled = 0, 0, 0
 	if reverse {
 		c.sign = -1
 	}
@@ -232,11 +232,11 @@ func (c *cursor) reorder(i int) {
 }
 
 func (c *cursor) Next() (Stored, bool) {
-	if c.given == c.held {
+	if c.given == c.filled {
 		if len(c.sources)+len(c.ties.rows) == 0 || c.reader.err != nil {
 			return Stored{}, false
 		}
-		if c.fill(); c.held == 0 {
+		if c.fill(); c.filled == 0 {
 			return Stored{}, false
 		}
 	}
@@ -248,19 +248,19 @@ func (c *cursor) Next() (Stored, bool) {
 // double in size.
 func (c *cursor) fill() {
 	defer run.Recover(debug.SetPanicOnFault(true), &c.reader.err)
-	want := min(max(2*c.held, 1), len(c.batch))
-	for c.given, c.held = 0, 0; c.held < want; {
+	want := min(max(2*c.filled, 1), len(c.batch))
+	for c.given, c.filled = 0, 0; c.filled < want; {
 		switch {
 		case len(c.ties.rows) > 0:
-			n := copy(c.batch[c.held:want], c.ties.rows)
-			c.held, c.ties.rows = c.held+n, c.ties.rows[n:]
+			n := copy(c.batch[c.filled:want], c.ties.rows)
+			c.filled, c.ties.rows = c.filled+n, c.ties.rows[n:]
 		case !c.step():
 			return
 		case c.ties.index.Number != 0 && c.ties.index.Cuts(c.sources[0].Key()):
 			c.gatherTies()
 		default:
-			c.batch[c.held] = c.reader.lend(c.sources[0].Row())
-			c.held++
+			c.batch[c.filled] = c.reader.lend(c.sources[0].Row())
+			c.filled++
 		}
 	}
 }
@@ -291,7 +291,7 @@ func (c *cursor) advance() bool {
 
 func (c *cursor) Close() {
 	if c.open {
-		c.open, c.sources, c.given, c.sieve = false, c.sources[:0], c.held, nil
+		c.open, c.sources, c.given, c.sieve = false, c.sources[:0], c.filled, nil
 		if c.ties = (ties{}); cap(c.bounds) > 2*row.CutKeyLen {
 			c.bounds = nil
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/pager"
@@ -20,7 +21,7 @@ type replacement struct {
 	tried   []uint64 // the local indexes for which a side file of the run has been built, or has failed
 }
 
-func newReplacement(sources []layer, tick uint64, id runID, made *run.Run) *replacement {
+func newReplacement(sources []layer, tick uint64, id folder.RunID, made *run.Run) *replacement {
 	r := &replacement{sources: sources, tick: tick}
 	if made != nil {
 		r.run = newRunFile(id, made)
@@ -74,7 +75,7 @@ func (e *engine) install(r *replacement, pace func() error) error {
 // returns, it has tried each index that the layout has at that moment. An index that fails is left to the indexer.
 func (e *engine) addSides(r *replacement, pace func() error) error {
 	for r.run != nil {
-		t := e.current.layout.holding(r.sources[0])
+		t := e.current.layout.having(r.sources[0])
 		if t == nil {
 			break
 		}
@@ -84,7 +85,7 @@ func (e *engine) addSides(r *replacement, pace func() error) error {
 		}
 		r.tried = append(r.tried, t.locals[i].ID)
 		e.mu.Unlock()
-		side, err := e.folder.buildSide(r.run, t.locals[i], 1, pace)
+		side, err := e.buildSide(r.run, t.locals[i], 1, pace)
 		e.mu.Lock()
 		if err == nil {
 			r.run.attach(side)
@@ -127,7 +128,7 @@ func (r *replacement) catchUp(turn *pager.Turn, died [][]uint64) {
 // while this claim still stands.
 func (e *engine) swap(r *replacement) {
 	l := e.current.layout.clone()
-	t := l.holding(r.sources[0])
+	t := l.having(r.sources[0])
 	if t == nil || r.overtaken(l) { // truncated, dropped or migrated meanwhile
 		if r.run != nil {
 			e.flusher.retire(r.run)

@@ -11,10 +11,11 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/load"
 )
 
 // loadTables begins a load of so many tables, each with some rows of a kilobyte.
-func loadTables(t *testing.T, tune tuning, tables, rows int) (*Store, *Loader) {
+func loadTables(t *testing.T, tune tuning, tables, rows int) (*Store, *load.Loader) {
 	all := []*row.Table{row.Ledger()}
 	for i := range tables {
 		all = append(all, &row.Table{Name: fmt.Sprint("t", i), Key: []int{0}, Columns: []row.Column{
@@ -55,12 +56,12 @@ func openFilesIn(t *testing.T, dir string) (n int) {
 func TestOpenFilesDoNotGrowWithTheTables(t *testing.T) {
 	const tables, few = 50, 5
 	s, loader := loadTables(t, testTuning(), tables, 1)
-	if n := openFilesIn(t, s.dir); n > few {
+	if n := openFilesIn(t, s.dir.Path); n > few {
 		t.Errorf("a load has %d files open", n)
 	}
 	must(t, loader.Commit(t.Context()))
 	meanwhile := sync.OnceFunc(func() {
-		if n := openFilesIn(t, s.dir); n > few {
+		if n := openFilesIn(t, s.dir.Path); n > few {
 			t.Errorf("a checkpoint has %d files open", n)
 		}
 		for id := range uint32(tables) {
@@ -83,7 +84,7 @@ func TestAFlushOfManyTablesKeepsFewLayouts(t *testing.T) {
 	must(t, s.Sync())
 	s.engine.mu.Lock()
 	defer s.engine.mu.Unlock()
-	if kept := max(len(s.engine.maybeHeld), len(s.engine.arenaReaders)); kept > tables/5 {
+	if kept := max(len(s.engine.maybeRetained), len(s.engine.arenaReaders)); kept > tables/5 {
 		t.Errorf("%d snapshots are kept", kept)
 	}
 }
@@ -137,7 +138,7 @@ func TestOnAShortDiskATickWaitsForTheMergesThatFit(t *testing.T) {
 	for room, merges := range map[int64]bool{500_000: false, 2_000_000: true, 1 << 40: false} {
 		s, loader := loadTables(t, testTuning(), 1, 1000)
 		must(t, loader.Commit(t.Context()))
-		s.engine.folder.free = func() (int64, error) { return room, nil }
+		s.engine.folder.Free = func() (int64, error) { return room, nil }
 		before := s.Stats()["copy_bytes"]
 		changeAll(t, s, 0, 250, 1, func(id int) row.Op { return row.Op{Kind: row.Delete, Table: 1, Key: plainKey(id)} })
 		if commit(t, s); (s.Stats()["copy_bytes"] < before) != merges {
@@ -155,7 +156,7 @@ func TestAMergeThatDoesNotFitIsNotTriedAgainAtEachLookAtTheDisk(t *testing.T) {
 	must(t, loader.Commit(t.Context()))
 	var room, asked atomic.Int64
 	room.Store(100_000)
-	s.engine.folder.free = func() (int64, error) { asked.Add(1); return room.Load(), nil }
+	s.engine.folder.Free = func() (int64, error) { asked.Add(1); return room.Load(), nil }
 	before := s.Stats()["copy_bytes"]
 	changeAll(t, s, 0, 500, 1, func(id int) row.Op { return row.Op{Kind: row.Delete, Table: 1, Key: plainKey(id)} })
 	look := func() {

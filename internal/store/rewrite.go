@@ -42,7 +42,7 @@ func (c *compactor) rewrite(ctx context.Context, input *runFile, t *row.Table, t
 	if err != nil {
 		return err
 	}
-	spec, id := e.folder.newRun(t, func() error {
+	spec, id := e.folder.NewRun(t, func() error {
 		now := e.snapshot()
 		heir := now.layout.schema.Heir(t)
 		now.Release()
@@ -52,7 +52,7 @@ func (c *compactor) rewrite(ctx context.Context, input *runFile, t *row.Table, t
 		return pace()
 	})
 	spec.Floor, spec.Rows, spec.Largest = input.Floor(), input.Rows(), largest
-	made, err := e.build(e.folder.path, spec, func(add addRow) (err error) {
+	made, err := run.Build(spec, e.spillBytes, func(add run.AddRow) (err error) {
 		scan := run.Scan{Turn: pager.NewTurn(pager.Background)}
 		cast := t.From(input.Table)
 		more := scan.Start(input.Index(0), nil, []byte{0xff}, filter.Any, false, tick)

@@ -6,11 +6,11 @@ package store
 // reviewRoom is called at the start, after each flush and as the memtables grow, without the engine's lock.
 func (c *compactor) reviewRoom() {
 	e := c.engine
-	free, err := e.folder.free()
+	free, err := e.folder.Free()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	limit := e.runLimit(e.current.layout.liveBytes())
-	if free -= int64(e.current.layout.memtableBytes()); err != nil || free >= limit+2*e.folder.reserve(limit) {
+	if free -= int64(e.current.layout.memtableBytes()); err != nil || free >= limit+2*e.folder.Reserve(limit) {
 		c.roomLeft.Store(0)
 		return
 	}
@@ -33,8 +33,8 @@ func (c *compactor) expect(bytes int) {
 	}
 }
 
-// holdsTicks needs the engine's lock.
-func (c *compactor) holdsTicks() bool { return c.roomLeft.Load() > 0 && !c.engine.midTransaction }
+// delaysTicks needs the engine's lock.
+func (c *compactor) delaysTicks() bool { return c.roomLeft.Load() > 0 && !c.engine.midTransaction }
 
 // frees returns how much of the disk a merge would free, or 0 if that is little or the merge does not fit.
 func (c *compactor) frees(inputs ...*runFile) (dead int64) {
@@ -42,7 +42,7 @@ func (c *compactor) frees(inputs ...*runFile) (dead int64) {
 	for _, r := range inputs {
 		dead, live = dead+r.DeadBytes(), live+liveBytes(r)
 	}
-	if 7*dead < live || live+c.engine.folder.reserve(live) > c.roomLeft.Load() {
+	if 7*dead < live || live+c.engine.folder.Reserve(live) > c.roomLeft.Load() {
 		return 0
 	}
 	return dead

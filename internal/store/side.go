@@ -2,27 +2,17 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/levada-sync/levada/internal/store/run"
 )
 
-const sideSuffix = ".index"
-
-// sidePath names the side file that holds a local index for a run.
-func (id runID) sidePath(dir string, index uint64) string {
-	return filepath.Join(dir, fmt.Sprintf("%016x-%016x%s", uint64(id), index, sideSuffix))
-}
-
-// sideFile is an open side file. Its run holds it for as long as the index is wanted, and so does every layout that was
+// sideFile is an open side file. Its run retains it for as long as the index is wanted, and so does every layout that was
 // made meanwhile.
 type sideFile struct {
 	*run.Side
-	holders
+	owners
 }
 
 // side returns the run's side file for an index, or nil.
@@ -44,7 +34,7 @@ func (r *runFile) sideFiles() []*sideFile {
 
 // attach gives the run a side file. Like detachUnwanted, it needs the engine's lock once the run is in a layout.
 func (r *runFile) attach(side *run.Side) {
-	file := &sideFile{Side: side, holders: holders{free: side.Close}}
+	file := &sideFile{Side: side, owners: owners{free: side.Close}}
 	file.retain()
 	r.sides.Store(new(append(slices.Clip(r.sideFiles()), file)))
 }
@@ -67,9 +57,9 @@ func (r *runFile) detachUnwanted(locals []localIndex) {
 var errNoSide = errors.New("the index has yet to be built")
 
 // openSide opens the side file that an earlier process has left. It removes one that is damaged or half written.
-func (f *folder) openSide(r *runFile, local localIndex) (*run.Side, error) {
-	path := r.id.sidePath(f.path, local.ID)
-	side, err := r.OpenSide(path, local.Local, f.pager)
+func (e *engine) openSide(r *runFile, local localIndex) (*run.Side, error) {
+	path := r.id.SidePath(e.folder.Path, local.ID)
+	side, err := r.OpenSide(path, local.Local, e.pager)
 	if errors.Is(err, ErrDamaged) {
 		_ = os.Remove(path) // if it stays, building it anew fails and says so
 		return nil, errNoSide
@@ -78,27 +68,13 @@ func (f *folder) openSide(r *runFile, local localIndex) (*run.Side, error) {
 }
 
 // buildSide writes a run's side file for an index. An ErrDamaged is then about the run itself.
-func (f *folder) buildSide(r *runFile, local localIndex, workers int, pace func() error) (*run.Side, error) {
+func (e *engine) buildSide(r *runFile, local localIndex, workers int, pace func() error) (*run.Side, error) {
 	// A side file and its sort's scratch file together are seldom larger than the run.
-	if err := f.checkRoom(r.Size(), r.Size()); err != nil {
+	if err := e.folder.CheckRoom(r.Size(), r.Size()); err != nil {
 		return nil, err
 	}
 	return r.BuildSide(run.SideSpec{
-		Local: local.Local, Path: r.id.sidePath(f.path, local.ID), Durable: f.durable, Pager: f.pager,
+		Local: local.Local, Path: r.id.SidePath(e.folder.Path, local.ID), Durable: e.durable, Pager: e.pager,
 		Workers: workers, Pace: pace,
 	})
-}
-
-// removeSides deletes the side files in a folder that a test picks. Failing to only wastes room.
-func removeSides(dir string, unwanted func(id runID, index uint64) bool) {
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		var id runID
-		var index uint64
-		if name, ok := strings.CutSuffix(strings.TrimSuffix(entry.Name(), run.UnfinishedSuffix), sideSuffix); ok {
-			if _, err := fmt.Sscanf(name, "%x-%x", &id, &index); err == nil && unwanted(id, index) {
-				_ = os.Remove(filepath.Join(dir, entry.Name()))
-			}
-		}
-	}
 }

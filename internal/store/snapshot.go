@@ -2,12 +2,12 @@ package store
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -20,15 +20,15 @@ type layer interface {
 	Row(ref uint64) (row.Row, uint64)
 }
 
-// holders is a reference count on some mapped memory, which is freed when the count falls to zero.
-type holders struct {
+// owners is a reference count on some mapped memory, which is freed when the count falls to zero.
+type owners struct {
 	count atomic.Int32
 	free  func()
 }
 
-func (h *holders) retain() { h.count.Add(1) }
+func (h *owners) retain() { h.count.Add(1) }
 
-func (h *holders) release() {
+func (h *owners) release() {
 	if h.count.Add(-1) == 0 {
 		go h.free() // unmapping gigabytes takes too long for a tick
 	}
@@ -37,25 +37,19 @@ func (h *holders) release() {
 // arena is the memory that the memtables of all tables share, from one flush to the next.
 type arena struct {
 	*memtable.Arena
-	holders
+	owners
 }
 
-// runID names a run's file. It is random, so that no name is ever used twice.
-type runID uint64
-
-func newRunID() runID { return runID(max(rand.Uint64(), 1)) }
-
-// runFile is an open run, with its side files. Every layout that has the run holds it.
+// runFile is an open run, with its side files. Every layout that has the run retains it.
 type runFile struct {
 	*run.Run
-	holders
-	id        runID
-	marks     savedMarks // belongs to the flush
-	deadAtCut int64      // likewise: its DeadCells as that began
-	sides     atomic.Pointer[[]*sideFile]
+	owners
+	id    folder.RunID
+	saved folder.Saved // belongs to the flush
+	sides atomic.Pointer[[]*sideFile]
 }
 
-func newRunFile(id runID, r *run.Run) *runFile {
+func newRunFile(id folder.RunID, r *run.Run) *runFile {
 	file := &runFile{Run: r, id: id}
 	file.free = func() {
 		file.detachUnwanted(nil)
@@ -138,7 +132,7 @@ func (l *layout) complete() {
 	for id, table := range l.schema.Tables {
 		l.tables[id].complete(table)
 	}
-	l.each((*holders).retain)
+	l.each((*owners).retain)
 }
 
 // complete sets the fields that follow from a table's layers. It runs while ticks wait, and a new layout mostly differs
@@ -173,31 +167,31 @@ func (t *layers) complete(table *row.Table) {
 }
 
 // each visits the reference count of everything that the layout reads.
-func (l *layout) each(f func(*holders)) {
-	f(&l.active.holders)
+func (l *layout) each(f func(*owners)) {
+	f(&l.active.owners)
 	for _, a := range l.frozen {
-		f(&a.holders)
+		f(&a.owners)
 	}
 	for _, t := range l.tables {
 		for _, r := range t.runs {
-			f(&r.holders)
+			f(&r.owners)
 		}
 		for _, side := range t.sides {
-			f(&side.holders)
+			f(&side.owners)
 		}
 	}
 }
 
 // snapshot is a layout and a tick's number. Ticks are counted from the opening of the store.
 type snapshot struct {
-	engine  *engine
-	layout  *layout
-	tick    uint64
-	holders atomic.Int32
+	engine *engine
+	layout *layout
+	tick   uint64
+	owners atomic.Int32
 }
 
 // another returns a snapshot of the same state, which is not among the engine's readers of the arena. It keeps the
-// layout's memory for as long as it is held, but holds up no tidying.
+// layout's memory for as long as it is retained, but delays no tidying.
 func (s *snapshot) another() *snapshot {
 	other := &snapshot{engine: s.engine, layout: s.layout, tick: s.tick}
 	s.layout.snapshots.Add(1)
@@ -206,15 +200,15 @@ func (s *snapshot) another() *snapshot {
 }
 
 func (s *snapshot) Reader() Reader { return &reader{snapshot: s, turn: s.engine.pager.Turn()} }
-func (s *snapshot) Retain()        { s.holders.Add(1) }
+func (s *snapshot) Retain()        { s.owners.Add(1) }
 
-func (s *snapshot) isReleased() bool { return s.holders.Load() == 0 }
+func (s *snapshot) isReleased() bool { return s.owners.Load() == 0 }
 
 func (s *snapshot) Release() {
-	switch left := s.holders.Add(-1); {
+	switch left := s.owners.Add(-1); {
 	case left < 0:
 		panic("store: a snapshot was released too often")
 	case left == 0 && s.layout.snapshots.Add(-1) == 0:
-		s.layout.each((*holders).release)
+		s.layout.each((*owners).release)
 	}
 }

@@ -17,6 +17,8 @@
 //   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
 //   - The warmer reads the runs into memory, as far as the budget has room (memory.go). Package pager keeps that budget.
 //
+// The files belong to package folder. Package load makes a first copy, and package checkpoint moves one between nodes.
+//
 // The package promises that a snapshot never changes, that no read returns bytes which fail their checksum, and that
 // after a crash the copy opens at the version of its last manifest, which is never in the middle of a transaction. It
 // has no write-ahead log, since the change log can replay whatever was lost.
@@ -39,11 +41,11 @@ type Stored struct {
 	Version uint64
 }
 
-// Snapshot is the copy as it stood after one tick. Taking and holding one is cheap.
+// Snapshot is the copy as it stood after one tick. Taking and retaining one is cheap.
 type Snapshot interface {
-	// Reader returns a reader for one goroutine, to be closed before its holder releases the snapshot.
+	// Reader returns a reader for one goroutine, to be closed before its owner releases the snapshot.
 	Reader() Reader
-	// Retain adds a holder. Each holder, the first included, calls Release once.
+	// Retain adds an owner. Each owner, the first included, calls Release once.
 	Retain()
 	Release()
 }

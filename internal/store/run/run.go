@@ -36,6 +36,11 @@ import (
 // ErrDamaged means that stored bytes are not what was written.
 var ErrDamaged = errors.New("the copy is damaged")
 
+// Damaged returns an ErrDamaged with a reason.
+func Damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
 const floorSize, footerSize = 8, pointerSize + 8
 
 var (

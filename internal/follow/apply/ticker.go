@@ -1,0 +1,279 @@
+// Package apply turns the log into ticks of the copy, and gives those to a Sink.
+//
+// It promises that a Sink sees a copy only after it has caught up, and that a tick without More ends at a commit. Whatever has
+// arrived since the last tick becomes the next, so ticks grow with the load instead of queuing up. While Postgres or the log is
+// down, ticks merely stop. A Ticker belongs to one goroutine, and its Progress is for any.
+package apply
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/levada-sync/levada/internal/changelog"
+	"github.com/levada-sync/levada/internal/follow/feed"
+	"github.com/levada-sync/levada/internal/follow/mend"
+	"github.com/levada-sync/levada/internal/follow/retry"
+	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+const (
+	caughtUp = time.Second // a round of catching up that takes less than this leaves the copy current
+	// A backlog becomes one tick. The wait for each further part is a quarter of how far the copy is behind, and at most this.
+	backlogPatience = time.Second
+
+	// A commit older than skewSuspectAge may only look so because a clock was set, so the clocks are compared again.
+	skewSuspectAge = time.Second
+	compareEvery   = 30 * time.Second
+)
+
+// ErrUnproven means that the copy must be replaced, since nothing shows that the log continues it.
+var ErrUnproven = errors.New("the copy has not got past its snapshot, and Postgres may have been restored since")
+
+// Config is what a Ticker needs.
+type Config struct {
+	Feed     *feed.Feed // with the copy; the Ticker moves and closes it
+	Mender   *mend.Mender
+	Progress *Progress
+
+	History uint64 // of Postgres, as it runs now
+	Ledger  uint32 // as in a History
+	Secret  []byte // the installation's
+
+	Migrated func(*row.Schema)     // is told of each new schema before the Sink
+	Pace     func(began time.Time) // if set, takes when a whole tick was begun, and returns when the next is wanted
+	Logger   *slog.Logger
+}
+
+// Ticker makes one unbroken series of ticks.
+type Ticker struct {
+	config   Config
+	feed     *feed.Feed
+	copy     *store.Store
+	progress *Progress
+
+	loaded        uint64            // as in a History
+	known         uint64            // a history of Postgres that had the copy's version, or 0
+	rest          []row.Transaction // read, and kept from the last tick because of a migration or of its size
+	needsRollback bool              // the copy is inside a transaction, or failed to apply one
+	stored        []byte            // the configuration of the copy's schema, as row.Schema.Stored
+	needsSave     bool              // the copy on the disk may have an earlier one
+	overgrown     []*row.Table      // as in the last tick
+	askedToHide   time.Time         // those tables
+	compared      time.Time
+}
+
+// Start begins at the copy's version. The Ticker must be closed.
+func Start(config Config) *Ticker {
+	origin := config.Feed.Copy.Origin()
+	t := &Ticker{
+		config: config, feed: config.Feed, copy: config.Feed.Copy, progress: config.Progress,
+		loaded: origin.Loaded, stored: origin.Epoch.Schema.Stored, compared: time.Now(),
+	}
+	if origin.History == config.History { // Postgres has not restarted since the copy was loaded
+		t.known = origin.History
+	}
+	t.feed.AfterCopy()
+	return t
+}
+
+// Close drops an unfinished transaction from the copy. It needs every snapshot to have been released.
+func (t *Ticker) Close() {
+	t.feed.Close()
+	t.config.Mender.End()
+	if t.needsRollback && t.copy.State() == store.Whole {
+		if err := t.copy.Rollback(); err != nil {
+			t.config.Logger.Warn("cannot drop an unfinished transaction from the copy", "error", err)
+		}
+	}
+}
+
+// read waits for transactions. After a lost slot, it first gives those that mend the copy.
+func (t *Ticker) read(ctx context.Context) (transactions []row.Transaction, err error) {
+	if len(t.rest) > 0 {
+		return t.rest, nil
+	}
+	if transactions, err = t.config.Mender.Next(!t.needsRollback); len(transactions) == 0 && err == nil {
+		transactions, err = t.feed.Next(ctx)
+		if err == nil && t.copy.Committed().IsZero() && t.feed.History() != t.copy.Origin().History {
+			return nil, ErrUnproven
+		} else if err == nil {
+			transactions = t.feed.AppendBacklog(ctx, transactions, min(t.progress.Behind()/4, backlogPatience))
+		}
+	}
+	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
+		if err = t.config.Mender.Cross(ctx, err, t.known); err == nil {
+			return t.read(ctx)
+		}
+	}
+	return transactions, err
+}
+
+// next waits for transactions and applies them. It also returns when it began to apply them.
+func (t *Ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
+	if err := t.hideOvergrown(ctx); err != nil {
+		return store.Tick{}, time.Now(), err
+	}
+	transactions, err := t.read(ctx)
+	began := time.Now()
+	if err != nil {
+		return store.Tick{}, began, err
+	}
+	t.known = t.feed.History()
+	tick, err := t.apply(transactions)
+	t.progress.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.config.Ledger, Line: t.copy.Line()})
+	t.progress.ticks.Add(1)
+	t.needsRollback, t.overgrown = err != nil || tick.More, tick.Overgrown
+	if err == nil {
+		t.saveConfiguration(tick)
+	}
+	return tick, began, err
+}
+
+// hideOvergrown asks Postgres for the migration without which the copy cannot reach another version. It asks again for as long
+// as that has not come, since a failover may lose it.
+func (t *Ticker) hideOvergrown(ctx context.Context) error {
+	if len(t.overgrown) == 0 || time.Since(t.askedToHide) < retry.ProgressEvery {
+		return nil
+	}
+	for _, table := range t.overgrown {
+		err := retry.Ask(ctx, t.config.Logger, func(ctx context.Context) error {
+			err := upstream.HideOvergrown(ctx, t.feed.Upstream, t.feed.Epoch, table)
+			if errors.Is(err, upstream.ErrEpochEnded) {
+				return nil // the log will say so
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	t.askedToHide = time.Now()
+	return nil
+}
+
+func (t *Ticker) apply(transactions []row.Transaction) (store.Tick, error) {
+	transactions, t.rest = store.Cut(transactions)
+	tick, err := t.copy.Apply(transactions)
+	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil
+	return tick, err
+}
+
+// saveConfiguration saves the copy before anybody is shown its first version under other tables or rules. After a crash
+// and a restore, only the folder can tell that Postgres has gone back to earlier ones.
+func (t *Ticker) saveConfiguration(tick store.Tick) {
+	if tick.Schema != nil && !bytes.Equal(tick.Schema.Stored, t.stored) {
+		t.stored, t.needsSave = tick.Schema.Stored, true
+	}
+	if tick.Schema != nil {
+		t.config.Migrated(tick.Schema)
+	}
+	if t.needsSave && !tick.More {
+		t.needsSave = t.copy.Sync() != nil // a disk that refuses the copy fails the next Apply
+	}
+}
+
+// CatchUp applies the log up to a commit that was made after the call, and returns the copy as it then stands.
+// While that leaves the copy behind, and it is gaining, it goes round again.
+func (t *Ticker) CatchUp(ctx context.Context) (store.Tick, error) {
+	if err := t.config.Mender.Begin(ctx, t.feed, t.config.Secret, t.known); err != nil {
+		return store.Tick{}, err
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go t.reportProgress(ctx)
+	go func() { stop(t.awaitOtherHistory(ctx)) }()
+	for before := time.Duration(1<<63 - 1); ; {
+		var target, history uint64
+		err := retry.Ask(ctx, t.config.Logger, func(ctx context.Context) (err error) {
+			target, history, err = t.walEnd(ctx)
+			return err
+		})
+		if err != nil {
+			return store.Tick{}, err
+		}
+		began := time.Now()
+		var tick store.Tick
+		for tick.More || tick.Version < target {
+			if tick, _, err = t.next(ctx); err != nil {
+				return store.Tick{}, err
+			}
+			tick.Snapshot.Release()
+			t.progress.reached(tick)
+		}
+		// The log and other nodes outlive a restore, so Postgres may have lost what they gave.
+		if err := t.feed.CheckCopy(ctx); err != nil {
+			return store.Tick{}, err
+		} else if t.known != history { // these commits were made before Postgres last started
+			continue
+		}
+		took := time.Since(began)
+		if took < caughtUp || took > before {
+			t.config.Logger.Info("the copy is current", "epoch", t.feed.Epoch, "version", tick.Version)
+			t.config.Mender.CaughtUp()
+			return store.Tick{Version: tick.Version, Time: tick.Time, Snapshot: t.copy.Snapshot()}, nil
+		}
+		before = took
+	}
+}
+
+// awaitOtherHistory ends a wait for a position of one server, which the next may not reach for a long time.
+func (t *Ticker) awaitOtherHistory(ctx context.Context) error {
+	for retry.Sleep(ctx, retry.ProgressEvery) {
+		if _, history, err := t.walEnd(ctx); err == nil && history != t.config.History {
+			return errors.New("the database has restarted or failed over while the copy was catching up")
+		}
+	}
+	return nil
+}
+
+func (t *Ticker) reportProgress(ctx context.Context) {
+	for before := t.progress.ticks.Load(); retry.Sleep(ctx, retry.ProgressEvery); before = t.progress.ticks.Load() {
+		if t.progress.ticks.Load() == before {
+			t.config.Logger.Warn("waiting for the log; is a tailer running, and with the same --log?")
+		} else {
+			t.config.Logger.Info("catching up", "behind", t.progress.Behind().Round(time.Second))
+		}
+	}
+}
+
+// Run gives the sink one tick for whatever has arrived, until something fails.
+func (t *Ticker) Run(ctx context.Context, sink Sink) error {
+	ctx, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	stall := StallWatch{Upstream: t.feed.Upstream, Log: t.feed.Log, Epoch: t.feed.Epoch, Progress: t.progress}
+	watching.Go(func() { stall.run(ctx) })
+	defer watching.Wait()
+	defer stop()
+	for {
+		tick, began, err := t.next(ctx)
+		if err != nil {
+			return err
+		}
+		sink.Tick(tick)
+		if t.progress.reached(tick) > skewSuspectAge && began.Sub(t.compared) > compareEvery {
+			t.compared = began
+			go t.walEnd(ctx)
+		}
+		if t.config.Pace != nil && !tick.More && len(t.rest) == 0 {
+			t.config.Pace(began)
+		}
+	}
+}
+
+// walEnd returns a position that no commit so far is past, and the history that it is in. It also compares the clocks.
+func (t *Ticker) walEnd(ctx context.Context) (position, history uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
+	defer cancel()
+	now, err := t.feed.Upstream.Now(ctx)
+	if err == nil {
+		t.progress.clock.compare(now.Clock, time.Now())
+	}
+	return now.Position, now.History, err
+}
