@@ -82,17 +82,50 @@ const withPlainClients = {
   Solid: solidApp().replace("get user() { return user(); }, create,", "get client() { return clients[user()]; },"),
 };
 
+/** Gives the error that a change of client throws, what the page then shows, and what `then` gives. */
+const changingClients = (app: string, then = "[]") => `${fakeClients}
+  const clients = { 1: create("1"), 2: create("2") }; ${app}
+  globalThis.first = until("1: 1,2").then(() => new Promise((thrown) => {
+    addEventListener("error", ({ error }) => thrown(error));
+    addEventListener("unhandledrejection", ({ reason }) => thrown(reason));
+    console.error = thrown; // where Vue's build for production puts it
+    signIn("2");
+  })).catch((error) => error).then(async (error) => [error.message, await until(": 1,2"), ...${then}]);`;
+
+const hasChanged = expect.stringContaining("has changed");
+
 test("a provider throws if the client that it is given changes, shows no rows, and closes neither", async () => {
   const run = await startPages();
-  for (const [name, app] of Object.entries(withPlainClients)) {
-    const script = `${fakeClients} const clients = { 1: create("1"), 2: create("2") }; ${app}
-      globalThis.first = until("1: 1,2").then(() => new Promise((thrown) => {
-        addEventListener("error", ({ error }) => thrown(error));
-        addEventListener("unhandledrejection", ({ reason }) => thrown(reason));
-        signIn("2");
-      })).catch((error) => error).then(async (error) => [error.message, await until(": 1,2")]);`;
-    expect.soft(await run(script), name).toEqual([expect.stringContaining("has changed"), ": 1,2"]);
-  }
+  for (const [name, app] of Object.entries(withPlainClients))
+    expect.soft(await run(changingClients(app)), name).toEqual([hasChanged, ": 1,2"]);
+});
+
+const vueScope = "() => ({ client: clients[user.value], snapshot: scope.snapshot })";
+const vueWith = (setup: string, page = "h(Editor)") =>
+  vueApp(page).replace("createApp({ render", `createApp({ setup: () => void ${setup}, render`);
+const providesInSvelte = "provideLevada(() => ({ client: clients[session.id], snapshot: scope.snapshot }));";
+
+/** These own no children that they could take down. */
+const withoutChildren = {
+  "Vue's plugin": vueApp("h(Editor)").replace("app.mount", `app.use(levada, ${vueScope}).mount`),
+  "Vue's provideLevada": vueWith(`provideLevada(${vueScope})`),
+  "Vue's provideLevada, above a provider": vueWith(
+    `provideLevada(${vueScope})`,
+    "h(LevadaProvider, null, () => h(Editor))",
+  ),
+  "Svelte's provideLevada": svelteApp("<Editor />", providesInSvelte),
+  "Svelte's provideLevada, above a provider": svelteApp(
+    "<LevadaProvider><Editor /></LevadaProvider>",
+    providesInSvelte,
+  ),
+};
+
+test("if the client of provideLevada or Vue's plugin changes, the first one's rows go, and it cannot be used", async () => {
+  const run = await startPages();
+  const use = `[await Promise.resolve().then(() => lastClient().watch(query)).catch((error) => error.message)]`;
+  for (const [name, app] of Object.entries(withoutChildren))
+    for (const build of ["production", "development"])
+      expect.soft(await run(changingClients(app, use), { build }), name).toEqual([hasChanged, ": 1,2", hasChanged]);
 });
 
 test("useWrite does not show one user's outcome to the next", async () => {

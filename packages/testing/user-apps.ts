@@ -69,13 +69,14 @@ export const reactApp = (page = "provider(h(Editor))", set = "setUser(user)") =>
 export const vueApp = (page = "provider(() => h(Editor))") => `
   import * as vue from "vue";
   import { createApp, h, KeepAlive, ref, Suspense, Transition } from "vue";
-  import { LevadaProvider, useClient, useQuery } from "@levada/vue";
+  import { LevadaProvider, levada, provideLevada, useClient, useQuery } from "@levada/vue";
   function setup() {
     const save = () => note(own, client.value);
     for (const hook of ["onBeforeUnmount", "onUnmounted", "onScopeDispose", "onDeactivated"]) vue[hook](save);
     vue.watchEffect((onCleanup) => onCleanup(save));
     const [client, { data }] = [useClient(), useQuery(query)];
     const own = data.value[0];
+    globalThis.lastClient = () => client.value;
     return () => h("b", data.value);
   }
   const Editor = { setup };
@@ -127,7 +128,10 @@ export const compiled = (components: Record<string, string>) =>
     })
     .join("\n");
 
-export const svelteApp = (page = "<LevadaProvider user={session?.id ?? null} {create}><Editor /></LevadaProvider>") => `
+export const svelteApp = (
+  page = "<LevadaProvider user={session?.id ?? null} {create}><Editor /></LevadaProvider>",
+  setup = "",
+) => `
   import * as $ from "svelte/internal/client";
   import { mount, onDestroy, unmount as remove, untrack } from "svelte";
   import { fade } from "svelte/transition";
@@ -137,6 +141,7 @@ export const svelteApp = (page = "<LevadaProvider user={session?.id ?? null} {cr
     Root: `<script>
       let session = $state.raw({ id: "1" });
       globalThis.signIn = (id) => (session = id && { id });
+      ${setup}
       $effect(() => {}); // with no import or effect, a component is compiled without a context
     </script>${page}`,
     Editor: `<script>
@@ -144,6 +149,7 @@ export const svelteApp = (page = "<LevadaProvider user={session?.id ?? null} {cr
       const first = $derived(todos.data[0]);
       const derived = $derived(client.current);
       const own = untrack(() => first);
+      globalThis.lastClient = () => client.current;
       onDestroy(() => note(own, client.current));
       $effect(() => () => note(first, derived));
     </script>{first}`,

@@ -22,6 +22,8 @@ export * from "./provider.ts";
 /** Making a source has no effect. The client is first used when `current` is read or `subscribe` is called. */
 export interface Source<T> extends Live<T> {
   readonly rendered: T;
+  /** Has nothing of any user's. It is left out if that holds for `rendered`. */
+  readonly blank?: T;
   /** To be called by a component that hydrates. Its rows are on the page already, so they stay until there are better ones. */
   hydrate?(): void;
 }
@@ -182,11 +184,10 @@ function handOver<T extends Result<unknown>>(
   const answer = own(answers, key);
   /** Of the snapshot, all of whose answers were read at once. */
   const position = (answer ?? Object.values(answers)[0])?.position;
-  const rendered = shape(
-    answer
-      ? { data: withMemory(answer.data, answer.memory), status: query.ast.local ? "local" : "complete" }
-      : { data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" },
-  );
+  const blank = shape({ data: noAnswer(query.ast), status: query.ast.local ? "local" : "partial" });
+  const rendered = answer
+    ? shape({ data: withMemory(answer.data, answer.memory), status: query.ast.local ? "local" : "complete" })
+    : blank;
   /** The snapshot's entry in `superseded`. Unset if the snapshot has no answer to this query. */
   const goneLive = answer && (superseded.get(snapshot!) ?? new Set<string>());
   if (goneLive) superseded.set(snapshot!, goneLive);
@@ -217,6 +218,7 @@ function handOver<T extends Result<unknown>>(
 
   const source = {
     rendered,
+    blank,
 
     get current(): T {
       if (!opened && position) floor()?.raise(position);

@@ -21,6 +21,15 @@ export interface Scope {
   readonly snapshot?: Snapshot | undefined;
 }
 
+/** A scope as the components below its provider have it. */
+export interface ProvidedScope extends Scope {
+  /**
+   * Its provider has been given another client, which may be another user's, and has no children of its own to take down.
+   * So they must show nothing of this one. It is as reactive as the provider's framework.
+   */
+  readonly replaced: boolean;
+}
+
 /** A provider makes its user's client, or is given one, or passes on that of the provider above it. */
 export type ProviderOptions<U extends User = User> = Pick<Scope, "snapshot"> &
   (
@@ -59,27 +68,52 @@ export function makeClient<U extends User>({ user, create, client }: ProviderOpt
 /** Frameworks run a tree's cleanups in one turn, in orders of their own. This closes a client after that turn. */
 export const closeSoon = (client: OwnedClient): void => queueMicrotask(() => void client.close());
 
+function refuseChange(): never {
+  throw new Error("the client of Levada's provider has changed: use <LevadaProvider user create>, or mount it anew");
+}
+
 /** Throws if a provider is given another client than its first. */
 export function expectSame(first: AnyClient | undefined, given: AnyClient | undefined): void {
-  if (given !== first)
-    throw new Error("the client of Levada's provider has changed: use <LevadaProvider user create>, or mount it anew");
+  if (given !== first) refuseChange();
 }
+
+/** What a provider has for as long as it is mounted: the client that it has made or was given, and what closes the first kind. */
+export function clientFrom(options: ProviderOptions) {
+  const [made, given] = [makeClient(options), options.client];
+  return {
+    client: made ?? given,
+    close: made && (() => closeSoon(made)),
+    isSame: (client: AnyClient | undefined) => client === given,
+    /** An error unmounts nothing, so call this once the first client's page is gone. */
+    expectSame: (client: AnyClient | undefined) => expectSame(given, client),
+  };
+}
+
+/** Each of its methods throws, so that nothing is read or written as the user before. */
+const refusing = new Proxy({} as AnyClient, { get: (_, name) => (name === "user" ? "" : refuseChange) });
+
+/** The client that the app may use in a scope. */
+export const usableClient = (scope: ProvidedScope): AnyClient => (scope.replaced ? refusing : scope.client);
 
 /**
  * A provider may leave out the client or the snapshot, and then passes on that of the provider above it. The snapshot can
  * change, so it is read only when a query needs it.
  */
 export function innerScope(
-  outer: Scope | undefined,
+  outer: (Scope & Partial<ProvidedScope>) | undefined,
   own: AnyClient | undefined,
   snapshot: () => Snapshot | undefined,
-): Scope {
+  replaced = () => false,
+): ProvidedScope {
   const client = own ?? outer?.client;
   if (!client) throw new Error("Levada's outermost provider needs a user and create, or a client");
   return {
     client,
     get snapshot() {
       return snapshot() ?? outer?.snapshot;
+    },
+    get replaced() {
+      return replaced() || (!own && !!outer?.replaced);
     },
   };
 }

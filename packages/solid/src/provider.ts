@@ -1,14 +1,5 @@
 /** The provider, for Solid 1 and 2. */
-import {
-  closeSoon,
-  expectSame,
-  innerScope,
-  keyOf,
-  makeClient,
-  type ProviderOptions,
-  type Scope,
-  type User,
-} from "@levada/client/binding";
+import { clientFrom, innerScope, keyOf, type ProviderOptions, type Scope, type User } from "@levada/client/binding";
 import {
   Show,
   createComponent,
@@ -49,19 +40,18 @@ export function LevadaProvider<U extends User>(props: ParentProps<ProviderOption
 }
 
 function Owner(props: ParentProps<ProviderOptions>): Rendered {
-  const { own, given } = untrack(() => ({ own: makeClient(props), given: props.client }));
+  const { client, close, isSame, expectSame } = untrack(() => clientFrom(props));
   // Solid 1 runs a component's own cleanups as a transition begins, and disposes of its memos only when that has ended.
-  if (own) createMemo(() => onCleanup(() => closeSoon(own)));
-  const isSame = createMemo(() => {
-    const { client } = props;
-    // An error unmounts nothing, so this one waits until the first client's page is gone.
-    if (client !== given) queueMicrotask(() => expectSame(given, client));
-    return client === given;
+  if (close) createMemo(() => onCleanup(close));
+  const shows = createMemo(() => {
+    const given = props.client;
+    if (!isSame(given)) queueMicrotask(() => expectSame(given));
+    return isSame(given);
   });
   return createComponent(Provider, {
-    value: innerScope(useContext(Context) ?? undefined, own ?? given, () => props.snapshot),
+    value: innerScope(useContext(Context) ?? undefined, client, () => props.snapshot),
     get children() {
-      return isSame() ? props.children : undefined;
+      return shows() ? props.children : undefined;
     },
   });
 }

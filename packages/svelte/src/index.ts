@@ -20,15 +20,18 @@ import {
   reusing,
   startsLive,
   statusSource,
+  usableClient,
+  type ProvidedScope,
   type Scope,
   type Source,
   type WriteState,
 } from "@levada/client/binding";
-import { getContext, onMount, setContext } from "svelte";
+import { getContext, onMount, setContext, tick } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
 import { fromStore, writable } from "svelte/store";
 import { follow } from "./effects.ts";
 import { mayBeHydrating } from "./hydrating.ts";
+import { scopeKey, useScope } from "./scope.ts";
 
 export type { Scope, WriteState };
 
@@ -46,48 +49,44 @@ export interface Current<T> {
   readonly current: T;
 }
 
-const key = Symbol("levada");
-
 /** If an outermost provider hydrates, so do the components below it, until it or one of them is mounted. */
 const rootKey = Symbol("levada root");
 type Root = { hydrated: boolean };
 
 /** Gives this component and those below it a client that never changes, a snapshot, or both. */
 export function provideLevada(scope: () => Partial<Scope>): void {
-  const outer = getContext<Scope | undefined>(key);
-  const first = scope().client;
-  follow(scope, ({ client }) => expectSame(first, client));
-  setContext(
-    key,
-    innerScope(outer, first, () => scope().snapshot),
-  );
+  const outer = getContext<ProvidedScope | undefined>(scopeKey);
+  const [first, replaced] = [scope().client, state(false)];
+  follow(scope, ({ client }) => {
+    replaced.current = client !== first;
+    // An error would stop the update that takes the first client's rows off the page.
+    if (client !== first) void tick().then(() => expectSame(first, client));
+  });
+  const [snapshot, isReplaced] = [() => scope().snapshot, () => replaced.current];
+  setContext(scopeKey, innerScope(outer, first, snapshot, isReplaced));
   if (outer) return;
   const root = setContext<Root>(rootKey, { hydrated: !mayBeHydrating() });
   onMount(() => void (root.hydrated = true));
 }
 
-function useScope(): Scope {
-  const scope = getContext<Scope | undefined>(key);
-  if (!scope) throw new Error("Levada's bindings need a <LevadaProvider> above them");
-  return scope;
-}
-
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): Current<AppClient> {
-  return { current: useScope().client as AppClient };
+  const scope = useScope();
+  return gettersFor(() => ({ current: usableClient(scope) as AppClient }), ["current"]);
 }
 
 /** Runes need the compiler, and this package is plain JavaScript. */
 const state = <T>(first: T) => fromStore(writable(first));
 
 /** The source is subscribed to for as long as a template or an effect reads the returned function. */
-function useSource<T>(scope: Scope, getSource: () => Source<T>): () => T {
+function useSource<T>(scope: ProvidedScope, getSource: () => Source<T>): () => T {
   const root = getContext<Root>(rootKey);
   const live = state(startsLive(scope, !root.hydrated));
   onMount(() => void (live.current = root.hydrated = true));
   const trackers = new WeakMap<Source<T>, () => void>();
   return () => {
     const source = getSource();
+    if (scope.replaced) return source.blank ?? source.rendered;
     if (!root.hydrated) source.hydrate?.();
     if (!live.current) return source.rendered;
     if (!trackers.has(source)) trackers.set(source, createSubscriber(source.subscribe));
@@ -98,13 +97,15 @@ function useSource<T>(scope: Scope, getSource: () => Source<T>): () => T {
 
 /** Subscribes to a source that nothing reads, while the component is mounted. */
 function useSubscription(getSource: () => Source<undefined>): void {
+  const scope = useScope();
+  const wanted = () => (scope.replaced ? undefined : getSource());
   onMount(() => {
-    let stop = () => {};
-    follow(getSource, (source) => {
-      stop();
-      stop = source.subscribe(() => {});
+    let stop: (() => void) | undefined;
+    follow(wanted, (source) => {
+      stop?.();
+      stop = source?.subscribe(() => {});
     });
-    return () => stop();
+    return () => stop?.();
   });
 }
 
@@ -149,10 +150,10 @@ export function useKeptWrites(): Current<readonly KeptWrite[]> {
 export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Current<WriteState>] {
-  const client = useClient();
-  const latest = state(idle);
+  const [scope, client, latest] = [useScope(), useClient(), state(idle)];
   const followWrite = followLatestWrite((next) => (latest.current = next));
-  return [(...args) => followWrite(make(client.current, ...args)), latest];
+  const shown = gettersFor(() => ({ current: scope.replaced ? idle : latest.current }), ["current"]);
+  return [(...args) => followWrite(make(client.current, ...args)), shown];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */

@@ -5,14 +5,15 @@ import { onMount } from "svelte";
 import { createSubscriber } from "svelte/reactivity";
 import { follow } from "./effects.ts";
 import { useClient } from "./index.ts";
+import { useScope } from "./scope.ts";
 
 /** Keeps the component in a room with a state, and gives the others there. `undefined` stays out. */
 export function usePresence<State extends object>(
   place: () => Place<ReturnType<typeof useClient>["current"], State> | undefined,
 ): Presence<State> {
-  const [client, source] = [useClient(), presenceSource<State>()];
+  const [scope, client, source] = [useScope(), useClient(), presenceSource<State>()];
   onMount(() => {
-    const wanted = () => [client.current, readPlace(place())] as const;
+    const wanted = () => [client.current, scope.replaced ? undefined : readPlace(place())] as const;
     follow(wanted, (both) => source.follow(...both));
     return () => source.follow();
   });

@@ -17,6 +17,8 @@ import {
   sharedSignal,
   startsLive,
   statusSource,
+  usableClient,
+  type ProvidedScope,
   type Scope,
   type Source,
   type WriteState,
@@ -53,8 +55,8 @@ export type Refs<T> = { readonly [K in keyof T]-?: ComputedRef<T[K]> };
 
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): ComputedRef<AppClient> {
-  const { client } = useScope();
-  return computed(() => client as AppClient);
+  const scope = useScope();
+  return computed(() => usableClient(scope) as AppClient);
 }
 
 const changed = shallowRef();
@@ -63,7 +65,7 @@ const changes = sharedSignal(
   () => triggerRef(changed),
 );
 
-function useSource<T>(scope: Scope, getSource: () => Source<T>): ComputedRef<T> {
+function useSource<T>(scope: ProvidedScope, getSource: () => Source<T>): ComputedRef<T> {
   // Outside a component, as in a store, nothing hydrates and nothing is ever mounted.
   const component = getCurrentInstance();
   const hydrating = !!component?.vnode.el; // only a component that hydrates has an element so early
@@ -72,12 +74,15 @@ function useSource<T>(scope: Scope, getSource: () => Source<T>): ComputedRef<T> 
   const source = computed(getSource);
   if (hydrating) source.value.hydrate?.();
   watchEffect((onCleanup) => {
-    if (!live.value) return;
+    if (!live.value || scope.replaced) return;
     const followed = source.value;
     onCleanup(changes.follow(followed));
     changes.check(followed); // Vue runs this effect late, so the value may have been read and have changed since
   });
-  return computed(() => (live.value ? changes.read(source.value) : source.value.rendered));
+  return computed(() => {
+    if (scope.replaced) return source.value.blank ?? source.value.rendered;
+    return live.value ? changes.read(source.value) : source.value.rendered;
+  });
 }
 
 function refsOf<T>(value: ComputedRef<T>, fields: readonly (keyof T)[]): Refs<T> {
@@ -132,10 +137,9 @@ export function useKeptWrites(): ComputedRef<readonly KeptWrite[]> {
 export function useWrite<Args extends unknown[]>(
   make: (client: AppClient, ...args: Args) => Write,
 ): [run: (...args: Args) => Write, state: Readonly<Ref<WriteState>>] {
-  const client = useClient();
-  const state = shallowRef(idle);
+  const [scope, client, state] = [useScope(), useClient(), shallowRef(idle)];
   const follow = followLatestWrite((next) => (state.value = next));
-  return [(...args) => follow(make(client.value, ...args)), state];
+  return [(...args) => follow(make(client.value, ...args)), computed(() => (scope.replaced ? idle : state.value))];
 }
 
 /** Hears of every write that is not saved, also those of other tabs and from before a reload. */

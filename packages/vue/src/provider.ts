@@ -1,14 +1,6 @@
 /** The ways to give Vue's components a client. */
-import {
-  closeSoon,
-  expectSame,
-  innerScope,
-  keyOf,
-  makeClient,
-  type ProviderOptions,
-  type Scope,
-  type User,
-} from "@levada/client/binding";
+import { clientFrom, expectSame, innerScope, keyOf } from "@levada/client/binding";
+import type { ProvidedScope, ProviderOptions, Scope, User } from "@levada/client/binding";
 import {
   defineComponent,
   h,
@@ -19,6 +11,7 @@ import {
   onUnmounted,
   onUpdated,
   provide,
+  shallowRef,
   toRaw,
   toValue,
   watch,
@@ -28,19 +21,26 @@ import {
   type VNode,
 } from "vue";
 
-const key: InjectionKey<Scope> = Symbol("levada");
+const key: InjectionKey<ProvidedScope> = Symbol("levada");
 
-export function useScope(): Scope {
+export function useScope(): ProvidedScope {
   const scope = inject(key, undefined);
   if (!scope) throw new Error("Levada's composables need a <LevadaProvider> above them");
   return scope;
 }
 
-function scopeOf(outer: Scope | undefined, given: MaybeRefOrGetter<Partial<Scope>>): Scope {
+function scopeOf(outer: ProvidedScope | undefined, given: MaybeRefOrGetter<Partial<Scope>>): ProvidedScope {
   const client = () => toRaw(toValue(given).client);
-  const first = client();
-  watch(client, (next) => expectSame(first, next));
-  return innerScope(outer, first, () => toRaw(toValue(given).snapshot));
+  const [first, replaced] = [client(), shallowRef(false)];
+  // A component that is mounted anew for the next client stops these first, so its cleanups keep their own.
+  watch(client, (next) => (replaced.value = next !== first));
+  watch(client, (next) => expectSame(first, next), { flush: "post" });
+  return innerScope(
+    outer,
+    first,
+    () => toRaw(toValue(given).snapshot),
+    () => replaced.value,
+  );
 }
 
 /** Gives the whole app a client that never changes: `app.use(levada, { client })`. */
@@ -61,20 +61,18 @@ const root = (nodes: VNode[] | undefined) => (nodes?.length === 1 ? nodes[0] : n
 const Owner = defineComponent({
   ...options,
   setup(props, { slots }) {
-    const own = makeClient(props as ProviderOptions);
-    const given = props as Partial<Scope>;
-    const first = toRaw(given.client);
-    provideLevada(() => ({ client: own ?? first, snapshot: given.snapshot }));
-    // An error unmounts nothing, so this one waits until the first client's page is gone.
-    onUpdated(() => expectSame(first, toRaw(given.client)));
-    if (own) {
+    const given = () => toRaw((props as Partial<Scope>).client);
+    const { client, close, isSame, expectSame } = clientFrom({ ...props, client: given() } as ProviderOptions);
+    provideLevada(() => ({ client, snapshot: (props as Partial<Scope>).snapshot }));
+    onUpdated(() => expectSame(given()));
+    if (close) {
       // `Suspense` may put off the children's `onUnmounted` and this one with them, and runs none if it drops a pending branch.
       let mounted = false;
       onMounted(() => (mounted = true));
-      onUnmounted(() => mounted && closeSoon(own));
-      onScopeDispose(() => mounted || void nextTick(() => closeSoon(own)));
+      onUnmounted(() => mounted && close());
+      onScopeDispose(() => mounted || void nextTick(close));
     }
-    return () => (toRaw(given.client) === first ? root(slots.default?.()) : undefined);
+    return () => (isSame(given()) ? root(slots.default?.()) : undefined);
   },
 });
 
