@@ -59,13 +59,8 @@ GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 # Packages begin in the order given, so the slow ones are named first.
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
 UPSTREAM = ./internal/pg/upstream
-<<<<<<< HEAD
-TIMED = /internal/(changelog|follow|session/gateway|node|session/record|pg/.*|write.*)$$
 BUSY = /(lab/oracle|internal/(engine|engine/(groups|patch)|ivm|ivm/.*|store))$$
-=======
 TIMED = /internal/(changelog|follow|follow/fetch|session/gateway|node|session/record|pg/.*|write.*)$$
-BUSY = /(lab/oracle|internal/(engine|engine/(hub|group)|ivm|ivm/.*|store))$$
->>>>>>> d36fd44a (Split follow into apply, fetch and mend)
 OTHERS = go list ./... | grep -Ev '/(e2e|pg/upstream|cmd/levada-lab)$$'
 ROOMY = -parallel $(call at_least,2,$(CORES) / 4)
 TIMED_AT_ONCE = -p $(call at_least,2,$(CORES) / 2) $(ROOMY)
