@@ -15,7 +15,8 @@ var layers = strings.Fields(`
 	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row
 	internal/query internal/query/permit internal/query/compile internal/query/declare
 	internal/pg internal/changelog internal/store internal/follow internal/ivm
-	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover internal/session/resume
+	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover
+	internal/engine/rooms internal/engine/waits internal/session/resume
 	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress
 	internal/session/presence
 	internal/session/record internal/write internal/session/auth internal/session/admit internal/session/gateway internal/engine

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/groups"
+	"github.com/levada-sync/levada/internal/engine/rooms"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/protocol"
@@ -60,7 +61,7 @@ func (c *client) Refresh(claims query.Values) {
 }
 
 func (c *client) WatchRoom(table string, key map[string]json.RawMessage, tell func(string, *protocol.Error)) (release func()) {
-	var gate *groups.RoomGate
+	var gate *rooms.Gate
 	c.instance.do(func(*groups.Hub) { gate = c.group.WatchRoom(table, key, tell) })
 	return func() { c.instance.do(func(*groups.Hub) { gate.Release() }) }
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/engine/waits"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
@@ -54,7 +55,7 @@ func (in *instance) stats(h *groups.Hub) map[string]int64 {
 	for class, work := range queue.Done {
 		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()
 	}
-	for _, cause := range []groups.Cause{groups.SlowConnection, groups.NodeFull, groups.OwnWork, groups.SharedWork} {
+	for _, cause := range []waits.Cause{waits.SlowConnection, waits.NodeFull, waits.OwnWork, waits.SharedWork} {
 		stats["long_waits_"+string(cause)] = h.LongWaits(cause)
 	}
 	return stats
@@ -76,13 +77,13 @@ func (e *Engine) Subscribers(key compile.Key) int {
 }
 
 // User says why a user waits, or last waited.
-func (e *Engine) User(name string) groups.UserReport {
-	return ask(e, func(_ *instance, h *groups.Hub) groups.UserReport { report, _ := h.User(name); return report })
+func (e *Engine) User(name string) waits.UserReport {
+	return ask(e, func(_ *instance, h *groups.Hub) waits.UserReport { report, _ := h.User(name); return report })
 }
 
 // Users reports on at most so many of the users that are in a long wait, or have lately been.
-func (e *Engine) Users(most int) []groups.UserReport {
-	return ask(e, func(_ *instance, h *groups.Hub) []groups.UserReport { return h.Users(most) })
+func (e *Engine) Users(most int) []waits.UserReport {
+	return ask(e, func(_ *instance, h *groups.Hub) []waits.UserReport { return h.Users(most) })
 }
 
 // Borrow lends f the copy at the latest tick. It reports false if there is none. The instance cannot end before f does.

@@ -130,8 +130,8 @@ func (f *Frozen) SkipTo(plan *Plan, c *FeedChange) bool {
 		return false
 	}
 	_, feeds := f.sets(plan)
-	RetainAll(c.after)
-	ReleaseAll(feeds)
+	retainAll(c.after)
+	releaseAll(feeds)
 	copy(feeds, c.after)
 	return true
 }

@@ -32,26 +32,30 @@ func (k *retained) take(r rows.Row) rows.Row {
 func (r *Result) Retain() {
 	r.Rows.Retain()
 	r.Mentions.Retain()
-	RetainAll(r.Exports)
+	retainAll(r.Exports)
+}
+
+// RetainIn keeps the result's sets for as long as a retainer does.
+func (r *Result) RetainIn(by *rows.Retainer) {
+	by.Retain(r.Rows, r.Mentions)
+	by.Retain(r.Exports...)
 }
 
 // Release ends a Retain.
 func (r *Result) Release() {
 	r.Rows.Release()
 	r.Mentions.Release()
-	ReleaseAll(r.Exports)
+	releaseAll(r.Exports)
 }
 
-// RetainAll retains each of some feeds, and returns them.
-func RetainAll(feeds []rows.Set) []rows.Set {
+// retainAll retains each of some feeds until a releaseAll.
+func retainAll(feeds []rows.Set) {
 	for _, s := range feeds {
 		s.Retain()
 	}
-	return feeds
 }
 
-// ReleaseAll ends a RetainAll.
-func ReleaseAll(feeds []rows.Set) {
+func releaseAll(feeds []rows.Set) {
 	for _, s := range feeds {
 		s.Release()
 	}
@@ -60,13 +64,13 @@ func ReleaseAll(feeds []rows.Set) {
 // release lets go of all that the view retains. It frees nothing itself, so it is quick.
 func (v *View) release() {
 	v.result.Release()
-	ReleaseAll(v.feeds)
+	releaseAll(v.feeds)
 	v.retained.table.Release(v.retained.rows...)
 }
 
 func (v *View) setFeeds(feeds []rows.Set) {
-	RetainAll(feeds)
-	ReleaseAll(v.feeds)
+	retainAll(feeds)
+	releaseAll(v.feeds)
 	v.feeds = feeds
 }
 

@@ -275,7 +275,7 @@ func (p *pass) hydrate() {
 		feeds = p.in.Feeds
 	}
 	routes := routeState{keys: p.routes.keys[:0], wasted: p.routes.wasted, narrowedAt: p.routes.narrowedAt}
-	RetainAll(feeds)
+	retainAll(feeds)
 	p.release()
 	p.empty()
 	p.retained.rows, p.made = p.made[:0], p.retained.rows

@@ -8,7 +8,7 @@
 
 **Fix** (internal/engine/registry/publish.go). `publish` holds the former mentions until it returns.
 
-**Test.** `TestFormerMentionsAreHeldUntilTheyHaveBeenCompared`.
+**Test.** `TestFormerMentionsAreRetainedUntilTheyHaveBeenCompared`.
 
 **Cost.** Two atomic additions for each result of a view that has mentions. Not measured.
 

@@ -8,4 +8,4 @@
 
 **Fix and cost.** Those of VW1.
 
-**Test.** `TestFormerMentionsAreHeldUntilTheyHaveBeenCompared`.
+**Test.** `TestFormerMentionsAreRetainedUntilTheyHaveBeenCompared`.

@@ -25,11 +25,7 @@ func (h *Hub) check() {
 			}
 			queries, waiting = queries+len(g.queries.all), waiting+g.queries.count.unready
 			userBytes[g.user] += g.usage.bytes
-			for _, r := range g.rooms {
-				if r.view[0].View != nil {
-					uses[r.view[0].View]++
-				}
-			}
+			g.rooms.Views(func(v *views.View) { uses[v]++ })
 			for _, s := range g.queries.all {
 				s.views(func(v *views.View) { uses[v]++ })
 				s.common.views(func(v *views.View) { uses[v]++ })

@@ -70,7 +70,7 @@ func (g *Group) doChores() {
 					stillPaused = min(stillPaused, s.waits)
 				default:
 					overdue = append(overdue, s)
-					g.hub.waits.endWait(g, paused, forRepair, true)
+					g.endWait(paused, forRepair, true)
 				}
 			})
 		}
@@ -79,7 +79,7 @@ func (g *Group) doChores() {
 	}
 	for _, s := range overdue {
 		if s.state.unready() {
-			g.hub.waits.endWait(g, s.waits, waitsFor[s.state], true)
+			g.endWait(s.waits, waitsFor[s.state], true)
 		}
 		s.refuse(g.waitedTooLong())
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/engine/rooms"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/query"
@@ -50,7 +51,7 @@ type Group struct {
 	drops      *Drops
 	lag        *atomic.Int64 // as in an Arrival
 	choreAlarm sched.Alarm
-	rooms      []*RoomGate
+	rooms      rooms.Gates
 }
 
 type groupState uint8
@@ -162,7 +163,7 @@ func (g *Group) Refresh(claims query.Values) {
 	g.patcher.last.put(views.Stamp{}, nil)
 	g.claims, g.patcher.news.claims, g.patcher.last = claims, true, nil
 	g.generation++
-	g.reviewRooms(true)
+	g.rooms.Review(true)
 	for _, s := range g.queries.all {
 		if s.state != dormant {
 			s.bound = false
@@ -189,15 +190,11 @@ func (g *Group) Leave() {
 	g.user.setBytes(g, 0)
 	h.survey.publish(g, 0)
 	h.queue.Cancel(&g.task)
-	for len(g.rooms) > 0 {
-		g.rooms[0].Release()
-	}
+	g.rooms.Release()
 	h.patchAlarms.Clear(&g.patcher.alarm)
 	h.choreAlarms.Clear(&g.choreAlarm)
 	g.patcher.last.put(views.Stamp{}, nil)
-	if g.patcher.left = g.patcher.slots.sent; !g.patcher.reading {
-		g.patcher.endReading()
-	}
+	g.patcher.slots.release(&g.task)
 	g.patcher.slots, g.patcher.news, g.patcher.last, g.arrival = slots{}, news{}, nil, nil
 	h.migrator.leave(g.schema.Version)
 	if was != rehearsing {

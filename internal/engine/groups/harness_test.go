@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/engine/waits"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -426,7 +427,7 @@ func (d *device) join(replica resume.Replica) {
 
 func (d *device) name() string { return string(d.claims["sub"]) }
 
-func (d *device) report() UserReport {
+func (d *device) report() waits.UserReport {
 	report, _ := d.User(d.name())
 	return report
 }

@@ -1,7 +1,7 @@
 // Package groups connects client groups to the views that their queries need, and decides when each is sent a patch.
 //
 // A Hub joins four parts that know nothing of each other's work: the queue of tasks (package sched), the shared views
-// (registry), the schemas that clients are on (rollover), and the making of patches (group). What it adds is two state
+// (views), the schemas that clients are on (rollover), and the making of patches (patch). What it adds is two state
 // machines. A subscription (subscription.go) takes one query from its text to its views. A Group (group.go) is one task,
 // which compiles its client's queries (compile.go) and sends it patches (patcher.go).
 //
@@ -10,7 +10,7 @@
 //
 // The package has no clock, lock or goroutine. Its owner takes one lock around every call, and runs workers like this:
 //
-//	lock; SetTime; run := Next; unlock; run.Slice; lock; SetTime; End(run)
+//	lock; SetTime; fiber := Next; unlock; fiber.Slice; lock; SetTime; End(fiber)
 package groups
 
 import (
@@ -22,8 +22,10 @@ import (
 	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/engine/rollover"
+	"github.com/levada-sync/levada/internal/engine/rooms"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/engine/waits"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
@@ -84,8 +86,9 @@ type Hub struct {
 	all      []*Group          // the same, in an order that a simulation can repeat
 	users    users
 	migrator migrator
+	rooms    rooms.Node
 	refusals refusals
-	waits    waitLog
+	waits    waits.Log
 	survey   lagSurvey
 	round    round
 
@@ -135,14 +138,15 @@ type Arrival struct {
 // New starts at a whole version, and takes over the tick's snapshot. The Hub is to be shut down and closed.
 func New(config Config, first store.Tick) *Hub {
 	h := &Hub{config: config, groups: map[string]*Group{}, version: first.Version}
-	h.queue.Recover, h.queue.Deadline, h.migrator.hub, h.waits.hub = config.Recover, config.Limits.Wait, h, h
+	h.queue.Recover, h.queue.Deadline, h.migrator.hub = config.Recover, config.Limits.Wait, h
 	h.queue.MuchMemory = config.Limits.userMemory() / 4
 	h.registry = views.New(config.Views, &h.queue, first)
 	h.schemas = rollover.New(config.Epoch.Schema, config.Compiler)
+	h.rooms = rooms.Node{Queue: &h.queue, Views: h.registry, Schemas: h.schemas, Leave: h.migrator.leave}
 	return h
 }
 
-// Shutdown ends every group with a reason. After it, only End may be called, for the runs that are out, and then Close.
+// Shutdown ends every group with a reason. After it, only End may be called, for the fibers that are out, and then Close.
 func (h *Hub) Shutdown(reason *protocol.Error) {
 	for len(h.all) > 0 {
 		h.all[len(h.all)-1].fail(reason)
@@ -199,7 +203,7 @@ func (h *Hub) Compiler() *compile.Compiler { return h.schemas.Latest.Compiler }
 // Poll queues the work whose time has come, and returns when more may.
 func (h *Hub) Poll() (next time.Duration) {
 	now := h.now()
-	h.noticeFullness()
+	h.waits.NoticeLateness(now, h.queue.Late())
 	for g, ok := h.patchAlarms.Ring(now); ok; g, ok = h.patchAlarms.Ring(now) {
 		g.patcher.enqueue()
 	}
@@ -214,7 +218,7 @@ func (h *Hub) Poll() (next time.Duration) {
 // Next returns the slice of work that is most urgent, as sched.Queue.Next does.
 func (h *Hub) Next() *sched.Fiber { return h.queue.Next() }
 
-// End follows each slice of a run that Next has returned.
+// End follows each slice of a fiber that Next has returned.
 func (h *Hub) End(f *sched.Fiber) {
 	job := f.Job()
 	h.queue.End(f)

@@ -165,10 +165,11 @@ func (p *patcher) startLoad(step *patchStep, s *subscription, tick int64) {
 		})
 	}
 	s.load, s.passedOver = l, 0
-	step.loads = append(step.loads, startingLoad{&l.Load, [2]rows.Set{sets[0].Retain(), sets[1].Retain()}})
+	step.sets.Retainer.Retain(sets[:]...)
+	step.loads = append(step.loads, startingLoad{&l.Load, sets})
 }
 
-// startingLoad is a load whose rows a patchStep has yet to hand over. It retains the sets.
+// startingLoad is a load whose rows a patchStep has yet to hand over.
 type startingLoad struct {
 	*patch.Load
 	sets [2]rows.Set

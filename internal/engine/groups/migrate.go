@@ -54,7 +54,7 @@ func (m *migrator) begin() {
 		if g.schema.rehearsal != nil && g.schema.rehearsal.schema.Outdated() {
 			m.endRehearsal(g)
 		}
-		g.reviewRooms(false)
+		g.rooms.Review(false)
 		if g.schema.Ends != 0 {
 			g.planChores(g.schema.Ends)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
-	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/protocol"
@@ -91,13 +90,6 @@ type patchStep struct {
 func (p *patchStep) recycle() {
 	const mostSpare = 128
 	h := p.group.hub
-	for _, r := range p.sets.Replaced {
-		r.Old.Release()
-	}
-	for _, l := range p.loads {
-		ivm.ReleaseAll(l.sets[:])
-	}
-	p.group.patcher.endReading()
 	*p = patchStep{sets: patch.Sets{Replaced: p.sets.Replaced[:0]}}
 	if len(h.patchSteps) < mostSpare {
 		h.patchSteps = append(h.patchSteps, p)
@@ -208,7 +200,7 @@ func (p *patchStep) Finish(err error) {
 		}
 		g.arrival.endLoading()
 		if g.arrival = nil; p.patch.First {
-			g.reviewRooms(false)
+			g.rooms.Review(false)
 		}
 		h.Stats.countPatch(&p.patch, p.bytes)
 		g.recorder.plan(g)

@@ -8,8 +8,6 @@ import (
 	"github.com/levada-sync/levada/internal/engine/rollover"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
-	"github.com/levada-sync/levada/internal/ivm"
-	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -39,15 +37,6 @@ type patcher struct {
 	loader patch.Loader
 	post   func(func())
 	loads  int
-
-	// While a step is reading the sent sets, those of a group that has left are kept for it.
-	reading bool
-	left    []rows.Set
-}
-
-func (p *patcher) endReading() {
-	ivm.ReleaseAll(p.left)
-	p.reading, p.left = false, nil
 }
 
 // busyRetry is how soon a group is looked at again when its socket could not take a patch.
@@ -267,7 +256,7 @@ func (p *patcher) Wake() {
 
 // patchAt takes all that a patch at a tick needs.
 func (p *patcher) patchAt(at views.Stamp) sched.Step {
-	p.hub.waits.endPatchWait(p.group)
+	p.group.endPatchWait()
 	step := p.newPatchStep(p.group.schema.Client, at.Version)
 	step.tables = p.tables
 	p.answer(step, at.Tick)
@@ -300,7 +289,7 @@ func (p *patcher) refusePassedOver() {
 		case s.passedOver == 0:
 			s.passedOver = max(now, 1)
 		case now >= g.user.deadline(p.hub, s.passedOver):
-			p.hub.waits.endWait(g, s.passedOver, forRepair, true)
+			g.endWait(s.passedOver, forRepair, true)
 			s.refuse(g.waitedTooLong())
 		}
 	}
@@ -353,7 +342,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 		step = new(patchStep)
 	}
 	from := p.replica.position
-	p.reading = true
+	step.sets.Retainer = p.group.task.Retainer()
 	step.group, step.replica, step.schema, step.burst = p.group, p.replica, schema, p.timer.burst
 	step.tables, step.keeps = p.replica.tables, p.loads > 0
 	step.patch = protocol.Patch{

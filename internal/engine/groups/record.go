@@ -71,7 +71,7 @@ func (r *recorder) start(g *Group) sched.Step {
 	}
 	r.due, r.paid, r.late = 0, max(r.paid, now)+recordEvery, false
 	step := &recordStep{group: g, record: patch.Record{Client: g.client, Position: g.patcher.replica.position}}
-	step.sets, g.patcher.reading = g.patcher.slots.sent, true
+	step.sets = g.patcher.slots.sent
 	for _, s := range g.queries.all {
 		if s.complete {
 			step.record.Queries, step.views = append(step.record.Queries, patch.RecordedQuery{ID: s.id}), append(step.views, s.parts[0].View)
@@ -98,4 +98,4 @@ func (step *recordStep) Run(fiber *sched.Fiber) {
 }
 
 // Finish implements sched.Step. A record that fails only makes a later resume larger.
-func (step *recordStep) Finish(error) { step.group.patcher.endReading() }
+func (step *recordStep) Finish(error) {}

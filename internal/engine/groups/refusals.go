@@ -44,7 +44,7 @@ func userHasTooMuch(limit int) error {
 // deadline returns when a query that has waited since some time is refused. For a user who keeps to its share, the wait
 // counts only from when the node was last full. That user's tasks have their turn, and a refusal would only have them done again.
 func (u *user) deadline(h *Hub, since time.Duration) time.Duration {
-	wait, full := h.config.Limits.Wait, h.waits.fullAt
+	wait, full := h.config.Limits.Wait, h.waits.FullAt()
 	if lately := full - wait/2; !u.HadDebt(lately) && !u.upkeep.HadDebt(lately) {
 		since = max(since, full)
 	}

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/rollover"
+	"github.com/levada-sync/levada/internal/engine/rooms"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -50,7 +52,7 @@ func (g *Group) bindSession() {
 	defer old.release(h) // afterwards, so that a gate which stays the same is not hydrated again
 	g.session = nil
 	g.patcher.slots.forgetSession()
-	g.reviewRooms(false)
+	g.rooms.Review(false)
 	if !ruled {
 		g.patcher.sendSoon()
 		return
@@ -98,7 +100,7 @@ func (s *session) release(h *Hub) {
 }
 
 func (s *session) fact() (_ compile.Fact, ready bool, err error) {
-	if ready, _, err = inspect(s.gate[:]); ready && s.gate[0].View != nil {
+	if ready, _, err = views.Inspect(s.gate[0]); ready && s.gate[0].View != nil {
 		return s.gate[0].Fact(), true, err
 	}
 	return compile.Nothing, ready, err
@@ -130,8 +132,27 @@ func (g *Group) reviewSession() {
 		g.patcher.sendSoon()
 	}
 	if s.state != was {
-		g.reviewRooms(false)
+		g.rooms.Review(false)
 	}
+}
+
+// WatchRoom starts a gate, which lasts until its Release or the group's end.
+func (g *Group) WatchRoom(table string, key query.Values, tell func(string, *protocol.Error)) *rooms.Gate {
+	if g.state == left {
+		return new(rooms.Gate)
+	}
+	return g.rooms.Watch(&g.hub.rooms, g, table, key, tell)
+}
+
+// Standing implements rooms.Member.
+func (g *Group) Standing() (s rooms.Standing, known bool) {
+	if g.state != live || g.hub.Err() != nil {
+		return s, false
+	} else if g.session != nil {
+		s.Session = g.session.gate[0].View
+	}
+	s.Claims, s.HasSession, s.SessionEnded = g.claims, g.hasSession(), g.session.is(sessionEnded)
+	return s, true
 }
 
 // hasSession reports that the group needs none, or has one under the latest schema, even if it has news to review.

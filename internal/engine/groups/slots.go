@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/engine/patch"
+	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -180,7 +181,19 @@ func (ss *slots) replace(i int, set rows.Set, sets *patch.Sets) {
 	if old := ss.sent[i]; old != set {
 		ss.tables[i] = patch.TablesOf(set.Tables())
 		ss.size += countsFor(set) - countsFor(old)
-		ss.sent[i], sets.Replaced = set.Retain(), append(sets.Replaced, patch.Replaced{Place: i, Old: old})
+		ss.sent[i] = set.Retain()
+		sets.Replace(i, old)
+	}
+}
+
+// release ends the references to the sent sets. If a step of the group has begun, they pass to that, since it may have been lent them.
+func (ss *slots) release(task *sched.Task) {
+	if task.Begun() {
+		task.Retainer().TakeOver(ss.sent...)
+		return
+	}
+	for _, set := range ss.sent {
+		set.Release()
 	}
 }
 

@@ -107,7 +107,7 @@ func (s *subscription) become(next subscriptionState) {
 		s.waits = g.hub.now()
 		g.planChores(s.waits + g.hub.config.Limits.Wait)
 	} else if s.state.unready() && !next.unready() {
-		g.hub.waits.endWait(g, s.waits, waitsFor[s.state], false)
+		g.endWait(s.waits, waitsFor[s.state], false)
 	}
 	g.hub.Stats.Waiting += bit(next.unready()) - bit(s.state.unready())
 	g.queries.update(s, next, s.complete)
@@ -126,7 +126,7 @@ func (s *subscription) review() {
 	if s.state != gating && (s.state < watching || s.state > ready) {
 		return
 	}
-	gatesReady, revisions, err := inspect(s.gates)
+	gatesReady, revisions, err := views.Inspect(s.gates...)
 	if err == nil && s.common != nil && s.state != gating {
 		err = s.common.err()
 	}
@@ -145,7 +145,7 @@ func (s *subscription) review() {
 			return
 		}
 		var partsReady bool
-		if partsReady, _, err = inspect(s.parts[:]); partsReady && s.state == hydrating {
+		if partsReady, _, err = views.Inspect(s.parts[:]...); partsReady && s.state == hydrating {
 			s.becomeReady()
 		} else if errors.Is(err, ivm.ErrOverBudget) && s.awaitsChoice() {
 			return
@@ -185,21 +185,6 @@ func (s *subscription) awaitsChoice() bool {
 type reviewer struct{ *Group }
 
 func (r reviewer) Wake() { r.StateChanged() }
-
-// inspect reports whether some views are all ready, and returns the sum of their revisions and the first of their errors.
-func inspect(uses []views.Use) (allReady bool, revisions uint32, err error) {
-	allReady = true
-	for _, u := range uses {
-		if u.View == nil {
-			continue
-		}
-		if err := u.Err(); err != nil {
-			return false, 0, err
-		}
-		allReady, revisions = allReady && u.Ready(), revisions+u.Revision()
-	}
-	return allReady, revisions, nil
-}
 
 func (s *subscription) becomeReady() {
 	g := s.group

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/engine/waits"
 )
 
 // user is what all groups of one user share.
@@ -31,7 +32,7 @@ type user struct {
 	openings  uint32
 	withholds bool
 	// lastWait is its latest long wait, if any.
-	lastWait *Wait
+	lastWait *waits.Wait
 }
 
 func (u *user) isAsNew(now time.Duration) bool {
@@ -168,8 +169,6 @@ func (u *user) shed(bytes int, sizeOf func(*views.View) int, reason error) {
 		}
 	}
 	for _, g := range u.groups { // the rest is retained by its rooms
-		for len(g.rooms) > 0 {
-			g.rooms[0].giveUp()
-		}
+		g.rooms.GiveUp()
 	}
 }

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/levada-sync/levada/internal/engine/waits"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
 // expectWait checks what a wait was for, its cause, and whether it ended in a refusal.
-func (n *node) expectWait(w *Wait, what string, cause Cause, refused bool) {
+func (n *node) expectWait(w *waits.Wait, what string, cause waits.Cause, refused bool) {
 	n.Helper()
 	if w == nil {
 		n.Fatalf("no wait for %s is reported", what)
@@ -23,7 +24,7 @@ func TestAWaitForAUsersOwnWorkIsRememberedAfterItHasLeft(t *testing.T) {
 	other := n.crowd(1)[0]
 	d := n.scan(1, 1)
 	n.runFor(1500 * time.Millisecond)
-	n.expectWait(d.report().Now, waitsFor[hydrating], OwnWork, false)
+	n.expectWait(d.report().Now, waitsFor[hydrating], waits.OwnWork, false)
 	n.expect("the users who are listed meanwhile", len(n.Users(10)), 1)
 
 	n.runUntil(d.answered(0))
@@ -31,11 +32,11 @@ func TestAWaitForAUsersOwnWorkIsRememberedAfterItHasLeft(t *testing.T) {
 	n.wait(time.Minute)
 	other.group.Leave() // which makes the hub forget the first user's account
 	r, known := n.User("1")
-	n.expectWait(r.Last, waitsFor[hydrating], OwnWork, false)
+	n.expectWait(r.Last, waitsFor[hydrating], waits.OwnWork, false)
 	n.expect("known, waiting, and the wait's length and age",
 		[]any{known, r.Now != nil, r.Last.Took.Truncate(time.Second), r.Last.Ago.Truncate(time.Second)},
 		[]any{false, false, 2 * time.Second, time.Minute})
-	n.expect("users listed, and waits counted", []any{len(n.Users(10)), n.LongWaits(OwnWork)}, []int{1, 1})
+	n.expect("users listed, and waits counted", []any{len(n.Users(10)), n.LongWaits(waits.OwnWork)}, []int{1, 1})
 }
 
 func TestAWaitOnAFullNodeIsNotBlamedOnItsUser(t *testing.T) {
@@ -46,8 +47,8 @@ func TestAWaitOnAFullNodeIsNotBlamedOnItsUser(t *testing.T) {
 	d.open(valued, 4)
 	n.SetTime(n.now() + 2*time.Second) // no core has had time for it
 	n.wait(time.Second)
-	n.expectWait(d.report().Last, waitsFor[hydrating], NodeFull, false)
-	n.expect("waits counted for its two queries", n.LongWaits(NodeFull), 1)
+	n.expectWait(d.report().Last, waitsFor[hydrating], waits.NodeFull, false)
+	n.expect("waits counted for its two queries", n.LongWaits(waits.NodeFull), 1)
 }
 
 func TestAWaitForASlowSocketIsToldApart(t *testing.T) {
@@ -57,10 +58,10 @@ func TestAWaitForASlowSocketIsToldApart(t *testing.T) {
 	d.busy = true
 	n.commit(n.op(row.Update, "notice", 0, 5))
 	n.wait(2 * time.Second)
-	n.expectWait(d.report().Now, forPatch, SlowConnection, false)
+	n.expectWait(d.report().Now, forPatch, waits.SlowConnection, false)
 	d.busy = false
 	n.wait(time.Second)
-	n.expectWait(d.report().Last, forPatch, SlowConnection, false)
+	n.expectWait(d.report().Last, forPatch, waits.SlowConnection, false)
 	n.expect("it still waits", d.report().Now != nil, false)
 }
 
@@ -70,7 +71,7 @@ func TestAWaitThatEndsInARefusalIsRememberedHoweverShort(t *testing.T) {
 	n.stuck = hydrations
 	d.open(valued, 3)
 	n.wait(time.Second)
-	n.expectWait(d.report().Last, waitsFor[hydrating], SharedWork, true)
+	n.expectWait(d.report().Last, waitsFor[hydrating], waits.SharedWork, true)
 }
 
 // The client has long been held by a view when it opens a second query, which that view serves too.

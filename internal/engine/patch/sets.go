@@ -11,8 +11,15 @@ import (
 // only those that do not are listed twice.
 type Sets struct {
 	After    []rows.Set
-	Tables   []Tables   // of each of After
-	Replaced []Replaced // sorted by place
+	Tables   []Tables       // of each of After
+	Replaced []Replaced     // sorted by place
+	Retainer *rows.Retainer // of the step that makes the patch
+}
+
+// Replace takes over the reference to the set that a place has had.
+func (s *Sets) Replace(place int, old rows.Set) {
+	s.Retainer.TakeOver(old)
+	s.Replaced = append(s.Replaced, Replaced{place, old})
 }
 
 // Tables is a short form of rows.Set.Tables. A group keeps it beside each set, and so need not read most of those.

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"runtime/debug"
 	"time"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
 )
 
 // ErrCancelled is the error of a step whose task was cancelled.
@@ -37,8 +39,9 @@ type Fiber struct {
 	cost     time.Duration // of the present slice
 	slice    time.Duration // the cost at which it pauses
 	err      error
+	retainer rows.Retainer
 
-	memory       int     // as Task.Retains last gave it
+	memory       int     // as Task.SetMemory last gave it
 	continuedFor *Client // among whose account's continued tasks the present slice counts, even if the payer changes meanwhile
 
 	leadsUntil time.Duration // it is among the leaders until ran reaches this
@@ -137,10 +140,8 @@ func (f *Fiber) runStep(recovers bool) {
 
 func (q *Queue) recycle(f *Fiber) {
 	const mostSpare = 256
-	if f.class.KeepsUp() {
-		q.keepingUp--
-	}
-	*f = Fiber{next: f.next, yield: f.yield, stop: f.stop}
+	f.retainer.Release()
+	*f = Fiber{retainer: f.retainer, next: f.next, yield: f.yield, stop: f.stop}
 	if len(q.spare) < mostSpare {
 		q.spare = append(q.spare, f)
 	} else {

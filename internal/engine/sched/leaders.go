@@ -49,7 +49,7 @@ func (l *leaders) turn(t *Task, now, deadline time.Duration) *Task {
 	return t
 }
 
-// remove takes a run that has ended.
+// remove takes a fiber that has ended.
 func (l *leaders) remove(f *Fiber) {
 	if f.leadsUntil == 0 {
 		return

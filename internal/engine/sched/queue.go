@@ -25,6 +25,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
 )
 
 // Job is something that has work from time to time, such as a view.
@@ -76,8 +78,12 @@ func (t *Task) Class() Class { return t.class }
 // Begun reports whether the task is between its Start and its Finish.
 func (t *Task) Begun() bool { return t.state == running || t.state == paused }
 
-// Retains says how many bytes a paused task retains. One that retains little is never a reason to throttle its user.
-func (t *Task) Retains(bytes int) { t.fiber.memory = bytes }
+// Retainer takes all that a step is given to read, from its Start on. A step that pauses outlasts its rows.Turn, so nothing else
+// keeps that. The queue releases it after the step's Finish, however the step has ended. The task must have begun.
+func (t *Task) Retainer() *rows.Retainer { return &t.fiber.retainer }
+
+// SetMemory says how many bytes a paused task retains. One that retains little is never a reason to throttle its user.
+func (t *Task) SetMemory(bytes int) { t.fiber.memory = bytes }
 
 // Ran returns for how long the task has had a core since it began, or 0 if it has not begun.
 func (t *Task) Ran() time.Duration {
@@ -95,7 +101,7 @@ type Queue struct {
 	Recover bool
 	// Deadline, if set, is about how long the owner lets a task wait before it cancels that.
 	Deadline time.Duration
-	// MuchMemory, if set, is the memory beyond which a user's large tasks (see Task.Retains) have only fewCores at a time.
+	// MuchMemory, if set, is the memory beyond which a user's large tasks (see Task.SetMemory) have only fewCores at a time.
 	// What one user retains, and the garbage that it makes, would otherwise grow with the node's cores.
 	MuchMemory int
 	// Done counts the work that has been charged, for each Class.
@@ -197,7 +203,7 @@ func (q *Queue) Foreground(t *Task, payer *Client, class Class) {
 	}
 }
 
-// Cancel takes a task out of the backlog. If it has begun, it finishes with ErrCancelled: at once if it is paused, and
+// Cancel takes a task out of the queue. If it has begun, it finishes with ErrCancelled: at once if it is paused, and
 // otherwise when its present slice ends.
 func (q *Queue) Cancel(t *Task) {
 	switch t.again = false; t.state {
@@ -241,7 +247,9 @@ func (q *Queue) Next() *Fiber {
 		if t.fiber.step, q.starting = t.Job.Start(), nil; t.fiber.step != nil {
 			return t.fiber
 		}
-		q.release(t.fiber)
+		f := t.fiber
+		q.release(f)
+		q.recycle(f)
 	}
 	return nil
 }
@@ -322,16 +330,17 @@ func (q *Queue) finish(f *Fiber) {
 	if f.cancelled && f.err == nil {
 		f.err = ErrCancelled
 	}
-	step, err := f.step, f.err
 	q.release(f)
-	step.Finish(err)
+	defer q.recycle(f)
+	f.step.Finish(f.err)
 }
 
 // release makes a task idle, or queues it again if that was asked for meanwhile.
 func (q *Queue) release(f *Fiber) {
 	t := f.task
-	q.leaders.remove(f)
-	q.recycle(f)
+	if q.leaders.remove(f); f.class.KeepsUp() {
+		q.keepingUp--
+	}
 	if t.state, t.fiber = idle, nil; t.again {
 		t.again = false
 		q.Add(t, t.payer, t.nextClass, q.Now)

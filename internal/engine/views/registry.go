@@ -134,6 +134,21 @@ type Use struct {
 	place int32 // among the view's subscribers
 }
 
+// Inspect reports whether some views are all ready, and returns the sum of their revisions and the first of their errors.
+func Inspect(uses ...Use) (allReady bool, revisions uint32, err error) {
+	allReady = true
+	for _, u := range uses {
+		if u.View == nil {
+			continue
+		}
+		if err := u.Err(); err != nil {
+			return false, 0, err
+		}
+		allReady, revisions = allReady && u.Ready(), revisions+u.Revision()
+	}
+	return allReady, revisions, nil
+}
+
 // ErrRetired is the error of a view that reads what a migration has removed.
 var ErrRetired = errors.New("a migration has removed what the view reads")
 
@@ -172,7 +187,7 @@ func (r *Registry) Acquire(u *Use, form compile.Form, base *View, s Subscriber, 
 	*u = Use{View: v}
 	v.join(s, u)
 	if v.class = min(v.class, class); u.place == 0 {
-		v.setSize(v.Size())
+		v.moveCharge(nil)
 	}
 	if v.state != current {
 		r.queue.Foreground(&v.task, s.Payer(class), class)
@@ -194,11 +209,16 @@ func (r *Registry) Release(u *Use) {
 	if v == nil {
 		return
 	}
-	if v.leave(u); len(v.subscribers()) == 0 {
+	if u.place > 0 {
+		v.leave(u)
+	} else {
+		charged := v.chargedTo()
+		v.leave(u)
+		v.moveCharge(charged)
+	}
+	if len(v.subscribers()) == 0 {
 		v.end(sched.ErrCancelled)
 		r.views.removeID(v)
-	} else if u.place == 0 {
-		v.setSize(v.Size())
 	}
 	*u = Use{}
 }

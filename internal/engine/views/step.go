@@ -32,7 +32,7 @@ type step struct {
 	damage     error
 
 	fiber   *sched.Fiber
-	counted int // of the work, which has been reported to the run
+	counted int // of the work, which has been reported to the fiber
 }
 
 // Start implements sched.Job. A view that is behind is repaired, and any other is hydrated.
@@ -70,9 +70,11 @@ func (v *View) Start() sched.Step {
 		feedAfter(v, at)
 	}
 	s.pinned, v.reached = v.pinned, s.tick.number
-	s.last.Retain() // the step may pause, and the view may end meanwhile
-	ivm.RetainAll(s.in.Feeds)
+	retainer := v.task.Retainer() // the step may pause, and the view may end meanwhile
+	s.last.RetainIn(retainer)
+	retainer.Retain(s.in.Feeds...)
 	s.tick.Snapshot.Retain()
+	retainer.TakeOverOther(s.tick.Snapshot)
 	return s
 }
 
@@ -98,12 +100,8 @@ func (r *Registry) newStep() *step {
 	return s
 }
 
-// recycle ends the references that Start took, once nothing of the step is left to run.
 func (s *step) recycle(r *Registry) {
 	const mostSpare, largest = 256, 1024
-	s.tick.Snapshot.Release()
-	ivm.ReleaseAll(s.in.Feeds)
-	s.last.Release()
 	clear(s.in.Changes)
 	clear(s.hits)
 	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
@@ -172,7 +170,7 @@ func (v *View) SliceEnded() {
 	}
 	if v.body.running != nil {
 		size := v.body.running.Size()
-		v.task.Retains(size)
+		v.task.SetMemory(size)
 		v.setSize(max(v.Size(), size+viewSize))
 	}
 	if v.state != empty {

@@ -35,15 +35,15 @@ type tick struct {
 	truncated []*row.Table
 	bulk      []bool // for each change, whether its commit is bulk work; nil if none is
 	arrived   time.Duration
-	feeds     []rows.Set // retained for the hits that it has given personal parts
-	bytes     int        // of the old and new rows of its changes
-	rebound   int        // clients for which it may have changed which views they need
-	pins      int        // views for which this is the first tick that they have yet to finish
+	feeds     rows.Retainer // for the hits that it has given personal parts
+	bytes     int           // of the old and new rows of its changes
+	rebound   int           // clients for which it may have changed which views they need
+	pins      int           // views for which this is the first tick that they have yet to finish
 }
 
 // keepFeeds returns the exports of a result, which are valid for as long as the tick is kept.
 func (t *tick) keepFeeds(of *ivm.Result) *ivm.Result {
-	t.feeds = append(t.feeds, ivm.RetainAll(of.Exports)...)
+	t.feeds.Retain(of.Exports...)
 	return &ivm.Result{Exports: of.Exports}
 }
 
@@ -68,7 +68,7 @@ func (t *tick) letGo() {
 func (t *tick) release() {
 	t.next.Store(nil)
 	t.letGo()
-	ivm.ReleaseAll(t.feeds)
+	t.feeds.Release()
 }
 
 // ticks is the recent ticks, without a gap.

@@ -26,12 +26,11 @@ type View struct {
 	*activity // the registry's resting one while the view is current
 	history
 	audience
-	body      body
-	plan      *plan
-	args      string
-	base      *View          // of a personal part
-	extras    *extras        // nil until one of them is set
-	chargedTo *sched.Account // to which size is charged
+	body   body
+	plan   *plan
+	args   string
+	base   *View   // of a personal part
+	extras *extras // nil until one of them is set
 
 	routing
 	id            ID
@@ -190,7 +189,7 @@ func (v *View) Rows(tick int64) (set rows.Set, superseded bool) {
 func (v *View) Size() int { return int(v.size) }
 
 // IsChargedTo reports whether the view's size counts as an account's memory.
-func (v *View) IsChargedTo(a *sched.Account) bool { return v.chargedTo == a }
+func (v *View) IsChargedTo(a *sched.Account) bool { return v.chargedTo() == a }
 
 func (v *View) setState(s state) {
 	count := func(s state) int64 { return bit(s == empty || s == stale) }
@@ -206,25 +205,36 @@ func bit(set bool) int64 {
 	return 0
 }
 
-// setSize charges the view's memory to its first subscriber.
+// chargedTo returns the account that has the view's memory, which is that of its first subscriber, or nil.
+func (v *View) chargedTo() *sched.Account {
+	if len(v.subscribers()) == 0 || v.state == ended {
+		return nil
+	}
+	return v.subscribers()[0].Payer(sched.Opening).Account
+}
+
 func (v *View) setSize(size int) {
-	charge := func(bytes int) {
-		if v.chargedTo != nil {
-			v.chargedTo.Memory += bytes
-			v.plan.Memory += int64(bytes)
-			v.plan.registry.Stats.Memory += int64(bytes)
-		}
-	}
 	size = min(size, math.MaxInt32)
-	before, chargedTo := v.Size(), v.chargedTo
-	charge(-before)
-	if v.size, v.chargedTo = int32(size), nil; v.state != ended {
-		v.chargedTo = v.subscribers()[0].Payer(sched.Opening).Account
+	v.plan.registry.Stats.Charged += int64(max(size-v.Size(), 0))
+	v.charge(v.chargedTo(), size-v.Size())
+	v.size = int32(size)
+}
+
+// moveCharge follows a change of the first subscriber. It takes the account that had the view's memory before.
+func (v *View) moveCharge(from *sched.Account) {
+	if to := v.chargedTo(); to != from {
+		v.charge(from, -v.Size())
+		v.charge(to, v.Size())
+		v.plan.registry.Stats.Charged += int64(v.size) * bit(to != nil)
 	}
-	if charge(size); v.chargedTo != chargedTo {
-		before = 0
+}
+
+func (v *View) charge(to *sched.Account, bytes int) {
+	if to != nil {
+		to.Memory += bytes
+		v.plan.Memory += int64(bytes)
+		v.plan.registry.Stats.Memory += int64(bytes)
 	}
-	v.plan.registry.Stats.Charged += int64(max(size-before, 0))
 }
 
 // settle derives the state of a hydrated view that is not running from its hits.
@@ -300,13 +310,13 @@ func (v *View) end(reason error) {
 	if v.state == ended {
 		return
 	}
+	v.setSize(0)
 	v.setState(ended)
 	v.takesAll.Store(hasEnded)
 	r.Stats.Rows -= int64(v.newest.Rows.Len())
 	if len(v.subscribers()) > 0 {
 		v.extend().err = reason
 	}
-	v.setSize(0)
 	if v.clear(); v.activity != &r.activities.resting {
 		v.drop()
 		r.queue.Cancel(&v.task)

@@ -3,6 +3,7 @@ package rows
 import (
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/levada-sync/levada/internal/sys/slab"
@@ -124,12 +125,13 @@ func (b *builder) layOut(members []Member) Set {
 
 // finish makes a page or a root the set that has been built.
 func (b *builder) finish(block slab.Block) Set {
-	if block != 0 {
-		h := headerOf(block)
-		h.rows, h.bytes, h.tables, h.lineage = int32(b.rows), int64(b.bytes), b.tables, b.lineage
-		h.refs.Store(1)
+	if block == 0 {
+		return Set{}
 	}
-	return Set{block}
+	h := headerOf(block)
+	h.rows, h.bytes, h.tables, h.lineage, h.generation = int32(b.rows), int64(b.bytes), b.tables, b.lineage, rand.Uint32()|1
+	h.refs.Store(1)
+	return Set{block, h.generation}
 }
 
 func (b *builder) alloc(size int) slab.Block { return b.heap.Alloc((headerSize + size + 7) &^ 7) }

@@ -122,7 +122,7 @@ func (t *Table) Sweep() (more bool) {
 		if d.bundle {
 			rows = Bundle{d.block}.free(room[:0])
 		} else if d.block != 0 {
-			rows = t.free(Set{d.block}, room[:0])
+			rows = t.free(Set{block: d.block}, room[:0])
 		} else if len(rows) == 0 {
 			break
 		}

@@ -48,7 +48,7 @@ func (t *Table) free(s Set, ended []Row) []Row {
 	if h.width == 0 {
 		return t.freePage(page(s.block), ended)
 	}
-	earlier, later := Set{h.earlier}, Set{h.later}
+	earlier, later := Set{block: h.earlier}, Set{block: h.later}
 	for i, p := range slab.From[page](s.block, headerSize)[:1<<h.width] {
 		if p != 0 && p != earlier.page(i) && p != later.page(i) {
 			ended = t.freePage(p, ended)

@@ -31,14 +31,17 @@ type Row struct {
 	block slab.Block
 }
 
-// A row's block has these parts, in which each number but the first is a varint:
+// A row's block has these parts, in which each number but the first two is a varint:
 //
 //	refs      4 bytes
+//	check     2 bytes of the Key, which show a late release once another row has the block
 //	item      the table, the length of the cells, and the cells, just as a patch has them
 //	sum       4 bytes, only if the cells have at least summed bytes
 //	key       twice its length, plus one if its bytes follow because the cells do not start with them
 //	version
-const refsSize, summed = 4, 128
+const checkAt, itemAt, summed = 4, 6, 128
+
+func (k Key) check() uint16 { return uint16(k ^ k>>16) }
 
 // content is a row that is not yet in a block.
 type content struct {
@@ -47,9 +50,10 @@ type content struct {
 	version    uint64
 }
 
-func (c *content) write(heap *slab.Heap) slab.Block {
+func (c *content) write(heap *slab.Heap, key Key) Row {
 	var headRoom, tailRoom [32]byte
-	head := binary.AppendUvarint(binary.AppendUvarint(headRoom[:refsSize], uint64(c.table)), uint64(len(c.cells)))
+	binary.LittleEndian.PutUint16(headRoom[checkAt:], key.check())
+	head := binary.AppendUvarint(binary.AppendUvarint(headRoom[:itemAt], uint64(c.table)), uint64(len(c.cells)))
 	tail, apart := tailRoom[:0], c.key
 	if len(c.cells) >= summed {
 		tail = tail[:4]
@@ -69,11 +73,18 @@ func (c *content) write(heap *slab.Heap) slab.Block {
 	if cells := b.Bytes()[len(head):]; len(c.cells) >= summed { // of the copy, or the caller's buffers would have to be in the heap
 		binary.LittleEndian.PutUint32(cells[len(c.cells):], protocol.Hash(c.table, cells[:len(c.cells)]))
 	}
-	Row{block: b}.refs().Store(1)
-	return b
+	r := Row{key, b}
+	r.refs().Store(1)
+	return r
 }
 
-func (r Row) refs() *atomic.Int32 { return slab.At[atomic.Int32](r.block) }
+// refs returns the row's count of references. In any build, it panics if the row's block is free, or that of another row.
+func (r Row) refs() *atomic.Int32 {
+	if binary.LittleEndian.Uint16(r.block.Bytes()[checkAt:]) != r.Key.check() {
+		panic("rows: a row is retained or released after it was freed")
+	}
+	return slab.At[atomic.Int32](r.block)
+}
 
 func uvarint(b []byte, at int) (value uint64, end int) {
 	if b[at] < 0x80 {
@@ -86,7 +97,7 @@ func uvarint(b []byte, at int) (value uint64, end int) {
 // item returns the row's block, its table, and where its cells are.
 func (r Row) item() (b []byte, table uint32, start, end int) {
 	b = r.block.Bytes()
-	id, at := uvarint(b, refsSize)
+	id, at := uvarint(b, itemAt)
 	size, start := uvarint(b, at)
 	return b, uint32(id), start, start + int(size)
 }
@@ -125,7 +136,7 @@ func (r Row) KeyCells() row.Row { return r.content().key }
 
 // Table returns the id of the row's table.
 func (r Row) Table() uint32 {
-	id, _ := uvarint(r.block.Bytes(), refsSize)
+	id, _ := uvarint(r.block.Bytes(), itemAt)
 	return uint32(id)
 }
 
@@ -157,13 +168,13 @@ func (r Row) SameCells(other Row) bool {
 // AppendPut adds the row to the puts of a patch.
 func (r Row) AppendPut(to protocol.Items) protocol.Items {
 	b, _, _, end := r.item()
-	return append(to, b[refsSize:end]...)
+	return append(to, b[itemAt:end]...)
 }
 
 // PutSize returns how many bytes AppendPut adds.
 func (r Row) PutSize() int {
 	_, _, _, end := r.item()
-	return end - refsSize
+	return end - itemAt
 }
 
 // AppendDelete adds the row to the deletes of a patch.

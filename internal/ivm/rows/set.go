@@ -22,7 +22,10 @@ type Member struct {
 //
 // Nearly every set is one page. A large one is a header and a power of two of pages, chosen by the top bits of the keys.
 // Apply copies only the pages that it changes, so a small change of a large set is cheap, and so is the Diff between the two.
-type Set struct{ block slab.Block }
+type Set struct {
+	block      slab.Block
+	generation uint32 // as in its header
+}
 
 // header starts a page, and a set of several.
 type header struct {
@@ -35,6 +38,8 @@ type header struct {
 	lineage        uint8
 	width          uint8 // of a set: how many bits of a key choose its page
 	wide           bool  // of a page: its counts take four bytes each, and not one
+	// generation tells a set from all that have had its block before. It is drawn, since a count would not outlast the slab.
+	generation uint32
 }
 
 var headerSize = slab.SizeOf[header](1)
@@ -99,7 +104,7 @@ func pageNumber(key Key, width uint8) int { return int(uint64(key) << width >> 3
 // turn. So tests ask that every reader know of a reference.
 func (s Set) live() *header {
 	h := headerOf(s.block)
-	if invariants.Enabled && s.block != 0 && h.refs.Load() <= 0 {
+	if invariants.Enabled && s.block != 0 && (h.refs.Load() <= 0 || h.generation != s.generation) {
 		panic("rows: a set is read after its last release")
 	}
 	return h
@@ -204,9 +209,18 @@ func (s Set) Find(table uint32, key []byte) Row {
 	return Row{}
 }
 
+// refs returns the set's count of references. In any build, it panics if the set's block has become another's.
+func (s Set) refs() *atomic.Int32 {
+	h := headerOf(s.block)
+	if h.generation != s.generation {
+		panic("rows: a set is retained or released after its block was used again")
+	}
+	return &h.refs
+}
+
 // Retain keeps the set and its rows until a Release, and returns it. The caller must know of another reference.
 func (s Set) Retain() Set {
-	if s.block != 0 && headerOf(s.block).refs.Add(1) <= 1 {
+	if s.block != 0 && s.refs().Add(1) <= 1 {
 		panic("rows: a set is retained again after its last release")
 	}
 	return s
@@ -217,7 +231,7 @@ func (s Set) Release() {
 	if s.block == 0 {
 		return
 	}
-	if refs := headerOf(s.block).refs.Add(-1); refs == 0 {
+	if refs := s.refs().Add(-1); refs == 0 {
 		tableOf(s.block).garbage.add(discarded{block: s.block})
 	} else if refs < 0 {
 		panic("rows: a set is released more often than it was retained")

@@ -195,7 +195,7 @@ func TestASmallChangeOfALargeSetCopiesOnePageAndHoldsOneRow(t *testing.T) {
 			want++ // that of its older version
 		}
 		if refs := m.refs().Load(); refs != want {
-			t.Fatalf("a row has %d holds", refs)
+			t.Fatalf("a row has %d references", refs)
 		}
 	}
 }

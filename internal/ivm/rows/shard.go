@@ -100,8 +100,8 @@ func (s *shard) layOut() []Row {
 }
 
 // addVersion takes another version of a slot's row.
-func (s *shard) addVersion(slot *Row, b slab.Block, newest bool) Row {
-	added, older := Row{slot.Key, b}, s.older[slot.Key]
+func (s *shard) addVersion(slot *Row, added Row, newest bool) Row {
+	older := s.older[slot.Key]
 	if older == 0 {
 		slot.Retain()
 	}

@@ -102,7 +102,7 @@ func (t *Table) intern(c *content) Row {
 			if has.version == c.version && bytes.Equal(has.cells, c.cells) {
 				return slots[i].Retain()
 			}
-			return s.addVersion(&slots[i], c.write(t.heap), c.version >= has.version)
+			return s.addVersion(&slots[i], c.write(t.heap, slots[i].Key), c.version >= has.version)
 		}
 		if slots[i].Key == unused {
 			unused++
@@ -111,7 +111,7 @@ func (t *Table) intern(c *content) Row {
 	if unused&t.ownBits == 0 {
 		panic("rows: too many live rows have the same hash")
 	}
-	r := Row{unused, c.write(t.heap)}
+	r := c.write(t.heap, unused)
 	s.insert(r)
 	return r
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 	"unique"
 
-	"github.com/levada-sync/levada/internal/engine/groups"
 	"github.com/levada-sync/levada/internal/engine/views"
+	"github.com/levada-sync/levada/internal/engine/waits"
 	"github.com/levada-sync/levada/internal/ops/explain"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -148,12 +148,12 @@ func (h *history) last() Point {
 
 // Recent is what the page shows of its own node.
 type Recent struct {
-	Node     NodeStatus          `json:"node"`
-	Points   []Point             `json:"points"`
-	Shapes   []Shape             `json:"shapes"` // the costliest
-	Users    []groups.UserReport `json:"users"`  // who wait, or have waited
-	Refusals []protocol.Error    `json:"refusals"`
-	Messages []Message           `json:"messages"`
+	Node     NodeStatus         `json:"node"`
+	Points   []Point            `json:"points"`
+	Shapes   []Shape            `json:"shapes"` // the costliest
+	Users    []waits.UserReport `json:"users"`  // who wait, or have waited
+	Refusals []protocol.Error   `json:"refusals"`
+	Messages []Message          `json:"messages"`
 }
 
 func (s *Server) recent(after float64) Recent {

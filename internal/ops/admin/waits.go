@@ -6,16 +6,16 @@ import (
 	"strings"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/groups"
+	"github.com/levada-sync/levada/internal/engine/waits"
 )
 
 const shownUsers = 12
 
 // Waits is one node's answer to "why did this user wait?", or to "who has waited?".
 type Waits struct {
-	Node   string              `json:"node"`
-	Behind time.Duration       `json:"behind_ns"`
-	Users  []groups.UserReport `json:"users"`
+	Node   string             `json:"node"`
+	Behind time.Duration      `json:"behind_ns"`
+	Users  []waits.UserReport `json:"users"`
 }
 
 func (s *Server) waits(w http.ResponseWriter, r *http.Request) {
@@ -24,21 +24,21 @@ func (s *Server) waits(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("the node is %s", s.config.Phase()), http.StatusServiceUnavailable)
 		return
 	}
-	waits := Waits{Node: s.config.Name, Behind: state.Behind}
+	report := Waits{Node: s.config.Name, Behind: state.Behind}
 	if user := r.FormValue("user"); user != "" {
-		waits.Users = []groups.UserReport{s.config.Engine.User(user)}
+		report.Users = []waits.UserReport{s.config.Engine.User(user)}
 	} else {
-		waits.Users = s.config.Engine.Users(shownUsers)
+		report.Users = s.config.Engine.Users(shownUsers)
 	}
-	answer(w, waits)
+	answer(w, report)
 }
 
-var causes = map[groups.Cause]string{
-	groups.SlowConnection: "Its connection was not taking what the node sent. Look at that device and its network.",
-	groups.NodeFull:       "The node had more work than its cores could do, so other users waited too. Add cores or a node.",
-	groups.OwnWork: "The node kept up with other users, and this one asked for far more than its share. " +
+var causes = map[waits.Cause]string{
+	waits.SlowConnection: "Its connection was not taking what the node sent. Look at that device and its network.",
+	waits.NodeFull:       "The node had more work than its cores could do, so other users waited too. Add cores or a node.",
+	waits.OwnWork: "The node kept up with other users, and this one asked for far more than its share. " +
 		"Run levada explain on its queries.",
-	groups.SharedWork: "The user was not far over its share. It waited for work that many users had in common: " +
+	waits.SharedWork: "The user was not far over its share. It waited for work that many users had in common: " +
 		"a crowd of arrivals, a large commit, a costly shared query or a migration.",
 }
 
