@@ -28,7 +28,8 @@ One that has no right to lock the table either, and reads a change of its own wh
 
 The rejections all said that a trigger had skipped the row. In truth another writer had replaced or deleted it between two of our statements.
 A delete now tries again if the key has another's version. If the row was read, it takes only the version that was checked, which also protects a role that cannot lock it.
-An upsert locks the row that it meets. One of only a key cannot, so it asks whether the table has a trigger that could skip. Beside such a trigger, that race can still reject it.
+An upsert locks the row that it meets. One of only a key cannot, so it asks whether the table has a trigger that could skip. Beside such a trigger, no row and no error can mean either.
+It then goes back to a savepoint and makes a plain `INSERT`, which tells the two apart: only a trigger can make that write nothing. Running the whole mutator again would have been a guess at how often a race can be lost.
 
 Afterwards, 2,537 additions lost none, and none of 5,463 writes was rejected.
 

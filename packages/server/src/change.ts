@@ -1,7 +1,7 @@
 /** The four row operations, as a mutator runs them. They mean what those of a client do in internal/write. */
 import type { ColumnType, Schema } from "@levada/client";
 import { holdsJson, originOf, serialColumn, writtenFields, writtenLiteral, type Stored } from "@levada/client/internal";
-import { UnknownColumn } from "./failure.ts";
+import { mayBeLostRace, UnknownColumn } from "./failure.ts";
 import { PassedRows } from "./passed.ts";
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
@@ -45,12 +45,10 @@ export interface Change extends Statement {
 export const ownRow = `CASE WHEN age(xmin) <= 0
   THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
 
-/** Selects the triggers that could skip a new row. */
-const skippersOf = ({ qualified }: Source): Statement => ({
-  text: `SELECT FROM pg_catalog.pg_trigger WHERE tgtype & 7 = 7
-    AND (tgrelid = to_regclass($1) OR to_regclass($1) IN (SELECT relid FROM pg_partition_ancestors(tgrelid)))`,
-  values: [qualified],
-});
+/** Tests whether a table has a trigger that could skip a new row, or has partitions, which may. */
+const hasSkipper = (name: string) => `(SELECT relkind = 'p' OR EXISTS (
+    SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgtype & 7 = 7)
+  FROM pg_catalog.pg_class c WHERE oid = to_regclass(${name}))`;
 
 /** A test of whether a stored value would be read as the given one, though it has more to it. internal/write has the like. */
 function readsAs(type: ColumnType, stored: string, given: string): string | undefined {
@@ -181,8 +179,6 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
         statement(`SELECT ${touched} OR ${asAsked} AS fine, ${id} AS id FROM ${target} ${where()}`),
       );
       if (rows[0] ? rows[0].fine : place !== undefined) return rows[0];
-      // DO NOTHING does not lock the row that it meets, so another may have deleted that since.
-      if (!rows[0] && verb === "upsert" && !(await run(skippersOf(target))).rowCount) return undefined;
     }
     throw skipped();
   }
@@ -204,6 +200,39 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
       if (now?.own) return; // a trigger has changed it instead
       if (!now && (await check?.(locator)) !== "another's") return;
     }
+  }
+
+  /**
+   * An upsert of only a key. DO NOTHING does not lock the row that it meets, so another may have deleted that at once. That looks
+   * just as if a trigger had skipped the new row, and only a plain INSERT tells the two apart.
+   */
+  async function upsertKey(run: Run): Promise<undefined> {
+    const ask = (text: string) => run(statement(text));
+    const look = async () => {
+      const skips = hasSkipper(parameters.add(target.qualified));
+      return (await ask(`SELECT ${skips} AS skips, EXISTS (SELECT FROM ${target} ${where()}) AS found`)).rows[0]!;
+    };
+    const leavesRow = async (text: string) => (await ask(text)).rowCount !== 0 || !!(await look()).found;
+    const { found, skips } = await look();
+    if (found) return;
+    if (ifNew) throw ifNew;
+    if (!skips) {
+      if ((await ask(sql.upsert())).rowCount !== 0) return;
+      const now = await look();
+      if (now.found || !now.skips) return; // otherwise a migration has just added the trigger
+    }
+    await ask("SAVEPOINT levada_upsert"); // so that the triggers' work is kept only once
+    let written = await leavesRow(sql.upsert());
+    if (!written) {
+      await ask("ROLLBACK TO levada_upsert");
+      written = await leavesRow(insert()).catch(async (error) => {
+        if (!mayBeLostRace(error)) throw error;
+        await ask("ROLLBACK TO levada_upsert");
+        return !!(await ask(sql.upsert())); // the triggers have let the row pass
+      });
+    }
+    await ask("RELEASE levada_upsert");
+    if (!written) throw skipped();
   }
 
   /** Does without `find`. A trigger runs once the new values have been computed, and one of those notes the row's place. */
@@ -240,13 +269,13 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
 
   async function make(run: Run, oneSnapshot: boolean, check?: Check) {
     if (verb === "delete" && findable) return remove(run, check);
+    if (verb === "upsert" && findable && others.length === 0) return upsertKey(run);
     const writes = verb !== "insert" && others.length > 0;
     if (check && writes && findable && (await checkFirst(run, check))) return undefined;
     if (verb === "update" && oneSnapshot && findable && others.length > 0 && json.length === 0)
       return updateAtOnce(run);
     const place = verb !== "insert" && findable ? await find(run) : undefined;
     if (verb === "upsert" && !place && ifNew) throw ifNew;
-    if (verb === "upsert" && place && others.length === 0) return undefined;
     // Postgres would want a whole row for an INSERT, and one without a column that is GENERATED ALWAYS AS IDENTITY.
     const { rowCount, rows } = await run(statement(sql[verb === "upsert" && place ? "update" : verb]()));
     return (rowCount === 0 ? await judgeUnwritten(run, place) : rows[0])?.id as string | undefined;

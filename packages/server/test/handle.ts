@@ -28,5 +28,5 @@ export async function startHandler(sql: string, tables: string[], config?: objec
     const response = await handler(new Request("http://backend/", init));
     return { outcome: response.ok ? (await response.json()).outcome : response.status, value };
   }
-  return { ...world, mutate };
+  return { ...world, mutate, pool };
 }

@@ -28,6 +28,37 @@ test.for(["UNIQUE (n)", "EXCLUDE (n WITH =)"])(
   },
 );
 
+const besideTrigger = `CREATE TABLE tag (id int PRIMARY KEY); CREATE TABLE tried (id int);
+  CREATE FUNCTION vet() RETURNS trigger LANGUAGE plpgsql AS
+    $$ BEGIN INSERT INTO tried VALUES (new.id); RETURN CASE WHEN new.id > 0 THEN new END; END $$;
+  CREATE TRIGGER vet BEFORE INSERT ON tag FOR EACH ROW EXECUTE FUNCTION vet()`;
+
+test.for([1, 2, Infinity])(
+  "an upsert of a key is saved if a rival has that row for %d of its inserts",
+  async (races) => {
+    const { rig, mutate, pool } = await startHandler(besideTrigger, ["tag"]);
+    pool.on("connect", (connection: any) => {
+      const query = connection.query.bind(connection);
+      connection.query = async (text: unknown, ...rest: unknown[]) => {
+        if (!/^INSERT INTO public."tag"/.test(String(text)) || races-- <= 0) return query(text, ...rest);
+        await rig.sql("SET LOCAL session_replication_role = replica; INSERT INTO tag VALUES (1)");
+        return query(text, ...rest).finally(() => rig.sql("DELETE FROM tag"));
+      };
+    });
+    const rivalGivesUp = races < 3;
+    expect((await mutate((tx) => tx.upsert("tag", { id: 1 }))).outcome).toBe("done");
+    expect(await rig.saved("SELECT id FROM tag")).toEqual(rivalGivesUp ? ["1"] : []);
+    expect(await rig.saved("SELECT id FROM tried")).toEqual(["1"]);
+  },
+);
+
+test("an upsert of a key is rejected if a trigger skips it, and runs that trigger once if not", async () => {
+  const { rig, mutate } = await startHandler(besideTrigger, ["tag"]);
+  const upsert = async (id: number) => (await mutate((tx) => tx.upsert("tag", { id }))).outcome;
+  expect([await upsert(-1), await upsert(1), await upsert(1)]).toEqual(["rejected", "done", "done"]);
+  expect(await rig.saved("SELECT id FROM tried")).toEqual(["1"]);
+});
+
 test("an upsert is tried again while its table has no key, but the app's own wrong SQL is rejected", async () => {
   const { rig, mutate } = await startHandler("CREATE TABLE doc (id int PRIMARY KEY, n int)", ["doc"]);
   const upsert = async () => (await mutate((tx) => tx.upsert("doc", { id: 1, n: 1 }))).outcome;
