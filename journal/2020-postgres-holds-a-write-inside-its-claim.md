@@ -39,8 +39,16 @@ Postgres never hears of a discard, so the table needs a bound: a user's oldest r
 An earlier client would take `held` for a rejection, and drop the write's contents. For its socket the node rolls the verdict back, and the write waits until the app is upgraded.
 The ledger is asked first, so a repeat of a settled write does not wait. The wait is reviewed every 30 s, which keeps 10,000 such devices to about 700 short transactions a second.
 
-When a new generation expires such a client's id, the node asks for its writes again, from the first that neither the client nor the ledger has seen settled. Asking for the ledger's too would drop fewer.
-But a write that such a client made before its first patch, and did not store, has no basis and no origin, and would be applied twice.
+When a new generation expires such a client's id, the node asks for its writes again, from the first that neither the client nor the ledger has seen settled. Those writes have bases of the former generation, and so wait.
+
+We first overlooked that the earlier Go client gives no basis to a write made before its first patch, and no origin unless it has storage. If the restore took back the ledger and left the table, that write was applied twice. The earlier TypeScript client adds a basis when its line changes, and was safe.
+
+| option | verdict |
+|---|---|
+| Never ask for writes again. | Safe, but drops stored writes that an upgraded app could still offer to its user. |
+| After the first generation, make every such write wait. | A new client that writes as it starts would then never write again. |
+| Give the write the basis of its socket's hello. | The next socket's hello has the new generation. |
+| **Mark the id that such a client gets after it has had a patch.** | Chosen. Under that id, a write without a basis runs only in the first generation, as a stored one does. The mark is the signature's key, so no node stores anything. |
 
 A client older still sends no basis. Only its position vouches for its writes, so it is told to upgrade as soon as the node cannot continue from that position.
 

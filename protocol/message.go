@@ -131,6 +131,8 @@ type Write struct {
 	Bases []string `json:"bases,omitempty"`
 	// Retry says that the write with this Origin was held, and that the app wants it run on today's rows.
 	Retry bool `json:"retry,omitempty"`
+	// MayRepeat is set by the node. The client has had another id, and is too old to say whether it sent the write under that.
+	MayRepeat bool `json:"-"`
 	// Hold is why the client wants the write settled as WriteHeld, without being run.
 	Hold string `json:"hold,omitempty"`
 	// Block is the first of the write's temporary ids, if Postgres is to remember their real ones. Tables are those in

@@ -116,6 +116,14 @@ func TestAWriteOfAnotherGenerationIsHeldWhateverItsOrigin(t *testing.T) {
 	})
 }
 
+func TestAnOlderClientsStandInNeedsNoBasis(t *testing.T) {
+	f := newInstalled(t)
+	f.exec("UPDATE levada.seal SET first = false")
+	stored, repeated := ops(0, `{"delete": "(a write that lacks an id)", "row": {}}`), ops(0, "{}")
+	stored.Origin, repeated.MayRepeat = "zz_run.1", true
+	(&device{fixture: f, w: f.following(Config{}), name: "a"}).send("bad_write bad_write", stored, repeated)
+}
+
 func TestAClientCanHaveItsWriteHeld(t *testing.T) {
 	forEachKind(t, Config{}, func(t *testing.T, d *device) {
 		whole, bare := d.write(2, sound), &protocol.Write{Origin: "zz_run.3", Run: "zz_run", Basis: sound, Hold: "it needs a held row"}

@@ -40,6 +40,8 @@ type credentials struct {
 	client string
 	issued time.Time // when that id was
 	holds  bool      // as in protocol.Hello
+
+	successor bool // it cannot hold, and has had another id
 }
 
 // expired disregards extensions if the rules have come to tell the tokens apart since.
@@ -151,9 +153,12 @@ func (c *credentials) identify(ctx context.Context, hello *protocol.Hello) (err 
 	if secret == nil {
 		return errNotReady
 	}
-	if c.client, c.holds = hello.Client, hello.Holds; c.client == "" {
+	if c.client, c.holds = hello.Client, hello.Holds; c.client == "" && !c.holds && hello.Line != "" {
+		c.client = auth.IssueSuccessor(secret, c.who.User, c.server.issueTime(ctx))
+	} else if c.client == "" {
 		c.client = auth.IssueClient(secret, c.who.User, c.server.issueTime(ctx))
 	}
+	c.successor = !c.holds && auth.IsSuccessor(secret, c.who.User, c.client)
 	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
 	case errors.Is(err, auth.ErrForeignClient):
 		return c.answerForeign(ctx, hello)

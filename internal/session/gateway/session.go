@@ -228,6 +228,7 @@ func (c *session) write(w *protocol.Write) {
 			Holds: c.credentials.holds, Schema: c.server.schema, Fail: c.socket.Close,
 		})
 	}
+	w.MayRepeat = c.credentials.successor
 	c.writes.Submit(w, c.credentials.who)
 }
 

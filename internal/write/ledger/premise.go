@@ -17,7 +17,8 @@ const MostHeld = 10_000
 // levada.judge_premise finds inside the write's transaction. Copies share no memory that is ever changed.
 type Premise struct {
 	Bases []basis `json:"bases,omitempty"`
-	// Unseen says that the write was stored before its device had seen anything, so it may be of any generation.
+	// Unseen says that the write was made before its device had seen anything, and has been stored or has outlived a client id.
+	// So it may be of any generation.
 	Unseen bool `json:"unseen,omitempty"`
 	// Retry is as in protocol.Write.
 	Retry bool `json:"retry,omitempty"`
@@ -37,7 +38,8 @@ func PremiseOf(write *protocol.Write) (p Premise, hold *protocol.Error) {
 	if write.Barrier && len(write.Ops) == 0 && write.Mutator == "" && write.Unresolved == nil {
 		return p, nil // it changes nothing, so no loss can misdirect it
 	}
-	p.Unseen, p.Retry = write.Basis == "" && OriginOf(write) != "", write.Retry
+	p.Unseen = write.Basis == "" && (OriginOf(write) != "" || write.MayRepeat) && !isStandIn(write)
+	p.Retry = write.Retry
 	if write.Hold != "" {
 		hold = protocol.Errorf(protocol.WriteHeld, "%s", write.Hold)
 	}
@@ -54,6 +56,11 @@ func PremiseOf(write *protocol.Write) (p Premise, hold *protocol.Error) {
 		}
 	}
 	return p, hold
+}
+
+// isStandIn reports whether a write is what a client sends to have an id rejected: one operation that names no row.
+func isStandIn(write *protocol.Write) bool {
+	return len(write.Ops) == 1 && write.Ops[0].Insert == "" && len(write.Ops[0].Row) == 0 && write.Unresolved == nil
 }
 
 // and returns a premise that holds only if both do, for writes that share a transaction. None of those is a retry.
