@@ -46,6 +46,21 @@ All that `levada resume` decides, it reads from the catalog in the one transacti
 One did not: upgrading a very early dump made a seal that fitted. Such an upgrade now seals no ledger at all. A session lock keeps two commands apart, and both commands wait for the standbys, or a failover could take them back.
 A repeat finds nothing, and holds nothing. The exception is `--rows-only`, which is the operator's word that rows have been restored again.
 
-## Open: a trigger that writes to a table restored without a pause
+## A table that the write's own code uses
 
-A plain write checks only its own table. Suppose that its trigger writes to another synced table, which is dropped and made again with no `levada pause`. The waiting write can then be saved before `levada resume`, when it should be held. `dropped-table.test.ts` showed that once. The test now pauses first, as docs/restoring.md says to, so it does not cover this window, which is not closed.
+A row write checked the seal of its own tables, once it had their locks. Its trigger could use another synced table, which a restore without a pause had replaced since the write's claim. A test met that once by chance.
+With the trigger stopped at a lock, it happened every time, and also through a cascade, a `RULE`, a default and a foreign key. A mutator was checked at its commit, but before the app's deferred triggers, so it had the same hole.
+
+| option | verdict |
+|---|---|
+| Every write checks every seal at its end. | 31 µs at 5 tables and 95 µs at 200, for writes that cannot need it. |
+| Find the tables that a trigger uses. | Its SQL can be computed. |
+| Look at the transaction's locks. | Slower than the whole check, below hundreds of tables. |
+| **Ask the catalog whether the change can run the app's code, and if so check every seal after that code.** | Chosen. |
+
+The planner asks, so a prepared statement does so only after its table has been altered. The question is in the write's last statement, since only the change's own lock keeps out a new trigger. It runs the deferred triggers first. If they cannot run early, the write runs again, and its commit does the check.
+A foreign key reads another table with no code. But it comes to name a new table only by altering the write's own, so the planner's question checks every seal too. A partitioned table always counts as having code, since a partition's new trigger invalidates no plan of the parent.
+
+A mutator's check is a deferred trigger. It now queues itself again until no command has written since it last did, because only such a command can have queued another trigger behind it.
+
+The same work found a race without event triggers. A tailer asked whether a partition had been restored, and then sealed the partitions in a later snapshot, which could show a restored one. Both steps are now one statement.

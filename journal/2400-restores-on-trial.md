@@ -44,9 +44,10 @@ For the first, the second dump must differ from the dump of a sound database. On
 | A tailer leaves a mark. | None may be running. |
 | Keep the pause outside the schema `levada`. | Misses a database that was pieced together on another server. |
 | A materialized view, which a restore refreshes. | Apps' jobs refresh every such view. |
-| **A table of one row, whose check adds one to a comment.** | Chosen. Loading the row runs the check. `levada resume` clears the count, and holds all writes if it finds two. |
+| **A table of one row, whose check adds one to a count in the catalog.** | Chosen. Loading the row runs the check. `levada resume` clears the count, and holds all writes if it finds two. |
 
-A check with a side effect is frowned on, but nothing else of ours runs in every restore. With `--no-comments`, the count is lost.
+A check with a side effect is frowned on, but nothing else of ours runs in every restore. The count was first a comment, which `--no-comments` dropped. To hold all writes whenever it is missing would punish every sound dump made with that option.
+So it is now the body of a function, which no option drops by itself. A dump that leaves out the table's row cannot count, and holds all writes.
 
 ## A held write that no retry could save
 

@@ -108,7 +108,6 @@ var errOverQuota = errors.New("the user has put too much in the log")
 // runPaced runs a write's statements once its user is within its quota, and charges for the rows that they leave behind.
 // Their size is known only afterwards, so the quota is checked at the last moment, when few of the user's writes are running.
 func (q *logQuotas) runPaced(ctx context.Context, t ticket, a attempt) result {
-	a.statements = append(a.statements, statement{sql: "SELECT pg_catalog.current_setting('levada.written', true)"})
 	a.admit = func(*attempt) error {
 		if q.charge(t.Owner, 0) > 0 {
 			return errOverQuota

@@ -241,11 +241,6 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile)
 }
 
-// PauseWrites runs levada pause.
-func (c *Cluster) PauseWrites(ctx context.Context) error {
-	return Command(ctx, c.options.Binary, c.Upstream, "pause", "--config", c.ConfigFile)
-}
-
 // Resume runs levada resume with the configuration file as it is.
 func (c *Cluster) Resume(ctx context.Context, flags ...string) error {
 	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"resume", "--config", c.ConfigFile}, flags...)...)

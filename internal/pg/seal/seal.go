@@ -164,7 +164,8 @@ func Renew(ctx context.Context, conn *pgx.Conn) error {
 		on conflict (one) do update set place = excluded.place, ledger = excluded.ledger, paused = false;
 		`+TurnSQL+`;
 		`+unmarkSQL+`;
-		comment on function levada.arrivals is null;
+		insert into levada.arrival select true where not exists (table levada.arrival);
+		select levada.set_arrivals(0);
 		update levada.synced set note = note - 'held'
 		where note->'held' = 'true' and (note->'blind' = 'true') is not true;
 		delete from levada.filled where (namespace, relation) in (

@@ -38,9 +38,10 @@ func (s State) Added(ctx context.Context, conn *pgx.Conn) (added []string, _ err
 	return added, err
 }
 
-// SecondHand reports whether the backup was itself made from a restored dump, before Renew. See sql/23-arrivals.sql in upstream.
+// SecondHand reports whether the backup may itself have been made from a restored dump, before Renew. One that lacks the row which
+// counts restores cannot show otherwise. See sql/23-arrivals.sql in upstream.
 func (s State) SecondHand(ctx context.Context, conn *pgx.Conn) (secondHand bool, _ error) {
-	err := conn.QueryRow(ctx, "select levada.arrivals() > 1").Scan(&secondHand)
+	err := conn.QueryRow(ctx, "select levada.arrivals() > 1 or not exists (table levada.arrival)").Scan(&secondHand)
 	return secondHand, err
 }
 

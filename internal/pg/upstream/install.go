@@ -34,7 +34,7 @@ var installSQL = func() string {
 }()
 
 // installVersion rises with each change of installSQL, or of the ledger's functions.
-const installVersion = 32
+const installVersion = 33
 
 // firstRollingVersion is the earliest installVersion whose processes may go on beside this release's.
 const firstRollingVersion = 26

@@ -12,7 +12,7 @@ import (
 func TestTheInstalledSQLChangesOnlyWithItsVersion(t *testing.T) {
 	t.Parallel()
 	ledger := ledgerSQL(t)
-	const pinned = "32 fcede596ce59f67c"
+	const pinned = "33 61490557615527ff"
 	sum := sha256.Sum256(append(ledger, installSQL...))
 	if got := fmt.Sprintf("%d %x", installVersion, sum[:8]); got != pinned {
 		t.Fatalf("the version and the SQL's hash are %q, not %q: raise installVersion, and then pin the new pair", got, pinned)

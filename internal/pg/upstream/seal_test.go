@@ -422,3 +422,21 @@ func TestALookThatIsUnderWayDoesNotBreakARenewedSeal(t *testing.T) {
 		t.Error("the table waits for another levada resume")
 	}
 }
+
+// Without event triggers, a tailer seals the partitions while migrations go on.
+func TestAPartitionThatIsRestoredWhileOthersAreSealedIsNotAccepted(t *testing.T) {
+	f := followSealed(t, false)
+	f.tail.Close()
+	gate, look, sealed := f.open("lock levada.sealed_part in share mode"), pgtest.Connect(t, f.url), make(chan error, 1)
+	pid := look.PgConn().PID()
+	go func() {
+		_, err := look.Exec(f.ctx, "select levada.seal_parts(s) from levada.sealed s")
+		sealed <- err
+	}()
+	f.await("the look waits", func() bool { return ask[bool](f, "select pg_blocking_pids($1) <> '{}'", pid) })
+	f.exec("drop table event_1; create table event_1 (id int not null); alter table event attach partition event_1 for values in (1)")
+	f.goOn(gate, "commit")
+	if f.must(<-sealed); !f.waits("select levada.expect_no_restorer()") {
+		t.Error("the restored partition was sealed")
+	}
+}

@@ -3,6 +3,7 @@ package sqlgen
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -17,13 +18,39 @@ const (
 	undisturbed     = snapshot + eq + "pg_catalog.current_setting(" + snapshotSetting + ")"
 )
 
-// appendEnd adds the statements that judge the rules again.
+// end returns all the statements. The last one gives the bytes that the rows have taken, unless all are short.
+//
+// The app's code can use any table, and a restore may have replaced that since the claim. So a write that can have run such code
+// checks every seal after all of it. Only a change's lock keeps out a new trigger, so the catalog is asked after the changes too.
+func (t *transaction) end() []Statement {
+	g, statements := &t.grants, t.statements
+	var questions []string
+	for _, u := range t.uses {
+		if g.Hopeful {
+			statements = append(statements, u.confirmInert())
+		} else {
+			questions = append(questions, u.ask("levada.may_use_others"))
+		}
+	}
+	last := Statement{SQL: "SELECT" + mark + "pg_catalog.current_setting('levada.written', true)"}
+	if len(questions) == 0 {
+		return append(g.appendEnd(statements), last)
+	}
+	ifCodeRan := "CASE WHEN " + strings.Join(questions, " OR ") + " THEN "
+	if !g.AtCommit {
+		last.SQL, last.Early = last.SQL+", "+ifCodeRan+"levada.finish_sealed() END", true
+		return append(g.appendEnd(statements), last)
+	}
+	return append(g.appendEnd(statements, Statement{SQL: "SELECT" + mark + ifCodeRan + "levada.expect_tables(true) END"}), last)
+}
+
+// appendEnd adds the statements that judge the rules again. Under Manner.AtCommit, the commit also runs some more.
 //
 // The deferred triggers and constraints come first, and a revocation of a locked row waits for those. After them
 // nothing is left that takes time, and a last look sees the revocations that no lock keeps out. The triggers are run
 // early for that, unless they have failed so. The last look is then left to the commit, which costs planning it each time.
-func (g *grants) appendEnd(statements []Statement) []Statement {
-	if len(g.relied) == 0 {
+func (g *grants) appendEnd(statements []Statement, more ...Statement) []Statement {
+	if len(g.relied)+len(more) == 0 {
 		return statements
 	}
 	if slices.ContainsFunc(g.relied, g.doubtsOwn) {
@@ -40,7 +67,7 @@ func (g *grants) appendEnd(statements []Statement) []Statement {
 	revokes := strconv.FormatBool(g.revokes)
 	if g.AtCommit {
 		turn := Statement{SQL: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
-		return append(statements, leaveToCommit(slices.Insert(last, 0, turn)))
+		return append(statements, leaveToCommit(slices.Concat([]Statement{turn}, last, more)))
 	}
 	finish := Statement{SQL: "SELECT" + mark + "levada.finish(" + revokes + ")", Early: true}
 	return append(append(statements, finish), last...)

@@ -19,10 +19,14 @@ type use struct {
 	verb  verb
 }
 
-// expectInert returns the SQL of a test that costs nothing once it is planned.
+// ask returns the SQL of a question to the catalog, which costs nothing once it is planned.
+func (u use) ask(function string) string {
+	name := [...]string{insert: "insert", update: "update", upsert: "upsert", remove: "delete"}[u.verb]
+	return function + "(" + classOf(u.table) + ", '" + name + "'::pg_catalog.text)"
+}
+
 func (u use) expectInert() string {
-	name := [...]string{insert: "insert", update: "update", upsert: "insert", remove: "delete"}[u.verb]
-	return "CASE WHEN NOT levada.is_inert(" + classOf(u.table) + ", '" + name + "'::pg_catalog.text) THEN levada.expect('" + VerdictActive + "') END"
+	return "CASE WHEN NOT " + u.ask("levada.is_inert") + " THEN levada.expect('" + VerdictActive + "') END"
 }
 
 // confirmInert returns the statement that tests a table again after its changes. Only their lock keeps out a new trigger.

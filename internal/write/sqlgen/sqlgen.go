@@ -163,10 +163,7 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 	if len(results) > 0 {
 		t.statements = append(t.statements, report(results))
 	}
-	for _, u := range t.inert {
-		t.statements = append(t.statements, u.confirmInert())
-	}
-	statements := t.grants.appendEnd(t.statements)
+	statements := t.end()
 	if invariants.Enabled {
 		mustBeQualified(statements[1:])
 	}
@@ -181,7 +178,7 @@ type transaction struct {
 	statements []Statement
 	last       *operation
 	entered    []*row.Table // nil while the search path is the trusted one
-	inert      []use        // that the statements take to be so
+	uses       []use
 
 	guarded        bool // there is a session rule
 	inSession      bool // its tables are those that were entered last
@@ -222,8 +219,8 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
 			t.statements, t.entered, t.inSession = append(t.statements, p.enter(o, tables, t.entered == nil)), tables, false
 		}
-		if u := (use{o.table, o.verb}); o.inert && !slices.Contains(t.inert, u) {
-			t.inert = append(t.inert, u)
+		if u := (use{o.table, o.verb}); !slices.Contains(t.uses, u) {
+			t.uses = append(t.uses, u)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
 		if o.makesPlainID() {

@@ -37,7 +37,6 @@ test("only the writes that need a dropped table wait, and they are held once it 
   const statuses = (writes: typeof waiting) => Promise.all(writes.map(async (write) => (await write.outcome).status));
   expect(await statuses(others)).toEqual(["rejected", "rejected", "rejected", "saved", "saved"]);
 
-  await rig.ask({ do: "levada pause" });
   await rig.sql(book);
   await rig.ask({ do: "levada resume" });
   expect(await Promise.all(waiting.map(({ outcome }) => outcome))).toMatchObject(Array(3).fill({ code: "held" }));

@@ -128,7 +128,7 @@ end $$;
 
 -- Whether a written table's dropped partition has been attached again as another object, which is how a dump brings it back.
 create or replace function levada.has_restored_part(sealed record) returns boolean
-language plpgsql set search_path = pg_catalog, pg_temp as $$
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
 begin
   return exists (
       select from levada.parts(sealed.relation) now join levada.sealed_part was on (was.name, was.place) = (sealed.name, now.place)
@@ -136,21 +136,25 @@ begin
     and (sealed.writable or exists (select from levada.written where name = sealed.name));
 end $$;
 
--- Seals a table's partitions, unless it has such a one.
+-- Seals a table's partitions, unless it has such a one. Both steps have one snapshot, since a restore may commit between two.
 -- "sealed" is a row of that table. To declare it so would keep an earlier release's dump from dropping the table.
 drop function if exists levada.seal_parts(levada.sealed);
 create or replace function levada.seal_parts(sealed record) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  accepted boolean;
 begin
   if (select relkind from pg_class where oid = sealed.relation) <> 'p' then
     return true;
-  elsif levada.has_restored_part(sealed) then
-    return false;
   end if;
-  insert into levada.sealed_part
-  select sealed.name, place, relation from levada.parts(sealed.relation) except select * from levada.sealed_part where name = sealed.name
-  on conflict (name, place) do update set relation = excluded.relation;
-  return true;
+  with verdict as materialized (select not levada.has_restored_part(sealed) as accepts),
+  added as (
+    insert into levada.sealed_part
+    select sealed.name, place, relation from levada.parts(sealed.relation) where (table verdict)
+    except select * from levada.sealed_part where name = sealed.name
+    on conflict (name, place) do update set relation = excluded.relation)
+  select accepts into accepted from verdict;
+  return accepted;
 end $$;
 
 create or replace function levada.lists_columns(wanted jsonb) returns boolean language sql immutable
@@ -270,32 +274,45 @@ end $$;
 create unlogged table if not exists levada.committing (probe boolean not null);
 alter table levada.committing drop if exists spared, drop if exists watch, drop if exists behind;
 
-create or replace function levada.fire_check(probe boolean) returns void language plpgsql set enable_seqscan = off as $$
+-- Returns the id of the command that has queued the check. The row takes that id and the next.
+drop function if exists levada.fire_check;
+create or replace function levada.queue_check() returns bigint language plpgsql set enable_seqscan = off as $$
 declare
   place tid;
+  command bigint;
 begin
-  insert into levada.committing values (probe) returning ctid into place;
+  insert into levada.committing values (true) returning ctid, cmin::text into place, command;
   delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
+  return command;
 end $$;
 
--- A mutator is checked at its commit, when it has all its locks. SET CONSTRAINTS can fire this trigger sooner. Only then
--- does a probe fire it at once too, and the check is put off again.
+-- A mutator is checked when it has all its locks: at its commit, and after the app's deferred triggers. So this trigger queues
+-- itself again, until no command has written since it last did. Only such a command can have queued another behind it.
+-- SET CONSTRAINTS can fire it before the commit. Only then does the next one fire at once too, and it is deferred again.
+--
+-- The setting has the command that last queued it, or 'queueing', 'early' or 'checked'.
 create or replace function levada.check_mutator() returns trigger
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+  before constant text := coalesce(current_setting('levada.check', true), '');
+  queued text;
 begin
-  if tg_table_name = 'committing' then
-    if new.probe then
-      perform set_config('levada.early', 'on', true);
-      return null;
-    end if;
+  if before = 'queueing' then
+    queued := set_config('levada.check', 'early', true);
+    return null;
+  elsif before = 'checked' or before <> '' and tg_table_name = 'ledger' then
+    return null;
   end if;
-  perform set_config('levada.early', 'off', true), levada.fire_check(probe => true);
-  if current_setting('levada.early')::boolean then
+  queued := set_config('levada.check', 'queueing', true);
+  queued := levada.queue_check();
+  if current_setting('levada.check') = 'early' then
     set constraints levada.sealed deferred;
-    perform levada.fire_check(probe => false);
-  else
+    queued := levada.queue_check();
+  elsif queued::bigint - 2 = nullif(before, '')::bigint then
     perform levada.expect_tables(may_be_gone => true);
+    queued := 'checked';
   end if;
+  queued := set_config('levada.check', queued, true);
   return null;
 end $$;
 revoke all on function levada.check_mutator from public;

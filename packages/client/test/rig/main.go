@@ -79,8 +79,6 @@ func (r *rig) do(ctx context.Context, q request) (value any, err error) {
 		return sql(ctx, r.cluster.Upstream, q.SQL)
 	case "apply":
 		err = r.cluster.Apply(ctx, q.Config)
-	case "levada pause":
-		err = r.cluster.PauseWrites(ctx)
 	case "levada resume":
 		err = r.cluster.Resume(ctx)
 	case "kill":
