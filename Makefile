@@ -58,10 +58,10 @@ GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 
 # Packages begin in the order given, so the slow ones are named first.
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
-UPSTREAM = ./internal/pg/upstream
+UPSTREAM = -p 2 $(addprefix ./internal/pg/,tail systemtest install snapshot restore cell)
 BUSY = /(lab/oracle|internal/(engine|engine/(groups|patch)|ivm|ivm/.*|store))$$
 TIMED = /internal/(changelog|follow|follow/fetch|session/gateway|node|session/record|pg/.*|write.*)$$
-OTHERS = go list ./... | grep -Ev '/(e2e|pg/upstream|cmd/levada-lab)$$'
+OTHERS = go list ./... | grep -Ev '/(e2e|pg/(tail|systemtest|install|snapshot|restore|cell)|cmd/levada-lab)$$'
 ROOMY = -parallel $(call at_least,2,$(CORES) / 4)
 TIMED_AT_ONCE = -p $(call at_least,2,$(CORES) / 2) $(ROOMY)
 SHARDED = scripts/shard.sh $(call at_least,3,$(CORES) * 3 / 4)
@@ -148,7 +148,7 @@ mutants: build postgres
 # Every fault on both example workloads, for about an hour. SOAK adds flags, such as --seed 2 or a larger --scale.
 # First comes the random test of transactions and migrations, with 60 seeds from SEED on.
 soak: build postgres node_modules
-	$(IN_SCRATCH) go test ./internal/pg/upstream -count 1 -timeout 1h -run TestRandomTransactions -random-seed $(SEED) -random-seeds 60 -random-rounds 4
+	$(IN_SCRATCH) go test ./internal/pg/systemtest -count 1 -timeout 1h -run TestRandomTransactions -random-seed $(SEED) -random-seeds 60 -random-rounds 4
 	scripts/soak.sh $(SOAK)
 	@$(MAKE) --no-print-directory soak-engine
 

@@ -13,7 +13,8 @@ import (
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/dev/ports/porttest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
 func (w *world) untilReadyAnswers(node *devcluster.Process, code int) {
@@ -133,9 +134,9 @@ func TestANodeOfACopiedDatabaseIsRefusedTheOriginalsLog(t *testing.T) {
 func TestACopyThatHasHadAnEpochOfItsOwnIsRefusedTheOriginalsLog(t *testing.T) {
 	t.Parallel()
 	w, staging := startBesideACopy(t)
-	db, err := upstream.New(staging, nil, slog.New(slog.DiscardHandler))
+	db, err := pg.New(staging, nil, slog.New(slog.DiscardHandler))
 	w.must(err)
-	tail, err := db.Tail(w.ctx(), upstream.TailOptions{})
+	tail, err := tail.NewSource(db).Tail(w.ctx(), tail.Options{})
 	w.must(err)
 	tail.Close()
 	const slotInUse = "SELECT count(*) FROM pg_replication_slots WHERE database = 'staging' AND active AND NOT temporary"

@@ -11,10 +11,10 @@ import (
 
 var (
 	// A stored format's version is a constant with one of these names, or ends the line that its file begins with.
-	declaredFormat = regexp.MustCompile(`(?m)\b(?:installVersion|\w*(?i:format)(?:Version)?|\w*Magic) += (?:"levada [a-z ]+)?(\d+)(?:\\n")?;?(?: +//.*)?$`)
+	declaredFormat = regexp.MustCompile(`(?m)\b(?:InstallVersion|\w*(?i:format)(?:Version)?|\w*Magic) += (?:"levada [a-z ]+)?(\d+)(?:\\n")?;?(?: +//.*)?$`)
 	listedFormat   = regexp.MustCompile(`\| \[(\d+)\]\((\S+)\) \|`)
 	sourceFile     = regexp.MustCompile(`\.go$|^\.\./packages/[^/]+/src/`)
-	notOurs        = regexp.MustCompile(`_test\.go$|/upstream/cell\.go$`) // which reads Postgres's jsonb
+	notOurs        = regexp.MustCompile(`_test\.go$|/pg/cell/binary\.go$`) // which reads Postgres's jsonb
 )
 
 func TestThePageOnUpgradesListsEveryStoredFormat(t *testing.T) {

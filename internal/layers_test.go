@@ -14,7 +14,9 @@ const module = "github.com/levada-sync/levada/"
 var layers = strings.Fields(`
 	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row
 	internal/query internal/query/permit internal/query/compile internal/query/declare
-	internal/pg internal/changelog internal/store internal/follow internal/ivm
+	internal/pg internal/pg/cell internal/pg/schema internal/pg/epochs internal/pg/snapshot internal/pg/tail
+	internal/pg/install internal/pg/restore internal/pg/inspect
+	internal/changelog internal/store internal/follow internal/ivm
 	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover
 	internal/engine/rooms internal/engine/waits internal/session/resume
 	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress
@@ -24,6 +26,9 @@ var layers = strings.Fields(`
 
 // layer is the place of the nearest listed folder that holds the package, or -1.
 func layer(pkg string) int {
+	if pkg == "internal/pg/harness" { // only tests import it
+		return -1
+	}
 	for ; pkg != "."; pkg = path.Dir(pkg) {
 		if i := slices.Index(layers, pkg); i >= 0 {
 			return i

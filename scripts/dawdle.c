@@ -1,7 +1,7 @@
 // Makes Postgres dawdle where tests and Levada are apt to assume that it does not: between streaming a commit and
 // showing it to queries, before a statement, and before a backend ends. It needs Linux.
 //
-//     cc -shared -fPIC -o /tmp/dawdle.so scripts/dawdle.c && LD_PRELOAD=/tmp/dawdle.so go test ./internal/pg/upstream ./e2e
+//     cc -shared -fPIC -o /tmp/dawdle.so scripts/dawdle.c && LD_PRELOAD=/tmp/dawdle.so go test ./internal/pg/tail ./e2e
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>

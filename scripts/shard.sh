@@ -1,7 +1,7 @@
 #!/bin/sh
 # Runs the tests of one Go package in several processes at once, for a package with many tests that cannot share one.
 #
-#   scripts/shard.sh 4 go test ./internal/pg/upstream
+#   scripts/shard.sh 4 go test ./internal/pg/tail
 set -eu
 shards=$1
 shift

@@ -1,7 +1,7 @@
 // Makes each flush of the WAL take 2 ms longer, as on a network disk. It needs Linux.
 //
 //     cc -shared -fPIC -o /tmp/slowflush.so scripts/slowflush.c
-//     LD_PRELOAD=/tmp/slowflush.so go test ./internal/pg/upstream -run '^$' -bench 'Tail|Drain' -benchtime 1x
+//     LD_PRELOAD=/tmp/slowflush.so go test ./internal/pg/tail -run '^$' -bench 'Tail|Drain' -benchtime 1x
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <time.h>

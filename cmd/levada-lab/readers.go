@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/lab/readers"
 )
 
@@ -34,7 +34,7 @@ func readersCommand() *cobra.Command {
 		if config.Log.Secret == "" {
 			config.Log.Secret = os.Getenv("LEVADA_CLUSTER_SECRET")
 		}
-		if config.Upstream, err = upstream.New(*url, nil, slog.Default()); err != nil {
+		if config.Upstream, err = pg.New(*url, nil, slog.Default()); err != nil {
 			return err
 		}
 		result, err := readers.Run(command.Context(), config)

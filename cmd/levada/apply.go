@@ -8,7 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 // standbyPatience is how long levada apply waits for Postgres's standbys to have the configuration.
@@ -35,13 +36,14 @@ func applyCommand() *cobra.Command {
 				return err
 			}
 			c.AllColumns = allColumns
-			db, err := upstream.New(url, c.UpstreamTables(), nil)
+			db, err := pg.New(url, c.UpstreamTables(), nil)
 			if err != nil {
 				return err
 			}
 			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
-			db.Installation.PollForMigrations = c.PollForMigrations
-			changed, err := db.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
+			installation := install.New(db)
+			installation.PollForMigrations = c.PollForMigrations
+			changed, err := installation.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
 			switch {
 			case err != nil:
 			case len(changed) == 0:

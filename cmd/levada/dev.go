@@ -25,7 +25,10 @@ import (
 	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/sys/redact"
 	"github.com/levada-sync/levada/internal/sys/textfile"
@@ -125,11 +128,11 @@ func (d *dev) run(ctx context.Context) error {
 		}
 	}
 	d.reloader.Upstream = d.upstream
-	db, err := upstream.New(d.upstream, nil, slog.New(slog.DiscardHandler))
+	db, err := pg.New(d.upstream, nil, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}
-	if err := db.CheckServer(ctx); err != nil {
+	if err := install.CheckServer(ctx, db); err != nil {
 		return err
 	}
 	if err := refuseIfInUse(ctx, db); err != nil {
@@ -162,9 +165,9 @@ func (d *dev) startDatabase(ctx context.Context) (*project.PrivateDatabase, erro
 
 // refuseIfInUse protects a database that another Levada serves. Rules are stored in Postgres, so each save would change
 // them for that installation's users too.
-func refuseIfInUse(ctx context.Context, db *upstream.DB) error {
-	err := db.Installation.Alone(ctx, time.Second, func() error { return nil })
-	if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
+func refuseIfInUse(ctx context.Context, db *pg.DB) error {
+	err := install.New(db).Alone(ctx, time.Second, func() error { return nil })
+	if errors.Is(err, pg.ErrSlotBusy) || errors.Is(err, install.ErrInUse) {
 		return fmt.Errorf("another Levada%s is serving this database, and levada dev would change its rules: "+
 			"stop it, or use a database of your own", slotHolder(ctx, db))
 	}
@@ -172,24 +175,24 @@ func refuseIfInUse(ctx context.Context, db *upstream.DB) error {
 }
 
 // slotHolder says where the slot's holder is, as in ", at 10.0.0.7,". It returns "" if that is not known.
-func slotHolder(ctx context.Context, db *upstream.DB) string {
-	slots, _ := db.Slots(ctx)
+func slotHolder(ctx context.Context, db *pg.DB) string {
+	slots, _ := inspect.Slots(ctx, db)
 	for _, slot := range slots {
-		if slot.Ours && slot.Holder != "" {
-			return ", at " + slot.Holder + ","
+		if slot.Ours && slot.Owner != "" {
+			return ", at " + slot.Owner + ","
 		}
 	}
 	return ""
 }
 
 // dropSlot keeps a developer who does not come back from filling their database's disk with WAL.
-func dropSlot(db *upstream.DB) {
+func dropSlot(db *pg.DB) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	err := db.DropSlot(ctx)
-	for errors.Is(err, upstream.ErrSlotBusy) && ctx.Err() == nil { // the node's sessions take a moment to end
+	err := epochs.DropUnusedSlot(ctx, db)
+	for errors.Is(err, pg.ErrSlotBusy) && ctx.Err() == nil { // the node's sessions take a moment to end
 		time.Sleep(50 * time.Millisecond)
-		err = db.DropSlot(ctx)
+		err = epochs.DropUnusedSlot(ctx, db)
 	}
 	if err != nil {
 		fmt.Printf("The replication slot may be left, and keep WAL; levada uninstall removes it: %v\n", redact.Error(err))
@@ -248,7 +251,7 @@ func (d *dev) startNode(ctx context.Context) (err error) {
 }
 
 // serve runs until the context, the node or the user's command ends.
-func (d *dev) serve(ctx context.Context, db *upstream.DB) error {
+func (d *dev) serve(ctx context.Context, db *pg.DB) error {
 	listener, err := net.Listen("tcp", d.tokens)
 	if err != nil {
 		return err
@@ -298,11 +301,11 @@ func (d *dev) greet(node *devcluster.Process) {
 }
 
 // followGrants says each missing grant once. A backend or its role may be added at any time.
-func (d *dev) followGrants(ctx context.Context, db *upstream.DB) {
-	said := map[upstream.Need]bool{}
+func (d *dev) followGrants(ctx context.Context, db *pg.DB) {
+	said := map[pg.Need]bool{}
 	for look := time.Tick(5 * time.Second); ; {
 		if d.hasBackend.Load() {
-			missing, _ := upstream.MissingGrants(ctx, db) // followEdits says if Postgres is out of reach
+			missing, _ := inspect.MissingGrants(ctx, db) // followEdits says if Postgres is out of reach
 			for _, need := range missing {
 				if !said[need] {
 					fmt.Println("Note:", need)

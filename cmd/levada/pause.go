@@ -7,7 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/restore"
 )
 
 func pauseCommand() *cobra.Command {
@@ -24,12 +25,12 @@ func pauseCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			db, err := upstream.New(url, c.UpstreamTables(), nil)
+			db, err := pg.New(url, c.UpstreamTables(), nil)
 			if err != nil {
 				return err
 			}
 			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
-			if err := upstream.Pause(cmd.Context(), db, patience); err != nil {
+			if err := restore.Pause(cmd.Context(), db, patience); err != nil {
 				return err
 			}
 			fmt.Println("Clients' writes wait until you run levada resume.")

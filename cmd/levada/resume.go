@@ -7,15 +7,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/idskip"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/restore"
+	"github.com/levada-sync/levada/internal/pg/restore/idskip"
 	"github.com/levada-sync/levada/internal/write"
 )
 
 func resumeCommand() *cobra.Command {
 	var url, configFile string
 	var allColumns bool
-	var r upstream.Resumption
+	var r restore.Ending
 	cmd := &cobra.Command{
 		Use:   "resume --upstream URL",
 		Short: "Let writes go on after a restore, a pause, or a migration that replaced a table",
@@ -35,13 +36,13 @@ func resumeCommand() *cobra.Command {
 				return err
 			}
 			c.AllColumns = allColumns
-			db, err := upstream.New(url, c.UpstreamTables(), nil)
+			db, err := pg.New(url, c.UpstreamTables(), nil)
 			if err != nil {
 				return err
 			}
 			r.CheckRules, r.InstallLedger = c.CheckRules, func(ctx context.Context) error { return write.Install(ctx, url) }
 			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
-			done, err := r.Resume(cmd.Context(), db)
+			done, err := r.End(cmd.Context(), db)
 			printSkipped(done.Skipped, r.SkipIDs)
 			if done.NewGeneration != "" {
 				fmt.Printf("Every write that clients had queued is held, since %s.\n", done.NewGeneration)

@@ -17,7 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/node"
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
@@ -39,7 +39,7 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.shared.AdminToken, "admin-token", "",
 		"opens all of the admin port but /metrics; best set in the environment (default: a node makes one, in --data)")
 	cmd.Flags().Int64Var(&f.logMiB, "log-mib", 2048, "how much the log keeps; it must outlast a copy from Postgres")
-	cmd.Flags().IntVar(&f.shared.BackfillRate, "backfill-rate", upstream.DefaultBackfillRate,
+	cmd.Flags().IntVar(&f.shared.BackfillRate, "backfill-rate", snapshot.DefaultBackfillRate,
 		"the most `rows` a second that the tailer sends of a table that a migration has to backfill")
 	cmd.Flags().DurationVar(&f.batchGap, "batch-gap", 5*time.Millisecond,
 		"the least time between two batches of commits; it grows by itself beyond 100 nodes")

@@ -5,7 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 func setupCommand() *cobra.Command {
@@ -18,11 +19,11 @@ func setupCommand() *cobra.Command {
 			"copy the tables again. Running it again disturbs nothing, and mends triggers that are missing or disabled.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			db, err := upstream.New(url, nil, nil)
+			db, err := pg.New(url, nil, nil)
 			if err != nil {
 				return err
 			}
-			if err := upstream.Setup(cmd.Context(), db); err != nil {
+			if err := install.Setup(cmd.Context(), db); err != nil {
 				return err
 			}
 			fmt.Printf("The event triggers are installed in %s.\n", db.Address())

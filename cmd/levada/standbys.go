@@ -8,8 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/failover"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 func standbysCommand() *cobra.Command {
@@ -25,11 +27,11 @@ func standbysCommand() *cobra.Command {
 		Example: "  levada standbys\n  levada standbys --may-promote spare --never reports\n  levada standbys --forget name:walreceiver",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			db, err := upstream.New(url, nil, nil)
+			db, err := pg.New(url, nil, nil)
 			if err != nil {
 				return err
 			}
-			standbys, err := db.Standbys(cmd.Context(), words)
+			standbys, err := install.Standbys(cmd.Context(), db, words)
 			if err != nil {
 				return err
 			}
@@ -64,7 +66,7 @@ func printStandbys(standbys *failover.Standbys) error {
 			fmt.Fprintln(out, "!", problem)
 		}
 	}
-	for _, need := range upstream.NeedsOf(standbys) {
+	for _, need := range inspect.NeedsOf(standbys) {
 		fmt.Fprintln(out, "!", need)
 	}
 	return out.Flush()

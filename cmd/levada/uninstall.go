@@ -10,7 +10,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/node"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -42,11 +43,11 @@ func uninstallCommand() *cobra.Command {
 
 // uninstall can be run again after any failure. So the stream goes first, while Postgres can still say whose it is.
 func uninstall(ctx context.Context, shared node.Shared, records string) error {
-	db, err := upstream.New(shared.Upstream, nil, nil)
+	db, err := pg.New(shared.Upstream, nil, nil)
 	if err != nil {
 		return err
 	}
-	err = db.Installation.Uninstall(ctx, func(database string) error {
+	err = install.New(db).Uninstall(ctx, func(database string) error {
 		if shared.Log == "" {
 			return nil
 		}
@@ -57,7 +58,7 @@ func uninstall(ctx context.Context, shared node.Shared, records string) error {
 		defer log.Close()
 		return log.Remove(ctx, database)
 	}, write.Script(), record.Script())
-	if errors.Is(err, upstream.ErrSlotBusy) {
+	if errors.Is(err, pg.ErrSlotBusy) {
 		return errors.New("a tailer still holds the slot: stop every node and tailer first")
 	}
 	if err == nil && records != "" {
@@ -66,7 +67,7 @@ func uninstall(ctx context.Context, shared node.Shared, records string) error {
 	if err != nil {
 		return err
 	}
-	left, err := upstream.UndoSetup(ctx, db)
+	left, err := install.UndoSetup(ctx, db)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 //	checksum 8  xxhash of all that follows
 //	format   1
 //	flags    1
-//	run      8
+//	tenure   8
 //	after    8
 //	last     8
 //	part     4
@@ -44,16 +44,16 @@ const (
 
 // batch holds every commit in (after, last], or one part of a single commit that is too large for that.
 type batch struct {
-	epoch string
-	run   uint64 // one tailer's one hold on the slot. Two runs may cut the same commit differently.
-	after uint64
-	last  uint64 // equal to after until the commit's last part
-	part  uint32
-	more  bool // parts follow
+	epoch  string
+	tenure uint64 // one tailer's time with the slot. Two tenures may cut the same commit differently.
+	after  uint64
+	last   uint64 // equal to after until the commit's last part
+	part   uint32
+	more   bool // parts follow
 
-	history   uint64 // as upstream.Tail.History gives it
+	history   uint64 // as tail.Tail.History gives it
 	line      string // of the commit at last, as in row.Transaction
-	afterTime int64  // when the commit at after was made, in microseconds since 1970; 0 in the first batch of a run
+	afterTime int64  // when the commit at after was made, in microseconds since 1970; 0 in the first batch of a tenure
 
 	noHeartbeat bool // one of its commits is so marked, as in row.Transaction
 
@@ -75,7 +75,7 @@ func (b *batch) seal(body []byte) {
 	size := headerSize + len(b.epoch) + len(b.line) + len(body)
 	e := binary.BigEndian.AppendUint32(make([]byte, 0, size), uint32(size))
 	e = append(binary.BigEndian.AppendUint64(e, 0), format, flags)
-	e = binary.BigEndian.AppendUint64(e, b.run)
+	e = binary.BigEndian.AppendUint64(e, b.tenure)
 	e = binary.BigEndian.AppendUint64(e, b.after)
 	e = binary.BigEndian.AppendUint64(e, b.last)
 	e = binary.BigEndian.AppendUint32(e, b.part)
@@ -117,7 +117,7 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 		more:        message[13]&flagMore != 0,
 		compressed:  message[13]&flagCompressed != 0,
 		noHeartbeat: message[13]&flagNoHeartbeat != 0,
-		run:         binary.BigEndian.Uint64(message[14:]),
+		tenure:      binary.BigEndian.Uint64(message[14:]),
 		after:       binary.BigEndian.Uint64(message[22:]),
 		last:        binary.BigEndian.Uint64(message[30:]),
 		part:        binary.BigEndian.Uint32(message[38:]),

@@ -91,7 +91,7 @@ func (a *broadcaster) relieved(h *tailerStatus, takingOver bool, now time.Time) 
 	if takingOver {
 		a.needed = now
 	}
-	return h.first.near && h.first.run != a.covers && now.Sub(a.needed) > handBackAfter
+	return h.first.near && h.first.tenure != a.covers && now.Sub(a.needed) > handBackAfter
 }
 
 // step sends one batch or keepalive if any is due. Otherwise it returns how long it is until one will be.
@@ -120,7 +120,7 @@ func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wai
 		}
 	}
 	if wait <= 0 {
-		a.send(keepalive(a.epoch, a.run, version), now)
+		a.send(keepalive(a.epoch, a.tenure, version), now)
 	}
 	return wait
 }
@@ -129,14 +129,14 @@ func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wai
 // a gap, and fetches the parts at the rate that the limiter allows.
 func (a *broadcaster) send(b *batch, now time.Time) {
 	if !b.whole() {
-		b = keepalive(b.epoch, a.run, b.last)
+		b = keepalive(b.epoch, a.tenure, b.last)
 	}
 	_ = a.selection.conn.PublishRequest(liveSubject, a.addresses[a.selection.index], b.encoded) // readers fetch what they miss
 	a.sentAt, a.paid = now, later(a.paid, now.Add(-liveBurst)).Add(a.subscribers.cost(len(b.encoded)))
 }
 
-func keepalive(epoch string, run, version uint64) *batch {
-	b := &batch{epoch: epoch, run: run, after: version, last: version}
+func keepalive(epoch string, tenure, version uint64) *batch {
+	b := &batch{epoch: epoch, tenure: tenure, after: version, last: version}
 	b.seal(nil)
 	return b
 }

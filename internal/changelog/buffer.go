@@ -19,32 +19,32 @@ const (
 // position is how far a reader, or the stream, has come. It can lie within a large commit.
 type position struct {
 	version uint64 // it has every commit up to here,
-	run     uint64 // and from this run
+	tenure  uint64 // and from this tenure
 	parts   uint32 // so many parts of the next
 }
 
 func positionAfter(b *batch) position {
 	if b.more {
-		return position{b.last, b.run, b.part + 1}
+		return position{b.last, b.tenure, b.part + 1}
 	}
 	return position{version: b.last}
 }
 
 var errEvicted = errors.New("the tailer no longer holds what follows")
 
-// sendBuffer holds the batches of one run that are recent or not yet stored. The publisher adds to it; the broadcaster,
+// sendBuffer holds the batches of one tenure that are recent or not yet stored. The publisher adds to it; the broadcaster,
 // the storer and readers' fetches read from it. Invariant: its batches are consecutive, and none is evicted before the
 // stream has it. Any goroutine may use it.
 type sendBuffer struct {
 	grew, unsent, shrank chan struct{} // each has one waiter
 
 	mu      sync.Mutex
-	batches []heldBatch
+	batches []keptBatch
 	total   int64 // bytes ever added
 	stored  int64 // how many of those the stream has
 }
 
-type heldBatch struct {
+type keptBatch struct {
 	batch
 	added time.Time
 	end   int64 // the buffer's total just after this batch was added
@@ -64,12 +64,12 @@ func signal(c chan struct{}) {
 func (w *sendBuffer) add(b batch, now time.Time) {
 	w.mu.Lock()
 	w.total += int64(len(b.encoded))
-	w.batches = append(w.batches, heldBatch{b, now, w.total})
+	w.batches = append(w.batches, keptBatch{b, now, w.total})
 	for first := &w.batches[0]; first.end <= w.stored; first = &w.batches[0] {
 		if w.stored-first.end < maxRecent && now.Sub(first.added) < recentAge {
 			break
 		}
-		*first, w.batches = heldBatch{}, w.batches[1:]
+		*first, w.batches = keptBatch{}, w.batches[1:]
 	}
 	w.mu.Unlock()
 	signal(w.grew)
@@ -131,13 +131,13 @@ func (w *sendBuffer) bundle(p position, through uint64) (bundle [][]byte, size i
 }
 
 // next returns the first batch that ends after a version.
-func (w *sendBuffer) next(version uint64) (_ heldBatch, ok bool) {
+func (w *sendBuffer) next(version uint64) (_ keptBatch, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if i := w.search(version); i < len(w.batches) {
 		return w.batches[i], true
 	}
-	return heldBatch{}, false
+	return keptBatch{}, false
 }
 
 // last returns the latest whole version, or 0 before the first batch.
@@ -166,7 +166,7 @@ func (w *sendBuffer) find(p position) (int, error) {
 	}
 	b := &w.batches[i]
 	i -= int(b.part)
-	if b.run == p.run {
+	if b.tenure == p.tenure {
 		i += int(p.parts)
 	}
 	if i < 0 || b.after > p.version {

@@ -10,7 +10,7 @@ import (
 // maxTake bounds the bytes of transactions that are handed on at once, give or take one batch or piece.
 const maxTake = 512 << 10
 
-// chain turns batches that come in any order, twice or not at all into an unbroken run of whole commits.
+// chain turns batches that come in any order, twice or not at all into an unbroken sequence of whole commits.
 //
 // A Postgres that was put back to an older state of its disk uses the same versions again for other commits. So a commit
 // is known by its version together with its time, and a batch continues the chain only if it has that very commit, or
@@ -110,7 +110,7 @@ func (c *chain) position() position {
 	if c.spool == nil {
 		return position{version: c.version}
 	}
-	return position{c.version, c.spool.run, c.spool.parts}
+	return position{c.version, c.spool.tenure, c.spool.parts}
 }
 
 func (c *chain) full() bool { return c.readySize >= maxTake || c.blocked() }

@@ -30,8 +30,8 @@ func pieces(version uint64, n, size int) (all []row.Transaction) {
 }
 
 // pack cuts transactions as a tailer would.
-func pack(run, after uint64, history []row.Transaction, flush func() bool) (batches []batch) {
-	p := packer{epoch: "e", run: run, after: after, last: after, emit: func(b batch) {
+func pack(tenure, after uint64, history []row.Transaction, flush func() bool) (batches []batch) {
+	p := packer{epoch: "e", tenure: tenure, after: after, last: after, emit: func(b batch) {
 		parsed, _, _ := parseBatch(b.encoded)
 		batches = append(batches, parsed)
 	}}
@@ -113,9 +113,9 @@ func TestChainGivesAPrefixOfWholeCommitsWhateverComes(t *testing.T) {
 		}
 		var at [2]int
 		for range 200 {
-			run := random.IntN(2)
-			at[run] = min(max(0, at[run]+[]int{1, 1, 1, 1, 0, 2, -3}[random.IntN(7)]), len(runs[run])-1)
-			offer(&runs[run][at[run]])
+			tenure := random.IntN(2)
+			at[tenure] = min(max(0, at[tenure]+[]int{1, 1, 1, 1, 0, 2, -3}[random.IntN(7)]), len(runs[tenure])-1)
+			offer(&runs[tenure][at[tenure]])
 		}
 		for i := range runs[0] {
 			offer(&runs[0][i])

@@ -25,7 +25,7 @@ type filling struct {
 	notBefore time.Time // as a tailer has asked, or after a failure
 	pause     time.Duration
 
-	address string // of the tailer to ask; empty for whichever holds the slot
+	address string // of the tailer to ask; empty for whichever has the slot
 	failed  string // the last address that did not answer
 	begun   bool   // the last request was granted
 
@@ -37,7 +37,7 @@ type filling struct {
 // noteGap chooses whom to ask, given a batch beyond the gap. A reader that holds parts stays with their tailer: asking
 // two in turn would start the commit again each time.
 func (r *Reader) noteGap(b *live, latest bool) {
-	if spool := r.chain.spool; latest && (spool == nil || spool.run == b.run || r.address == "") {
+	if spool := r.chain.spool; latest && (spool == nil || spool.tenure == b.tenure || r.address == "") {
 		r.address = b.address
 		if r.failed != "" && r.failed != b.address {
 			r.failed, r.notBefore, r.pause = "", time.Time{}, 0

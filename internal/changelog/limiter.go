@@ -32,13 +32,13 @@ type fetchRequest struct {
 }
 
 type encodedFetchRequest struct {
-	Version, Run, Through uint64
-	Parts                 uint32
-	Begun                 bool
+	Version, Tenure, Through uint64
+	Parts                    uint32
+	Begun                    bool
 }
 
 func (q fetchRequest) encode() []byte {
-	e := encodedFetchRequest{q.from.version, q.from.run, q.through, q.from.parts, q.begun}
+	e := encodedFetchRequest{q.from.version, q.from.tenure, q.through, q.from.parts, q.begun}
 	encoded, _ := binary.Append(nil, binary.BigEndian, e)
 	return encoded
 }
@@ -46,7 +46,7 @@ func (q fetchRequest) encode() []byte {
 func parseFetchRequest(encoded []byte) (fetchRequest, error) {
 	var e encodedFetchRequest
 	_, err := binary.Decode(encoded, binary.BigEndian, &e)
-	return fetchRequest{position{e.Version, e.Run, e.Parts}, e.Through, e.Begun}, err
+	return fetchRequest{position{e.Version, e.Tenure, e.Parts}, e.Through, e.Begun}, err
 }
 
 // fetchLimiter shares a rate of bytes among the readers that are filling gaps. Readers that have begun finish first.

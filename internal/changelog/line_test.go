@@ -15,15 +15,15 @@ func TestEachCommitIsReadInALineThatHasReachedIt(t *testing.T) {
 		history, reached := randomHistory(random), map[string]uint64{}
 		coin := func() bool { return random.IntN(3) == 0 }
 		var runs [2][]batch
-		for run := range runs {
+		for tenure := range runs {
 			line := 0
 			for i := range history {
-				history[i].Line = fmt.Sprintf("g.%d.%d", run, line)
+				history[i].Line = fmt.Sprintf("g.%d.%d", tenure, line)
 				if reached[history[i].Line] = history[i].Version; !history[i].More && coin() {
 					line++
 				}
 			}
-			runs[run] = pack(uint64(run), 1, history, coin)
+			runs[tenure] = pack(uint64(tenure), 1, history, coin)
 		}
 		c, read := &chain{dir: t.TempDir(), version: 1}, []row.Transaction(nil)
 		for last := history[len(history)-1].Version; c.version < last; {

@@ -13,7 +13,7 @@ import (
 
 // A live batch's reply subject says where to ask its tailer for earlier batches. It also identifies that tailer:
 //
-//	levada.recent.first|second.MACHINE.RUN.CONNECTION
+//	levada.recent.first|second.MACHINE.TENURE.CONNECTION
 const (
 	firstPrefix  = recentSubject + "first."
 	secondPrefix = recentSubject + "second."
@@ -25,12 +25,12 @@ var machine = sync.OnceValue(func() string {
 	return fmt.Sprintf("%06x", xxhash.Sum64String(name)>>40)
 })
 
-func address(second bool, run uint64, n *serverConn) string {
+func address(second bool, tenure uint64, n *serverConn) string {
 	prefix := firstPrefix
 	if second {
 		prefix = secondPrefix
 	}
-	return fmt.Sprintf("%s%s.%x.%d", prefix, machine(), uint32(run), n.index)
+	return fmt.Sprintf("%s%s.%x.%d", prefix, machine(), uint32(tenure), n.index)
 }
 
 // live is a batch as a tailer broadcast it. A batch with no commits is a keepalive, which says only how far the commits
@@ -65,7 +65,7 @@ type tailerStatus struct {
 	first  struct {
 		epoch   string
 		version uint64
-		run     uint64
+		tenure  uint64
 		near    bool // it is on this machine
 
 		sentAt, advanced, delivered time.Time // when it last sent anything, a later version, and commits
@@ -84,7 +84,7 @@ func (h *tailerMonitor) hear(b *live) {
 		h.second = now
 		return
 	}
-	first.sentAt, first.run, first.near = now, b.run, strings.HasPrefix(b.address, firstPrefix+machine())
+	first.sentAt, first.tenure, first.near = now, b.tenure, strings.HasPrefix(b.address, firstPrefix+machine())
 	if b.epoch != first.epoch || b.last > first.version {
 		first.epoch, first.version, first.advanced = b.epoch, b.last, now
 	}

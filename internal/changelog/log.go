@@ -1,6 +1,6 @@
 // Package changelog carries committed transactions from Postgres's replication slot to every node, in order, over NATS.
 //
-// The tailer, which is the process that holds the slot, packs transactions into batches. A node can get a batch in
+// The tailer, which is the process that has the slot, packs transactions into batches. A node can get a batch in
 // three ways, and tries them in this order:
 //
 //   - Live: the tailer broadcasts each batch at once, on a core NATS subject (broadcaster.go).

@@ -2,10 +2,10 @@ package changelog
 
 import "github.com/levada-sync/levada/internal/row"
 
-// packer cuts one run's transactions into batches.
+// packer cuts one tenure's transactions into batches.
 type packer struct {
 	epoch   string
-	run     uint64
+	tenure  uint64
 	history uint64
 	emit    func(batch)
 
@@ -66,7 +66,7 @@ func (p *packer) emitWhole(size int) {
 }
 
 func (p *packer) seal(b batch, body []byte) {
-	b.epoch, b.run, b.history, b.line, b.after, b.afterTime = p.epoch, p.run, p.history, p.line, p.after, p.afterTime
+	b.epoch, b.tenure, b.history, b.line, b.after, b.afterTime = p.epoch, p.tenure, p.history, p.line, p.after, p.afterTime
 	b.seal(body)
 	p.emit(b)
 }

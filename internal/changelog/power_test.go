@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// endless is a slot with a commit in every 20 ms, and a tailer that takes it again whenever its run ends.
+// endless is a slot with a commit in every 20 ms, and a tailer that takes it again whenever its tenure ends.
 type endless struct {
 	began     time.Time
 	confirmed atomic.Uint64
@@ -46,14 +46,14 @@ func (e *endless) tail(t *testing.T, l *Log) (stop func()) {
 	running.Go(func() {
 		for sleep(ctx, retryPause) {
 			version := e.confirmed.Load()
-			r := run{database: "db", epoch: "e", start: version, confirm: e.confirmed.Store}
+			r := tenure{database: "db", epoch: "e", start: version, confirm: e.confirmed.Store}
 			r.buffered = func() bool { return version < e.version() }
 			r.next = func(ctx context.Context) (row.Transaction, error) {
 				version++
 				sleep(ctx, time.Until(e.began.Add(time.Duration(version)*endlessGap)))
 				return commit(version, 1000), ctx.Err()
 			}
-			t.Log("the run ended:", l.publish(ctx, r, 0))
+			t.Log("the tenure ended:", l.publish(ctx, r, 0))
 		}
 	})
 	return func() { cancel(); running.Wait() }

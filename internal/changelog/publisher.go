@@ -17,12 +17,12 @@ const (
 	backlog       = 128
 )
 
-// run is one unbroken period in which this process reads a replication slot.
-type run struct {
+// tenure is one unbroken period in which this process reads a replication slot.
+type tenure struct {
 	database, epoch string
 	history         uint64
 	second          bool   // it only stands in for the first, and stores nothing
-	covers          uint64 // the run of the first that a second began with
+	covers          uint64 // the tenure of the first that a second began with
 	start           uint64 // the slot's confirmed version
 	seen            uint64 // the latest version known to have been published already
 	next            func(context.Context) (row.Transaction, error)
@@ -31,11 +31,11 @@ type run struct {
 	stop            func() // if set, ends the reading of the slot
 }
 
-// publisher is the state that the goroutines of one run share.
+// publisher is the state that the goroutines of one tenure share.
 type publisher struct {
 	log       *Log
 	epoch     string
-	run       uint64
+	tenure    uint64
 	second    bool
 	covers    uint64
 	addresses []string // at which it answers fetches, one for each connection
@@ -45,12 +45,12 @@ type publisher struct {
 	recent, stored fetchLimiter
 }
 
-// publish carries a run's commits to the log until either fails.
-func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
-	p := &publisher{log: l, epoch: r.epoch, run: rand.Uint64(), second: r.second, covers: r.covers}
+// publish carries a tenure's commits to the log until either fails.
+func (l *Log) publish(ctx context.Context, r tenure, gap time.Duration) error {
+	p := &publisher{log: l, epoch: r.epoch, tenure: rand.Uint64(), second: r.second, covers: r.covers}
 	p.buffer, p.recent.rate, p.stored.rate = newSendBuffer(), recentRate, storedRate
 	for _, n := range l.failover.all {
-		p.addresses = append(p.addresses, address(r.second, p.run, n))
+		p.addresses = append(p.addresses, address(r.second, p.tenure, n))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if r.stop != nil { // at once, for GivesUpWithin: a connection that has failed can hold up the goroutines for seconds
@@ -77,8 +77,8 @@ func (l *Log) publish(ctx context.Context, r run, gap time.Duration) error {
 
 // pump packs what has come, and then sleeps. So a commit in a quiet time goes at once, and in a busy one the commits
 // gather without waking anybody.
-func (p *publisher) pump(ctx context.Context, r run, leastGap time.Duration) error {
-	packer := packer{epoch: r.epoch, run: p.run, history: r.history, after: r.start, last: r.start}
+func (p *publisher) pump(ctx context.Context, r tenure, leastGap time.Duration) error {
+	packer := packer{epoch: r.epoch, tenure: p.tenure, history: r.history, after: r.start, last: r.start}
 	packer.emit = func(b batch) {
 		p.buffer.add(b, time.Now())
 		if r.second { // nobody will go on from its slot

@@ -83,7 +83,7 @@ func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string
 	return r
 }
 
-// History names a run of the Postgres server whose history has every commit that Next has returned.
+// History names a lifetime of the Postgres server whose history has every commit that Next has returned.
 func (r *Reader) History() uint64 { return r.chain.history }
 
 // Close releases the reader.

@@ -56,14 +56,14 @@ func simulated(t *testing.T, config Config, test func(*testing.T, *Log)) {
 	})
 }
 
-// script is a run whose commits the test chooses.
+// script is a tenure whose commits the test chooses.
 type script struct {
 	commits   chan row.Transaction
 	confirmed atomic.Uint64
 	stop      func()
 }
 
-func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Duration, tune ...func(*run)) *script {
+func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Duration, tune ...func(*tenure)) *script {
 	s := &script{commits: make(chan row.Transaction, 16)}
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -76,13 +76,13 @@ func startScript(t *testing.T, l *Log, epoch string, start uint64, gap time.Dura
 		}
 	}
 	running.Go(func() {
-		r := run{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}
+		r := tenure{database: "db", epoch: epoch, start: start, next: next, confirm: s.confirmed.Store}
 		r.buffered = func() bool { return len(s.commits) > 0 }
 		for _, change := range tune {
 			change(&r)
 		}
 		if err := l.publish(ctx, r, gap); ctx.Err() == nil {
-			t.Errorf("the run ended: %v", err)
+			t.Errorf("the tenure ended: %v", err)
 		}
 	})
 	s.stop = func() { cancel(); running.Wait() }

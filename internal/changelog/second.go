@@ -6,7 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
 const (
@@ -18,20 +19,20 @@ const (
 	mostReapply      = time.Minute
 )
 
-// runSecond takes the second tailer's job whenever it is vacant and another process holds the slot. It learns both from
+// runSecond takes the second tailer's job whenever it is vacant and another process has the slot. It learns both from
 // the log, so while the job is filled the standbys cost Postgres nothing.
 func (t *tailer) runSecond(ctx context.Context) {
 	for pause := standbyKeepaliveGap; t.awaitVacancy(ctx); {
 		began := time.Now()
-		err := t.holdSecond(ctx)
+		err := t.readAsSecond(ctx)
 		pause = min(2*pause, mostReapply)
 		if time.Since(began) > handBackAfter {
 			pause = standbyKeepaliveGap
 		}
 		switch {
-		case ctx.Err() != nil, errors.Is(err, upstream.ErrSlotBusy):
+		case ctx.Err() != nil, errors.Is(err, pg.ErrSlotBusy):
 			pause = standbyKeepaliveGap
-		case errors.Is(err, errRelieved), errors.Is(err, upstream.ErrEpochEnded), errors.Is(err, upstream.ErrRestart):
+		case errors.Is(err, errRelieved), errors.Is(err, pg.ErrEpochEnded), errors.Is(err, tail.ErrRestart):
 			t.Log.logger.Info("this process is no longer the second tailer", "reason", err)
 		default:
 			t.Log.logger.Warn("this process cannot be the second tailer", "error", err)
@@ -45,7 +46,7 @@ func (t *tailer) awaitVacancy(ctx context.Context) bool {
 	for since := time.Now(); sleep(ctx, keepaliveGap); {
 		now, h := time.Now(), t.monitor.get()
 		since = later(since, h.second)
-		if t.holding.Load() || now.Sub(h.first.advanced) > vacantAfter {
+		if t.owning.Load() || now.Sub(h.first.advanced) > vacantAfter {
 			since = now
 		}
 		if waited := now.Sub(since); waited > timeout+sameMachineDelay || waited > timeout && !h.first.near {
@@ -55,9 +56,9 @@ func (t *tailer) awaitVacancy(ctx context.Context) bool {
 	return false
 }
 
-func (t *tailer) holdSecond(ctx context.Context) error {
-	options, covers := t.options(), t.monitor.get().first.run
-	tail, err := t.Upstream.SecondTail(ctx, options)
+func (t *tailer) readAsSecond(ctx context.Context) error {
+	options, covers := t.options(), t.monitor.get().first.tenure
+	tail, err := t.source.Second(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -65,7 +66,7 @@ func (t *tailer) holdSecond(ctx context.Context) error {
 	if tail.Epoch().ID != options.SeenEpoch {
 		return errors.New("the log carries another epoch than Postgres is in")
 	}
-	r := t.newRun(tail)
+	r := t.newTenure(tail)
 	r.second, r.covers = true, covers
 	t.Log.logger.Info("this process is now the second tailer", "epoch", r.epoch)
 	return t.Log.publish(ctx, r, t.BatchGap)

@@ -44,8 +44,8 @@ func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 		var first tailerMonitor
 		defer l.failover.listen(first.hear)()
 		r, one := newReader(t, l, 1), startScript(t, l, "e", 1, 0)
-		await(t, "a keepalive", func() bool { return first.get().first.run != 0 })
-		two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, first.get().first.run })
+		await(t, "a keepalive", func() bool { return first.get().first.tenure != 0 })
+		two := startScript(t, l, "e", 1, 0, func(r *tenure) { r.second, r.covers = true, first.get().first.tenure })
 		history := append([]row.Transaction{commit(10, 1), commit(20, 1)}, pieces(30, 3, maxBody)...)
 		one.send(history[0])
 		wantRead(t, r, history[0])
@@ -59,7 +59,7 @@ func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 		await(t, "the second to confirm its slot", func() bool { return two.confirmed.Load() == 30 })
 		two.stop()
 
-		next := startScript(t, l, "e", 1, 0, func(r *run) { r.seen = 30 })
+		next := startScript(t, l, "e", 1, 0, func(r *tenure) { r.seen = 30 })
 		next.send(history...)
 		next.send(commit(40, 1))
 		wantRead(t, r, commit(40, 1))
@@ -75,7 +75,7 @@ func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {
 	r := &Reader{epoch: "e", chain: chain{dir: t.TempDir(), version: 1}}
 	defer r.chain.dropSpool()
-	show := func(run uint64, address string) { r.receive(&live{*keepalive("e", run, 20), address}) }
+	show := func(tenure uint64, address string) { r.receive(&live{*keepalive("e", tenure, 20), address}) }
 	show(1, "one")
 	if _, err := r.join(pack(1, 1, pieces(20, 3, maxBody), never)[0].encoded); err != nil {
 		t.Fatal(err)
@@ -95,8 +95,8 @@ func TestSecondSpeaksForAFirstThatSteadilyFallsBehind(t *testing.T) {
 		var heard tailerMonitor
 		defer l.failover.listen(heard.hear)()
 		one := startScript(t, l, "e", 1, 0)
-		await(t, "a keepalive", func() bool { return heard.get().first.run != 0 })
-		two := startScript(t, l, "e", 1, 0, func(r *run) { r.second, r.covers = true, heard.get().first.run })
+		await(t, "a keepalive", func() bool { return heard.get().first.tenure != 0 })
+		two := startScript(t, l, "e", 1, 0, func(r *tenure) { r.second, r.covers = true, heard.get().first.tenure })
 		const last = 100
 		for version := uint64(2); version <= last; version++ {
 			if two.send(commit(version, 1)); version%2 == 0 {

@@ -12,10 +12,10 @@ import (
 
 // spool keeps the parts of one large commit on disk until all have come, and then gives its pieces.
 type spool struct {
-	file       *os.File
-	run, after uint64
-	parts      uint32
-	ended      bool
+	file          *os.File
+	tenure, after uint64
+	parts         uint32
+	ended         bool
 
 	unread []byte // of the part being read
 }
@@ -25,11 +25,11 @@ func newSpool(dir string, first *batch) (*spool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making room for a large transaction: %w", err)
 	}
-	return &spool{file: file, run: first.run, after: first.after}, nil
+	return &spool{file: file, tenure: first.tenure, after: first.after}, nil
 }
 
 // holds reports whether b is a part of the same commit, cut by the same tailer.
-func (s *spool) holds(b *batch) bool { return s != nil && b.run == s.run && b.after == s.after }
+func (s *spool) holds(b *batch) bool { return s != nil && b.tenure == s.tenure && b.after == s.after }
 
 func (s *spool) complete() bool { return s != nil && s.ended }
 

@@ -36,7 +36,7 @@ type storer struct {
 func (s *storer) run(ctx context.Context) error {
 	var failingSince, warned time.Time
 	for {
-		err := s.resume(ctx)
+		err := s.findEnd(ctx)
 		for err == nil {
 			if err = s.storeNext(ctx); err == nil && !failingSince.IsZero() {
 				s.log.logger.Info("the stream takes batches again", "after", time.Since(failingSince))
@@ -62,8 +62,8 @@ func (s *storer) run(ctx context.Context) error {
 	}
 }
 
-// resume finds where the stream ends. It may have lost its tail, or everything, or have had more from another tailer.
-func (s *storer) resume(ctx context.Context) error {
+// findEnd finds where the stream ends. It may have lost its tail, or everything, or have had more from another tailer.
+func (s *storer) findEnd(ctx context.Context) error {
 	if err := s.log.stream.ensure(ctx, s.database); err != nil {
 		return err
 	}

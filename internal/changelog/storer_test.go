@@ -19,7 +19,7 @@ func TestStorerRestsOnlyWhenItHasCaughtUp(t *testing.T) {
 		for _, b := range pack(1, 1, history, never) {
 			s.buffer.add(b, time.Now())
 		}
-		err := s.resume(t.Context())
+		err := s.findEnd(t.Context())
 		for s.position = (position{version: 1}); err == nil && s.position.version < s.buffer.last(); {
 			err = s.storeNext(t.Context())
 		}

@@ -10,7 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/tail"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -19,19 +22,19 @@ const (
 
 	// A standby troubles Postgres only after two heartbeats have failed to come.
 	standbySilence = 500 * time.Millisecond
-	// While a frozen holder is about to lose the slot, it asks more often.
+	// While a frozen owner is about to lose the slot, it asks more often.
 	eagerPause = 150 * time.Millisecond
 	eagerFor   = 3 * time.Second
 	// A tailer that cannot reach the log for this long gives the slot to one that can.
 	cutOffTimeout = 2 * time.Second
 	// GivesUpWithin is how long such a tailer's fence can go on moving, with half a second to spare.
 	GivesUpWithin = failoverAfter + retryPause + cutOffTimeout + 500*time.Millisecond
-	// Postgres takes the slot from a dead or frozen holder well within this.
-	foreignHolderTimeout = 10 * time.Second
-	warnEvery            = 10 * time.Second
+	// Postgres takes the slot from a dead or frozen owner well within this.
+	foreignOwnerTimeout = 10 * time.Second
+	warnEvery           = 10 * time.Second
 )
 
-// ErrTailerElsewhere means that the slot's holder publishes nothing in this log.
+// ErrTailerElsewhere means that the slot's owner publishes nothing in this log.
 var ErrTailerElsewhere = errors.New("another process holds this database's slot and publishes nothing in our log: " +
 	"stop it, or give it and this one the same --log")
 
@@ -39,28 +42,30 @@ var errUnreachable = errors.New("the log is out of reach")
 
 // TailerConfig is what a tailer needs.
 type TailerConfig struct {
-	Log      *Log
-	Upstream *upstream.DB
-	BatchGap time.Duration // the least time between two batches that are not full; 5 ms by default
-	NoSecond bool          // never be the second tailer
-	SpoolDir string        // where a large transaction waits for its commit; by default the temporary folder
+	Log          *Log
+	Installation *install.Installation
+	BackfillRate int           // as in tail.Source, if it is not 0
+	BatchGap     time.Duration // the least time between two batches that are not full; 5 ms by default
+	NoSecond     bool          // never be the second tailer
+	SpoolDir     string        // where a large transaction waits for its commit; by default the temporary folder
 
-	// Repair, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore.
-	Repair func(ctx context.Context) error
+	// Reinstall, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore.
+	Reinstall func(ctx context.Context) error
 }
 
 type tailer struct {
 	TailerConfig
+	source  *tail.Source
 	monitor tailerMonitor
-	holding atomic.Bool
+	owning  atomic.Bool
 
 	// Only the goroutine that stands by for the slot uses these.
 	database  string
 	busyFrom  time.Time // since when the slot has been taken, and the log silent
-	looked    time.Time // when evictHolder last looked at the slot
+	looked    time.Time // when evictOwner last looked at the slot
 	confirmed uint64    // how far that had then been confirmed
 	worked    bool      // Postgres has accepted it at some time, and so was set up properly
-	held      bool      // it has held the slot at some time
+	owned     bool      // it has held the slot at some time
 
 	triedStream bool // only once, since live batches need not wait for JetStream
 }
@@ -70,7 +75,8 @@ type tailer struct {
 // wrongly from the start.
 func RunTailer(ctx context.Context, config TailerConfig) error {
 	config.BatchGap = cmp.Or(config.BatchGap, defaultBatchGap)
-	t := &tailer{TailerConfig: config}
+	t := &tailer{TailerConfig: config, source: tail.NewSource(config.Installation.DB)}
+	t.source.BackfillRate = cmp.Or(config.BackfillRate, t.source.BackfillRate)
 	defer t.Log.failover.listen(t.monitor.hear)()
 	ctx, cancel := context.WithCancel(ctx)
 	var second sync.WaitGroup
@@ -85,7 +91,7 @@ func RunTailer(ctx context.Context, config TailerConfig) error {
 func (t *tailer) runFirst(ctx context.Context) error {
 	var checked bool
 	var warned time.Time
-	var attempts upstream.Attempts
+	var attempts pg.Attempts
 	for {
 		var err error
 		if !checked {
@@ -93,31 +99,31 @@ func (t *tailer) runFirst(ctx context.Context) error {
 			checked = err == nil
 		}
 		if err == nil {
-			err = t.hold(ctx)
+			err = t.readAsFirst(ctx)
 		}
 		if !t.worked {
 			err = attempts.Judge(err)
 		}
-		if errors.Is(err, upstream.ErrSetup) && t.Repair != nil && t.worked {
-			err = cmp.Or(t.Repair(ctx), err)
+		if errors.Is(err, pg.ErrSetup) && t.Reinstall != nil && t.worked {
+			err = cmp.Or(t.Reinstall(ctx), err)
 		}
 		switch err = t.classifyBusy(ctx, err); {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, ErrTailerElsewhere) && t.Log.Shared() && t.evictHolder(ctx):
+		case errors.Is(err, ErrTailerElsewhere) && t.Log.Shared() && t.evictOwner(ctx):
 			continue
-		case errors.Is(err, ErrTailerElsewhere) && !t.Log.Shared() && !t.held:
+		case errors.Is(err, ErrTailerElsewhere) && !t.Log.Shared() && !t.owned:
 			return err
-		case t.Log.stream.refusesStart(err) && t.held:
+		case t.Log.stream.refusesStart(err) && t.owned:
 			return fmt.Errorf("%w; until Levada runs again, or you run levada uninstall, its slot keeps WAL", err)
-		case t.Log.stream.refusesStart(err), errors.Is(err, ErrWrongLog), errors.Is(err, upstream.ErrSetup) && !t.worked:
+		case t.Log.stream.refusesStart(err), errors.Is(err, ErrWrongLog), errors.Is(err, pg.ErrSetup) && !t.worked:
 			return err
-		case errors.Is(err, upstream.ErrSlotBusy):
+		case errors.Is(err, pg.ErrSlotBusy):
 			t.worked = true
-		case errors.Is(err, upstream.ErrRestart):
+		case errors.Is(err, tail.ErrRestart):
 			t.Log.logger.Info("taking the slot again", "reason", err)
 			continue
-		case errors.Is(err, upstream.ErrEpochEnded):
+		case errors.Is(err, pg.ErrEpochEnded):
 			t.Log.logger.Warn("starting a new epoch", "reason", err)
 		case time.Since(warned) > warnEvery:
 			t.Log.logger.Warn("the tailer cannot work; standing by", "error", err)
@@ -127,28 +133,28 @@ func (t *tailer) runFirst(ctx context.Context) error {
 	}
 }
 
-// classifyBusy tells a holder of the slot that publishes in some other log from one that is starting or has just died.
+// classifyBusy tells an owner of the slot that publishes in some other log from one that is starting or has just died.
 func (t *tailer) classifyBusy(ctx context.Context, err error) error {
 	switch {
-	case !errors.Is(err, upstream.ErrSlotBusy):
+	case !errors.Is(err, pg.ErrSlotBusy):
 		t.busyFrom = time.Time{}
 	case t.busyFrom.IsZero():
 		t.busyFrom = time.Now()
-	case time.Since(t.busyFrom) > foreignHolderTimeout:
+	case time.Since(t.busyFrom) > foreignOwnerTimeout:
 		return ErrTailerElsewhere
 	}
 	return err
 }
 
-// evictHolder takes the slot from a holder that is not heard here and has stored nothing since the last call, if this
-// process could store. That holder is cut off together with a minority of the log's servers, which still echo it.
-func (t *tailer) evictHolder(ctx context.Context) bool {
-	if time.Since(t.looked) < foreignHolderTimeout/2 || !t.Log.stream.jetStreamUp(ctx) {
+// evictOwner takes the slot from an owner that is not heard here and has stored nothing since the last call, if this
+// process could store. That owner is cut off together with a minority of the log's servers, which still echo it.
+func (t *tailer) evictOwner(ctx context.Context) bool {
+	if time.Since(t.looked) < foreignOwnerTimeout/2 || !t.Log.stream.jetStreamUp(ctx) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, foreignHolderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, foreignOwnerTimeout)
 	defer cancel()
-	confirmed, evicted, err := t.Upstream.EvictHolder(ctx, t.confirmed)
+	confirmed, evicted, err := epochs.EvictOwner(ctx, t.Installation.DB, t.confirmed)
 	if t.looked, t.confirmed = time.Now(), confirmed; evicted && err == nil {
 		t.Log.logger.Warn("taking the slot from a tailer that is cut off from most of the log")
 	}
@@ -161,8 +167,8 @@ func (t *tailer) refuseCopy(ctx context.Context) error {
 	if !t.Log.Shared() {
 		return nil
 	}
-	for began := time.Now(); time.Since(began) < foreignHolderTimeout; {
-		copied, ownEpoch, err := t.Upstream.Copied(ctx)
+	for began := time.Now(); time.Since(began) < foreignOwnerTimeout; {
+		copied, ownEpoch, err := epochs.Copied(ctx, t.Installation.DB)
 		if !copied || err != nil {
 			return err
 		}
@@ -196,23 +202,23 @@ func (t *tailer) checkLog(ctx context.Context) error {
 }
 
 func (t *tailer) identify(ctx context.Context) error {
-	identity, err := t.Upstream.Installation.Identity(ctx)
+	identity, err := t.Installation.Identity(ctx)
 	if err == nil {
 		t.database = identity.Database
 	}
 	return err
 }
 
-func (t *tailer) options() upstream.TailOptions {
+func (t *tailer) options() tail.Options {
 	h := t.monitor.get()
-	options := upstream.TailOptions{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
+	options := tail.Options{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
 	if t.Log.Shared() {
-		options.DiskPatience = foreignHolderTimeout
+		options.DiskPatience = foreignOwnerTimeout
 	}
 	return options
 }
 
-// standBy returns when no holder of the slot has come any further for a while.
+// standBy returns when no owner of the slot has come any further for a while.
 func (t *tailer) standBy(ctx context.Context) {
 	began, timeout := time.Now(), standbySilence+rand.N(standbySilence/5)
 	wait := timeout
@@ -228,8 +234,8 @@ func (t *tailer) standBy(ctx context.Context) {
 	}
 }
 
-// hold makes one run, if the slot is free.
-func (t *tailer) hold(ctx context.Context) error {
+// readAsFirst makes one tenure, if the slot is free.
+func (t *tailer) readAsFirst(ctx context.Context) error {
 	if !t.Log.failover.anyUp() {
 		return errUnreachable
 	}
@@ -240,8 +246,8 @@ func (t *tailer) hold(ctx context.Context) error {
 		}
 	}
 	options := t.options()
-	tail, err := t.Upstream.Tail(ctx, options)
-	if busy, ok := errors.AsType[*upstream.BusyError](err); ok {
+	tail, err := t.source.Tail(ctx, options)
+	if busy, ok := errors.AsType[*epochs.BusyError](err); ok {
 		t.monitor.expect(busy.Epoch)
 	}
 	if err != nil {
@@ -254,10 +260,10 @@ func (t *tailer) hold(ctx context.Context) error {
 			return err
 		}
 	}
-	t.worked, t.held = true, true
-	t.holding.Store(true)
-	defer t.holding.Store(false)
-	r := t.newRun(tail)
+	t.worked, t.owned = true, true
+	t.owning.Store(true)
+	defer t.owning.Store(false)
+	r := t.newTenure(tail)
 	r.database = t.database
 	r.next = func(ctx context.Context) (row.Transaction, error) {
 		next, err := tail.Next(ctx)
@@ -270,8 +276,8 @@ func (t *tailer) hold(ctx context.Context) error {
 	return t.Log.publish(ctx, r, t.BatchGap)
 }
 
-func (t *tailer) newRun(tail *upstream.Tail) run {
-	r := run{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
+func (t *tailer) newTenure(tail *tail.Tail) tenure {
+	r := tenure{epoch: tail.Epoch().ID, history: tail.History(), start: tail.Start()}
 	r.next, r.buffered, r.confirm, r.stop = tail.Next, tail.Buffered, tail.Confirm, tail.Close
 	if h := t.monitor.get(); h.epoch == r.epoch {
 		r.seen = h.version

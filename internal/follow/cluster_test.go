@@ -19,6 +19,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/follow/peer"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 const (
@@ -236,7 +237,7 @@ func TestTailerFailsOver(t *testing.T) {
 
 func TestTailerCutOffFromTheLogGivesUpTheSlot(t *testing.T) {
 	t.Parallel()
-	w := install(t, pgtest.Database(t))
+	w := installedWorld(t, pgtest.Database(t))
 	w.servers, w.urls = startLogServers(t, 3)
 	startProcess(t, role{Upstream: w.url, Log: "nats://" + w.servers[0].role.Listen})
 	n := w.current()
@@ -351,7 +352,7 @@ func TestCheckpointOverTLS(t *testing.T) {
 func TestCheckpointNeedsBothSecrets(t *testing.T) {
 	w := newWorld(t, 1)
 	source := w.current().peers
-	identity, err := database(w.url).Installation.Identity(t.Context())
+	identity, err := install.New(database(w.url)).Identity(t.Context())
 	must(t, err)
 	for authorization, want := range map[string]int{
 		"": http.StatusUnauthorized,

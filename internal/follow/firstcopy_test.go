@@ -8,16 +8,17 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // alsoSync adds the table extra, whose first two columns are numbers.
 func (w *world) alsoSync(ddl string) {
 	pgtest.Exec(w.t, w.url, ddl)
-	db, err := upstream.New(w.url, []upstream.Table{{Name: "item"}, {Name: "extra"}}, nil)
+	db, err := pg.New(w.url, []pg.Table{{Name: "item"}, {Name: "extra"}}, nil)
 	must(w.t, err)
-	_, err = db.Installation.Apply(w.t.Context(), func(*row.Schema) error { return nil })
+	_, err = install.New(db).Apply(w.t.Context(), func(*row.Schema) error { return nil })
 	must(w.t, err)
 }
 
@@ -50,7 +51,7 @@ func TestACopyIsMadeWhileAJobKeepsTruncatingATable(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := install(t, pgtest.Server(t, localpg.Options{}).URL("postgres")) // the job would slow others' slots
+			w := installedWorld(t, pgtest.Server(t, localpg.Options{}).URL("postgres")) // the job would slow others' slots
 			w.alsoSync(c.ddl)
 			conn := pgtest.Connect(t, w.url)
 			var job sync.WaitGroup
@@ -82,7 +83,7 @@ const dropEventTriggers = `do $$ declare name text; begin
 // has been saved. Some rows change between the two tries, and so move within their table.
 func TestAFirstCopyGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
-	w := install(t, pgtest.Server(t, localpg.Options{Settings: map[string]string{"max_connections": "25"}}).URL("postgres")) // one worker
+	w := installedWorld(t, pgtest.Server(t, localpg.Options{Settings: map[string]string{"max_connections": "25"}}).URL("postgres")) // one worker
 	w.alsoSync(`create table extra (id int8 primary key, n int8, long text);
 		insert into extra select i, 1, repeat('y', case i when 3 then 33 else 25 end << 20) from generate_series(1, 3) i;
 		insert into extra select generate_series(4, 2000); delete from extra where id > 3 -- the larger table is read last`)

@@ -26,7 +26,8 @@ import (
 	"github.com/levada-sync/levada/internal/follow/mend"
 	"github.com/levada-sync/levada/internal/follow/peer"
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -34,9 +35,12 @@ import (
 // Config is what a Follower needs.
 type Config struct {
 	Dir      string
-	Upstream *upstream.DB
-	Log      *changelog.Log
-	Memory   int64 // as for store.OpenWithin
+	Upstream *pg.DB
+	// Installation is that of Upstream; by default, one that knows nothing yet.
+	Installation *install.Installation
+
+	Log    *changelog.Log
+	Memory int64 // as for store.OpenWithin
 
 	PeerListen    string                  // where other nodes fetch checkpoints; none if empty
 	PeerAdvertise string                  // how they reach that, if not by this machine's own address
@@ -50,7 +54,7 @@ type Config struct {
 	Pace func(began time.Time)
 
 	// Identified, if set, is told the installation's secrets before each series of ticks. A restore can bring others.
-	Identified func(upstream.Identity)
+	Identified func(install.Identity)
 	// CaughtUp, if set, is called before each series of ticks, once the copy is known to be of this database.
 	CaughtUp func()
 
@@ -95,6 +99,7 @@ type Follower struct {
 
 // Open locks the data folder and listens for other nodes.
 func Open(config Config) (_ *Follower, err error) {
+	config.Installation = cmp.Or(config.Installation, install.New(config.Upstream))
 	f := &Follower{config: config, logger: cmp.Or(config.Logger, slog.Default()), Progress: apply.NewProgress()}
 	if f.copy, err = store.OpenWithin(config.Dir, config.Memory); err != nil {
 		return nil, err
@@ -234,7 +239,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	if err != nil {
 		return 0, err
 	}
-	f.config.Upstream.Installation.FollowedHere()
+	f.config.Installation.FollowedHere()
 	if f.config.CaughtUp != nil {
 		f.config.CaughtUp()
 	}

@@ -12,12 +12,13 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/store"
 )
 
 func TestAloneCopiesFollowsAndContinuesFromDisk(t *testing.T) {
 	t.Parallel()
-	w, dir := install(t, pgtest.Database(t)), t.TempDir()
+	w, dir := installedWorld(t, pgtest.Database(t)), t.TempDir()
 	w.write(5 * time.Millisecond)
 	n, stop := w.alone(dir)
 	n.awaitCount(1)
@@ -36,7 +37,7 @@ func TestAloneCopiesFollowsAndContinuesFromDisk(t *testing.T) {
 func TestPostgresRestartOnlyDelaysTicks(t *testing.T) {
 	t.Parallel()
 	postgres := pgtest.Server(t, localpg.Options{})
-	w := install(t, postgres.URL("postgres"))
+	w := installedWorld(t, postgres.URL("postgres"))
 	n, _ := w.alone(t.TempDir())
 	n.awaitCount(1)
 	for _, stop := range []func(){postgres.Shutdown, postgres.Kill} {
@@ -56,7 +57,7 @@ func TestFailoverToASynchronousStandbyTakesNothingBack(t *testing.T) {
 	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
 	url := fmt.Sprintf("postgres://postgres@127.0.0.1:%d,127.0.0.1:%d/postgres", primary.Port(), standby.Port())
 	pgtest.Exec(t, url, "alter system set synchronous_standby_names = 'spare'", "select pg_reload_conf()")
-	w := install(t, url)
+	w := installedWorld(t, url)
 	n, _ := w.alone(t.TempDir())
 	n.awaitCount(1)
 	safe := n.awaitCount(w.grow(1))
@@ -95,7 +96,7 @@ func TestStaleTailerCannotEndAnEpoch(t *testing.T) {
 
 func TestWrongFolderDatabaseOrLogIsRefused(t *testing.T) {
 	w := newWorld(t, 1)
-	n, other := w.current(), install(t, pgtest.Database(t))
+	n, other := w.current(), installedWorld(t, pgtest.Database(t))
 	w.awaitConfirmed(n.state().version) // so the stream exists
 	if _, err := Open(Config{Dir: n.dir}); !errors.Is(err, store.ErrLocked) {
 		t.Errorf("a folder in use: %v", err)
@@ -109,7 +110,7 @@ func TestWrongFolderDatabaseOrLogIsRefused(t *testing.T) {
 	if err := <-startNode(t, other.url, t.TempDir(), w.connect()).done; !errors.Is(err, changelog.ErrWrongLog) {
 		t.Errorf("a node on another database's log: %v", err)
 	}
-	err := changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: w.connect(), Upstream: database(other.url)})
+	err := changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: w.connect(), Installation: install.New(database(other.url))})
 	if !errors.Is(err, changelog.ErrWrongLog) {
 		t.Errorf("a tailer on another database's log: %v", err)
 	}
@@ -129,7 +130,7 @@ func ruin(t *testing.T, dir string) {
 
 func TestAloneOutlivesARuinedLog(t *testing.T) {
 	t.Parallel()
-	w, dir := install(t, pgtest.Database(t)), t.TempDir()
+	w, dir := installedWorld(t, pgtest.Database(t)), t.TempDir()
 	n, stop := w.alone(dir)
 	w.awaitConfirmed(n.awaitCount(1).version)
 	stop()
@@ -148,7 +149,7 @@ func TestPrivateLogIsRefusedBesideAnotherTailer(t *testing.T) {
 	log, err := changelog.Connect(changelog.Config{Server: server, Logger: testLogger(t)})
 	must(t, err)
 	defer log.Close()
-	err = changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: log, Upstream: database(w.url)})
+	err = changelog.RunTailer(t.Context(), changelog.TailerConfig{Log: log, Installation: install.New(database(w.url))})
 	if !errors.Is(err, changelog.ErrTailerElsewhere) {
 		t.Fatal(err)
 	}

@@ -3,7 +3,7 @@ package follow
 import (
 	"testing"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
 // To the rest of the cluster, this is how a tailer looks that is cut off together with one of the log's servers.
@@ -12,7 +12,7 @@ func TestAHolderThatIsNotHeardAndStoresNothingLosesTheSlot(t *testing.T) {
 	n := w.current()
 	w.tailers[0].kill()
 	await(t, "the slot to be free", func() bool {
-		tail, err := database(w.url).Tail(t.Context(), upstream.TailOptions{})
+		tail, err := tail.NewSource(database(w.url)).Tail(t.Context(), tail.Options{})
 		if err == nil {
 			t.Cleanup(tail.Close)
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
 const (
@@ -91,7 +91,7 @@ func TestANewSlotWhoseTailerIsNotYetHeardIsNoFaultOfTheNode(t *testing.T) {
 	watcher := n.stallWatch()
 	for loss := 1; loss <= 2; loss++ {
 		w.loseSlot(dropSlot)
-		tail, err := database(w.url).Tail(t.Context(), upstream.TailOptions{})
+		tail, err := tail.NewSource(database(w.url)).Tail(t.Context(), tail.Options{})
 		must(t, err)
 		await(t, "the dead tailer to be missed", func() bool { return !n.config.Log.HearsTailer() })
 		if watcher.Examine(t.Context()); n.Outdated() != "" {
@@ -103,7 +103,7 @@ func TestANewSlotWhoseTailerIsNotYetHeardIsNoFaultOfTheNode(t *testing.T) {
 
 func TestALoneNodeRepairsItsCopyAtItsStart(t *testing.T) {
 	t.Parallel()
-	w, dir := install(t, pgtest.Database(t)), t.TempDir()
+	w, dir := installedWorld(t, pgtest.Database(t)), t.TempDir()
 	n, stop := w.alone(dir)
 	epoch := n.awaitCount(1).epoch
 	stop()

@@ -9,7 +9,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -24,9 +26,9 @@ type postgresState struct {
 // awaitPostgres returns the current epoch, once it has made sure that the data folder and the log are this database's.
 func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 	db, ours := f.config.Upstream, f.copy.Origin()
-	var identity upstream.Identity
+	var identity install.Identity
 	identify := func(ctx context.Context) (err error) {
-		identity, err = db.Installation.Identity(ctx)
+		identity, err = f.config.Installation.Identity(ctx)
 		return err
 	}
 	if err := retry.Ask(ctx, f.logger, identify); err != nil {
@@ -45,14 +47,14 @@ func (f *Follower) awaitPostgres(ctx context.Context) (*postgresState, error) {
 			if current.origin.History, err = db.History(ctx); err != nil {
 				return err
 			}
-			current.origin.Epoch, err = db.CurrentEpoch(ctx)
+			current.origin.Epoch, err = epochs.Current(ctx, db)
 			if had := f.had(before.Database); err == nil && had.Epoch.Schema != nil &&
 				!bytes.Equal(had.Epoch.Schema.Stored, current.origin.Epoch.Schema.Stored) {
-				err = db.Installation.CloseIfGoneBack(ctx, had.Database, had.Epoch.Schema)
+				err = f.config.Installation.CloseIfGoneBack(ctx, had.Database, had.Epoch.Schema)
 			}
 			if err == nil && current.origin.Epoch.ID == ours.Epoch.ID {
 				// Postgres may have been put back to before our copy.
-				err = db.CheckCopy(ctx, ours.Epoch.ID, f.copy.Line(), f.copy.Version())
+				err = epochs.CheckCopy(ctx, db, ours.Epoch.ID, f.copy.Line(), f.copy.Version())
 			}
 			if err != nil {
 				return err
@@ -74,7 +76,7 @@ func (f *Follower) recallColumns(ctx context.Context, current *postgresState) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return upstream.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error { return upstream.RecallColumns(ctx, conn, had.Schema) })
+	return pg.WithConn(ctx, f.config.Upstream, func(conn *pgx.Conn) error { return install.RecallColumns(ctx, conn, had.Schema) })
 }
 
 // Schema returns the last that the folder has had from a database that has passed Check, or nil. It must not be called
@@ -86,7 +88,7 @@ func (f *Follower) Database() string { return f.copy.Origin().Database }
 
 // Check fails if the data folder or the log belongs to another database. It must not be called while Run is running.
 func (f *Follower) Check(ctx context.Context, database string) error {
-	if ours := f.Database(); ours != "" && ours != database && !f.config.Upstream.Installation.Renamed(ctx, f.copy.Committed()) {
+	if ours := f.Database(); ours != "" && ours != database && !f.config.Installation.Renamed(ctx, f.copy.Committed()) {
 		return fmt.Errorf("%s: %w", f.config.Dir, ErrWrongDatabase)
 	}
 	if f.logOf == database { // asking again would wait for JetStream, which no copy needs

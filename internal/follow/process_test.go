@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/dev/ports/porttest"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 // Log servers and tailers are this test program run again, so that they can really be killed and frozen.
@@ -55,7 +56,7 @@ func play(text string) error {
 	if err != nil {
 		return err
 	}
-	return changelog.RunTailer(context.Background(), changelog.TailerConfig{Log: log, Upstream: database(r.Upstream)})
+	return changelog.RunTailer(context.Background(), changelog.TailerConfig{Log: log, Installation: install.New(database(r.Upstream))})
 }
 
 type process struct {

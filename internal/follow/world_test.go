@@ -10,7 +10,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 const (
@@ -25,8 +26,8 @@ const (
 		select grow(100)`
 )
 
-func database(url string) *upstream.DB {
-	db, err := upstream.New(url, []upstream.Table{{Name: "item"}}, nil)
+func database(url string) *pg.DB {
+	db, err := pg.New(url, []pg.Table{{Name: "item"}}, nil)
 	if err != nil {
 		panic(err)
 	}
@@ -42,9 +43,9 @@ type world struct {
 	tailers []*process
 }
 
-func install(t testing.TB, url string) *world {
+func installedWorld(t testing.TB, url string) *world {
 	pgtest.Exec(t, url, schema)
-	_, err := database(url).Installation.Install(t.Context())
+	_, err := install.New(database(url)).Install(t.Context())
 	must(t, err)
 	return &world{t: t, url: url}
 }
@@ -56,7 +57,7 @@ func newWorld(t *testing.T, servers int) *world {
 
 // startWorld starts so many log servers, and a tailer.
 func startWorld(t testing.TB, url string, servers int) *world {
-	w := install(t, url)
+	w := installedWorld(t, url)
 	w.servers, w.urls = startLogServers(t, servers)
 	w.addTailer()
 	return w
@@ -97,7 +98,7 @@ func (w *world) alone(dir string) (n *node, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var tailer sync.WaitGroup
 	tailer.Go(func() {
-		if err := changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Upstream: database(w.url)}); err != nil {
+		if err := changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Installation: install.New(database(w.url))}); err != nil {
 			w.t.Error(err)
 		}
 	})

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
-	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 const (
@@ -37,7 +37,7 @@ func (n *Node) watchLogin(ctx context.Context) error {
 			}
 		}
 		tried = time.Now()
-		err := upstream.WithConn(ctx, n.db, func(*pgx.Conn) error { return nil })
+		err := pg.WithConn(ctx, n.db, func(*pgx.Conn) error { return nil })
 		if refused := pgurl.LoginRefused(err); n.lockedOut.Swap(refused) != refused && refused {
 			n.options.Logger.Error("Postgres refuses this node's login, so /live and /ready fail: "+
 				"correct the password file, or restart the node with the right --upstream", "error", err)

@@ -6,17 +6,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 const needsGap = 5 * time.Second
 
 // logNeeds says once when Levada begins to wait for a person, and once when that ends. It runs beside each tailer.
-func logNeeds(ctx context.Context, db *upstream.DB, log *slog.Logger) {
-	var said []upstream.Need
+func logNeeds(ctx context.Context, in *install.Installation, log *slog.Logger) {
+	var said []pg.Need
 	for ticker := time.Tick(needsGap); ; {
 		asking, cancel := context.WithTimeout(ctx, needsGap)
-		needs, err := db.Needs(asking)
+		needs, err := inspect.Needs(asking, in)
 		cancel()
 		for _, need := range needs {
 			if !slices.Contains(said, need) {

@@ -25,7 +25,10 @@ import (
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
@@ -84,8 +87,8 @@ type Options struct {
 // Node is one sync node.
 type Node struct {
 	options   Options
-	identity  atomic.Pointer[upstream.Identity] // nil until Postgres has been reached
-	installed chan struct{}                     // closed once the database has proved to be this node's
+	identity  atomic.Pointer[install.Identity] // nil until Postgres has been reached
+	installed chan struct{}                    // closed once the database has proved to be this node's
 	draining  atomic.Bool
 	lockedOut atomic.Bool // see watchLogin
 
@@ -98,7 +101,8 @@ type Node struct {
 	health      *health
 
 	listener, admin net.Listener
-	db              *upstream.DB
+	db              *pg.DB
+	installation    *install.Installation // of db
 	log             *changelog.Log
 	follower        *follow.Follower
 	engine          *engine.Engine
@@ -166,9 +170,10 @@ func (n *Node) openCopy() (err error) {
 		o.Logger.Info("the admin page takes any user name, and this file's token as the password",
 			"url", "http://"+n.admin.Addr().String(), "file", admin.TokenFile(o.Data))
 	}
-	if n.db, err = o.database(); err != nil {
+	if n.installation, err = o.installation(); err != nil {
 		return err
 	}
+	n.db = n.installation.DB
 	n.rememberTimeline()
 	logConfig := o.LogConfig()
 	if o.Log == "" {
@@ -184,10 +189,10 @@ func (n *Node) openCopy() (err error) {
 	}
 	n.onClose(n.log.Close)
 	n.follower, err = follow.Open(follow.Config{
-		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Log: n.log, Logger: o.Logger,
+		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Installation: n.installation, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		PeerRoutes: map[string]http.Handler{healthPath: n.health},
-		Identified: func(id upstream.Identity) { n.identity.Store(&id) },
+		Identified: func(id install.Identity) { n.identity.Store(&id) },
 		CaughtUp:   n.noteCaughtUp,
 		Pace:       func(began time.Time) { n.engine.Pace(began) },
 		Strain:     n.strain,
@@ -217,8 +222,9 @@ func (n *Node) startLogServer(config changelog.ServerConfig, folder string) (*ch
 func (n *Node) openStores() (err error) {
 	o := n.options
 	n.records, err = record.Open(record.Config{
-		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger, CollectAfter: n.installed, MayInstall: n.db.CheckInstalled,
-		Retention: time.Duration(o.Config.RecordsS * float64(time.Second)), MostBytes: o.Config.RecordsMiB << 20,
+		URL: cmp.Or(o.Records, o.Upstream), Log: o.Logger, CollectAfter: n.installed,
+		MayInstall: func(ctx context.Context) error { return seal.CheckInstalledIn(ctx, n.db) },
+		Retention:  time.Duration(o.Config.RecordsS * float64(time.Second)), MostBytes: o.Config.RecordsMiB << 20,
 	})
 	if err != nil {
 		return fmt.Errorf("--records: %w", err)
@@ -296,9 +302,10 @@ func (n *Node) openGateway() error {
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
 		History: n.follower.History, Expiry: n.writer.Expiry,
-		ConfirmEpoch: n.db.ConfirmEpoch, ConfirmPrimary: n.db.ConfirmPrimary,
-		Secret: func() []byte { return cmp.Or(n.identity.Load(), new(upstream.Identity)).Secret },
-		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
+		ConfirmEpoch:   func(ctx context.Context, id string) (uint64, error) { return epochs.Confirm(ctx, n.db, id) },
+		ConfirmPrimary: func(ctx context.Context, id string) (uint64, error) { return epochs.ConfirmPrimary(ctx, n.db, id) },
+		Secret:         func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret },
+		Writes:         func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
 	return nil
 }

@@ -19,8 +19,9 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
-	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/sys/checked"
@@ -81,33 +82,33 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	text := checked.ReadFile(note)            // a new folder has none
 	database, sameAddress := strings.CutPrefix(string(text), n.db.Address()+" ")
 	if sameAddress && database != "" {
-		n.db.Installation.Remember(database)
+		n.installation.Remember(database)
 		if n.schemaIsFromNote() {
-			n.db.Installation.FollowedHere()
+			n.installation.FollowedHere()
 		}
 	}
 	lastStart := filepath.Join(o.Data, "started")
 	if kept := checked.ReadFile(lastStart); json.Valid(kept) {
-		n.db.Installation.LastStart = kept
+		n.installation.LastStart = kept
 	}
-	n.db.Installation.MayInstall = mayInstall(ctx, n.follower.Check)
+	n.installation.MayInstall = mayInstall(ctx, n.follower.Check)
 	ours := n.follower.Database()
-	n.db.Installation.Had, n.db.Installation.Known = n.follower.Schema, func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
-	identity, err := o.install(ctx, n.db, n.follower.Check)
+	n.installation.Had, n.installation.Known = n.follower.Schema, func(ctx context.Context) string { return cmp.Or(ours, n.log.Database(ctx)) }
+	identity, err := o.install(ctx, n.installation, n.follower.Check)
 	if err != nil {
 		return err
 	}
 	if now := n.db.Address() + " " + identity.Database; now != string(text) && (sameAddress || n.noteMoved() == nil) {
 		_ = checked.WriteFile(note, []byte(now)) // without it, such a restore only needs the folder to be emptied
 	}
-	_ = checked.WriteFile(lastStart, n.db.Installation.LastStart) // without it, Postgres's note counts
+	_ = checked.WriteFile(lastStart, n.installation.LastStart) // without it, Postgres's note counts
 	close(n.installed)
 	n.identity.Store(&identity)
 	if !o.NoTailer {
-		tailer := o.tailerConfig(n.log, n.db)
+		tailer := o.tailerConfig(n.log, n.installation)
 		tailer.SpoolDir = o.Data
 		feed.start(func(ctx context.Context) error { return changelog.RunTailer(ctx, tailer) })
-		feed.start(func(ctx context.Context) error { logNeeds(ctx, n.db, o.Logger); return nil })
+		feed.start(func(ctx context.Context) error { logNeeds(ctx, n.installation, o.Logger); return nil })
 	}
 	if o.Log != "" {
 		feed.start(n.balance)
@@ -121,7 +122,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 // RunTailer stands by for the slot, or holds it, until the context ends.
 func RunTailer(ctx context.Context, s Shared) error {
 	s.Logger = cmp.Or(s.Logger, slog.Default())
-	db, err := s.database()
+	in, err := s.installation()
 	if err != nil {
 		return err
 	}
@@ -131,14 +132,14 @@ func RunTailer(ctx context.Context, s Shared) error {
 			return fmt.Errorf("%w: choose another --admin", err)
 		}
 		defer listener.Close()
-		go admin.ServeTailer(ctx, listener, db, s.AdminToken)
+		go admin.ServeTailer(ctx, listener, in, s.AdminToken)
 	}
 	log, err := changelog.Connect(s.LogConfig())
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	db.Installation.MayInstall, db.Installation.Known = mayInstall(ctx, log.Check), log.Database
+	in.MayInstall, in.Known = mayInstall(ctx, log.Check), log.Database
 	failure := make(chan error, 1)
 	workers := newWorkerGroup(failure)
 	defer workers.stop()
@@ -146,11 +147,11 @@ func RunTailer(ctx context.Context, s Shared) error {
 		if err := tryLog(ctx, log, workers); err != nil {
 			return err
 		}
-		if _, err := s.install(ctx, db, nil); err != nil {
+		if _, err := s.install(ctx, in, nil); err != nil {
 			return err
 		}
-		workers.start(func(ctx context.Context) error { logNeeds(ctx, db, s.Logger); return nil })
-		return changelog.RunTailer(ctx, s.tailerConfig(log, db))
+		workers.start(func(ctx context.Context) error { logNeeds(ctx, in, s.Logger); return nil })
+		return changelog.RunTailer(ctx, s.tailerConfig(log, in))
 	})
 	select {
 	case <-ctx.Done():
@@ -160,33 +161,31 @@ func RunTailer(ctx context.Context, s Shared) error {
 	}
 }
 
-func (s Shared) database() (*upstream.DB, error) {
-	db, err := upstream.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
+func (s Shared) installation() (*install.Installation, error) {
+	db, err := pg.New(s.Upstream, s.Config.UpstreamTables(), s.Logger)
 	if err != nil {
 		return nil, err
 	}
-	if s.BackfillRate > 0 {
-		db.BackfillRate = s.BackfillRate
-	}
-	db.Installation.AppliesFile = s.Log == ""
-	db.Installation.PollForMigrations = s.Config.PollForMigrations
+	in := install.New(db)
+	in.AppliesFile = s.Log == ""
+	in.PollForMigrations = s.Config.PollForMigrations
 	db.FailoverMayLoseWrites = s.Config.FailoverMayLoseWrites
-	return db, nil
+	return in, nil
 }
 
-func (s Shared) tailerConfig(log *changelog.Log, db *upstream.DB) changelog.TailerConfig {
+func (s Shared) tailerConfig(log *changelog.Log, in *install.Installation) changelog.TailerConfig {
 	return changelog.TailerConfig{
-		Log: log, Upstream: db, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer,
-		Repair: func(ctx context.Context) error { return s.upgradeAgain(ctx, db) },
+		Log: log, Installation: in, BackfillRate: s.BackfillRate, BatchGap: s.BatchGap, NoSecond: s.NoSecondTailer,
+		Reinstall: func(ctx context.Context) error { return s.upgradeAgain(ctx, in) },
 	}
 }
 
 // upgradeAgain follows a restore of Postgres's files from before an upgrade of Levada.
-func (s Shared) upgradeAgain(ctx context.Context, db *upstream.DB) error {
-	if outdated, err := db.Installation.Outdated(ctx); outdated == "" {
+func (s Shared) upgradeAgain(ctx context.Context, in *install.Installation) error {
+	if outdated, err := in.Outdated(ctx); outdated == "" {
 		return err
 	}
-	if _, err := db.Installation.Install(ctx); err != nil {
+	if _, err := in.Install(ctx); err != nil {
 		return err
 	}
 	s.Logger.Warn("the schema levada was an earlier release's, as after a restore; upgraded it again")
@@ -211,15 +210,15 @@ func (s Shared) LogConfig() changelog.Config {
 // install waits for Postgres, and fails on whatever is wrong with it or with the configuration. A process that belongs
 // to another database, as check tells if there is one, fails before it has changed what other processes go by.
 func (s Shared) install(
-	ctx context.Context, db *upstream.DB, check func(ctx context.Context, database string) error,
-) (upstream.Identity, error) {
-	var attempts upstream.Attempts
+	ctx context.Context, in *install.Installation, check func(ctx context.Context, database string) error,
+) (install.Identity, error) {
+	var attempts pg.Attempts
 	for warned := ""; ; {
-		var identity upstream.Identity
+		var identity install.Identity
 		var outdated string
-		err := db.Installation.CheckPath(ctx)
+		err := in.CheckPath(ctx)
 		if err == nil {
-			outdated, err = db.Installation.Outdated(ctx)
+			outdated, err = in.Outdated(ctx)
 		}
 		if outdated != "" && check != nil {
 			if err := check(ctx, outdated); err != nil {
@@ -227,9 +226,9 @@ func (s Shared) install(
 			}
 		}
 		if outdated != "" && s.Log == "" {
-			identity, err = s.upgradeAlone(ctx, db)
+			identity, err = s.upgradeAlone(ctx, in)
 		} else if err == nil {
-			identity, err = db.Installation.Install(ctx)
+			identity, err = in.Install(ctx)
 		}
 		if err == nil && check != nil {
 			if err := check(ctx, identity.Database); err != nil {
@@ -237,16 +236,16 @@ func (s Shared) install(
 			}
 		}
 		if err == nil {
-			err = s.configure(ctx, db, identity)
+			err = s.configure(ctx, in, identity)
 		}
 		if err == nil {
-			err = db.Installation.NoteStart(ctx)
+			err = in.NoteStart(ctx)
 		}
 		if err == nil {
 			err = write.Install(ctx, s.Upstream)
 		}
 		if err == nil {
-			db.Installation.Remember(identity.Database)
+			in.Remember(identity.Database)
 		}
 		if err = attempts.Judge(err); err == nil || endsStart(err) {
 			return identity, err
@@ -285,7 +284,7 @@ func mayInstall(ctx context.Context, check func(ctx context.Context, database st
 
 func endsStart(err error) bool {
 	return errors.As(err, new(rulesError)) || slices.ContainsFunc(
-		[]error{upstream.ErrSetup, errNotAlone, follow.ErrWrongDatabase, changelog.ErrWrongLog, changelog.ErrUnfit},
+		[]error{pg.ErrSetup, errNotAlone, follow.ErrWrongDatabase, changelog.ErrWrongLog, changelog.ErrUnfit},
 		func(kind error) bool { return errors.Is(err, kind) })
 }
 
@@ -305,9 +304,9 @@ var errNotAlone = errors.New("another process is serving this database under oth
 	"release, and nothing was changed: stop it first, or give this node its --log; levada apply changes the rules of running nodes")
 
 // alone makes a change if no other process serves the database.
-func alone(ctx context.Context, db *upstream.DB, change func() error) error {
-	err := db.Installation.Alone(ctx, predecessorPatience, change)
-	if errors.Is(err, upstream.ErrSlotBusy) || errors.Is(err, upstream.ErrInUse) {
+func alone(ctx context.Context, in *install.Installation, change func() error) error {
+	err := in.Alone(ctx, predecessorPatience, change)
+	if errors.Is(err, pg.ErrSlotBusy) || errors.Is(err, install.ErrInUse) {
 		return fmt.Errorf("%w (%w)", errNotAlone, err)
 	}
 	return err
@@ -315,10 +314,10 @@ func alone(ctx context.Context, db *upstream.DB, change func() error) error {
 
 // upgradeAlone is Install for a node with its own log. The earlier release can sync nothing after an upgrade, so that
 // must not still be serving, and this node must not then exit over a mistake in its file.
-func (s Shared) upgradeAlone(ctx context.Context, db *upstream.DB) (identity upstream.Identity, _ error) {
-	err := alone(ctx, db, func() (err error) {
-		if err = db.Installation.CheckBeforeUpgrade(ctx, s.checkRules); err == nil {
-			identity, err = db.Installation.Install(ctx)
+func (s Shared) upgradeAlone(ctx context.Context, in *install.Installation) (identity install.Identity, _ error) {
+	err := alone(ctx, in, func() (err error) {
+		if err = in.CheckBeforeUpgrade(ctx, s.checkRules); err == nil {
+			identity, err = in.Install(ctx)
 		}
 		return err
 	})
@@ -338,16 +337,16 @@ func (s Shared) checkRules(schema *row.Schema) error {
 // configure settles whose tables and rules hold. A node with its own log must be the only process, and then applies its
 // file, unless that could undo a levada apply. In a cluster the stored ones always stay, or nodes with old and new files
 // would take turns.
-func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstream.Identity) error {
+func (s Shared) configure(ctx context.Context, in *install.Installation, identity install.Identity) error {
 	switch {
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
 	case !identity.Differs:
 		return nil
 	case s.Log == "" && identity.Newer:
-		return alone(ctx, db, func() error { return s.applyFile(ctx, db, identity.Database) })
+		return alone(ctx, in, func() error { return s.applyFile(ctx, in, identity.Database) })
 	case s.Log == "": // it may have strayed beside others, whose slot it must not take
-		if err := alone(ctx, db, func() error { return nil }); err != nil {
+		if err := alone(ctx, in, func() error { return nil }); err != nil {
 			return err
 		}
 	}
@@ -358,15 +357,15 @@ func (s Shared) configure(ctx context.Context, db *upstream.DB, identity upstrea
 
 // applyFile does nothing once Postgres has gone back to earlier rules. Nobody may have judged the file against the
 // restored data, even if it has changed.
-func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string) error {
+func (s Shared) applyFile(ctx context.Context, in *install.Installation, database string) error {
 	var had *row.Schema
-	if db.Installation.Had != nil {
-		had = db.Installation.Had(database)
+	if in.Had != nil {
+		had = in.Had(database)
 	}
-	if err := db.Installation.CloseIfGoneBack(ctx, database, had); err != nil && !errors.Is(err, upstream.ErrEpochEnded) {
+	if err := in.CloseIfGoneBack(ctx, database, had); err != nil && !errors.Is(err, pg.ErrEpochEnded) {
 		return err
 	}
-	closed, err := db.Installation.Closed(ctx)
+	closed, err := in.Closed(ctx)
 	if err != nil {
 		return err
 	}
@@ -375,7 +374,7 @@ func (s Shared) applyFile(ctx context.Context, db *upstream.DB, database string)
 			"closed", closed)
 		return nil
 	}
-	changed, err := db.Installation.Apply(ctx, s.checkRules)
+	changed, err := in.Apply(ctx, s.checkRules)
 	if err == nil {
 		s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
 	}

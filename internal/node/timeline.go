@@ -16,7 +16,7 @@ import (
 func (n *Node) rememberTimeline() {
 	const width = 200 // the note is overwritten in place, within one sector, so neither a full disk nor a power cut spoils it
 	path := filepath.Join(n.options.Data, "timeline")
-	n.db.Primaries.Remember(readTimeline(path), func(l pghosts.Line) {
+	n.db.Primaries.Remember(readTimeline(path), func(l pghosts.Branch) {
 		text, _ := json.Marshal(l) // cannot fail
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
 		if err == nil {
@@ -29,9 +29,9 @@ func (n *Node) rememberTimeline() {
 	})
 }
 
-func readTimeline(path string) (l pghosts.Line) {
+func readTimeline(path string) (l pghosts.Branch) {
 	if json.Unmarshal(checked.ReadFile(path), &l) != nil {
-		return pghosts.Line{}
+		return pghosts.Branch{}
 	}
 	if file, err := os.Stat(path); err == nil && l.Seen == 0 { // an earlier release wrote the note as it came to the line
 		l.Seen = file.ModTime().UnixMicro()

@@ -201,7 +201,7 @@ type Schema struct {
 	Queries json.RawMessage `json:"queries,omitempty"`
 	// Applied names the configuration that it was made from, as Postgres does the one in force.
 	Applied string `json:"applied,omitempty"`
-	// Stored is that configuration, by which package upstream can tell that Postgres has gone back to an earlier one.
+	// Stored is that configuration, by which package install can tell that Postgres has gone back to an earlier one.
 	Stored json.RawMessage `json:"stored,omitempty"`
 	// Letters is UsualLetters, in a schema for clients that has a use for them. That keeps the table out of their code.
 	Letters Letters `json:"letters,omitempty"`

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -97,7 +97,7 @@ func TestTheLookForABanMakesNoSerializableMutatorsConflict(t *testing.T) {
 
 func TestAMutatorIsClaimedOnlyUnderTheConfigurationThatItsNodeKnows(t *testing.T) {
 	f := newFixture(t)
-	history, _ := strconv.ParseUint(f.value("SELECT "+upstream.HistorySQL), 10, 64)
+	history, _ := strconv.ParseUint(f.value("SELECT "+pg.HistorySQL), 10, 64)
 	w := f.node(Config{History: func() uint64 { return history }})
 	claim := w.renew(ticket{Client: "a", Issued: time.Now(), ID: 1}, &protocol.Write{Mutator: "it"}, &row.Schema{Applied: "known"})
 	for _, applied := range []string{"later", "known"} {

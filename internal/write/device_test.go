@@ -14,7 +14,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/write/mutator"
@@ -33,9 +35,9 @@ const (
 func newInstalled(t *testing.T, ddl ...string) *fixture {
 	t.Parallel()
 	url := pgtest.Database(t, append([]string{appDDL}, ddl...)...)
-	db, err := upstream.New(url, []upstream.Table{{Name: "event", SyncNewColumns: true}}, slog.New(slog.DiscardHandler))
+	db, err := pg.New(url, []pg.Table{{Name: "event", SyncNewColumns: true}}, slog.New(slog.DiscardHandler))
 	if err == nil {
-		_, err = db.Installation.Install(t.Context())
+		_, err = install.New(db).Install(t.Context())
 	}
 	if err == nil {
 		err = Install(t.Context(), url)
@@ -54,7 +56,7 @@ func newInstalled(t *testing.T, ddl ...string) *fixture {
 func (f *fixture) following(config Config) *Writer {
 	var history uint64
 	var number uint32
-	if err := f.conn.QueryRow(f.Context(), "SELECT "+upstream.HistorySQL+", "+upstream.LedgerSQL).Scan(&history, &number); err != nil {
+	if err := f.conn.QueryRow(f.Context(), "SELECT "+pg.HistorySQL+", "+seal.LedgerSQL).Scan(&history, &number); err != nil {
 		f.Fatal(err)
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
 )
 
 func TestAServerOfAnotherHistoryIsOfNoUseToAFreshNode(t *testing.T) {
@@ -19,7 +19,7 @@ func TestAServerOfAnotherHistoryIsOfNoUseToAFreshNode(t *testing.T) {
 		trouble := w.Trouble()
 		return trouble.Unwritable(0) > trouble.PostgresLost+time.Second && trouble.Unwritable(time.Hour) == trouble.PostgresLost
 	})
-	present, _ := strconv.ParseUint(f.value("SELECT "+upstream.HistorySQL), 10, 64)
+	present, _ := strconv.ParseUint(f.value("SELECT "+pg.HistorySQL), 10, 64)
 	history.Store(present)
 	f.until("the node has followed it", func() bool { return w.Trouble().Elsewhere == 0 })
 }

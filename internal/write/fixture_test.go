@@ -20,7 +20,7 @@ const allColumns = `"insert": {"columns": "all"}, "update": {"columns": "all"}`
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
 
-// testDDL has a stand-in for what package upstream installs.
+// testDDL has a stand-in for what package install installs.
 const testDDL = `
 CREATE SCHEMA levada;
 CREATE TABLE levada.meta AS SELECT 1 AS version, '' AS applied;

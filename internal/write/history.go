@@ -11,7 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -55,7 +56,7 @@ func (h *historyGuard) expectUnbroken() statement {
 
 func (h *historyGuard) expectLedgerAnd(check string) statement {
 	return statement{
-		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + upstream.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
+		sql: "SELECT levada.expect(CASE WHEN $1::bigint IN (0, " + seal.LedgerSQL + ") THEN 'ok' ELSE '" + verdictStale + "' END) " +
 			"FROM " + check,
 		args: [][]byte{strconv.AppendUint(nil, uint64(h.ledger()), 10)},
 	}
@@ -93,7 +94,7 @@ func (p *pool) expectHistory(ctx context.Context, c *conn, history uint64) error
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	p.roundTrips.Add(1)
-	results, err := c.Exec(ctx, "SELECT "+upstream.HistorySQL).ReadAll()
+	results, err := c.Exec(ctx, "SELECT "+pg.HistorySQL).ReadAll()
 	if err == nil {
 		c.history, err = strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64)
 	}
@@ -149,7 +150,7 @@ func (h *historyGuard) awaitLog(ctx context.Context, user string, needless func(
 		return nil
 	}
 	r := h.pool.run(ctx, attempt{user: user, statements: []statement{{
-		sql: "SELECT " + upstream.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0') FROM " + upstream.HeartbeatSQL,
+		sql: "SELECT " + pg.HistorySQL + " || ' ' || (pg_current_wal_insert_lsn() - '0/0') FROM " + pg.HeartbeatSQL,
 	}}})
 	var history, now uint64
 	_, err := fmt.Sscan(r.verdict, &history, &now)

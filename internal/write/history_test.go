@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/protocol"
@@ -42,7 +43,7 @@ func TestARetiredIDTakesNoMoreWrites(t *testing.T) {
 
 // followed returns the history of the fixture's Postgres, and a node that follows what the test says.
 func (f *fixture) followed() (w *Writer, real uint64, node *atomic.Uint64) {
-	if err := pgtest.Connect(f, f.url).QueryRow(f.Context(), "SELECT "+upstream.HistorySQL).Scan(&real); err != nil {
+	if err := pgtest.Connect(f, f.url).QueryRow(f.Context(), "SELECT "+pg.HistorySQL).Scan(&real); err != nil {
 		f.Fatal(err)
 	}
 	node = new(atomic.Uint64)
@@ -95,7 +96,7 @@ func TestAWriteAfterOneThatPostgresLostIsNotBlamedOnItsClient(t *testing.T) {
 // The backend's request stands for one from before a restore, whose write may have been rejected in the history that was lost.
 func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 	f := newFixture(t)
-	now, err := strconv.ParseUint(f.value("SELECT "+upstream.HistorySQL), 10, 64)
+	now, err := strconv.ParseUint(f.value("SELECT "+pg.HistorySQL), 10, 64)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -122,7 +123,7 @@ func TestAMutatorThatWasHeldAcrossARestartClaimsNothing(t *testing.T) {
 func TestANodeUsesOnlyTheLedgerThatItFollows(t *testing.T) {
 	f := newFixture(t)
 	_, history, _ := f.followed()
-	followed, _ := strconv.ParseUint(f.value("SELECT "+upstream.LedgerSQL), 10, 32)
+	followed, _ := strconv.ParseUint(f.value("SELECT "+seal.LedgerSQL), 10, 32)
 	w := f.node(Config{History: func() uint64 { return history }, Ledger: func() uint32 { return uint32(followed) }})
 	f.settle(w, "c", time.Now(), event(1))
 	f.exec(`ALTER TABLE levada.ledger RENAME TO lost; CREATE TABLE levada.ledger (LIKE levada.lost INCLUDING ALL)`)

@@ -11,7 +11,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
@@ -59,14 +61,14 @@ func Install(ctx context.Context, url string) error {
 		"{{forget_ids_every}}", strconv.Itoa(forgetIDsEvery),
 		"{{ids_per_block}}", strconv.Itoa(protocol.IDsPerBlock),
 		"{{longest_shared_row}}", strconv.Itoa(leastLogBytes),
-		"{{history}}", upstream.HistorySQL,
-		"{{ledger}}", upstream.LedgerSQL,
+		"{{history}}", pg.HistorySQL,
+		"{{ledger}}", seal.LedgerSQL,
 	).Replace(Script())
 	stamp := fmt.Sprintf("%x", sha256.Sum256([]byte(sql)))
 
 	ctx, cancel := context.WithTimeout(ctx, time.Minute) // the caller tries again
 	defer cancel()
-	conn, err := upstream.Connect(ctx, url)
+	conn, err := pg.ConnectURL(ctx, url)
 	if err != nil {
 		return err
 	}
@@ -79,7 +81,7 @@ func Install(ctx context.Context, url string) error {
 		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", installLock); err != nil {
 			return err
 		}
-		if superseded, err := upstream.Superseded(ctx, conn); err != nil || superseded {
+		if superseded, err := pg.Superseded(ctx, conn); err != nil || superseded {
 			return err
 		}
 		var installed bool
@@ -91,7 +93,7 @@ func Install(ctx context.Context, url string) error {
 		if err != nil || installed {
 			return err
 		}
-		_, err = tx.Exec(ctx, sql+upstream.KeepOwnerSQL+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
+		_, err = tx.Exec(ctx, sql+install.KeepOwnerSQL+"COMMENT ON FUNCTION levada.claim(text) IS '"+stamp+"'")
 		return err
 	})
 	if err != nil {

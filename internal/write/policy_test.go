@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // pastEveryCommit plays a node that catches up, and so hears of any migration, whenever it is asked how far it has come.
 func (f *fixture) pastEveryCommit(hear func()) func() (history, version uint64) {
 	var history uint64
-	if err := pgtest.Connect(f, f.url).QueryRow(f.Context(), "SELECT "+upstream.HistorySQL).Scan(&history); err != nil {
+	if err := pgtest.Connect(f, f.url).QueryRow(f.Context(), "SELECT "+pg.HistorySQL).Scan(&history); err != nil {
 		f.Fatal(err)
 	}
 	return func() (_, _ uint64) { hear(); return history, math.MaxUint64 }

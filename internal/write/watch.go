@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
-	"github.com/levada-sync/levada/internal/pg/upstream"
 )
 
 const (
@@ -245,7 +245,7 @@ func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][
 			return nil, err
 		}
 		d.conn = conn
-		rows, err := d.ask(ctx, "SELECT "+upstream.HistorySQL, nil)
+		rows, err := d.ask(ctx, "SELECT "+pg.HistorySQL, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -50,11 +50,11 @@ type Config struct {
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
 	// Reached returns how far the node has come, if it follows the log: a version, and the run of Postgres that delivered
-	// it, as upstream.HistorySQL names that. The schemas of the node's sockets are at least as new.
+	// it, as pg.HistorySQL names that. The schemas of the node's sockets are at least as new.
 	Reached func() (history, version uint64)
 	// History, if set, returns that run of Postgres, or 0 before there is one. Writes go to no other.
 	History func() uint64
-	// Ledger, if set, returns the ledger that the node follows, as upstream.LedgerSQL names it, or 0. Writes go to no other.
+	// Ledger, if set, returns the ledger that the node follows, as seal.LedgerSQL names it, or 0. Writes go to no other.
 	Ledger func() uint32
 
 	SafeWrites SafeWrites

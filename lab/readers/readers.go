@@ -13,7 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/lab/measure"
 )
 
@@ -27,7 +28,7 @@ const (
 // Config describes a run.
 type Config struct {
 	Log      changelog.Config
-	Upstream *upstream.DB // for the epoch, the first version and the clock
+	Upstream *pg.DB // for the epoch, the first version and the clock
 	Readers  int
 	Warmup   time.Duration
 	Measured time.Duration
@@ -88,7 +89,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 func (r *run) locate(ctx context.Context) error {
-	epoch, err := r.Upstream.CurrentEpoch(ctx)
+	epoch, err := epochs.Current(ctx, r.Upstream)
 	if err != nil {
 		return err
 	}

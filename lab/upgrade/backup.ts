@@ -7,7 +7,7 @@ import { wantSame } from "./check.ts";
 import { pools, urlOf } from "./postgres.ts";
 import { dir, say, until } from "./processes.ts";
 
-const RELEASED = "internal/pg/upstream/released.txt";
+const RELEASED = "internal/pg/install/released.txt";
 const file = `${dir}/old.dump`;
 
 const tool = (name: string, ...args: string[]) => promisify(execFile)(`${process.env.PG_TOOLS}/${name}`, args);

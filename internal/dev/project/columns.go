@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/schema"
 )
 
 // ColumnEditor writes into a configuration file which columns are synced. It adds to a table's "columns" only those
@@ -15,7 +17,7 @@ import (
 type ColumnEditor struct {
 	file   string
 	config *config.Config
-	tables []upstream.TableColumns
+	tables []schema.TableColumns
 	fresh  bool
 }
 
@@ -26,18 +28,18 @@ func EditColumns(ctx context.Context, configFile, url string, fresh bool) (*Colu
 	if err != nil {
 		return nil, err
 	}
-	db, err := upstream.New(url, c.UpstreamTables(), quiet)
+	db, err := pg.New(url, c.UpstreamTables(), quiet)
 	if err != nil {
 		return nil, err
 	}
-	tables, err := upstream.ReadColumns(ctx, db)
+	tables, err := inspect.ReadColumns(ctx, db)
 	return &ColumnEditor{file: configFile, config: c, tables: tables, fresh: fresh}, err
 }
 
 // Notices returns a sentence for each table whose columns need a decision or an update.
 func (e *ColumnEditor) Notices() []string { return columnNotices(e.tables, "") }
 
-func columnNotices(tables []upstream.TableColumns, flags string) (notices []string) {
+func columnNotices(tables []schema.TableColumns, flags string) (notices []string) {
 	var unlisted []string
 	for _, t := range tables {
 		if t.Unlisted {
@@ -86,7 +88,7 @@ func (e *ColumnEditor) Update() (changes []string, _ error) {
 }
 
 // take removes a column from whichever list has it. Its table is nil if there is none.
-func (e *ColumnEditor) take(name string) (_ *upstream.TableColumns, column string) {
+func (e *ColumnEditor) take(name string) (_ *schema.TableColumns, column string) {
 	for i := range e.tables {
 		t := &e.tables[i]
 		column, ours := strings.CutPrefix(name, t.Table+".")

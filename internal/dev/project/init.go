@@ -18,7 +18,9 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/typescript"
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 // DocsURL is where the documents are, for readers who have no checkout.
@@ -75,11 +77,11 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	db, err := upstream.New(o.Upstream, nil, quiet)
+	db, err := pg.New(o.Upstream, nil, quiet)
 	if err != nil {
 		return err
 	}
-	candidates, err := db.Survey(ctx, o.Tables)
+	candidates, err := inspect.Survey(ctx, db, o.Tables)
 	if err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 			"there is nothing to sync yet: run your migrations, or name tables of another schema, as in --tables billing.plan",
 		}, notes...), "\n  "))
 	}
-	triggered, err := upstream.TrySetup(ctx, db)
+	triggered, err := install.TrySetup(ctx, db)
 	if err != nil {
 		return err
 	}
@@ -105,8 +107,8 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 	if err := ignoreInGit(DataDir + "/"); err != nil {
 		return err
 	}
-	if standbys, err := db.Standbys(ctx, nil); err == nil { // levada doctor reports a failure
-		for _, need := range upstream.NeedsOf(standbys) {
+	if standbys, err := install.Standbys(ctx, db, nil); err == nil { // levada doctor reports a failure
+		for _, need := range inspect.NeedsOf(standbys) {
 			notes = append(notes, need.String())
 		}
 	}
@@ -114,7 +116,7 @@ func Init(ctx context.Context, o InitOptions, out io.Writer) error {
 		fmt.Fprintln(out, note)
 	}
 	return templates.ExecuteTemplate(out, "done.txt.tmpl",
-		map[string]any{"Dir": dir, "Poll": !triggered, "Private": o.SQL != "", "Tables": tables, "Problem": db.CheckServer(ctx)})
+		map[string]any{"Dir": dir, "Poll": !triggered, "Private": o.SQL != "", "Tables": tables, "Problem": install.CheckServer(ctx, db)})
 }
 
 func chooseDir(given string) (string, error) {
@@ -138,7 +140,7 @@ func chooseDir(given string) (string, error) {
 }
 
 // chooseTables returns what to sync, and a sentence for each table or column that it leaves out.
-func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, notes []string) {
+func chooseTables(candidates []inspect.Candidate, named bool) (tables []table, notes []string) {
 	for _, c := range candidates {
 		if !named && bookkeeping.MatchString(c.Name) {
 			continue
@@ -172,24 +174,24 @@ func chooseTables(candidates []upstream.Candidate, named bool) (tables []table, 
 	return tables, notes
 }
 
-func asSynced(tables []table) (synced []upstream.Table) {
+func asSynced(tables []table) (synced []pg.Table) {
 	for _, t := range tables {
-		synced = append(synced, upstream.Table{Name: t.Name, Columns: t.Columns, Exclude: t.Exclude, LevadaOrder: true})
+		synced = append(synced, pg.Table{Name: t.Name, Columns: t.Columns, Exclude: t.Exclude, LevadaOrder: true})
 	}
 	return synced
 }
 
 // adviseOnPositions says nothing if it fails, since levada doctor gives the same advice.
 func adviseOnPositions(ctx context.Context, url string, tables []table) (notes []string) {
-	db, err := upstream.New(url, asSynced(tables), quiet)
+	db, err := pg.New(url, asSynced(tables), quiet)
 	if err != nil {
 		return nil
 	}
-	catalog, err := db.Wanted.Describe(ctx)
+	catalog, err := inspect.Describe(ctx, db)
 	if err != nil {
 		return nil
 	}
-	positions, _ := db.Wanted.Positions(ctx, catalog.Schema)
+	positions, _ := inspect.Positions(ctx, db, catalog.Schema)
 	for _, p := range positions {
 		notes = append(notes, p.String()+".")
 	}
@@ -233,7 +235,7 @@ func ReadDrizzle(ctx context.Context, p config.Project, read func(path string)) 
 }
 
 // Describe returns the TypeScript types of some tables, which are to replace the file at path, if there is one.
-func Describe(ctx context.Context, url string, tables []upstream.Table, names *typescript.Drizzle, path string) ([]byte, error) {
+func Describe(ctx context.Context, url string, tables []pg.Table, names *typescript.Drizzle, path string) ([]byte, error) {
 	catalog, err := readCatalog(ctx, url, tables)
 	if err != nil {
 		return nil, err
@@ -241,7 +243,7 @@ func Describe(ctx context.Context, url string, tables []upstream.Table, names *t
 	return typesOf(catalog, names, path)
 }
 
-func typesOf(catalog *upstream.Catalog, names *typescript.Drizzle, path string) ([]byte, error) {
+func typesOf(catalog *inspect.Catalog, names *typescript.Drizzle, path string) ([]byte, error) {
 	earlier, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -249,12 +251,12 @@ func typesOf(catalog *upstream.Catalog, names *typescript.Drizzle, path string) 
 	return typescript.Schema(catalog, names, earlier)
 }
 
-func readCatalog(ctx context.Context, url string, tables []upstream.Table) (*upstream.Catalog, error) {
-	db, err := upstream.New(url, tables, quiet)
+func readCatalog(ctx context.Context, url string, tables []pg.Table) (*inspect.Catalog, error) {
+	db, err := pg.New(url, tables, quiet)
 	if err != nil {
 		return nil, err
 	}
-	return db.Wanted.Describe(ctx)
+	return inspect.Describe(ctx, db)
 }
 
 var (

@@ -13,7 +13,10 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/typescript"
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/sys/textfile"
 )
 
@@ -154,11 +157,11 @@ func (r *Reloader) generate(ctx context.Context, p config.Project) error {
 // noticeNewTables names each table that a migration adds, since syncing it is the developer's choice. A synced table that
 // was dropped and made again, as when a database is reset, has the same types but needs the configuration applied again.
 func (r *Reloader) noticeNewTables(ctx context.Context, c *config.Config) error {
-	db, err := upstream.New(r.Upstream, nil, quiet)
+	db, err := pg.New(r.Upstream, nil, quiet)
 	if err != nil {
 		return err
 	}
-	tables, err := db.PublicTables(ctx)
+	tables, err := inspect.PublicTables(ctx, db)
 	if err != nil {
 		return err
 	}
@@ -199,13 +202,13 @@ func declare(ctx context.Context, p config.Project, read func(path string)) erro
 }
 
 // open reads the configuration as the node of levada dev does.
-func (r *Reloader) open() (*config.Config, *upstream.DB, error) {
+func (r *Reloader) open() (*config.Config, *pg.DB, error) {
 	c, err := config.LoadWithoutSecrets(ConfigFile)
 	if err != nil {
 		return nil, nil, err
 	}
 	c.AllColumns = true
-	db, err := upstream.New(r.Upstream, c.UpstreamTables(), quiet)
+	db, err := pg.New(r.Upstream, c.UpstreamTables(), quiet)
 	return c, db, err
 }
 
@@ -214,10 +217,10 @@ func (r *Reloader) apply(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := db.CheckInstalled(ctx); err != nil { // only the node or resume may install
+	if err := seal.CheckInstalledIn(ctx, db); err != nil { // only the node or resume may install
 		return fmt.Errorf("waiting for a reset or a restore to end: %w", err)
 	}
-	changed, err := db.Installation.Apply(ctx, c.CheckRules)
+	changed, err := install.New(db).Apply(ctx, c.CheckRules)
 	if len(changed) > 0 {
 		r.Say("Applied the changes to " + strings.Join(changed, ", ") + ".")
 	}

@@ -6,7 +6,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 func TestMain(m *testing.M) { pgtest.Main(m) }
@@ -24,9 +25,9 @@ func TestAReloaderLeavesInstallingToTheNode(t *testing.T) {
 	if err := r.apply(t.Context()); err == nil || !strings.Contains(err.Error(), "the schema levada is missing") {
 		t.Fatalf("with nothing installed, applying ended with %v", err)
 	}
-	node, err := upstream.New(url, []upstream.Table{{Name: "item"}}, quiet)
+	node, err := pg.New(url, []pg.Table{{Name: "item"}}, quiet)
 	if err == nil {
-		_, err = node.Installation.Install(t.Context())
+		_, err = install.New(node).Install(t.Context())
 	}
 	if err == nil {
 		err = r.apply(t.Context())

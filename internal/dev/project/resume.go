@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/restore"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/write"
 )
 
@@ -18,21 +20,21 @@ func (r *Reloader) resume(ctx context.Context, nodeRuns bool) error {
 	if err != nil {
 		return err
 	}
-	s, err := upstream.ReadSeal(ctx, db)
+	s, err := seal.ReadFrom(ctx, db)
 	if err != nil || s.Installed && !s.Foreign() && len(s.Replaced) == 0 { // for a table that is gone, an apply will do
 		return err
 	}
 	if !s.Installed && !nodeRuns {
 		_, noFolder := os.Stat(filepath.Join(DataDir, "node0"))
-		slots, err := db.Slots(ctx)
-		if err != nil || noFolder != nil && !slices.ContainsFunc(slots, func(s upstream.Slot) bool { return s.Ours }) {
+		slots, err := inspect.Slots(ctx, db)
+		if err != nil || noFolder != nil && !slices.ContainsFunc(slots, func(s inspect.Slot) bool { return s.Ours }) {
 			return err // the database is a new one, in which the node installs
 		}
 	}
-	_, err = upstream.Resumption{
+	_, err = restore.Ending{
 		Reset: true, StandbyPatience: 30 * time.Second, CheckRules: c.CheckRules,
 		InstallLedger: func(ctx context.Context) error { return write.Install(ctx, r.Upstream) },
-	}.Resume(ctx, db)
+	}.End(ctx, db)
 	if err == nil {
 		r.Say("The database was reset or a table was replaced, so the node copies your tables again.")
 	}

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -142,7 +142,7 @@ func (d *Drizzle) relationName(t *row.Table, name string) string {
 }
 
 // relations returns those that the Drizzle schema declares for a table, between synced columns.
-func (d *Drizzle) relations(c *upstream.Catalog, t *row.Table) (all []relation) {
+func (d *Drizzle) relations(c *inspect.Catalog, t *row.Table) (all []relation) {
 	declaring := d.table(t.Name)
 	if declaring == nil {
 		return nil
@@ -153,7 +153,7 @@ func (d *Drizzle) relations(c *upstream.Catalog, t *row.Table) (all []relation) 
 			continue
 		}
 		target := c.Schema.Tables[i]
-		key := upstream.ForeignKey{Columns: d.sqlColumns(t, r.Fields), TargetColumns: d.sqlColumns(target, r.TargetFields)}
+		key := inspect.ForeignKey{Columns: d.sqlColumns(t, r.Fields), TargetColumns: d.sqlColumns(target, r.TargetFields)}
 		if joinable(key, t, target) {
 			all = append(all, relation{name: r.Name, target: target, columns: key.Columns, targetColumns: key.TargetColumns, one: r.One})
 		}

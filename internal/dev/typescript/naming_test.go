@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 )
 
 const junction = ` (team_id int REFERENCES team, account_id int REFERENCES account, PRIMARY KEY (team_id, account_id));`
@@ -20,15 +21,15 @@ var optionalTables = map[string]string{
 	"archive.account": ` (id int PRIMARY KEY, team_id int REFERENCES team);`,
 }
 
-func teamsWith(t *testing.T, migration string, names ...string) *upstream.Catalog {
+func teamsWith(t *testing.T, migration string, names ...string) *inspect.Catalog {
 	sql := `CREATE SCHEMA billing; CREATE SCHEMA archive;
 		CREATE TABLE account (id int PRIMARY KEY); CREATE TABLE team (id int PRIMARY KEY);`
-	tables := []upstream.Table{{Name: "account"}, {Name: "team"}}
+	tables := []pg.Table{{Name: "account"}, {Name: "team"}}
 	for _, name := range names {
 		sql += "CREATE TABLE " + name + optionalTables[name]
-		tables = append(tables, upstream.Table{Name: name})
+		tables = append(tables, pg.Table{Name: name})
 	}
-	return must(must(upstream.New(pgtest.Database(t, sql+migration), tables, nil)).Wanted.Describe(t.Context()))
+	return must(inspect.Describe(t.Context(), must(pg.New(pgtest.Database(t, sql+migration), tables, nil))))
 }
 
 func reaches(m meanings, table string) bool { return strings.Contains(fmt.Sprint(m), Quote(table)) }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -38,7 +38,7 @@ func (r relation) spelledOut() string {
 
 // relations gives each foreign key a relation in both directions, and each junction table a many-to-many relation in
 // both directions. They have no names yet. A relation's choices depend on its own keys alone.
-func relations(c *upstream.Catalog) map[*row.Table][]relation {
+func relations(c *inspect.Catalog) map[*row.Table][]relation {
 	all := map[*row.Table][]relation{}
 	add := func(t *row.Table, r relation, names ...string) {
 		r.choices = append(names, r.spelledOut())
@@ -90,13 +90,13 @@ func relations(c *upstream.Catalog) map[*row.Table][]relation {
 }
 
 // isJunction reports whether a table's primary key is made of two of its foreign keys, and of neither alone.
-func isJunction(t *row.Table, a, b upstream.ForeignKey) bool {
+func isJunction(t *row.Table, a, b inspect.ForeignKey) bool {
 	both := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Columns, b.Columns))))
 	return slices.Equal(both, slices.Sorted(slices.Values(keyColumns(t)))) && len(both) > max(len(a.Columns), len(b.Columns))
 }
 
 // joinable reports whether a query may follow a foreign key.
-func joinable(key upstream.ForeignKey, child, parent *row.Table) bool {
+func joinable(key inspect.ForeignKey, child, parent *row.Table) bool {
 	for i, name := range key.Columns {
 		own, target := child.Column(name), parent.Column(key.TargetColumns[i])
 		if own < 0 || target < 0 {
@@ -110,7 +110,7 @@ func joinable(key upstream.ForeignKey, child, parent *row.Table) bool {
 }
 
 // tellingColumn passes over columns that both tables share, such as a tenant's id.
-func tellingColumn(key upstream.ForeignKey) string {
+func tellingColumn(key inspect.ForeignKey) string {
 	for i, column := range slices.Backward(key.Columns) {
 		if column != key.TargetColumns[i] {
 			return column

@@ -14,7 +14,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/cell"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -22,7 +23,7 @@ const heading = "// Written by levada generate. Run that again after a migration
 
 // Schema returns a TypeScript module, whose names and types follow d if that is not nil. Relations keep the names that
 // they have in earlier, the module that it replaces, which may be empty.
-func Schema(c *upstream.Catalog, d *Drizzle, earlier []byte) ([]byte, error) {
+func Schema(c *inspect.Catalog, d *Drizzle, earlier []byte) ([]byte, error) {
 	tables, related := c.Schema.Tables[row.LedgerTable+1:], relations(c)
 	if err := d.checkNames(tables); err != nil {
 		return nil, err
@@ -67,7 +68,7 @@ export const schema = synced as WithTypes<typeof synced, {
 %s}>;
 `
 
-func writeTable(text *bytes.Buffer, c *upstream.Catalog, d *Drizzle, t *row.Table, related []relation) {
+func writeTable(text *bytes.Buffer, c *inspect.Catalog, d *Drizzle, t *row.Table, related []relation) {
 	fmt.Fprintf(text, "  %s: {\n", Property(d.Table(t.Name)))
 	if d.Table(t.Name) != t.Name {
 		fmt.Fprintf(text, "    sqlName: %s,\n", Quote(t.Name))
@@ -161,7 +162,7 @@ func relationFields(d *Drizzle, t *row.Table, r relation) string {
 
 // defaultValue gives a constant as a literal, for optimistic inserts to show, and "true" for what only Postgres knows.
 func defaultValue(t *row.Type, sql string) string {
-	literal, ok := upstream.Constant(t, sql)
+	literal, ok := cell.Constant(t, sql)
 	if !ok {
 		return "true"
 	}

@@ -15,7 +15,7 @@ type History struct {
 	ID uint64
 	// Loaded is the version at which the copy was taken from Postgres. It does not know when a row changed before that.
 	Loaded uint64
-	// Ledger is the one that the copy is of, as upstream.LedgerSQL names it.
+	// Ledger is the one that the copy is of, as seal.LedgerSQL names it.
 	Ledger uint32
 	// Line is the copy's, as in row.Transaction. Its fence has reached every version of this series of ticks, so it holds for a
 	// client that lags too. It alone changes while Postgres runs on.

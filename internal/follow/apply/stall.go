@@ -6,7 +6,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
 )
 
 const (
@@ -33,7 +34,7 @@ func (p *Progress) Outdated() string {
 
 // StallWatch tells a stall that all nodes share from one that is this node's own, with no help from the log or from peers.
 type StallWatch struct {
-	Upstream *upstream.DB
+	Upstream *pg.DB
 	Log      *changelog.Log
 	Epoch    string
 	Progress *Progress // takes the findings
@@ -61,10 +62,10 @@ func (w *StallWatch) Examine(ctx context.Context) {
 	case uint64(version) > now.Position:
 		w.Progress.outdated.Store(&finding{version, "it has commits that Postgres has lost"})
 		// A tailer that started while the log was down does not know that. If this fails, the next look tries again.
-		_ = w.Upstream.CheckCopy(ctx, w.Epoch, "", uint64(version))
+		_ = epochs.CheckCopy(ctx, w.Upstream, w.Epoch, "", uint64(version))
 	case !w.Log.HearsTailer():
 		l := look{asked: time.Now()}
-		l.fences, err = upstream.Fences(ctx, w.Upstream, uint64(version))
+		l.fences, err = epochs.Fences(ctx, w.Upstream, uint64(version))
 		l.answered = time.Now()
 		if err == nil && w.unheard.reachOthers(l, w.Progress.History().Line, w.Log.LastHeard()) {
 			w.Progress.outdated.Store(&finding{version, "a tailer that it does not hear is delivering commits: " +

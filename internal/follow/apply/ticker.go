@@ -18,7 +18,8 @@ import (
 	"github.com/levada-sync/levada/internal/follow/feed"
 	"github.com/levada-sync/levada/internal/follow/mend"
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -144,8 +145,8 @@ func (t *Ticker) hideOvergrown(ctx context.Context) error {
 	}
 	for _, table := range t.overgrown {
 		err := retry.Ask(ctx, t.config.Logger, func(ctx context.Context) error {
-			err := upstream.HideOvergrown(ctx, t.feed.Upstream, t.feed.Epoch, table)
-			if errors.Is(err, upstream.ErrEpochEnded) {
+			err := snapshot.HideOvergrown(ctx, t.feed.Upstream, t.feed.Epoch, table)
+			if errors.Is(err, pg.ErrEpochEnded) {
 				return nil // the log will say so
 			}
 			return err

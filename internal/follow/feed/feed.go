@@ -11,7 +11,8 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -21,7 +22,7 @@ var ErrNewEpoch = errors.New("a new epoch has begun")
 
 // Feed is a place in the log.
 type Feed struct {
-	Upstream *upstream.DB
+	Upstream *pg.DB
 	Log      *changelog.Log
 	Copy     *store.Store
 	Epoch    string
@@ -42,7 +43,7 @@ func (f *Feed) move(version uint64, committed time.Time, reached func() uint64) 
 	f.reader.Lost = func(ctx context.Context) bool {
 		ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 		defer cancel()
-		gap, _ := f.Upstream.GapAfter(ctx, f.Epoch, reached())
+		gap, _ := epochs.GapAfter(ctx, f.Upstream, f.Epoch, reached())
 		return gap
 	}
 }
@@ -79,13 +80,13 @@ func (f *Feed) History() uint64 { return f.reader.History() }
 func (f *Feed) CheckCopy(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 	defer cancel()
-	return f.Upstream.CheckCopy(ctx, f.Epoch, f.Copy.Line(), f.Copy.Version())
+	return epochs.CheckCopy(ctx, f.Upstream, f.Epoch, f.Copy.Line(), f.Copy.Version())
 }
 
 // Superseded reports whether Postgres says that another epoch is now the current one.
-func Superseded(ctx context.Context, db *upstream.DB, epoch string) bool {
+func Superseded(ctx context.Context, db *pg.DB, epoch string) bool {
 	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 	defer cancel()
-	current, err := db.CurrentEpoch(ctx)
+	current, err := epochs.Current(ctx, db)
 	return err == nil && current.ID != epoch
 }

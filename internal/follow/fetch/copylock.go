@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // TryLock takes the copy lock, which lets only one node at a time read all of Postgres.
 func (f *Fetcher) TryLock(ctx context.Context) (unlock func(), err error) {
-	return f.config.Upstream.TryLockCopy(ctx, func() { scratch.Probe(f.config.Dir) })
+	return snapshot.TryLockCopy(ctx, f.config.Upstream, func() { scratch.Probe(f.config.Dir) })
 }
 
 // keepLock keeps other nodes from copying from Postgres until end is called, which any goroutine may do, and more

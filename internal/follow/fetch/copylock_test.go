@@ -12,7 +12,10 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/dev/logtest"
 	"github.com/levada-sync/levada/internal/follow/feed"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -41,12 +44,12 @@ func TestATurnOutlastsAChangeOfTailersButNoCut(t *testing.T) {
 func TestNoCopyIsAwaitedFromANodeThatIsGone(t *testing.T) {
 	ctx, url, logger := t.Context(), pgtest.Database(t), logtest.New(t)
 	pgtest.Exec(t, url, "create table item (id int8 primary key)")
-	database := func() *upstream.DB {
-		db, err := upstream.New(url, []upstream.Table{{Name: "item"}}, nil)
+	database := func() *pg.DB {
+		db, err := pg.New(url, []pg.Table{{Name: "item"}}, nil)
 		must(t, err)
 		return db
 	}
-	_, err := database().Installation.Install(ctx)
+	_, err := install.New(database()).Install(ctx)
 	must(t, err)
 	server, err := changelog.StartServer(changelog.ServerConfig{Dir: t.TempDir(), Logger: logger})
 	must(t, err)
@@ -56,7 +59,9 @@ func TestNoCopyIsAwaitedFromANodeThatIsGone(t *testing.T) {
 	t.Cleanup(log.Close)
 	var tailer sync.WaitGroup
 	t.Cleanup(tailer.Wait)
-	tailer.Go(func() { changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Upstream: database()}) })
+	tailer.Go(func() {
+		changelog.RunTailer(ctx, changelog.TailerConfig{Log: log, Installation: install.New(database())})
+	})
 
 	config := Config{Dir: t.TempDir(), Upstream: database(), Log: log, Began: func(store.Origin) {}, Logger: logger}
 	config.Copy, err = store.Open(config.Dir)
@@ -64,18 +69,18 @@ func TestNoCopyIsAwaitedFromANodeThatIsGone(t *testing.T) {
 	defer config.Copy.Close()
 	var origin store.Origin
 	await(t, "an epoch", func() bool {
-		origin.Epoch, err = config.Upstream.CurrentEpoch(ctx)
+		origin.Epoch, err = epochs.Current(ctx, config.Upstream)
 		return err == nil
 	})
 	r, err := New(config).newSearch(origin, nil, feed.ErrNewEpoch)
 	must(t, err)
 
-	leave, err := database().TryLockCopy(ctx, func() {})
+	leave, err := snapshot.TryLockCopy(ctx, database(), func() {})
 	must(t, err)
 	await(t, "the node to be refused the turn", func() bool {
 		_, obstacle, err := r.step(ctx)
 		must(t, err)
-		return errors.Is(obstacle, upstream.ErrCopyBusy)
+		return errors.Is(obstacle, snapshot.ErrCopyBusy)
 	})
 	leave()
 	await(t, "the node to copy", func() bool {

@@ -23,7 +23,9 @@ import (
 	"github.com/levada-sync/levada/internal/follow/feed"
 	"github.com/levada-sync/levada/internal/follow/peer"
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -47,7 +49,7 @@ var errNoTailer = errors.New("no tailer is heard; is one running, and with the s
 type Config struct {
 	Dir      string
 	Copy     *store.Store
-	Upstream *upstream.DB
+	Upstream *pg.DB
 	Log      *changelog.Log
 	Peers    *peer.Endpoint
 	Began    func(store.Origin) // is told of each copy from Postgres as it begins
@@ -104,7 +106,7 @@ func (f *Fetcher) Replace(ctx context.Context, origin store.Origin, secret []byt
 		return nil, err
 	}
 	defer r.inbox.Unsubscribe()
-	if f.config.Upstream.MintedWithin(ctx, origin.Epoch.ID, LockLinger/2) {
+	if epochs.MintedWithin(ctx, f.config.Upstream, origin.Epoch.ID, LockLinger/2) {
 		r.pollsLeft = 0 // whoever has copied so young an epoch still has the copy lock
 	}
 	for logged := time.Now(); ; {
@@ -253,7 +255,7 @@ func (r *search) fetch(ctx context.Context, o peer.Offer, others []peer.Offer) e
 		}
 		asking, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 		defer cancel()
-		horizon, _ := r.config.Upstream.HorizonAt(asking, version, o.History) // without it, only the log can continue the copy
+		horizon, _ := snapshot.HorizonAt(asking, r.config.Upstream, version, o.History) // without it, only the log can continue the copy
 		r.config.Took(o.History, horizon)
 		return nil
 	})

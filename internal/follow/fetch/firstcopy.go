@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/load"
@@ -59,14 +59,14 @@ func (f *Fetcher) readPostgres(ctx context.Context, origin store.Origin,
 	begin func(store.Origin, uint64) (*load.Loader, error),
 ) (loader *load.Loader, err error) {
 	sinks := make([]*load.Sink, cores.Most())
-	draft := &upstream.Draft{
+	draft := &snapshot.Draft{
 		Has:      func(t *row.Table, piece string) bool { return loader.Has(t, piece) },
 		Done:     func(worker int, t *row.Table, piece string) { sinks[worker].Done(t, piece) },
 		Patience: snapshotPatience,
 	}
 	progress, stop := f.LogProgress("copying from Postgres")
 	defer stop()
-	_, err = f.config.Upstream.Copy(ctx, origin.Epoch.ID, upstream.CopyOptions{
+	_, err = snapshot.Copy(ctx, f.config.Upstream, origin.Epoch.ID, snapshot.CopyOptions{
 		Workers: len(sinks), Draft: draft, Progress: progress,
 		Begin: func(version uint64, schema *row.Schema) (err error) {
 			origin.Epoch.Schema, origin.Horizon = schema, draft.Horizon
@@ -92,10 +92,10 @@ func (f *Fetcher) readPostgres(ctx context.Context, origin store.Origin,
 }
 
 // LogProgress says now and then how far a scan of Postgres has come, and what it waits for. The status repeats that.
-func (f *Fetcher) LogProgress(message string) (take func(upstream.Progress), stop func()) {
-	var latest atomic.Pointer[upstream.Progress]
-	latest.Store(new(upstream.Progress))
-	take = func(p upstream.Progress) { f.postgresRows.Add(p.Rows - latest.Swap(&p).Rows) }
+func (f *Fetcher) LogProgress(message string) (take func(snapshot.Progress), stop func()) {
+	var latest atomic.Pointer[snapshot.Progress]
+	latest.Store(new(snapshot.Progress))
+	take = func(p snapshot.Progress) { f.postgresRows.Add(p.Rows - latest.Swap(&p).Rows) }
 	return take, retry.NowAndThen(func() {
 		p := latest.Load()
 		facts := []any{"rows", p.Rows, "percent", 100 * p.Bytes / max(p.TotalBytes, 1)}

@@ -9,7 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -21,14 +22,14 @@ const (
 
 // Options say what to compare.
 type Options struct {
-	Upstream *upstream.DB
+	Upstream *pg.DB
 	Epoch    string
-	Base     *upstream.Base
+	Base     *snapshot.Base
 	Copy     store.Snapshot // at the base
 	Dir      string         // for the difference
 	Workers  int
 	Log      func(after uint64) Commits // is called only if a table is emptied during the scan
-	Progress func(upstream.Progress)    // may be nil
+	Progress func(snapshot.Progress)    // may be nil
 
 	rangeKeys int // about how many rows of the copy one task reads
 }
@@ -57,7 +58,7 @@ type table struct {
 	found tally // the keys of the copy's rows that are in the set
 }
 
-// Find scans each table in Postgres once. An upstream.ErrNoRepair is final; after another error it may be called again.
+// Find scans each table in Postgres once. A snapshot.ErrCannotMend is final; after another error it may be called again.
 func Find(ctx context.Context, options Options) (_ *Difference, err error) {
 	options.rangeKeys = cmp.Or(options.rangeKeys, 256<<10)
 	f := &finder{Options: options, seed: maphash.MakeSeed()}
@@ -78,9 +79,9 @@ func (f *finder) run(ctx context.Context) error {
 	if err := f.dropForked(ctx); err != nil {
 		return err
 	}
-	_, err := f.Upstream.Copy(ctx, f.Epoch, upstream.CopyOptions{
+	_, err := snapshot.Copy(ctx, f.Upstream, f.Epoch, snapshot.CopyOptions{
 		Workers: f.Workers, Base: f.Base, Begin: f.begin, Progress: f.Progress,
-		Vanished:  func(v upstream.Vanished) { f.holes.open = append(f.holes.open, v) },
+		Vanished:  func(v snapshot.Vanished) { f.holes.open = append(f.holes.open, v) },
 		Sink:      func(w int, t *row.Table, r row.Row) error { return f.workers[w].changed(t, r) },
 		Unchanged: func(w int, t *row.Table, key row.Row) error { return f.workers[w].unchanged(f.heirs[t.ID], key) },
 	})
@@ -131,7 +132,7 @@ func (f *finder) findDeleted(ctx context.Context, tables []*table) error {
 	err := f.scanCopy(ctx, tables, (*worker).deleteUnaccounted)
 	for _, t := range tables {
 		if err == nil && t.found != t.keys.tally {
-			err = fmt.Errorf("%w: it lacks a row of %s that Postgres has not changed", upstream.ErrNoRepair, t.had.Name)
+			err = fmt.Errorf("%w: it lacks a row of %s that Postgres has not changed", snapshot.ErrCannotMend, t.had.Name)
 		}
 	}
 	return err
@@ -203,7 +204,7 @@ func (w *worker) changed(t *row.Table, r row.Row) error {
 
 func (w *worker) unchanged(t *table, key row.Row) error {
 	if t.shared != nil && !t.shared.has(maphash.Bytes(w.seed, key)) {
-		return upstream.ErrRowWanted
+		return snapshot.ErrRowWanted
 	}
 	w.keep(t, key)
 	return nil

@@ -18,7 +18,10 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
+	"github.com/levada-sync/levada/internal/pg/tail"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/store/load"
@@ -42,12 +45,13 @@ const tablesSQL = `
 // rig keeps a store as a node would, from a Tail of its own.
 type rig struct {
 	testing.TB
-	conn *pgx.Conn
-	url  string
-	db   *upstream.DB
-	tail *upstream.Tail
-	copy *store.Store
-	from uint64 // the commits up to here are in the copy, though its version may be earlier
+	conn   *pgx.Conn
+	url    string
+	db     *pg.DB
+	source *tail.Source
+	tail   *tail.Tail
+	copy   *store.Store
+	from   uint64 // the commits up to here are in the copy, though its version may be earlier
 
 	rangeKeys int
 }
@@ -60,15 +64,16 @@ func newRigAt(t testing.TB, url, ddl string, names ...string) *rig {
 	r := &rig{TB: t, url: url}
 	r.conn = pgtest.Connect(t, r.url)
 	r.exec(ddl)
-	var tables []upstream.Table
+	var tables []pg.Table
 	for _, name := range names {
-		tables = append(tables, upstream.Table{Name: name, SyncNewColumns: true, LevadaOrder: true})
+		tables = append(tables, pg.Table{Name: name, SyncNewColumns: true, LevadaOrder: true})
 	}
 	var err error
-	r.db, err = upstream.New(r.url, tables, slog.New(slog.DiscardHandler))
+	r.db, err = pg.New(r.url, tables, slog.New(slog.DiscardHandler))
 	r.must(err)
 	r.db.FailoverMayLoseWrites = true
-	_, err = r.db.Installation.Install(t.Context())
+	r.source = tail.NewSource(r.db)
+	_, err = install.New(r.db).Install(t.Context())
 	r.must(err)
 	r.retail()
 	r.copy, err = store.Open(t.TempDir())
@@ -76,7 +81,7 @@ func newRigAt(t testing.TB, url, ddl string, names ...string) *rig {
 	t.Cleanup(func() { r.must(r.copy.Close()) })
 	var loader *load.Loader
 	var sink *load.Sink
-	r.from, err = r.db.Copy(t.Context(), r.tail.Epoch().ID, upstream.CopyOptions{
+	r.from, err = snapshot.Copy(t.Context(), r.db, r.tail.Epoch().ID, snapshot.CopyOptions{
 		Begin: func(version uint64, schema *row.Schema) (err error) {
 			if loader, err = r.copy.Load(store.Origin{Epoch: row.Epoch{ID: r.tail.Epoch().ID, Schema: schema}}, version); err == nil {
 				sink = loader.Sink()
@@ -123,7 +128,7 @@ func (r *rig) await(condition string) {
 func (r *rig) retail() {
 	r.Helper()
 	var err error
-	r.tail, err = r.db.Tail(r.Context(), upstream.TailOptions{})
+	r.tail, err = r.source.Tail(r.Context(), tail.Options{})
 	r.must(err)
 	r.Cleanup(r.tail.Close)
 }
@@ -143,7 +148,7 @@ func (r *rig) apply(tx row.Transaction) {
 func (r *rig) catchUp() {
 	r.Helper()
 	var end uint64
-	r.must(r.conn.QueryRow(r.Context(), "select "+upstream.HeartbeatSQL+" - '0/0'").Scan(&end))
+	r.must(r.conn.QueryRow(r.Context(), "select "+pg.HeartbeatSQL+" - '0/0'").Scan(&end))
 	for r.copy.Version() < end {
 		tx, err := r.tail.Next(r.Context())
 		r.must(err)
@@ -157,7 +162,7 @@ func (r *rig) catchUp() {
 func (r *rig) mark() {
 	r.Helper()
 	r.exec("select set_config('test.now', (pg_current_wal_insert_lsn() - '0/0')::text, false)")
-	r.exec("select " + upstream.HeartbeatSQL)
+	r.exec("select " + pg.HeartbeatSQL)
 	r.await("max(position) > current_setting('test.now')::int8 from levada.mark")
 	r.catchUp()
 }
@@ -172,15 +177,15 @@ func (r *rig) loseSlot() {
 
 func (r *rig) find() (*Difference, error) {
 	r.Helper()
-	epoch, snapshot := r.copy.Origin().Epoch, r.copy.Snapshot()
-	defer snapshot.Release()
-	base, err := r.db.FindBase(r.Context(), epoch.ID, r.copy.Version(), r.tail.History(), epoch.Schema)
+	epoch, copied := r.copy.Origin().Epoch, r.copy.Snapshot()
+	defer copied.Release()
+	base, err := snapshot.FindBase(r.Context(), r.db, epoch.ID, r.copy.Version(), r.tail.History(), epoch.Schema)
 	if origin := r.copy.Origin(); origin.Draft {
-		base, err = r.db.BaseFrom(r.Context(), epoch.ID, r.tail.History(), origin.Horizon, epoch.Schema)
+		base, err = snapshot.BaseFrom(r.Context(), r.db, epoch.ID, r.tail.History(), origin.Horizon, epoch.Schema)
 		base.Fork = r.copy.Version()
 	}
 	r.must(err)
-	return Find(r.Context(), Options{Upstream: r.db, Epoch: epoch.ID, Base: base, Copy: snapshot, Dir: r.TempDir(), Workers: 4, rangeKeys: r.rangeKeys})
+	return Find(r.Context(), Options{Upstream: r.db, Epoch: epoch.ID, Base: base, Copy: copied, Dir: r.TempDir(), Workers: 4, rangeKeys: r.rangeKeys})
 }
 
 // pastMigrations tries again while the tailer is behind a migration, or a backfill is under way.
@@ -238,7 +243,7 @@ func (r *rig) verify() {
 	r.pastMigrations(func() error {
 		r.catchUp()
 		extra = r.rows()
-		_, err := r.db.Copy(r.Context(), r.tail.Epoch().ID, upstream.CopyOptions{
+		_, err := snapshot.Copy(r.Context(), r.db, r.tail.Epoch().ID, snapshot.CopyOptions{
 			Begin: func(_ uint64, s *row.Schema) error {
 				filling := slices.ContainsFunc(s.Tables, func(t *row.Table) bool { return t.Hidden && t.Name != "" })
 				if filling || s.Number != r.copy.Origin().Epoch.Schema.Number {
@@ -359,7 +364,7 @@ func TestOnlyWrittenRowsAreSentAndAllGetALaterVersion(t *testing.T) {
 func TestABackfillThatAGapHasCutIsFinished(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tablesSQL, "a", "b", "p")
-	r.db.BackfillRate = 10
+	r.source.BackfillRate = 10
 	r.tail.Close()
 	r.await("not bool_or(active) from pg_replication_slots where database = current_database()")
 	r.retail()
@@ -409,7 +414,7 @@ func TestACopyThatLacksAnOldRowIsNotRepaired(t *testing.T) {
 	r.retail()
 	p, at := r.copy.Origin().Epoch.Schema.Table("p"), r.copy.Version()
 	r.apply(row.Transaction{Version: at + 1, Ops: []row.Op{{Kind: row.Delete, Table: p.ID, Key: row.Row{}.Append(row.AppendInt(nil, 8))}}})
-	if _, err := r.find(); !errors.Is(err, upstream.ErrNoRepair) {
+	if _, err := r.find(); !errors.Is(err, snapshot.ErrCannotMend) {
 		t.Errorf("got %v", err)
 	}
 }

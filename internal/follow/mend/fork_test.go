@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
@@ -32,7 +33,7 @@ func failOver(t *testing.T, before, lose, after func(*rig)) (_ *rig, forked bool
 	r.conn = pgtest.Connect(t, r.url)
 	after(r)
 	r.retail()
-	fork, err := r.db.FindFork(t.Context(), r.tail.Epoch().ID, had, r.copy.Version(), history)
+	fork, err := snapshot.FindFork(t.Context(), r.db, r.tail.Epoch().ID, had, r.copy.Version(), history)
 	if r.must(err); fork.Horizon != 0 {
 		r.must(r.copy.Fork(store.Origin{Epoch: row.Epoch{ID: r.tail.Epoch().ID}, Horizon: fork.Horizon}, fork.Position))
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -18,7 +18,7 @@ type Commits func(context.Context) ([]row.Transaction, error)
 // after the snapshot, as far as the last of those that emptied them. Nobody is shown the versions in between.
 type holes struct {
 	schema *row.Schema
-	open   []upstream.Vanished // with the tables of that schema
+	open   []snapshot.Vanished // with the tables of that schema
 }
 
 func (h *holes) outlast(ctx context.Context, next Commits, d *Difference) error {
@@ -32,7 +32,7 @@ func (h *holes) outlast(ctx context.Context, next Commits, d *Difference) error 
 			if d.Version = tx.Version; err == nil {
 				err = d.add(ops, true)
 			}
-			overdue := slices.IndexFunc(h.open, func(v upstream.Vanished) bool { return v.Before <= tx.Version })
+			overdue := slices.IndexFunc(h.open, func(v snapshot.Vanished) bool { return v.Before <= tx.Version })
 			switch {
 			case err != nil:
 				return err
@@ -49,7 +49,7 @@ func (h *holes) outlast(ctx context.Context, next Commits, d *Difference) error 
 // pass returns the ops that are outside the holes, and closes the holes that they empty.
 func (h *holes) pass(ops []row.Op) (outside []row.Op, err error) {
 	for _, op := range ops {
-		of := func(v upstream.Vanished) bool { return v.Table.ID == op.Table }
+		of := func(v snapshot.Vanished) bool { return v.Table.ID == op.Table }
 		switch op.Kind {
 		case row.Migrate:
 			if h.schema, err = h.schema.Amended(op.Row); err != nil {
@@ -58,13 +58,13 @@ func (h *holes) pass(ops []row.Op) (outside []row.Op, err error) {
 			for i, v := range h.open {
 				h.open[i].Table = h.schema.Heir(v.Table)
 			}
-			h.open = slices.DeleteFunc(h.open, func(v upstream.Vanished) bool { return v.Table == nil })
+			h.open = slices.DeleteFunc(h.open, func(v snapshot.Vanished) bool { return v.Table == nil })
 		case row.Truncate:
 			h.open = slices.DeleteFunc(h.open, of)
 		case row.Prune:
-			h.open = slices.DeleteFunc(h.open, func(v upstream.Vanished) bool { return of(v) && prunes(op, v) })
+			h.open = slices.DeleteFunc(h.open, func(v snapshot.Vanished) bool { return of(v) && prunes(op, v) })
 		default:
-			if slices.ContainsFunc(h.open, func(v upstream.Vanished) bool { return of(v) && within(op, v) }) {
+			if slices.ContainsFunc(h.open, func(v snapshot.Vanished) bool { return of(v) && within(op, v) }) {
 				continue
 			}
 		}
@@ -73,7 +73,7 @@ func (h *holes) pass(ops []row.Op) (outside []row.Op, err error) {
 	return outside, nil
 }
 
-func prunes(op row.Op, v upstream.Vanished) bool {
+func prunes(op row.Op, v snapshot.Vanished) bool {
 	pruned, _ := row.ParsePortion(v.Table, op.Row) // the store refuses one that is malformed
 	return slices.ContainsFunc(pruned, func(partition []row.Restriction) bool {
 		return bytes.Equal(row.Portion{partition}.Text(), v.Portion.Text())
@@ -81,7 +81,7 @@ func prunes(op row.Op, v upstream.Vanished) bool {
 }
 
 // within goes by either of an update's keys, since a row that moves to another partition is deleted and inserted.
-func within(op row.Op, v upstream.Vanished) bool {
+func within(op row.Op, v snapshot.Vanished) bool {
 	cells := op.Row
 	if op.Kind == row.Delete {
 		cells = nil

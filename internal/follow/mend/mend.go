@@ -21,7 +21,9 @@ import (
 	"github.com/levada-sync/levada/internal/follow/fetch"
 	"github.com/levada-sync/levada/internal/follow/peer"
 	"github.com/levada-sync/levada/internal/follow/retry"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/cores"
@@ -33,7 +35,7 @@ const lockPause = 150 * time.Millisecond // between tries for the copy lock
 type Config struct {
 	Dir      string
 	Copy     *store.Store
-	Upstream *upstream.DB
+	Upstream *pg.DB
 	Log      *changelog.Log
 	Peers    *peer.Endpoint
 	Fetcher  *fetch.Fetcher // has the copy lock
@@ -115,7 +117,7 @@ func (m *Mender) Cross(ctx context.Context, gap error, known uint64) error {
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case errors.Is(err, upstream.ErrNoRepair), errors.Is(err, upstream.ErrEpochEnded), errors.Is(err, store.ErrDamaged),
+		case errors.Is(err, snapshot.ErrCannotMend), errors.Is(err, pg.ErrEpochEnded), errors.Is(err, store.ErrDamaged),
 			errors.Is(err, feed.ErrNewEpoch):
 			return fmt.Errorf("%w (%w)", gap, err)
 		}
@@ -180,7 +182,7 @@ func (m *Mender) Fork(ctx context.Context, origin store.Origin, history uint64) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 	defer cancel()
-	fork, err := m.config.Upstream.FindFork(ctx, origin.Epoch.ID, had, version, history)
+	fork, err := snapshot.FindFork(ctx, m.config.Upstream, origin.Epoch.ID, had, version, history)
 	if err != nil || fork.Horizon == 0 {
 		return false, err
 	}
@@ -197,7 +199,7 @@ func (m *Mender) forked() string {
 	return m.config.Copy.Origin().Forked
 }
 
-func (m *Mender) findBase(ctx context.Context, known uint64) (*upstream.Base, error) {
+func (m *Mender) findBase(ctx context.Context, known uint64) (*snapshot.Base, error) {
 	if err := m.feed.CheckCopy(ctx); err != nil { // or mending would keep what Postgres has lost
 		return nil, err
 	}
@@ -205,21 +207,21 @@ func (m *Mender) findBase(ctx context.Context, known uint64) (*upstream.Base, er
 	defer cancel()
 	db, version, schema := m.config.Upstream, m.config.Copy.Version(), m.config.Copy.Origin().Epoch.Schema
 	if m.arrival != nil {
-		if slotLost, err := db.GapAfter(ctx, m.feed.Epoch, version); err != nil {
+		if slotLost, err := epochs.GapAfter(ctx, db, m.feed.Epoch, version); err != nil {
 			return nil, err
 		} else if !slotLost || m.config.Copy.Committed().IsZero() {
-			base, err := db.BaseFrom(ctx, m.feed.Epoch, m.arrival.history, m.arrival.horizon, schema)
+			base, err := snapshot.BaseFrom(ctx, db, m.feed.Epoch, m.arrival.history, m.arrival.horizon, schema)
 			if m.forked() != "" {
 				base.Fork = version
 			}
 			return base, err
 		}
 	}
-	return db.FindBase(ctx, m.feed.Epoch, version, known, schema)
+	return snapshot.FindBase(ctx, db, m.feed.Epoch, version, known, schema)
 }
 
 // beginCrossing returns once the commit after the difference is at hand too, so that the sink never waits inside the version.
-func (m *Mender) beginCrossing(ctx context.Context, base *upstream.Base) error {
+func (m *Mender) beginCrossing(ctx context.Context, base *snapshot.Base) error {
 	name := fmt.Sprint(m.feed.Epoch, "-", base.History, "-", m.config.Copy.Version(), "-", m.config.Copy.Committed().UnixMicro(), "-", m.forked())
 	difference, err := m.obtainDifference(ctx, base, name)
 	if err != nil {
@@ -235,7 +237,7 @@ func (m *Mender) beginCrossing(ctx context.Context, base *upstream.Base) error {
 	return nil
 }
 
-func (m *Mender) commitsAfter(version uint64, base *upstream.Base) Commits {
+func (m *Mender) commitsAfter(version uint64, base *snapshot.Base) Commits {
 	m.feed.After(version)
 	return func(ctx context.Context) ([]row.Transaction, error) {
 		transactions, err := m.feed.Next(ctx)
@@ -247,7 +249,7 @@ func (m *Mender) commitsAfter(version uint64, base *upstream.Base) Commits {
 }
 
 // obtainDifference asks the other nodes first. Most stand at the same version, so one scan serves them all.
-func (m *Mender) obtainDifference(ctx context.Context, base *upstream.Base, name string) (*Difference, error) {
+func (m *Mender) obtainDifference(ctx context.Context, base *snapshot.Base, name string) (*Difference, error) {
 	shared := m.config.Log.Shared() && (m.arrival == nil || !m.arrival.loaded) // or this node may have the lock already
 	for shared {
 		// The lock comes before the question, since its last owner offers its difference before it lets go.
@@ -259,7 +261,7 @@ func (m *Mender) obtainDifference(ctx context.Context, base *upstream.Base, name
 			return difference, nil
 		} else if obstacle == nil {
 			break
-		} else if !errors.Is(obstacle, upstream.ErrCopyBusy) || !retry.Sleep(ctx, lockPause) {
+		} else if !errors.Is(obstacle, snapshot.ErrCopyBusy) || !retry.Sleep(ctx, lockPause) {
 			return nil, obstacle
 		}
 	}

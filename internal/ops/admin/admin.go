@@ -27,7 +27,8 @@ import (
 	"github.com/levada-sync/levada/internal/engine"
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ops/explain"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/write"
@@ -51,9 +52,9 @@ type Config struct {
 	Lag      *Lag
 	Messages *Messages
 
-	Engine   *engine.Engine
-	Upstream *upstream.DB
-	Log      *changelog.Log
+	Engine       *engine.Engine
+	Installation *install.Installation
+	Log          *changelog.Log
 }
 
 // Server is the admin port of one node, and the recent past that it shows.
@@ -61,7 +62,7 @@ type Server struct {
 	config  Config
 	started time.Time
 	history history
-	slot    *cached[*upstream.Slot]
+	slot    *cached[*inspect.Slot]
 	stream  *cached[*changelog.Stream]
 	status  *cached[*Status]
 
@@ -70,7 +71,7 @@ type Server struct {
 
 // New returns a Server. Watch must run for it to have a past, and for other nodes to know of it.
 func New(config Config) *Server {
-	s := &Server{config: config, started: time.Now(), slot: cachedSlot(config.Upstream)}
+	s := &Server{config: config, started: time.Now(), slot: cachedSlot(config.Installation.DB)}
 	s.stream = cachedStream(config.Log)
 	s.status = &cached[*Status]{life: time.Second, fetch: s.gather}
 	return s
@@ -80,7 +81,7 @@ func New(config Config) *Server {
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	files, _ := fs.Sub(page, "page") // cannot fail
 	mux := processMux(s.slot, statsCollector(s.config.Stats), s.config.Lag.histogram, s.readiness(),
-		streamCollector{s.stream}, newNeedsCollector(s.config.Upstream))
+		streamCollector{s.stream}, newNeedsCollector(s.config.Installation))
 	mux.Handle("GET /{$}", http.FileServerFS(files))
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.HandleFunc("GET /stats", func(w http.ResponseWriter, _ *http.Request) { answer(w, s.config.Stats()) })
@@ -98,8 +99,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // ServeTailer is the admin port of a process that only tails: its metrics, the slot's, and profiles.
-func ServeTailer(ctx context.Context, listener net.Listener, db *upstream.DB, token string) error {
-	return serve(ctx, listener, requireToken(processMux(cachedSlot(db), newNeedsCollector(db)), token))
+func ServeTailer(ctx context.Context, listener net.Listener, in *install.Installation, token string) error {
+	return serve(ctx, listener, requireToken(processMux(cachedSlot(in.DB), newNeedsCollector(in)), token))
 }
 
 // ServeLog is the admin port of a log server, which has the pages of its monitor.
@@ -107,7 +108,7 @@ func ServeLog(ctx context.Context, listener net.Listener, monitor http.Handler, 
 	return serve(ctx, listener, requireToken(monitor, token))
 }
 
-func processMux(slot *cached[*upstream.Slot], more ...prometheus.Collector) *http.ServeMux {
+func processMux(slot *cached[*inspect.Slot], more ...prometheus.Collector) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(newRegistry(slot, more...), promhttp.HandlerOpts{}))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

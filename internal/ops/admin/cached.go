@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 )
 
 const (
@@ -58,9 +59,9 @@ func cachedStream(log *changelog.Log) *cached[*changelog.Stream] {
 }
 
 // cachedSlot gives nil if Levada has no slot.
-func cachedSlot(db *upstream.DB) *cached[*upstream.Slot] {
-	return &cached[*upstream.Slot]{life: slotLife, fetch: func(ctx context.Context) (*upstream.Slot, error) {
-		slots, err := db.Slots(ctx)
+func cachedSlot(db *pg.DB) *cached[*inspect.Slot] {
+	return &cached[*inspect.Slot]{life: slotLife, fetch: func(ctx context.Context) (*inspect.Slot, error) {
+		slots, err := inspect.Slots(ctx, db)
 		for _, slot := range slots {
 			if slot.Ours {
 				return &slot, nil

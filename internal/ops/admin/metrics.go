@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -159,7 +159,7 @@ func (m metric) desc() *prometheus.Desc {
 	return prometheus.NewDesc("levada_"+m.name, m.help, strings.Fields(m.label), nil)
 }
 
-func newRegistry(slot *cached[*upstream.Slot], more ...prometheus.Collector) *prometheus.Registry {
+func newRegistry(slot *cached[*inspect.Slot], more ...prometheus.Collector) *prometheus.Registry {
 	build := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "levada_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": Version()},
 	})
@@ -233,7 +233,7 @@ var (
 	slotBehind = one("slot_unconfirmed_bytes", "", "WAL that the tailer has not confirmed.").desc()
 )
 
-type slotCollector struct{ slot *cached[*upstream.Slot] }
+type slotCollector struct{ slot *cached[*inspect.Slot] }
 
 func (slotCollector) Describe(descs chan<- *prometheus.Desc) {
 	for _, desc := range []*prometheus.Desc{postgresUp, slotHeld, secondHeld, slotKept, slotBehind} {
@@ -251,9 +251,9 @@ func (c slotCollector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	if slot == nil {
-		slot = new(upstream.Slot)
+		slot = new(inspect.Slot)
 	}
-	gauge(slotHeld, truth(slot.Holder != ""))
+	gauge(slotHeld, truth(slot.Owner != ""))
 	gauge(secondHeld, truth(slot.Second != ""))
 	gauge(slotKept, float64(slot.Kept))
 	gauge(slotBehind, float64(slot.Unconfirmed))

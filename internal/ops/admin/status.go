@@ -15,8 +15,11 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/ops/explain"
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/failover"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -65,10 +68,10 @@ type NodeStatus struct {
 // Status is the cluster as one node finds it.
 type Status struct {
 	Nodes    []NodeStatus       `json:"nodes"`
-	Slot     *upstream.Slot     `json:"slot"`
+	Slot     *inspect.Slot      `json:"slot"`
 	Standbys *failover.Standbys `json:"standbys"`
 	Stream   *changelog.Stream  `json:"stream"`
-	Needs    []upstream.Need    `json:"needs"` // all but the warnings are among the problems too
+	Needs    []pg.Need          `json:"needs"` // all but the warnings are among the problems too
 	Problems []string           `json:"problems"`
 }
 
@@ -127,7 +130,7 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	var postgresErr, logErr error
 	var asking sync.WaitGroup
 	asking.Go(func() { status.Stream, logErr = s.stream.get() })
-	var obstacles []upstream.Obstacle
+	var obstacles []snapshot.Obstacle
 	var obstaclesLate bool
 	var tablesErr error
 	asking.Go(func() { // one question at a time, since each takes a connection, and Postgres may have few to spare
@@ -136,13 +139,13 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*askPatience)
 		defer cancel()
-		obstacles, _ = s.config.Upstream.Obstacles(ctx) // the slot's error says as much as those that are ignored
+		obstacles, _ = snapshot.Obstacles(ctx, s.config.Installation.DB) // the slot's error says as much as those that are ignored
 		obstaclesLate = ctx.Err() != nil
-		status.Needs, _ = s.config.Upstream.Needs(ctx)
-		if standbys, err := s.config.Upstream.Standbys(ctx, nil); err == nil {
+		status.Needs, _ = inspect.Needs(ctx, s.config.Installation)
+		if standbys, err := install.Standbys(ctx, s.config.Installation.DB, nil); err == nil {
 			status.Standbys = standbys
 		}
-		tablesErr = s.config.Upstream.CheckTables(ctx)
+		tablesErr = inspect.CheckTables(ctx, s.config.Installation.DB)
 	})
 	var cutOff []string
 	if s.config.Log.Shared() {
@@ -182,7 +185,7 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 		s.problem("Postgres does not answer: %s", OneLine(postgresErr))
 	case slot == nil || slot.Lost:
 		s.problem("there is no usable slot: a tailer will make one, once Postgres's open transactions, index builds and VACUUMs have ended")
-	case slot.Holder == "":
+	case slot.Owner == "":
 		s.problem("no tailer reads the slot, so no commit reaches a client, and WAL piles up: start one")
 	case slot.Limit > 0 && slot.Kept > slot.Limit/2:
 		s.problem("the slot keeps over half of max_slot_wal_keep_size; passing it loses the slot")
@@ -194,7 +197,7 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 		s.problem("%s", s.Standbys.Obstacle())
 	case s.Stream == nil:
 		s.problem("the log has no stream yet; if that lasts, the tailer's output says why")
-	case s.Stream.Stalled() && s.Slot != nil && s.Slot.Holder != "":
+	case s.Stream.Stalled() && s.Slot != nil && s.Slot.Owner != "":
 		s.problem("the log has stored nothing for %v, so WAL piles up; the tailer's output says why",
 			s.Stream.Idle.Round(time.Second))
 	case len(s.Stream.Lagging) > 0:
@@ -204,7 +207,7 @@ func (s *Status) judgeSources(postgresErr, logErr error) {
 
 // judgeTables takes this node's schema, which is nil until it has a copy.
 func (s *Status) judgeTables(tablesErr error, schema *row.Schema) {
-	if errors.Is(tablesErr, upstream.ErrSetup) { // of any other, the slot's error says as much
+	if errors.Is(tablesErr, pg.ErrSetup) { // of any other, the slot's error says as much
 		s.problem("%s", strings.Join(strings.Fields(tablesErr.Error()), " "))
 	}
 	if schema == nil {

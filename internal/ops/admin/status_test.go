@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/changelog"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 )
 
 func TestStatusSaysWhenTheLogStoresNothing(t *testing.T) {
 	wants := map[time.Duration]string{time.Second: "All is well", time.Minute: "stored nothing for 1m0s"}
 	for idle, want := range wants {
-		s := &Status{Slot: &upstream.Slot{Holder: "a"}, Stream: &changelog.Stream{Idle: idle}}
+		s := &Status{Slot: &inspect.Slot{Owner: "a"}, Stream: &changelog.Stream{Idle: idle}}
 		s.judgeSources(nil, nil)
 		if !strings.Contains(s.String(), want) {
 			t.Errorf("idle for %v:\n%s", idle, s)

@@ -29,8 +29,8 @@ func (s *Status) String() string {
 	s.writeIndexes(&b)
 	if slot := s.Slot; slot != nil {
 		holder := "nobody reads it"
-		if slot.Holder != "" {
-			holder = "read from " + slot.Holder
+		if slot.Owner != "" {
+			holder = "read from " + slot.Owner
 		}
 		if slot.Second != "" {
 			holder += ", and a copy of it from " + slot.Second

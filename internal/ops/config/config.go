@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
@@ -346,21 +346,21 @@ func (c *Config) Grace() time.Duration {
 }
 
 // UpstreamTables returns the tables to sync, with their rules and declared queries.
-func (c *Config) UpstreamTables() []upstream.Table {
-	var tables []upstream.Table
+func (c *Config) UpstreamTables() []pg.Table {
+	var tables []pg.Table
 	var rules map[string]json.RawMessage
 	_ = json.Unmarshal(c.Rules, &rules) // CheckRules judges their form
 	for name, t := range c.Tables {
-		table := upstream.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
+		table := pg.Table{Name: name, Columns: t.Columns, Exclude: t.Exclude, ByteOrder: t.ByteOrder, Rules: rules[name]}
 		table.LevadaOrder, table.SyncNewColumns = c.TextOrder == levadaOrder, t.SyncNewColumns
 		table.Unnamed = len(t.Columns) == 0 && !t.SyncNewColumns && !c.AllColumns
 		table.PostgresOrder = c.TextOrder == postgresOrder
 		table.Queries = maps.Clone(c.Queries)
 		maps.DeleteFunc(table.Queries, func(_ string, q json.RawMessage) bool { return rootTable(q) != name })
 		for _, index := range t.Indexes {
-			var sorts []upstream.Sort
+			var sorts []pg.Sort
 			for _, sort := range index {
-				sorts = append(sorts, upstream.Sort{Column: sort[0], Desc: len(sort) == 2 && sort[1] == "desc"})
+				sorts = append(sorts, pg.Sort{Column: sort[0], Desc: len(sort) == 2 && sort[1] == "desc"})
 			}
 			table.Indexes = append(table.Indexes, sorts)
 		}

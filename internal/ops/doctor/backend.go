@@ -6,7 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/mutator"
@@ -44,10 +45,10 @@ func (d *doctor) checkBackend(ctx context.Context) {
 
 // isInstalled reports whether Postgres has this release's functions. An earlier release's may not read the probe's ticket.
 func (d *doctor) isInstalled(ctx context.Context) bool {
-	db, err := upstream.New(d.Upstream, nil, silent)
+	db, err := pg.New(d.Upstream, nil, silent)
 	if err != nil || d.postgres == nil || d.postgres.Database == "" {
 		return false
 	}
-	outdated, err := db.Installation.Outdated(ctx)
+	outdated, err := install.New(db).Outdated(ctx)
 	return err == nil && outdated == ""
 }

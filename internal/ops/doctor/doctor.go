@@ -12,7 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/ops/config"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/sys/redact"
 )
 
@@ -40,8 +40,8 @@ type doctor struct {
 	out                io.Writer
 	failures, warnings int
 
-	config     *config.Config        // nil if it is wrong
-	postgres   *upstream.Examination // nil if it is unfit
+	config     *config.Config       // nil if it is wrong
+	postgres   *inspect.Examination // nil if it is unfit
 	slotIsRead bool
 }
 

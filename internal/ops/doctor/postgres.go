@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/ops/admin"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/pgurl"
-	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/session/record"
 )
 
@@ -20,18 +22,19 @@ const (
 )
 
 func (d *doctor) checkPostgres(ctx context.Context) {
-	var tables []upstream.Table
+	var tables []pg.Table
 	if d.config != nil {
 		tables = d.config.UpstreamTables()
 	}
-	db, err := upstream.New(d.Upstream, tables, silent)
+	db, err := pg.New(d.Upstream, tables, silent)
 	if err == nil {
-		db.Installation.PollForMigrations = d.config != nil && d.config.PollForMigrations
-		d.postgres, err = db.Examine(ctx)
+		installation := install.New(db)
+		installation.PollForMigrations = d.config != nil && d.config.PollForMigrations
+		d.postgres, err = inspect.Examine(ctx, installation)
 	}
-	switch err = upstream.AsSetup(err); {
-	case errors.Is(err, upstream.ErrSetup):
-		problems := strings.TrimPrefix(err.Error(), upstream.ErrSetup.Error()+": ")
+	switch err = pg.AsSetup(err); {
+	case errors.Is(err, pg.ErrSetup):
+		problems := strings.TrimPrefix(err.Error(), pg.ErrSetup.Error()+": ")
 		for problem := range strings.SplitSeq(problems, "\n  and: ") {
 			d.fail("%s", problem)
 		}
@@ -53,14 +56,14 @@ func (d *doctor) checkPostgres(ctx context.Context) {
 	}
 }
 
-func (d *doctor) checkNeeds(ctx context.Context, db *upstream.DB) {
-	needs, err := db.Needs(ctx)
+func (d *doctor) checkNeeds(ctx context.Context, db *pg.DB) {
+	needs, err := inspect.Needs(ctx, install.New(db))
 	if d.config != nil && d.config.Mutators.URL != "" {
-		grants, failure := upstream.MissingGrants(ctx, db)
+		grants, failure := inspect.MissingGrants(ctx, db)
 		needs, err = append(needs, grants...), errors.Join(err, failure)
 	}
 	for _, need := range d.postgres.Planless { // which are known before the first start too
-		if !slices.ContainsFunc(needs, func(n upstream.Need) bool { return n.Command == need.Command && !n.Warning }) {
+		if !slices.ContainsFunc(needs, func(n pg.Need) bool { return n.Command == need.Command && !n.Warning }) {
 			needs = append(needs, need)
 		}
 	}
@@ -76,7 +79,7 @@ func (d *doctor) checkNeeds(ctx context.Context, db *upstream.DB) {
 	}
 }
 
-func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examination) {
+func (d *doctor) judge(ctx context.Context, db *pg.DB, e *inspect.Examination) {
 	d.ok("version %s; its settings and this role's privileges will do", e.Version)
 	if d.config != nil {
 		if err := d.config.CheckRules(e.Schema); err != nil {
@@ -85,7 +88,7 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 			d.ok("the tables can be synced (%s with their indexes), and the rules fit them", admin.Bytes(e.Bytes))
 			d.checkProbes(e.Schema)
 			d.checkSelects(ctx, db, e.Schema)
-			positions, _ := db.Wanted.Positions(ctx, e.Schema) // it is only advice
+			positions, _ := inspect.Positions(ctx, db, e.Schema) // it is only advice
 			for _, p := range positions {
 				d.warn("%v", p)
 			}
@@ -105,7 +108,7 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 		d.warn("%s", e.TriggerAdvice)
 	}
 	if !e.WALBounded {
-		d.warn("%s", upstream.UnboundedWAL)
+		d.warn("%s", install.UnboundedWAL)
 	}
 	for _, refusal := range e.Refused {
 		d.warn("%s", refusal)
@@ -120,8 +123,8 @@ func (d *doctor) judge(ctx context.Context, db *upstream.DB, e *upstream.Examina
 	}
 }
 
-func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
-	slots, err := db.Slots(ctx)
+func (d *doctor) checkSlots(ctx context.Context, db *pg.DB) {
+	slots, err := inspect.Slots(ctx, db)
 	if err != nil {
 		d.fail("cannot read pg_replication_slots: %s", admin.OneLine(err))
 		return
@@ -135,12 +138,12 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 		case slot.Ours && slot.Lost:
 			d.warn("the slot has lost its WAL, so nodes must repair their copies: " +
 				"start a tailer, and raise max_slot_wal_keep_size")
-		case slot.Ours && slot.Holder == "":
+		case slot.Ours && slot.Owner == "":
 			d.warn("nobody reads the slot, which keeps %s of WAL: start Levada, or run levada uninstall", kept)
 		case slot.Ours:
 			d.slotIsRead = true
-			d.ok("the slot is read from %s, and keeps %s of WAL", slot.Holder, kept)
-		case slot.Holder == "":
+			d.ok("the slot is read from %s, and keeps %s of WAL", slot.Owner, kept)
+		case slot.Owner == "":
 			d.warn("nobody reads the slot %s, which is not this database's Levada's, and keeps %s of WAL: "+
 				"if it is left over, and is not that of a standby which is away, run SELECT pg_drop_replication_slot('%[1]s')", slot.Name, kept)
 		}
@@ -151,9 +154,9 @@ func (d *doctor) checkSlots(ctx context.Context, db *upstream.DB) {
 	}
 }
 
-func (d *doctor) checkStandbys(ctx context.Context, db *upstream.DB) {
+func (d *doctor) checkStandbys(ctx context.Context, db *pg.DB) {
 	db.FailoverMayLoseWrites = d.config != nil && d.config.FailoverMayLoseWrites
-	standbys, err := db.Standbys(ctx, nil)
+	standbys, err := install.Standbys(ctx, db, nil)
 	if err != nil {
 		d.fail("cannot list the standbys: %s", admin.OneLine(err))
 		return

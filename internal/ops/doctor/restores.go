@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/ops/admin"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -29,7 +29,7 @@ const uuidTablesSQL = `select format('%s: other columns: %s; triggers: %s', name
 	group by name, c.oid having bool_and(typoutput = 'uuid_out'::regproc) filter (where keyed) order by name`
 
 // adviseOnRestores finds nothing wrong. Whether a column holds an id is for a person to say, so it only shows the candidates.
-func (d *doctor) adviseOnRestores(ctx context.Context, db *upstream.DB, schema *row.Schema) {
+func (d *doctor) adviseOnRestores(ctx context.Context, db *pg.DB, schema *row.Schema) {
 	d.note("a dump without the schema levada has triggers that cannot be restored. To leave them out, give pg_restore "+
 		"--use-list app.list after this:\n%s", listFilter)
 	rules, err := permit.ParseRules(schema, d.config.Rules)
@@ -44,7 +44,7 @@ func (d *doctor) adviseOnRestores(ctx context.Context, db *upstream.DB, schema *
 			written = append(written, t.Name)
 		}
 	}
-	err = upstream.WithConn(ctx, db, func(conn *pgx.Conn) error {
+	err = pg.WithConn(ctx, db, func(conn *pgx.Conn) error {
 		return conn.QueryRow(ctx, "select array("+uuidTablesSQL+")", written).Scan(&candidates)
 	})
 	if err != nil {

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 )
 
 // checkWrites warns of write rules that probably allow more than their author meant. The rules must fit the schema.
-func (d *doctor) checkWrites(e *upstream.Examination) {
+func (d *doctor) checkWrites(e *inspect.Examination) {
 	all, err := permit.ParseRules(e.Schema, d.config.Rules)
 	if err != nil {
 		return
@@ -55,7 +55,7 @@ func (d *doctor) checkColumns(rules *permit.WriteRules, t *row.Table, verb permi
 }
 
 // checkDeletes names what a delete destroys that its client could not write, whether or not the rules allow that.
-func (d *doctor) checkDeletes(e *upstream.Examination, rules *permit.WriteRules, t *row.Table) {
+func (d *doctor) checkDeletes(e *inspect.Examination, rules *permit.WriteRules, t *row.Table) {
 	advice := map[bool]string{
 		true:  ": unless that is meant, set rules.%[1]s.delete to false",
 		false: ", so such deletes are rejected: set rules.%[1]s.delete to false, or to who may do that",

@@ -30,7 +30,7 @@ func newPrimary(t *testing.T, blind bool) *primary {
 	t.Parallel()
 	url := pgtest.Server(t, localpg.Options{}).URL("postgres")
 	p := &primary{T: t, url: url, admin: pgtest.Connect(t, url)}
-	tables, err := os.ReadFile("../upstream/sql/15-standbys.sql")
+	tables, err := os.ReadFile("sql/15-standbys.sql")
 	p.must(err)
 	p.exec("create role app login; create schema levada authorization app; set role app;" + string(tables) + "reset role")
 	if !blind {

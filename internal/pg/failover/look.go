@@ -7,7 +7,7 @@ import (
 
 // sender is a connection of physical replication.
 type sender struct {
-	Connection string // its process and the run of Postgres
+	Connection string // its process and the lifetime of Postgres
 	Name       string // its application_name
 	Slot       string // unless that is temporary
 	Kind       senderKind

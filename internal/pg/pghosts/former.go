@@ -26,8 +26,8 @@ var ErrFormerPrimary = errors.New("this server is a former primary, or a backup 
 // memory is what this process knows of the primaries behind one URL.
 type memory struct {
 	mu          sync.Mutex
-	latest      Line
-	keep        func(Line)
+	latest      Branch
+	keep        func(Branch)
 	surveyed    time.Time
 	firstSurvey context.Context // ends when connections need wait for it no longer
 }
@@ -62,9 +62,9 @@ func ChoosePrimary(config *pgconn.Config) *Primaries {
 	return p
 }
 
-// Remember takes the line that an earlier process reached, before any connection is made. From then on, keep is given
+// Remember takes the branch that an earlier process reached, before any connection is made. From then on, keep is given
 // each new one before that is used.
-func (p *Primaries) Remember(reached Line, keep func(Line)) {
+func (p *Primaries) Remember(reached Branch, keep func(Branch)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.latest, p.keep = reached, keep
@@ -87,8 +87,8 @@ func (p *Primaries) validate(ctx context.Context, conn *pgconn.PgConn) error {
 	return p.admit(ctx, conn, l)
 }
 
-// admit makes a connection's line the latest, unless that supersedes it.
-func (m *memory) admit(ctx context.Context, conn *pgconn.PgConn, l Line) (err error) {
+// admit makes a connection's branch the latest, unless that supersedes it.
+func (m *memory) admit(ctx context.Context, conn *pgconn.PgConn, l Branch) (err error) {
 	m.mu.Lock()
 	latest := m.latest
 	m.mu.Unlock()

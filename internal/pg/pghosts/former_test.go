@@ -19,14 +19,14 @@ func TestOnlyAResumeSinceTheMoveLeadsBackToAFormerPrimary(t *testing.T) {
 	if err := next.Promote(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	var folder Line
+	var folder Branch
 	startAt := func(server *localpg.Server, want error) {
 		t.Helper()
 		config, err := pgconn.ParseConfig(server.URL("postgres"))
 		if err != nil {
 			t.Fatal(err)
 		}
-		ChoosePrimary(config).Remember(folder, func(l Line) { folder = l })
+		ChoosePrimary(config).Remember(folder, func(l Branch) { folder = l })
 		conn, err := pgconn.ConnectConfig(t.Context(), config)
 		if err == nil {
 			defer conn.Close(t.Context())
@@ -40,7 +40,7 @@ func TestOnlyAResumeSinceTheMoveLeadsBackToAFormerPrimary(t *testing.T) {
 	startAt(next, nil)
 	startAt(old, ErrFormerPrimary)
 
-	folder = Line{System: folder.System, Timeline: folder.Timeline} // as an earlier release noted it
+	folder = Branch{System: folder.System, Timeline: folder.Timeline} // as an earlier release noted it
 	startAt(next, nil)
 	startAt(old, ErrFormerPrimary)
 
@@ -51,8 +51,8 @@ func TestOnlyAResumeSinceTheMoveLeadsBackToAFormerPrimary(t *testing.T) {
 
 // The move is at 1000, and the former primary is met at 2000.
 func TestAFormerPrimarysWrongClockMakesNoEarlierResumeCount(t *testing.T) {
-	latest := Line{Timeline: 2, Reached: 1000, Seen: 1000}
-	for clock, former := range map[string]Line{
+	latest := Branch{Timeline: 2, Reached: 1000, Seen: 1000}
+	for clock, former := range map[string]Branch{
 		"is ahead":    {Timeline: 1, Resumed: 900 + 500, Reached: 2000 + 500, Seen: 2000},
 		"stood still": {Timeline: 1, Resumed: 900, Reached: 950, Seen: 2000},
 	} {

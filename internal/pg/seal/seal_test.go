@@ -7,8 +7,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/seal"
-	"github.com/levada-sync/levada/internal/pg/upstream"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -17,9 +18,9 @@ func TestMain(m *testing.M) { pgtest.Main(m) }
 func TestEachStepOfARestoreIsReadAndOnlyRenewEndsIt(t *testing.T) {
 	const item, renew = "create table item (id int primary key)", ""
 	ctx, url := t.Context(), pgtest.Database(t, item)
-	db, err := upstream.New(url, []upstream.Table{{Name: "item", Rules: []byte(`{"write": true}`)}}, nil)
+	db, err := pg.New(url, []pg.Table{{Name: "item", Rules: []byte(`{"write": true}`)}}, nil)
 	if err == nil {
-		_, err = db.Installation.Apply(ctx, func(*row.Schema) error { return nil })
+		_, err = install.New(db).Apply(ctx, func(*row.Schema) error { return nil })
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -58,7 +58,7 @@ type Config struct {
 	// Expiry, if set, returns what to tell a client whose id Secret has not signed, in place of the plain answer. It is given
 	// the check of that id against a secret.
 	Expiry func(ctx context.Context, plain protocol.Error, user string, hello *protocol.Hello, signedBy func([]byte) bool) *protocol.Error
-	// EarlierSecret, if set, returns upstream.Identity.EarlierSecret.
+	// EarlierSecret, if set, returns install.Identity.EarlierSecret.
 	EarlierSecret func() []byte
 	// SampleParts, if set, looks at some rows of the Engine's copy, since only rows have the type of a part of a jsonb value.
 	SampleParts func(*permit.Rules) query.PartSample

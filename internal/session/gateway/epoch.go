@@ -8,7 +8,7 @@ import (
 	timerate "golang.org/x/time/rate"
 
 	"github.com/levada-sync/levada/internal/follow"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/epochs"
 )
 
 // epochCheck shares one question to Postgres among all the clients that were waiting when it was asked. An older answer
@@ -42,7 +42,7 @@ func newPrimaryCheck(cfg Config) *epochCheck {
 // isForeign reports whether a client may have followed a promoted standby of this node's Postgres. Each promotion begins a
 // higher timeline.
 func (s *standing) isForeign(line string) bool {
-	return upstream.TimelineOf(line) > upstream.TimelineOf(s.history.Line)
+	return epochs.TimelineOf(line) > epochs.TimelineOf(s.history.Line)
 }
 
 // outlasts reports whether a client that was welcomed to the node may still join it. A new line is no reason to refuse.

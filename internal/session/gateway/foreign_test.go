@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/follow"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -20,8 +20,8 @@ func TestAClientOfAnotherServerWaitsWhileAStandbyMayHaveBeenPromoted(t *testing.
 			receive(t, r.confirms) <- answer
 			return p
 		}
-		greet("", upstream.ErrStandbyAway).expectError(protocol.Unavailable)
-		greet("next", upstream.ErrStandbyAway).expectError(protocol.Unavailable)
+		greet("", epochs.ErrStandbyAway).expectError(protocol.Unavailable)
+		greet("next", epochs.ErrStandbyAway).expectError(protocol.Unavailable)
 		expect[*protocol.Welcome](greet("lost", nil))
 	})
 }
@@ -45,6 +45,6 @@ func TestOnlyAClientOfALaterTimelineWaitsForAnAbsentStandby(t *testing.T) {
 		}
 	}, func(cfg *Config) {
 		cfg.ConfirmEpoch = func(context.Context, string) (uint64, error) { return 0, nil }
-		cfg.ConfirmPrimary = func(context.Context, string) (uint64, error) { return 0, upstream.ErrStandbyAway }
+		cfg.ConfirmPrimary = func(context.Context, string) (uint64, error) { return 0, epochs.ErrStandbyAway }
 	})
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/patch"
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
@@ -213,7 +213,7 @@ func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 			return node, nil
 		case at.Epoch != node.Epoch.ID || at.Version <= node.Version:
 			_, err := check.confirm(c.socket.ctx, node.Epoch.ID)
-			if errors.Is(err, upstream.ErrStandbyAway) {
+			if errors.Is(err, epochs.ErrStandbyAway) {
 				check.warnings.Do(func() { cfg.Log.Warn("clients that have followed another Postgres server wait", "reason", err) })
 				return nil, unavailable("the client has followed another Postgres server, and this node's may be a former primary")
 			} else if err != nil {

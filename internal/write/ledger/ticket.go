@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/levada-sync/levada/internal/pg/upstream"
+	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -59,7 +59,7 @@ const (
 )
 
 // unlessStale uses up no id under a configuration that levada apply has replaced, or in another ledger.
-const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bigint NOT IN (0, ` + upstream.LedgerSQL + `)
+const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bigint NOT IN (0, ` + seal.LedgerSQL + `)
 	THEN '` + VerdictStale + `' ELSE `
 
 const (

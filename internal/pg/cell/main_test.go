@@ -1,0 +1,9 @@
+package cell_test
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+)
+
+func TestMain(m *testing.M) { pgtest.Main(m) }

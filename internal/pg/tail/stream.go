@@ -1,0 +1,70 @@
+package tail
+
+import (
+	"context"
+	"io"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/epochs"
+	"github.com/levada-sync/levada/internal/pg/stream"
+)
+
+const (
+	senderTimeout = "2s" // after this much silence, Postgres takes the slot from its owner
+	// Postgres is also silent while it prints a huge value or decodes a large transaction, and would start again for each new
+	// stream. So we wait while it says that it is at work. In case it cannot be asked, each silence in a row also doubles our
+	// patience, up to so many times, which makes 11 hours.
+	// A stream that is really gone is found sooner, by watchForSilence.
+	mostDoublings = 12
+)
+
+// decodingSQL is true of a process, in a lifetime of Postgres, that waits neither for its client nor for more WAL.
+const decodingSQL = `select exists (select from pg_stat_activity where pid = $1 and backend_type = 'walsender'
+	and coalesce(wait_event_type, '') not in ('Client', 'Activity') and ` + pg.HistorySQL + ` = $2)`
+
+// openStream takes the slot, or for a second Tail a copy of it.
+func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.Conn, error) {
+	options := stream.Options{Epoch: t.epoch.ID, Text: text, Silence: t.source.silence << min(t.source.silences.Load(), mostDoublings)}
+	options.AtWork = func(pid uint32) bool {
+		return t.db.Says(context.WithoutCancel(ctx), decodingSQL, pid, t.epoch.History)
+	}
+	if t.second {
+		options.Pause = secondPause
+	}
+	session := pg.Settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": epochs.OwnerTimeout}
+	t.spills = spillWatch{raised: &t.source.workMem, had: t.source.workMem.Load()}
+	if t.spills.had != nil {
+		session["logical_decoding_work_mem"] = strconv.FormatUint(t.spills.had.kilobytes, 10)
+	}
+	config := t.db.ConfigureReplication("tailer", session)
+	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return pg.WatchIO(r, w) })
+	if err != nil {
+		return nil, err
+	}
+	if t.second {
+		slot, err = copySlot(ctx, s.Postgres)
+	}
+	if err == nil && sendsAnyBytes(s.Postgres) {
+		err = takeAnyBytes(ctx, s.Postgres)
+	}
+	if err == nil {
+		err = s.Start(ctx, slot)
+	}
+	if err != nil {
+		pg.HangUp(s.Postgres)
+		return nil, pg.ExplainSlot(err)
+	}
+	t.spills.pid, t.spills.socket = s.PID, pg.Watched(s.Socket)
+	return s, nil
+}
+
+func sendsAnyBytes(conn *pgconn.PgConn) bool {
+	return conn.ParameterStatus("server_encoding") == "SQL_ASCII"
+}
+
+func takeAnyBytes(ctx context.Context, conn *pgconn.PgConn) error {
+	return conn.Exec(ctx, "set client_encoding = 'SQL_ASCII'").Close()
+}
