@@ -56,6 +56,6 @@ On loopback, where no link hides that, 12 MB of rows took 0.9 to 1.2 s in place 
 
 ## Two faults that the full suite found
 
-**Whether a query loaded depended on hidden rows.** Its size was the sum of its two parts, which counts twice a row that both have, and the split depends on rows that the user may not read. The twins test found it (`twins-927.json`). The size now counts each row once. The sample that decides for a returning client is still taken from each part, so that choice may still depend on the split. No test has shown that.
+**Whether a query loaded depended on hidden rows.** Its size was the sum of its two parts, which counts twice a row that both have, and the split depends on rows that the user may not read. The twins test found it (`twins-927.json`). The size now counts each row once. The sample that decides for a returning client had the same fault ([2601](2601-nothing-shows-how-a-query-is-split.md)).
 
 **A node took up to 323 MiB where 256 are allowed** (`TestANodeWithLargeReplicasStaysNearItsBudget`). A heap profile showed 49 MB of patch buffers: a step kept its patch's buffer through the pauses of the second diff. It now gives that back first, and the node took 223 to 238 MiB in 12 runs. A load's rows also wait outside the heap, and are not copied again for each frame, but those two changes alone did not bring the node within the limit.

@@ -29,6 +29,11 @@ func TestHiddenRowsChangeNothing(t *testing.T) {
 		"twins that split a query otherwise", "twins that split a query otherwise, and had a refusal")
 }
 
+// A returning client's query is left loading unless it has most of that query's rows.
+func TestHiddenRowsChangeNothingForAClientThatReturns(t *testing.T) {
+	runTwinSeeds(t, draw.ReturningSpy, "rows that differ", "loads", "twins that split a query otherwise")
+}
+
 // TestHiddenCellsChangeNothing has the same cases, but their rules hide only the private columns. The twin has other values
 // in the cells that the user may never read.
 func TestHiddenCellsChangeNothing(t *testing.T) {

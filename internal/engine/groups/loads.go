@@ -115,6 +115,7 @@ func (p *patcher) startLoads(step *patchStep, tick int64) {
 
 // gainsByLoading reports false for a query whose rows a returning client mostly has, as after it has closed that query and opened
 // it again. The first patch would take those away, only for the load to bring them back. A sample decides, since the lock is taken.
+// It is of the whole query, because the client hears the decision, and how a query is split depends on hidden rows.
 func (p *patcher) gainsByLoading(s *subscription, tick int64) bool {
 	const sampled, longestSampled = 32, 8 << 10
 	g := p.group
@@ -133,18 +134,13 @@ func (p *patcher) gainsByLoading(s *subscription, tick int64) bool {
 		}
 	}
 	lacking, lost, replica, schema := 0, 0, g.arrival.replica, g.schema.Client.Whole
-	for _, set := range s.setsAt(tick) {
-		taken := 0
-		for m := range set.All() {
-			switch r := m.Row; {
-			case len(r.Cells()) > longestSampled || !replica.Shows(schema.SentTable(r.Table()), r.Cells()):
-				lacking += set.Len()
-			case !slices.ContainsFunc(others, func(other rows.Set) bool { _, has := other.Has(r.Key); return has }):
-				lost += set.Len()
-			}
-			if taken++; taken == sampled {
-				break
-			}
+	sets := s.setsAt(tick)
+	for _, r := range rows.Sample(sets[:], sampled) {
+		switch {
+		case len(r.Cells()) > longestSampled || !replica.Shows(schema.SentTable(r.Table()), r.Cells()):
+			lacking++
+		case !slices.ContainsFunc(others, func(other rows.Set) bool { _, has := other.Has(r.Key); return has }):
+			lost++
 		}
 	}
 	g.charge(p.sendClass(), time.Duration(sampled*len(others))*sched.CheckPrice)

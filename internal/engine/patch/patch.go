@@ -81,6 +81,7 @@ func (m *Maker) note() {
 // fill puts the changes in a patch. A row's bytes are those that the copy has, so nothing is encoded for a client.
 func (m *Maker) fill(p *protocol.Patch) (moved int) {
 	m.deletes, m.edits = m.deletes[:0], m.edits[:0]
+	m.changes.sort()
 	for _, c := range m.changes.list {
 		if !c.old.IsZero() {
 			p.Digest -= c.old.Sum()
@@ -148,6 +149,7 @@ func (m *Maker) Migrate(p *protocol.Patch, sets *Sets, kept func(table uint32) b
 // Resume is Diff for a client that has just connected, and whose replica is described by replica.
 func (m *Maker) Resume(p *protocol.Patch, replica resume.Replica, schema *row.Schema, sets []rows.Set) (moved int) {
 	m.gather(sets)
+	m.changes.sort()
 	p.Digest = 0
 	for c := range m.changes.fetched() {
 		if p.Digest += c.new.Sum(); !replica.Has(schema.SentTable(c.new.Table()), c.new.Cells(), c.new.Version()) {

@@ -31,10 +31,11 @@ func prefetch(changes []change) {
 }
 
 // table finds the change of a row by its key. It is an open-addressing hash table on the keys, which are evenly
-// spread, and keeps the order of arrival, so that a simulation repeats exactly.
+// spread, and keeps the order of arrival until it is sorted.
 type table struct {
 	list  []change
-	slots []int32 // places in list, plus one; a power of two of them, and at most half in use
+	slots []int32       // places in list, plus one; a power of two of them, and at most half in use
+	order []rows.Member // for sort: each change's row, and its place
 }
 
 const fewestSlots = 16
@@ -65,6 +66,25 @@ func (t *table) resize(slots int) {
 func (t *table) home(key rows.Key) int {
 	const odd = 0x9e3779b1
 	return int(uint64(key*odd) * uint64(len(t.slots)) >> 32)
+}
+
+// sort puts the changes in the order in which a client may see them. They can no longer be found by their rows.
+func (t *table) sort() {
+	if slices.IsSortedFunc(t.list, func(a, b change) int { return rows.CompareBlindly(a.row(), b.row()) }) {
+		return
+	}
+	t.order = t.order[:0]
+	for i := range t.list {
+		t.order = append(t.order, rows.Member{Row: t.list[i].row(), Count: int32(i)})
+	}
+	rows.SortBlindly(t.order)
+	for start := range int32(len(t.order)) { // follows each cycle of the permutation once
+		first, at := t.list[start], start
+		for from := t.order[at].Count; from != start; from = t.order[at].Count {
+			t.list[at], t.order[at].Count, at = t.list[from], at, from
+		}
+		t.list[at], t.order[at].Count = first, at
+	}
 }
 
 // fetched yields the changes, with their rows in the processor's cache.

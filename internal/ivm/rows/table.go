@@ -27,11 +27,13 @@ type Table struct {
 	comparisons comparisons
 }
 
+const mostOwnBits = 1<<16 - 1
+
 // NewTable returns a table without rows. Its memory is given back only by Close.
 func NewTable(h Hasher) *Table {
 	t := &Table{hasher: h, ownBits: 1<<4 - 1}
 	if t.heap = slab.New(t); h.Distinct > 0 {
-		t.ownBits = 1<<16 - 1
+		t.ownBits = mostOwnBits
 	}
 	for i := range t.shards {
 		t.shards[i].heap, t.shards[i].ownBits = t.heap, t.ownBits

@@ -133,6 +133,7 @@ const (
 	DoClaims    = "claims"    // a new token with Values
 	DoWait      = "wait"      // N milliseconds
 	DoReconnect = "reconnect" // to node N
+	DoReturn    = "return"    // the client closes all its queries, opens one as for DoOpen, and loses its socket before any answer
 	DoReload    = "reload"    // the client starts again from its saved state, on node N
 	DoCrash     = "crash"     // node N loses everything, and comes back with a copy from Back commits ago
 	DoWrite     = "write"     // Ops, as the client's write

@@ -15,7 +15,21 @@ import (
 var PrivateColumns = []string{"x", "y", "z"}
 
 // Spy has one user, rules that hide much, queries that ask about private columns, and mostly small budgets.
-func Spy(seed uint64) *cases.Case {
+func Spy(seed uint64) *cases.Case { return spy(seed, false) }
+
+// ReturningSpy often comes back with another query, which the node may leave loading, and with the rows of the last.
+func ReturningSpy(seed uint64) *cases.Case {
+	c := spy(seed, true)
+	c.Knobs.Room, c.Knobs.Rows, c.Knobs.Bytes, c.Knobs.UserBytes = 1, 0, 0, 0
+	for i, step := range c.Steps {
+		if step.Do == cases.DoOpen {
+			c.Steps[i].Do = cases.DoReturn
+		}
+	}
+	return c
+}
+
+func spy(seed uint64, alwaysSplits bool) *cases.Case {
 	g := BlankGenerator(seed, 3)
 	g.narrow = g.chance(15)
 	g.personal = !g.narrow && g.chance(50)
@@ -52,7 +66,7 @@ func Spy(seed uint64) *cases.Case {
 	}
 	g.knobs()
 	g.smallBudgets()
-	if g.personal && g.chance(50) {
+	if g.personal && g.chance(50) || alwaysSplits {
 		g.hideMentions()
 	}
 	g.steps()

@@ -26,9 +26,18 @@ func (h *heard) add(p *protocol.Patch) {
 	for table, key := range p.Deletes.All() {
 		h.changes = append(h.changes, fmt.Sprintf("delete %d %x", table, key))
 	}
+	if p.First {
+		h.addOrder(p.Puts)
+		h.addOrder(p.Deletes)
+	}
 	if len(p.Queries)+p.PutCount+p.DeleteCount == 0 {
 		h.changes = append(h.changes, "an empty patch")
 	}
+}
+
+// addOrder is for rows that go together however long the node has taken. Their order could show how it has split a query.
+func (h *heard) addOrder(rows protocol.Items) {
+	h.changes = append(h.changes, fmt.Sprintf("in the order %x", []byte(rows)))
 }
 
 // takeHeard returns what clients have been sent since it was last called, the rows that they now hold, and the bytes that

@@ -135,6 +135,13 @@ func (w *world) do(step cases.Step) {
 		w.pass(time.Duration(step.N) * time.Millisecond)
 	case cases.DoOpen:
 		c.openQuery(w.Queries[step.N%len(w.Queries)], step.Values)
+	case cases.DoReturn:
+		c.socket.cut = true
+		for range c.open {
+			c.closeQuery(0)
+		}
+		c.openQuery(w.Queries[step.N%len(w.Queries)], step.Values)
+		c.reconnect(c.node)
 	case cases.DoClose:
 		c.closeQuery(step.N)
 	case cases.DoClaims:
