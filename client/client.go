@@ -50,7 +50,7 @@ type Options struct {
 	// It lets the caller see and count each refusal, and spares the node the retries; that gain was not measured. It is
 	// off because a list would stay empty after what was only a delay: with retries, 100 refused queries were all
 	// complete in 8 to 16 s. Turn it on in a load test, or if you retry by yourself. See
-	// journal/563-a-refusal-for-load-is-no-answer.md.
+	// journal/0563-a-refusal-for-load-is-no-answer.md.
 	NoRetry bool
 	// Logger is told when a query starts to wait for an overloaded node. The default is slog.Default().
 	Logger   *slog.Logger

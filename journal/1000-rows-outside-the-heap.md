@@ -1,7 +1,7 @@
 # 1000. Rows outside Go's heap
 
 **The problem.** A Tallyboard client took 208 KB of a node, of which half was live and half was room for the collector. Rows, sets and frozen views were 60% of the live part.
-A collection filled every core for two seconds in twenty. [980](980-the-flat-engines-interface.md) settled on flat memory with counted holds. This entry says what was built, and where that is simpler than the plan.
+A collection filled every core for two seconds in twenty. [980](0980-the-flat-engines-interface.md) settled on flat memory with counted holds. This entry says what was built, and where that is simpler than the plan.
 
 ## What was built
 

@@ -1,12 +1,12 @@
 # 1001. The collector, once the rows are gone
 
-**The problem.** A collection took two seconds, so the node steered them ([586](586-the-stalls-were-garbage-collection.md)). It allowed 64 to 256 MB of garbage however small the heap,
+**The problem.** A collection took two seconds, so the node steered them ([586](0586-the-stalls-were-garbage-collection.md)). It allowed 64 to 256 MB of garbage however small the heap,
 rested for 16 times as long as the last collection took, and put one off during a burst. That room was up to 19 KB a client on the slice, and over 100 KB on a node with 2,000 clients.
 With rows in slabs ([1000](1000-rows-outside-the-heap.md)), a collection takes about 0.3 s.
 
 **Now there is one rule.** A collection is due when the garbage is 35% of the live heap, and at least 32 MB.
 
-The node still starts each collection itself. It runs on as few cores as its work needs ([172](172-fewer-cores.md)), and Go cannot change that number during a collection. So one that the runtime began
+The node still starts each collection itself. It runs on as few cores as its work needs ([172](0172-fewer-cores.md)), and Go cannot change that number during a collection. So one that the runtime began
 on a single core would keep a burst on that core.
 
 ## Measurements
@@ -23,7 +23,7 @@ We did not run the node with Go's own pacing alone. Marking is now proportional 
 
 ## Huge pages: deleted, and put back
 
-Every 5 s the node has the kernel collapse Go's heap into huge pages ([290](290-the-awkward-workload-again.md)). That took 6% of a crash's profile, and page faults wait during a collapse. The slice also had stalls of 90 to 520 ms
+Every 5 s the node has the kernel collapse Go's heap into huge pages ([290](0290-the-awkward-workload-again.md)). That took 6% of a crash's profile, and page faults wait during a collapse. The slice also had stalls of 90 to 520 ms
 with the same period. **We guessed that it caused them, and deleted it.** Slabs asked for huge pages when they were mapped, and Go's heap had none. Both runs are as above, with the smaller views of a later build.
 
 | | cores | marking, s | longest collection, ms | p99, ms | slowest hot row, ms | handshakes, s |

@@ -1,6 +1,6 @@
 # 1002. Cells, or only keys
 
-**The question.** A view can hold its rows' cells, or only their keys, and read the copy when it needs more. [980](980-the-flat-engines-interface.md) measured both on the real copy. It planned *thin* rows, without cells,
+**The question.** A view can hold its rows' cells, or only their keys, and read the copy when it needs more. [980](0980-the-flat-engines-interface.md) measured both on the real copy. It planned *thin* rows, without cells,
 for the rows that only one idle view has, if a client of the slice still took over 70 KB. **Thin rows are not built,** so only one side of this trade-off has run on a node. These are the reasons.
 
 | | gain or cost | from |
@@ -18,6 +18,6 @@ needs its cells back. The slice has about four million thin rows, and a read tak
 
 **Thinning only the views that have long been idle** would be cheap, but gains little. The views that are repaired within a minute have 69% of the hydration work, and so most of the rows.
 
-**Hydrating a thin view again at its first change** needs no cells from the past. But it could then tell an unchanged row from a changed one only by a hash, which [587](587-frozen-views.md) rejected.
+**Hydrating a thin view again at its first change** needs no cells from the past. But it could then tell an unchanged row from a changed one only by a hash, which [587](0587-frozen-views.md) rejected.
 
 Placing clients by affinity shares rows between them, and saves more of the same memory with none of these costs.

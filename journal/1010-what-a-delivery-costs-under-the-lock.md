@@ -1,7 +1,7 @@
 # 1010. What a delivery costs under the lock
 
 **The problem.** A node of the slice made a patch in 7 µs, and most of that under the engine's lock. A hot row is 10,000 patches, so the lock alone allowed no less than 50 ms.
-[980](980-the-flat-engines-interface.md) planned *rounds*: one task, coroutine and push to the outbox for 256 groups.
+[980](0980-the-flat-engines-interface.md) planned *rounds*: one task, coroutine and push to the outbox for 256 groups.
 
 **What we measured.** `BenchmarkDelivery` in `engine/hub` has 10,000 clients with 20 queries each. It empties the processor's caches, changes a row that all or a hundredth of them have, and works in batches as a worker does.
 It times what would be under the lock apart from the rest. All figures are from three cores of a **busy, shared machine**, and move by a third between runs.

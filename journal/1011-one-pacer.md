@@ -26,7 +26,7 @@ We wrote down when each group had news, and replayed 25 s of that under several 
 | **hold 40 ms, if the client's changes are on average under 160 ms apart** | 20,800 | 19 | 4,970 | 0.6 |
 | the same with 30 ms; with 20 ms | 22,500; 24,500 | 15; 11 | | |
 
-The client's own rhythm gets nearly all of the saving, and leaves an app without busy clients alone. So the node's count of repeats ([695](695-holding-busy-clients.md)) could go.
+The client's own rhythm gets nearly all of the saving, and leaves an app without busy clients alone. So the node's count of repeats ([695](0695-holding-busy-clients.md)) could go.
 
 ## Holding, or not
 
@@ -54,4 +54,4 @@ The same run at `c6db936c`, one of each. The node's three cores were its own, bu
 | as it is | 29; 67 | 68; 97 | 76 | 17; 44 | 1.16 |
 | `GOMAXPROCS=3` | 30; 76 | worst 99 | | 24; 54 | 1.35 |
 
-Earlier runs had stalls of 100 to 500 ms with only one core busy. We suspected that the node ran on too few cores ([172](172-fewer-cores.md)). But all three cores did no better, and these runs had no such stall. By then the heap was no longer collapsed into huge pages every 5 s, which is the likelier cause.
+Earlier runs had stalls of 100 to 500 ms with only one core busy. We suspected that the node ran on too few cores ([172](0172-fewer-cores.md)). But all three cores did no better, and these runs had no such stall. By then the heap was no longer collapsed into huge pages every 5 s, which is the likelier cause.

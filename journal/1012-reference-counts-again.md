@@ -1,7 +1,7 @@
 # 1012. Reference counts, again
 
-**The problem.** When a row leaves one of a client's views, the node must know whether another still has it. Each group had a *directory* of fingerprints for that ([687](687-reference-counts-stored-or-derived.md)), of 4.6 KB.
-[980](980-the-flat-engines-interface.md) planned exact counts by key in its place, and deltas that a repair publishes for all subscribers. Since then a set has become one flat page of sorted keys, so a third way is to search the group's own sets and store nothing.
+**The problem.** When a row leaves one of a client's views, the node must know whether another still has it. Each group had a *directory* of fingerprints for that ([687](0687-reference-counts-stored-or-derived.md)), of 4.6 KB.
+[980](0980-the-flat-engines-interface.md) planned exact counts by key in its place, and deltas that a repair publishes for all subscribers. Since then a set has become one flat page of sorted keys, so a third way is to search the group's own sets and store nothing.
 
 We built all three. `BenchmarkDiff` in `engine/group` has 8,000 clients with 40 sets and 900 rows each, far more than the caches hold. A third of the sets have the table that changes.
 These are the ranges of two to six runs on a **busy, shared machine**.

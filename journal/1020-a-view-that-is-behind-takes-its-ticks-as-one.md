@@ -39,7 +39,7 @@ One test has a few rows bounce in and out of three kinds of route, and compares 
 ## Views must still meet
 
 A client is sent only a version at which all its views have a result, and a merging view has none at the ticks that it passes over. Views that each went to the latest tick would never meet.
-[600](600-views-that-skip-to-the-same-ticks.md) had them skip to the last tick of each second, once they were 250 ms late and had skipped before.
+[600](0600-views-that-skip-to-the-same-ticks.md) had them skip to the last tick of each second, once they were 250 ms late and had skipped before.
 
 Now the whole ticks are numbered, and a view goes to the one within its reach whose number has the most trailing zeros. From 10 with 21 the latest, it stops at 16, 20 and 21, and skips any of those steps in which it has no hit.
 Two views that are at most *n* ticks behind then meet at least once in 2*n*, and catching up takes at most log₂ *n* + 1 repairs. There is no constant to tune, and no view knows of another.

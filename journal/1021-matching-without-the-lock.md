@@ -8,7 +8,7 @@ So was adding a view's routes, with the search of later ticks for what those wou
 `Stage` makes the tick the latest. `Match`, on the follower's goroutine and without the lock, finds the views and tests the row for each. `Publish` hands out the hits, about 4,096 at a time, and only then may clients be shown the tick.
 A view adds its routes in its own step, to an index with 256 locks.
 
-[980](980-the-flat-engines-interface.md) has a staged tick hidden from everybody. But a migration's tick changes the schema that queries are compiled under, and their views need its snapshot. So a staged tick is the latest for hydrations at once,
+[980](0980-the-flat-engines-interface.md) has a staged tick hidden from everybody. But a migration's tick changes the schema that queries are compiled under, and their views need its snapshot. So a staged tick is the latest for hydrations at once,
 and to the rest of the engine it looks as if every view were one tick behind, which the hub already had to bear.
 
 **The race** is a view that adds routes while a tick is being matched. The view adds them first, and then looks through every later tick that has been staged, whose keys it makes itself if nobody has yet. A tick that it does not see is staged later, and finds the routes.
@@ -49,7 +49,7 @@ Among 5,000 ranges, a change takes 3.9 µs in the place of 49, on a busy shared 
 
 ## Eight cores against two
 
-The method is that of [689](689-eight-cores-against-two.md): Silverfold at scale 0.5, with clients replaced faster than the node can load them. Each is one run of 15 s, with the node on quiet cores, and the load partly on busy ones. No answer was wrong.
+The method is that of [689](0689-eight-cores-against-two.md): Silverfold at scale 0.5, with clients replaced faster than the node can load them. Each is one run of 15 s, with the node on quiet cores, and the load partly on busy ones. No answer was wrong.
 
 | the node's cores | how many were busy | view work a second, millions | hydrations a second | against 2 cores | in 689 |
 |--:|--:|--:|--:|--:|--:|

@@ -21,5 +21,5 @@
 These are from sampled heap profiles, so each is good to about a megabyte. "After" also has the common views that a subscription both watches and shares. We take those for most of the growth in subscribers, but did not check.
 **The new table of views saved nothing** that the profile can show. It does spare the lock a map's growth.
 
-**Not built: views as records in a slab,** which [980](980-the-flat-engines-interface.md) planned at 96 bytes. That would save about 3 KB more for each client. But the hub, the waiters, the index and six of the registry's own lists keep pointers to views that may have ended,
+**Not built: views as records in a slab,** which [980](0980-the-flat-engines-interface.md) planned at 96 bytes. That would save about 3 KB more for each client. But the hub, the waiters, the index and six of the registry's own lists keep pointers to views that may have ended,
 and rely on the collector for that. Each would need a number and a generation, and a mistake would give one view another's hits or subscribers.

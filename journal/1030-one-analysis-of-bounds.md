@@ -5,7 +5,7 @@ neither side, and a route took in NULLs that its query left out. Scans, routes a
 
 ## Counting first
 
-[681](681-plans-that-go-by-progress.md) compares the planner with the best plan, but its queries vary only in how tables are joined. None has a NULL or a cursor.
+[681](0681-plans-that-go-by-progress.md) compares the planner with the best plan, but its queries vary only in how tables are joined. None has a NULL or a cursor.
 So `internal/ivm/access/bounded_test.go` draws 2,400 views of one table. They have equalities, lists, NULLs at either end, orders of up to four columns, cursors, ends of pages,
 boxes, prefixes, `!=`, `not in`, `or`, counts, and relations with limits. Only 40% get an index that suits them, and some of those are partial.
 The reference shares no code with the planner. For each index or route, it asks of each row whether the columns known there rule that row out.

@@ -1,6 +1,6 @@
 # 1031. Cheaper lookups, and searches with a price
 
-**The problem.** Hydration took 1 µs a row where the copy needs 0.23 ([980](980-the-flat-engines-interface.md)). And Grantham's search of six sales first searched the whole table, and then read the sales anyway.
+**The problem.** Hydration took 1 µs a row where the copy needs 0.23 ([980](0980-the-flat-engines-interface.md)). And Grantham's search of six sales first searched the whole table, and then read the sales anyway.
 
 We hydrated every query of 400 clients of each example (1,500 of Tallyboard) on a node's own copy, after the advisor had built its indexes. In the profile, the store had only a quarter of the time.
 About as much went to `access` itself: setting up and clearing a planner and a merger for each lookup, comparing each row with the one before twice, and testing again what the index had just sought.

@@ -2,12 +2,12 @@
 
 **The problem.** Each open joined its query with the user's rules, simplified the result and encoded it. That took 20 of an open's 47 µs on Tallyboard, and made much of a node's garbage.
 The result mostly has the same shape for every user, and only other values. But not always: the compiler drops a test that repeats another, sorts tests, and folds a rule that the query's own
-equality decides. In a trial, filling in one stored form was wrong for 3,690 of 50,000 opens ([980](980-the-flat-engines-interface.md)). A wrong form is another user's rule.
+equality decides. In a trial, filling in one stored form was wrong for 3,690 of 50,000 opens ([980](0980-the-flat-engines-interface.md)). A wrong form is another user's rule.
 
 **The options.**
 
 1. *Compile every request,* as before.
-2. *Key the stored forms by a pattern that is worked out beforehand* ([592](592-compiling-once-for-all-users.md)). Each kind of test had to say what it looks at, and cursors, lists and searches were left out.
+2. *Key the stored forms by a pattern that is worked out beforehand* ([592](0592-compiling-once-for-all-users.md)). Each kind of test had to say what it looks at, and cursors, lists and searches were left out.
 3. *Let the compiler itself record what it looks at.* This is what we built. It is the method of concolic testing, and of a tracing compiler's guards.
 
 **How it works.** Package `query/traced` hands the compiler each param, claim and fact as a `Value`, whose bytes are private to that package. The compiler can derive one Value from another (parse it, sort a list),

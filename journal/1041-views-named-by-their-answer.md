@@ -1,6 +1,6 @@
 # 1041. A common view is named by the answer of its rule
 
-**The problem.** A common view ([581](581-shared-parts-and-common-views.md)) left out only tests of the form `column = my id`. A list that a gate had gathered, such as my teams, stayed in the view's name.
+**The problem.** A common view ([581](0581-shared-parts-and-common-views.md)) left out only tests of the form `column = my id`. A list that a gate had gathered, such as my teams, stayed in the view's name.
 Few users have the same list, so each had a private view, even when the lists differed only in teams that had no row near the top. In Grantham, every clerk's `to_settle` was repaired for every referral in the house.
 In Bulkhaven, the relations of `news` named both the user and a list, and so were each user's personal part.
 

@@ -64,7 +64,7 @@ All had three nodes at scale 0.002. No run that reached the checker had a wrong 
 | plain | `kill-node`, `pause-node`, `cut-from-log`, `rolling-restart`; TypeScript guests | passed |
 | invariants | the same, on three shared cores, twice | **failed**: a tab could not store a write |
 
-We put the first two failures down to binaries that are many times slower, on starved cores, and did not prove it. In the last, the client said that another tab held the database, and told the app that the write was not kept, [as designed](906-a-leader-that-sleeps.md).
+We put the first two failures down to binaries that are many times slower, on starved cores, and did not prove it. In the last, the client said that another tab held the database, and told the app that the write was not kept, [as designed](0906-a-leader-that-sleeps.md).
 It waits 15 s for that, and the lab freezes a tab for 14 s, so a late thaw would explain it. That is not proved either.
 
 ## The replaced tests of admission

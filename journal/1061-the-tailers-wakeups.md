@@ -17,7 +17,7 @@ All figures are single runs on ten quiet cores of a shared machine, with Postgre
 | no governor, a receive buffer of 16 KB, and a pause of 5 ms | | | 2.0 |
 | no governor, a receive buffer of 64 KB, and a pause of 10 ms | | | 7.2 |
 
-**We kept the governor** ([172](172-fewer-cores.md)), which took two lines. On busy cores it also did no harm behind batches of 10,000 rows: the longest wait was 208 and 224 ms, against 351 and 799.
+**We kept the governor** ([172](0172-fewer-cores.md)), which took two lines. On busy cores it also did no harm behind batches of 10,000 rows: the longest wait was 208 and 224 ms, against 351 and 799.
 
 **Muting the socket lost.** We guessed that the walsender paid for waking Go's poller with each row. The tailer's time in a bulk job fell from 0.49 cores to 0.27, but the wait did not fall at all. It is in the history.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Only the device knew what a temporary id stood for. A device that could delete but not store lost that at a reload, so a later write was rejected as `missing_id` though its row was saved (H961).
-To protect a queued child, the client left its parent's result unacknowledged. The ledger holds 64 KiB of those, so a long queue then waited for room (H960). [960](960-what-a-full-device-cannot-store.md) has both.
+To protect a queued child, the client left its parent's result unacknowledged. The ledger holds 64 KiB of those, so a long queue then waited for room (H960). [960](0960-what-a-full-device-cannot-store.md) has both.
 
 ## Options
 

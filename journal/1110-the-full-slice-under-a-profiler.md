@@ -89,6 +89,6 @@ By our estimate, smaller views and subscriptions would give about 80 KB. For 70,
 
 ## Wrong guesses
 
-- **One core is cheaper** ([172](172-fewer-cores.md)), but no longer enough: with `GOMAXPROCS=1` the median was 292 ms.
+- **One core is cheaper** ([172](0172-fewer-cores.md)), but no longer enough: with `GOMAXPROCS=1` the median was 292 ms.
 - **Views and subscriptions in arrays of 256** would spare the collector most of its misses, we thought. In a model of the heap, marking fell only from 185 to 140 ms. That is not worth reusing a view that a list may still point to.
 - **Finding a block by its arena,** without the table of slabs, made `BenchmarkDiff` up to a third slower.

@@ -50,7 +50,7 @@ Each range is a run with indexes of its own, and costs every scan a seek until t
 
 ## Indexes that need the app's path
 
-[977](977-reading-a-table-without-a-plan.md) read such a table without a plan, which cannot give a generated column or a large backfill. [G400](bugs/G400-a-guests-function-ran-while-a-copy-was-planned.md) rejected a path of schemas that no guest may add to, since that misses what a guest made earlier.
+[977](0977-reading-a-table-without-a-plan.md) read such a table without a plan, which cannot give a generated column or a large backfill. [G400](bugs/G400-a-guests-function-ran-while-a-copy-was-planned.md) rejected a path of schemas that no guest may add to, since that misses what a guest made earlier.
 `pg_shdepend` shows that too. So the path now has each schema in which trusted roles own everything, and alone may create. The table's owner is trusted, since it could already have the planner run any code, by making an index.
 Where that path does not do, as with `CREATE` on `public` for all, reading without a plan remains.
 

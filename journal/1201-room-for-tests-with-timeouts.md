@@ -1,7 +1,7 @@
 # 1201: Room for the tests that have timeouts
 
 **Problem.** Three runs of CI in a row failed, each on another test with a real timeout. In [the last](1200-a-copy-from-before-the-first-mark.md), a restart of Postgres that should begin after one second began after six.
-Yet each stage had [cores of its own](935-stages-on-cores-of-their-own.md). CI had also grown to between 12.5 and 14 minutes, with many cores idle for the last third.
+Yet each stage had [cores of its own](0935-stages-on-cores-of-their-own.md). CI had also grown to between 12.5 and 14 minutes, with many cores idle for the last third.
 
 ## Three causes
 
@@ -38,7 +38,7 @@ We then ran most stages on three cores of a busy, shared machine, with as many t
 
 | test | cause | now |
 |---|---|---|
-| A silent connection is replaced within 5 s, under the race detector: 5.04 s | Builds with invariants check each statement of a write with two regular expressions. The detector made that a third of the test's processor time. [935](935-stages-on-cores-of-their-own.md) had blamed the test's neighbours. | Each text is checked once. Each case takes 3.4 s in all, from 6.6. The test is unchanged. |
+| A silent connection is replaced within 5 s, under the race detector: 5.04 s | Builds with invariants check each statement of a write with two regular expressions. The detector made that a third of the test's processor time. [935](0935-stages-on-cores-of-their-own.md) had blamed the test's neighbours. | Each text is checked once. Each case takes 3.4 s in all, from 6.6. The test is unchanged. |
 | Random bulk jobs: "no resume was by a record" | Only the device's first return can use its record, as logged hellos showed. A node waits 0.5 s for one, and may first have to connect. That this wait ran out is from reading. | Three devices return, and each is compared with SQL. The test of resumes had the same cold read, and now has the node connect first. So the first test's guard has three chances for one, and no test demands that a node's first read succeeds. Without it a resume costs more bytes. |
 | A client's memory beside a long view: 2.3 MB too much on the heap, in a run that took 20.5 s for the usual 5 | A store flushes after 20 s, and a flush has buffers. Seen once; the cause is from reading. | It runs on a simulated clock, and measures when all else is at rest. Its bound is unchanged. |
 
@@ -51,7 +51,7 @@ We then ran most stages on three cores of a busy, shared machine, with as many t
 | `test-lab` | 12 | 4, shared | 5 |
 
 **What is left.** Under the race detector, the follower's test of a million rows used about 70 s of a wait that ends at 120 s, on crowded cores. Its stage has a fourth core now.
-A rolling restart behind HAProxy may delay a commit by 1 s, and took 0.24 to 0.46 s. A machine that stands still for a second can fail that, and [the lab's short runs](440-a-lab-that-does-not-fail-by-chance.md).
+A rolling restart behind HAProxy may delay a commit by 1 s, and took 0.24 to 0.46 s. A machine that stands still for a second can fail that, and [the lab's short runs](0440-a-lab-that-does-not-fail-by-chance.md).
 
 ## The whole, timed
 

@@ -11,7 +11,7 @@ Its planted bugs forged patches or changed the configuration. Neither can show t
 
 The pass has nine more runs, and so 40. Most say whether they met their subject: a node's metrics must show a staged commit, a repair under way, or a thousand reads from the disk.
 
-A plant may now be an edit of the server's source, which reaches the compiler [through an overlay](522-planting-bugs-through-an-overlay.md). We weighed making the scenes trials of `make mutants`. That would run each plant three times, beside Go tests whose ports they would take.
+A plant may now be an edit of the server's source, which reaches the compiler [through an overlay](0522-planting-bugs-through-an-overlay.md). We weighed making the scenes trials of `make mutants`. That would run each plant three times, beside Go tests whose ports they would take.
 
 | subject | plant | caught by |
 |---|---|---|
@@ -49,4 +49,4 @@ No run showed a wrong row or lost a write. After a tailer changed during bulk jo
 ## Not judged
 
 `cold` runs the code for missing pages, but on a fast disk, and does not measure memory. The check has no first copy that is resumed, and no schema of over 64 tables. [Its list](../lab/blackbox/PROMISES.md) says which promises have only tests.
-[800](800-runs-of-the-black-box-check.md) has every run.
+[800](0800-runs-of-the-black-box-check.md) has every run.

@@ -4,7 +4,7 @@ Replaced by [2020](2020-postgres-holds-a-write-inside-its-claim.md).
 
 ## The problem
 
-After a restore, a queued "update row 7" must not reach a new row 7. [Moving the sequences](901-move-the-sequences-on.md) made that depend on a node which had seen the id, still had its folder, knew the table, and came before the app.
+After a restore, a queued "update row 7" must not reach a new row 7. [Moving the sequences](0901-move-the-sequences-on.md) made that depend on a node which had seen the id, still had its folder, knew the table, and came before the app.
 Each of the four failed (OP6, H62, OP1).
 
 ## The design

@@ -2,7 +2,7 @@
 
 Replaced by [2091](2091-the-app-chooses-its-isolation.md).
 
-**Problem.** A mutator runs under one snapshot, so that it loses no update ([096](096-mutators-on-the-backend.md)). A row lock can only come after that snapshot, so it does not show what its last holder wrote to other rows ([WR5](bugs/WR5-lock-after-the-snapshot.md)).
+**Problem.** A mutator runs under one snapshot, so that it loses no update ([096](0096-mutators-on-the-backend.md)). A row lock can only come after that snapshot, so it does not show what its last holder wrote to other rows ([WR5](bugs/WR5-lock-after-the-snapshot.md)).
 Running such a mutator as `serializable` helps only against other `serializable` writers, and has false conflicts ([FB6](bugs/FB6-strangers-conflicts-locked-tables.md)). Plain Postgres has no level at which both a lock shows other rows and an unlocked read is safe to write back.
 
 **Options.** We built the first, and reasoned about the others.

@@ -1,6 +1,6 @@
 # 1460. The first steps of a restore
 
-**The problem.** [The seal](900-seal-the-identity.md) notices a restore once a table has lost its key or become another object. Before that, the restore drops triggers and partitions, and writes were judged without them ([TP10](bugs/TP10-rejected-in-the-first-steps-of-a-restore.md)).
+**The problem.** [The seal](0900-seal-the-identity.md) notices a restore once a table has lost its key or become another object. Before that, the restore drops triggers and partitions, and writes were judged without them ([TP10](bugs/TP10-rejected-in-the-first-steps-of-a-restore.md)).
 
 No rule on the catalog can mend that. After `DROP TRIGGER`, a restore and a migration have left the same catalog. The first must hold writes, and the second must not. Only their sessions differ.
 

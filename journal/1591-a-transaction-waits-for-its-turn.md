@@ -2,7 +2,7 @@
 
 ## The problem
 
-A tab that stops inside an IndexedDB transaction holds up the others. Since [906](906-a-leader-that-sleeps.md) those took their storage for failed after 15 s, and stayed in memory until a reload.
+A tab that stops inside an IndexedDB transaction holds up the others. Since [906](0906-a-leader-that-sleeps.md) those took their storage for failed after 15 s, and stayed in memory until a reload.
 A busy machine looks the same, so four runs of [the soak](1560-the-first-whole-soak.md) lost their storage with nothing wrong ([SK1](bugs/SK1-the-labs-tabs-waited-for-its-other-guests.md)). A tab with a queue rejected new writes.
 
 ## The options

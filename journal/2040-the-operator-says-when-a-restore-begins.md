@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The seal](900-seal-the-identity.md) notices a restore because a table or Levada's ledger of writes has become another object. Some restores replace no such object: one that refills a table, or replaces a table that clients do not write.
+[The seal](0900-seal-the-identity.md) notices a restore because a table or Levada's ledger of writes has become another object. Some restores replace no such object: one that refills a table, or replaces a table that clients do not write.
 And every restore in place drops triggers before it replaces anything. Testers had queued writes reach new rows in the first case (TP2, RS2, FT2), and saved without a trigger in the second (TP10).
 [Scripts](../lab/plain/README.md) show the same with no Levada: to Postgres these are an app's own statements.
 

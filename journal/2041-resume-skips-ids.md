@@ -2,7 +2,7 @@
 
 ## The problem
 
-A restore sets sequences back, so a link in an email can find a new row by a lost row's id. [Nodes used to remember the highest ids](901-move-the-sequences-on.md) and move the sequences past them, because queued writes depended on that.
+A restore sets sequences back, so a link in an email can find a new row by a lost row's id. [Nodes used to remember the highest ids](0901-move-the-sequences-on.md) and move the sequences past them, because queued writes depended on that.
 It needed a node's folder, stalled behind locked sequences, and once moved a sequence to a value that broke the app's inserts (FX5). Queued writes are now held without it, so only outside links are left to protect.
 
 ## The decision

@@ -11,7 +11,7 @@ Now each write names its *basis*, the last commit that its device had seen. Post
 | option | result |
 |---|---|
 | Only the write's own basis | Wrong. After a restore the device gets the restored rows, so a new write has a good basis. The app may still use the temporary id of a lost insert in it. |
-| Keep asking about former client ids ([925](925-temporary-ids-that-survive-a-restore.md)) | It believes the ledger, which may have stayed while the tables went back. It also gives up every id when a client id expires. |
+| Keep asking about former client ids ([925](0925-temporary-ids-that-survive-a-restore.md)) | It believes the ledger, which may have stayed while the tables went back. It also gives up every id when a client id expires. |
 | Each real id keeps the basis of the patch that brought it, and a write that gets the id sends that too | Chosen. It is the same test as for any write, inside the write's transaction. |
 
 A write sends one version for each line of history, the latest. A line lasts about a minute and a node takes 256, so a single write with ids from more minutes than that is held without a loss. Its retry passes.

@@ -27,7 +27,7 @@ The queue and the list lie in one store, and a write moves between them in one t
 
 A write that gets a real id in the place of a temporary one carries the basis of the patch that brought it. We expected that to replace both older mechanisms.
 
-It does replace the list of lost inserts, which compared each write's values with ranges of ids. It does not replace asking the ledger which inserts have survived ([925](925-temporary-ids-that-survive-a-restore.md)).
+It does replace the list of lost inserts, which compared each write's values with ranges of ids. It does not replace asking the ledger which inserts have survived ([925](0925-temporary-ids-that-survive-a-restore.md)).
 `realId` and a pending write's guess use real ids without passing through Postgres, so they would go on naming a row that is now somebody else's. We built one alternative, which hid every real id after any restore. It was safe, but a page that
 had a surviving row's temporary id lost that row, and the black-box check's `real-ids` would have had to be weakened. So a hello still names its former ids. A forgotten id keeps its basis, so a write that needs it is held and not rejected.
 

@@ -2,7 +2,7 @@
 
 ## A stranger must not learn that a value is taken
 
-After a failed insert, the node must decide whether to name the constraint. It runs the table's `BEFORE` triggers on a stand-in table, and tries to see the row on the real one too ([927](927-forbidden-when-the-rule-is-unsure.md)). The real row counted if it could be seen.
+After a failed insert, the node must decide whether to name the constraint. It runs the table's `BEFORE` triggers on a stand-in table, and tries to see the row on the real one too ([927](0927-forbidden-when-the-rule-is-unsure.md)). The real row counted if it could be seen.
 But beside a `RULE` or an exclusion constraint, it can be seen only if its value is free. A trigger that spoils the row only on the real table then gave `constraint` for a taken value, and `forbidden` for a free one.
 
 To distrust the stand-in told honest users `forbidden` for a double booking. So there is now a third answer:

@@ -43,5 +43,5 @@ One no longer provokes its error with a cancelled commit, and its writes are sav
 
 ## Not tried
 
-States with a pending write in the Tallyboard scene, planted bugs in that scene, and most of the standard pass ([800](800-runs-of-the-black-box-check.md)).
+States with a pending write in the Tallyboard scene, planted bugs in that scene, and most of the standard pass ([800](0800-runs-of-the-black-box-check.md)).
 The lab's checker still judges a `complete` answer that only *tests* a computed default by its rows alone.

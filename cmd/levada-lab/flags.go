@@ -71,7 +71,7 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 		"commits a second, in the workload's proportions, whatever the scale")
 	flags.StringToStringVar(&f.rates, "rate", nil, "`NAME=PER_S` for one script or client write")
 	// This shows what one kind of write costs alone, and has no measured gain. It is off because a run should have the
-	// workload's own mix. Turn it on to study that write, as in journal/143-spare-rows.md.
+	// workload's own mix. Turn it on to study that write, as in journal/0143-spare-rows.md.
 	flags.BoolVar(&f.OnlyRates, "only-rates", false, "make no write with per_s but those that --rate names")
 	flags.Float64Var(&f.Churn, "churn", 0.005, "the share of the clients that new ones replace each second")
 	flags.IntVar(&f.FullClients, "full-clients", 0,
@@ -80,7 +80,7 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 		"about how many snapshots of any clients to compare with SQL; by default as many as --states, up to 2000")
 	// With drills, three planted bugs were caught in 9 runs of 9; without them, two of those never showed as such. They
 	// are off without a fault because they change the workload's rows and disturb a measurement. Turn them on when a
-	// run is to find wrong answers. See journal/521-drills.md.
+	// run is to find wrong answers. See journal/0521-drills.md.
 	flags.BoolVar(&f.Drills, "drills", false,
 		"resend committed writes, revoke access and empty lists, as every run with --fault does")
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil,
@@ -144,7 +144,7 @@ func (f *reportFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.html, "html", "", "a `file` for the report as a page; by default beside NAME.json")
 	flags.IntVar(&f.states, "states", 5000, "the most recorded states to compare with SQL; more are sampled at random")
 	// This makes a missed bound fail a script, and has no measured gain. It is off because a small run always misses
-	// the bounds on cores and memory. Turn it on at full size on idle machines. journal/312-needless-noes.md has the
+	// the bounds on cores and memory. Turn it on at full size on idle machines. journal/0312-needless-noes.md has the
 	// verdicts.
 	flags.BoolVar(&f.strict, "strict", false, "also fail if a bound was missed, or there was a miss that no fault explains")
 }

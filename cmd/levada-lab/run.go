@@ -69,7 +69,7 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&options.Guests, "guests", "", guestsUsage)
 	// This checks that a mutator commits at most once, and has no measured gain. It is off because the backend loses a
 	// fifth of its answers, which delays writes. Turn it on after a change to writes. See
-	// journal/441-judging-the-other-noes.md.
+	// journal/0441-judging-the-other-noes.md.
 	flags.BoolVar(&mutators, "mutators", false, "send half of the full clients' writes through an unreliable backend")
 	output.add(flags)
 	// This tests the install that has one process, and has no measured gain. It is off because faults need the log and
@@ -78,12 +78,12 @@ func runCommand() *cobra.Command {
 		"the small install: one process, with the log and the tailer in it")
 	// These two have a run pay what real clients cost a node. They are off because that is more: with TLS, 0.57 cores
 	// and 75 KB a client in place of 0.50 and 56. RSA alone was not measured. Turn them on for figures to publish, and
-	// for crowds. See journal/380-tls-as-a-transformer.md and journal/bugs/K1-a-failover-fed-on-itself.md.
+	// for crowds. See journal/0380-tls-as-a-transformer.md and journal/bugs/K1-a-failover-fed-on-itself.md.
 	flags.BoolVar(&options.TLS, "tls", false, "clients connect over TLS")
 	flags.BoolVar(&options.RSA, "rsa", false, "with --tls, the certificate's key is RSA-2048, which costs more than ECDSA")
 	// This shows what attackers achieve against the nodes' default, and has no measured gain. It is off because their
 	// queries would be refused before they reach the engine. Turn it on to test that refusal. See
-	// journal/534-declared-queries.md.
+	// journal/0534-declared-queries.md.
 	flags.BoolVar(&options.DeclaredOnly, "declared-only", false,
 		"keep the nodes' default of refusing undeclared queries, even beside a scenario that makes some up")
 	flags.IntVar(&options.LogServers, "log-servers", 1, "1 or 3")

@@ -91,7 +91,7 @@ func devCommand() *cobra.Command {
 	flags.BoolVar(&d.reset, "reset", false, "delete the private Postgres with its rows, and make it afresh")
 	// This saves copying the tables at the next start; the gain was not measured. It is off because a slot that nobody
 	// reads keeps WAL until the disk is full. Turn it on if that copy is slow, and you will start again soon. See
-	// journal/572-one-install-and-a-dev-loop.md.
+	// journal/0572-one-install-and-a-dev-loop.md.
 	flags.BoolVar(&d.keepSlot, "keep-slot", false,
 		"keep the replication slot at the end: the next start copies nothing, but Postgres keeps WAL until then")
 	return cmd

@@ -45,7 +45,7 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 		"the least time between two batches of commits; it grows by itself beyond 100 nodes")
 	// This saves a slot, 0.16 cores in Postgres and 0.08 in the second tailer, at 3,000 commits a second. It is off
 	// because a frozen tailer then stalls clients for 2 s in place of 0.3 s. Turn it on if Postgres has no slot or
-	// processor time to spare. See journal/200-hiding-one-death.md.
+	// processor time to spare. See journal/0200-hiding-one-death.md.
 	cmd.Flags().BoolVar(&f.shared.NoSecondTailer, "no-second-tailer", false,
 		"never read a second slot: Postgres then decodes once, and the tailer's death stalls clients for 1 to 4 s")
 }
@@ -136,7 +136,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	_ = flags.MarkDeprecated("patch-gap", "it has no effect: give that time to --hold, or leave both out") // the flag exists
 	// This spares an app from declaring its queries. It gains no speed that we measured. It is off because a user can
 	// then aim any query at hidden rows, and make the node build indexes. Turn it on in development, or if you trust
-	// every user. See journal/534-declared-queries.md.
+	// every user. See journal/0534-declared-queries.md.
 	flags.BoolVar(&options.AnyQuery, "any-query", false,
 		"serve queries that are not declared; only for users whom you trust (docs/security.md)")
 	// Compression shortens a first load of 387 KB by 217 KB, which by calculation is 170 ms and a round trip at 10 Mbit/s.
@@ -146,12 +146,12 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 		"send large patches as they are; give =false to compress them, after reading docs/security.md")
 	// This keeps the tailer's work off the node: about 0.25 cores on the node that holds the slot, and 0.03 on one that
 	// stands by, at 3,000 commits a second. It is off because some process must read the slot. Turn it on if you run
-	// levada tailer on its own. See journal/022-standing-by.md.
+	// levada tailer on its own. See journal/0022-standing-by.md.
 	flags.BoolVar(&options.NoTailer, "no-tailer", false, "never stand by for the slot")
 	// This leaves each client on the node that it dialed, and saves the round trips of being sent on; that gain was not
 	// measured. It is off because restarts leave nodes uneven: in one rolling restart some had 17,700 sockets, and
 	// others 900 to 4,000. Turn it on if you place clients yourself, or for a spare that should stay idle. See
-	// journal/122-telling-clients-where-to-go.md and journal/341-steering-arrivals.md.
+	// journal/0122-telling-clients-where-to-go.md and journal/0341-steering-arrivals.md.
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
 		"the `address` at which other nodes fetch checkpoints (default: in a cluster, a free port beside --listen)")

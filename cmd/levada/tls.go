@@ -24,7 +24,7 @@ func (f *clusterFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.secret, "cluster-secret", "", "the same for all processes; best set in the environment")
 	// This gains only convenience, which was not measured. It is off because whoever guesses a secret can sign any
 	// user's token. Turn it on only for a node with made-up rows that nobody else can reach. It has no journal entry of
-	// its own: journal/572-one-install-and-a-dev-loop.md says why a well-known secret is unsafe even on loopback, and
+	// its own: journal/0572-one-install-and-a-dev-loop.md says why a well-known secret is unsafe even on loopback, and
 	// docs/security.md lists the checks.
 	flags.BoolVar(&f.allowWeak, "allow-weak-secrets", false, "for development: start with secrets that could be guessed")
 	flags.StringVar(&f.cert, "tls-cert", "", "this process's certificate `file`, for TLS within the cluster")

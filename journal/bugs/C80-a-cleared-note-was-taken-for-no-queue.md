@@ -17,4 +17,4 @@ does not list the name, the note is set to "nothing is queued".
 and the note was cleared as well. Once that page has saved a write and IndexedDB is back, the older writes can only be applied out of order or be dropped. Dropping them would certainly lose work that was done offline,
 and most of it conflicts with nothing. packages/client/test/c80.known.ts shows this case.
 
-**Since then.** What was left is a stated limit: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/chromium.test.ts.
+**Since then.** What was left is a stated limit: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/chromium.test.ts.

@@ -17,4 +17,4 @@ Only the app knows whether it encrypts the file, and it can delete it.
 
 **Test.** packages/client/test/c81.known.ts.
 
-**Since then.** This is a stated limit: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/unread.test.ts.
+**Since then.** This is a stated limit: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/unread.test.ts.

@@ -1,6 +1,6 @@
 # C90. No bounded ledger lets a device stay away for any number of runs
 
-Closed: [the ledger no longer forgets a run](../926-never-forget-a-run.md). The rest of this entry is from before that.
+Closed: [the ledger no longer forgets a run](../0926-never-forget-a-run.md). The rest of this entry is from before that.
 
 It cannot be fixed while what Postgres keeps for one user has a bound, and this entry shows why.
 

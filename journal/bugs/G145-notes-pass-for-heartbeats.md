@@ -8,4 +8,4 @@ This is what is left of G172. A migration that adds an unsynced column to a sync
 
 **Test.** `TestAMigrationOfUnsyncedColumnsCannotPassForAHeartbeat`.
 
-**Closed** by [979](../979-four-small-stalls.md).
+**Closed** by [979](../0979-four-small-stalls.md).

@@ -1,6 +1,6 @@
 # G194. A duplicate tells a hidden key from a missing one
 
-Closed by [entry 927](../927-forbidden-when-the-rule-is-unsure.md). The rest of this entry is from before that.
+Closed by [entry 927](../0927-forbidden-when-the-rule-is-unsure.md). The rest of this entry is from before that.
 
 **Found by.** A tester of the fixes of write rules. The same report had [G201](G201-a-skipped-insert-tests-a-guess.md).
 

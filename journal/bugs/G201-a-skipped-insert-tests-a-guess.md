@@ -1,6 +1,6 @@
 # G201. A skipped insert tests a guess at a hidden row
 
-[Entry 927](../927-forbidden-when-the-rule-is-unsure.md) closed the first case below, and the last section has the remainder.
+[Entry 927](../0927-forbidden-when-the-rule-is-unsure.md) closed the first case below, and the last section has the remainder.
 
 **How it shows.** Anybody may insert, only the owner may read, and a `BEFORE INSERT` trigger ignores duplicates. An insert of a hidden row's key is saved if its values are that row's, and `constraint` if not.
 It is `forbidden` if the hidden row fails the rule for inserts.

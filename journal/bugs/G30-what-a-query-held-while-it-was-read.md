@@ -9,7 +9,7 @@ Lists that had to be sorted took 0.4 to 1.6 GiB in the same way.
 And each of a user's clients may have a task part way through. Those advanced in turns, so all 250 reached their full size before the first was audited.
 
 **Fix.** `View.Size` now includes the run that is under way (`run.size`): its copies of rows, its sort buffers, key ranges and drivers, its remembered verdicts, and its pending changes and routes. A total's size is kept current as rows are counted,
-and now includes each group's key, sum and extremes, which were left out even of a finished view. All of this counts hidden rows, so it can only lead to `overloaded`, never to `over_budget` ([536](../536-twin-databases.md)).
+and now includes each group's key, sum and extremes, which were left out even of a finished view. All of this counts hidden rows, so it can only lead to `overloaded`, never to `over_budget` ([536](../0536-twin-databases.md)).
 
 That alone left the node at 1,145 to 1,248 MiB, since the user then sat at its bound. So while a user holds over `user_mib`, the turn of any of its large tasks goes to the oldest of them, whichever client that is for (`Queue.turnOf`).
 The tester's counts now take 745 and 896 MiB, and its sorted lists 410 and 513.

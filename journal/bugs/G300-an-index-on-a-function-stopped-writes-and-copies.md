@@ -20,4 +20,4 @@ It copied and filled these tables, but let a guest run SQL as Levada's role, and
 
 **An upgrade can set it off (O501).** A tester added such an index after the nodes had copied, and all was well until an upgrade made them copy again. `levada doctor` had found nothing. The changelog's steps for an upgrade begin with the remedy.
 
-**Narrowed** by [977](../977-reading-a-table-without-a-plan.md), to generated columns and large backfills.
+**Narrowed** by [977](../0977-reading-a-table-without-a-plan.md), to generated columns and large backfills.

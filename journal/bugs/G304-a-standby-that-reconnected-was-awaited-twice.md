@@ -19,4 +19,4 @@ To forget the row only when the same process is seen with a slot would not do: a
 
 The cost above is open as [G500](G500-a-new-standby-is-taken-for-a-namesake.md).
 
-**Later.** [The operator now names the standbys](../920-the-operator-names-the-standbys.md), and the rule of one minute is gone.
+**Later.** [The operator now names the standbys](../0920-the-operator-names-the-standbys.md), and the rule of one minute is gone.

@@ -16,4 +16,4 @@ These connections are replaced after about 15 s, and not within the 5 s of a wri
 
 That breaks promise 27. `TestASilentConnectionOfACopyIsGivenUpWithinFiveSeconds` showed it.
 
-**Closed** by [979](../979-four-small-stalls.md).
+**Closed** by [979](../0979-four-small-stalls.md).

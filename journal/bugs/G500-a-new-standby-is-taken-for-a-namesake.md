@@ -9,4 +9,4 @@ Commits are then delivered without it, so to promote it can lose writes that wer
 
 **Test.** `TestANewStandbyWithoutASlotIsAwaitedThoughANamesakeHasOne`, with that grant and without. It shows that the standby is forgotten, and makes no failover.
 
-**Fix.** [The operator now names the standbys](../920-the-operator-names-the-standbys.md), and no connection is taken for another.
+**Fix.** [The operator now names the standbys](../0920-the-operator-names-the-standbys.md), and no connection is taken for another.

@@ -1,6 +1,6 @@
 # H131: a trigger's variable keeps the type of a column that was widened
 
-What is left is now a limit, since [Postgres alone does the same](../927-forbidden-when-the-rule-is-unsure.md#what-postgres-does-too). The rest of this entry is from before that.
+What is left is now a limit, since [Postgres alone does the same](../0927-forbidden-when-the-rule-is-unsure.md#what-postgres-does-too). The rest of this entry is from before that.
 
 A PL/pgSQL trigger declares `n audit.n%TYPE`, and a migration widens that unsynced column. On a connection that ran the trigger before, a value that only fits the new type failed with SQLSTATE 22003, and its write was rejected.
 

@@ -14,4 +14,4 @@ until it commits, so a nearly full disk would fail sooner. A timer that grows wi
 
 **Test.** packages/client/test/h306.known.ts.
 
-**Since then.** This is fixed: see [907](../907-revoked-rows-and-formats.md). The test is now in packages/client/test/revoked.test.ts.
+**Since then.** This is fixed: see [907](../0907-revoked-rows-and-formats.md). The test is now in packages/client/test/revoked.test.ts.

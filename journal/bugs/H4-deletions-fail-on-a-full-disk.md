@@ -23,4 +23,4 @@ With H7, H9, H11, H12 and the other fixes of that day, the bundle has grown from
 The same goes for SQLite if the file stays locked or in WAL mode, or if one deletion changes over 1 MiB of pages. No write is repeated. With nothing writable, the next load cannot tell this history from one in which nothing was shown.
 The only cure would be to show no commit and no outcome while the disk is full, which stops the app for every user with a full disk. packages/client/test/h4.known.ts shows this case.
 
-**Since then.** Rejected writes no longer come back, and the earlier rows are a stated limit: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.
+**Since then.** Rejected writes no longer come back, and the earlier rows are a stated limit: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.

@@ -18,4 +18,4 @@ If it cannot delete them, the next start sends them again. The node does not run
 Postgres could search the user's other rows for a result with the write's origin. By itself that would let in what is left of H51, and so trade a refusal that loses nothing for a write that can be lost. We built it together with a fix for that rest, and this case passed; but [other writes were applied twice](H51-a-parent-sent-on-a-full-disk.md), so we took it out.
 packages/client/test/h50.known.ts shows this case.
 
-**Since then.** This is fixed: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.
+**Since then.** This is fixed: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.

@@ -1,6 +1,6 @@
 # H501. A fast clock that has been put right can name a run too early
 
-Closed: [the ledger no longer forgets a run](../926-never-forget-a-run.md). The rest of this entry is from before that.
+Closed: [the ledger no longer forgets a run](../0926-never-forget-a-run.md). The rest of this entry is from before that.
 
 [The fix of W150](W150-a-slow-clock-passes-for-a-long-absence.md) caused this, and [that of H400](H400-a-clock-that-was-put-right.md) left it. The last release saved these writes.
 

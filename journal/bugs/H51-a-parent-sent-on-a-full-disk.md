@@ -30,4 +30,4 @@ The tests of this bug and of [H50](H50-unknown-before-the-first-connection.md) t
   The client would have to know that it has seen the whole of the old row, which the protocol does not say.
 - The search reads all of a user's results. For 1,024 rows of 400 results it took 160 ms, and a user can cause it at will by repeating a write.
 
-**Since then.** This is fixed: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.
+**Since then.** This is fixed: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/full.test.ts.

@@ -11,4 +11,4 @@ The copy settles as `unknown`, and that takes away the ids that the first had be
 
 **Test.** packages/client/test/h700.known.ts, which is expected to fail.
 
-**Since then.** This is fixed: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/stray.test.ts.
+**Since then.** This is fixed: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/stray.test.ts.

@@ -2,7 +2,7 @@
 
 **Found by.** It was a known issue, which the review of b9051ec listed.
 
-**How it showed.** Six minutes after [a failover at full size](../753-what-the-full-failover-showed.md), 40,000 of 200,000 clients were served. On one machine, with four nodes of one core and an RSA certificate,
+**How it showed.** Six minutes after [a failover at full size](../0753-what-the-full-failover-showed.md), 40,000 of 200,000 clients were served. On one machine, with four nodes of one core and an RSA certificate,
 3,255 of 22,000 were served after 133 s, and had dialed in vain 483,606 times. The lab then gave up.
 
 **Causes.** There were four, and each made the others worse.

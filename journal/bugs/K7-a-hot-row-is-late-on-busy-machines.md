@@ -1,14 +1,14 @@
 # K7. A hot row reached the last of 150,000 clients late (open)
 
-**How it shows.** A change of a row that 150,000 clients watch is promised to reach all of them within 1 s. In [ten minutes on five busy machines](../947-the-target-on-the-second-engine.md#steady-load), at `1d4d339`, the longest try took 3.4 s and the median one just over 1 s.
+**How it shows.** A change of a row that 150,000 clients watch is promised to reach all of them within 1 s. In [ten minutes on five busy machines](../0947-the-target-on-the-second-engine.md#steady-load), at `1d4d339`, the longest try took 3.4 s and the median one just over 1 s.
 No answer was wrong, and no change was lost.
 
 **Found by.** The lab's run of the full target.
 
-**Cause.** Such a row is 30,000 frames for each machine, and each frame takes [about 13 µs in the kernel](../945-runs-of-the-first-engine.md) on a quiet one. Those machines were already busy for 71% of the time, so the burst took a second and made a queue.
-[Earlier runs](../750-earlier-runs-of-the-target.md) kept the bound on quiet hosts, and missed it on busy ones or with one slow machine.
+**Cause.** Such a row is 30,000 frames for each machine, and each frame takes [about 13 µs in the kernel](../0945-runs-of-the-first-engine.md) on a quiet one. Those machines were already busy for 71% of the time, so the burst took a second and made a queue.
+[Earlier runs](../0750-earlier-runs-of-the-target.md) kept the bound on quiet hosts, and missed it on busy ones or with one slow machine.
 
-**What has been done.** Nodes [pace their frames](../210-a-pace-that-listens-for-the-queue.md), [hold other changes meanwhile](../211-holding-changes-and-three-lanes.md), and [send fewer clients to a slow machine](../341-steering-arrivals.md). The miss was measured with all of that.
+**What has been done.** Nodes [pace their frames](../0210-a-pace-that-listens-for-the-queue.md), [hold other changes meanwhile](../0211-holding-changes-and-three-lanes.md), and [send fewer clients to a slow machine](../0341-steering-arrivals.md). The miss was measured with all of that.
 
 **Since then.** Other changes could pass a burst for 600 ms without limit, so on a busy link most of it left only after that. A burst now has [half of the link](../1013-heartbeats-and-bursts.md#a-bursts-share-of-the-link).
 On a simulated link it then takes under 600 ms at any load, against a floor of 333.

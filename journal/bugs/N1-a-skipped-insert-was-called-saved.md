@@ -1,6 +1,6 @@
 # N1. An insert that stored nothing was called saved
 
-**Found by.** An independent tester of the project's records. [Entry 950](../950-trying-the-ledger-and-the-standbys.md) had chosen it.
+**Found by.** An independent tester of the project's records. [Entry 950](../0950-trying-the-ledger-and-the-standbys.md) had chosen it.
 
 **How it showed.** A trigger skipped duplicates, and a row that Ann could not read had the key of her insert. Nothing was stored, and her outcome was `saved`.
 

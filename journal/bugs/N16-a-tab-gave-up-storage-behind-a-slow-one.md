@@ -12,4 +12,4 @@
 
 **Cost.** A tab now waits for as long as a running tab's transaction takes, as on a disk that hangs.
 
-**What stays.** A tab that runs no timer for 15 s cannot be told from one in a debugger, so the others still [go on without storage](../906-a-leader-that-sleeps.md), and say so.
+**What stays.** A tab that runs no timer for 15 s cannot be told from one in a debugger, so the others still [go on without storage](../0906-a-leader-that-sleeps.md), and say so.

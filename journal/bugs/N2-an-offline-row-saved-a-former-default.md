@@ -18,4 +18,4 @@ After a change of the default it is rejected, also if the app meant that value.
 A row that the app keeps until its insert is saved, and then writes whole, overwrites as any old copy of a row does.
 
 **What failed.** We first left such values out of the write. That also dropped values that the app had set ([FC1](FC1-a-spelled-out-default-was-not-sent.md)), and was undone.
-A pending row that showed no defaults would be sound, but changes the types of every app ([956](../956-a-second-look-at-pending-values-hints-and-users.md)).
+A pending row that showed no defaults would be sound, but changes the types of every app ([956](../0956-a-second-look-at-pending-values-hints-and-users.md)).

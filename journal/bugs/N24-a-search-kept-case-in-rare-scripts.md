@@ -4,7 +4,7 @@
 
 **How it showed.** `𐓘𐓙` did not find `𐒰𐒱`, though case does not count. A search box that held only `µ` or `Ⅳ` was refused, though promise 77 says that typing never is.
 
-**Cause.** [942](../942-rare-scripts-in-a-search.md) left the blocks alone that still gain letters, since Go, browsers and Postgres know different versions of Unicode. [Q60](Q60-a-search-for-a-sign-found-every-row.md) left signs among the separators.
+**Cause.** [942](../0942-rare-scripts-in-a-search.md) left the blocks alone that still gain letters, since Go, browsers and Postgres know different versions of Unicode. [Q60](Q60-a-search-for-a-sign-found-every-row.md) left signs among the separators.
 
 **Fix.** A fixed table of 13 runs lowercases those blocks, as of Unicode 17. Each sign is a word by itself, decomposed and lowercased like any letter, so the refusal is deleted.
 

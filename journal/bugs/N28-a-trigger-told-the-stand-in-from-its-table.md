@@ -6,7 +6,7 @@ Replaced by [2132](../2132-a-nameless-constraint-and-a-quoted-id.md).
 
 **How it showed.** A `BEFORE` trigger asked `pg_typeof(NEW)` through a helper, and on the real table gave the row another owner. The user could write no such row, yet was told `constraint` for a hidden key and `forbidden` for a free one.
 
-**Cause.** After a failed insert, the node runs the triggers on [a stand-in](../927-forbidden-when-the-rule-is-unsure.md), unless a search of their source finds that they could tell. No such search is complete.
+**Cause.** After a failed insert, the node runs the triggers on [a stand-in](../0927-forbidden-when-the-rule-is-unsure.md), unless a search of their source finds that they could tell. No such search is complete.
 
 **Fix.** `levada.real_row` also inserts into the real table, once for each unique index, with `ON CONFLICT` on that index. Either `excluded` or `RETURNING` then shows the row that the real triggers made, and the try is undone. That row counts in place of the stand-in's.
 All indexes and the stand-in are always tried, so the number of runs tells nothing.

@@ -4,7 +4,7 @@
 
 **How it showed.** Under default settings, a patch was shorter when a text that another user had written matched a secret in the same patch. Whoever writes such texts and watches the reader's network can test guesses, also through TLS.
 
-**Cause.** [Compression](../554-compressing-large-patches.md) was on by default, with a note in the security checklist.
+**Cause.** [Compression](../0554-compressing-large-patches.md) was on by default, with a note in the security checklist.
 
 **Fix.** It is off unless a node is given `--no-compression=false`. The flag keeps its name, so that no deployment that passes it breaks.
 

@@ -8,4 +8,4 @@
 
 **Why it stayed open.** Nothing was built. No code of Levada's runs during the restore, since event triggers are restored last. So the only fix is to use the key's index as the identity on every version. But then the app's updates fail whenever that index is dropped without the event trigger, as in K8. That would trade a failure at one upgrade for one at ordinary migrations. The guide gives the statement to run before the upgrade.
 
-**Closed** by [979](../979-four-small-stalls.md).
+**Closed** by [979](../0979-four-small-stalls.md).

@@ -8,4 +8,4 @@
 
 **Why it stayed open.** Nothing was built. To remove a name takes NATS's system account, which Levada does not set up, and a majority, which quick replacements lose before a name could be known to be gone for good. A server that is only cut off must not be removed. Names that Levada derived from addresses would cause this very failure at the upgrade. The guide now says to keep the name.
 
-**Closed** by [979](../979-four-small-stalls.md).
+**Closed** by [979](../0979-four-small-stalls.md).

@@ -8,4 +8,4 @@
 
 **Mended.** The digest now covers both secrets, as `TestTheDigestCoversSecretsFromTheEnvironment` shows. During the upgrade, old nodes and new ones differ in it.
 
-Clients now keep trying with fresh tokens, and a node takes `auth.other_secrets`: see [970](../970-no-refusal-is-final.md) and `packages/client/test/refused-token.test.ts`.
+Clients now keep trying with fresh tokens, and a node takes `auth.other_secrets`: see [970](../0970-no-refusal-is-final.md) and `packages/client/test/refused-token.test.ts`.

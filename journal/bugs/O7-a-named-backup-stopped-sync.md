@@ -14,4 +14,4 @@
 A backup reports its place only at the end of a WAL segment, but so does a new standby of an idle primary. A backup has a second connection of the same name, but so do two standbys.
 Each would pass over a real standby, and so risk a saved write to avoid a stall.
 
-**Later.** [The operator now names the standbys](../920-the-operator-names-the-standbys.md). A role that cannot see what a backup is says so, and gives both remedies: the grant, or `--never`.
+**Later.** [The operator now names the standbys](../0920-the-operator-names-the-standbys.md). A role that cannot see what a backup is says so, and gives both remedies: the grant, or `--never`.

@@ -2,7 +2,7 @@
 
 **Found by.** The black-box check.
 
-**How it showed.** At seed 270407 of [the black-box check](../800-runs-of-the-black-box-check.md), devices whose tokens last 3 to 6 s stayed out of a starved node for up to 66 s.
+**How it showed.** At seed 270407 of [the black-box check](../0800-runs-of-the-black-box-check.md), devices whose tokens last 3 to 6 s stayed out of a starved node for up to 66 s.
 
 **The cause.** A patch does not say which token it follows, so a client sent no token until a patch had answered the one before. A node closes a socket whose token expires.
 A client may wait 45 s in the line, and 30 s more for its first patch. It renews a token when 20 to 40% of its time is left, so one of a minute may have 12 s left at the hello.

@@ -2,7 +2,7 @@
 
 **Found by.** The soak.
 
-T21 is [mended](T21-no-client-relied-on-its-record.md), and P51 is [narrowed](P51-heartbeats-withheld-for-a-moments-lateness.md). [The record of the soak](../820-the-soak-on-the-present-core.md) has what was seen. Each test is that same run, and shows its bug only by chance.
+T21 is [mended](T21-no-client-relied-on-its-record.md), and P51 is [narrowed](P51-heartbeats-withheld-for-a-moments-lateness.md). [The record of the soak](../0820-the-soak-on-the-present-core.md) has what was seen. Each test is that same run, and shows its bug only by chance.
 
 **P51.** In `migrate-no-trigger` on Quaydesk, three clients heard nothing for 2 s and left their nodes. No answer was wrong. The cores were short, but the nodes also withheld four heartbeats, so the cause is not proved. The test is `lab/known/p51.sh`.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** In `migrate-no-trigger` on Quaydesk, three clients heard nothing for 2 s and left their nodes. The nodes had withheld four heartbeats, and the load processes lagged by 470 ms.
 
-**Found by.** [The soak](../820-the-soak-on-the-present-core.md).
+**Found by.** [The soak](../0820-the-soak-on-the-present-core.md).
 
 **What we did.** We built a node that logs each silence of over 1.6 s on an active socket, with what had become of its heartbeats, and repeated the run on few cores of a busy machine.
 
@@ -18,7 +18,7 @@
 
 The table leaves out three sockets that were blocked, most likely the lab's slow readers. Only the runs with a lag of 1.0 s also timed the silence after an idle client's message.
 
-**Cause.** A node that uses under a third of a core [sends no heartbeat to a socket that it owes a drop or has yet to hear](../300-a-beat-must-mean-something.md), however briefly. That rule was made when a client waited 4.8 s.
+**Cause.** A node that uses under a third of a core [sends no heartbeat to a socket that it owes a drop or has yet to hear](../0300-a-beat-must-mean-something.md), however briefly. That rule was made when a client waited 4.8 s.
 An active client now waits 2 s for a heartbeat that is due after 1.4, and each round that is withheld takes 200 ms of the difference. A small node is always under a third of a core, and on busy cores a message can wait for hundreds of milliseconds.
 One withheld round and the load's 470 ms add up to the 2.07 s that the soak saw.
 

@@ -2,7 +2,7 @@
 
 No write was lost or repeated: each was rejected at once, with the advice to reload, and that worked.
 
-**How it showed.** In [the black-box check](../800-runs-of-the-black-box-check.md), at seed 270921, a tab's IndexedDB filled up while writes were queued. It then rejected all 50 of its writes in 40 s as `storage`,
+**How it showed.** In [the black-box check](../0800-runs-of-the-black-box-check.md), at seed 270921, a tab's IndexedDB filled up while writes were queued. It then rejected all 50 of its writes in 40 s as `storage`,
 while other tabs sent that queue and ten later writes. [The client's page](../../docs/client.md#when-storage-fails) says that this lasts until the queue has been sent. The check's browser had no `localStorage`, and nor has a worker.
 
 **Found by.** The black-box check, seed 270921.

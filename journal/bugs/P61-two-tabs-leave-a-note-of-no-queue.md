@@ -2,7 +2,7 @@
 
 No write was lost or repeated: each was rejected at once, with the advice to reload, and that worked.
 
-**How it showed.** In [the black-box check](../800-runs-of-the-black-box-check.md), at seed 271021, two tabs wrote within 3 ms of each other on a full device with nothing queued. The second had all six of its writes rejected as `storage`, over 8 s.
+**How it showed.** In [the black-box check](../0800-runs-of-the-black-box-check.md), at seed 271021, two tabs wrote within 3 ms of each other on a full device with nothing queued. The second had all six of its writes rejected as `storage`, over 8 s.
 
 **Found by.** The black-box check, seed 271021.
 

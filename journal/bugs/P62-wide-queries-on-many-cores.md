@@ -3,7 +3,7 @@
 **How it showed.** One hello with 300 queries of 40,000 rows each took a node with 32 cores 1,044 to 1,514 MiB over its size at the start. On eight cores it took 437 to 643.
 One user may have 512 MiB, and the check allows twice that for Go's collector. Honest users were not held up.
 
-**Found by.** [The black-box check](../800-runs-of-the-black-box-check.md), seed 271020.
+**Found by.** [The black-box check](../0800-runs-of-the-black-box-check.md), seed 271020.
 
 **Cause.** There were two, and the collector's trace showed both.
 

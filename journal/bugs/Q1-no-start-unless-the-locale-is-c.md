@@ -8,7 +8,7 @@ that "a migration came while it was being minted".
 **Cause.** The ledger's key had the database's default collation, so its type differed from the one that nodes have built in. `state.seal` said so,
 but `state.check` turned every error of `seal` into "a migration is under way". No test saw it, because every test's Postgres had the locale C.
 
-**Fix.** The ledger has one type on every database ([702](../702-no-node-started-on-an-ordinary-database.md)). `state.check` now returns the error of `seal` as it is.
+**Fix.** The ledger has one type on every database ([702](../0702-no-node-started-on-an-ordinary-database.md)). `state.check` now returns the error of `seal` as it is.
 Every private Postgres now has ICU's `en-US` as its default collation, and those of the tests have a time zone that is nine and a half hours from UTC.
 We chose ICU because a machine need have no locale of the C library but C. The arguments of `initdb` are now part of a cached template's name.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** On an `en-US` database, a list of names that begin with emoji had other neighbours than the same SQL. Of some 1,400 emoji, 262 were misplaced against ICU 78, and 66 of some 140 marks of punctuation and currency signs.
 
-**Cause.** Nodes and clients carry [a small table](../503-text-in-human-order.md) in place of ICU's. A character that it does not cover goes by its code point.
+**Cause.** Nodes and clients carry [a small table](../0503-text-in-human-order.md) in place of ICU's. A character that it does not cover goes by its code point.
 
 **What is fixed.** The table now covers emoji, punctuation, currency signs, arrows and mathematical symbols. That leaves 30 emoji and 2 of those signs misplaced. `TestEmojiAndCommonSymbolsHaveTheirPlacesInTheRootOrder` compares with Postgres.
 
@@ -104,4 +104,4 @@ Choosing the nearest table in place of refusing would leave fewer wrong answers 
 
 ## The end of these attempts
 
-Levada [no longer claims ICU's order](../940-levadas-own-order-of-text.md). For the case of `Σ`, it asks Postgres about every character.
+Levada [no longer claims ICU's order](../0940-levadas-own-order-of-text.md). For the case of `Σ`, it asks Postgres about every character.

@@ -19,7 +19,7 @@ We have not carried it out against a real node. [Time](../../docs/security.md#wh
 |---|---|
 | Do not charge what a view remembers of hidden rows. | That memory would have no bound, and a query could make the node run out of it. Leaving out only the mentions mends the test's case, and not the others. |
 | Charge the most that hidden rows could take. | That grows with their number, which is hidden too. A fixed sum for each view would refuse ordinary queries. |
-| Keep nothing that depends on a hidden row. | That is the engine of [410](../410-a-hidden-value-steers-nothing.md), which made honest searches over ten times dearer. It is no local change. |
+| Keep nothing that depends on a hidden row. | That is the engine of [410](../0410-a-hidden-value-steers-nothing.md), which made honest searches over ten times dearer. It is no local change. |
 
 **Tests.** `TestALackOfMemoryTellsNothingOfAHiddenRow` is expected to fail. The restored test keeps the reads and the budget's bytes equal, and the twins now compare those bytes after every step.
 

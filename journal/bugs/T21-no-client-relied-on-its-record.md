@@ -2,7 +2,7 @@
 
 **How it showed.** `guests:wipe-records` on Quaydesk wipes the records, kills a node, and waits until some client has been asked for its content. None was, and the run ended with no verdict. The same run failed in the same way when we repeated it.
 
-**Found by.** [The soak](../820-the-soak-on-the-present-core.md).
+**Found by.** [The soak](../0820-the-soak-on-the-present-core.md).
 
 **Cause.** It was the lab's, and not Levada's. A client gives its content in its hello unless its record is the shorter way, so the lab has half of its thin clients name their records regardless.
 But it chose the node only by how many records that had written. The run has 24 clients of the lab's own, and the node that it chose had written ten records, but had not one of those clients with a record.

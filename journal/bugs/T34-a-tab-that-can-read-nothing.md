@@ -18,4 +18,4 @@ A `catchUp` does not ask, since it overtakes nothing. At first it did, and waite
 
 **What is left.** If the leader sends the queue and is closed before this tab asks, nobody can answer, and the tab rejects writes until a reload. packages/client/test/t34.known.ts shows that, and is expected to fail.
 
-**Since then.** What was left is a stated limit: see [905](../905-a-queue-has-one-home.md). The test is now in packages/client/test/unread.test.ts.
+**Since then.** What was left is a stated limit: see [905](../0905-a-queue-has-one-home.md). The test is now in packages/client/test/unread.test.ts.

@@ -13,7 +13,7 @@ from Postgres 17, does the same. Other migrations were found by the comparison o
 
 **Cost.** None.
 
-**Fix, of the second half.** The setting leaves no trace, in the catalog or in the stream. So from Postgres 17, which has it, the tailer [looks before each delivery](../320-vouching-for-commits.md) beside the triggers. Those still
+**Fix, of the second half.** The setting leaves no trace, in the catalog or in the stream. So from Postgres 17, which has it, the tailer [looks before each delivery](../0320-vouching-for-commits.md) beside the triggers. Those still
 note ordinary migrations exactly, and still keep the app's updates working after a dropped key. Three things had to follow:
 
 - A trigger's note of a later migration would take in a hidden one, and call itself exact. So each note has a cheap mark of its table, and a transaction's first DDL compares the marks before it can cover anything up.

@@ -9,7 +9,7 @@
 **Fix.** W1, W2, W7, W8, W14, W18 and W19 were mended under one rule: a write is given up only if the fault is certainly its own, and then it always is. A failure now needs two pieces of evidence.
 
 1. Nothing was in its way. The watchdog looks at each slow attempt twice a second (`activity.go`). It finds a mutator's transaction by the claim's lock in `pg_locks`, which any role may read, so this works for a backend in any language.
-2. The backend is well: it passes the probe of [694](../694-a-probe-of-the-mutator-backend.md) right after the failure. A probe that fails starts the count again.
+2. The backend is well: it passes the probe of [694](../0694-a-probe-of-the-mutator-backend.md) right after the failure. A probe that fails starts the count again.
    A mutator whose transaction was seen at work for 18 s needs no probe. Otherwise a dozen that hang would fill the backend's pool, fail each other's probes, and never end.
 
 If several writes time out and none goes through, the node waits 10 minutes in place of 30 s. `@levada/server` sets `lock_timeout` to 2 s, answers 503 for whatever happens before the claim, and starts a mutator's clock only then.

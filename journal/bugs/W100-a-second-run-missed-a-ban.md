@@ -1,6 +1,6 @@
 # W100. A write's second run missed a ban
 
-What is left is now a limit, since [Postgres alone does the same](../927-forbidden-when-the-rule-is-unsure.md#what-postgres-does-too). The rest of this entry is from before that.
+What is left is now a limit, since [Postgres alone does the same](../0927-forbidden-when-the-rule-is-unsure.md#what-postgres-does-too). The rest of this entry is from before that.
 
 **How it showed.** A write runs a second time, firmly, if it takes away its own right or changes a row that grants it. A ban that committed during that run did not stop it in two cases.
 

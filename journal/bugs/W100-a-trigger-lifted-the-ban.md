@@ -1,6 +1,6 @@
 # W100. A write's own trigger could lift the ban that should have stopped it
 
-What is left is now a limit, since [Postgres alone does the same](../927-forbidden-when-the-rule-is-unsure.md#what-postgres-does-too). The rest of this entry is from before that.
+What is left is now a limit, since [Postgres alone does the same](../0927-forbidden-when-the-rule-is-unsure.md#what-postgres-does-too). The rest of this entry is from before that.
 
 We built a fix, and undid it because the bugs that it caused were worse. The two cases of a second run [have since been mended](W100-a-second-run-missed-a-ban.md), but for a write that bans its own user and updates the new ban.
 

@@ -1,6 +1,6 @@
 # W150. A device whose clock is slow has its queued writes refused, without having been away
 
-Closed: [the ledger no longer forgets a run](../926-never-forget-a-run.md). The rest of this entry is from before that.
+Closed: [the ledger no longer forgets a run](../0926-never-forget-a-run.md). The rest of this entry is from before that.
 
 **How it showed.** A user has sent queued writes from over 16,384 runs of the app, so Postgres has dropped the oldest of those. One of the user's devices has a clock that shows a time before the latest dropped run.
 Each write that waited on that device, however briefly, was then not run, and the app got it as `unknown`, with its contents.

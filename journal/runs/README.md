@@ -15,10 +15,10 @@ your machine are left out of the command, and so are secrets. The page that the 
 Some earlier builds recorded no commit. Their reports have an `origin.note`, which says where the commit was taken from afterwards, or what is known of the build
 if the commit is `unknown`. Where a cited run has no report, the citing page says so. Figures that come from a test, a benchmark or a script are not lab runs, and have none.
 
-`soak.txt` has the verdict of each run of [the soak](../948-runs-under-faults-and-overload.md), whose reports are too many to keep, and `soak-earlier.txt` has those of the two soaks before. Two other text files are output of [`make mutants`](../../lab/README.md#mutants). Each names its commit and its seeds. The patch repeats the experiments of
-[journal 511](../511-four-doubts-traced.md) on `18a7216`.
+`soak.txt` has the verdict of each run of [the soak](../0948-runs-under-faults-and-overload.md), whose reports are too many to keep, and `soak-earlier.txt` has those of the two soaks before. Two other text files are output of [`make mutants`](../../lab/README.md#mutants). Each names its commit and its seeds. The patch repeats the experiments of
+[journal 511](../0511-four-doubts-traced.md) on `18a7216`.
 
-`column-designs.txt` is the output of the measurement in [journal 710](../../journal/710-column-families-or-any-set.md).
+`column-designs.txt` is the output of the measurement in [journal 710](../../journal/0710-column-families-or-any-set.md).
 
 `simulation-929ec08.txt` is the output of 100,000 seeds of the simulation, with its command.
 

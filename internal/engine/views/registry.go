@@ -38,7 +38,7 @@ type Config struct {
 
 	// The next three switches gain only coverage in tests, which was not measured for each. They are off because each
 	// makes a node do more work for the same answers, so turn them on only in a test. See
-	// journal/151-making-the-rare-common.md, which has the method, and 341,270 unshared views with no failure.
+	// journal/0151-making-the-rare-common.md, which has the method, and 341,270 unshared views with no failure.
 
 	// Unshared gives each subscriber views of its own. A test uses it to show that sharing changes no answer.
 	Unshared bool

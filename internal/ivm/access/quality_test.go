@@ -52,7 +52,7 @@ type hydrated struct {
 }
 
 // Of all views, 99% must be within three times the best. The routes miss that, and their bounds only keep them from getting
-// worse. journal/681 has the figures for schemas on which nothing was tuned.
+// worse. journal/0681 has the figures for schemas on which nothing was tuned.
 func TestPlansAreNearlyAsGoodAsTheBest(t *testing.T) {
 	outcomes := trySchemas(t, trySchema)
 	reads := func(o outcome) (int, int) { return o.reads, o.bestReads }

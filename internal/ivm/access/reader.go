@@ -26,7 +26,7 @@ const All = math.MaxInt32
 
 // Tuning makes what is rare on a node common enough for a test's few rows to reach it. It changes no answer.
 // Its switches gain only coverage, which was not measured for each. They are off because they waste reads and indexes,
-// so turn them on only in a test. See journal/151-making-the-rare-common.md and journal/704-ranges-inside-json.md.
+// so turn them on only in a test. See journal/0151-making-the-rare-common.md and journal/0704-ranges-inside-json.md.
 type Tuning struct {
 	// Impatient has every lookup count and choose before it reads anything.
 	Impatient bool `json:"impatient,omitempty"`

@@ -68,7 +68,7 @@ type Config struct {
 
 	// PollForMigrations lets Levada be installed without event triggers, and so gains the providers that have none. It is
 	// off because polling backfills every new column, delays commits by about 3 ms, and can misplace a migration among
-	// the commits around it. Turn it on only if nobody can run levada setup. See journal/930-event-triggers-by-default.md.
+	// the commits around it. Turn it on only if nobody can run levada setup. See journal/0930-event-triggers-by-default.md.
 	PollForMigrations bool `json:"poll_for_migrations"`
 
 	// AllColumns is the flag --all-columns. It lets a database take up a table that has no list, with every column that the
@@ -101,7 +101,7 @@ type Table struct {
 	// SyncNewColumns syncs a column as soon as a migration adds it. That spares you levada columns sync and an apply, and
 	// spares the nodes a backfill if the column's default is a constant. It is off because a secret that a migration adds
 	// then goes to everybody who may read the row. Turn it on for a table that will never hold one. See
-	// journal/915-a-column-is-synced-only-if-named.md.
+	// journal/0915-a-column-is-synced-only-if-named.md.
 	SyncNewColumns bool `json:"sync_new_columns"`
 }
 

@@ -9,7 +9,7 @@
 //
 // The checks find a damaged structure when it is damaged, and not at a later wrong answer. They are off because they
 // recount at every tick and end the process when they fail; their cost alone was not measured. Turn them on in tests,
-// and to trace a suspected bug. See journal/525-invariants-behind-a-build-tag.md.
+// and to trace a suspected bug. See journal/0525-invariants-behind-a-build-tag.md.
 //
 // A check must not change what the program does, and panics when it fails. The package has no state, so any goroutine
 // may use it.

@@ -28,7 +28,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   /** Gives the user a further replica and queue in this app, such as one for each organisation. A `logout` covers all names. */
   readonly name?: string;
   // connectOnServer gains a live client outside a browser, and no speed. It is off because a build once put one user's rows
-  // into static HTML. Turn it on only as the next comment says. See journal/561-no-rows-on-a-server-but-this-requests.md.
+  // into static HTML. Turn it on only as the next comment says. See journal/0561-no-rows-on-a-server-but-this-requests.md.
   /**
    * A client that is made in Node or on any other server does nothing, so that a module which browsers and the server
    * both load cannot put one user's rows on another's page. Set this in a script, a test or a worker that acts for one user.

@@ -64,7 +64,7 @@ export interface TableRules<S extends Schema, T extends TableName<S>> {
   readonly read?: Rule<S, T>;
   // public gains live pages for visitors with no token; it has no measured gain in speed. It is off because apps write
   // `read: true` to mean every signed-in user. Turn it on for a table that the whole internet may read.
-  // See journal/535-signed-out-clients.md.
+  // See journal/0535-signed-out-clients.md.
   /** Signed-out clients may read the table too: the rows that `read` grants to someone with no claims. */
   readonly public?: boolean;
   /** Columns that are sent, but that no query may test, join or order by. */

@@ -45,7 +45,7 @@ export interface Query<Data = unknown> extends AnyQuery<Data> {
 }
 
 // anyQuery spares an app from declaring its queries, and has no measured gain in speed. It is off because nodes refuse an
-// undeclared query by default, and the compiler should say so first. See journal/534-declared-queries.md.
+// undeclared query by default, and the compiler should say so first. See journal/0534-declared-queries.md.
 /**
  * If your nodes run with `--any-query`, tell the compiler, and clients may open any query that you build:
  *
