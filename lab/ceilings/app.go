@@ -128,12 +128,18 @@ func readers(node *process, n int) []*client.Client {
 type waits struct {
 	mu  sync.Mutex
 	all []time.Duration
+
+	last    time.Time
+	silence time.Duration // the longest between two
 }
 
 func (w *waits) add(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.all = append(w.all, d)
+	if !w.last.IsZero() {
+		w.silence = max(w.silence, time.Since(w.last))
+	}
+	w.all, w.last = append(w.all, d), time.Now()
 }
 
 func (w *waits) ms(quantile float64) float64 {

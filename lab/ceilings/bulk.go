@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -16,32 +17,45 @@ var (
 	bulkRows     = flag.Int("bulk", 1_000_000, "bulk: rows that the job updates")
 	unsyncedRows = flag.Int("unsynced", 5_000_000, "bulk: rows inserted into a table that is not synced")
 	mediumRows   = flag.Int("medium", 20_000, "bulk: rows in each of five commits that change every reader's list")
-	jobs         = flag.String("jobs", "batches,medium,unsynced,insert,one", "bulk: the jobs to run")
+	jobs         = flag.String("jobs", "batches-1000,batches-10000,medium,unsynced,insert,one", "bulk: the jobs to run")
+
+	decodingMemory = flag.String("decoding-memory", "", "bulk: logical_decoding_work_mem for every role; by default what Levada chooses")
 )
 
-// bulk times a client that reads none of the rows of some large jobs.
+// bulk times a client that reads none of the rows of some large jobs, beside a bare reader of a slot.
 func bulk(s *stack) {
 	s.seed()
 	s.sql("create table bare (id int primary key, tenant int not null, n bigint not null) with (autovacuum_enabled = off)")
 	s.syncTable("bare")
+	if *decodingMemory != "" {
+		s.sql("alter role all set logical_decoding_work_mem = '" + *decodingMemory + "'")
+	}
+	memory := cmp.Or(*decodingMemory, scalar[string](s, "show logical_decoding_work_mem"))
 	log, tailer, node := s.logServer(), s.tailer(), s.clusterNode("node", 10).awaitReady()
-	lists := readers(node, 200)
-	beside := func(label string, job func()) *waits {
+	lists, verdict := readers(node, 200), ""
+	beside := func(label string, job func()) {
+		s.sql("checkpoint")
+		finishFloor := s.bareReader(memory)
 		finish, used := probe(node), meter(tailer, log, node)
 		took := timed(job)
 		time.Sleep(time.Second)
-		w := finish()
-		fmt.Printf("%s (%.1f s): bystander %v%s\n", label, took, w, used())
-		return w
+		w, floor := finish(), finishFloor()
+		fmt.Printf("%s (%.1f s): bystander %v, silence %.0f ms; bare reader with %s %v%s\n",
+			label, took, w, w.silence.Seconds()*1000, memory, floor, used())
+		verdict = fmt.Sprintf("%s: bystander waited %.2f s / bare reader %.2f s = %.2f", label, w.ms(1)/1000, floor.ms(1)/1000, w.ms(1)/floor.ms(1))
+		fmt.Println(" ", verdict)
 	}
 	wanted := func(job string) bool { return slices.Contains(strings.Split(*jobs, ","), job) }
 	beside("idle", func() { time.Sleep(time.Second) })
-	if wanted("batches") {
-		beside("batches of 10,000", func() {
-			for from := 0; from < *bulkRows; from += 10_000 {
-				s.sql(fmt.Sprintf("update item set state = state + 1 where id > %d and id <= %d", from, from+10_000))
-			}
-		})
+	for _, size := range []int{1000, 10_000} {
+		if wanted(fmt.Sprint("batches-", size)) {
+			beside(fmt.Sprint("batches of ", size), func() {
+				node.profile(fmt.Sprint("batches-", size), 3)
+				for from := 0; from < *bulkRows; from += size {
+					s.sql(fmt.Sprintf("update item set state = state + 1 where id > %d and id <= %d", from, from+size))
+				}
+			})
+		}
 	}
 	if wanted("medium") {
 		var last waits
@@ -70,19 +84,15 @@ func bulk(s *stack) {
 		})
 		s.awaitAnswer(open(lists[0], "bare", 1), "bare", 1, listLimit)
 	}
-	if !wanted("one") {
-		s.checkAnswers(node, lists)
-		return
+	if wanted("one") {
+		beside("one update", func() {
+			s.sql(fmt.Sprint("update item set state = state + 1 where id <= ", *bulkRows))
+			tailer.profile("bulk", 3)
+			node.profile("bulk", 3)
+		})
 	}
-	s.sql("select pg_create_logical_replication_slot('floor', 'pgoutput')")
-	wait := beside("one transaction", func() {
-		s.sql(fmt.Sprint("update item set state = state + 1 where id <= ", *bulkRows))
-		tailer.profile("bulk", 3)
-		node.profile("bulk", 3)
-	}).ms(1) / 1000
 	s.checkAnswers(node, lists)
-	floor := s.decode("floor")
-	fmt.Printf("bystander waited %.2f s / pg_recvlogical %.2f s = %.2f\n", wait, floor, wait/floor)
+	fmt.Println(verdict)
 }
 
 // changeEveryList updates the latest rows in one commit, and returns how long the last reader waited for it.
