@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -31,6 +32,9 @@ const (
 // SpareQuery is the query parameter with which a client dials /sync while it still has another socket. A node that could
 // not serve the client then refuses the upgrade, so that the client keeps the socket that it has.
 const SpareQuery = "spare"
+
+// DialTime is how long a client waits for the answer to a dial, which may have to wait its turn in a crowd.
+const DialTime = 12 * time.Second
 
 // Position says where a replica stands.
 type Position struct {

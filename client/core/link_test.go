@@ -35,7 +35,6 @@ func TestReconnectTriesItsNodeFirstAndThenAllOthers(t *testing.T) {
 
 func TestSilenceEndsASocketWithinFiveSeconds(t *testing.T) {
 	for name, reach := range map[string]func(*harness){
-		"dial":    func(h *harness) { h.until(dials) },
 		"hello":   func(h *harness) { h.until(dials); h.Connected(h.now, h.last.Socket) },
 		"welcome": func(h *harness) { h.connect() },
 		"live":    func(h *harness) { h.connect(); h.patch(protocol.Patch{First: true, Reset: true}, nil) },
@@ -48,6 +47,16 @@ func TestSilenceEndsASocketWithinFiveSeconds(t *testing.T) {
 		} else if wait += h.until(func(e Effects) bool { return e.Socket != 0 }); wait > 5*time.Second || h.Status().Addr == had {
 			t.Fatalf("%s: after %v it tried %s, and it had %s", name, wait, h.Status().Addr, had)
 		}
+	}
+}
+
+func TestASilentDialIsOvertakenWithinFiveSeconds(t *testing.T) {
+	h := newHarness(t, "b")
+	h.until(dials)
+	had := h.Status().Addr
+	wait := h.until(func(e Effects) bool { return e.DialSpare != "" })
+	if h.Connected(h.now, h.last.Spare); wait > 5*time.Second || h.Status().Addr == had {
+		t.Fatalf("after %v it reached %s, and it had %s", wait, h.Status().Addr, had)
 	}
 }
 

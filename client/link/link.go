@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	dialTimeout  = 3 * time.Second
-	maxSlowDials = 2               // each of so many dials that time out doubles the time of the next, or a crowd's would all be in vain
 	defaultBeat  = 3 * time.Second // until a welcome says otherwise
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = 5 * time.Second
@@ -71,6 +69,7 @@ type socket struct {
 	number      uint64 // 0 while Waiting
 	at          int    // the index of its address; while Waiting, that of the next dial
 	phase       Phase
+	dialedAt    time.Time
 	helloInDial bool      // its hello was asked for with the dial
 	worksSince  time.Time // when it became live or was first midway
 	midway      bool      // more of a long frame is on its way
@@ -91,7 +90,6 @@ type Link struct {
 	spare   spare
 
 	failures   float64   // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
-	slowDials  int       // dials that timed out since one last got through, up to maxSlowDials
 	handedOver bool      // the present socket took over from a live one, and has yet to have its first patch
 	dialFailed bool      // since the client was last live
 	outage     bool      // a try to connect has failed since then, or a node has ended an epoch
@@ -179,18 +177,16 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 		l.spareFailed(now)
 	}
 	if l.present.phase != Waiting && due(l.present.deadline, now) {
-		if l.present.phase == Dialing {
-			l.slowDials = min(l.slowDials+1, maxSlowDials)
-		}
 		l.nodes.shun(l.present.at)
 		l.Leave(now, ErrSilent)
 	}
 	if l.present.phase == Waiting && mayDial && due(l.present.deadline, now) {
-		l.present = l.nodes.newSocket(now.Add(dialTimeout<<l.slowDials), l.present.at)
+		l.present = l.nodes.newSocket(now, protocol.DialTime, l.present.at)
 		l.present.helloInDial = l.EarlyHello && !l.dialFailed
 		l.out.Dial, l.out.SendHello = l.Addr(), l.present.helloInDial
+		l.spare.suspectAt = now.Add(slowDial)
 		if l.failures == 0 && len(l.nodes.addrs) > 1 { // later dials come in crowds, and are patient
-			l.spare.suspectAt = now.Add(slowDial)
+			l.spare.suspectAt = now.Add(slowFirstDial)
 		}
 	}
 	if due(l.spare.suspectAt, now) {
@@ -210,7 +206,7 @@ func (l *Link) Connected(now time.Time, number uint64) {
 }
 
 func (l *Link) beginHandshake(now time.Time) {
-	l.present.phase, l.present.deadline, l.slowDials = Handshaking, now.Add(l.patience()), 0
+	l.present.phase, l.present.deadline = Handshaking, now.Add(l.patience())
 	l.out.SendHello = l.out.SendHello || !l.present.helloInDial
 }
 

@@ -74,7 +74,7 @@ func (r *rig) spareSays(m protocol.Message) Effects {
 func TestASlowFirstDialRacesASecond(t *testing.T) {
 	for _, spareWins := range []bool{false, true} {
 		r := newRig(t, "a", "b")
-		if wait := r.until(dialsSpare); wait != slowDial || r.last.DialSpare == r.Addr() {
+		if wait := r.until(dialsSpare); wait != slowFirstDial || r.last.DialSpare == r.Addr() {
 			t.Fatalf("after %v it dialed %s beside %s", wait, r.last.DialSpare, r.Addr())
 		}
 		winner := r.last.Socket
@@ -87,21 +87,32 @@ func TestASlowFirstDialRacesASecond(t *testing.T) {
 	}
 }
 
-func TestADialThatTimesOutGivesTheNextMoreTime(t *testing.T) {
-	r := newRig(t, "a")
-	want := func(seconds time.Duration) {
-		t.Helper()
-		if wait := r.until(func(e Effects) bool { return e.Hangup != nil }); wait != seconds*time.Second {
-			t.Errorf("a dial was given %v, and not %d s", wait, seconds)
-		}
+func TestADialKeepsItsTurnWhileASpareRacesIt(t *testing.T) {
+	for _, addrs := range [][]string{{"balancer"}, {"a", "b"}} {
+		r := newRig(t, addrs...)
+		r.Disconnected(r.now, r.last.Socket, io.EOF)
 		r.until(func(e Effects) bool { return e.Dial != "" })
+		dial := r.last.Socket
+		if wait := r.until(dialsSpare); wait != slowDial || r.last.Socket != dial || r.last.Hangup != nil {
+			t.Fatalf("to %v, after %v: %+v", addrs, wait, r.last)
+		}
+		if wait := slowDial + r.until(func(e Effects) bool { return e.Socket != dial }); wait != protocol.DialTime {
+			t.Errorf("a dial to %v was given up after %v", addrs, wait)
+		}
 	}
-	for _, seconds := range []time.Duration{3, 6, 12, 12} {
-		want(seconds)
+}
+
+// The clients of a machine that falls silent reach the others by their spares.
+func TestASpareKeepsItsTurnWhenTheSilentSocketIsGivenUp(t *testing.T) {
+	r := liveRig(t, "a", "b", "c")
+	r.until(dialsSpare)
+	spare := r.last.Spare
+	if wait := r.until(dialsSpare); wait != slowDial || r.last.Socket != spare {
+		t.Fatalf("%v after the spare %d: %+v", wait, spare, r.last)
 	}
-	r.Disconnected(r.now, r.connected(r.last.Socket).Socket, io.EOF)
-	r.until(func(e Effects) bool { return e.Dial != "" })
-	want(3)
+	if wait := slowDial + r.until(func(e Effects) bool { return e.Socket != spare }); wait != protocol.DialTime {
+		t.Errorf("it was given up after %v", wait)
+	}
 }
 
 func TestAnActiveClientLeavesASilentNodeAfterTwoSeconds(t *testing.T) {

@@ -12,9 +12,9 @@ type nodes struct {
 	shunnedUntil uint64 // the value of dialed from which that host is tried again
 }
 
-func (n *nodes) newSocket(deadline time.Time, at int) socket {
+func (n *nodes) newSocket(now time.Time, patience time.Duration, at int) socket {
 	n.dialed++
-	return socket{number: n.dialed, at: at, phase: Dialing, deadline: deadline}
+	return socket{number: n.dialed, at: at, phase: Dialing, dialedAt: now, deadline: now.Add(patience)}
 }
 
 // suggested returns the index of the node that the present one has named. If the app has not listed that one, it is the

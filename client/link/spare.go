@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// slowDial is how long a client's first dial may take before a spare races it. On a slow network the first still
-	// wins, so a user who opens the app waits out neither a dead machine nor a short timeout.
-	slowDial = 500 * time.Millisecond
+	// A dial may be waiting for a dead machine, or for its turn in a crowd, and the client cannot tell which. So it is not given
+	// up, which would lose its turn, but a spare races it after slowDial. A user who opens the app waits only slowFirstDial.
+	slowDial, slowFirstDial = 3 * time.Second, 500 * time.Millisecond
 	// spareRetry is the pause between spares that fail while the present socket stays silent.
 	spareRetry = 400 * time.Millisecond
 )
@@ -50,10 +50,12 @@ func (l *Link) Sent(now time.Time) {
 func (l *Link) suspect(now time.Time) {
 	l.nodes.shun(l.present.at)
 	l.spare.suspectAt, l.spare.racing = time.Time{}, true
-	switch l.spare.phase {
-	case Waiting:
+	if l.spare.phase == Waiting {
 		l.dialSpare(now, "")
-	case Handshaking:
+	}
+	if l.spare.phase == Dialing {
+		l.spare.deadline = l.spare.dialedAt.Add(protocol.DialTime)
+	} else {
 		l.Leave(now, ErrSilent)
 	}
 }
@@ -65,10 +67,11 @@ func (l *Link) move(now time.Time, try string) {
 	}
 }
 
-// dialSpare goes to the present address only if there is no other. That one may be a load balancer's.
+// dialSpare goes to the present address only if there is no other. That one may be a load balancer's. Outside a race the
+// client is still served, so a slow dial is given up, and the node's next request tries another address.
 func (l *Link) dialSpare(now time.Time, try string) {
 	at := l.nodes.suggested(l.present.at, try, 1+l.spare.failures%max(len(l.nodes.addrs)-1, 1))
-	l.spare.socket, l.out.DialSpare = l.nodes.newSocket(now.Add(dialTimeout), at), l.nodes.addrs[at]
+	l.spare.socket, l.out.DialSpare = l.nodes.newSocket(now, slowDial, at), l.nodes.addrs[at]
 }
 
 func (l *Link) spareConnected(now time.Time) {
@@ -100,6 +103,8 @@ func (l *Link) promote(now time.Time, s socket) {
 	l.present, l.spare, l.out.Prepare = s, spare{}, false
 	if s.phase == Handshaking {
 		l.beginHandshake(now)
+	} else {
+		l.present.deadline, l.spare.suspectAt = s.dialedAt.Add(protocol.DialTime), s.dialedAt.Add(slowDial)
 	}
 }
 

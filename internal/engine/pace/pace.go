@@ -28,11 +28,8 @@ const (
 	busyCores, fullCores = 0.6, 0.9
 
 	// A crowd of arrivals gets only what the connected clients leave of the cores and the link, and most of what those take
-	// is for frames. So beside a crowd they are delayed for crowdDelay, or twice that on a full link, and ticks are crowdGap apart.
-	crowdDelay, crowdGap = 140 * time.Millisecond, 4 * Beat
-	// A node that has little to spare even then would keep the crowd offline for tens of seconds. So between these waits of the
-	// first in the queue, the delay grows to longestDelay.
-	shortWait, longWait, longestDelay = 5500 * time.Millisecond, 7 * time.Second, 400 * time.Millisecond
+	// is for frames. So beside a crowd they are all delayed for crowdDelay, and ticks are crowdGap apart.
+	crowdDelay, crowdGap = 500 * time.Millisecond, 4 * Beat
 	// provenWait is a wait that a node with cores to spare does not cause.
 	provenWait = 500 * time.Millisecond
 
@@ -79,8 +76,7 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 	if l.Crowd {
 		// A node that gets only a few of its cores looks idle. A queue shows that it is not.
 		work = max(work, min(ramp(l.FirstWait.Seconds(), 0, provenWait.Seconds()), ramp(patches, fewPatches, manyPatches)))
-		long := ramp(float64(l.FirstWait), float64(shortWait), float64(longWait))
-		delay = max(delay, times(crowdDelay, work+link), times(longestDelay, work*long))
+		delay = max(delay, times(crowdDelay, work))
 	}
 	return Pacer{delay: delay, within: worthDelaying*delay + times(quiet, link), crowd: l.Crowd && delay > budget, covered: l.Covered}
 }

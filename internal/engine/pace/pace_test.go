@@ -27,11 +27,10 @@ func TestACrowdLengthensTheHoldOnlyWhereThatFreesTime(t *testing.T) {
 		want    time.Duration
 	}{
 		{Load{Cores: 1, Crowd: true}, 20_000, crowdDelay},
-		{Load{Cores: 1, Crowd: true, FirstWait: shortWait}, 20_000, crowdDelay},
-		{Load{Cores: 1, Link: 1, Crowd: true, FirstWait: time.Minute}, 20_000, longestDelay},
+		{Load{Cores: 1, Link: 1, Crowd: true, FirstWait: time.Minute}, 20_000, crowdDelay},
 		{Load{Cores: 1, Crowd: true, FirstWait: time.Minute}, 100, 0},
 		{Load{Cores: 0.05, Crowd: true, FirstWait: time.Second}, 20_000, crowdDelay},
-		{Load{Link: 1, Crowd: true}, 20_000, 2 * crowdDelay},
+		{Load{Link: 1, Crowd: true}, 20_000, crowdDelay},
 		{Load{Cores: 1, Crowd: true}, 100, 0},
 		{Load{Crowd: true}, 20_000, 0},
 	} {
@@ -89,6 +88,7 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 		"one client, beside other work":  {New(DefaultBudget, Load{Cores: 1}, float64(time.Second/Beat)), Beat, 0, 0},
 		"rare, on a full link":           {New(DefaultBudget, Load{Link: 1}, 0), time.Minute, 1, 1},
 		"rare, on a roomy link":          {New(DefaultBudget, Load{Cores: 1, Link: 0.3}, 20_000), time.Minute, 0, 0.001},
+		"rare, beside a crowd":           {New(DefaultBudget, Load{Cores: 1, Crowd: true}, 20_000), time.Minute, 1, 1},
 		"with the zero Pacer":            {Pacer{}, time.Millisecond, 0, 0},
 	} {
 		if delayed := delayedOf(t, c.Pacer, c.gap); delayed < c.least || delayed > c.most {

@@ -30,7 +30,7 @@ const (
 	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
 	// Those shares are right only for a fast core and a cheap key. So if the node gets later still, the one gap grows to the other.
 	farBehind = 500 * time.Millisecond
-	// A client gives a dial 3 s, but once welcomed it waits for as long as it has heartbeats. So loading gives way while more
+	// A client races a dial after 3 s, but once welcomed it waits for as long as it has heartbeats. So loading gives way while more
 	// than manyHandshakes wait. That also leaves each client's patches to be made for a shorter time.
 	manyHandshakes = 256
 	// reviewGap is how often those who are throttled by the node's load look at that again.

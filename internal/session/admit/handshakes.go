@@ -12,7 +12,7 @@ const (
 	fewHandshakes = 8
 	// A turn that ends wakes the next handshake on the same core, ahead of all other work there. So only so many run in a row.
 	handshakesInARow = 4
-	// staleAfter is half of the time that a client gives a dial.
+	// staleAfter is half of the time after which a client races its dial with another.
 	staleAfter = 1500 * time.Millisecond
 )
 
@@ -22,7 +22,7 @@ const (
 // A stranger may dial faster than the node can sign. So what a network has beyond a few waits in a second list, as does a
 // whole crowd behind a load balancer. That list goes in order, or whoever dials again and again would always be ahead.
 //
-// But a client gives a dial only a few seconds, so in a long queue the oldest has no time left to use its signature. It would
+// But a client soon races a slow dial, so in a long queue the oldest would only get a signature that it no longer needs. It would
 // dial again, the queue would stay as long, and nobody would ever get through. So those that have waited too long go last.
 func (c *Controller) Handshake(network netip.Addr) bool {
 	c.mu.Lock()

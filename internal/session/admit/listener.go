@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -14,8 +16,9 @@ const (
 	// leastFreeShare of the link goes to arrivals even when the clients that are there use it all.
 	leastFreeShare = 0.25
 	arrivalSlack   = 100 * time.Millisecond
-	// backlogTime is half of the time that a client gives a dial. One that is ignored asks again only after a second.
-	backlogTime = 1500 * time.Millisecond
+	// A dial may wait in the backlog for backlogTime, which leaves it time for its handshake's turn. One that does not fit is
+	// ignored, and asks again only after one, two or four seconds.
+	backlogTime = protocol.DialTime / 3
 
 	// Go shares its cores equally among the goroutines that can run, so thousands at once would keep heartbeats and ticks
 	// waiting for seconds. Whatever starts them does so in batches, and then goes to the back of the queue. The rest
@@ -67,7 +70,7 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 	free := max(1-crowding, leastFreeShare)
 	each := time.Duration(float64(framesForArrival*time.Second) / (rate * free))
 	l.paidTo = l.paidTo.Add(each)
-	if now.Sub(l.sized) >= backlogTime/4 {
+	if now.Sub(l.sized) >= backlogTime/10 {
 		l.sized = now
 		l.setBacklog(max(int(backlogTime/each), 128))
 	}

@@ -177,6 +177,19 @@ func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 	})
 }
 
+func TestNobodyInACrowdIsSteered(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		r.SendTo(func() string { return "other" })
+		for user := 0; !r.admission.HasCrowd(); user++ {
+			expect[*protocol.Welcome](r.greet(helloOf(user)))
+		}
+		r.Steer(1)
+		movable := helloOf(1000)
+		movable.Movable = true
+		expect[*protocol.Welcome](r.greet(movable))
+	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
+}
+
 func resumerOf(user int) *protocol.Hello {
 	hello := helloOf(user)
 	hello.Position, hello.Held = protocol.Position{Epoch: testEpoch}, &protocol.Held{}

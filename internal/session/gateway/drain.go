@@ -135,9 +135,10 @@ func (s *Server) Shed(n int) { s.toShed.Store(int64(n)) }
 // Steer sends the next n arrivals that have a choice of nodes to others. It replaces any earlier call.
 func (s *Server) Steer(n int) { s.toSteer.Store(int64(n)) }
 
-// steer returns nil for a client that is to stay.
+// steer returns nil for a client that is to stay. So do all of a crowd: each has had its handshake, and the other nodes, which
+// have crowds too, would have to make it wait for a second one.
 func (s *Server) steer(hello *protocol.Hello) *protocol.Error {
-	if !hello.Movable || s.toSteer.Add(-1) < 0 {
+	if !hello.Movable || s.HasCrowd() || s.toSteer.Add(-1) < 0 {
 		return nil
 	}
 	reason := s.redirect(errDraining)

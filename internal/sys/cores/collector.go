@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 const (
@@ -24,8 +26,8 @@ const (
 )
 
 var (
-	governed     atomic.Bool
-	crowdedUntil atomic.Int64 // an uptime
+	governed atomic.Bool
+	spaced   atomic.Bool // SpaceCollections sets the collector's pace
 )
 
 func garbageRoom(live uint64) uint64 { return max(live*garbagePercent/100, leastGarbage) }
@@ -45,12 +47,21 @@ func SpaceCollections() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	spaced.Store(true)
+	setPace()
+	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
+}
+
+func setPace() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
 	heap := max(live[0].Value.Uint64(), leastHeap)
-	debug.SetGCPercent(int(100 * runtimeRoom(heap, governed.Load()) / heap))
-	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
+	room := runtimeRoom(heap, governed.Load())
+	if isCrowded() {
+		room += crowdRoom(heap, mapped.Room())
+	}
+	debug.SetGCPercent(int(100 * room / heap))
 }
 
 // collector starts the collections.
@@ -71,8 +82,7 @@ func newCollector() *collector {
 }
 
 // due reports whether the caller is to call collect now. It never is if the operator has set the collector's pace.
-// Beside a crowd, collections are left to the runtime's threshold, since each takes all the time that the crowd would get.
-// Putting them off further gains nothing, since fresh pages cost as much. See journal/1220-where-a-crowds-time-goes.md.
+// Beside a crowd, collections are left to the runtime's threshold.
 func (c *collector) due(now time.Duration) bool {
 	if c.operatorPaces || isCrowded() {
 		return false

@@ -44,3 +44,12 @@ func TestANodeAtWorkNeverStopsToGiveMuchMemoryBack(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdPutsCollectionsOffOnlyAsFarAsMemoryIsSpare(t *testing.T) {
+	const live = 300 << 20
+	for spare, want := range map[int64]uint64{64 << 30: 3 * live, 800 << 20: 100 << 20, 0: 0, -1 << 20: 0} {
+		if got := crowdRoom(live, spare); got != want {
+			t.Errorf("with %d MiB spare, it allows %d more", spare>>20, got>>20)
+		}
+	}
+}

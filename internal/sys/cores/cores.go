@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 const (
@@ -45,13 +43,6 @@ func Rush() {
 	if unused.Load() > 0 {
 		runtime.Gosched() // the caller may have the only core
 	}
-}
-
-// Crowded says that a crowd of clients waits for the cores. It counts for a moment, in which chores are put off.
-func Crowded() {
-	const moment = 200 * time.Millisecond
-	crowdedUntil.Store(int64(clock.Uptime() + moment))
-	Rush()
 }
 
 // Govern sets the number of cores until the context ends, unless the operator has set it. It also tunes how the kernel
@@ -108,8 +99,6 @@ func keepHeapGathered(ctx context.Context) {
 		}
 	}
 }
-
-func isCrowded() bool { return clock.Uptime() < time.Duration(crowdedUntil.Load()) }
 
 // use stops the world for a moment, unless nothing changes.
 func use(n int) {

@@ -72,18 +72,20 @@ test("a node that falls silent is left for another, after 1.6 beats", () => {
   expect(sockets[1]!.url).not.toBe(first.url);
 });
 
-test("a dial that times out gives the next more time, until one gets through", () => {
-  const { sockets, answer } = dial(["a:1"]);
-  const given = () => {
-    const socket = sockets.at(-1)!;
-    const ms = timeUntil(() => socket.closed);
-    timeUntil(() => sockets.at(-1) !== socket);
-    return Math.round(ms / 1000);
-  };
-  expect([given(), given(), given(), given()]).toEqual([3, 6, 12, 12]);
-  answer().onclose!();
-  timeUntil(() => sockets.length === 6);
-  expect(given()).toBe(3);
+test("a dial keeps its turn for 12 s, while a spare races it after 3", () => {
+  const { sockets } = dial(["balancer:1"]);
+  expect(timeUntil(() => sockets.length === 2)).toBeCloseTo(3000, -1);
+  expect(sockets[1]!.url).toMatch(/spare$/);
+  expect(timeUntil(() => sockets[0]!.closed)).toBeCloseTo(9000, -1);
+  expect(sockets[1]!.closed).toBe(false);
+});
+
+test("a spare keeps its turn when the silent socket is given up", () => {
+  const { sockets, first } = live();
+  timeUntil(() => sockets.length === 2);
+  expect(timeUntil(() => sockets.length === 3)).toBeCloseTo(3000, -1);
+  expect([first.closed, sockets[1]!.closed]).toEqual([true, false]);
+  expect(timeUntil(() => sockets[1]!.closed)).toBeCloseTo(9000, -1);
 });
 
 test("a first patch that takes longer than that is given twice the time on each try", () => {

@@ -2,11 +2,12 @@
 
 // Dialing, and finding a node dead (link.ts)
 
-// A dial that times out doubles the time of the next, or all the dials of a crowd would be in vain.
-export const DIAL_MS = 3000;
-export const MAX_DIAL_MS = 12_000;
-// After this long, a spare races a client's first dial. On a slow network the first still wins.
-export const SLOW_DIAL_MS = 500;
+export const DIAL_MS = 12_000;
+// A dial may be waiting for a dead machine, or for its turn in a crowd, and the client cannot tell which. So it is not
+// given up, which would lose its turn, but a spare races it after this long.
+export const SLOW_DIAL_MS = 3000;
+// A user who opens the app waits only this long. On a slow network the first dial still wins.
+export const SLOW_FIRST_DIAL_MS = 500;
 // In a race, another spare follows this long after one that fails.
 export const SPARE_RETRY_MS = 400;
 // Amid a long frame, a socket may be silent for so many times as long. TLS passes on nothing until a record of 16 KiB is

@@ -15,12 +15,12 @@ import {
   FIRST_BACKOFF_MS,
   LAST_CALL_MS,
   MAX_BACKOFF_MS,
-  MAX_DIAL_MS,
   MIDWAY_PATIENCE,
   PROVEN_MS,
   REFUSED_DIAL,
   SHUNNED_DIALS,
   SLOW_DIAL_MS,
+  SLOW_FIRST_DIAL_MS,
   SPARE_RETRY_MS,
 } from "./limits.ts";
 
@@ -73,6 +73,7 @@ interface Connection {
   readonly helloInDial: boolean;
   /** The index of its address. */
   readonly at: number;
+  readonly dialedAt: number;
   open: boolean;
   /** When it is given up, unless something comes. */
   deadline: number;
@@ -103,7 +104,6 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
   let next = { idle: false, midway: false };
   let answered = false;
   let failures = 0;
-  let dialMs = DIAL_MS;
   /** A dial has failed since the client was last live. The cause may be a proxy that refuses a hello in a header. */
   let dialFailed = false;
   /** A node has named another since the client was last live. */
@@ -124,9 +124,21 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       // A node that was live may still have the group's views open, so it is tried once more.
       closed: () => (connection === spare ? spareFailed() : link.hangUp(broken, !link.live || !!spare)),
     });
-    const deadline = performance.now() + Math.max(query ? 0 : dialMs, DIAL_MS * stretch);
-    const connection: Connection = { wire, helloInDial: hello !== undefined, at, open: false, deadline };
+    const dialedAt = performance.now();
+    const deadline = dialedAt + SLOW_DIAL_MS * stretch;
+    const connection: Connection = { wire, helloInDial: hello !== undefined, at, open: false, dialedAt, deadline };
     return connection;
+  }
+
+  /** Only the dial of a hand-over is given up early: the client is still served, and will be asked to move again. */
+  function keepTurn(dial: Connection): void {
+    dial.deadline = Math.max(dial.deadline, dial.dialedAt + DIAL_MS);
+  }
+
+  function awaitDial(raceAfterMs: number): void {
+    keepTurn(present!);
+    suspectAt = present!.dialedAt + raceAfterMs;
+    setTimer();
   }
 
   function opened(connection: Connection): void {
@@ -141,7 +153,6 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
   function beginHandshake(): void {
     answered = false;
-    dialMs = DIAL_MS;
     present!.deadline = performance.now() + link.patienceMs;
     setTimer();
     if (!present!.helloInDial) link.send(listener.hello());
@@ -204,7 +215,8 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     racing = true;
     shun();
     if (!spare) dialSpare();
-    else if (spare.open) link.hangUp(silent, true);
+    if (spare?.open) link.hangUp(silent, true);
+    else if (spare) keepTurn(spare);
   }
 
   function endRace(): void {
@@ -230,7 +242,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     link.at = spare.at;
     backoffEnds = Infinity;
     if (spare.open) beginHandshake();
-    else setTimer();
+    else awaitDial(SLOW_DIAL_MS);
   }
 
   function spareFailed(): void {
@@ -260,8 +272,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     if (present?.open && !lastCall && nextDeadline() <= now) return setTimer(now + LAST_CALL_MS, true);
     if (spare && spare.deadline <= now) spareFailed();
     if (present && present.deadline <= now) {
-      if (!present.open) dialMs = Math.min(dialMs * 2, MAX_DIAL_MS);
-      else if (answered && !link.live) stretch = Math.min(stretch * 2, 64);
+      if (present.open && answered && !link.live) stretch = Math.min(stretch * 2, 64);
       shun();
       link.hangUp(silent, true);
     }
@@ -329,8 +340,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
         return link.hangUp({ code: "unavailable", message: String(error) }, true);
       }
       // Later dials come in crowds, and are patient.
-      if (failures === 0 && urls.length > 1) suspectAt = performance.now() + SLOW_DIAL_MS;
-      setTimer();
+      awaitDial(failures === 0 && urls.length > 1 ? SLOW_FIRST_DIAL_MS : SLOW_DIAL_MS);
     },
 
     /** The frame that is being handled is an idle heartbeat, so the next may take the long interval. */
