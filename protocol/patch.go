@@ -111,6 +111,17 @@ func appendReason(dst []byte, code Code, message string) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(message))), message...)
 }
 
+// Answers reports whether a frame, which is not compressed, has more than others' commits: the answer to a hello, a query, a
+// write or a token.
+func Answers(frame []byte) bool {
+	if len(frame) < 2 || frame[0] != patchFrame || frame[1]&(flagFirst|flagLedger|flagClaims) != 0 {
+		return true
+	}
+	r := reader{rest: frame[2:]}
+	_, _, _, _ = r.uvarint(), r.uvarint(), r.uvarint(), r.take(4)
+	return r.uvarint() > 0
+}
+
 // ErrBadPatch is returned for a binary frame that is not a patch.
 var ErrBadPatch = errors.New("malformed patch")
 

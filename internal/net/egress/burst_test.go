@@ -3,14 +3,15 @@ package egress
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// burstOnALink has a link of 30,000 writes a second carry a burst to 10,000 of 13,333 sockets, beside so many prompt
-// frames a second. It returns when the burst had left, and the longest wait of a prompt frame.
-func burstOnALink(promptPerSecond int) (burst, longest time.Duration) {
+// burstOnALink has a link of 30,000 writes a second carry a burst to 10,000 of 13,333 sockets, beside so many
+// other frames a second. It returns when the burst had left, and the longest wait of one of the others.
+func burstOnALink(perSecond int, other priority) (burst, longest time.Duration) {
 	const sockets, reached, writeTime = 13_333, 10_000, time.Second / 30_000
 	o, _ := queueOf(0, prompt)
 	o.cfg.Passing = 600 * time.Millisecond
@@ -21,10 +22,10 @@ func burstOnALink(promptPerSecond int) (burst, longest time.Duration) {
 		o.push(&all[i], inBurst)
 	}
 	for made, now := 0, time.Duration(0); now < 3*time.Second; now = time.Since(o.started) {
-		for ; made < int(now.Seconds()*float64(promptPerSecond)); made++ {
+		for ; made < int(now.Seconds()*float64(perSecond)); made++ {
 			s := &all[int(sockets*random.Float64()*random.Float64())*7%sockets] // some are far busier than others
 			since[s] = cmp.Or(since[s], now)
-			o.push(s, prompt)
+			o.push(s, other)
 		}
 		var batch []*Socket
 		if o.waiting() > 0 {
@@ -47,9 +48,36 @@ func burstOnALink(promptPerSecond int) (burst, longest time.Duration) {
 func TestABurstAndPromptFramesShareALinkThatIsShort(t *testing.T) {
 	for _, rate := range []int{5000, 20_000, 28_000} {
 		synctest.Test(t, func(t *testing.T) {
-			if burst, longest := burstOnALink(rate); burst > 600*time.Millisecond || longest > 120*time.Millisecond {
+			if burst, longest := burstOnALink(rate, prompt); burst > 600*time.Millisecond || longest > 120*time.Millisecond {
 				t.Errorf("beside %d prompt frames a second, the burst took %v, and one of those %v", rate, burst, longest)
 			}
 		})
 	}
+}
+
+// The burst's own frames take 333 ms.
+func TestABurstGoesBeforeLaterChangesAndTakesThemAlong(t *testing.T) {
+	for _, rate := range []int{5000, 20_000, 28_000} {
+		synctest.Test(t, func(t *testing.T) {
+			if burst, longest := burstOnALink(rate, change); burst > 370*time.Millisecond || longest > 400*time.Millisecond {
+				t.Errorf("beside %d changes a second, the burst took %v, and one of those %v", rate, burst, longest)
+			}
+		})
+	}
+}
+
+func TestAnAnswerPassesABurstThatAChangeFollowsOnlyForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, _ := queueOf(10_000, inBurst)
+		changed, answered := new(Socket), new(Socket)
+		o.push(changed, change)
+		o.push(answered, prompt)
+		if batch, _ := o.next(nil); batch[0] != answered || slices.Contains(batch, changed) {
+			t.Error("want the answer first, and then the burst")
+		}
+		time.Sleep(o.cfg.Passing / 2)
+		if batch, _ := o.next(nil); batch[0] != changed {
+			t.Error("the change still waits for the burst")
+		}
+	})
 }

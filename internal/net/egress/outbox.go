@@ -20,7 +20,7 @@ import (
 
 const (
 	sendBatch = 32
-	// burstShare of each batch is a burst's, however many prompt frames wait.
+	// burstShare of each batch is a burst's, however many other frames wait.
 	burstShare = sendBatch / 2
 	// wakeEvery is how many waiting sockets are worth another sender; waking costs as much as a write.
 	wakeEvery  = 256
@@ -57,18 +57,21 @@ type Config struct {
 type priority uint8
 
 const (
-	vital priority = iota // the client is about to take the node for dead
-	prompt
-	inBurst // a patch that thousands of others get at the same time
-	idle    // a frame that no user waits for
+	vital   priority = iota // the client is about to take the node for dead
+	prompt                  // the answer to something that the client did
+	change                  // a patch with only others' commits
+	inBurst                 // a patch that thousands of others get at the same time
+	idle                    // a frame that no user waits for
 	priorities
 )
 
 // Outbox has the sockets that have frames to write, and runs the senders that write them at the node's pace.
 //
-// It has a queue for each priority, and senders take the socket that is due first. A prompt frame is due at once, and
-// so passes the others, but for a burst's share. If its socket also waits in another queue, that socket's earlier frames leave with it, in the
-// same write. Invariant: a socket is in each queue at most once, which bounds the queues.
+// It has a queue for each priority, and senders take the socket that is due first. Prompt frames and changes are due at once,
+// and so pass the others, but for a burst's share. A change also lets a burst that came before it go first, since most clients
+// are in the burst, and all that waits for a socket leaves in one write.
+//
+// Invariant: a socket is in each queue at most once, which bounds the queues.
 type Outbox struct {
 	cfg         Config
 	Link        *Link
@@ -121,7 +124,7 @@ func (o *Outbox) push(s *Socket, u priority) {
 		return
 	}
 	due := time.Since(o.started)
-	if due -= o.headStart(u); u > prompt {
+	if due -= o.headStart(u); u > change {
 		due += o.cfg.Passing
 	}
 	s.queues |= 1 << u
@@ -178,7 +181,7 @@ func (o *Outbox) next(batch []*Socket) (_ []*Socket, left int) {
 	}
 	for batch = batch[:0]; len(batch) < sendBatch && o.waiting() > 0; {
 		u := o.dueFirst()
-		if u == prompt && len(batch) >= sendBatch-burstShare && o.queues[inBurst].length() > 0 {
+		if (u == prompt || u == change) && len(batch) >= sendBatch-burstShare && o.queues[inBurst].length() > 0 {
 			u = inBurst
 		}
 		s := o.queues[u].pop()
@@ -195,11 +198,18 @@ func (o *Outbox) dueFirst() priority {
 		switch l := &o.queues[u]; {
 		case l.length() == 0:
 		case u == idle && bursting && l.due() > time.Since(o.started):
+		case u == change && bursting && o.followsBurst(l.due()):
 		case first == priorities || l.due() < o.queues[first].due():
 			first = u
 		}
 	}
 	return first
+}
+
+// followsBurst reports whether a change that fell due at some time is to wait for the burst. A longer wait would make the node
+// count as late, and an endless series of bursts must not keep other clients from their changes.
+func (o *Outbox) followsBurst(due time.Duration) bool {
+	return o.queues[inBurst].due()-o.cfg.Passing <= due && time.Since(o.started) < due+o.cfg.Passing/2
 }
 
 func (o *Outbox) runSender() {

@@ -91,6 +91,9 @@ func (s *Socket) Busy() bool { return s.busy.Load() && !s.Delayed() }
 // SendPatch copies the frame. A burst is a patch that thousands of others get at the same time.
 func (s *Socket) SendPatch(frame []byte, burst bool) {
 	u := priorityOf(burst)
+	if u == prompt && !protocol.Answers(frame) {
+		u = change
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.heartbeat.patched && s.FirstPatch != nil {
