@@ -12,7 +12,7 @@ import (
 func TestOnAFullLinkChangesWaitOutTheHoldTogetherButAnswersDoNot(t *testing.T) {
 	n := newNode(t)
 	const hold = 300 * time.Millisecond
-	n.Pacer = pace.New(hold/3, pace.Load{Link: 1}, 0)
+	n.Pacer = pace.New(hold, pace.Load{Link: 1}, 0)
 	n.insert("notice", 2, func(i int) []int { return []int{i, 0} })
 	d := n.connect(0)
 	d.open(notice, 0)

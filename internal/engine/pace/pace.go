@@ -7,29 +7,30 @@
 // A Pacer has no clock or lock. It belongs to its hub.
 package pace
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// DefaultBudget is the longest delay with room on the link, and no crowd. With a tick, a change then waits for at most 40 ms.
-	DefaultBudget = 35 * time.Millisecond
-	// Beat is the usual time between two ticks. Delays end on its multiples, so that their patches share a wake-up.
+	// DefaultBudget is the longest delay without a crowd. With a tick, a change then waits for at most 125 ms.
+	DefaultBudget = 100 * time.Millisecond
+	// Beat is the least time between two ticks. Delays end on its multiples, so that their patches share a wake-up.
 	Beat = 5 * time.Millisecond
 
 	// An idle node delays nothing. A node uses all of the budget once it is at work, since its cores are then what it costs.
 	idle, atWork = 0.05, 0.2
 	// Work of other kinds is no reason to delay: between so many patches a second, delaying them comes to spare the cores.
-	// One client's alone are always fewer.
-	fewPatches, manyPatches = 250, 1000
-	// Between these uses of the link, the delay grows by linkStretch budgets, and comes to apply to every client. A link
-	// that overflows costs far more than that.
+	// One client's alone are always fewer. The first milliseconds save the most, so the delay grows as the root of the patches.
+	fewPatches, manyPatches = 250, 6000
+	// Between these uses of the link, the delay comes to apply to every client. A link that overflows costs far more.
 	roomyLink, fullLink = 0.45, 0.85
-	linkStretch         = 2
-	// Between these uses of the cores, ticks come to be two beats apart.
-	busyCores, fullCores = 0.6, 0.9
+	// Between these uses of the cores, ticks come to be longestGap apart. Each has a cost of its own, and repairs a view once.
+	lightCores, busyCores, longestGap = 0.1, 0.3, 5 * Beat
 
 	// A crowd of arrivals gets only what the connected clients leave of the cores and the link, and most of what those take
-	// is for frames. So beside a crowd they are all delayed for crowdDelay, and ticks are crowdGap apart.
-	crowdDelay, crowdGap = 500 * time.Millisecond, 4 * Beat
+	// is for frames. So beside a crowd they are all delayed for crowdDelay.
+	crowdDelay = 500 * time.Millisecond
 	// provenWait is a wait that a node with cores to spare does not cause.
 	provenWait = 500 * time.Millisecond
 
@@ -51,9 +52,9 @@ type Load struct {
 // TickGap returns the least time from the start of one whole tick to that of the next.
 func (l Load) TickGap() time.Duration {
 	if l.Crowd {
-		return crowdGap
+		return longestGap
 	}
-	return times(Beat, 1+ramp(l.Cores, busyCores, fullCores))
+	return Beat + times(longestGap-Beat, ramp(l.Cores, lightCores, busyCores))
 }
 
 func ramp(x, from, to float64) float64               { return min(max((x-from)/(to-from), 0), 1) }
@@ -70,12 +71,13 @@ type Pacer struct {
 // New returns the pacer for a load, and for so many patches a second.
 func New(budget time.Duration, l Load, patches float64) Pacer {
 	link := ramp(l.Link, roomyLink, fullLink)
-	cores := min(ramp(l.Cores, idle, atWork), ramp(patches, fewPatches, manyPatches))
+	saving := math.Sqrt(ramp(patches, fewPatches, manyPatches))
+	cores := min(ramp(l.Cores, idle, atWork), saving)
 	work := max(cores, ramp(l.Link, idle, atWork))
-	delay := times(budget, work+linkStretch*link)
+	delay := times(budget, work)
 	if l.Crowd {
 		// A node that gets only a few of its cores looks idle. A queue shows that it is not.
-		work = max(work, min(ramp(l.FirstWait.Seconds(), 0, provenWait.Seconds()), ramp(patches, fewPatches, manyPatches)))
+		work = max(work, min(ramp(l.FirstWait.Seconds(), 0, provenWait.Seconds()), saving))
 		delay = max(delay, times(crowdDelay, work))
 	}
 	return Pacer{delay: delay, within: worthDelaying*delay + times(quiet, link), crowd: l.Crowd && delay > budget, covered: l.Covered}
@@ -100,7 +102,7 @@ func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
 
 // Unhurried returns when news is due for which no user waits, such as the drop of a closed query.
 func (p Pacer) Unhurried(since time.Duration) time.Duration {
-	waited := max(p.covered-crowdGap, 0) // beyond any gap between ticks
+	waited := max(p.covered-longestGap, 0) // beyond any gap between ticks
 	return max((since+p.delay-waited)/Beat*Beat, since)
 }
 

@@ -9,13 +9,13 @@ import (
 func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	const budget = 100 * time.Millisecond
 	for load, want := range map[Load]time.Duration{
-		{}: 0, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: 3 * budget,
+		{}: 0, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: budget,
 	} {
 		if got := New(budget, load, 20_000).Delay(); (got - want).Abs() > time.Microsecond {
 			t.Errorf("at %+v it is %v", load, got)
 		}
 	}
-	if quick, slow := (Load{Link: 1}).TickGap(), (Load{Cores: 1}).TickGap(); quick != Beat || slow != 2*Beat {
+	if quick, slow := (Load{Cores: 0.1, Link: 1}).TickGap(), (Load{Cores: 1}).TickGap(); quick != Beat || slow != longestGap {
 		t.Errorf("ticks are from %v to %v apart", quick, slow)
 	}
 }
@@ -83,7 +83,7 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 		least, most float64
 	}{
 		"thirty a second":                {atWork, 33 * time.Millisecond, 0.99, 1},
-		"two a second":                   {atWork, 500 * time.Millisecond, 0, 0.02},
+		"one in two seconds":             {atWork, 2 * time.Second, 0, 0.02},
 		"a hundred a second, while idle": {New(DefaultBudget, Load{}, 20_000), 10 * time.Millisecond, 0, 0},
 		"one client, beside other work":  {New(DefaultBudget, Load{Cores: 1}, float64(time.Second/Beat)), Beat, 0, 0},
 		"rare, on a full link":           {New(DefaultBudget, Load{Link: 1}, 0), time.Minute, 1, 1},
@@ -99,7 +99,7 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 
 func TestTheWaitForATickCountsAsPartOfTheHold(t *testing.T) {
 	for covered, want := range map[time.Duration]time.Duration{
-		2 * Beat: DefaultBudget, crowdGap + 2*Beat: DefaultBudget - 2*Beat, time.Second: 0,
+		2 * Beat: DefaultBudget, longestGap + 2*Beat: DefaultBudget - 2*Beat, time.Second: 0,
 	} {
 		p := New(DefaultBudget, Load{Cores: 1, Covered: covered}, 20_000)
 		if got := p.Unhurried(time.Hour) - time.Hour; got != want {

@@ -53,7 +53,7 @@ func (n *simNode) begin(epoch row.Epoch, version uint64) {
 	}, store.Tick{Version: version, Snapshot: n.store.Snapshot()})
 	n.hub.Pacer = pace.New(time.Duration(k.GapMS)*time.Millisecond, pace.Load{Cores: 1}, 20_000)
 	if k.HoldMS > 0 { // a full link holds every change, for three budgets
-		n.hub.Pacer = pace.New(time.Duration(k.HoldMS)*time.Millisecond/3, pace.Load{Link: 1}, 0)
+		n.hub.Pacer = pace.New(time.Duration(k.HoldMS)*time.Millisecond, pace.Load{Link: 1}, 0)
 	}
 	n.hub.SetTime(n.now)
 	n.hub.KeepOldSchemas(n.lingers)
