@@ -1,0 +1,31 @@
+# 2561. Crowd mode
+
+**The problem.** The 3,300 clients of a killed node took 5.3 to 8.8 s to be current on a survivor with three cores and 13,300 clients of its own. The bound is 3 s.
+Recovery is the crowd's work divided by the cores that are left over. A profile showed that about 10 of the survivor's 17 core-seconds went to its connected clients, and that collections took 0.45 of a resume's 2.6 ms ([1220](1220-where-a-crowds-time-goes.md)).
+On five machines, tries were wasted too: for 39,404 resumes, 23,897 dials timed out, and 12,168 clients were steered to another node after their handshake.
+
+## The design
+
+While over 64 arrivals wait:
+
+1. **Every connected client's changes are delayed for up to 500 ms.** It was 140 ms, growing to 400 only after 5.5 s, when most of the harm was done. That rule is gone. Answers to opens and writes are not delayed.
+2. **Collections wait** until the garbage is three more times the live heap, or an eighth of the spare memory. The copy's pages take the other seven eighths, so this evicts none.
+3. **Nobody is steered.** Steering evens out the nodes by a few percent, and costs a second handshake at a node that has a crowd too. A client that has waited a second in a queue twice as long as another node's is still sent on: behind a balancer that fails over to one node, nothing else spreads the crowd.
+
+And at all times, **a dial keeps its turn.** A browser cannot tell a dial that waits for its handshake from one that went to a dead machine.
+
+| a dial is | in a crowd | to a dead machine |
+|---|---|---|
+| given up after 3 s, then 6 and 12, as before | It loses its turn, and the node may sign for nobody. | 3 s |
+| given up after 10 s | It keeps its turn. | 10 s, which is the whole bound |
+| **raced after 3 s, and given up after 12** | It keeps its turn. The loser is closed, and the node skips a closed one. | 3 s |
+
+The clients already raced their very first dial, so this only removed the doubling. The spare that races a silent socket gets the same 12 s: that is how all the clients of a silent machine arrive, and it had only 3.
+
+We first let the node serve handshakes in order for 6 s, to match. That failed the test of a crowd that never ends, for clients that still give up after 3 s, and gains nothing for the others. So one that has waited for 1.5 s still goes last.
+
+1220 had found that putting collections off lost, on a VM whose host had to find each fresh page. We have not tried such a VM again.
+
+## Measured
+
+[2563](2563-longer-delays-under-load.md) has the runs of each design.

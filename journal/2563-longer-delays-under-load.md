@@ -1,0 +1,18 @@
+# 2563. Longer delays and ticks, under load
+
+**The problem.** A node served 8,900 to 10,100 clients with each core, where the first engine served 1.45 times as many. People do not notice 100 ms in others' changes, and idle cores are what shortens a recovery.
+
+A trial on one node's share of the target gave this curve:
+
+| | clients a core | median; p99, ms |
+|---|--:|--:|
+| a delay of 35 ms, and ticks of 5 to 10 | | 32; 115 |
+| a delay of 100 ms | +9% | 64; 123 |
+| 250 ms | +14% | 185; 347 |
+| ticks of 25 ms | +6% | 47; 230 |
+
+**The design.** The delay may reach 100 ms, and ticks grow to 25 ms apart between a tenth and three tenths of the cores.
+The delay grows as the root of the patches a second, and is whole at 6,000. At 1,000 it is 36 ms, about what it was. A straight line to the same point gave small installs less than they had, and a test that counts their patches failed.
+A full link used to triple the delay, to 105 ms. It now only makes the 100 ms apply to every client.
+
+The trial also sent the log's batches 25 ms apart. The tailer cannot know which nodes are idle, so we left that at 5.
