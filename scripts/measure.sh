@@ -36,7 +36,7 @@ if [ ! -s "$out.json" ]; then
 fi
 
 jq -r --arg name "$name" '
-	def waits: "\(.p50 | round)/\(.p99 | round)/\(.max | round)";
+	def waits: "\(.p50 * 10 | round / 10)/\(.p99 | round)/\(.max | round)";
 	def cores: . * 100 | round / 100;
 	[ "\($name): \(if .passed and (.missed | length) > 0 then "MISSED \(.missed | join("; "))"
 	    elif .passed then "passed" else "FAILED \(.problems | join("; ") | .[:200])" end)",
