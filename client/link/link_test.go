@@ -299,3 +299,18 @@ func TestAClientThatIsRefusedForLongDialsRarely(t *testing.T) {
 		t.Errorf("it dialed %d times in a minute", r.Dialed())
 	}
 }
+
+func TestADialIsNeverRacedToItsOwnHost(t *testing.T) {
+	r := newRig(t, "a:1", "a:2", "a:3", "b:1", "b:2", "b:3")
+	for dial := r.last.Socket; ; r.Disconnected(r.now, r.last.Spare, io.EOF) {
+		if r.until(func(e Effects) bool { return dialsSpare(e) || e.Socket != dial }); r.last.Socket != dial {
+			break
+		}
+		if host(r.last.DialSpare) == host(r.Addr()) {
+			t.Fatalf("dial %d went to %s, beside %s", r.Dialed(), r.last.DialSpare, r.Addr())
+		}
+	}
+	if r.Dialed() < 3*shunnedDials {
+		t.Errorf("it dialed only %d times", r.Dialed())
+	}
+}

@@ -34,13 +34,24 @@ func (n *nodes) shun(present int) {
 	}
 }
 
+func (n *nodes) isShunning() bool { return n.dialed < n.shunnedUntil }
+
 // after returns the index so many places along the list. For a few dials it passes over a host that has been silent,
 // since each of a dead machine's nodes would cost a dial's timeout.
 func (n *nodes) after(present, along int) int {
+	at := (present + along) % len(n.addrs)
+	if n.isShunning() {
+		return n.offHost(at, n.shunned)
+	}
+	return at
+}
+
+// offHost returns the first index from at on whose address is on another host, or else at.
+func (n *nodes) offHost(at int, avoided string) int {
 	for i := range n.addrs {
-		if at := (present + along + i) % len(n.addrs); n.dialed >= n.shunnedUntil || host(n.addrs[at]) != n.shunned {
-			return at
+		if next := (at + i) % len(n.addrs); host(n.addrs[next]) != avoided {
+			return next
 		}
 	}
-	return (present + along) % len(n.addrs)
+	return at
 }

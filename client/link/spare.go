@@ -71,6 +71,9 @@ func (l *Link) move(now time.Time, try string) {
 // client is still served, so a slow dial is given up, and the node's next request tries another address.
 func (l *Link) dialSpare(now time.Time, try string) {
 	at := l.nodes.suggested(l.present.at, try, 1+l.spare.failures%max(len(l.nodes.addrs)-1, 1))
+	if l.present.phase == Dialing && !l.nodes.isShunning() { // both would otherwise wait for one dead machine
+		at = l.nodes.offHost(at, host(l.Addr()))
+	}
 	l.spare.socket, l.out.DialSpare = l.nodes.newSocket(now, slowDial, at), l.nodes.addrs[at]
 }
 

@@ -216,3 +216,12 @@ test("a silent host's other nodes are passed over for a few dials", () => {
   const returned = sockets.slice(1).findIndex((socket) => new URL(socket.url).hostname === dead);
   expect(returned).toBeGreaterThanOrEqual(4);
 });
+
+test("a dial is never raced to its own host", () => {
+  const { sockets } = dial(["a:1", "a:2", "a:3", "b:1", "b:2", "b:3"]);
+  for (let n = 1; n <= 12; n++) {
+    timeUntil(() => sockets.length > n);
+    expect(new URL(sockets[n]!.url).hostname).not.toBe(new URL(sockets[0]!.url).hostname);
+    sockets[n]!.onclose!();
+  }
+});

@@ -116,7 +116,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
   let stretch = 1;
 
   function connect(at: number, query: string, hello?: string): Connection {
-    if (shunned) shunned.dials--;
+    if (shunned?.dials) shunned.dials--;
     const wire = newWire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
       opened: () => opened(connection),
       received: (frame) => (connection === spare ? heardOnSpare(frame) : heard(frame)),
@@ -195,15 +195,22 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
   /** The index so many places along the list, but past a silent host, each of whose nodes would cost a dial's timeout. */
   function after(along: number): number {
-    const ahead = urls.map((_, i) => (link.at + along + i) % urls.length);
-    return ahead.find((at) => !shunned || shunned.dials <= 0 || hostOf(urls[at]) !== shunned.host) ?? ahead[0]!;
+    const at = (link.at + along) % urls.length;
+    return shunned?.dials ? offHost(at, shunned.host) : at;
+  }
+
+  /** The first index from `at` on whose address is on another host, or else `at`. */
+  function offHost(at: number, avoided: string): number {
+    return urls.map((_, i) => (at + i) % urls.length).find((next) => hostOf(urls[next]) !== avoided) ?? at;
   }
 
   /** Goes to the present address only if there is no other. That one may be a load balancer's. */
   function dialSpare(host?: string): void {
     const along = 1 + (spareFailures % Math.max(urls.length - 1, 1));
+    const at = suggested(host) ?? after(along);
     try {
-      spare = connect(suggested(host) ?? after(along), "?spare");
+      // Two dials must not wait for one dead machine.
+      spare = connect(present?.open || shunned?.dials ? at : offHost(at, hostOf(urls[link.at])), "?spare");
     } catch {
       spareFailed();
     }
