@@ -12,8 +12,8 @@ const (
 	// maxDoubts is how many of the longest are kept for the checker, and as many again of those that are Hot, and of those about
 	// Access. The rest count as if the checker had not answered.
 	maxDoubts = 200
-	// maxRuleDoubts is how many more that are Hot are kept, as RuleOnly. One grant can let a hot commit's rows in for a crowd,
-	// and the longest of those waits is a figure.
+	// maxRuleDoubts is how many more are kept as RuleOnly, of those that are Hot, and of the others that would be a Stall. One
+	// grant lets in the rows of many commits, and the longest of those waits is a figure.
 	maxRuleDoubts = 5000
 )
 
@@ -72,7 +72,7 @@ func (t *Tally) doubt(d Doubt) (counted Doubt, ok bool) {
 	}
 	counted = t.Doubts[shortest]
 	t.Doubts = slices.Delete(t.Doubts, shortest, shortest+1)
-	if d.Hot && !d.Access && !d.RuleOnly {
+	if !d.Access && !d.RuleOnly && (d.Hot || counted.Until > counted.From.Add(StallLength)) {
 		counted.RuleOnly, counted.Queries = true, nil
 		t.doubt(counted)
 	} else {

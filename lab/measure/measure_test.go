@@ -89,6 +89,17 @@ func TestFurtherDoubtsOfHotCommitsAreKeptForTheRuleAloneAndNoneIsLost(t *testing
 	}
 }
 
+func TestFurtherDoubtsThatWouldBeStallsAreKeptForTheRuleAlone(t *testing.T) {
+	tally := NewTally()
+	for seat := range int32(2 * maxDoubts) {
+		tally.Doubt(Doubt{Seat: seat, From: 1, Until: 20e6})
+	}
+	tally.Settle(slices.Repeat([]int64{19.9e6}, len(tally.Doubts)))
+	if h := tally.Sum(func(Second) bool { return true }, Commit); h.Count != 2*maxDoubts || h.Max != 100 || len(tally.Stalls) > 0 {
+		t.Errorf("%d samples of up to %v ms, and %d stalls", h.Count, h.Max, len(tally.Stalls))
+	}
+}
+
 func TestAStepMovesNeitherTheClockNorACommit(t *testing.T) {
 	s := Steady{Clock: NewClock()}
 	start := s.Clock.origin
