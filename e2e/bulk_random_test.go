@@ -44,6 +44,32 @@ func TestRandomBulkJobsShowOnlyCommittedVersions(t *testing.T) {
 	}
 }
 
+// The log and the nodes have a large commit's first rows while Postgres is still sending the others.
+func TestRandomBulkJobsWhoseStreamBreaksInsideACommit(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{LogServers: 1, Tailers: 2, Nodes: 2}
+	options.Postgres.Settings = bulkSettings
+	w := start(t, ledgers, options)
+	w.runBulkJobs(rand.New(rand.NewPCG(*bulkSeed, 3)), func(r *rand.Rand) {
+		victim := w.Holder()
+		(&job{w: w, sessions: w.db}).transact(slices.Concat(
+			[]string{"LOCK plain, parted, head IN EXCLUSIVE MODE", "UPDATE plain SET v = v + 1"},
+			slices.Repeat([]string{"UPDATE parted SET v = v + 1"}, 8))...)
+		w.exec(fmt.Sprint("SELECT pg_sleep(", r.Float64()/3, ")"))
+		switch kind := r.IntN(3); {
+		case kind == 0 || victim == nil:
+			w.exec("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots")
+		case kind == 1:
+			victim.Pause()
+			w.exec(fmt.Sprint("SELECT pg_sleep(", 4*r.Float64(), ")"))
+			victim.Resume()
+		default:
+			victim.Kill()
+			w.restart(victim)
+		}
+	})
+}
+
 func TestRandomBulkJobsAcrossAFailover(t *testing.T) {
 	t.Parallel()
 	options := localpg.Options{Settings: bulkSettings}

@@ -31,6 +31,7 @@ type broadcaster struct {
 
 	selection *selection
 	sent      uint64    // the latest version that was sent during this selection, or has come back
+	parts     uint32    // how many parts of the next commit have been sent
 	sentAt    time.Time // when anything was last sent
 	paid      time.Time // when the servers will have delivered all that was sent
 	needed    time.Time // when the first was last late
@@ -97,22 +98,24 @@ func (a *broadcaster) relieved(h *tailerStatus, takingOver bool, now time.Time) 
 // step sends one batch or keepalive if any is due. Otherwise it returns how long it is until one will be.
 func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wait time.Duration) {
 	if selection := a.log.failover.selection.Load(); selection != a.selection {
-		a.selection, a.sent = selection, 0
+		a.selection, a.sent, a.parts = selection, a.start, 0
 	}
 	if !a.selection.up.Load() {
 		return keepaliveGap
 	}
-	a.sent = max(a.sent, h.version)
-	next, waiting := a.buffer.next(a.sent)
+	if a.parts == 0 { // readers stay with the tailer whose parts they have, even if another is done first
+		a.sent = max(a.sent, h.version)
+	}
 	gap, version := standbyKeepaliveGap, uint64(0)
 	if takingOver {
 		gap, version = keepaliveGap, min(a.sent, a.buffer.last())
 	}
 	wait = a.sentAt.Add(gap).Sub(now)
-	if waiting && takingOver {
+	if next := a.due(takingOver); next != nil {
 		if !a.paid.After(now) {
-			a.send(&next.batch, now)
-			a.sent = next.last
+			a.send(next, now)
+			end := positionAfter(next)
+			a.sent, a.parts = max(a.sent, end.version), end.parts
 			return 0
 		}
 		if wait > 0 {
@@ -125,12 +128,28 @@ func (a *broadcaster) step(h *tailerStatus, takingOver bool, now time.Time) (wai
 	return wait
 }
 
-// send broadcasts a keepalive in place of a large commit's parts, which would flood the readers. Each reader then sees
-// a gap, and fetches the parts at the rate that the limiter allows.
-func (a *broadcaster) send(b *batch, now time.Time) {
-	if !b.whole() {
-		b = keepalive(b.epoch, a.tenure, b.last)
+// due returns the batch to send next, or nil.
+//
+// Only the first tailer sends parts. Those of two cannot be joined, so a second one's would mostly be wasted. It sends a keepalive
+// in their place, as does a first that has forgotten one. Each reader then sees a gap, and fetches the parts.
+func (a *broadcaster) due(takingOver bool) *batch {
+	if !takingOver {
+		return nil
 	}
+	if part, ok := a.buffer.nextPart(position{a.sent, a.tenure, a.parts}); ok && !a.second {
+		return &part.batch
+	}
+	switch next, ok := a.buffer.next(a.sent); {
+	case !ok:
+		return nil
+	case next.whole():
+		return &next.batch
+	default:
+		return keepalive(a.epoch, a.tenure, next.last)
+	}
+}
+
+func (a *broadcaster) send(b *batch, now time.Time) {
 	_ = a.selection.conn.PublishRequest(liveSubject, a.addresses[a.selection.index], b.encoded) // readers fetch what they miss
 	a.sentAt, a.paid = now, later(a.paid, now.Add(-liveBurst)).Add(a.subscribers.cost(len(b.encoded)))
 }

@@ -140,6 +140,16 @@ func (w *sendBuffer) next(version uint64) (_ keptBatch, ok bool) {
 	return keptBatch{}, false
 }
 
+// nextPart returns the batch that continues from p, if that is a part.
+func (w *sendBuffer) nextPart(p position) (_ keptBatch, ok bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i, err := w.find(p); err == nil && i < len(w.batches) && !w.batches[i].whole() {
+		return w.batches[i], true
+	}
+	return keptBatch{}, false
+}
+
 // last returns the latest whole version, or 0 before the first batch.
 func (w *sendBuffer) last() uint64 {
 	w.mu.Lock()

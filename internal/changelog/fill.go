@@ -27,7 +27,10 @@ type filling struct {
 
 	address string // of the tailer to ask; empty for whichever has the slot
 	failed  string // the last address that did not answer
+	rival   string // of another tailer, which has all of the commit whose parts are being fetched
 	begun   bool   // the last request was granted
+
+	missesParts bool // a live part has come that could not be joined
 
 	cursor uint64    // the next sequence to read, while the stream is what the reader reads
 	credit int       // bytes that the tailer still allows it to read there
@@ -42,13 +45,22 @@ func (r *Reader) noteGap(b *live, latest bool) {
 		if r.failed != "" && r.failed != b.address {
 			r.failed, r.notBefore, r.pause = "", time.Time{}, 0
 		}
+	} else if latest && b.last > r.chain.version {
+		r.rival = b.address
 	}
 	r.fillAt = r.notBefore
 }
 
 func (r *Reader) endFilling() {
+	address := r.address
 	r.filling = filling{fillAt: time.Now().Add(probeAfter), notBefore: r.notBefore}
+	if r.chain.spool != nil {
+		r.address = address
+	}
 }
+
+// behind reports whether some tailer is known to have what the reader lacks.
+func (r *Reader) behind() bool { return r.heard > r.chain.version || r.missesParts }
 
 // fill fetches a little of what follows, so that it never keeps a live batch waiting for long.
 func (r *Reader) fill(ctx context.Context) error {
@@ -85,7 +97,9 @@ func (r *Reader) fill(ctx context.Context) error {
 	r.notBefore = later(r.notBefore, now.Add(r.pause/2+rand.N(r.pause)))
 	r.fillAt = r.notBefore
 	if err == nil && r.heard <= r.chain.version {
-		r.fillAt = now.Add(probeAfter)
+		r.fillAt, r.missesParts = now.Add(probeAfter), false
+	} else if err == nil && r.pause == mostFillPause && r.rival != "" { // a former primary's tailer can begin a commit, and never end it
+		r.address, r.rival = r.rival, ""
 	}
 	return nil
 }

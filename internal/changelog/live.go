@@ -45,7 +45,10 @@ func parseLive(message *nats.Msg) (*live, error) {
 	return &live{b, message.Reply}, err
 }
 
-func (b *live) keepalive() bool { return b.after == b.last }
+func (b *live) keepalive() bool { return b.whole() && b.after == b.last }
+
+// follows reports whether the batch tells of anything after a version.
+func (b *live) follows(version uint64) bool { return b.last > version || b.more && b.after == version }
 
 // tailerMonitor follows the live batches, to know how far each tailer has come and whether it is alive. Any goroutine
 // may use it.

@@ -13,40 +13,42 @@ type packer struct {
 	afterTime, lastTime int64  // when those two were committed
 	line                string // of the commit at last
 	body                []byte
-	large               bool   // body holds the unsent bytes of one large commit instead
-	part                uint32 // the next of that commit
+	part                uint32 // the next of a large commit
 	noHeartbeat         bool   // as in batch, of the commits in body
 }
 
-// add emits whatever no longer fits. Call flush for the rest.
+// add emits a large commit's bytes at once, and of others whatever no longer fits. Call flush for the rest.
 func (p *packer) add(t *row.Transaction) {
 	waiting := len(p.body)
 	p.body = appendTransaction(p.body, t)
-	if !p.large && (t.More || len(p.body) > maxBody) {
+	if !p.large() && (t.More || len(p.body) > maxBody) {
 		p.emitWhole(waiting)
-		p.large = t.More || len(p.body) > maxBody
 	}
 	p.noHeartbeat = p.noHeartbeat || t.NoHeartbeat
 	if !t.More {
 		p.last, p.lastTime, p.line = t.Version, t.Time.UnixMicro(), t.Line
 	}
-	if !p.large {
+	if !p.large() && !t.More && len(p.body) <= maxBody {
 		return
 	}
-	rest := p.body
-	for ; len(rest) > maxBody; rest = rest[maxBody:] {
-		p.seal(batch{last: p.after, part: p.part, more: true}, rest[:maxBody])
-		p.part++
+	for rest := p.body; len(rest) > 0; p.part++ {
+		size := min(len(rest), maxBody)
+		b := batch{last: p.after, part: p.part, more: t.More || size < len(rest)}
+		if !b.more {
+			b.last = p.last
+		}
+		p.seal(b, rest[:size])
+		rest = rest[size:]
 	}
-	if !t.More {
-		p.seal(batch{last: p.last, part: p.part}, rest)
-		p.body, p.after, p.afterTime, p.large, p.part = nil, p.last, p.lastTime, false, 0
-		return
+	if p.body = p.body[:0]; !t.More {
+		p.body, p.after, p.afterTime, p.part = nil, p.last, p.lastTime, 0
 	}
-	p.body = append(p.body[:0], rest...)
 }
 
-func (p *packer) waiting() bool { return !p.large && len(p.body) > 0 }
+// large reports whether a commit has begun to go out in parts, and has not ended.
+func (p *packer) large() bool { return p.part > 0 }
+
+func (p *packer) waiting() bool { return len(p.body) > 0 }
 
 // flush emits the whole commits that wait, and reports whether there were any.
 func (p *packer) flush() bool {

@@ -38,6 +38,7 @@ type publisher struct {
 	tenure    uint64
 	second    bool
 	covers    uint64
+	start     uint64
 	addresses []string // at which it answers fetches, one for each connection
 
 	buffer         *sendBuffer
@@ -47,7 +48,7 @@ type publisher struct {
 
 // publish carries a tenure's commits to the log until either fails.
 func (l *Log) publish(ctx context.Context, r tenure, gap time.Duration) error {
-	p := &publisher{log: l, epoch: r.epoch, tenure: rand.Uint64(), second: r.second, covers: r.covers}
+	p := &publisher{log: l, epoch: r.epoch, tenure: rand.Uint64(), second: r.second, covers: r.covers, start: r.start}
 	p.buffer, p.recent.rate, p.stored.rate = newSendBuffer(), recentRate, storedRate
 	for _, n := range l.failover.all {
 		p.addresses = append(p.addresses, address(r.second, p.tenure, n))
@@ -102,7 +103,7 @@ func (p *publisher) pump(ctx context.Context, r tenure, leastGap time.Duration) 
 		if !now.Before(due) && packer.flush() {
 			due = now.Add(max(leastGap, p.subscribers.gap()))
 		}
-		if taken < backlog && !packer.large && !sleep(ctx, min(due.Sub(now), drainInterval)) {
+		if taken < backlog && !packer.large() && !sleep(ctx, min(due.Sub(now), drainInterval)) {
 			return ctx.Err()
 		}
 	}

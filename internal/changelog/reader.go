@@ -71,7 +71,7 @@ func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string
 		r.chain.time = committed.UnixMicro()
 	}
 	r.stop = l.failover.listen(func(b *live) {
-		if b.epoch == epoch && b.whole() {
+		if b.epoch == epoch && !b.more {
 			r.announced.Store(b.last)
 		}
 		select {
@@ -128,7 +128,7 @@ func (r *Reader) await(ctx context.Context) error {
 		}
 		if !now.Before(r.fillAt) {
 			fill := r.fill
-			if r.cursor == 0 && r.heard <= r.chain.version {
+			if r.cursor == 0 && !r.behind() {
 				fill = r.fillUntilLive
 			}
 			if err := fill(ctx); err != nil {
@@ -175,18 +175,32 @@ func (r *Reader) receive(b *live) {
 		r.otherEpoch = true
 		return
 	}
-	if !b.whole() || b.last <= r.chain.version {
+	if !b.follows(r.chain.version) {
 		return
 	}
 	latest := b.last >= r.heard
 	r.heard = max(r.heard, b.last)
-	if r.offer(b) == afterGap {
+	if !b.whole() {
+		r.receivePart(b, latest)
+	} else if r.offer(b) == afterGap {
 		r.keepAhead(b)
 		r.noteGap(b, latest)
 	}
 	r.joinAhead()
-	if r.chain.version >= r.heard {
+	if !r.behind() {
 		r.endFilling()
+	}
+}
+
+// receivePart takes a live part only if that wastes none that the reader has. It has any other fetched.
+func (r *Reader) receivePart(b *live, latest bool) {
+	switch spool := r.chain.spool; {
+	case spool.holds(&b.batch) && b.part < spool.parts:
+	case (spool == nil || spool.holds(&b.batch)) && r.offer(b) == joined:
+		r.address, r.pause, r.missesParts = b.address, 0, false
+	default:
+		r.missesParts = true
+		r.noteGap(b, latest)
 	}
 }
 
@@ -232,7 +246,7 @@ func (r *Reader) fillUntilLive(ctx context.Context) error {
 		case err := <-filled:
 			return err
 		case b := <-r.live:
-			if b.epoch == r.epoch && b.last <= version {
+			if b.epoch == r.epoch && !b.follows(version) {
 				continue
 			}
 			cancel()

@@ -419,3 +419,78 @@ func TestEachOfManyLargeCommitsEndsATick(t *testing.T) {
 		}
 	})
 }
+
+// awaitParts reads until the reader has so many parts of a commit that has not ended.
+func awaitParts(t *testing.T, r *Reader, parts uint32) {
+	t.Helper()
+	await(t, "parts", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		defer cancel()
+		if taken, _ := r.Next(ctx); len(taken) > 0 {
+			t.Fatal("handed on a piece of a commit that has not ended")
+		}
+		return r.chain.position().parts == parts
+	})
+}
+
+func TestEachPieceReachesAReaderLiveBeforeTheNextIsDecoded(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s, large := newReader(t, l, 1), startScript(t, l, "e", 1, 0), pieces(20, 30, maxBody/2)
+		s.send(commit(10, 1))
+		wantRead(t, r, commit(10, 1))
+		before := l.fetches.Load()
+		for i, piece := range large[:len(large)-1] {
+			s.send(piece)
+			awaitParts(t, r, uint32(i+1))
+		}
+		s.send(large[len(large)-1])
+		if wantRead(t, r, large...); l.fetches.Load() != before {
+			t.Errorf("the reader has fetched %d times", l.fetches.Load()-before)
+		}
+	})
+}
+
+func TestAReaderThatHasMissedPartsFetchesThemAtTheNextLiveOne(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s, large := newReader(t, l, 1), startScript(t, l, "e", 1, 0), pieces(20, 6, maxBody/2)
+		s.send(large[0])
+		awaitParts(t, r, 1)
+		s.send(large[1:3]...)
+		for missed := 0; missed < 2; {
+			if b := <-r.live; b.more {
+				missed++
+			}
+		}
+		began := time.Now()
+		s.send(large[3])
+		if awaitParts(t, r, 4); time.Since(began) >= probeAfter/2 {
+			t.Errorf("it took %v on the simulated clock", time.Since(began))
+		}
+		s.send(large[4:]...)
+		wantRead(t, r, large...)
+	})
+}
+
+// The other tailer has the whole commit, cut differently, while the reader's own is still at it.
+func TestAReaderLeavesTheTailerOfItsPartsOnlyIfThatStandsStill(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		simulated(t, Config{}, func(t *testing.T, l *Log) {
+			r, own, slow := newReader(t, l, 1), startScript(t, l, "e", 1, 0), pieces(20, 40, maxBody/2)
+			own.send(slow[0])
+			awaitParts(t, r, 1)
+			whole := pieces(20, 3, maxBody)
+			startScript(t, l, "e", 1, 0, func(second *tenure) { second.second, second.covers = true, r.chain.position().tenure }).send(whole...)
+			if stuck {
+				wantRead(t, r, whole...)
+				return
+			}
+			go func() {
+				for _, piece := range slow[1:] {
+					time.Sleep(200 * time.Millisecond)
+					own.send(piece)
+				}
+			}()
+			wantRead(t, r, slow...)
+		})
+	}
+}

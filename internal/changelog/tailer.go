@@ -47,7 +47,6 @@ type TailerConfig struct {
 	BackfillRate int           // as in tail.Source, if it is not 0
 	BatchGap     time.Duration // the least time between two batches that are not full; 5 ms by default
 	NoSecond     bool          // never be the second tailer
-	SpoolDir     string        // where a large transaction waits for its commit; by default the temporary folder
 
 	// Reinstall, if set, is called when a Postgres that has worked is found to be set up wrongly, as after a restore.
 	Reinstall func(ctx context.Context) error
@@ -211,11 +210,7 @@ func (t *tailer) identify(ctx context.Context) error {
 
 func (t *tailer) options() tail.Options {
 	h := t.monitor.get()
-	options := tail.Options{SpoolDir: t.SpoolDir, SeenEpoch: h.epoch, SeenVersion: h.version}
-	if t.Log.Shared() {
-		options.DiskPatience = foreignOwnerTimeout
-	}
-	return options
+	return tail.Options{SeenEpoch: h.epoch, SeenVersion: h.version}
 }
 
 // standBy returns when no owner of the slot has come any further for a while.

@@ -106,7 +106,6 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	n.identity.Store(&identity)
 	if !o.NoTailer {
 		tailer := o.tailerConfig(n.log, n.installation)
-		tailer.SpoolDir = o.Data
 		feed.start(func(ctx context.Context) error { return changelog.RunTailer(ctx, tailer) })
 		feed.start(func(ctx context.Context) error { logNeeds(ctx, n.installation, o.Logger); return nil })
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
 var (
@@ -30,18 +31,18 @@ func bulk(s *stack) {
 	if *decodingMemory != "" {
 		s.sql("alter role all set logical_decoding_work_mem = '" + *decodingMemory + "'")
 	}
-	memory := cmp.Or(*decodingMemory, scalar[string](s, "show logical_decoding_work_mem"))
+	memory := cmp.Or(*decodingMemory, fmt.Sprint(must(tail.ReadDecodingMemory(ctx, s.db)).Stream>>10, "MB"))
 	log, tailer, node := s.logServer(), s.tailer(), s.clusterNode("node", 10).awaitReady()
 	lists, verdict := readers(node, 200), ""
 	beside := func(label string, job func()) {
 		s.sql("checkpoint")
-		finishFloor := s.bareReader(memory)
+		finishFloor, finishLog := s.bareReader(memory), s.logReader()
 		finish, used := probe(node), meter(tailer, log, node)
 		took := timed(job)
 		time.Sleep(time.Second)
 		w, floor := finish(), finishFloor()
-		fmt.Printf("%s (%.1f s): bystander %v, silence %.0f ms; bare reader with %s %v%s\n",
-			label, took, w, w.silence.Seconds()*1000, memory, floor, used())
+		fmt.Printf("%s (%.1f s): bystander %v, silence %.0f ms; reader of the log %v; bare reader with %s %v%s\n",
+			label, took, w, w.silence.Seconds()*1000, finishLog(), memory, floor, used())
 		verdict = fmt.Sprintf("%s: bystander waited %.2f s / bare reader %.2f s = %.2f", label, w.ms(1)/1000, floor.ms(1)/1000, w.ms(1)/floor.ms(1))
 		fmt.Println(" ", verdict)
 	}

@@ -5,12 +5,15 @@ package main
 import (
 	"bufio"
 	"io"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/pg/stream"
 )
 
@@ -77,4 +80,34 @@ func (r *gatheringReader) Read(p []byte) (int, error) {
 		time.Sleep(500 * time.Microsecond)
 	}
 	return r.from.Read(p)
+}
+
+// logReader reads the log as a node does, and does nothing with the rows. It times every commit, so its waits are Postgres's, the
+// tailer's and the log's. The function that it returns waits for all commits so far.
+func (s *stack) logReader() (finish func() *waits) {
+	const position = "select pg_current_wal_insert_lsn() - '0/0'"
+	log := must(changelog.Connect(changelog.Config{URLs: "nats://" + addr(2), Secret: "c" + secret}))
+	reader := log.Read(scalar[string](s, "select id from levada.epoch"), scalar[uint64](s, position), time.Time{}, s.dir)
+	must(reader.Next(ctx)) // a heartbeat, by when it is connected
+	w, done := new(waits), make(chan struct{})
+	var end atomic.Uint64
+	end.Store(math.MaxUint64)
+	go func() {
+		defer close(done)
+		for version := uint64(0); version < end.Load(); {
+			for _, t := range must(reader.Next(ctx)) {
+				if !t.More {
+					version = t.Version
+					w.add(time.Since(t.Time))
+				}
+			}
+		}
+	}()
+	return func() *waits {
+		end.Store(scalar[uint64](s, position))
+		<-done
+		reader.Close()
+		log.Close()
+		return w
+	}
 }

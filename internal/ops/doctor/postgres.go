@@ -79,6 +79,9 @@ func (d *doctor) checkNeeds(ctx context.Context, db *pg.DB) {
 	}
 }
 
+// ampleDecodingMemory takes a transaction of some millions of short rows.
+const ampleDecodingMemory = 512 << 20
+
 func (d *doctor) judge(ctx context.Context, db *pg.DB, e *inspect.Examination) {
 	d.ok("version %s; its settings and this role's privileges will do", e.Version)
 	if d.config != nil {
@@ -109,6 +112,11 @@ func (d *doctor) judge(ctx context.Context, db *pg.DB, e *inspect.Examination) {
 	}
 	if !e.WALBounded {
 		d.warn("%s", install.UnboundedWAL)
+	}
+	if memory := int64(e.DecodingMemory.Stream) << 10; memory < min(e.Bytes, ampleDecodingMemory) {
+		d.warn("Postgres decodes a transaction of over %s on its disk, and later commits wait longer behind it: if you run bulk "+
+			"jobs and it can spare 1 GB for each of two tailers, run ALTER ROLE CURRENT_USER SET logical_decoding_work_mem = '1GB' "+
+			"as Levada's role", admin.Bytes(memory))
 	}
 	for _, refusal := range e.Refused {
 		d.warn("%s", refusal)

@@ -236,10 +236,14 @@ func (c Rows) apply(t *row.Table, op row.Op) error {
 
 func (f *Fixture) Next() (row.Transaction, error) { return f.Tail.Next(f.Ctx) }
 
-// Step applies the next piece, unless the copy already has it, and returns it.
+// Step applies the next commit, unless the copy already has it, and returns it.
 func (f *Fixture) Step() (row.Transaction, error) {
 	f.Helper()
 	tx, err := f.Next()
+	for ops := tx.Ops; err == nil && tx.More; ops = tx.Ops {
+		tx, err = f.Next()
+		tx.Ops = append(ops, tx.Ops...)
+	}
 	if errors.Is(err, tail.ErrNeedsText) || errors.Is(err, tail.ErrRestart) && !f.IsSecond { // as a tailer would
 		f.Retail(f.options)
 		return f.Step()

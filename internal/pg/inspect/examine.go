@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/room"
 	"github.com/levada-sync/levada/internal/pg/schema"
+	"github.com/levada-sync/levada/internal/pg/tail"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -86,6 +87,7 @@ type Examination struct {
 	Refused []string
 
 	Allowed                    room.Allowed
+	DecodingMemory             tail.DecodingMemory
 	WALBounded                 bool
 	FreeSlots, FreeConnections int
 	OldestWrite                time.Duration // how long the oldest transaction that has written has been open
@@ -106,6 +108,9 @@ func Examine(ctx context.Context, in *install.Installation) (*Examination, error
 	}
 	e := new(Examination)
 	if e.Allowed, err = room.Ask(ctx, conn.PgConn()); err != nil {
+		return nil, err
+	}
+	if e.DecodingMemory, err = tail.ReadDecodingMemory(ctx, conn); err != nil {
 		return nil, err
 	}
 	if e.Refused, err = install.RefusedFunctions(ctx, conn, false); err != nil {

@@ -21,7 +21,7 @@ const (
 	closeTimeout = time.Second
 
 	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large
-	// transaction nothing can be delivered yet, so we let rows gather.
+	// transaction rows are passed on only a piece at a time, so we let them gather.
 	bulkPause = 500 * time.Microsecond
 )
 

@@ -1,5 +1,5 @@
 // Package stream owns the connection to a replication slot, and the framing of what pgoutput sends on it. It knows
-// nothing of schemas: the messages' meaning is upstream's business.
+// nothing of schemas: the messages' meaning is package tail's business.
 //
 // It promises that no message in memory is much longer than MaxRowBytes, whatever Postgres sends.
 //
@@ -50,6 +50,9 @@ func (w *Reader) Int16() int     { return int(int16(binary.BigEndian.Uint16(w.fi
 func (w *Reader) Int32() int     { return int(int32(w.Uint32())) }
 func (w *Reader) Uint32() uint32 { return binary.BigEndian.Uint32(w.fixed(4)) }
 func (w *Reader) Uint64() uint64 { return binary.BigEndian.Uint64(w.fixed(8)) }
+
+// Time reads a timestamp.
+func (w *Reader) Time() time.Time { return Epoch.Add(time.Duration(w.Uint64()) * time.Microsecond) }
 
 // Text reads a string that ends with a zero byte.
 func (w *Reader) Text() []byte {

@@ -19,7 +19,7 @@ type decoder struct {
 	state     *schema.State
 	draft     *schema.State        // has notes that no op has needed yet, so that one schema covers them all
 	relations map[uint32]*relation // by OID
-	spool     *spool
+	piece     piece
 	// missed is told of a row that has come to a key of a hidden table without all its values.
 	missed func(xid uint32, t *row.Table, key row.Row) error
 	// oversized is told of a column that is given up because one of its values is too long.
@@ -39,6 +39,8 @@ type decoder struct {
 	wrong map[string]uint64
 
 	// Of the open transaction.
+	position            uint64    // where its commit record starts
+	time                time.Time // of its commit
 	xid                 uint32
 	heartbeat, migrated bool
 	backfilling         bool // it is ours, so its chunk is no forgery
@@ -71,7 +73,7 @@ type tuple struct {
 	unchecked bool   // its text may be no UTF-8; see encoding.go
 }
 
-// commit ends a transaction, whose ops are in the spool.
+// commit ends a transaction, whose last ops are in the piece.
 type commit struct {
 	version     uint64
 	time        time.Time
@@ -79,9 +81,9 @@ type commit struct {
 	state       *schema.State // if the transaction changed it
 }
 
-func newDecoder(epoch string, s *schema.State, spool *spool, missed func(uint32, *row.Table, row.Row) error) *decoder {
+func newDecoder(epoch string, s *schema.State, missed func(uint32, *row.Table, row.Row) error) *decoder {
 	return &decoder{
-		epoch: epoch, state: s, relations: map[uint32]*relation{}, spool: spool,
+		epoch: epoch, state: s, relations: map[uint32]*relation{},
 		missed: missed, oversized: func(string, string) {}, written: map[string]bool{},
 		emptied: emptiedLeaves{}, wrong: map[string]uint64{},
 	}
@@ -95,9 +97,8 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 	case 'B':
 		d.heartbeat, d.backfilling, d.claimed = false, false, false
 		d.migrated = len(d.awaited) > 0
-		d.anticipate(w.Uint64())
-		w.Take(8) // its time
-		d.xid = w.Uint32()
+		d.position, d.time, d.xid = w.Uint64(), w.Time(), w.Uint32()
+		d.anticipate(d.position)
 	case 'C':
 		c, err = d.commit(w)
 	case 'M':
@@ -131,9 +132,9 @@ func (d *decoder) commit(w *stream.Reader) (c commit, err error) {
 		return c, err
 	}
 	w.Take(1 + 8) // flags, and where the commit's record starts
-	hasOps := !d.spool.empty()
-	if version, micros := w.Uint64(), w.Uint64(); d.heartbeat || d.migrated || hasOps {
-		c = commit{version: version, time: stream.Epoch.Add(time.Duration(micros) * time.Microsecond)}
+	hasOps := d.piece.ops > 0
+	if version, at := w.Uint64(), w.Time(); d.heartbeat || d.migrated || hasOps {
+		c = commit{version: version, time: at}
 		c.noHeartbeat = !d.heartbeat && !hasOps
 	}
 	if d.migrated {
@@ -244,7 +245,7 @@ func (d *decoder) addOp(t *target) error {
 			return err
 		}
 	}
-	return d.spool.add(op)
+	return d.piece.add(op)
 }
 
 func (d *decoder) readKey(t *target) (err error) {

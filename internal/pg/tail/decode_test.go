@@ -22,7 +22,7 @@ func FuzzDecoder(f *testing.F) {
 		"I\x00\x00\x00\x01N" + tuple, "U\x00\x00\x00\x01K" + tuple + "N\x00\x05uunnn", "D\x00\x00\x00\x01O" + tuple,
 		"T\x00\x00\x00\x01\x00\x00\x00\x00\x01",
 	} {
-		d := newDecoder("", state, &spool{}, nil)
+		d := newDecoder("", state, nil)
 		for _, message := range []string{relation, change} {
 			if _, err := d.decode([]byte(message)); err != nil {
 				f.Fatalf("the seed %q is malformed: %v", message, err)
@@ -31,19 +31,20 @@ func FuzzDecoder(f *testing.F) {
 		f.Add([]byte(relation), []byte(change))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		s := &spool{}
-		d := newDecoder("", state, s, nil)
-		_, _ = d.decode(first)
-		_, _ = d.decode(second)
-		_ = s.drain(func(ops []row.Op, _ bool) error {
+		check := func(ops []row.Op) error {
 			for _, op := range ops {
 				if op.Kind == row.Migrate {
-					return nil
+					t.SkipNow()
 				}
 				schematest.WellFormed(t, op.Row, len(schematest.FuzzValues))
 				schematest.WellFormed(t, op.Key, 1)
 			}
 			return nil
-		})
+		}
+		d := newDecoder("", state, nil)
+		d.piece.pass = check
+		_, _ = d.decode(first)
+		_, _ = d.decode(second)
+		_ = check(d.piece.take())
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 // Sibling returns a Tail of the same epoch that has no stream yet, and no goroutines.
 func (t *Tail) Sibling(running context.Context, source *Source, second bool) *Tail {
-	return &Tail{source: source, db: source.db, epoch: t.epoch, running: running, second: second}
+	return &Tail{source: source, db: source.db, epoch: t.epoch, memory: t.memory, running: running, second: second}
 }
 
 func ClaimEpoch(ctx context.Context, db *pg.DB, lock *pgx.Conn) error {
@@ -55,7 +55,6 @@ func (b *backends) Roles() []string { return b.roles }
 
 type DecodedCommit = decodedCommit
 
-var ErrDiskHangs = errDiskHangs
 var ErrNoFence = errNoFence
 
 type Fence = fence

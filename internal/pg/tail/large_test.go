@@ -124,19 +124,6 @@ func TestARowThatCannotBeReadEndsNothingIfItIsRolledBack(t *testing.T) {
 	f.Verify()
 }
 
-func TestAnOpenTransactionThatTheDiskRefusesHoldsUpNoCommit(t *testing.T) {
-	t.Parallel()
-	f := followLarge(t, true)
-	f.Retail(tail.Options{SpoolDir: t.TempDir() + "/missing"})
-	s := begin(f, insertRange("other", 1, 20_000))
-	f.Exec("insert into other values (0, 0)")
-	if f.CatchUp(); len(f.Copy) != 1 {
-		t.Fatalf("%d rows are shown", len(f.Copy))
-	}
-	s.exec("rollback")
-	f.Verify()
-}
-
 func TestMigrationsAndTruncationsInAndBesideAnOpenTransaction(t *testing.T) {
 	harness.EachMode(t, func(t *testing.T, triggered bool) {
 		f := followLarge(t, triggered)
@@ -182,20 +169,20 @@ func TestASecondTailGivesTheSameOpsOfALargeCommit(t *testing.T) {
 	}
 }
 
-func TestALargeCommitWaitsForTheStandby(t *testing.T) {
+func TestOnlyTheEndOfALargeCommitWaitsForTheStandby(t *testing.T) {
 	t.Parallel()
 	f, primary := harness.FollowServer(t, localpg.Options{})
 	standby := pgtest.Standby(t, primary, "spare", localpg.Options{})
 	f.AwaitSQL("count(*) = 1 from levada.replica where servers > 0")
 	say(f, failover.MayPromote, "spare")
-	s := begin(f, "insert into t select i, 'v' from generate_series(10, 20000) i")
+	s := begin(f, "insert into t select i, 'v' from generate_series(10, 100000) i")
 	f.CatchUp()
 	standby.Kill()
 	s.exec("commit")
 	f.WantHeldBack("spare")
 	for f.Tail.Buffered() {
-		if tx, _ := f.Tail.Next(f.Ctx); len(tx.Ops) > 0 {
-			t.Fatal("rows were given")
+		if tx, _ := f.Tail.Next(f.Ctx); len(tx.Ops) > 0 && !tx.More {
+			t.Fatal("the commit was ended")
 		}
 	}
 }

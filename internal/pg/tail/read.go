@@ -45,7 +45,8 @@ func (t *Tail) newReader() *slotReader {
 		receive: t.receive, enqueue: t.enqueue, giveUpSlot: t.giveUpSlot,
 		previous: t.start, seen: t.options.seen(t.epoch.ID),
 	}
-	r.decoder = newDecoder(t.epoch.ID, t.progress.state.Load(), &spool{dir: t.options.SpoolDir, patience: t.options.DiskPatience}, r.missed)
+	r.decoder = newDecoder(t.epoch.ID, t.progress.state.Load(), r.missed)
+	r.decoder.piece.pass = r.passPiece
 	r.decoder.oversized = func(table, column string) { snapshot.WarnOversized(t.db.Log, table, column) }
 	unchecked := sendsAnyBytes(t.stream.Postgres)
 	r.decoder.old.unchecked, r.decoder.new.unchecked = unchecked, unchecked
@@ -53,7 +54,6 @@ func (t *Tail) newReader() *slotReader {
 }
 
 func (r *slotReader) run() error {
-	defer r.decoder.spool.reset()
 	for r.running.Err() == nil {
 		message, err := r.next()
 		if err == nil {
@@ -71,7 +71,7 @@ func (r *slotReader) next() ([]byte, error) {
 	if r.poller != nil {
 		return r.poller.next(r.running, r.decoder)
 	}
-	return r.receive(r.decoder.spool.large())
+	return r.receive(r.decoder.piece.later)
 }
 
 // decode takes the next message, and delivers the commit that it ends, if any.
@@ -84,8 +84,8 @@ func (r *slotReader) decode(message []byte) error {
 	if errors.Is(err, cell.ErrMalformed) && r.source.undecoded.repeats(uint64(r.decoder.xid)) {
 		return r.giveUpSlot(r.running, reasonUndecodable, err)
 	}
-	if err == nil && r.previous < r.seen && r.seen < c.version {
-		err = pg.Ended(epochs.ReasonForked)
+	if err == nil {
+		err = r.checkSeen(c.version)
 	}
 	if errors.Is(err, pg.ErrEpochEnded) && !r.second {
 		return r.endEpoch(err)
@@ -113,13 +113,28 @@ func (r *slotReader) endEpoch(cause error) error {
 	return errors.Join(cause, epochs.End(r.running, r.conn, r.epoch.ID, pg.ReasonOf(cause)))
 }
 
+// checkSeen fails if the stream has come to a version without the last commit that any Tail is known to have delivered.
+func (r *slotReader) checkSeen(version uint64) error {
+	if r.previous < r.seen && r.seen < version {
+		return pg.Ended(epochs.ReasonForked)
+	}
+	return nil
+}
+
+// passPiece queues ops of a commit that has not ended. Only its end gives its version, so they get the least that it can be.
+func (r *slotReader) passPiece(ops []row.Op) error {
+	least := r.decoder.position + 1
+	if err := r.checkSeen(least); err != nil {
+		return err
+	}
+	return r.enqueue(row.Transaction{Version: least, Time: r.decoder.time, More: true, Ops: ops})
+}
+
+// deliver queues a commit's last piece, which waits for the fence.
 func (r *slotReader) deliver(c commit) error {
-	r.fence.add(decodedCommit{c.version, r.decoder.xid, c.state != nil || !r.decoder.spool.empty()})
-	return r.decoder.spool.drain(func(ops []row.Op, more bool) error {
-		return r.enqueue(row.Transaction{
-			Version: c.version, Time: c.time, More: more, Ops: ops, NoHeartbeat: c.noHeartbeat,
-		})
-	})
+	ops := r.decoder.piece.take()
+	r.fence.add(decodedCommit{c.version, r.decoder.xid, c.state != nil || len(ops) > 0})
+	return r.enqueue(row.Transaction{Version: c.version, Time: c.time, Ops: ops, NoHeartbeat: c.noHeartbeat})
 }
 
 // missed has the backfill read a row again. It comes before the commit that moved the row counts as decoded.

@@ -42,7 +42,7 @@ func (d *decoder) settle() error {
 		ops = slices.Insert(ops, 0, row.Op{Kind: row.Migrate, Row: d.state.Schema.TextAfter(was)})
 	}
 	for _, op := range ops {
-		if err := d.spool.add(op); err != nil {
+		if err := d.piece.add(op); err != nil {
 			return err
 		}
 	}
@@ -218,7 +218,7 @@ func (d *decoder) truncate(w *stream.Reader) error {
 			d.drafted().Empty(name, emptied)
 		default:
 			for _, t := range e.Tables() {
-				if err := d.spool.add(row.Op{Kind: row.Truncate, Table: t.ID}); err != nil {
+				if err := d.piece.add(row.Op{Kind: row.Truncate, Table: t.ID}); err != nil {
 					return err
 				}
 			}
@@ -267,7 +267,7 @@ func (d *decoder) chunk(prefix string, w *stream.Reader) (err error) {
 		if w.Short {
 			return cell.ErrMalformed
 		}
-		if err := d.spool.add(row.Op{Kind: row.Backfill, Table: t.ID, Row: cells}); err != nil {
+		if err := d.piece.add(row.Op{Kind: row.Backfill, Table: t.ID, Row: cells}); err != nil {
 			return err
 		}
 	}

@@ -33,13 +33,22 @@ type spilled struct{ count, bytes uint64 }
 
 // spillWatch follows one stream. One goroutine uses it.
 type spillWatch struct {
-	raised *atomic.Pointer[raisedWorkMem] // for the next stream; nil for Postgres's own setting
+	raised *atomic.Pointer[raisedWorkMem] // for the next stream; nil for the usual
 	had    *raisedWorkMem                 // by this one
+	memory DecodingMemory
 	pid    uint32
 	socket *pg.WatchedConn
 
 	judged  *spilled // nil before the first look
 	noticed int64    // when a look first found more than that, in Unix nanoseconds, or 0
+}
+
+// kilobytes returns the stream's decoding memory.
+func (w *spillWatch) kilobytes() uint64 {
+	if w.had != nil {
+		return w.had.kilobytes
+	}
+	return w.memory.Stream
 }
 
 // futile takes the statistics, and when the sender was last heard before they were read. A large transaction is spilled after its
@@ -61,24 +70,19 @@ func (w *spillWatch) futile(s spilled, heard, now int64, memory uint64) bool {
 // look returns ErrRestart if the stream should have more memory, or less.
 func (w *spillWatch) look(ctx context.Context, conn *pgx.Conn) error {
 	var s spilled
-	var restart, usual, position uint64
+	var restart, position uint64
 	heard := w.socket.WaitingSince.Load()
-	err := conn.QueryRow(ctx, `select spill_count, spill_bytes, coalesce(restart_lsn - '0/0', 0),
-			pg_size_bytes(current_setting('logical_decoding_work_mem')) / 1024, pg_current_wal_insert_lsn() - '0/0'
+	err := conn.QueryRow(ctx, `select spill_count, spill_bytes, coalesce(restart_lsn - '0/0', 0), pg_current_wal_insert_lsn() - '0/0'
 		from pg_replication_slots join pg_stat_replication_slots using (slot_name) where active_pid = $1`, w.pid).
-		Scan(&s.count, &s.bytes, &restart, &usual, &position)
+		Scan(&s.count, &s.bytes, &restart, &position)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil // the stream has ended, and will say why
 	} else if err != nil {
 		return err
 	}
-	kilobytes := usual
-	if w.had != nil {
-		kilobytes = w.had.kilobytes
-	}
-	switch {
-	case w.futile(s, heard, time.Now().UnixNano(), kilobytes<<10) && kilobytes < mostWorkMemGrowth*usual:
-		kilobytes *= workMemGrowth
+	switch kilobytes, most := w.kilobytes(), mostWorkMemGrowth*w.memory.Setting; {
+	case w.futile(s, heard, time.Now().UnixNano(), kilobytes<<10) && kilobytes < most:
+		kilobytes = min(kilobytes*workMemGrowth, most)
 		w.raised.Store(&raisedWorkMem{kilobytes, position})
 		return fmt.Errorf("%w, with %d kB of decoding memory, for a transaction with very many savepoints", ErrRestart, kilobytes)
 	case w.had != nil && restart > w.had.position:

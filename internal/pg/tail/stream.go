@@ -35,10 +35,8 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 		options.Pause = secondPause
 	}
 	session := pg.Settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": epochs.OwnerTimeout}
-	t.spills = spillWatch{raised: &t.source.workMem, had: t.source.workMem.Load()}
-	if t.spills.had != nil {
-		session["logical_decoding_work_mem"] = strconv.FormatUint(t.spills.had.kilobytes, 10)
-	}
+	t.spills = spillWatch{raised: &t.source.workMem, had: t.source.workMem.Load(), memory: t.memory}
+	session["logical_decoding_work_mem"] = strconv.FormatUint(t.spills.kilobytes(), 10)
 	config := t.db.ConfigureReplication("tailer", session)
 	s, err := stream.Connect(ctx, config, options, func(r io.Reader, w io.Writer) io.Reader { return pg.WatchIO(r, w) })
 	if err != nil {

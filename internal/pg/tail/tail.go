@@ -6,7 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
+	"unsafe"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
@@ -29,14 +29,10 @@ const (
 
 // Options are the choices for a Tail.
 type Options struct {
-	// DiskPatience, unless it is 0, ends a Tail whose SpoolDir hangs for so long, so that another process can have the slot.
-	DiskPatience time.Duration
 	// SeenEpoch and SeenVersion name the last commit known to have been delivered by any Tail, if there is one.
 	// If Postgres turns out not to have that commit, its history has forked, and the epoch ends.
 	SeenEpoch   string
 	SeenVersion uint64
-
-	SpoolDir string // where a large transaction waits for its commit; by default the temporary folder
 }
 
 func (o Options) seen(epoch string) uint64 {
@@ -60,6 +56,7 @@ type Tail struct {
 	second  bool         // it reads a copy of the slot, and so writes nothing but its fence and the schemas
 	stream  *stream.Conn // only receive reads it, and only report writes it
 	guard   *guard       // has all its other connections, and its fence
+	memory  DecodingMemory
 
 	spills   spillWatch // only the guard's watch uses it
 	ending   uint64     // where the latest commit that has begun to arrive starts; only receive uses it
@@ -161,6 +158,9 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	text, err := t.source.streamsText(ctx, conn)
+	if err == nil {
+		t.memory, err = ReadDecodingMemory(ctx, conn)
+	}
 	if err != nil {
 		return err
 	}
@@ -306,7 +306,7 @@ func (t *Tail) receive(bulk bool) ([]byte, error) {
 
 func weight(ops []row.Op) (bytes int64) {
 	for i := range ops {
-		bytes += int64(len(ops[i].Row))
+		bytes += int64(unsafe.Sizeof(ops[i])) + int64(len(ops[i].Key)+len(ops[i].Row))
 	}
 	return min(bytes, maxQueuedBytes)
 }
@@ -323,7 +323,9 @@ func (t *Tail) History() uint64 { return t.epoch.History }
 func (t *Tail) Start() uint64 { return t.start }
 
 // Next returns the next commit, or the next piece of a large one, for the caller to keep. A heartbeat has no ops.
-// Any error but the context's is final, and can come between two pieces; the slot has then been let go.
+//
+// A piece with More comes as soon as it is decoded, and has not passed the fence. Nobody may be shown its rows before the last
+// piece has come, which may be never: any error but the context's is final, and the slot has then been let go.
 func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
 	if t.head == nil {
 		select {
@@ -336,24 +338,34 @@ func (t *Tail) Next(ctx context.Context) (row.Transaction, error) {
 			return row.Transaction{}, ctx.Err()
 		}
 	}
-	tx, passed := *t.head, t.guard.fence.passage()
-	for ; passed.version < tx.Version; passed = t.guard.fence.passage() {
+	tx := *t.head
+	if !tx.More {
+		var err error
+		if tx.Line, err = t.awaitFence(ctx, tx.Version); err != nil {
+			return row.Transaction{}, err
+		}
+		t.delivered.Store(tx.Version)
+	}
+	t.head = nil
+	t.room.Release(weight(tx.Ops))
+	return tx, nil
+}
+
+// awaitFence returns a line whose fence has reached a version.
+func (t *Tail) awaitFence(ctx context.Context, version uint64) (line string, _ error) {
+	passed := t.guard.fence.passage()
+	for ; passed.version < version; passed = t.guard.fence.passage() {
 		select {
 		case <-passed.next:
 		case <-t.done:
-			if t.guard.fence.passage().version < tx.Version {
-				return row.Transaction{}, context.Cause(t.running)
+			if t.guard.fence.passage().version < version {
+				return "", context.Cause(t.running)
 			}
 		case <-ctx.Done():
-			return row.Transaction{}, ctx.Err()
+			return "", ctx.Err()
 		}
 	}
-	t.head, tx.Line = nil, passed.line
-	t.room.Release(weight(tx.Ops))
-	if !tx.More {
-		t.delivered.Store(tx.Version)
-	}
-	return tx, nil
+	return passed.line, nil
 }
 
 // Buffered reports whether Next would return a transaction at once.
@@ -361,7 +373,7 @@ func (t *Tail) Buffered() bool {
 	if t.head == nil && len(t.queue) > 0 {
 		t.head = new(<-t.queue)
 	}
-	return t.head != nil && t.head.Version <= t.guard.fence.passage().version
+	return t.head != nil && (t.head.More || t.head.Version <= t.guard.fence.passage().version)
 }
 
 // Confirm lets Postgres forget the commits up to a version. It is cheap. It ignores a version that Next has not yet

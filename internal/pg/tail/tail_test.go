@@ -2,7 +2,6 @@ package tail_test
 
 import (
 	"fmt"
-	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -189,8 +188,6 @@ func TestMillionRowTransactionComesInPiecesAndCanBeCut(t *testing.T) {
 func cutMillionRows(t *testing.T, migrates bool) {
 	const n = 1_000_000
 	f := harness.Follow(t, pgtest.Database(t, "create table t (id int primary key, v text)"), harness.Tables("t"))
-	options := tail.Options{SpoolDir: t.TempDir()}
-	f.Retail(options)
 	insert := fmt.Sprintf("insert into t select i, 'row ' || i from generate_series(1, %d) i", n)
 	if migrates {
 		insert = "alter table t add extra int; " + insert
@@ -206,9 +203,12 @@ func cutMillionRows(t *testing.T, migrates bool) {
 		return tx
 	}
 	cut := firstPiece()
+	if s := f.Tail.Status(); s.Decoded >= cut.Version || s.Fenced >= cut.Version || cut.Line != "" { // the queue cannot take all its rows
+		t.Fatalf("the first piece came only after the commit's end, with the line %q", cut.Line)
+	}
 	f.Tail.Confirm(cut.Version)
 	f.Tail.Confirm(harness.Ask[uint64](f, "select pg_current_wal_lsn() - '0/0'"))
-	f.Retail(options)
+	f.Retail(tail.Options{})
 
 	next := int64(1)
 	for tx := firstPiece(); ; tx = firstPiece() {
@@ -220,16 +220,14 @@ func cutMillionRows(t *testing.T, migrates bool) {
 			}
 			next++
 		}
-		if size > tail.PieceBytes || tx.Version != cut.Version || tx.More != (next <= n) {
+		if size > tail.PieceBytes || tx.Version < cut.Version || (tx.Version == cut.Version) != tx.More || !tx.Time.Equal(cut.Time) ||
+			tx.More != (next <= n) {
 			t.Fatalf("a piece of %d bytes at version %d ends before row %d, with More %v",
 				size, tx.Version, next, tx.More)
 		}
 		if !tx.More {
 			break
 		}
-	}
-	if left, _ := os.ReadDir(options.SpoolDir); len(left) > 0 {
-		t.Fatalf("left behind: %v", left)
 	}
 }
 
