@@ -132,11 +132,19 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 
 // contents returns the body as it was before compression.
 func (b *batch) contents() ([]byte, error) {
-	if !b.compressed {
-		return b.body, nil
-	}
-	if size, err := s2.DecodedLen(b.body); err != nil || size > maxBody {
-		return nil, errDamaged
+	if _, err := b.contentsSize(); err != nil || !b.compressed {
+		return b.body, err
 	}
 	return s2.Decode(nil, b.body)
+}
+
+func (b *batch) contentsSize() (int, error) {
+	if !b.compressed {
+		return len(b.body), nil
+	}
+	size, err := s2.DecodedLen(b.body)
+	if err != nil || size > maxBody {
+		return 0, errDamaged
+	}
+	return size, nil
 }

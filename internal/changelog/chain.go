@@ -26,7 +26,9 @@ type chain struct {
 	sizes     []int // of each in ready
 	readySize int
 	takenSize int    // of all that has left ready
-	spool     *spool // a complete one follows ready
+	spool     *spool // its commit follows ready
+	// abandoned says that a commit was dropped after some of its pieces had been taken.
+	abandoned bool
 }
 
 // fit is how a batch relates to a chain.
@@ -120,7 +122,7 @@ func (c *chain) blocked() bool { return c.spool.complete() }
 
 // take returns the next transactions, if there are any. Only the last can be a piece whose commit has not ended.
 func (c *chain) take() ([]row.Transaction, error) {
-	if len(c.ready) == 0 && c.spool.complete() {
+	if len(c.ready) == 0 {
 		return c.takePieces()
 	}
 	return c.takeReady(), nil
@@ -142,15 +144,17 @@ func (c *chain) takeReady() []row.Transaction {
 }
 
 func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
-	for size := 0; size < maxTake && c.spool != nil; {
+	for size := 0; size < maxTake && c.spool.hasPiece(); {
 		piece, n, err := c.spool.next()
 		if err != nil {
 			return nil, err
 		}
-		piece.Version, piece.Line = c.version, c.line
+		if c.spool.ended {
+			piece.Version, piece.Line = c.version, c.line
+		}
 		pieces, size = append(pieces, piece), size+n
 		if !piece.More {
-			c.time = piece.Time.UnixMicro()
+			c.time, c.spool.given = piece.Time.UnixMicro(), false
 			c.dropSpool()
 		}
 	}
@@ -160,6 +164,6 @@ func (c *chain) takePieces() (pieces []row.Transaction, _ error) {
 func (c *chain) dropSpool() {
 	if c.spool != nil {
 		scratch.Discard(c.spool.file)
-		c.spool = nil
+		c.spool, c.abandoned = nil, c.abandoned || c.spool.given
 	}
 }

@@ -49,16 +49,14 @@ func never() bool { return false }
 
 func drain(t *testing.T, c *chain) (all []row.Transaction) {
 	t.Helper()
-	for {
+	for len(c.ready) > 0 || c.blocked() {
 		taken, err := c.take()
 		if err != nil {
 			t.Fatal(err)
 		}
-		if len(taken) == 0 {
-			return all
-		}
 		all = append(all, taken...)
 	}
+	return all
 }
 
 func wantSame(t *testing.T, got, want []row.Transaction) {

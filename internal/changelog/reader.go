@@ -20,6 +20,8 @@ const (
 
 	probeAfter = 1500 * time.Millisecond // after which a reader asks whether it has missed something
 	epochPause = time.Second
+	// partPatience is how long a commit may pause once pieces of it have been given early.
+	partPatience = 2 * time.Second
 )
 
 var (
@@ -27,6 +29,8 @@ var (
 	ErrGap = errors.New("the log does not have what follows this copy")
 	// ErrOtherEpoch means that some tailer, perhaps a stale one, is in another epoch. The reader can go on.
 	ErrOtherEpoch = errors.New("the log carries another epoch")
+	// ErrAbandoned means that the pieces which NextEarly has given will not be continued. Their commit may come again.
+	ErrAbandoned = errors.New("a large commit has broken off")
 )
 
 // Reader gives the commits of one epoch in order.
@@ -96,7 +100,22 @@ func (r *Reader) Close() {
 // with More, the rest of its commit is already here. The reader never touches what it has returned.
 // After any error but ErrOtherEpoch and the context's, the reader is of no more use.
 func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
-	if err := r.await(ctx); err != nil {
+	return r.next(ctx, r.chain.blocked)
+}
+
+// NextEarly is Next, but also gives the pieces of a commit whose last part has yet to come. It needs a reader that started at
+// a commit, or has given one.
+func (r *Reader) NextEarly(ctx context.Context) ([]row.Transaction, error) {
+	return r.next(ctx, func() bool { return r.chain.spool.hasPiece() })
+}
+
+// Early reports whether pieces have been given of a commit whose last part has yet to come.
+func (r *Reader) Early() bool {
+	return r.chain.spool != nil && r.chain.spool.given && !r.chain.spool.ended
+}
+
+func (r *Reader) next(ctx context.Context, enoughParts func() bool) ([]row.Transaction, error) {
+	if err := r.await(ctx, enoughParts); err != nil {
 		return nil, err
 	}
 	taken, err := r.chain.take()
@@ -106,22 +125,33 @@ func (r *Reader) Next(ctx context.Context) ([]row.Transaction, error) {
 	return taken, nil
 }
 
-// await returns once the chain has something to take.
-func (r *Reader) await(ctx context.Context) error {
+// await returns once the chain has whole commits, or enough parts of a large one.
+func (r *Reader) await(ctx context.Context, enoughParts func() bool) error {
 	r.awaited = r.announced.Load()
 	if err := r.putOff; err != nil {
 		r.putOff = nil
 		return err
 	}
-	for ctx.Err() == nil {
+	for reached, since := r.chain.position(), time.Now(); ctx.Err() == nil; {
 		r.joinAhead()
 		for n := len(r.live); n > 0 && !r.chain.full(); n-- {
 			r.receive(<-r.live)
 		}
-		if len(r.chain.ready) > 0 || r.chain.blocked() {
-			return nil
+		now, wake := time.Now(), r.fillAt
+		if at := r.chain.position(); at != reached {
+			reached, since = at, now
 		}
-		now := time.Now()
+		switch {
+		case r.chain.abandoned:
+			return ErrAbandoned
+		case len(r.chain.ready) > 0 || enoughParts():
+			return nil
+		case !r.Early():
+		case now.Sub(since) >= partPatience:
+			return ErrAbandoned
+		case wake.Sub(since) > partPatience:
+			wake = since.Add(partPatience)
+		}
 		if r.otherEpoch && now.Sub(r.otherEpochTold) > epochPause {
 			r.otherEpoch, r.otherEpochTold = false, now
 			return ErrOtherEpoch
@@ -136,7 +166,7 @@ func (r *Reader) await(ctx context.Context) error {
 			}
 			continue
 		}
-		r.timer.Reset(r.fillAt.Sub(now))
+		r.timer.Reset(wake.Sub(now))
 		select {
 		case b := <-r.live:
 			r.receive(b)
@@ -153,11 +183,12 @@ func (r *Reader) AppendBacklog(ctx context.Context, taken []row.Transaction, pat
 	known, before := max(r.heard, r.chain.version, r.awaited), r.chain.takenSize
 	goesOn := func() bool {
 		c := &r.chain
-		return (len(c.ready) > 0 || c.version < known) && !taken[len(taken)-1].More && !c.blocked() && c.takenSize-before < maxBacklog
+		return (len(c.ready) > 0 || c.version < known) && !taken[len(taken)-1].More && (len(c.ready) > 0 || c.spool == nil) &&
+			c.takenSize-before < maxBacklog
 	}
 	for goesOn() {
 		ctx, cancel := context.WithTimeout(ctx, patience)
-		err := r.await(ctx)
+		err := r.await(ctx, func() bool { return r.chain.spool != nil })
 		if err != nil && err != context.Cause(ctx) {
 			r.putOff = err
 		}

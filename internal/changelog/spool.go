@@ -1,23 +1,30 @@
 package changelog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
-// spool keeps the parts of one large commit on disk until all have come, and then gives its pieces.
+// spool keeps the parts of one large commit on disk, and gives its pieces.
 type spool struct {
 	file          *os.File
 	tenure, after uint64
 	parts         uint32
 	ended         bool
 
-	unread []byte // of the part being read
+	given bool // some piece has been taken
+
+	reading *io.SectionReader // of the file
+	unread  []byte            // of the part being read
+	waiting int               // bytes of the parts' contents that have not been read
+	size    int               // of the next piece, once that has been read; otherwise 0
 }
 
 func newSpool(dir string, first *batch) (*spool, error) {
@@ -25,7 +32,7 @@ func newSpool(dir string, first *batch) (*spool, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making room for a large transaction: %w", err)
 	}
-	return &spool{file: file, tenure: first.tenure, after: first.after}, nil
+	return &spool{file: file, tenure: first.tenure, after: first.after, reading: io.NewSectionReader(file, 0, math.MaxInt64)}, nil
 }
 
 // holds reports whether b is a part of the same commit, cut by the same tailer.
@@ -34,29 +41,49 @@ func (s *spool) holds(b *batch) bool { return s != nil && b.tenure == s.tenure &
 func (s *spool) complete() bool { return s != nil && s.ended }
 
 func (s *spool) add(b *batch) error {
+	size, err := b.contentsSize()
+	if err != nil {
+		return err
+	}
 	if _, err := s.file.Write(b.encoded); err != nil {
 		return fmt.Errorf("keeping a large transaction: %w", err)
 	}
-	s.parts++
-	if b.more {
-		return nil
-	}
-	s.ended = true
-	_, err := s.file.Seek(0, io.SeekStart)
-	return err
+	s.parts, s.waiting, s.ended = s.parts+1, s.waiting+size, !b.more
+	return nil
 }
 
-// next returns the next piece of a complete commit, and its size.
-func (s *spool) next() (row.Transaction, int, error) {
-	var size [sizeBytes]byte
-	if _, err := io.ReadFull(s, size[:]); err != nil {
-		return row.Transaction{}, 0, err
+// hasPiece reports whether next would return without a further part, if only with an error.
+func (s *spool) hasPiece() bool {
+	return s != nil && (s.ended || (s.size > 0 || s.waiting >= sizeBytes) && (s.readSize() != nil || s.size <= s.waiting))
+}
+
+func (s *spool) readSize() error {
+	if s.size > 0 {
+		return nil
 	}
-	encoded := make([]byte, min(int64(binary.BigEndian.Uint32(size[:])), int64(s.parts)*maxBody))
+	var size [sizeBytes]byte
+	_, err := io.ReadFull(s, size[:])
+	if s.size = int(binary.BigEndian.Uint32(size[:])); err != nil || s.size == 0 {
+		s.size, s.waiting, s.ended = 1, 0, true // so that next fails too
+		return cmp.Or(err, errDamaged)
+	}
+	return nil
+}
+
+// next returns the next piece, and its size.
+func (s *spool) next() (row.Transaction, int, error) {
+	if err := s.readSize(); err != nil || s.size > s.waiting {
+		return row.Transaction{}, 0, cmp.Or(err, errDamaged)
+	}
+	encoded := make([]byte, s.size)
+	s.size, s.given = 0, true
 	if _, err := io.ReadFull(s, encoded); err != nil {
 		return row.Transaction{}, 0, err
 	}
 	t, err := parseTransaction(encoded)
+	if err == nil && !t.More && !s.ended {
+		err = errDamaged
+	}
 	return t, len(encoded), err
 }
 
@@ -64,11 +91,11 @@ func (s *spool) next() (row.Transaction, int, error) {
 func (s *spool) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 {
 		var size [4]byte
-		if _, err := io.ReadFull(s.file, size[:]); err != nil {
+		if _, err := io.ReadFull(s.reading, size[:]); err != nil {
 			return 0, err
 		}
 		encoded := make([]byte, min(max(binary.BigEndian.Uint32(size[:]), headerSize), maxMessage))
-		if _, err := io.ReadFull(s.file, encoded[copy(encoded, size[:]):]); err != nil {
+		if _, err := io.ReadFull(s.reading, encoded[copy(encoded, size[:]):]); err != nil {
 			return 0, err
 		}
 		b, _, err := parseBatch(encoded)
@@ -80,6 +107,6 @@ func (s *spool) Read(p []byte) (int, error) {
 		}
 	}
 	n := copy(p, s.unread)
-	s.unread = s.unread[n:]
+	s.unread, s.waiting = s.unread[n:], s.waiting-n
 	return n, nil
 }

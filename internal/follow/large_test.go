@@ -2,8 +2,15 @@ package follow
 
 import (
 	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
@@ -90,4 +97,95 @@ func TestALargeCommitOutlivesItsTailer(t *testing.T) {
 	n.awaitCount(count)
 	n.awaitCount(w.grow(1))
 	n.want(0, 1, 0)
+}
+
+// ration is a way to the log that can be cut after some bytes.
+type ration struct {
+	left atomic.Int64
+}
+
+func (w *world) rationed() (*node, *ration) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(w.t, err)
+	w.t.Cleanup(func() { listener.Close() })
+	r := new(ration)
+	r.left.Store(math.MaxInt64)
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go r.carry(near, w.servers[0].role.Listen)
+		}
+	}()
+	log, err := changelog.Connect(changelog.Config{URLs: "nats://" + listener.Addr().String(), Secret: clusterSecret, Logger: testLogger(w.t)})
+	must(w.t, err)
+	w.t.Cleanup(log.Close)
+	return startNode(w.t, w.url, w.t.TempDir(), log), r
+}
+
+func (r *ration) carry(near net.Conn, address string) {
+	defer near.Close()
+	far, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	go func() { io.Copy(far, near); far.Close() }()
+	for buffer := make([]byte, 32<<10); ; {
+		n, err := far.Read(buffer)
+		if err != nil || r.left.Add(-int64(n)) < 0 {
+			return
+		}
+		near.Write(buffer[:n]) // if the node has gone, so will the server
+	}
+}
+
+// breakOff has a node get a third of a large commit, and waits until it is back at the version before.
+func (w *world) breakOff(n *node, r *ration) (before seen, count int64) {
+	before = n.awaitCount(w.grow(1))
+	r.left.Store(4 << 20)
+	count = w.grow(300_000)
+	await(w.t, "the commit to be undone", func() bool { return n.state().undone > 0 })
+	if s := n.state(); s.inside || s.count != before.count || s.rows != before.rows || len(s.ends) > 0 {
+		w.t.Fatalf("it is left with %d rows, inside a commit: %v, having ended for %v", s.rows, s.inside, s.ends)
+	}
+	return before, count
+}
+
+func TestACommitThatBreaksOffIsUndoneAndComesAgain(t *testing.T) {
+	w := ownWorld(t)
+	n, r := w.rationed()
+	n.awaitCount(1)
+	_, count := w.breakOff(n, r)
+	r.left.Store(math.MaxInt64)
+	n.wantCount(count)
+	n.want(0, 1, 0)
+	n = w.restart(n)
+	n.wantCount(w.grow(1))
+	n.want(0, 0, 0)
+}
+
+func TestACommitThatBreaksOffWithItsSlotComesByMending(t *testing.T) {
+	w := ownWorld(t)
+	n, r := w.rationed()
+	n.awaitCount(1)
+	before, _ := w.breakOff(n, r)
+	count := w.loseSlot(dropSlot)
+	w.killServers(func(dir string) { must(t, os.RemoveAll(dir)) })
+	w.startServers()
+	r.left.Store(math.MaxInt64)
+	w.addTailer()
+	n.wantRepaired(count, before.epoch)
+}
+
+func TestANodeInsideACommitGivesTheVersionBeforeIt(t *testing.T) {
+	w := ownWorld(t)
+	n := w.current()
+	inside, fetched := make(chan struct{}), make(chan struct{})
+	n.inPiece.Store(new(sync.OnceFunc(func() { close(inside); <-fetched })))
+	count := w.grow(100_000)
+	<-inside
+	joined := w.node()
+	joined.wantCount(count)
+	close(fetched)
+	joined.want(0, 0, 1)
+	n.wantCount(count)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,23 +23,25 @@ type node struct {
 	stop func()
 	done chan error
 
+	inPiece atomic.Pointer[func()] // if set, is called for each tick that ends inside a commit
+
 	mu   sync.Mutex
 	seen seen
 }
 
 type seen struct {
-	running      bool
-	inside       bool // a transaction
-	epoch        string
-	version      uint64
-	rows, count  int64
-	begunAt      int64 // the count at the last Begin
-	ends         []error
-	pieces       int
-	lastTick     time.Time
-	longestStall time.Duration
-	largestTick  int
-	waits        []time.Duration // from each commit that ended a tick to that tick
+	running        bool
+	inside         bool // a transaction
+	epoch          string
+	version        uint64
+	rows, count    int64
+	begunAt        int64 // the count at the last Begin
+	ends           []error
+	pieces, undone int
+	lastTick       time.Time
+	longestStall   time.Duration
+	largestTick    int
+	waits          []time.Duration // from each commit that ended a tick to that tick
 }
 
 func startNode(t testing.TB, url, dir string, log *changelog.Log, tune ...func(*Config)) *node {
@@ -114,10 +117,15 @@ func (n *node) put(r row.Row) {
 
 func (n *node) Tick(tick store.Tick) {
 	defer tick.Snapshot.Release()
+	if hook := n.inPiece.Load(); hook != nil && tick.More {
+		(*hook)()
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s, now := &n.seen, time.Now()
-	if !s.running || tick.Version <= s.version {
+	if undoes := s.inside && !tick.More && tick.Version == s.version && len(tick.Changes) == 0; undoes {
+		s.undone++
+	} else if !s.running || tick.Version <= s.version {
 		n.t.Errorf("a tick to %d after %d; running %v", tick.Version, s.version, s.running)
 	}
 	for _, change := range tick.Changes {

@@ -2,13 +2,15 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/pager"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
@@ -23,14 +25,14 @@ const veryLongRow = 64 << 20
 // become one insert, and an insert and a delete become nothing. It does not change the copy, so a tick that fails
 // leaves no trace.
 type coalescer struct {
-	schema     *row.Schema
-	before     *reader
-	prefetcher prefetcher
+	before  *snapshot
+	turn    *pager.Turn
+	ops     []*row.Op // of all the transactions
+	lookups []lookup  // one for each of those
 
-	edits     []Change       // Old and New share a sort key, though perhaps not their key's bytes; both may be no row
-	places    map[string]int // a table's id and a sort key, to a place in edits
+	edits     []edit
+	places    []int32 // a hash table of one more than the places in edits, never over half full
 	truncated []*row.Table
-	key       []byte
 	read      int // bytes of the old rows in edits
 	// longest is a very long row that the last tick made, if any. Views keep that tick for a while, so the next shares the row.
 	longest row.Row
@@ -38,22 +40,45 @@ type coalescer struct {
 	overgrown overgrown
 }
 
+// edit is what a tick does to one key. Old and New share a sort key, though perhaps not their key's bytes; both may be no row.
+type edit struct {
+	Change
+	*lookup
+}
+
+// emptied returns a slice for reuse, unless a large tick has left it too large to keep.
+func emptied[T any](s []T) []T {
+	const reusable = 1 << 16
+	if cap(s) > reusable {
+		return nil
+	}
+	clear(s)
+	return s[:0]
+}
+
+// begin makes room for the lookups of some transactions.
+func (c *coalescer) begin(all []row.Transaction) {
+	c.ops, c.edits, c.truncated, c.read = emptied(c.ops), emptied(c.edits), nil, 0
+	for _, t := range all {
+		for i := range t.Ops {
+			c.ops = append(c.ops, &t.Ops[i])
+		}
+	}
+	n := len(c.ops)
+	places := 2 << bits.Len(uint(2*n)) // an op names at most two keys
+	c.lookups, c.places = slices.Grow(emptied(c.lookups), n)[:n], slices.Grow(emptied(c.places), places)[:places]
+	c.edits = slices.Grow(c.edits, n)
+}
+
 // coalesce returns the tick without its snapshot, and leaves the edits in c.edits. The version is the last whole one
 // before the transactions. It also returns those of them that are in the tick.
-func (c *coalescer) coalesce(before *reader, version uint64, all []row.Transaction) (Tick, []row.Transaction, error) {
-	const reusable = 1 << 10 // clearing a map takes as long as it ever was large
-	if c.places == nil || len(c.edits) > reusable {
-		c.places, c.edits = map[string]int{}, nil
-	}
-	clear(c.places)
-	clear(c.edits)
-	c.before, c.edits, c.truncated, c.read = before, c.edits[:0], nil, 0
-
+func (c *coalescer) coalesce(before *snapshot, turn *pager.Turn, version uint64, all []row.Transaction) (Tick, []row.Transaction, error) {
+	c.before, c.turn = before, turn
 	if len(all) == 0 {
 		return Tick{}, nil, errors.New("a tick needs a transaction")
 	}
-	c.overgrown.follow(c.schema)
-	prefetched, whole, transactions, rest := 0, 0, all, []row.Transaction(nil)
+	c.overgrown.follow(before.layout.schema)
+	lookups, whole, transactions, rest := c.lookups, 0, all, []row.Transaction(nil)
 taking:
 	for number, t := range all {
 		if !t.More && t.Version <= version {
@@ -66,13 +91,10 @@ taking:
 				transactions, rest = cutBefore(all, number, i)
 				break taking
 			}
-			prefetched--
-			if prefetched <= 0 {
-				prefetched = c.prefetcher.prefetch(before.turn, before.snapshot, all[number:], i)
-			}
-			if err := c.add(&t.Ops[i], stamp); err != nil {
+			if err := c.add(&t.Ops[i], &lookups[0], stamp); err != nil {
 				return Tick{}, nil, fmt.Errorf("at version %d: %w", t.Version, err)
 			}
+			lookups = lookups[1:]
 		}
 		if !t.More {
 			version = t.Version
@@ -98,12 +120,13 @@ taking:
 	}, transactions, nil
 }
 
-func (c *coalescer) add(op *row.Op, version uint64) error {
-	if int(op.Table) >= len(c.schema.Tables) {
+func (c *coalescer) add(op *row.Op, l *lookup, version uint64) error {
+	tables := c.before.layout.schema.Tables
+	if int(op.Table) >= len(tables) {
 		return run.Damaged("a change names table %d, which its schema lacks", op.Table)
 	}
-	t := c.schema.Tables[op.Table]
-	if !wellFormed(t, op) {
+	t := tables[op.Table]
+	if l.key == nil && op.Kind != row.Truncate {
 		return run.Damaged("a change does not fit the columns of %s", t.Name)
 	}
 	if slices.Contains(c.overgrown.tables, t) {
@@ -114,12 +137,12 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 		return nil
 	}
 	if t.Hidden {
-		c.addHidden(t, op, version)
+		c.addHidden(t, op, l, version)
 		return nil
 	}
 	next := op.Row
 	if op.Kind != row.Insert {
-		edit := c.find(t, op.Key, op.Row)
+		edit := c.find(t, l)
 		if edit.New.Row == nil {
 			return run.Damaged("it lacks a row of %s that Postgres changed", t.Name)
 		}
@@ -132,7 +155,7 @@ func (c *coalescer) add(op *row.Op, version uint64) error {
 		edit.New = Stored{}
 	}
 	if op.Kind != row.Delete {
-		edit := c.find(t, nil, next)
+		edit := c.findNew(t, op, l, next)
 		if edit.New.Row != nil {
 			return run.Damaged("it already has a row of %s that Postgres added", t.Name)
 		} else if op.Kind == row.Insert || op.Key != nil {
@@ -162,31 +185,37 @@ func hasCells(r row.Row, want int) bool {
 	return ok && n == want
 }
 
-// find returns the edit for key, or for the key of whole if key is nil. It is valid until the next call.
-func (c *coalescer) find(t *row.Table, key, whole row.Row) *Change {
-	const idSize = 4
-	c.key = binary.BigEndian.AppendUint32(c.key[:0], t.ID)
-	if key != nil {
-		c.key = t.AppendKeySortKey(c.key, key)
-	} else {
-		c.key = t.Indexes[0].AppendSortKey(c.key, whole)
-	}
-	place, ok := c.places[string(c.key)]
-	if !ok {
-		var old Stored
-		if !slices.Contains(c.truncated, t) {
-			old, _ = c.before.Get(t, c.key[idSize:])
-			if c.read += len(old.Row); c.longest != nil && bytes.Equal(old.Row, c.longest) {
-				old.Row = c.longest
-			} else {
-				old.Row = bytes.Clone(old.Row)
-			}
+// find returns the edit for a lookup's key. It is valid until the next call.
+func (c *coalescer) find(t *row.Table, l *lookup) *Change {
+	mask := len(c.places) - 1
+	at := (int(l.hash) + int(t.ID)) & mask
+	for ; c.places[at] != 0; at = (at + 1) & mask {
+		if e := &c.edits[c.places[at]-1]; e.hash == l.hash && e.Table == t && bytes.Equal(e.key, l.key) {
+			return &e.Change
 		}
-		place = len(c.edits)
-		c.places[string(c.key)] = place
-		c.edits = append(c.edits, Change{Table: t, Old: old, New: old})
 	}
-	return &c.edits[place]
+	if slices.Contains(c.truncated, t) {
+		l.old = Stored{}
+	} else if !l.done {
+		if l.search(c.turn, c.before, t); c.longest != nil && bytes.Equal(l.old.Row, c.longest) {
+			l.old.Row = c.longest
+		} else {
+			l.old.Row = bytes.Clone(l.old.Row)
+		}
+	}
+	c.read += len(l.old.Row)
+	c.edits = append(c.edits, edit{Change{Table: t, Old: l.old, New: l.old}, l})
+	c.places[at] = int32(len(c.edits))
+	return &c.edits[len(c.edits)-1].Change
+}
+
+// findNew returns the edit for the row that an op leaves, given the op's lookup.
+func (c *coalescer) findNew(t *row.Table, op *row.Op, l *lookup, next row.Row) *Change {
+	if op.Kind == row.Update && op.Key != nil { // the key may have changed
+		key := t.Indexes[0].AppendSortKey(nil, next)
+		l = &lookup{key: key, hash: filter.Of(key)}
+	}
+	return c.find(t, l)
 }
 
 func (c *coalescer) truncate(t *row.Table) {
@@ -195,7 +224,7 @@ func (c *coalescer) truncate(t *row.Table) {
 	}
 	for i := range c.edits {
 		if c.edits[i].Table == t {
-			c.edits[i] = Change{Table: t}
+			c.edits[i].Change = Change{Table: t}
 		}
 	}
 }
@@ -222,11 +251,11 @@ func (c *coalescer) changes() []Change {
 		return nil
 	}
 	changes := make([]Change, 0, len(c.edits))
-	for _, e := range c.edits {
-		switch {
+	for i := range c.edits {
+		switch e := &c.edits[i]; {
 		case e.Old.Row == nil && e.New.Row == nil, e.Table.Hidden, slices.Contains(c.truncated, e.Table):
 		case e.Old.Row == nil || e.New.Row == nil || SameKeyBytes(e.Table, e.Old.Row, e.New.Row):
-			changes = append(changes, e)
+			changes = append(changes, e.Change)
 		default: // 1.0 became 1.00, and clients know a row by its key's bytes
 			changes = append(changes, Change{Table: e.Table, Old: e.Old}, Change{Table: e.Table, New: e.New})
 		}

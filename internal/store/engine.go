@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -13,10 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/store/warm"
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/pager"
@@ -34,6 +34,7 @@ type tuning struct {
 	flushEvery       time.Duration // the longest time between flushes, which bounds the log that a restart must replay
 	flushBytes       int           // the size of the memtables at which a flush starts
 	memtableLimit    int           // their size at which ticks wait for the flush under way
+	spreadOver       int           // a tick with more ops is made on all cores, in ranges of this size
 	mostCarried      int           // how many rows a migration moves to new memtables, in place of a flush
 	trimEvery        uint64        // how many ticks pass between calls of trimDeaths
 	mergeRatio       int64         // a run is merged with the smaller ones when it is at most so many times their size
@@ -49,7 +50,7 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	durable: true, poison: invariants.Enabled, spillBytes: 48 << 20,
-	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096,
+	flushEvery: 20 * time.Second, flushBytes: 32 << 20, memtableLimit: 128 << 20, mostCarried: 4096, spreadOver: 512,
 	trimEvery: 128, mergeRatio: 4, smallRun: 256 << 10, smallMerge: 64 << 20, largestRun: 2 << 30, countSamples: 6,
 	leastIndexBudget: 64 << 20, manifestMarks: 8 << 10, leastRunLimit: 64 << 20, idleGiver: time.Second,
 }
@@ -80,12 +81,14 @@ type engine struct {
 	mu        sync.Mutex
 	changed   sync.Cond // broadcast when a flush begins or ends, when a merge or rewrite ends, and when the engine stops
 	coalescer coalescer
-	deletes   run.DeleteBatch
-	key       []byte // scratch
+	hands     []hand
+	deaths    run.Deaths
 
 	midTransaction bool // the present state has a part of a transaction, and must not be saved
 	moreToCome     bool // the last tick ended so. Otherwise that lasts only from a prune or migration to its tick's end.
-	building       bool // some index of the schema waits for a rewrite
+	building       bool // some index of the schema waits for a rewrite, or for a tick to bring it into use
+
+	unfinished []*row.Table // that the ticks of the unfinished transaction have changed
 
 	// arenaReaders is the snapshots that may still be reading the active memtables, oldest first. A dead row is unlinked
 	// from its skip lists only when the oldest of them is at or past its death.
@@ -105,7 +108,7 @@ type engine struct {
 }
 
 // openEngine starts the copy in a folder.
-func openEngine(dir folder.Dir, origin Origin, tune tuning, wanted *atomic.Pointer[indexRequest]) (*engine, error) {
+func openEngine(dir folder.Dir, origin Origin, tune tuning, wanted *atomic.Pointer[indexRequest], known []localIndex) (*engine, error) {
 	m, err := dir.Manifest(origin.Epoch.Schema) // so that the caller's tables are the copy's
 	if err != nil {
 		return nil, err
@@ -128,7 +131,7 @@ func openEngine(dir folder.Dir, origin Origin, tune tuning, wanted *atomic.Point
 		dir.RemoveStrays(m)
 		e.time.Store(m.Time)
 		e.line.Store(&m.Line)
-		err = e.start(m.Version, m.Schema, runs, wanted)
+		err = e.start(m.Version, m.Schema, runs)
 	}
 	if err != nil {
 		for _, r := range runs {
@@ -138,11 +141,12 @@ func openEngine(dir folder.Dir, origin Origin, tune tuning, wanted *atomic.Point
 		}
 		return nil, err
 	}
+	e.startWorkers(wanted, known)
 	return e, nil
 }
 
-// start runs the engine on the runs of a manifest.
-func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, wanted *atomic.Pointer[indexRequest]) error {
+// start gives the engine the runs of a manifest.
+func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile) error {
 	l, err := e.emptyLayout(schema)
 	if err != nil {
 		return err
@@ -153,9 +157,9 @@ func (e *engine) start(version uint64, schema *row.Schema, runs []*runFile, want
 		t := &l.tables[schema.Heir(r.Table).ID]
 		t.runs = append(t.runs, r)
 	}
-	l.schema, e.building = l.markUnbuilt()
+	marked, building := l.markUnbuilt()
+	e.building = building || marked != schema
 	e.publish(l, 0)
-	e.startWorkers(wanted)
 	return nil
 }
 
@@ -165,31 +169,19 @@ func (e *engine) emptyLayout(schema *row.Schema) (*layout, error) {
 	return l, e.renewArena(l, 0)
 }
 
-func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest]) {
+func (e *engine) startWorkers(wanted *atomic.Pointer[indexRequest], known []localIndex) {
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
-	e.indexer = newIndexer(ctx, e, wanted)
+	e.indexer = newIndexer(ctx, e, wanted, known)
 	e.compactor = &compactor{engine: e, short: make(chan struct{}, 1)}
 	e.compactor.reviewRoom()
+	warmer := &warm.Warmer{Pager: e.pager, WithFiles: e.withFiles, SmallFile: e.smallRun, Damaged: e.fail}
 	e.workers.Go(e.indexer.loop)
 	e.workers.Go(func() { e.flusher.loop(ctx) })
-	e.workers.Go(func() { every(ctx, e.flushEvery, e.flusher.startIfUnsaved) })
-	e.workers.Go(func() { (&warmer{engine: e}).loop(ctx) })
-	e.workers.Go(func() { reviewBudget(ctx, e.pager) })
+	e.workers.Go(func() { clock.Every(ctx, e.flushEvery, e.flusher.startIfUnsaved) })
+	e.workers.Go(func() { warmer.Run(ctx) })
+	e.workers.Go(func() { warm.ReviewBudget(ctx, e.pager) })
 	e.compactor.start(ctx, &e.workers)
-}
-
-func every(ctx context.Context, gap time.Duration, do func()) {
-	ticker := time.NewTicker(gap)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			do()
-		}
-	}
 }
 
 // renewArena gives a layout empty memtables in a new arena, which has room for at least need bytes of rows.
@@ -298,19 +290,19 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		e.fail(err)
 		return Tick{}, err
 	}
-	before := &reader{snapshot: e.current, turn: e.pager.Turn(), smallestFirst: true}
-	e.coalescer.schema, e.deletes.Turn = e.current.layout.schema, before.turn
+	before := e.current.layout
 	var tick Tick
-	err = run.Guard(func() (err error) {
-		tick, transactions, err = e.coalescer.coalesce(before, e.version.Load(), transactions)
-		return err
-	})
-	err = cmp.Or(before.Close(), err)
+	if err = e.lookUp(transactions); err == nil {
+		err = run.Guard(func() (err error) {
+			tick, transactions, err = e.coalescer.coalesce(e.current, e.hands[0].turn, e.version.Load(), transactions)
+			return err
+		})
+	}
 	if err == nil {
 		err = e.makeRoom(tick.More)
 	}
 	if err == nil {
-		err = run.Guard(func() error { e.write(e.coalescer.truncated, e.coalescer.edits); return nil })
+		err = run.Guard(func() error { return e.write(before) })
 	}
 	if err != nil {
 		if errors.Is(err, ErrDamaged) || schema != nil || pruned != nil {
@@ -333,8 +325,20 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 	}
 	tick.Snapshot, tick.Schema = e.snapshot(), schema
 	tick.notePruned(pruned)
+	e.noteUnfinished(&tick)
 	checkTick(tick)
 	return tick, nil
+}
+
+// lookUp gives the coalescer a lookup for each op.
+func (e *engine) lookUp(transactions []row.Transaction) error {
+	c := &e.coalescer
+	c.begin(transactions)
+	for i := range e.hands {
+		e.hands[i].keys = emptied(e.hands[i].keys)
+	}
+	var read atomic.Int64
+	return e.spreadRanges(len(c.ops), func(h *hand, from, to int) { h.findAll(e.current, c.ops[from:to], c.lookups[from:to], &read) })
 }
 
 // shedCopies follows a tick with a very long row. An op of a few bytes makes several copies of such a row, so the next
@@ -351,10 +355,13 @@ func (e *engine) shedCopies() {
 // makeRoom returns once the active arena has room for the tick, and starts a flush if one is due. It waits only if
 // changes come faster than the disk takes them, or than merges free its room.
 func (e *engine) makeRoom(more bool) error {
-	e.compactor.expect(e.roomNeeded())
+	l, need := e.current.layout, e.roomNeeded()
+	e.compactor.expect(need)
 	entering := more && !e.midTransaction // nothing can be saved until the transaction ends, so save now
 	for e.failed() == nil {
-		l, need := e.current.layout, e.roomNeeded()
+		if l != e.current.layout {
+			l, need = e.current.layout, e.roomNeeded()
+		}
 		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit
 		switch {
 		case e.compactor.delaysTicks():
@@ -369,57 +376,6 @@ func (e *engine) makeRoom(more bool) error {
 	return e.failed()
 }
 
-// roomNeeded returns the most that the tick can take of an arena. It can change whenever the lock is let go, since it
-// depends on the local indexes.
-func (e *engine) roomNeeded() (need int) {
-	tables := e.current.layout.tables
-	for _, t := range e.coalescer.truncated {
-		need += tables[t.ID].active.Need(nil)
-	}
-	for _, edit := range e.coalescer.edits {
-		need += tables[edit.Table.ID].active.Need(edit.New.Row)
-	}
-	return need
-}
-
-// write makes the edits, and stamps them with the number of the next tick. No snapshot has that number until they are
-// all made, so readers go on meanwhile and see none of them.
-func (e *engine) write(truncated []*row.Table, edits []Change) {
-	l, tick := e.current.layout, e.current.tick+1
-	for len(e.arenaReaders) > 1 && e.arenaReaders[0].isReleased() {
-		e.arenaReaders = e.arenaReaders[1:]
-	}
-	l.active.UnlinkDead(e.arenaReaders[0].tick)
-	if len(truncated) > 0 {
-		l = l.clone()
-		e.truncate(l, truncated)
-	}
-	for _, edit := range edits {
-		t := &l.tables[edit.Table.ID]
-		if edit.Old.Row != nil {
-			e.key = edit.Table.Indexes[0].AppendSortKey(e.key[:0], edit.Old.Row)
-			e.markDead(t, e.key, tick)
-		}
-		if edit.New.Row != nil {
-			t.active.Insert(edit.New.Row, edit.New.Version, tick)
-		}
-	}
-	l.active.Finish()
-	e.deletes.Finish()
-	e.publish(l, tick)
-	if tick%e.trimEvery == 0 {
-		e.trimDeaths()
-	}
-}
-
-// truncate empties some tables of a layout that has not been published.
-func (e *engine) truncate(l *layout, tables []*row.Table) {
-	for _, t := range tables {
-		e.flusher.retire(l.tables[t.ID].runs...)
-		l.tables[t.ID] = layers{active: l.active.NewTable(t, l.tables[t.ID].localSpecs()), locals: l.tables[t.ID].locals}
-	}
-}
-
 // trimDeaths frees the records of the deaths that every retained snapshot already sees. It spares the runs that are being
 // copied, because a merge reads them at its own tick without retaining a snapshot.
 func (e *engine) trimDeaths() {
@@ -431,26 +387,4 @@ func (e *engine) trimDeaths() {
 			}
 		}
 	}
-}
-
-// markDead marks the live row with a primary sort key as dead from a tick onwards. It tries the smallest layers first,
-// since a row that changes has often changed lately.
-func (e *engine) markDead(t *layers, key []byte, tick uint64) {
-	hash := filter.Of(key)
-	for _, l := range slices.Backward(t.all) {
-		var ref uint64
-		var ok bool
-		if r, isRun := l.(*run.Run); isRun {
-			ref, ok = e.deletes.MarkDead(r, key, hash, tick)
-		} else {
-			ref, ok = l.(*memtable.Table).MarkDead(key, hash, tick)
-		}
-		if ok {
-			if died := e.beingCopied[l]; died != nil {
-				*died = append(*died, ref)
-			}
-			return
-		}
-	}
-	panic("a row that was just read is gone")
 }

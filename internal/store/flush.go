@@ -103,6 +103,25 @@ func (fl *flusher) sync() error {
 	return fl.engine.failed()
 }
 
+// startSync returns once the present version is saved, or being saved.
+func (fl *flusher) startSync() error {
+	e := fl.engine
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for e.failed() == nil {
+		switch f := fl.underWay; {
+		case fl.saved == e.version.Load(), f != nil && f.whole && f.version == e.version.Load():
+			return nil
+		case e.midTransaction:
+			return errMidTransaction
+		case f == nil:
+			return fl.start(0)
+		}
+		fl.await()
+	}
+	return e.failed()
+}
+
 // awaitWholeTick lets a tick that has pruned or migrated end, and reports whether no transaction is then left open.
 func (e *engine) awaitWholeTick() bool {
 	e.mu.Lock()

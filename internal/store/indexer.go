@@ -15,6 +15,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/folder"
+	"github.com/levada-sync/levada/internal/store/localindex"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/cores"
 )
@@ -33,9 +34,9 @@ type indexer struct {
 	woken   chan struct{}
 	latest  atomic.Pointer[indexReport]
 
-	mu     sync.Mutex // held for a whole pass
-	number int        // of the next new index
-	costs  map[uint64]*indexCost
+	mu       sync.Mutex // held for a whole pass
+	numbered localindex.Numbers
+	costs    map[uint64]*indexCost
 }
 
 // indexCost is what is remembered of a wanted index from pass to pass.
@@ -62,8 +63,8 @@ const (
 
 var errReplan = errors.New("the wanted indexes or the schema changed during a pass")
 
-func newIndexer(ctx context.Context, e *engine, wanted *atomic.Pointer[indexRequest]) *indexer {
-	n := &indexer{engine: e, request: wanted, ctx: ctx, woken: make(chan struct{}, 1), number: firstLocalNumber}
+func newIndexer(ctx context.Context, e *engine, wanted *atomic.Pointer[indexRequest], known []localIndex) *indexer {
+	n := &indexer{engine: e, request: wanted, ctx: ctx, woken: make(chan struct{}, 1), numbered: known}
 	n.latest.Store(&indexReport{outdated: make(chan struct{})})
 	return n
 }
@@ -170,13 +171,13 @@ func (n *indexer) choose(report *indexReport) ([]localIndex, error) {
 	chosen, costs := make([]localIndex, len(report.statuses)), map[uint64]*indexCost{}
 	for i, spec := range report.request.specs {
 		status := &report.statuses[i]
-		local, ok := defineLocal(spec, l.schema)
+		local, ok := localindex.Define(spec, l.schema)
 		if !ok {
 			status.State = IndexInvalid
 			continue
 		}
 		t, limit := &l.tables[local.Index.Table.ID], budget
-		if j := slices.IndexFunc(t.locals, local.same); j >= 0 {
+		if j := slices.IndexFunc(t.locals, local.Same); j >= 0 {
 			local = t.locals[j]
 		} else if !spec.Trigram && slices.ContainsFunc(t.usable, local.Index.Same) {
 			status.State = IndexProvided
@@ -201,9 +202,8 @@ func (n *indexer) choose(report *indexReport) ([]localIndex, error) {
 		if t.ready(local) {
 			status.State, status.BuildTime = IndexReady, cost.buildTime
 		}
-		if local.Index.Number == unnumbered {
-			local.Index.Number, n.number = n.number, n.number+1
-			local.revisions.Store(local.Index.Table, local.Index)
+		if !local.Numbered() {
+			local = n.numbered.Give(local)
 		}
 		chosen[i], used = local, used+status.Bytes
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -194,11 +195,11 @@ func TestColdReadsWaitForTheDiskTogether(t *testing.T) {
 	var waited waits
 	ReadFor(r, pager.Log, &waited)
 
-	var ops []row.Op
+	var ops []*row.Op
 	for id := 0; id < rows; id += 161 {
-		ops = append(ops, remove(id))
+		ops = append(ops, new(remove(id)))
 	}
-	new(prefetcher).prefetch(r.(*reader).turn, snapshot, []row.Transaction{{Ops: ops}}, 0)
+	(&finder{turn: r.(*reader).turn}).findAll(snapshot, ops, make([]lookup, len(ops)), new(atomic.Int64))
 	for _, op := range ops {
 		if _, ok := r.Get(table, table.AppendKeySortKey(nil, op.Key)); !ok {
 			t.Fatal("a row is missing")

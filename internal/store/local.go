@@ -2,61 +2,16 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/store/localindex"
 )
 
 // IndexSpec asks for a local index: one that the node builds in its own copy, and that Postgres knows nothing of.
-//
-// The table may be that of any schema of the epoch. The spec follows the table and its columns through migrations.
-type IndexSpec struct {
-	Table *row.Table
-	// Order is the index's columns. The columns of the primary key are added at its end, as for every index.
-	Order []row.Sort
-	// Only makes the index partial, as in row.Index.
-	Only []row.Restriction
-	// Trigram asks for an index that serves Reader.Search. Order must then be one column of text, JSON or an
-	// array, and Only empty.
-	Trigram bool
-	// Words, together with Trigram, asks for an index that serves Reader.SearchWords instead. Order is then columns of text.
-	Words bool
-}
+type IndexSpec = localindex.Spec
 
-// String describes the index for people, for example "issue (team_id, updated_at desc) where state".
-func (s IndexSpec) String() string {
-	var order, only []string
-	for _, sort := range s.Order {
-		if order = append(order, s.Table.Columns[sort.Column].Name+sort.Path.String()); sort.Desc {
-			order[len(order)-1] += " desc"
-		}
-		if sort.NullsLow {
-			order[len(order)-1] += map[bool]string{false: " nulls first", true: " nulls last"}[sort.Desc]
-		}
-	}
-	for _, r := range s.Only {
-		only = append(only, s.Table.Columns[r.Column].Name)
-	}
-	text := s.Table.Name + " (" + strings.Join(order, ", ") + ")"
-	switch {
-	case s.Words:
-		return text + " by words"
-	case s.Trigram && len(s.Order) > 0 && s.Table.Type(s.Order[0].Column).HasTokens():
-		return text + " by contents"
-	case s.Trigram:
-		return text + " by trigrams"
-	case only != nil:
-		return text + " where " + strings.Join(only, " and ")
-	}
-	return text
-}
+type localIndex = localindex.Index
 
 // IndexState says what has become of a wanted index.
 type IndexState string
@@ -94,9 +49,9 @@ func (status IndexStatus) In(of Snapshot) IndexStatus {
 		return status
 	}
 	l := s.layout
-	if local, ok := defineLocal(status.Spec, l.schema); ok {
+	if local, ok := localindex.Define(status.Spec, l.schema); ok {
 		t := &l.tables[local.Index.Table.ID]
-		if i := slices.IndexFunc(t.locals, local.same); i >= 0 && t.ready(t.locals[i]) {
+		if i := slices.IndexFunc(t.locals, local.Same); i >= 0 && t.ready(t.locals[i]) {
 			return status
 		}
 	}
@@ -163,114 +118,12 @@ func (w *indexRequest) pending() []IndexStatus {
 	return statuses
 }
 
-// localIndex is a local index as one revision of its table has it.
-type localIndex struct {
-	run.Local
-	// revisions maps a *row.Table to the *row.Index for that revision. All revisions of the index share the map, so that
-	// a reader of an earlier schema keeps getting the same pointer.
-	revisions *sync.Map
-}
-
-func searchable(t *row.Type) bool { return t.Kind == row.Text || t.HasTokens() }
-
-// defineLocal returns the index that a spec asks of a schema, without a number, or false if the spec is invalid there.
-func defineLocal(spec IndexSpec, schema *row.Schema) (localIndex, bool) {
-	t := schema.Heir(spec.Table)
-	if t == nil || t.Hidden {
-		return localIndex{}, false
-	}
-	x := moveIndex(&row.Index{Table: spec.Table, Order: spec.Order, Only: spec.Only, Number: unnumbered}, t)
-	unordered := func(s row.Sort) bool { return t.Type(s.Column).Ordered() == (s.Path != "") }
-	switch {
-	case x == nil:
-		return localIndex{}, false
-	case !spec.Trigram && (slices.ContainsFunc(x.Order, unordered) ||
-		slices.ContainsFunc(x.Only, func(r row.Restriction) bool { return !t.Type(r.Column).Ordered() })):
-		return localIndex{}, false
-	case !spec.Trigram:
-		x.Order = t.TotalOrder(x.Order)
-	case len(x.Order) == 0 || len(x.Order) > 1 && !spec.Words || len(x.Only) > 0 || !searchable(t.Type(x.Order[0].Column)):
-		return localIndex{}, false
-	}
-	local := run.Local{Index: x, Trigram: spec.Trigram, Words: spec.Words}
-	local.ID = localID(local)
-	return localIndex{local, new(sync.Map)}, true
-}
-
-// moveIndex returns an index of the same columns in another revision of the table, or nil if one of them is not there.
-func moveIndex(x *row.Index, to *row.Table) *row.Index {
-	moved := &row.Index{Table: to, Order: slices.Clone(x.Order), Only: slices.Clone(x.Only), Number: x.Number}
-	move := func(place *int) bool {
-		was := &x.Table.Columns[*place]
-		*place = slices.IndexFunc(to.Columns, func(c row.Column) bool { return c.ID == was.ID && c.Type.Kind == was.Type.Kind })
-		return *place >= 0
-	}
-	for i := range moved.Order {
-		if !move(&moved.Order[i].Column) {
-			return nil
-		}
-	}
-	for i := range moved.Only {
-		if !move(&moved.Only[i].Column) {
-			return nil
-		}
-	}
-	return moved
-}
-
-// localID hashes everything that the bytes of a side file depend on, apart from its run.
-func localID(l run.Local) uint64 {
-	const formatVersion = 6
-	x, hash := l.Index, xxhash.New()
-	describe := func(values ...any) { _ = json.NewEncoder(hash).Encode(values) } // none of these can fail
-	describe(formatVersion, l.Trigram, l.Words, x.Table.Name, x.Table.Birth)
-	describeUse := func(place int, use any) {
-		c := &x.Table.Columns[place]
-		describe(c.ID, c.Type, c.Missing, use)
-	}
-	for _, s := range x.Order {
-		describeUse(s.Column, [...]any{s.Desc, s.NullsLow, s.Path})
-	}
-	for _, r := range x.Only {
-		describeUse(r.Column, r.Ranges)
-	}
-	return hash.Sum64()
-}
-
-// firstLocalNumber is above the number of any index that a table has of its own.
-const firstLocalNumber = 1 << 16
-
-// unnumbered is the number of a local index that has not been chosen yet. Only a primary index has 0.
-const unnumbered = -1
-
-// in returns the index as another revision of its table has it. It reports false if the entries would not be the same
-// there, because a column is gone or the labels of an enum have another order.
-func (l localIndex) in(t *row.Table) (localIndex, bool) {
-	if l.Index.Table == t {
-		return l, true
-	}
-	known, ok := l.revisions.Load(t)
-	if !ok {
-		moved := moveIndex(l.Index, t)
-		if moved == nil || !moved.Same(l.Index) {
-			return l, false
-		}
-		known, _ = l.revisions.LoadOrStore(t, moved)
-	}
-	l.Index = known.(*row.Index)
-	return l, true
-}
-
-func (l localIndex) same(other localIndex) bool {
-	return l.Trigram == other.Trigram && l.Words == other.Words && l.Index.Same(other.Index)
-}
-
 // carryLocals moves the local indexes to the tables of a layout's new schema, and drops those that cannot follow.
 func (l *layout) carryLocals() {
 	for id, t := range l.schema.Tables {
 		var kept []localIndex
 		for _, local := range l.tables[id].locals {
-			if local, ok := local.in(t); ok {
+			if local, ok := local.In(t); ok {
 				kept = append(kept, local)
 			}
 		}

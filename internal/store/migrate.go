@@ -56,7 +56,7 @@ func (e *engine) migrate(transactions []row.Transaction) ([]row.Transaction, *ro
 		}
 		return rest, e.current.layout.schema, nil
 	}
-	if !e.building {
+	if !e.building || e.midTransaction || len(transactions) > 0 && transactions[len(transactions)-1].More { // which may be undone
 		return transactions, nil, nil
 	}
 	schema, building := e.current.layout.markUnbuilt()
@@ -183,10 +183,10 @@ func hidden(t *row.Table) bool { return t.Hidden }
 
 // addHidden changes a table that is being backfilled, and so may lack any row. An update that does not carry all of such a
 // row is passed over: the fill has yet to bring it.
-func (c *coalescer) addHidden(t *row.Table, op *row.Op, version uint64) {
+func (c *coalescer) addHidden(t *row.Table, op *row.Op, l *lookup, version uint64) {
 	next := op.Row
 	if op.Kind == row.Update || op.Kind == row.Delete {
-		edit := c.find(t, op.Key, op.Row)
+		edit := c.find(t, l)
 		if len(op.Kept) > 0 && op.Kind == row.Update {
 			if edit.New.Row == nil {
 				return
@@ -198,6 +198,6 @@ func (c *coalescer) addHidden(t *row.Table, op *row.Op, version uint64) {
 		edit.New = Stored{}
 	}
 	if op.Kind != row.Delete {
-		c.find(t, nil, next).New = Stored{next, version}
+		c.findNew(t, op, l, next).New = Stored{next, version}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/localindex"
 )
 
 // alter returns the next schema, in which a table has gained or lost a column or an index, and has the model follow.
@@ -98,7 +99,7 @@ func (w *world) checkLocalsUnder(t *testing.T, s *Store, schema *row.Schema) {
 		want := recast(w.rows[table.ID], now, table)
 		must(t, w.compareSearches(r, table, want))
 		for _, x := range r.Indexes(table) {
-			if x.Number >= firstLocalNumber {
+			if x.Number >= localindex.FirstNumber {
 				must(t, w.compareScans(r, x, want))
 			}
 		}

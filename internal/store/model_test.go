@@ -12,6 +12,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/load"
+	"github.com/levada-sync/levada/internal/store/localindex"
 )
 
 func testOrigin() Origin {
@@ -81,7 +82,7 @@ const exactCounts = 1 << 20
 func (w *world) tuning() tuning {
 	flushBytes := 1 << (8 + w.IntN(11))
 	return tuning{
-		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour,
+		spillBytes: 1 << (14 + w.IntN(8)), flushEvery: time.Hour, spreadOver: flushBytes % 11,
 		flushBytes: flushBytes, memtableLimit: flushBytes << w.IntN(8), mostCarried: flushBytes % 7 * 20,
 		mergeRatio: int64(w.IntN(5)), smallRun: 1 << w.IntN(14), smallMerge: 1 << (10 + w.IntN(12)),
 		trimEvery: 1 + uint64(flushBytes%3), countSamples: exactCounts, leastIndexBudget: 1 << 30,
@@ -341,7 +342,7 @@ func awaitIndexes(t testing.TB, s *Store) {
 	defer snapshot.Release()
 	r := snapshot.Reader()
 	for _, status := range s.IndexStatus() {
-		local, has := defineLocal(status.Spec, schema)
+		local, has := localindex.Define(status.Spec, schema)
 		if has && local.Trigram {
 			_, _, has = r.Search(local.Index.Table, local.Index.Order[0].Column, [][]byte{[]byte("abc")})
 		} else if has {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store/localindex"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
@@ -135,10 +136,10 @@ func (t *oldTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
 	defer r.Close() // nothing is read, so nothing fails
 	lost := func(s row.Sort) bool { return t.left.Columns[s.Column].Name == "" }
 	return slices.ContainsFunc(r.Indexes(t.table), func(x *row.Index) bool {
-		if x.Number < firstLocalNumber || lost(x.Order[0]) && x.Only == nil {
+		if x.Number < localindex.FirstNumber || lost(x.Order[0]) && x.Only == nil {
 			return false
 		}
-		moved := moveIndex(x, later.Tables[t.table.ID])
+		moved := localindex.Move(x, later.Tables[t.table.ID])
 		return moved == nil || !moved.Same(x) || slices.ContainsFunc(x.Order, lost)
 	})
 }

@@ -70,7 +70,7 @@ func OpenWithin(dir string, memory int64) (*Store, error) {
 // to some thousands of rows, so that a simulation does not depend on when runs happen to be flushed and merged.
 func OpenVolatile(dir string) (*Store, error) {
 	tune := defaultTuning
-	tune.durable, tune.poison, tune.deterministic, tune.countSamples = false, true, true, 1024
+	tune.durable, tune.poison, tune.deterministic, tune.countSamples, tune.spreadOver = false, true, true, 1024, 8
 	return open(dir, tune)
 }
 
@@ -116,9 +116,9 @@ func (s *Store) mountSaved() error {
 	return s.mount(origin)
 }
 
-// mount opens the copy. Damage is a state, and not an error.
-func (s *Store) mount(origin Origin) error {
-	e, err := openEngine(s.dir, origin, s.tuning, &s.request)
+// mount opens the copy, whose readers may already know some local indexes. Damage is a state, and not an error.
+func (s *Store) mount(origin Origin, known ...localIndex) error {
+	e, err := openEngine(s.dir, origin, s.tuning, &s.request, known)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("open the copy in %s: %w", s.dir.Path, err)
 	}
@@ -279,18 +279,6 @@ func (s *Store) Sync() error {
 		return err
 	}
 	return e.flusher.sync()
-}
-
-// Rollback drops the pieces of an unfinished transaction, by opening what was last saved. That is usually the
-// version before the transaction, but may be an earlier one: ask Version.
-func (s *Store) Rollback() error {
-	if _, err := s.whole(); err != nil {
-		return nil // there is nothing to go back to, as State says
-	}
-	_ = s.Sync() // the less it saves, the further back we go
-	origin := s.Origin()
-	s.set(origin, nil, nil)
-	return s.mount(origin)
 }
 
 // Close saves the copy, as far as it is whole, and unlocks the folder.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/store/localindex"
 	"github.com/levada-sync/levada/internal/store/memtable"
 	"github.com/levada-sync/levada/internal/store/run"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -40,10 +41,10 @@ func (t *layers) parts(x *row.Index) *indexParts {
 			return &t.indexes[i]
 		}
 	}
-	if x.Number < firstLocalNumber {
+	if x.Number < localindex.FirstNumber {
 		return new(t.ownParts(x))
 	}
-	if i := slices.IndexFunc(t.locals, localIndex{Local: run.Local{Index: x}}.same); i >= 0 {
+	if i := slices.IndexFunc(t.locals, localIndex{Local: run.Local{Index: x}}.Same); i >= 0 {
 		return new(t.localParts(x, t.locals[i].ID))
 	}
 	return &indexParts{index: x, lacking: t.all}
@@ -147,7 +148,7 @@ func (t *layers) scannable(table *row.Table) (usable []*row.Index) {
 		}
 	}
 	for _, local := range t.locals {
-		if moved, ok := local.in(table); ok && !local.Trigram && t.ready(local) {
+		if moved, ok := local.In(table); ok && !local.Trigram && t.ready(local) {
 			usable = append(usable, moved.Index)
 		}
 	}

@@ -33,7 +33,6 @@ func (e *engine) prune(transactions []row.Transaction) ([]row.Transaction, *row.
 			e.pruneMemtable(layer.(*memtable.Table), portion, tick)
 		}
 	}
-	l.active.Finish()
 	e.publish(l, tick)
 	e.changed.Broadcast() // the runs are now worth merging
 	return rest, table, nil
@@ -41,16 +40,12 @@ func (e *engine) prune(transactions []row.Transaction) ([]row.Transaction, *row.
 
 func (e *engine) pruneMemtable(rows *memtable.Table, portion row.Portion, tick uint64) {
 	var scan memtable.Scan
-	var keys [][]byte
 	for more := scan.Start(rows, 0, nil, pastAll, filter.Any, false, tick); more; more = scan.Next() {
 		if cells, _ := scan.Row(); portion.Has(rows.Table(), cells) {
-			keys = append(keys, scan.Key())
-		}
-	}
-	for _, key := range keys {
-		ref, _ := rows.MarkDead(key, filter.Of(key), tick)
-		if died := e.beingCopied[rows]; died != nil {
-			*died = append(*died, ref)
+			rows.MarkDead(scan.Ref(), tick)
+			if died := e.beingCopied[rows]; died != nil {
+				*died = append(*died, scan.Ref())
+			}
 		}
 	}
 }

@@ -20,13 +20,12 @@ import (
 var pastAll = []byte{0xff}
 
 type reader struct {
-	snapshot      *snapshot
-	turn          *pager.Turn // nil if all of the copy was in memory when the reader was made
-	worker        Worker      // or nil
-	smallestFirst bool        // the rows that it gets have mostly changed lately, so it tries the largest run last
-	spare         *cursor     // closed ones, chained
-	lent          []row.Row
-	err           error
+	snapshot *snapshot
+	turn     *pager.Turn // nil if all of the copy was in memory when the reader was made
+	worker   Worker      // or nil
+	spare    *cursor     // closed ones, chained
+	lent     []row.Row
+	err      error
 }
 
 // Worker is the task for which a reader works.
@@ -56,10 +55,7 @@ func (r *reader) Get(t *row.Table, sortKey []byte) (Stored, bool) {
 	defer run.Recover(debug.SetPanicOnFault(true), &r.err)
 	layers, hash := &r.snapshot.layout.tables[t.ID], filter.Of(sortKey)
 	mapped.Fetch(layers.filterSpans(make([]mapped.Span, 0, manyRuns), hash)...) // they arrive while the largest run is searched
-	for i, l := range layers.all {
-		if r.smallestFirst {
-			l = layers.all[len(layers.all)-1-i]
-		}
+	for _, l := range layers.all {
 		if found, ok := r.find(l, sortKey, hash); ok {
 			if layers.direct != t {
 				found.Row = t.From(tableOf(l)).Row(found.Row)

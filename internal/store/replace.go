@@ -100,7 +100,7 @@ func (e *engine) addSides(r *replacement, pace func() error) error {
 
 // catchUp marks as dead in the new run the rows that have died in each source.
 func (r *replacement) catchUp(turn *pager.Turn, died [][]uint64) {
-	var ahead prefetcher
+	ahead := finder{turn: turn}
 	var deletes run.DeleteBatch
 	deletes.Turn = turn
 	for i, refs := range died {
@@ -111,7 +111,7 @@ func (r *replacement) catchUp(turn *pager.Turn, died [][]uint64) {
 				key := tableOf(r.sources[i]).Indexes[0].AppendSortKey(nil, cells)
 				keys[j] = wantedKey{[]*runFile{r.run}, key, filter.Of(key)}
 			}
-			ahead.fetch(turn, slices.Clone(keys))
+			ahead.prefetch(slices.Clone(keys))
 			for _, one := range keys {
 				// Every snapshot that will have the run is later than the true death, and only its manifest is earlier.
 				if _, ok := deletes.MarkDead(r.run.Run, one.key, one.hash, r.tick+1); !ok {

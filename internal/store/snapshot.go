@@ -212,3 +212,22 @@ func (s *snapshot) Release() {
 		s.layout.each((*owners).release)
 	}
 }
+
+// withFiles calls use with the runs and side files, smallest first. They stay mapped meanwhile.
+func (e *engine) withFiles(use func([]*run.Mapping)) {
+	now := e.snapshot()
+	kept := now.another()
+	now.Release()
+	defer kept.Release()
+	var files []*run.Mapping
+	for _, t := range kept.layout.tables {
+		for _, r := range t.runs {
+			files = append(files, &r.Mapping)
+		}
+		for _, side := range t.sides {
+			files = append(files, &side.Mapping)
+		}
+	}
+	slices.SortFunc(files, func(a, b *run.Mapping) int { return cmp.Compare(a.Size(), b.Size()) })
+	use(files)
+}

@@ -15,7 +15,7 @@
 //     a run with the columns and indexes of a new schema. Until then, its rows are cast as they are read (migrate.go,
 //     rewrite.go).
 //   - The indexer builds the local indexes that the node wants for its queries (local.go, indexer.go).
-//   - The warmer reads the runs into memory, as far as the budget has room (memory.go). Package pager keeps that budget.
+//   - Package warm reads the runs into memory, as far as the budget has room. Package pager keeps that budget.
 //
 // The files belong to package folder. Package load makes a first copy, and package checkpoint moves one between nodes.
 //
@@ -23,7 +23,8 @@
 // after a crash the copy opens at the version of its last manifest, which is never in the middle of a transaction. It
 // has no write-ahead log, since the change log can replay whatever was lost.
 //
-// One goroutine applies transactions. Any number of goroutines may read snapshots, each through a Reader of its own.
+// One goroutine applies transactions, and shares the work of a large tick among all cores (write.go).
+// Any number of goroutines may read snapshots, each through a Reader of its own.
 package store
 
 import (

@@ -2,7 +2,12 @@
 //
 // It promises that a Sink sees a copy only after it has caught up, and that a tick without More ends at a commit. Whatever has
 // arrived since the last tick becomes the next, so ticks grow with the load instead of queuing up. While Postgres or the log is
-// down, ticks merely stop. A Ticker belongs to one goroutine, and its Progress is for any.
+// down, ticks merely stop.
+//
+// A large commit is a pipeline: while one tick of it is applied, the next is fetched and decoded, and Postgres may still be
+// sending the rest. If that never comes, the copy goes back to the version before, and the series goes on from there.
+//
+// A Ticker belongs to one goroutine, and its Progress is for any.
 package apply
 
 import (
@@ -68,6 +73,10 @@ type Ticker struct {
 	overgrown     []*row.Table      // as in the last tick
 	askedToHide   time.Time         // those tables
 	compared      time.Time
+
+	ahead      chan portion // is set while the next pieces of a commit are gathered beside a tick
+	mayBeEarly bool         // there is a sink, and no commit has broken off at this version
+	undoable   bool         // the copy has early pieces of a commit that has still not all arrived
 }
 
 // Start begins at the copy's version. The Ticker must be closed.
@@ -86,6 +95,9 @@ func Start(config Config) *Ticker {
 
 // Close drops an unfinished transaction from the copy. It needs every snapshot to have been released.
 func (t *Ticker) Close() {
+	if t.ahead != nil {
+		<-t.ahead // its context has ended
+	}
 	t.feed.Close()
 	t.config.Mender.End()
 	if t.needsRollback && t.copy.State() == store.Whole {
@@ -95,39 +107,52 @@ func (t *Ticker) Close() {
 	}
 }
 
-// read waits for transactions. After a lost slot, it first gives those that mend the copy.
-func (t *Ticker) read(ctx context.Context) (transactions []row.Transaction, err error) {
-	if len(t.rest) > 0 {
-		return t.rest, nil
+// read leaves in t.rest the next transactions. After a lost slot, it first gives those that mend the copy.
+func (t *Ticker) read(ctx context.Context) error {
+	var p portion
+	if t.ahead != nil {
+		p, t.ahead = <-t.ahead, nil
+	} else {
+		p = t.gather(ctx, oneTick, !t.needsRollback, t.mayBeEarly && !t.needsRollback)
 	}
-	if transactions, err = t.config.Mender.Next(!t.needsRollback); len(transactions) == 0 && err == nil {
-		transactions, err = t.feed.Next(ctx)
-		if err == nil && t.copy.Committed().IsZero() && t.feed.History() != t.copy.Origin().History {
-			return nil, ErrUnproven
-		} else if err == nil {
-			transactions = t.feed.AppendBacklog(ctx, transactions, min(t.progress.Behind()/4, backlogPatience))
-		}
+	if p.err != nil {
+		return p.err
 	}
-	if errors.Is(err, changelog.ErrGap) && !t.needsRollback {
-		if err = t.config.Mender.Cross(ctx, err, t.known); err == nil {
-			return t.read(ctx)
-		}
+	t.rest, t.known = p.transactions, p.history
+	if p.more() {
+		ahead := make(chan portion, 1)
+		t.ahead = ahead
+		go func() { ahead <- t.gather(ctx, furtherTick, false, p.early) }()
 	}
-	return transactions, err
+	first := p.early && !t.undoable
+	if t.undoable = p.early; first {
+		return t.copy.Savepoint()
+	}
+	return nil
 }
 
 // next waits for transactions and applies them. It also returns when it began to apply them.
-func (t *Ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
-	if err := t.hideOvergrown(ctx); err != nil {
-		return store.Tick{}, time.Now(), err
+func (t *Ticker) next(ctx context.Context) (_ store.Tick, began time.Time, err error) {
+	err = t.hideOvergrown(ctx)
+	for err == nil && len(t.rest) == 0 {
+		err = t.read(ctx)
+		switch gap := errors.Is(err, changelog.ErrGap); {
+		case !gap && !errors.Is(err, changelog.ErrAbandoned):
+		case t.undoable:
+			tick, err := t.undo(err)
+			return tick, time.Now(), err
+		case t.needsRollback:
+		case gap:
+			err = t.config.Mender.Cross(ctx, err, t.known)
+		default:
+			t.readAgain()
+			err = nil
+		}
 	}
-	transactions, err := t.read(ctx)
-	began := time.Now()
-	if err != nil {
+	if began = time.Now(); err != nil {
 		return store.Tick{}, began, err
 	}
-	t.known = t.feed.History()
-	tick, err := t.apply(transactions)
+	tick, err := t.apply()
 	t.progress.history.Store(&History{ID: t.known, Loaded: t.loaded, Ledger: t.config.Ledger, Line: t.copy.Line()})
 	t.progress.ticks.Add(1)
 	t.needsRollback, t.overgrown = err != nil || tick.More, tick.Overgrown
@@ -135,6 +160,23 @@ func (t *Ticker) next(ctx context.Context) (store.Tick, time.Time, error) {
 		t.saveConfiguration(tick)
 	}
 	return tick, began, err
+}
+
+// readAgain follows a commit that has broken off. Whatever comes next is applied only once it has all arrived.
+func (t *Ticker) readAgain() {
+	t.feed.AfterCopy()
+	t.mayBeEarly = false
+}
+
+// undo takes back the early pieces of a commit that has broken off, in a tick of the version before them.
+func (t *Ticker) undo(cause error) (store.Tick, error) {
+	t.config.Logger.Warn("undoing the start of a large commit, whose rest has not come", "reason", cause)
+	tick, err := t.copy.Undo()
+	if err == nil {
+		t.needsRollback, t.undoable, t.overgrown = false, false, nil
+		t.readAgain()
+	}
+	return tick, err
 }
 
 // hideOvergrown asks Postgres for the migration without which the copy cannot reach another version. It asks again for as long
@@ -159,10 +201,10 @@ func (t *Ticker) hideOvergrown(ctx context.Context) error {
 	return nil
 }
 
-func (t *Ticker) apply(transactions []row.Transaction) (store.Tick, error) {
-	transactions, t.rest = store.Cut(transactions)
+func (t *Ticker) apply() (store.Tick, error) {
+	transactions, rest := store.Cut(t.rest)
 	tick, err := t.copy.Apply(transactions)
-	t.rest, tick.Rest = slices.Concat(tick.Rest, t.rest), nil
+	t.rest, tick.Rest = slices.Concat(tick.Rest, rest), nil
 	return tick, err
 }
 
@@ -252,11 +294,13 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 	watching.Go(func() { stall.run(ctx) })
 	defer watching.Wait()
 	defer stop()
-	for {
+	for t.mayBeEarly = true; ; {
+		before := t.copy.Version()
 		tick, began, err := t.next(ctx)
 		if err != nil {
 			return err
 		}
+		t.mayBeEarly = t.mayBeEarly || !tick.More && tick.Version > before
 		sink.Tick(tick)
 		if t.progress.reached(tick) > skewSuspectAge && began.Sub(t.compared) > compareEvery {
 			t.compared = began

@@ -55,15 +55,19 @@ func (f *Feed) Close() {
 	}
 }
 
-// Next is changelog.Reader.Next, but for ErrNewEpoch in place of ErrOtherEpoch.
-func (f *Feed) Next(ctx context.Context) ([]row.Transaction, error) {
-	transactions, err := f.reader.Next(ctx)
+// Next is changelog.Reader.Next or NextEarly, but for ErrNewEpoch in place of ErrOtherEpoch.
+func (f *Feed) Next(ctx context.Context, early bool) ([]row.Transaction, error) {
+	next := f.reader.Next
+	if early {
+		next = f.reader.NextEarly
+	}
+	transactions, err := next(ctx)
 	for errors.Is(err, changelog.ErrOtherEpoch) {
 		// Only Postgres knows which epoch is current: the other may be a stale tailer's.
 		if Superseded(ctx, f.Upstream, f.Epoch) {
 			return nil, ErrNewEpoch
 		}
-		transactions, err = f.reader.Next(ctx)
+		transactions, err = next(ctx)
 	}
 	return transactions, err
 }
@@ -72,6 +76,9 @@ func (f *Feed) Next(ctx context.Context) ([]row.Transaction, error) {
 func (f *Feed) AppendBacklog(ctx context.Context, taken []row.Transaction, patience time.Duration) []row.Transaction {
 	return f.reader.AppendBacklog(ctx, taken, patience)
 }
+
+// Early is changelog.Reader.Early.
+func (f *Feed) Early() bool { return f.reader.Early() }
 
 // History is changelog.Reader.History.
 func (f *Feed) History() uint64 { return f.reader.History() }

@@ -240,7 +240,7 @@ func (m *Mender) beginCrossing(ctx context.Context, base *snapshot.Base) error {
 func (m *Mender) commitsAfter(version uint64, base *snapshot.Base) Commits {
 	m.feed.After(version)
 	return func(ctx context.Context) ([]row.Transaction, error) {
-		transactions, err := m.feed.Next(ctx)
+		transactions, err := m.feed.Next(ctx, false)
 		if err == nil && m.feed.History() != base.History { // nothing in the log names a snapshot
 			err = errors.New("mending has met a restart of Postgres")
 		}

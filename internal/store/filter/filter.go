@@ -1,6 +1,6 @@
 // Package filter tells, with one memory access, that an index has no key with a certain start.
 //
-// A filter knows the first column of each key, and in a primary index every run of leading columns. One goroutine may
+// A filter knows the first column of each key, and in a primary index every run of leading columns. Any goroutines may
 // add to a filter while others ask it.
 package filter
 
@@ -77,7 +77,7 @@ func (h Hash) mask() uint64 { return 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 
 
 // Add adds a hash.
 func (f Filter) Add(h Hash) {
-	if word, mask := f.place(h); *word&mask != mask {
+	if word, mask := f.place(h); atomic.LoadUint64(word)&mask != mask {
 		atomic.OrUint64(word, mask)
 	}
 }

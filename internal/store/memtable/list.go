@@ -3,10 +3,11 @@ package memtable
 import (
 	"bytes"
 	"math"
-	"math/bits"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/store/filter"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 const levels = 10 // each has a quarter of the nodes of the one below
@@ -19,6 +20,10 @@ type list struct {
 	arena *Arena
 	head  place
 	salt  filter.Hash // all lists share one filter
+
+	_     [mapped.CacheLine]byte // keeps the writer off what the readers and other writers use
+	nodes uint64                 // ever linked
+	_     [mapped.CacheLine]byte
 }
 
 // path is the last node, at each level, that comes before some place in a list.
@@ -101,13 +106,26 @@ func (a *Arena) aliveFrom(node place, key []byte, tick uint64) place {
 	return 0
 }
 
-func (a *Arena) newNode(key []byte, record place) (node place, height int) {
-	height = min(1+bits.TrailingZeros32(uint32(a.random.Uint64()))/2, levels)
-	keyWords := (len(key) + 3) / 4
-	node = a.take(4*(keyWords+2+height)) + place(keyWords+2)
+// nextHeight draws that of a new node. Of every four nodes in turn that reach a level, exactly one goes on to the next, which
+// makes a level a better sample for Count than free draws would. Which one is random, so no pattern in the keys can hurt.
+func (l *list) nextHeight() (height int) {
+	n := l.nodes
+	l.nodes++
+	for height = 1; height < levels && n%4 == rand.NewPCG(n/4, uint64(l.salt)+uint64(height)).Uint64()%4; n /= 4 {
+		height++
+	}
+	return height
+}
+
+// nodeWords returns the size of a node.
+func nodeWords(key []byte, height int) int { return (len(key)+3)/4 + 2 + height }
+
+// putNode writes an unlinked node into the words from a place on.
+func (a *Arena) putNode(at place, key []byte, record place) (node place) {
+	node = at + place(nodeWords(key, 0))
 	a.words[node-2], a.words[node-1] = uint32(len(key)), record
 	copy(a.keyOf(node), key)
-	return node, height
+	return node
 }
 
 // advance moves one level of a node's path past those that were linked before it since the path was found.

@@ -5,7 +5,7 @@
 // death, and a read names the tick at which it wants the table. A reader of an earlier tick therefore needs no copy and
 // no lock.
 //
-// One goroutine at a time may change an arena. Any number may read it meanwhile.
+// One goroutine at a time may change an arena, though it may share out the Jobs. Any number may read it meanwhile.
 package memtable
 
 import (
@@ -19,7 +19,6 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/run"
-	"github.com/levada-sync/levada/internal/store/trigram"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
@@ -45,13 +44,11 @@ type Arena struct {
 	filter filter.Filter
 
 	_        [mapped.CacheLine]byte // keeps the writer off the readers' cache line
-	used     int
+	used     atomic.Int64
 	random   rand.PCG  // always starts alike, so that the same history gives the same lists, and so the same counts
 	deadRows []deadRow // dead rows that are still in their lists, oldest first
-	pending  []listEdit
-	key      []byte
-	hashes   []filter.Hash // of the pending inserts, for the filter
-	trigrams []trigram.Hash
+	touched  []*Table  // that have rows to link or to unlink
+	jobs     []Job
 	// reserved is room for one more block of each trigram index. Need counts only a row's share of a block.
 	reserved int
 }
@@ -72,17 +69,19 @@ func NewArena(room int) (*Arena, error) {
 	}
 	mapped.AdviseHuge(b[min(len(b), mapped.HugePage):], true) // so that a quiet arena stays small
 	shared := mapped.As[uint64](b[:filterBytes])
-	return &Arena{bytes: b, words: mapped.As[uint32](b), filter: shared, used: filterBytes}, nil
+	a := &Arena{bytes: b, words: mapped.As[uint32](b), filter: shared}
+	a.used.Store(filterBytes)
+	return a, nil
 }
 
 // Close frees the arena. No row that was read from it may be touched afterwards.
 func (a *Arena) Close() { mapped.Free(a.bytes) }
 
 // Used returns the bytes that tables have taken.
-func (a *Arena) Used() int { return a.used - filterBytes }
+func (a *Arena) Used() int { return int(a.used.Load()) - filterBytes }
 
 // Room returns the bytes that are left.
-func (a *Arena) Room() int { return len(a.bytes) - a.used - a.reserved }
+func (a *Arena) Room() int { return len(a.bytes) - int(a.used.Load()) - a.reserved }
 
 // Need returns the most room that Insert can take for a row; or NewTable, given no row.
 func Need(t *row.Table, locals []run.Local, cells row.Row) int {
@@ -126,11 +125,12 @@ func nodeNeed(x *row.Index, cells row.Row) int {
 
 // take returns zeroed bytes that start at a multiple of 8.
 func (a *Arena) take(size int) place {
-	at := a.used
-	if a.used += (size + 7) &^ 7; a.used > len(a.bytes) {
-		panic(fmt.Sprintf("memtable: %d bytes were taken of an arena of %d, so Need was too low", a.used, len(a.bytes)))
+	size = (size + 7) &^ 7
+	used := int(a.used.Add(int64(size)))
+	if used > len(a.bytes) {
+		panic(fmt.Sprintf("memtable: %d bytes were taken of an arena of %d, so Need was too low", used, len(a.bytes)))
 	}
-	return place(at / 4)
+	return place((used - size) / 4)
 }
 
 func (a *Arena) from(at place) []byte { return a.bytes[4*int(at):] }
@@ -142,18 +142,17 @@ func (a *Arena) aliveAt(at place, tick uint64) bool {
 	return r.born <= tick && tick < atomic.LoadUint64(&r.died)
 }
 
-// UnlinkDead takes the rows that died at or before a tick out of their skip lists. Otherwise a row that changes in
-// every tick would leave thousands of dead entries for scans to pass. No snapshot of an earlier tick may still be read.
-func (a *Arena) UnlinkDead(tick uint64) {
-	for len(a.deadRows) > 0 && a.record(a.deadRows[0].at).died <= tick {
-		c := a.deadRows[0]
-		for i := range c.table.lists {
-			if node := a.words[c.at+recordWords+place(i)]; node != 0 {
-				a.queue(listEdit{list: &c.table.lists[i], node: node})
-			}
-		}
-		a.deadRows = a.deadRows[1:]
+// UnlinkDead has the next jobs take the rows that died at or before a tick out of their skip lists, and returns how many those
+// are. Otherwise a row that changes in every tick would leave thousands of dead entries for scans to pass. No snapshot of an
+// earlier tick may still be read.
+func (a *Arena) UnlinkDead(tick uint64) (rows int) {
+	for ; rows < len(a.deadRows) && a.record(a.deadRows[rows].at).died <= tick; rows++ {
+		dead := a.deadRows[rows]
+		dead.table.touch()
+		dead.table.stale = append(dead.table.stale, dead.at)
 	}
+	a.deadRows = a.deadRows[rows:]
+	return rows
 }
 
 // Table is the memtable of one table.
@@ -167,6 +166,8 @@ type Table struct {
 	locals   []run.Local
 	localIDs []uint64 // of the ordered local ones
 	texts    []*textIndex
+
+	fresh, stale []place // the records that the next jobs link, and unlink
 }
 
 // NewTable returns an empty memtable in the arena, which keeps the table's own indexes and some local ones.
@@ -202,31 +203,20 @@ func (t *Table) Table() *row.Table { return t.table }
 func (t *Table) Rows() int { return int(t.rows.Load()) }
 
 // Insert adds a copy of a row, born at a tick. The arena must have room, and no live row may have the same key.
-// The row can be found after the next Finish.
+// The row can be found after the next jobs.
 func (t *Table) Insert(cells row.Row, version, tick uint64) {
 	a, indexes := t.arena, place(len(t.lists))
 	at := a.take(4*int(recordWords+indexes) + len(cells))
 	*a.record(at) = record{born: tick, died: math.MaxUint64, version: version, length: uint64(len(cells))}
 	copy(a.from(at+recordWords+indexes), cells)
-	for i, x := range t.orders {
-		if !x.Has(cells) {
-			continue
-		}
-		l := &t.lists[i]
-		a.key = x.AppendEntryKey(a.key[:0], cells)
-		first := len(a.hashes)
-		a.hashes = filter.AppendAll(a.hashes, x, a.key)
-		for j := first; j < len(a.hashes); j++ {
-			a.hashes[j] ^= l.salt
-		}
-		node, height := a.newNode(a.key, at)
-		a.words[at+recordWords+place(i)] = node
-		a.queue(listEdit{list: l, node: node, height: height})
+	t.touch()
+	t.fresh = append(t.fresh, at)
+}
+
+func (t *Table) touch() {
+	if len(t.fresh)+len(t.stale) == 0 {
+		t.arena.touched = append(t.arena.touched, t)
 	}
-	for _, x := range t.texts {
-		a.addText(x, at, cells)
-	}
-	t.rows.Add(1)
 }
 
 // Row returns a row and its version.
@@ -255,12 +245,8 @@ func (t *Table) FilterSpan(number int, hash filter.Hash) mapped.Span {
 	return t.arena.filter.Span(hash ^ t.lists[number].salt)
 }
 
-// MarkDead marks a row dead from a tick onwards, if the table has it alive.
-func (t *Table) MarkDead(key []byte, hash filter.Hash, tick uint64) (uint64, bool) {
-	at, ok := t.Find(key, hash, tick)
-	if ok {
-		atomic.StoreUint64(&t.arena.record(place(at)).died, tick)
-		t.arena.deadRows = append(t.arena.deadRows, deadRow{t, place(at)})
-	}
-	return at, ok
+// MarkDead marks a live row, as Find returned it, dead from a tick onwards.
+func (t *Table) MarkDead(at, tick uint64) {
+	atomic.StoreUint64(&t.arena.record(place(at)).died, tick)
+	t.arena.deadRows = append(t.arena.deadRows, deadRow{t, place(at)})
 }

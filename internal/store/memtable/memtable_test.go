@@ -26,7 +26,9 @@ func TestAHotRowLeavesNoTrailForScans(t *testing.T) {
 	for tick := uint64(1); tick <= ticks; tick++ {
 		cells := row.Row(nil).Append(row.Cell{1}).Append(row.AppendInt(nil, int64(tick)))
 		a.UnlinkDead(max(tick, lag) - lag)
-		table.MarkDead(table.table.Indexes[0].AppendSortKey(nil, cells), filter.Any, tick)
+		if at, ok := table.Find(table.table.Indexes[0].AppendSortKey(nil, cells), filter.Any, tick); ok {
+			table.MarkDead(at, tick)
+		}
 		table.Insert(cells, tick, tick)
 		a.Finish()
 	}
@@ -47,6 +49,7 @@ func TestNeedIsNeverTooLittle(t *testing.T) {
 		cells := row.Row(nil).Append(row.AppendInt(nil, int64(size))).Append(row.Cell(strings.Repeat("\x00", size)))
 		before := a.Used()
 		table.Insert(cells, 1, 1)
+		a.Finish()
 		if a.Used()-before > Need(table.table, nil, cells) {
 			t.Fatalf("%d zeroes took %d bytes, not %d", size, a.Used()-before, Need(table.table, nil, cells))
 		}
@@ -67,6 +70,7 @@ func TestNeedIsEnoughForTextInHumanOrder(t *testing.T) {
 				cells := row.Row(nil).Append(row.AppendInt(nil, int64(10*times+i))).Append(row.Cell(strings.Repeat(piece, times)))
 				before := a.Used()
 				table.Insert(cells, 1, 1)
+				a.Finish()
 				if took := a.Used() - before; took > table.Need(cells) {
 					t.Errorf("%d times %q took %d bytes, not %d", times, piece, took, table.Need(cells))
 				}

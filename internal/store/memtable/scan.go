@@ -73,8 +73,11 @@ func (s *Scan) backFrom(key []byte) bool {
 // Key returns the entry's sort key.
 func (s *Scan) Key() []byte { return s.table.arena.keyOf(s.node) }
 
+// Ref returns the entry's row as Find does.
+func (s *Scan) Ref() uint64 { return uint64(s.table.arena.recordOf(s.node)) }
+
 // Row returns the entry's row and its version.
-func (s *Scan) Row() (row.Row, uint64) { return s.table.Row(uint64(s.table.arena.recordOf(s.node))) }
+func (s *Scan) Row() (row.Row, uint64) { return s.table.Row(s.Ref()) }
 
 // Fill gives a run's writer the rows that are alive at a tick. One goroutine at a time may call it.
 func (t *Table) Fill(w *run.Writer, tick uint64) (err error) {

@@ -10,11 +10,12 @@ import (
 	"github.com/levada-sync/levada/internal/store/trigram"
 )
 
-// textIndex is a trigram index of a memtable: a chain of blocks, newest first, in the order in which rows were inserted.
-// An insert only sets bits in the newest block, and a search reads one word of each block for each of its trigrams.
+// textIndex is a trigram index of a memtable: a chain of blocks.
+// An insert only sets bits in one block, and a search reads one word of each block for each of its trigrams.
 type textIndex struct {
 	run.Local
 	newest atomic.Uint32 // the place of a block, or 0
+	open   place         // likewise, of the one that takes the next row
 }
 
 const (
@@ -34,23 +35,35 @@ type block struct {
 
 func (a *Arena) block(at place) *block { return (*block)(unsafe.Pointer(&a.words[at])) }
 
-func (a *Arena) addText(x *textIndex, record place, cells row.Row) {
-	if a.trigrams = x.AppendHashes(a.trigrams[:0], cells); len(a.trigrams) == 0 {
-		return
+// addTexts fills blocks of its own, except that a tick's first job goes on with the block that the last tick's left open.
+func (e *Editor) addTexts(job Job) {
+	a, x := job.table.arena, job.text
+	var at place
+	if job.from == 0 {
+		at = x.open
+		defer func() { x.open = at }()
 	}
-	at := x.newest.Load()
-	if at == 0 || a.block(at).rows.Load() == blockRows {
-		fresh := a.take(blockBytes)
-		a.block(fresh).earlier, at = at, fresh
-		x.newest.Store(fresh)
+	for _, record := range job.table.fresh[job.from:job.to] {
+		cells, _ := job.table.Row(uint64(record))
+		if e.trigrams = x.AppendHashes(e.trigrams[:0], cells); len(e.trigrams) == 0 {
+			continue
+		}
+		if at == 0 || a.block(at).rows.Load() == blockRows {
+			at = a.take(blockBytes)
+			for b := a.block(at); ; {
+				if b.earlier = x.newest.Load(); x.newest.CompareAndSwap(b.earlier, at) {
+					break
+				}
+			}
+		}
+		b := a.block(at)
+		i := b.rows.Load()
+		for _, h := range e.trigrams {
+			b.buckets[h.Bucket(bucketBits)] |= 1 << i
+		}
+		b.records[i] = record
+		b.rows.Store(i + 1)
 	}
-	b := a.block(at)
-	i := b.rows.Load()
-	for _, h := range a.trigrams {
-		b.buckets[h.Bucket(bucketBits)] |= 1 << i
-	}
-	b.records[i] = record
-	b.rows.Store(i + 1)
 }
 
 // Search finds the rows of a memtable that may contain some text. It can be started again and again.

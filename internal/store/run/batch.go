@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/pager"
@@ -107,48 +108,100 @@ func (s *Prefetcher) Fetch(absent func(number int)) {
 	s.Turn.Read()
 }
 
-// DeleteBatch marks rows dead. It marks the primary index at once, and collects the other indexes' entries so that it
-// can search for them together. For each run, one goroutine at a time may mark rows, and ticks must not decrease.
+// Deaths marks rows dead in the primary index at once, and leaves a job for each other index of their runs.
+type Deaths struct {
+	runs []*Run // that have some dying
+	jobs []DeathJob
+}
+
+type dying struct {
+	at    Ref
+	cells row.Row
+}
+
+// DeathJob is to mark the dying rows of a run in one index. The jobs of one tick may run side by side.
+type DeathJob struct {
+	run   *Run
+	order *row.Index
+}
+
+// Add takes a live row as Locate has found it, with its cells. Ticks must not decrease, and the jobs must be done before
+// this one is read.
+func (d *Deaths) Add(r *Run, position int, at Ref, cells row.Row, tick uint64) {
+	r.markRow(position, cells, tick)
+	if len(r.dying) == 0 {
+		d.runs = append(d.runs, r)
+	}
+	r.dying = append(r.dying, dying{at, cells})
+}
+
+func (r *Run) markRow(position int, cells row.Row, tick uint64) {
+	if !r.indexes[0].marks.markDead(position, tick) {
+		panic(fmt.Sprintf("a row of table %s has died twice", r.Table.Name))
+	}
+	r.DeadCells.Add(int64(len(cells)))
+	r.dead++
+}
+
+// Jobs returns what is left to do. Reset must follow.
+func (d *Deaths) Jobs() []DeathJob {
+	for _, r := range d.runs {
+		for _, order := range r.Table.Indexes[1:] {
+			d.jobs = append(d.jobs, DeathJob{r, order})
+		}
+	}
+	return d.jobs
+}
+
+// Reset forgets the rows.
+func (d *Deaths) Reset() {
+	for _, r := range d.runs {
+		r.dying = nil
+	}
+	clear(d.runs)
+	clear(d.jobs)
+	d.runs, d.jobs = d.runs[:0], d.jobs[:0]
+}
+
+// DeleteBatch collects the entries of dead rows, so that it can search for them together. Finish must follow before their tick
+// is read, and before a later tick is given.
 type DeleteBatch struct {
 	searches
 	tick uint64
 }
 
-// MarkDead marks a row dead from a tick onwards, if the run has it alive. Finish must follow before that tick is read,
-// and before a later tick is given.
-func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
-	x := &r.indexes[0]
-	if !x.mayHaveKey(p.Turn, key, hash) {
-		return 0, false
+// Do does a job for a tick.
+func (p *DeleteBatch) Do(job DeathJob, tick uint64) {
+	p.tick = tick
+	for _, row := range job.run.dying {
+		p.seekEntry(job.run, job.order, row)
 	}
-	position, at, ok := x.find(p.Turn, x.locate(p.Turn, key), key)
-	if !ok || r.prunedAt(p.Turn, at, tick) || !x.marks.markDead(position, tick) {
-		return 0, false
-	}
-	cells, _ := r.RowIn(p.Turn, at)
-	r.DeadCells.Add(int64(len(cells)))
-	r.dead, p.tick = r.dead+1, tick
-	p.seekEntries(r, at)
-	return at, true
 }
 
-// seekEntries starts the searches for a row in its other indexes.
-func (p *DeleteBatch) seekEntries(r *Run, at Ref) {
-	if len(r.indexes) == 1 {
-		return
+// MarkDead marks a row dead in every index from a tick onwards, if the run has it alive.
+func (p *DeleteBatch) MarkDead(r *Run, key []byte, hash filter.Hash, tick uint64) (Ref, bool) {
+	position, at, ok := r.Locate(p.Turn, key, hash, tick)
+	if ok {
+		cells, _ := r.RowIn(p.Turn, at)
+		r.markRow(position, cells, tick)
+		p.tick = tick
+		for _, order := range r.Table.Indexes[1:] {
+			p.seekEntry(r, order, dying{at, cells})
+		}
 	}
-	cells, _ := r.RowIn(p.Turn, at)
-	for _, order := range r.Table.Indexes[1:] {
-		if start := len(p.keys); order.Has(cells) {
-			p.keys = order.AppendEntryKey(p.keys, cells)
-			if p.add(r, order.Number, start, at) {
-				p.Finish()
-			}
+	return at, ok
+}
+
+func (p *DeleteBatch) seekEntry(r *Run, order *row.Index, row dying) {
+	if start := len(p.keys); order.Has(row.cells) {
+		p.keys = order.AppendEntryKey(p.keys, row.cells)
+		if p.add(r, order.Number, start, row.at) {
+			p.Finish()
 		}
 	}
 }
 
-// Finish marks the rows in their other indexes.
+// Finish marks the entries so far.
 func (p *DeleteBatch) Finish() {
 	defer p.reset()
 	p.findLeaves()

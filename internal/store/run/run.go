@@ -14,7 +14,7 @@
 // is read, since its page may have come from the disk again. A read that meets damage panics, so call reads under Guard
 // or Recover. Each read takes the turn in which it waits for pages that are not in memory, which may be nil.
 //
-// One goroutine at a time may mark rows dead. Any number may read meanwhile.
+// One goroutine at a time may mark the entries of an index dead. Any number may read meanwhile.
 package run
 
 import (
@@ -78,6 +78,7 @@ type Run struct {
 	rowLines  int          // cache lines that a typical row touches
 	wholeKeys bool         // its filters cannot be asked for the start of a key
 	dead      int
+	dying     []dying // see Deaths
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.

@@ -49,6 +49,7 @@ type Knobs struct {
 
 	Lowered uint64 `json:"lowered,omitempty"` // the seed for Lower, of package threshold
 	Flush   int    `json:"flush,omitempty"`   // a copy is flushed after every so many ticks
+	Breaks  int    `json:"breaks,omitempty"`  // one in so many commits first breaks off, and is undone
 
 	Tuning   ivm.Tuning `json:"tuning,omitzero"`
 	Hashes   uint64     `json:"hashes,omitempty"`   // if not 0, there are only so many different hashes

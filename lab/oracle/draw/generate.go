@@ -120,6 +120,7 @@ func (g *generator) knobs() {
 	}
 	k.Hashes, k.Unshared, k.Polled = Pick[uint64](g, 0, 0, 0, 0, 0, 1, 2, 3, 7, 20), g.chance(15), g.chance(5)
 	k.Large = [...]int{0, 1, 2, 4, 1000, 0, 1000}[g.c.Seed%7]
+	k.Breaks = [...]int{0, 2, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0, 0}[g.c.Seed%13]
 	k.Room = [...]int{0, 1, 0, 60, 0, 0, 1, 0, 300, 0, 0}[g.c.Seed%11]
 	k.Slices = k.Tuning.SliceWork > 0 && g.chance(50)
 	for range 1 + g.c.Knobs.Nodes {

@@ -33,6 +33,8 @@ type simNode struct {
 	loaded uint64            // the version of its first copy, which all rows of that copy claim
 	log    []row.Transaction // yet to be applied
 	staged tickStep
+	inside bool           // the last tick ended inside a commit
+	breaks bool           // and that will be undone
 	taken  []*sched.Fiber // that a worker has taken, and not yet run
 	sliced []*sched.Fiber // whose slice has run, and that the hub has yet to hear of
 	idleAt time.Duration  // when time last passed while it had no task
@@ -103,7 +105,7 @@ func (n *simNode) stop() {
 	}
 	n.stalled = stalled
 	n.hub.Close()
-	n.staged = noTick
+	n.staged, n.inside, n.breaks = noTick, false, false
 	n.rows.Close()
 }
 
@@ -154,16 +156,15 @@ func (n *simNode) tick(most int) bool {
 		return true
 	}
 	count := min(most*(1+n.Knobs.Tick), n.available())
-	if count == 0 {
+	if count == 0 && !n.breaks {
 		return false
 	}
 	if n.Knobs.Tuning.Greedy {
 		n.store.Want(n.advisor.Wanted(n.now, n.adopted()))
 	}
-	next, rest := store.Cut(n.log[:count])
-	tick, err := n.store.Apply(next)
+	tick, err := n.apply(count)
 	cases.Must(err)
-	n.log = slices.Concat(tick.Rest, rest, n.log[count:])
+	n.inside = tick.More
 	n.world.log("node %d: tick to %d, more %v", n.number, tick.Version, tick.More)
 	n.hub.Stage(tick)
 	for n.staged = toMatch; n.Knobs.Large == 0 && n.staged != noTick; {
@@ -180,6 +181,26 @@ func (n *simNode) tick(most int) bool {
 		n.Counts["ticks during a task"]++
 	}
 	return true
+}
+
+// apply makes the tick of so many transactions or pieces. It may instead begin their first commit, and undo that next time.
+func (n *simNode) apply(count int) (store.Tick, error) {
+	switch {
+	case n.breaks:
+		n.breaks = false
+		n.Counts["commits that are undone"]++
+		return n.store.Undo()
+	case n.Knobs.Breaks > 0 && !n.inside && n.stalled == nil && store.CanUndo(n.log[0]) && n.rand.IntN(n.Knobs.Breaks) == 0:
+		cases.Must(n.store.Savepoint())
+		piece := n.log[0]
+		piece.Ops, piece.More, n.breaks = piece.Ops[:n.rand.IntN(len(piece.Ops)+1)], true, true
+		next, _ := store.Cut([]row.Transaction{piece})
+		return n.store.Apply(next)
+	}
+	next, rest := store.Cut(n.log[:count])
+	tick, err := n.store.Apply(next)
+	n.log = slices.Concat(tick.Rest, rest, n.log[count:])
+	return tick, err
 }
 
 // stepSize is what an event counts for against endless work. Knobs.Large cuts the matching of a tick into far smaller steps.

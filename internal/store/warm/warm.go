@@ -1,14 +1,17 @@
-package store
+// Package warm keeps a copy's files in memory, as far as the pager's budget has room.
+//
+// It changes nothing but speed, except that it reports the damage that it meets. Each function runs until its context ends, on a
+// goroutine of the caller's.
+package warm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/internal/sys/pager"
 )
 
@@ -19,10 +22,10 @@ const (
 	leastReloadWait, mostReloadWait = 10 * time.Second, time.Hour
 )
 
-// reviewBudget keeps the budget suited to the machine, and tells the operator if it is too small for the commits.
-func reviewBudget(ctx context.Context, p *pager.Pager) {
+// ReviewBudget keeps the budget suited to the machine, and tells the operator if it is too small for the commits.
+func ReviewBudget(ctx context.Context, p *pager.Pager) {
 	since, waited := time.Now(), p.Stats().LogWaited
-	every(ctx, reviewEvery, func() {
+	clock.Every(ctx, reviewEvery, func() {
 		if p.Review(); time.Since(since) < time.Minute {
 			return
 		}
@@ -36,16 +39,21 @@ func reviewBudget(ctx context.Context, p *pager.Pager) {
 	})
 }
 
-// warmer reads the copy into memory beside the readers: after a start, and whenever part of a copy that fits is missing.
+// Warmer reads the copy into memory beside the readers: after a start, and whenever part of a copy that fits is missing.
 // Left to the readers, the pages would take many minutes to come.
-type warmer struct {
-	engine  *engine
+type Warmer struct {
+	Pager     *pager.Pager
+	WithFiles func(use func([]*run.Mapping)) // gives the files, smallest first, and keeps them mapped meanwhile
+	SmallFile int64                          // files up to this size are not checked for missing pages
+	Damaged   func(error)
+
 	backoff reloadBackoff
 }
 
-func (w *warmer) loop(ctx context.Context) {
-	p := w.engine.pager
-	w.withFiles(func(files []*run.Mapping) {
+// Run warms the copy.
+func (w *Warmer) Run(ctx context.Context) {
+	p := w.Pager
+	w.WithFiles(func(files []*run.Mapping) {
 		if p.Fits() {
 			w.load(ctx, files)
 			return
@@ -54,11 +62,11 @@ func (w *warmer) loop(ctx context.Context) {
 			f.ReadEnd(p.Room()/2/int64(len(files)-i), ctx.Err)
 		}
 	})
-	every(ctx, reviewEvery, func() {
-		w.withFiles(func(files []*run.Mapping) {
+	clock.Every(ctx, reviewEvery, func() {
+		w.WithFiles(func(files []*run.Mapping) {
 			missing := false
 			for _, f := range files {
-				if f.Size() > w.engine.smallRun { // smaller ones are too many, and soon back
+				if f.Size() > w.SmallFile { // smaller ones are too many, and soon back
 					f.Recheck()
 				}
 				missing = missing || f.Missing() > 0
@@ -72,34 +80,15 @@ func (w *warmer) loop(ctx context.Context) {
 }
 
 // load also checks each file, so that damage to a copy that fits is found before a client's query comes to it.
-func (w *warmer) load(ctx context.Context, files []*run.Mapping) {
+func (w *Warmer) load(ctx context.Context, files []*run.Mapping) {
 	for _, f := range files {
-		if f.Missing() == 0 || !w.engine.pager.Fits() {
+		if f.Missing() == 0 || !w.Pager.Fits() {
 			continue
 		}
-		if err := f.Load(ctx.Err); errors.Is(err, ErrDamaged) {
-			w.engine.fail(err)
+		if err := f.Load(ctx.Err); errors.Is(err, run.ErrDamaged) {
+			w.Damaged(err)
 		}
 	}
-}
-
-// withFiles calls use with the runs and side files, smallest first. They stay mapped meanwhile.
-func (w *warmer) withFiles(use func([]*run.Mapping)) {
-	now := w.engine.snapshot()
-	kept := now.another()
-	now.Release()
-	defer kept.Release()
-	var files []*run.Mapping
-	for _, t := range kept.layout.tables {
-		for _, r := range t.runs {
-			files = append(files, &r.Mapping)
-		}
-		for _, side := range t.sides {
-			files = append(files, &side.Mapping)
-		}
-	}
-	slices.SortFunc(files, func(a, b *run.Mapping) int { return cmp.Compare(a.Size(), b.Size()) })
-	use(files)
 }
 
 // reloadBackoff decides when the copy is read back into memory.

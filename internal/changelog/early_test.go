@@ -1,0 +1,75 @@
+package changelog
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+func TestPiecesComeEarlyOnlyFromOneTailersCut(t *testing.T) {
+	large := pieces(20, 8, maxBody/2)
+	ours, theirs := pack(1, 10, large, never), pack(2, 10, large, never)
+	for name, c := range map[string]struct {
+		next      []batch
+		abandoned bool
+	}{
+		"it goes on":             {ours[2:], false},
+		"its parts come twice":   {ours, false},
+		"another tailer begins":  {theirs, true},
+		"another commit is next": {pack(2, 10, []row.Transaction{commit(15, 1)}, never), true},
+	} {
+		chain := &chain{dir: t.TempDir(), version: 10}
+		offer := func(batches []batch) {
+			for i := range batches {
+				if _, err := chain.offer(&batches[i]); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		offer(ours[:2])
+		got := takeEarly(t, chain)
+		if len(got) != 3 {
+			t.Fatalf("%s: two parts gave %d pieces", name, len(got))
+		}
+		if offer(c.next); chain.abandoned != c.abandoned {
+			t.Errorf("%s: abandoned is %v", name, chain.abandoned)
+		} else if !c.abandoned {
+			wantSame(t, append(got, takeEarly(t, chain)...), large)
+		}
+	}
+}
+
+func takeEarly(t *testing.T, c *chain) (all []row.Transaction) {
+	for c.spool.hasPiece() {
+		taken, err := c.take()
+		if err != nil {
+			t.Fatal(err)
+		}
+		all = append(all, taken...)
+	}
+	return all
+}
+
+func TestAReaderGivesUpACommitThatPauses(t *testing.T) {
+	simulated(t, Config{}, func(t *testing.T, l *Log) {
+		r, s := newReader(t, l, 1), startScript(t, l, "e", 1, time.Millisecond)
+		s.send(commit(10, 1))
+		wantRead(t, r, commit(10, 1))
+		large := pieces(20, 8, maxBody/2)
+		s.send(large[:7]...)
+		var got []row.Transaction
+		var err error
+		for err == nil {
+			var taken []row.Transaction
+			taken, err = r.NextEarly(t.Context())
+			got = append(got, taken...)
+		}
+		if !errors.Is(err, ErrAbandoned) || len(got) == 0 {
+			t.Fatalf("%v after %d pieces", err, len(got))
+		}
+		s.send(large[7])
+		wantRead(t, newReader(t, l, 10), large...)
+	})
+}

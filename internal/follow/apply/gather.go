@@ -1,0 +1,72 @@
+package apply
+
+import (
+	"context"
+
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// load is the size of some pieces of a commit.
+type load struct{ ops, bytes int }
+
+var (
+	// A commit up to this size is one tick, so that the engine takes it as a whole and the copy need not be saved before it.
+	oneTick = load{32 << 10, 16 << 20}
+	// The further ticks of a larger one are smaller, since the engine keeps several. They are still large enough for all cores.
+	furtherTick = load{16 << 10, 4 << 20}
+)
+
+func (l *load) add(pieces []row.Transaction) {
+	for _, piece := range pieces {
+		l.ops += len(piece.Ops)
+		for i := range piece.Ops {
+			l.bytes += len(piece.Ops[i].Key) + len(piece.Ops[i].Row)
+		}
+	}
+}
+
+// portion is what has been read for the next tick.
+type portion struct {
+	transactions []row.Transaction
+	history      uint64 // as the feed had it then
+	early        bool   // their commit has not all arrived, and may never
+	err          error
+}
+
+func (p *portion) more() bool { return p.transactions[len(p.transactions)-1].More }
+
+// gather reads whole commits, or pieces of one commit until it ends or they reach a limit. It may return early pieces if it is
+// told so, and if those can be undone. It touches only the feed and the mender, so it may run beside a tick.
+func (t *Ticker) gather(ctx context.Context, limit load, whole, early bool) (p portion) {
+	for size := (load{}); ; whole = false {
+		read, err := t.config.Mender.Next(whole)
+		if len(read) == 0 && err == nil {
+			read, err = t.readFeed(ctx, early)
+		}
+		if err != nil {
+			return portion{err: err}
+		}
+		p.transactions, p.history, p.early = append(p.transactions, read...), t.feed.History(), t.feed.Early()
+		if !p.more() {
+			return p
+		}
+		size.add(read)
+		for i := 0; early && i < len(read); i++ {
+			early = store.CanUndo(read[i])
+		}
+		if (early || !p.early) && (size.ops >= limit.ops || size.bytes >= limit.bytes) {
+			return p
+		}
+	}
+}
+
+func (t *Ticker) readFeed(ctx context.Context, early bool) ([]row.Transaction, error) {
+	read, err := t.feed.Next(ctx, early)
+	if err != nil {
+		return nil, err
+	} else if t.copy.Committed().IsZero() && t.feed.History() != t.copy.Origin().History {
+		return nil, ErrUnproven
+	}
+	return t.feed.AppendBacklog(ctx, read, min(t.progress.Behind()/4, backlogPatience)), nil
+}

@@ -1,0 +1,20 @@
+package clock
+
+import (
+	"context"
+	"time"
+)
+
+// Every calls do at a steady pace, until the context ends.
+func Every(ctx context.Context, gap time.Duration, do func()) {
+	ticker := time.NewTicker(gap)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
