@@ -34,7 +34,8 @@ type Options struct {
 	Addrs []string
 	// Token is called at the start, and again before each token expires.
 	Token func(ctx context.Context) (string, error)
-	// Dial opens the connections, if net.Dialer should not.
+	// Dial opens the connections, if net.Dialer should not. If it wraps a connection, give the wrapper a method NetConn, as
+	// tls.Conn has. The client can then tell its own lateness from its node's silence.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Storage keeps the replica, and the pending and kept writes, for the next Client. Without it they end with this one.
 	Storage Storage

@@ -1,6 +1,6 @@
 # P51. A node withheld heartbeats for a moment's lateness
 
-**Narrowed, and still open.** The node's part is mended. Clients whose own process lags can still leave.
+**Mended for migrations, and still open** for a node or a link that really stands still.
 
 **How it showed.** In `migrate-no-trigger` on Quaydesk, three clients heard nothing for 2 s and left their nodes. The nodes had withheld four heartbeats, and the load processes lagged by 470 ms.
 
@@ -34,3 +34,16 @@ We did not prove that, and changed nothing in the clients. `lab/known/p51.sh` st
 **Narrowed again.** The Go client no longer leaves a node whose frames it has yet to read (`TestAClientDoesNotTakeItsOwnPauseForItsNodesSilence`). [1053](../1053-overload-attacks-and-upgrades.md) has the runs, which still fail.
 
 **A search for a wrong decision.** We read the rule for withholding again. It applies only to a socket that has gone unserved for 1.2 s on a node that is not at work, whose client should leave. In two rolling restarts and a cut, with 1,000 clients on three cores of a busy machine, none took its node for silent. We changed nothing.
+
+**The rest was in the lab.** We had the clients log each departure, and the nodes each silence of over 1.7 s on an active socket. In one run nine healthy clients left, several from all three nodes within 50 ms, and no node had been silent.
+The heartbeats that nodes withheld in another run were all for two sockets, each owed a drop for seconds while its node was idle, as a slow reader's is. We had first suspected those.
+The Go client looks for unread input under its connection's wrappers, by their method `NetConn`. The wrapper through which the lab records its full clients had none. So the mend above had never applied in the lab.
+
+| three cores of a busy machine | the load's lag at p99 | healthy clients that left |
+|---|--:|--:|
+| before | 1.6; 1.0; 0.8 s | 12; 8; 9 |
+| with the method | 2.7; 2.5; 2.0 s | 0; 0; 0 |
+
+`Options.Dial` now says so, since an app's own wrapper has the same effect. The soak's runs of `migrate-no-trigger` remain the test under load.
+
+**What stays open** is the slack itself. An active client's heartbeat is due after 1.4 s and it leaves after 2, so a standstill of a second costs sockets. `lab/known/p51.sh` now makes one. More slack needs another way to notice a death.

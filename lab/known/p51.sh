@@ -1,8 +1,13 @@
 # shellcheck shell=bash
-# A run of the soak. No migration should cost a client its socket.
-# It compares fewer states with SQL afterwards, which has no bearing on that, so as to end within four minutes on busy cores.
+# One of two nodes stands still for a second, which should cost no client its socket.
 . lab/known/labrun.sh
-on_cores 4 7
-OUT=$scratch STARTED=known scripts/soak.sh one migrate-no-trigger quaydesk --states 200 && exit 0
-tail -n 3 "$scratch"/*.txt | cut -c1-400
-exit 1
+(
+	until grep -qs 'running second=[0-9]' "$scratch/out"; do sleep 0.2 && [ -d "$scratch" ] || exit; done
+	node=$(pgrep -f -- "--data $scratch/levada-lab-[0-9]*/node0") && kill -STOP "$node" && sleep 1 && kill -CONT "$node"
+	echo "$node" >"$scratch/stopped"
+) &
+run_lab --workload examples/tallyboard/workload --scale 0.002 --nodes 2 --seconds 15 --warmup 3 --states 10 --full-clients 5
+[ "$(cat "$scratch/stopped")" ] || invalid "no node was stopped"
+dropped=$(report 'r.misses_by_kind["dropped connection"] ?? 0')
+echo "a standstill of one second cost $dropped clients their sockets"
+[ "$dropped" = 0 ]

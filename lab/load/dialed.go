@@ -26,6 +26,9 @@ type dialed struct {
 	away    time.Duration // between reads, from the one before it that drained the socket
 }
 
+// NetConn lets the client see input that it has yet to read, as it does on a connection of its own.
+func (d *dialed) NetConn() net.Conn { return d.Conn }
+
 // Write records when each close has left. A node that does not read cannot put that off: the kernel takes more than a
 // client sends in a run.
 func (d *dialed) Write(data []byte) (int, error) {
