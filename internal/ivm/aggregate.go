@@ -8,22 +8,45 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
 // aggregate is the operator for a count, sum, avg, min or max. It takes the place of the list operator, and has the same
 // windows, one for each parent row. But a window has a total (total.go) in the place of entries, and what it shows is
 // a row of row.Aggregates for each group.
 //
-// If a row's own columns decide whether it counts, nothing is kept for the row: a change takes its old version out of
-// the total, and puts its new one in. That relies on being given each change exactly once. If a subquery decides, the
-// old verdict cannot be looked up any more, so the total also has the keys of the rows that it has counted.
+// As a rule, nothing is kept for a row: a change takes its old version out of the total, and puts its new one in. That relies
+// on being given each change exactly once. If a subquery decides, the old version is judged with the changes undone (class.go).
+//
+// As subtotals, it has a group for each class too, and exports its groups in the place of showing them (sums.go).
 type aggregate struct{}
+
+// planAggregate chooses whether totals have the keys of the rows that they count. A capped count has only some of its rows.
+// And a subquery that is routed through the aggregate's row goes unheard when that row leaves, so it cannot be undone.
+func (p *Plan) planAggregate(n *Node) {
+	n.keepsKeys = len(n.Source.Rest) > 0 && n.Query.Limit != query.NoLimit || slices.ContainsFunc(n.Subqueries, func(sub *Node) bool {
+		return query.NamesKey(sub.Query.On, n.Query.Table) && !(sub.isPinned() && sub.negated)
+	})
+	for i := 0; !n.keepsKeys && i < len(n.below); i++ {
+		q := n.below[i].Query
+		n.below[i].undriven = access.NewSource(q.Table, q.On, conjunction(n.below[i].Source.Tests), nil, p.secret)
+	}
+}
+
+// mayBeRoutedThroughParent is false where a subquery's changes have to be undone, and where its parent is a test of sums.
+func (n *Node) mayBeRoutedThroughParent() bool {
+	return n.list.Query.Aggregate == nil || n.list.keepsKeys || n.Parent == n.list
+}
 
 // counter keeps the totals of one aggregate during its stage.
 type counter struct {
 	stage  *stage
 	node   *Node
 	totals *totals
+
+	now, before classifier
+	recounted   keySet // the rows whose class has been found in this pass, if a subquery has changed
+	passedOver  int    // subtotals, which have yet to be counted as work
 }
 
 func (aggregate) apply(s *stage, changes []*store.Change) {
@@ -31,22 +54,15 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 	if s.fresh {
 		s.totals = &totals{byWindow: map[uint32]*total{}}
 	}
-	s.counter = counter{stage: s, node: s.node, totals: s.totals}
-	switch {
-	case s.fresh:
-		s.start()
-	case s.reread:
+	s.counter = counter{stage: s, node: s.node, totals: s.totals, now: classifier{stage: s}, before: classifier{stage: s}}
+	if !s.fresh && !s.reread {
+		s.counter.takeIn(changes)
+	}
+	if s.reread {
 		s.forget()
+	}
+	if s.fresh || s.reread {
 		s.start()
-	default:
-		for _, c := range changes {
-			if c.Table == s.node.Query.Table {
-				s.counter.recount(c)
-			}
-		}
-		for _, found := range s.rejudge {
-			s.counter.countIfPasses(found.Row)
-		}
 	}
 	// Windows that begin now are read from the snapshot, which has this tick's changes already.
 	s.followParents()
@@ -69,61 +85,113 @@ func (k *counter) totalOf(cells row.Row) *total {
 	return k.totals.byWindow[w.id]
 }
 
-// recount applies a change of the aggregate's own table.
-func (k *counter) recount(c *store.Change) {
-	n := k.node
+// takeIn applies the changes of the aggregate's own rows, and those of its subqueries' answers. It may set stage.reread instead.
+func (k *counter) takeIn(changes []*store.Change) {
+	s, n := k.stage, k.node
+	if !n.keepsKeys && len(n.Source.Rest) > 0 {
+		k.before.past = s.undo(changes)
+	}
+	for _, c := range changes {
+		if c.Table != n.Query.Table {
+			continue
+		}
+		s.Spend(1)
+		had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
+		if had && has && !c.Alters(n.decides) {
+			continue
+		}
+		if had {
+			k.takeOut(c.Old.Row)
+		}
+		if has && k.isFirstLook(c.New.Row) {
+			k.putIn(c.New.Row)
+		}
+	}
+	for _, found := range s.rejudge {
+		if k.isFirstLook(found.Row) {
+			k.takeOut(found.Row)
+			k.putIn(found.Row)
+		}
+	}
+}
+
+// isFirstLook reports whether the pass has yet to count a row of the snapshot.
+func (k *counter) isFirstLook(cells row.Row) bool {
+	if len(k.stage.rejudge) == 0 {
+		return true
+	}
 	k.stage.Spend(1)
-	had, has := n.passes(&k.stage.Reader, c.Old.Row), n.passes(&k.stage.Reader, c.New.Row)
-	if had && has && !c.Alters(n.decides) {
+	k.stage.key = k.node.Query.Table.Indexes[0].AppendSortKey(k.stage.key[:0], cells)
+	return k.recounted.set(k.stage.key, true)
+}
+
+// takeOut takes a row as it was before the pass, when it passed the node's own tests.
+func (k *counter) takeOut(cells row.Row) {
+	t := k.totalOf(cells)
+	if t == nil || k.stage.reread {
 		return
 	}
-	if had {
-		if t := k.totalOf(c.Old.Row); t != nil {
-			k.count(t, c.Old.Row, false)
-		}
+	of, counted := class(nil), true
+	if past := k.before.past; past != nil {
+		of, counted = k.before.classOf(cells)
+		k.stage.reread = past.tooCostly
 	}
-	if has {
-		k.countIfPasses(c.New.Row)
-	}
-}
-
-// countIfPasses takes a row of the snapshot that passes the node's own tests.
-func (k *counter) countIfPasses(cells row.Row) {
-	if t := k.totalOf(cells); t != nil {
-		k.count(t, cells, k.counts(cells))
+	if counted && !k.stage.reread {
+		k.count(t, cells, of, -1)
 	}
 }
 
-// count puts a row in a total, or takes it out, and reports whether that changed the total. Only a total that has keys
-// may be told what is so already.
-func (k *counter) count(t *total, cells row.Row, in bool) bool {
-	q := k.node.Query
+// putIn takes a row of the snapshot that passes the node's own tests.
+func (k *counter) putIn(cells row.Row) {
+	if t := k.totalOf(cells); t != nil && !k.stage.reread {
+		k.countIfPasses(t, cells)
+	}
+}
+
+func (k *counter) countIfPasses(t *total, cells row.Row) bool {
+	if !k.node.hasSubtotals() {
+		return k.counts(cells) && k.count(t, cells, nil, 1)
+	}
+	of, counts := k.now.classOf(cells)
+	return counts && k.count(t, cells, of, 1)
+}
+
+// count puts a row in a total, or takes it out if sign is -1, and reports whether that changed the total. Only a total that
+// has keys may be told what is so already.
+func (k *counter) count(t *total, cells row.Row, of class, sign int) bool {
+	s, q := k.stage, k.node.Query
 	if t.keys != nil {
-		k.stage.key = q.Table.Indexes[0].AppendSortKey(k.stage.key[:0], cells)
-		switch {
-		case t.keys.has(k.stage.key) == in:
+		s.key = q.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
+		if sign > 0 && t.whole.rows >= k.enough() {
+			t.atLeast = t.atLeast || !t.keys.has(s.key)
 			return false
-		case !in:
-			t.keys.remove(k.stage.key)
-		case t.whole.rows >= k.enough():
-			t.atLeast = true
+		} else if !t.keys.set(s.key, sign > 0) {
 			return false
-		default:
-			t.keys.add(k.stage.key)
 		}
 	}
-	g := &t.whole
-	if q.Aggregate.Group != nil {
-		k.stage.key = q.Aggregate.AppendGroup(k.stage.key[:0], cells)
-		g = t.group(k.stage.key)
-		k.stage.checkBudget(t.filling, t.fillingBytes)
+	g, more := &t.whole, terms{rows: 1, values: 1}
+	if k.node.hasSubtotals() {
+		s.key = q.Aggregate.AppendGroup(row.Row(s.key[:0]).Append(row.Cell(of)), cells)
+		g = t.group(s.key)
+		s.checkSubtotals(k.totals.groups, t.groupBytes)
+	} else if q.Aggregate.Group != nil {
+		s.key = q.Aggregate.AppendGroup(s.key[:0], cells)
+		g = t.group(s.key)
+		s.checkBudget(t.filling, t.fillingBytes)
 	}
+	if q.Aggregate.Function != query.Count {
+		more.value, more.kind = cells.Cell(q.Aggregate.Column), q.Table.Type(q.Aggregate.Column).Kind
+	}
+	k.add(t, g, more, sign)
+	return true
+}
+
+func (k *counter) add(t *total, g *group, more terms, sign int) {
 	t.touch(g)
 	before := g.size()
-	k.stage.Work += g.add(q, cells, in, t.extremes)
+	k.stage.Work += g.add(k.node.Query, more, sign, t.extremes)
 	t.groupBytes += g.size() - before
 	k.totals.resize(t)
-	return true
 }
 
 // enough returns how many rows a total needs to know of. A capped count takes twice its cap, so that it has to be read
@@ -165,25 +233,24 @@ func (k *counter) readTotal(w *window, t *total) {
 	t.empty()
 	// A lookup that takes another path begins again, and one that reads a union can give a row twice. The keys tell a
 	// repeat, and where they are not needed later, they are kept only while a union is read.
-	needsKeys := len(n.Source.Rest) > 0
-	if t.keys = nil; needsKeys {
+	if t.keys = nil; n.keepsKeys {
 		t.keys = new(keySet)
 	}
 	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough, Tally: &k.stage.tally}
-	if !needsKeys && n.Source.Order == nil {
+	if !n.keepsKeys && n.Source.Order == nil {
 		request.Begins = func(repeats bool) {
 			if t.empty(); repeats {
 				t.keys = new(keySet)
 			}
 		}
 	}
-	outcome := k.stage.Each(request, func(found store.Stored) bool {
-		return k.counts(found.Row) && k.count(t, found.Row, true)
-	})
-	if !needsKeys {
+	outcome := k.stage.Each(request, func(found store.Stored) bool { return k.countIfPasses(t, found.Row) })
+	if !n.keepsKeys {
 		t.keys = nil
 	}
-	k.stage.rows, k.stage.bytes, t.filling, t.fillingBytes = t.filling, t.fillingBytes, 0, 0
+	if !n.hasSubtotals() {
+		k.stage.rows, k.stage.bytes = t.filling, t.fillingBytes
+	}
 	t.atLeast, w.complete = outcome != access.Exhausted, true
 }
 
@@ -202,23 +269,41 @@ func (k *counter) showTotal(w *window, t *total) {
 			k.stage.Work += g.sum.Digits() / digitsPerWork
 		}
 		if g.rows > 0 {
-			cells = g.appendCells(row.Row(cellsRoom[:0]).Append(row.Cell(of)), q)
+			joinValues, key := row.Cell(nil), row.Row(raw.Bytes(g.key))
+			if k.node.isSums() {
+				joinValues, key = key.Next()
+			}
+			cells = g.appendCells(row.Row(cellsRoom[:0]).Append(append(row.Cell(of), joinValues...)), q, key)
 		} else if g != &t.whole {
 			delete(t.groups, g.key)
 			t.groupBytes -= g.size()
 		}
-		if k.stage.Spend(1); slices.Equal(cells, g.shown.Cells()) {
-			continue
-		}
-		if !g.shown.IsZero() {
-			k.stage.deltas = append(k.stage.deltas, rows.Member{Row: g.shown, Count: -1})
-		}
-		if g.shown = (rows.Row{}); cells != nil {
-			g.shown = k.stage.retained.take(k.stage.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
-			k.stage.deltas = append(k.stage.deltas, rows.Member{Row: g.shown, Count: 1})
+		if k.stage.Spend(1); !slices.Equal(cells, g.shown.Cells()) {
+			k.show(g, cells)
 		}
 	}
 	t.touched, t.filling, t.fillingBytes = nil, 0, 0
+}
+
+// show gives a group another row, or none.
+func (k *counter) show(g *group, cells row.Row) {
+	s, deltas := k.stage, &k.stage.deltas
+	if k.node.hasSubtotals() {
+		deltas = &s.exports[k.node.export]
+	}
+	if !g.shown.IsZero() {
+		*deltas = append(*deltas, rows.Member{Row: g.shown, Count: -1})
+	}
+	switch {
+	case cells == nil:
+		g.shown = rows.Row{}
+		return
+	case k.node.hasSubtotals():
+		g.shown = s.subtotal(cells)
+	default:
+		g.shown = s.retained.take(s.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
+	}
+	*deltas = append(*deltas, rows.Member{Row: g.shown, Count: 1})
 }
 
 // unknownVersion is the version of an aggregate's row. A node cannot tell when a total that it has just read last

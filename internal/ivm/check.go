@@ -26,7 +26,13 @@ func (p *pass) check() {
 	for i := range p.lists {
 		p.checkJoinValues(p.plan.Lists[i])
 		if totals := p.lists[i].totals; totals != nil {
-			p.checkTotals(&p.lists[i], func(of rows.Row) { counts[name(of)]++ })
+			p.checkTotals(&p.lists[i], func(of rows.Row) {
+				if n := p.plan.Lists[i]; !n.hasSubtotals() {
+					counts[name(of)]++
+				} else if p.result.Exports[n.export].Version(of) != of {
+					panic("ivm: a subtotal is not exported")
+				}
+			})
 			for token := range totals.mentions {
 				mentions[token]++
 			}
@@ -93,6 +99,8 @@ func (p *pass) checkTotals(l *list, shows func(rows.Row)) {
 		for _, g := range t.all() {
 			if groupBytes += g.size(); g.rows > 0 {
 				shows(g.shown)
+			} else if g.rows < 0 {
+				panic("ivm: a row has been taken out of a group that it was not in")
 			}
 		}
 		if groupBytes != t.groupBytes {

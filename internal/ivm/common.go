@@ -70,7 +70,7 @@ func (j *judge) keepMentions(start, mark int) { j.mentions = slices.Delete(j.men
 // Next is compile.Common.Next for a result of that common view.
 func (r *Result) Next(c *compile.Common) *compile.Common {
 	if r.Fact == compile.Something {
-		return nil
+		return c.Otherwise
 	}
 	return c.Next(func(token []byte) bool { return !r.Mentions.Find(0, token).IsZero() })
 }

@@ -54,6 +54,19 @@ func (s *keySet) has(key []byte) bool {
 	return has
 }
 
+// set puts a key in the set or takes it out, and reports whether that changed the set.
+func (s *keySet) set(key []byte, in bool) bool {
+	switch {
+	case s.has(key) == in:
+		return false
+	case in:
+		s.add(key)
+	default:
+		s.remove(key)
+	}
+	return true
+}
+
 // add takes a key that is not in the set.
 func (s *keySet) add(key []byte) {
 	if s.count++; s.isPast(key) {

@@ -225,7 +225,7 @@ func (s *stage) setShown(i int, shown bool) {
 	for _, r := range s.evidenceAt(i) {
 		s.countRow(r, count)
 	}
-	if !e.passes || n.Hidden {
+	if !e.passes {
 		return
 	}
 	if n.sendsEntries() {

@@ -4,7 +4,7 @@ import "github.com/levada-sync/levada/internal/store"
 
 // operator is one step of a view's pipeline. For each tick, a view runs its lists from the root down, and for each list
 // it runs three operators in turn: the feed if it has one, each exists subquery of its condition, and the list itself,
-// or the aggregate in its place.
+// or the aggregate in its place. Sums run alone.
 //
 // The scripts in testdata show each operator through a series of changes. Every operator keeps to these rules.
 //

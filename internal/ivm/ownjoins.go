@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/slab"
 	"github.com/levada-sync/levada/internal/sys/threshold"
@@ -91,19 +92,24 @@ func (s *stage) noteOwnJoins(changes []*store.Change) {
 type FeedChange struct {
 	after   []rows.Set
 	feeds   uint64   // has the bit of each export that has changed, modulo 64
-	prints  []uint16 // of the join values that came or went
+	prints  []uint16 // of the join values that came or went, and of the subtotals that changed
+	gained  uint64   // like feeds, for the exports that have a new key
 	tooMany bool     // to be worth looking for
 }
 
 var mostPrints = threshold.New("parents that come or go", 64, 1, 2)
 
 // DiffFeeds compares two results of one shared part.
-func DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
+func (p *Plan) DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
 	c := &FeedChange{after: after, tooMany: len(before) != len(after)}
 	for feed := 0; feed < len(after) && !c.tooMany; feed++ {
+		hasSubtotals := slices.ContainsFunc(p.Lists, func(n *Node) bool { return n.hasSubtotals() && n.export == feed })
 		rows.Diff(before[feed], after[feed], func(old, new rows.Row) {
-			if c.tooMany = mostPrints.ExceededBy(len(c.prints) + 1); (old.IsZero() || new.IsZero()) && !c.tooMany {
+			if c.tooMany = mostPrints.ExceededBy(len(c.prints) + 1); (old.IsZero() || new.IsZero() || hasSubtotals) && !c.tooMany {
 				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, fingerprint(feed, h.Key(0, cmp.Or(old, new).KeyCells())))
+			}
+			if old.IsZero() {
+				c.gained |= 1 << (feed % 64)
 			}
 		})
 	}
@@ -113,7 +119,7 @@ func DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
 // SkipTo gives a personal part its new parents without a repair, if they are sure to leave its result as it is. It
 // reports whether it has. The view must have the parents from before the change, and must not be running.
 func (v *View) SkipTo(c *FeedChange) bool {
-	if !v.own.rulesOut(v.plan, c) {
+	if v.lists == nil || !v.own.rulesOut(v.plan, c, func(list int) *totals { return v.lists[list].totals }) {
 		return false
 	}
 	v.setFeeds(c.after)
@@ -122,11 +128,11 @@ func (v *View) SkipTo(c *FeedChange) bool {
 
 // SkipTo is View.SkipTo, without a thaw.
 func (f *Frozen) SkipTo(plan *Plan, c *FeedChange) bool {
-	var own *ownJoins
+	var rest unserialized
 	if f.rest != nil {
-		own = f.rest.own
+		rest = *f.rest
 	}
-	if !own.rulesOut(plan, c) {
+	if !rest.own.rulesOut(plan, c, func(list int) *totals { return rest.totals[list] }) {
 		return false
 	}
 	_, feeds := f.sets(plan)
@@ -137,12 +143,18 @@ func (f *Frozen) SkipTo(plan *Plan, c *FeedChange) bool {
 }
 
 // rulesOut reports whether a change of its parents is sure to leave a personal part as it is. The filter may be nil.
-func (o *ownJoins) rulesOut(plan *Plan, c *FeedChange) bool {
+func (o *ownJoins) rulesOut(plan *Plan, c *FeedChange, totalsOf func(list int) *totals) bool {
 	if c.tooMany {
 		return false
 	}
 	for _, n := range plan.Lists {
-		if n.Parent == nil && c.feeds&(1<<(n.Query.Feed%64)) != 0 && (n.unjoined == nil || o == nil || !o.complete) {
+		switch feed := uint64(1) << (n.Query.Feed % 64); {
+		case n.Parent != nil || c.feeds&feed == 0:
+		case n.isSums(): // only a repair can tell whether the user may read a new subtotal
+			if c.gained&feed != 0 || slices.ContainsFunc(c.prints, totalsOf(n.number).admitted.mayHave) {
+				return false
+			}
+		case plan.Kind == compile.PersonalRows && (n.unjoined == nil || o == nil || !o.complete):
 			return false
 		}
 	}

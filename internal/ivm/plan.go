@@ -5,8 +5,8 @@
 // fills it from a snapshot, and Repair takes it through one tick. Both return the view's whole result as an immutable
 // set of rows, and the routes by which the view must be told of later changes.
 //
-// Every operator keeps to the contract in operator.go. There are four: list (list.go) keeps the rows of a query or a
-// relation, aggregate (aggregate.go) keeps only their count or the like,
+// Every operator keeps to the contract in operator.go. There are five: list (list.go) keeps the rows of a query or a
+// relation, aggregate (aggregate.go) keeps only their count or the like, sums (sums.go) adds up another view's subtotals,
 // exists (exists.go) decides a subquery, and feed (feed.go) joins a personal part to its shared part.
 //
 // The package has no clock, lock or goroutine. Any goroutine may use a Plan. One goroutine at a time may run a View,
@@ -35,15 +35,16 @@ type Plan struct {
 	// Templates are those of every route that a view of this plan may register.
 	Templates []*route.Template
 
-	gather     int     // the column whose values a ValueSet gathers
-	subqueries []*Node // by query.Cond.Subquery
-	nodes      []*Node // Lists and subqueries together
-	tables     uint64  // the rows.TableBit of each node's table
-	exports    int
-	sites      map[*access.Cover]*site // for the covers of the root, and of every driver
-	childSites map[*access.Cover]*site // for those of the root that have ChildTerms
-	swappings  []swapping              // for each table
-	secret     func(*row.Index) bool
+	gather      int     // the column whose values a ValueSet gathers
+	subqueries  []*Node // by query.Cond.Subquery
+	nodes       []*Node // Lists and subqueries together
+	tables      uint64  // the rows.TableBit of each node's table
+	exports     int
+	speculative bool                    // see query.Aggregate
+	sites       map[*access.Cover]*site // for the covers of the root, and of every driver
+	childSites  map[*access.Cover]*site // for those of the root that have ChildTerms
+	swappings   []swapping              // for each table
+	secret      func(*row.Index) bool
 
 	parentTables, childTables []*row.Table // whose rows decide how other rows are routed
 	spare                     sync.Pool    // of views that retain nothing
@@ -72,7 +73,11 @@ type Node struct {
 
 	shortcut *permit.Shortcut // of the Source's Rest; may be nil
 
+	keepsKeys bool    // of an aggregate: see planAggregate
+	tests     []*Node // of sums: one for each test that the subtotals defer
+
 	// Of a subquery:
+	undriven       *access.Source // if its aggregate keeps no keys: the rows that pass its own tests, whatever its subqueries say
 	reverse        *access.Source // the parent's rows that one of its rows joins to
 	reverseInOrder *access.Source // the same in the parent's order, if that is a root with a limit and they can be many
 	seenInEntries  bool           // they can be many, and the parent is a list whose entries have the join's columns
@@ -86,7 +91,11 @@ func NewPlan(form compile.Form) *Plan {
 	p := &Plan{Kind: form.Kind, gather: form.Gather, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
 	p.childSites = map[*access.Cover]*site{}
 	for _, root := range form.Generic() {
-		p.addList(root, nil)
+		if root.Is(query.Sums) {
+			p.addSums(root)
+		} else {
+			p.addList(root, nil)
+		}
 	}
 	for _, n := range p.nodes {
 		n.planColumns()
@@ -115,8 +124,11 @@ func (p *Plan) isGate() bool { return p.Kind == compile.AnyRow || p.Kind == comp
 
 func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	n := &Node{Query: q, Parent: parent, Hidden: p.isGate(), number: len(p.Lists), order: q.Order, export: p.exports}
-	n.Hidden = n.Hidden || q.Aggregate != nil
+	n.Hidden = n.Hidden || q.Aggregate != nil || q.Unsent
 	n.list, p.Lists, p.exports = n, append(p.Lists, n), p.exports+len(q.Exports)
+	if n.hasSubtotals() {
+		p.exports, p.speculative = p.exports+1, p.speculative || q.Aggregate.Speculative
+	}
 
 	// Rows are read in order only where the order can save reading some: for a limit, or for a cursor.
 	var readOrder []row.Sort
@@ -140,6 +152,12 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	}
 	for _, r := range q.Related {
 		n.Related = append(n.Related, p.addList(r.Query, n))
+		for i := 0; n.Hidden && i < len(r.Query.On); i++ {
+			n.reads = n.reads.With(r.Query.On[i].Parent)
+		}
+	}
+	if q.Aggregate != nil {
+		p.planAggregate(n)
 	}
 	return n
 }
@@ -158,10 +176,10 @@ func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
 		n.decides = n.decides.With(j.Child)
 	}
 	for _, c := range n.Source.Rest {
-		n.decides = n.decides.With(appendColumns(nil, c)...)
+		n.decides = n.decides.With(c.AppendColumns(nil)...)
 		p.addSubqueries(n, c)
 	}
-	n.reads = n.decides.With(appendColumns(nil, conjunction(n.Source.Tests))...)
+	n.reads = n.decides.With(conjunction(n.Source.Tests).AppendColumns(nil)...)
 }
 
 // putCheapPartsFirst orders each and and each or of a generic condition by the number of subqueries in their parts, and returns
@@ -182,31 +200,6 @@ func putCheapPartsFirst(c *query.Cond) (subqueries int) {
 	return subqueries
 }
 
-// appendColumns adds the columns of its own row that a condition reads.
-func appendColumns(columns []int, c *query.Cond) []int {
-	add := func(column int) {
-		if !slices.Contains(columns, column) {
-			columns = append(columns, column)
-		}
-	}
-	switch {
-	case c.Query != nil:
-		for _, j := range c.Query.On {
-			add(j.Parent)
-		}
-	case len(c.Order) > 0:
-		for _, s := range c.Order {
-			add(s.Column)
-		}
-	case c.Op != query.And && c.Op != query.Or && c.Op != query.True && c.Op != query.False:
-		add(c.Column)
-	}
-	for _, part := range c.Parts {
-		columns = appendColumns(columns, part)
-	}
-	return columns
-}
-
 func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 	for _, part := range c.Parts {
 		p.addSubqueries(parent, part)
@@ -223,7 +216,9 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 	}
 	p.subqueries[c.Subquery()] = n
 
-	p.planReversal(n)
+	if !n.list.isSums() {
+		p.planReversal(n)
+	}
 	if n.Hidden {
 		p.addNode(n, nil)
 	} else {

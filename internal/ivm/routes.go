@@ -104,7 +104,7 @@ const mostJoinRoutes = 128 * slack
 
 func (p *Plan) planRoutes() {
 	for _, n := range p.nodes {
-		n.toOneParent = n.number < 0 && query.NamesKey(n.Query.On, n.Parent.Query.Table)
+		n.toOneParent = n.number < 0 && query.NamesKey(n.Query.On, n.Parent.Query.Table) && n.mayBeRoutedThroughParent()
 		n.list.hasEvidence = n.list.hasEvidence || n.number < 0 && !n.Hidden || n.Query.Where.Mentions()
 	}
 	for _, n := range p.nodes {

@@ -16,6 +16,7 @@ type totals struct {
 	byWindow      map[uint32]*total // by window.id
 	bytes, groups int               // the sums of their sizes, and of their groups
 	mentions      map[string]bool   // in a common view: the tokens that the aggregate has noted
+	admitted      admitted          // of sums
 }
 
 // resize brings the sum up to date with one of the totals.
@@ -46,7 +47,7 @@ type total struct {
 	// whole is the one group of an aggregate without grouping columns. With such columns it stays empty.
 	whole  group
 	groups map[string]*group
-	// keys has those of the rows that are counted, or is nil if a row's own columns say whether it is.
+	// keys has those of the rows that are counted, if the node keepsKeys.
 	keys    *keySet
 	atLeast bool
 
@@ -159,28 +160,27 @@ func (g *group) size() int {
 	return size
 }
 
-// add puts a row in the group, or takes it out. It returns the work beyond that of reading the row.
-func (g *group) add(q *query.Query, cells row.Row, in bool, mostExtremes int) (work int) {
-	a, sign := q.Aggregate, -1
-	if in {
-		sign = 1
-	}
-	if g.rows += sign; a.Function == query.Count {
+// terms is what one row or one subtotal adds to a group.
+type terms struct {
+	rows, values int
+	value        row.Cell // of the row, or the answer of the subtotal; nil if it has no values
+	kind         row.Kind // as which that is added to a sum
+}
+
+// add puts terms in the group, or takes them out if sign is -1. It returns the work beyond that of reading them.
+func (g *group) add(q *query.Query, more terms, sign, mostExtremes int) (work int) {
+	if g.rows += sign * more.rows; more.value == nil {
 		return 0
 	}
-	value := cells.Cell(a.Column)
-	if value == nil {
-		return 0
-	}
-	if g.values += sign; a.Function == query.Min || a.Function == query.Max {
-		g.addExtreme(q, value, sign, mostExtremes)
-		return len(value) / bytesPerWork
+	if g.values += sign * more.values; q.Aggregate.Function == query.Min || q.Aggregate.Function == query.Max {
+		g.addExtreme(q, more.value, sign, mostExtremes)
+		return len(more.value) / bytesPerWork
 	}
 	if g.sum == nil {
 		g.sum = new(row.Sum)
 	}
-	g.sum.Add(q.Table.Type(a.Column).Kind, value, sign)
-	return len(value) / digitsPerWork
+	g.sum.Add(more.kind, more.value, sign)
+	return len(more.value) / digitsPerWork
 }
 
 // digitsPerWork prices adding a numeric to a sum, and printing a sum.
@@ -217,7 +217,7 @@ func (g *group) dropExtremes(from, to int) {
 }
 
 // appendCells adds the cells that follow row.AggregateOf to the group's row.
-func (g *group) appendCells(dst row.Row, q *query.Query) row.Row {
+func (g *group) appendCells(dst row.Row, q *query.Query, key row.Row) row.Row {
 	count := g.rows
 	if q.Limit != query.NoLimit {
 		count = min(count, q.Limit)
@@ -231,6 +231,6 @@ func (g *group) appendCells(dst row.Row, q *query.Query) row.Row {
 		value = g.extremes[0].value
 	}
 	var room [8]byte
-	dst = dst.Append(append(row.Cell{}, g.key...)).Append(row.AppendInt(room[:0], int64(count)))
+	dst = dst.Append(append(row.Cell{}, key...)).Append(row.AppendInt(room[:0], int64(count)))
 	return dst.Append(row.AppendInt(room[:0], int64(g.values))).Append(value)
 }

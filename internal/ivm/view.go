@@ -141,7 +141,7 @@ func (v *View) Size() int {
 		l := &v.lists[i]
 		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows)
 		if l.totals != nil {
-			size += l.totals.bytes
+			size += l.totals.bytes + bytesOf(l.totals.admitted.prints)
 		}
 	}
 	return size
@@ -245,7 +245,7 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 }
 
 func (p *pass) pause() {
-	if p.plan.Kind == compile.ValueSet && p.Work >= sliceWork {
+	if p.plan.Kind == compile.ValueSet && p.Work >= sliceWork || p.plan.speculative && p.fresh && p.Work >= mostSpeculation {
 		panic(abort{errTooBroad})
 	}
 	if p.PauseAt = p.Work + or(p.env.Tuning.SliceWork, sliceWork); p.in.Pause != nil && !p.in.Pause(p.Work) {
@@ -329,6 +329,10 @@ func (p *pass) runLists() {
 	}
 	for _, n := range p.plan.Lists {
 		s := p.beginStage(n)
+		if n.isSums() {
+			operator(sums{}).apply(s, p.in.Changes)
+			continue
+		}
 		if n.Parent == nil && p.plan.Kind == compile.PersonalRows {
 			operator(feed{}).apply(s, p.in.Changes)
 		}
@@ -373,7 +377,7 @@ func (p *pass) publish() {
 	if p.plan.isGate() && p.lists != nil {
 		p.result.Fact = p.fact()
 	}
-	if !p.out.RowsChanged {
+	if !p.out.RowsChanged && !p.out.ExportsChanged {
 		p.routes.waste(repairWork + p.Work)
 	}
 	p.router.publish()

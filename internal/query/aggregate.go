@@ -36,8 +36,31 @@ type Aggregate struct {
 	Column   int   // unless the function is Count
 	Group    []int // the columns to group by
 
+	Role Role
+	// Speculative marks subtotals of which each user may need only a small part, so that they may not be worth much work.
+	Speculative bool
+
 	name traced.Value
 	slot int
+}
+
+// Role says which half of a divided aggregate this is (compile/subtotals.go).
+type Role uint8
+
+// The roles.
+const (
+	Undivided Role = iota
+	Subtotals      // it has no Name, and is exported
+	Sums           // the query's Related are not relations, but the tests that the subtotals defer, each on its table
+)
+
+// Is reports whether the query is an aggregate in a role.
+func (q *Query) Is(role Role) bool { return q.Aggregate != nil && q.Aggregate.Role == role }
+
+// Halves returns the aggregate in the roles Subtotals and Sums.
+func (a Aggregate) Halves() (subtotals, sums *Aggregate) {
+	a.Role = Sums
+	return &Aggregate{Function: a.Function, Column: a.Column, Group: a.Group, Role: Subtotals, name: traced.Constant(nil)}, &a
 }
 
 // Name starts the key of each of an aggregate's rows. It is a hash of the query as the client sent it, and of the aggregate's
@@ -198,7 +221,7 @@ func (e *encoder) aggregate(a *Aggregate) {
 		e.ints(-1)
 		return
 	}
-	e.ints(int(a.Function), a.Column, len(a.Group))
+	e.ints(int(a.Function), a.Column, int(a.Role), int(bit(a.Speculative)), len(a.Group))
 	e.ints(a.Group...)
 	e.args = append(e.args, a.name)
 }
@@ -207,6 +230,8 @@ func (n *numberer) aggregate(a *Aggregate) *Aggregate {
 	if a == nil {
 		return nil
 	}
+	out := *a
+	out.name, out.slot = traced.Value{}, int(n.slots)
 	n.slots++
-	return &Aggregate{Function: a.Function, Column: a.Column, Group: a.Group, slot: int(n.slots) - 1}
+	return &out
 }

@@ -87,9 +87,10 @@ func (c *Cond) Conjuncts() []*Cond {
 	return []*Cond{c}
 }
 
-// Local reports whether c has no subquery or Mention, so that Test can decide it.
+// Local reports whether c has no subquery, Mention or Deferred, so that Test can decide it.
 func (c *Cond) Local() bool {
-	return c.Query == nil && !c.Op.IsMention() && !slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
+	return c.Query == nil && !c.Op.IsMention() && c.Op != Deferred &&
+		!slices.ContainsFunc(c.Parts, func(p *Cond) bool { return !p.Local() })
 }
 
 // Same reports whether two canonical conditions are one.

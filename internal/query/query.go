@@ -38,10 +38,12 @@ type Query struct {
 	// ordinary relations, and a client shows the rows of the second in the place of the junction's.
 	Junction bool
 
+	// Unsent marks a list whose rows are only the parents of subtotals.
+	Unsent bool
 	// Exports lists, in the shared part of a query, the sets of columns by which the personal part joins to its rows.
 	Exports [][]int
 	// Feed is, at a root of the personal part, which export of the shared part supplies its parents. Exports are
-	// numbered in preorder.
+	// numbered in preorder, and the subtotals of an aggregate are one.
 	Feed int
 }
 
@@ -90,6 +92,7 @@ const (
 	Or
 	Mention    // the Column has one of the tokens that a common view is granted (compile/common.go)
 	NotMention // it is not NULL, and has none
+	Deferred   // a test of the columns in Order, which subtotals leave to each user (compile/subtotals.go)
 	HasType    // this and the next are only the Op of a NestedTest in a rule (jsonclaim.go)
 	LacksType
 )
@@ -104,7 +107,7 @@ const (
 //   - the callers of NewExists, which rebuild a subquery from the fields that matter when read rules are applied, and lose
 //     anything else. So test it on a table that has a rule;
 //   - permit/scope.go, which drops conditions that others imply, and compile/gate.go, which takes a subquery to need only one row;
-//   - Cond.reads and ivm's appendColumns, which say what columns it depends on;
+//   - Cond.reads and AppendColumns, which say what columns it depends on;
 //   - the other evaluators: both clients, the SQL of write rules (write/rule.go), and the oracle.
 type Cond struct {
 	Op Op
@@ -114,7 +117,7 @@ type Cond struct {
 	Rule bool
 	// CostlyTest marks a test whose cost the client chooses (permit/costly.go). It changes no answer, so compareConds ignores it.
 	CostlyTest bool
-	Token      TokenKind // of a Mention or NotMention
+	Token      TokenKind // of a Mention or NotMention; a Deferred has only its Number
 	slot       int32     // in a generic form: which argument has the Values, or the number of the subquery
 
 	Column   int          // of a test
@@ -141,7 +144,7 @@ func (c *Cond) hasValues() bool {
 	if op == Nested {
 		op = c.Nested.Op
 	}
-	return !slices.Contains([]Op{True, False, IsNull, NotNull, Exists, NotExists, And, Or, Mention, NotMention}, op)
+	return !slices.Contains([]Op{True, False, IsNull, NotNull, Exists, NotExists, And, Or, Mention, NotMention, Deferred}, op)
 }
 
 // Values are the params of a query or the claims of a token, by name.

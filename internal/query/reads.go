@@ -26,8 +26,33 @@ func (c *Cond) reads(t *row.Table, column func(*row.Table, int) bool) bool {
 		return slices.ContainsFunc(c.Parts, func(part *Cond) bool { return part.reads(t, column) })
 	case Exists, NotExists:
 		return c.Query.reads(t, column)
-	case After, Search, NotSearch:
+	case After, Search, NotSearch, Deferred:
 		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return column(t, s.Column) })
 	}
 	return column(t, c.Column)
+}
+
+// AppendColumns adds the columns of its own row that a condition reads.
+func (c *Cond) AppendColumns(columns []int) []int {
+	add := func(column int) {
+		if !slices.Contains(columns, column) {
+			columns = append(columns, column)
+		}
+	}
+	switch {
+	case c.Query != nil:
+		for _, j := range c.Query.On {
+			add(j.Parent)
+		}
+	case len(c.Order) > 0:
+		for _, s := range c.Order {
+			add(s.Column)
+		}
+	case c.Op != And && c.Op != Or && c.Op != True && c.Op != False:
+		add(c.Column)
+	}
+	for _, part := range c.Parts {
+		columns = part.AppendColumns(columns)
+	}
+	return columns
 }

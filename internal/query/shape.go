@@ -54,6 +54,7 @@ func (e *encoder) order(order []row.Sort) {
 func (e *encoder) query(q *Query) {
 	e.tables = append(e.tables, q.Table)
 	e.ints(int(q.Table.ID), q.Table.Generation, q.Limit, q.Feed<<8|int(q.Families), len(q.On), len(q.Related), len(q.Exports))
+	e.ints(int(bit(q.Unsent)))
 	for _, j := range q.On {
 		e.ints(j.Child, j.Parent)
 	}
@@ -71,7 +72,7 @@ func (e *encoder) query(q *Query) {
 
 func (e *encoder) cond(c *Cond) {
 	e.ints(int(c.Op), int(bit(c.Rule)|bit(c.NamesUser())<<1|bit(c.FromAccess())<<2|bit(c.Inclusive)<<3|bit(c.CostlyTest)<<4), c.Column, len(c.Parts))
-	if c.Op.IsMention() {
+	if c.Op.IsMention() || c.Op == Deferred {
 		e.ints(int(c.Token.Number), int(bit(c.Token.OfElements)))
 	}
 	if c.Op == Nested {

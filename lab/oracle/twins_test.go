@@ -49,6 +49,12 @@ func TestHiddenCellsChangeNothing(t *testing.T) {
 		"gates that find a row", "gates that gather", "twins that did other work", "distinct answers that lack columns")
 }
 
+// TestHiddenRowsChangeNoTotal has the same cases, but with aggregates. Subtotals count rows that their users may not read.
+func TestHiddenRowsChangeNoTotal(t *testing.T) {
+	runTwinSeeds(t, draw.SpyOnTotals, "rows that differ", "rows that are absent", "queries refused", "subtotals of a query",
+		"repairs of subtotals", "twins that did other work")
+}
+
 // runTwinSeeds also fails unless the cases have reached all that is named.
 func runTwinSeeds(t *testing.T, caseOf func(seed uint64) *cases.Case, reached ...string) {
 	total := sim.Counts{}

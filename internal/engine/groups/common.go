@@ -73,12 +73,11 @@ func (s *subscription) setChoices(views compile.Views, revisions uint32) {
 	g, old := s.group, s.common
 	s.revisions, s.common = revisions, nil
 	if views.Common != nil {
-		next := &commonUse{own: views.Own, others: views.Common}
+		next := &commonUse{own: views.Own}
 		if old != nil {
 			next.moves = old.moves
 		}
-		if next.moves.Take(g.hub.now(), moveEvery, moveBurst*moveEvery) &&
-			g.hub.registry.Watch(&next.watches[0], next.others, g, s.bindingClass()) {
+		if next.moves.Take(g.hub.now(), moveEvery, moveBurst*moveEvery) && s.watch(next, 0, views.Common) {
 			s.common = next
 		}
 	}
@@ -87,6 +86,18 @@ func (s *subscription) setChoices(views compile.Views, revisions uint32) {
 	} else {
 		s.become(watching)
 	}
+}
+
+// watch fills one of the watches with some common views, or else with those to try otherwise. It reports false if none is
+// worth trying.
+func (s *subscription) watch(c *commonUse, place int, others *compile.Common) bool {
+	for ; others != nil; others = others.Otherwise {
+		if s.group.hub.registry.Watch(&c.watches[place], others, s.group, s.bindingClass()) {
+			c.others = others
+			return true
+		}
+	}
+	return false
 }
 
 // chooseCommon gives a subscription whose common view is ready either that, or views of its own. It reports false if it has
@@ -102,8 +113,7 @@ func (s *subscription) chooseCommon() (chosen bool) {
 	case next == nil:
 		s.setParts(c.own)
 	default:
-		if registry.Release(&c.watches[1].Use); registry.Watch(&c.watches[1], next, g, s.bindingClass()) {
-			c.others = next
+		if registry.Release(&c.watches[1].Use); s.watch(c, 1, next) {
 			g.hub.Stats.LaterRounds++
 			return false
 		}

@@ -147,7 +147,7 @@ func (s *step) Run(fiber *sched.Fiber) {
 	}
 	if s.out.Err == nil && (s.hydrates || s.from != nil) {
 		if s.register(); s.out.ExportsChanged && len(s.last.Exports) > 0 {
-			s.feedChange = ivm.DiffFeeds(env.Hasher, s.last.Exports, s.out.Exports)
+			s.feedChange = plan.DiffFeeds(env.Hasher, s.last.Exports, s.out.Exports)
 		}
 	}
 	switch s.size = v.body.running.Size(); {
@@ -252,7 +252,7 @@ func (s *step) count() {
 		cost.Hydrations, cost.HydrationWork = cost.Hydrations+1, cost.HydrationWork+work
 		return
 	}
-	vain := bit(!s.out.RowsChanged && s.out.Fact == v.newest.Fact)
+	vain := bit(!s.out.RowsChanged && !s.out.ExportsChanged && s.out.Fact == v.newest.Fact)
 	stats.Repairs, stats.RepairWork, stats.VainRepairs = stats.Repairs+1, stats.RepairWork+work, stats.VainRepairs+vain
 	cost.Repairs, cost.RepairWork, cost.VainRepairs = cost.Repairs+1, cost.RepairWork+work, cost.VainRepairs+vain
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/ivm"
@@ -39,6 +40,8 @@ type Report struct {
 	// mention. Mentioned says that there is such a view, and that it does mention this user.
 	Common    bool `json:"common"`
 	Mentioned bool `json:"mentioned"`
+	// Subtotals says that the shared view has the subtotals of an aggregate, which each user adds up.
+	Subtotals bool `json:"subtotals"`
 
 	Key         compile.Key `json:"-"` // of its first part
 	Subscribers int         `json:"subscribers"`
@@ -109,6 +112,7 @@ func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Que
 	}
 	for i, form := range parts {
 		t := r.try(&env, reader, form, feeds)
+		r.Subtotals = r.Subtotals || slices.ContainsFunc(t.plan.Lists, func(n *ivm.Node) bool { return n.Query.Is(query.Sums) })
 		r.plans = append(r.plans, t.plan)
 		r.Parts = append(r.Parts, Part{Personal: i > 0 || form.NamesUser(), Steps: t.steps(), Sent: t.Rows.Len(), Memory: t.size})
 		if r.Sent, r.Bytes, feeds = r.Sent+t.Rows.Len(), r.Bytes+t.Rows.Bytes(), t.Exports; i == 0 {

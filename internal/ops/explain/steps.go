@@ -99,6 +99,10 @@ func (t *trial) steps() (steps []Step) {
 
 func what(n *ivm.Node) string {
 	switch name := n.Query.Table.Name; {
+	case n.Query.Is(query.Sums):
+		return fmt.Sprintf("the subtotals of %s, for a %s of those that the user may read", name, n.Query.Aggregate.Function)
+	case n.Query.Is(query.Subtotals):
+		return name + ", for subtotals that all users share"
 	case n.Query.Aggregate != nil:
 		return fmt.Sprintf("%s, for a %s that is sent without its rows", name, n.Query.Aggregate.Function)
 	case n.Query.Families > row.BaseFamily && !n.Query.Families.Several():

@@ -43,6 +43,8 @@ func (r *Report) String() string {
 		say("The read rules or the conditions let no row through. " +
 			"To see its cost, ask as a user who may read it, with every claim that the rules name: see --token.")
 		return b.String()
+	case r.Subtotals:
+		say("Partly shared: one view keeps subtotals for all who ask this. Each user adds up those that they may read.")
 	case r.Common:
 		say("Shared by all users whom its rows do not mention, and who have the same access to them as this one.")
 	case r.Mentioned:

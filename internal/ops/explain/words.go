@@ -19,6 +19,10 @@ type words struct{ args row.Row }
 func Shape(form compile.Form) string {
 	var texts []string
 	for _, root := range form.Generic() {
+		if root.Is(query.Sums) {
+			texts = append(texts, "sums of the subtotals of "+root.Table.Name)
+			continue
+		}
 		text := words{}.query(root)
 		if root.Limit != query.NoLimit && form.Kind != compile.AnyRow {
 			text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Order), root.Limit)
@@ -86,6 +90,8 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		return t.Columns[c.Column].Name + " is one of the user's"
 	case query.NotMention:
 		return t.Columns[c.Column].Name + " is none of the user's"
+	case query.Deferred:
+		return "the user's access by " + sorts(t, c.Order)
 	case query.Search, query.NotSearch:
 		return w.search(t, c)
 	case query.After:

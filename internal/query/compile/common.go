@@ -29,6 +29,8 @@ type Common struct {
 	Parts []Form
 	// Round counts the common views that have led the user to this one.
 	Round int
+	// Otherwise is what a user tries who cannot share these views, before private ones. It may be nil.
+	Otherwise *Common
 
 	ids, listed row.Row // the user's tokens: from the user's id, and from lists
 }
@@ -44,7 +46,7 @@ func (c *Common) Tokens() (ids, listed row.Row) { return c.ids, c.listed }
 func (c *Common) Next(mentioned func(token []byte) bool) *Common {
 	for token := range c.ids.All() {
 		if mentioned(token) {
-			return nil
+			return c.Otherwise
 		}
 	}
 	had, rest := c.Parts[0].Key.ArgsRow().Next()
@@ -57,9 +59,9 @@ func (c *Common) Next(mentioned func(token []byte) bool) *Common {
 	if len(granted) == len(had) {
 		return c
 	} else if c.Round+1 == mostRounds {
-		return nil
+		return c.Otherwise
 	}
-	next := &Common{slices.Clone(c.Parts), c.Round + 1, c.ids, c.listed}
+	next := &Common{slices.Clone(c.Parts), c.Round + 1, c.Otherwise, c.ids, c.listed}
 	next.Parts[0].Key.Args = string(row.Row{}.Append(row.Cell(granted))) + string(rest)
 	return next
 }
@@ -85,6 +87,7 @@ func (likely) Append(dst []byte, both row.Row) ([]byte, error) {
 type openCommon struct {
 	parts       []openForm
 	ids, listed traced.Place
+	otherwise   *openCommon
 }
 
 func (c *openCommon) close(values *traced.Frame) *Common {
@@ -93,7 +96,9 @@ func (c *openCommon) close(values *traced.Frame) *Common {
 	}
 	ids := values.At(c.ids)
 	tokens := slices.Concat(ids, values.At(c.listed))
-	return &Common{Parts: closeForms(c.parts, values), ids: tokens[:len(ids)], listed: tokens[len(ids):]}
+	return &Common{
+		Parts: closeForms(c.parts, values), Otherwise: c.otherwise.close(values), ids: tokens[:len(ids)], listed: tokens[len(ids):],
+	}
 }
 
 // common returns nil if a query's rows do not depend on who asks, or depend on it for every user.
@@ -101,8 +106,9 @@ func (c *compilation) common(q *query.Query) *openCommon {
 	// A view that was not granted a list would run a costly test on the rows which that list hides.
 	a := anonymizer{Binding: &c.Binding, lists: !anyCostly(q)}
 	anonymous := a.query(q, true)
-	if anonymous == nil || len(a.tests) == 0 {
-		return nil
+	subtotals := c.subtotals(q)
+	if anonymous == nil || len(a.tests) == 0 || subtotals != nil && hasDivisible(anonymous) {
+		return subtotals
 	}
 	var ids, listed, asked []traced.Value
 	for number, test := range a.tests {
@@ -119,7 +125,7 @@ func (c *compilation) common(q *query.Query) *openCommon {
 	}
 	all := traced.Concat(listed...)
 	granted := traced.Derived(likely{}, traced.Cells(all, traced.Concat(asked...)))
-	return &openCommon{c.parts(CommonRows, anonymous, granted), c.Trace.Keep(traced.Concat(ids...)), c.Trace.Keep(all)}
+	return &openCommon{c.parts(CommonRows, anonymous, granted), c.Trace.Keep(traced.Concat(ids...)), c.Trace.Keep(all), subtotals}
 }
 
 func anyCostly(q *query.Query) bool {

@@ -73,7 +73,7 @@ func closeForms(open []openForm, values *traced.Frame) (forms []Form) {
 }
 
 // Generic returns a copy of the form's trees without their values, which are then read from the Args of any Key with the same
-// Shape. Only a personal part can have more than one tree.
+// Shape. Only the second part of a query can have more than one tree.
 func (f Form) Generic() []*query.Query {
 	return query.Generic(f.roots, int32(traced.Truth(f.Kind == CommonRows)))
 }

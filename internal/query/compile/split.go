@@ -24,6 +24,8 @@ type splitter struct {
 	shared   query.ClaimSet
 	exports  int // so far
 	personal []*query.Query
+	// divides has it leave the subtotals of an aggregate in the shared part, and divided says that it has.
+	divides, divided bool
 }
 
 func (s *splitter) isPersonal(q *query.Query) bool { return q.Where.AllClaims()&^s.shared != 0 }
@@ -35,14 +37,21 @@ func (s *splitter) anyPersonal(q *query.Query) bool {
 func (s *splitter) query(q *query.Query) *query.Query {
 	out := *q
 	out.Related = nil
-	for _, r := range q.Related {
-		if s.isPersonal(r.Query) {
+	divisions := make([]*division, len(q.Related))
+	for i, r := range q.Related {
+		if s.divides && r.Query.Aggregate != nil {
+			divisions[i] = divide(r.Query)
+		}
+		if divisions[i] == nil && s.isPersonal(r.Query) {
 			s.personal = append(s.personal, s.detach(r.Query, &out))
 		}
 	}
 	s.exports += len(out.Exports)
-	for _, r := range q.Related {
-		if !s.isPersonal(r.Query) {
+	for i, r := range q.Related {
+		if d := divisions[i]; d != nil {
+			d.sums.Feed, s.exports, s.divided = s.exports, s.exports+1, true
+			out.Related, s.personal = append(out.Related, query.Related{Query: d.subtotals}), append(s.personal, d.sums)
+		} else if !s.isPersonal(r.Query) {
 			out.Related = append(out.Related, query.Related{Query: s.query(r.Query)})
 		}
 	}

@@ -26,7 +26,7 @@ type generator struct {
 	// A narrow case has only short lists that hang on a subquery, whose rows come and go. Drivers and nudges go wrong
 	// there, and the other cases seldom get there.
 	narrow   bool
-	personal bool                    // see gencommon.go
+	personal bool                    // see common.go
 	large    bool                    // its tables have up to ten times the rows
 	long     bool                    // see long.go
 	tracker  bool                    // a long case with only lists of a table whose rows are public or private
@@ -44,6 +44,9 @@ func Case(seed uint64) *cases.Case {
 	g := newGenerator(seed)
 	if g.knobs(); seed >= FirstLagSeed {
 		return g.lagging()
+	} else if g.hasSubtotals() && g.chance(30) {
+		g.aggregates()
+		return g.lagging()
 	}
 	g.steps()
 	g.c.Knobs.Tick, g.c.Knobs.RecordMS = Pick(g, 0, 0, 2, 100), Pick(g, 0, 1, 10, 10, 200)
@@ -58,24 +61,25 @@ func Case(seed uint64) *cases.Case {
 	if seed >= FirstAggregateSeed && (seed < FirstFamilySeed || g.chance(25)) {
 		g.aggregates()
 	}
-	if seed >= FirstFamilySeed && (seed < FirstSearchSeed || g.chance(25)) {
+	if seed >= FirstFamilySeed && (seed < FirstSearchSeed || g.chance(25)) || g.hasSubtotals() && g.chance(15) {
 		g.families()
 	}
 	g.c.Knobs.Tuning.Greedy = seed >= FirstSearchSeed && g.chance(70)
 	return g.c
 }
 
-// newGenerator draws the tables, rules, users and queries.
+// BlankGenerator has drawn nothing yet.
 func BlankGenerator(seed, stream uint64) *generator {
 	d := dice{rand.New(rand.NewPCG(seed, stream))}
 	return &generator{dice: d, c: &cases.Case{Seed: seed}, values: valueSource{d, map[*cases.Palette][]any{}}}
 }
 
+// newGenerator draws the tables, rules, users and queries.
 func newGenerator(seed uint64) *generator {
 	g := BlankGenerator(seed, 1)
 	g.narrow, g.large = g.chance(20), g.chance(4)
 	g.personal = !g.narrow && (g.chance(25) || seed >= FirstLagSeed && g.chance(50))
-	if g.hasTokens() {
+	if g.hasTokens() || g.hasSubtotals() {
 		g.narrow, g.personal = false, true
 	}
 	g.tables()
@@ -86,6 +90,10 @@ func newGenerator(seed uint64) *generator {
 		if g.personal {
 			g.c.Users = append(g.c.Users, g.values.claims(g.values.stranger()))
 		}
+	}
+	if g.hasSubtotals() {
+		g.dashboards()
+		return g
 	}
 	for range 1 + g.IntN(5) {
 		g.addQuery()

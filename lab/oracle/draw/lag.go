@@ -16,7 +16,7 @@ func (g *generator) lagging() *cases.Case {
 	k.Starve, k.RecordMS = Pick(g, 1, 2, 3, 5, 10), Pick(g, 0, 10, 200)
 	k.KeptMS, k.KeptChanges, k.KeptBytes = Pick(g, 0, 0, 0, 300, 1500), Pick(g, 0, 0, 0, 0, 10, 40), Pick(g, 0, 0, 0, 0, 2000)
 	for _, q := range g.c.Queries {
-		if t := g.c.Table(q["from"]); q["related"] == nil && g.chance(70) {
+		if t := g.c.Table(q["from"]); q["related"] == nil && q["aggregate"] == nil && g.chance(70) {
 			q["related"] = object{"mine": g.mine(t)}
 		}
 	}

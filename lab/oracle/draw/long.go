@@ -40,9 +40,12 @@ type biographer struct {
 func Long(seed uint64, users int) *cases.Case {
 	kinds := []uint64{0, 0, 0, 0, FirstSearchSeed, FirstNestedSeed, FirstTokenSeed}
 	n := seed - FirstLongSeed
+	if seed >= FirstLongSubtotalSeed {
+		kinds, n = []uint64{FirstSubtotalSeed}, seed-FirstLongSubtotalSeed
+	}
 	g := &biographer{generator: BlankGenerator(kinds[n%uint64(len(kinds))]+n, 3)}
 	g.personal, g.large, g.long = g.hasTokens() || g.chance(60), g.chance(2), true
-	if g.tracker = n%uint64(len(kinds)) < 2; g.tracker {
+	if g.tracker = n%uint64(len(kinds)) < 2 && !g.hasSubtotals(); g.tracker {
 		g.personal = true
 	}
 	if g.tables(); g.tracker {
@@ -54,7 +57,11 @@ func Long(seed uint64, users int) *cases.Case {
 	for range max(users, 2+g.IntN(4)) {
 		g.c.Users = append(g.c.Users, g.values.claims(Pick(g, g.values.valueOf(cases.Integers), Pick(g, cases.Integers.Values...))))
 	}
-	g.appQueries()
+	if g.hasSubtotals() {
+		g.dashboards()
+	} else {
+		g.appQueries()
+	}
 	for _, t := range g.c.Tables {
 		t.Columns = append(t.Columns, cases.Column{Name: "note", Type: cases.Notes.Types[0], Nullable: true})
 	}
@@ -76,7 +83,7 @@ func Long(seed uint64, users int) *cases.Case {
 	if g.chance(10) {
 		g.migrations()
 	}
-	if g.chance(20) {
+	if g.hasSubtotals() || g.chance(20) {
 		g.aggregates()
 	}
 	if g.chance(20) {

@@ -30,6 +30,8 @@ func (g *generator) rules() {
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
 		switch {
+		case g.hasSubtotals() && g.chance(85):
+			g.c.Rules[t.Name] = a.ruleThroughParents(t, 2)
 		case g.hasTokens() && g.chance(60):
 			g.c.Rules[t.Name] = a.ruleWithTokens(t)
 		case g.personal && g.chance(40):

@@ -15,11 +15,18 @@ import (
 var PrivateColumns = []string{"x", "y", "z"}
 
 // Spy has one user, rules that hide much, queries that ask about private columns, and mostly small budgets.
-func Spy(seed uint64) *cases.Case { return spy(seed, false) }
+func Spy(seed uint64) *cases.Case { return spy(seed, false).tame() }
+
+// SpyOnTotals is Spy with aggregates.
+func SpyOnTotals(seed uint64) *cases.Case {
+	g := spy(seed, false)
+	g.aggregates()
+	return g.tame()
+}
 
 // ReturningSpy often comes back with another query, which the node may leave loading, and with the rows of the last.
 func ReturningSpy(seed uint64) *cases.Case {
-	c := spy(seed, true)
+	c := spy(seed, true).tame()
 	c.Knobs.Room, c.Knobs.Rows, c.Knobs.Bytes, c.Knobs.UserBytes = 1, 0, 0, 0
 	for i, step := range c.Steps {
 		if step.Do == cases.DoOpen {
@@ -29,7 +36,7 @@ func ReturningSpy(seed uint64) *cases.Case {
 	return c
 }
 
-func spy(seed uint64, alwaysSplits bool) *cases.Case {
+func spy(seed uint64, alwaysSplits bool) *generator {
 	g := BlankGenerator(seed, 3)
 	g.narrow = g.chance(15)
 	g.personal = !g.narrow && g.chance(50)
@@ -70,8 +77,7 @@ func spy(seed uint64, alwaysSplits bool) *cases.Case {
 		g.hideMentions()
 	}
 	g.steps()
-	g.tame()
-	return g.c
+	return g
 }
 
 // hideMentions has a table hide exactly the rows that mention the user, so a hidden row that matches a guess takes the user
@@ -151,7 +157,7 @@ func (g *generator) smallBudgets() {
 // tame leaves the steps for which it is plain what the user may read, and has each finish before the next, since hidden
 // rows may change how long it takes. It gives every version of a row a number, so that a row changes in a twin whenever it
 // does in the case.
-func (g *generator) tame() {
+func (g *generator) tame() *cases.Case {
 	serial := 0
 	for i := range g.c.Steps {
 		step := &g.c.Steps[i]
@@ -169,6 +175,7 @@ func (g *generator) tame() {
 	for _, t := range g.c.Tables {
 		t.Columns = append(t.Columns, cases.Column{Name: "serial", Type: "int8", Nullable: true})
 	}
+	return g.c
 }
 
 // hiddenPuts returns a copy of a case, and those of its operations whose row the user cannot read at any version. In a table

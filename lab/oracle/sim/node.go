@@ -308,8 +308,15 @@ func (n *simNode) count() {
 	}
 	for _, cost := range n.hub.Views().Costs() {
 		kind := [...]string{"shared parts", "personal parts", "common views", "gates that find a row", "gates that gather"}[cost.Form.Kind]
+		root := cost.Form.Generic()[0]
+		ofRelation := slices.ContainsFunc(root.Related, func(r query.Related) bool { return r.Query.Is(query.Subtotals) })
+		if ofRelation || root.Is(query.Subtotals) {
+			n.Counts["repairs of subtotals"] += int(cost.Repairs)
+		}
 		for name, has := range map[string]bool{
-			"views": true, kind: true, "views with weak hashes": n.Knobs.Hashes > 0,
+			"subtotals of a query": root.Is(query.Subtotals), "subtotals of a relation": ofRelation && !root.Unsent,
+			"subtotals for lists of users' own": root.Unsent,
+			"views":                             true, kind: true, "views with weak hashes": n.Knobs.Hashes > 0,
 			"views that are not shared": n.Knobs.Unshared, "views that are polled": n.Knobs.Polled,
 		} {
 			if has {
