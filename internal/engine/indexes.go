@@ -55,7 +55,7 @@ func (x *indexes) review(in *instance) {
 	schema, due := in.schema.Load().Epoch.Schema, time.Since(x.started)-x.reviewed >= reviewEvery
 	if (due || schema != x.schema) && !x.foreseeing {
 		x.foreseeing = in.do(func(h *groups.Hub) {
-			_, snapshot := h.Views().Latest()
+			_, snapshot := h.Views().LatestCommit()
 			compiler := h.Compiler()
 			snapshot.Retain()
 			in.running.Go(func() { x.foresee(compiler, snapshot) })

@@ -86,10 +86,10 @@ func (e *Engine) Users(most int) []waits.UserReport {
 	return ask(e, func(_ *instance, h *groups.Hub) []waits.UserReport { return h.Users(most) })
 }
 
-// Borrow lends f the copy at the latest tick. It reports false if there is none. The instance cannot end before f does.
+// Borrow lends f the copy at the latest commit. It reports false if there is none. The instance cannot end before f does.
 func (e *Engine) Borrow(f func(*compile.Compiler, store.Snapshot, ivm.Env)) bool {
 	done := ask(e, func(in *instance, h *groups.Hub) chan struct{} {
-		_, snapshot := h.Views().Latest()
+		_, snapshot := h.Views().LatestCommit()
 		compiler, done := h.Compiler(), make(chan struct{})
 		snapshot.Retain()
 		in.running.Go(func() {

@@ -68,7 +68,7 @@ func startInstance(config Config, x *indexes, epoch row.Epoch, first store.Tick)
 	in.strained.Store(int64(-time.Hour))
 	in.hub = groups.New(groups.Config{
 		Epoch: epoch, Compiler: compilers(config), Views: views, Limits: in.limits,
-		Grace: config.Grace, Recover: config.recovers,
+		Grace: config.Grace, Recover: config.recovers, Cores: config.Workers, Clock: in.now,
 	}, first)
 	in.publishSchema(epoch.ID)
 	in.version.Store(first.Version)

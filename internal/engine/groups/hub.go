@@ -45,6 +45,10 @@ type Config struct {
 
 	Grace time.Duration // for which a closed query stays synced
 
+	// As in a sched.Queue.
+	Cores int
+	Clock func() time.Duration
+
 	// Recover has a panic in the work for one query refuse that query, instead of ending the process.
 	Recover bool
 	// RecordSoon, if set, has any change of keys recorded within twice this time, so that tiny tests have records.
@@ -139,7 +143,7 @@ type Arrival struct {
 func New(config Config, first store.Tick) *Hub {
 	h := &Hub{config: config, groups: map[string]*Group{}, version: first.Version}
 	h.queue.Recover, h.queue.Deadline, h.migrator.hub = config.Recover, config.Limits.Wait, h
-	h.queue.MuchMemory = config.Limits.userMemory() / 4
+	h.queue.MuchMemory, h.queue.Cores, h.queue.Clock = config.Limits.userMemory()/4, config.Cores, config.Clock
 	h.registry = views.New(config.Views, &h.queue, first)
 	h.schemas = rollover.New(config.Epoch.Schema, config.Compiler)
 	h.rooms = rooms.Node{Queue: &h.queue, Views: h.registry, Schemas: h.schemas, Leave: h.migrator.leave}
@@ -252,7 +256,7 @@ func (h *Hub) Publish() bool {
 	}
 	if !h.staged.More {
 		h.version = h.staged.Version
-		h.round.begin(h.now(), h.Pacer.Covered())
+		h.round.begin(h.now())
 	}
 	number, _ := h.registry.Latest()
 	h.followLedger(h.staged, number)
@@ -283,8 +287,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)
 	h.Stats.Groups++
-	g.patcher.since, _ = h.registry.Latest()
-	h.readLedger(g)
+	h.startLedger(g)
 	g.Open(a.Queries)
 	g.patcher.sendSoon()
 	g.arrival.reviewTurn(g)
@@ -301,59 +304,4 @@ func (h *Hub) remove(g *Group) {
 	g.user.groups = slices.DeleteFunc(g.user.groups, func(other *Group) bool { return other == g })
 	h.users.leave(h.now(), g.user)
 	h.Stats.Groups--
-}
-
-// ledgerEntry is a client's row of the ledger, which says which of its writes are settled, as of some tick.
-type ledgerEntry struct {
-	tick int64
-	row  row.Row
-}
-
-// followLedger gives each group its ledger row, if the tick changed it.
-func (h *Hub) followLedger(t store.Tick, number int64) {
-	for i := range t.Changes {
-		// A ledger row is deleted only to collect it, which settles nothing. Nor does one that is made only to retire an id.
-		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil && c.New.Row.Cell(row.LedgerLast).Int() > 0 {
-			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
-				g.patcher.addLedger(ledgerEntry{number, c.New.Row})
-			}
-		}
-	}
-	// A tick lists no change of a truncated table, not even those that came afterwards.
-	if slices.ContainsFunc(t.Truncated, func(t *row.Table) bool { return t.ID == row.LedgerTable }) {
-		for _, g := range h.all {
-			h.readLedger(g)
-		}
-	}
-}
-
-func (h *Hub) readLedger(g *Group) {
-	if entry, ok := h.ledgerOf(g.client); ok {
-		g.patcher.addLedger(entry)
-	}
-}
-
-// LastWrites returns the id of the last write of each client that has a row in the ledger, or nil if the copy is damaged.
-func (h *Hub) LastWrites(clients []string) map[string]uint64 {
-	last := map[string]uint64{}
-	for _, client := range clients {
-		if entry, ok := h.ledgerOf(client); ok {
-			last[client] = uint64(entry.row.Cell(row.LedgerLast).Int())
-		}
-	}
-	if h.damage != nil {
-		return nil
-	}
-	return last
-}
-
-func (h *Hub) ledgerOf(client string) (ledgerEntry, bool) {
-	tick, snapshot := h.registry.Latest()
-	ledger, reader := h.config.Epoch.Schema.Tables[row.LedgerTable], snapshot.Reader()
-	defer func() { h.damage = cmp.Or(h.damage, reader.Close()) }()
-	found, ok := reader.Get(ledger, ledger.AppendKeySortKey(nil, row.Row{}.Append(row.Cell(client))))
-	if !ok { // the row may then lie in a file that was cut short
-		return ledgerEntry{}, false
-	}
-	return ledgerEntry{tick, slices.Clone(found.Row)}, true
 }

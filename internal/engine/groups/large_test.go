@@ -133,7 +133,7 @@ func TestARelationThatARuleDeniesToAFewIsSharedByAllOthers(t *testing.T) {
 	n.expect("views repaired for one of the posts", n.stats.Repairs-repairs, 2)
 }
 
-// crowdOfOwnViews gives 5,000 users a view each that every change of notice 0 reaches, and returns the last in the line.
+// crowdOfOwnViews gives 5,000 users a view each that every change of notice 0 reaches, and returns the last in the backlog.
 func crowdOfOwnViews(t *testing.T, tune ...func(*Config)) (*node, *device) {
 	n := newNode(t, append(tune, slowReads(20))...)
 	n.notices(10_000)
@@ -186,12 +186,21 @@ func TestViewsThatAreSeveralBurstsBehindCatchUpBeforeTheirClientsArePatched(t *t
 	n.expect("patches", n.Stats.Patches-patches, 5000)
 }
 
-func TestAnOrdinaryCommitThatComesWhileItsViewIsHeldIsNotLeftInTheLine(t *testing.T) {
+func TestAnOrdinaryCommitThatComesWhileItsViewIsParkedIsNotLeftInTheBacklog(t *testing.T) {
 	n, d := crowdOfOwnViews(t)
 	n.advance(n.ops(row.Update, "notice", 5000, func(i int) []int { return []int{5000 + (i+2500)%5000, 7} })...)
 	hits, repairs := n.stats.Hits, n.stats.Repairs
 	n.runUntil(func() bool { return n.stats.Hits-hits > 3500 })
 	n.advance(n.op(row.Update, "notice", 9999, 8))
+	n.slowest(d)
+	atMost(t, "repairs before its patch", n.stats.Repairs-repairs, 100)
+}
+
+// The commits that are made while Postgres sends a large one reach the node with it.
+func TestAnOrdinaryCommitInTheTickOfALargeOneDoesNotWaitForItsRepairs(t *testing.T) {
+	n, d := crowdOfOwnViews(t)
+	repairs := n.stats.Repairs
+	n.commitEach(n.ops(row.Update, "notice", 4999, func(i int) []int { return []int{5000 + i, 7} }), []row.Op{n.op(row.Update, "notice", 9999, 8)})
 	n.slowest(d)
 	atMost(t, "repairs before its patch", n.stats.Repairs-repairs, 100)
 }

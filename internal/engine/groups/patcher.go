@@ -238,7 +238,8 @@ func (p *patcher) await(v *views.View) {
 	} else {
 		p.awaited = v
 		p.timer.concerns(v.BehindSince())
-		v.Hurry() // even for a burst, whose turn has come; the view may be in the backlog of a far larger one
+		p.slots.hurry(p.hub.registry) // even for a burst, whose turn has come; they may be in the backlog of a far larger one
+		v.Hurry()
 	}
 }
 
@@ -285,7 +286,7 @@ func (p *patcher) refusePassedOver() {
 	g, now := p.group, p.hub.now()
 	for i := len(g.queries.all) - 1; i >= 0 && g.queries.mayAnswer(); i-- {
 		switch s := g.queries.all[i]; {
-		case !s.awaitsPatch() || s.awaitsCommit():
+		case !s.awaitsPatch():
 		case s.passedOver == 0:
 			s.passedOver = max(now, 1)
 		case now >= g.user.deadline(p.hub, s.passedOver):
@@ -293,15 +294,6 @@ func (p *patcher) refusePassedOver() {
 			s.refuse(g.waitedTooLong())
 		}
 	}
-}
-
-// awaitsCommit reports whether a ready query's only results are from inside a transaction whose end has yet to come.
-func (s *subscription) awaitsCommit() bool {
-	registry := s.group.hub.registry
-	span := registry.Span(0)
-	last, _ := registry.Whole(span)
-	s.views(span.Narrow)
-	return span.From > last.Tick
 }
 
 // awaitNews has the group woken when it may be sent more than what is valid at a tick.

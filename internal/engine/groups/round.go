@@ -12,33 +12,34 @@ import (
 // tick instead. So a node that is short of time takes fewer and larger ticks. In each it repairs a view once and patches a
 // client once, and all views meet at its version.
 //
-// A round waits only for tasks that are due, so a user who is in debt cannot prolong it, and nor can work that is spread out.
+// A round waits only for tasks that are due, so neither a user who is in debt nor a large change can stall it. But rounds would
+// fill a busy node however little it is over its limit, and leave such tasks nothing. So if any wait, a round ends with a rest.
 type round struct {
 	// A pass ends when every task that was due by some time has had its turn. The first has the repairs, and the second the
 	// patches that those have queued.
-	passesLeft int
-	dueBy      time.Duration
+	passesLeft   int
+	began, dueBy time.Duration
+	restsUntil   time.Duration // 0 unless it is resting
 }
 
-// begin takes how much of Postgres's time the tick covers. A tick that covers seconds is bulk work, but has no bystanders, so
-// its round waits for what is spread over half as long. Each tick covers about one round, so that patience soon shrinks to nothing.
-func (r *round) begin(now, covered time.Duration) {
-	*r = round{passesLeft: 2, dueBy: min(max(r.dueBy, now)+covered/2, now+sched.MostSpread)}
-}
+// A rest lasts for at most one part in restShare of its round's passes.
+const restShare = 4
+
+func (r *round) begin(now time.Duration) { *r = round{passesLeft: 2, began: now, dueBy: now} }
 
 // poll ends the passes that are done. It returns when it has to be called again, or else a later time.
 func (r *round) poll(q *sched.Queue, later time.Duration) time.Duration {
-	for r.passesLeft > 0 && q.Now >= r.dueBy && !q.HasDue(r.dueBy) {
-		r.passesLeft, r.dueBy = r.passesLeft-1, q.Now
+	for r.passesLeft > 0 && (!q.HasDue(r.dueBy) || !q.HasUpkeep()) {
+		if r.passesLeft, r.dueBy = r.passesLeft-1, q.Now; r.passesLeft == 0 {
+			r.restsUntil = q.Now + (q.Now-r.began)/restShare
+		}
 	}
-	if r.passesLeft > 0 && !q.HasUpkeep() {
-		*r = round{}
+	if q.Now >= r.restsUntil || q.Idle() {
+		r.restsUntil = 0
+		return later
 	}
-	if r.dueBy > q.Now {
-		return min(later, r.dueBy)
-	}
-	return later
+	return min(later, r.restsUntil)
 }
 
 // WantsTick reports whether the last tick's round was over at the latest Poll. A tick that comes sooner only costs more.
-func (h *Hub) WantsTick() bool { return h.round.passesLeft == 0 }
+func (h *Hub) WantsTick() bool { return h.round.passesLeft == 0 && h.round.restsUntil == 0 }

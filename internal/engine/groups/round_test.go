@@ -1,10 +1,10 @@
 package groups
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -68,19 +68,44 @@ func TestAUserInDebtDoesNotProlongARound(t *testing.T) {
 	n.expect("the user's work then takes over 100 ms more", greedy.runUntil(n.Queue().Idle) > 100*time.Millisecond, true)
 }
 
-func TestARoundWaitsForBulkWorkOnlyIfItsTickCoversALongTime(t *testing.T) {
-	const users = 1000
+// commitEach gives the hub one tick, with a commit for each of some lists of ops.
+func (n *node) commitEach(lists ...[]row.Op) {
+	var commits []row.Transaction
+	for _, ops := range lists {
+		n.version++
+		commits = append(commits, row.Transaction{Version: n.version, Ops: ops})
+	}
+	n.apply(commits...)
+}
+
+func TestARoundWaitsForALargeTickOnlyIfThatIsOfOrdinaryCommits(t *testing.T) {
+	const users = 2000
 	n := newNode(t)
 	n.notices(users)
 	n.crowd(users)
-	for _, covered := range []time.Duration{0, time.Second} {
-		n.Pacer = pace.New(0, pace.Load{Covered: covered}, 0)
+	for _, rowsInACommit := range []int{users, 1} {
 		before := n.Stats.Patches
-		n.advance(n.ops(row.Update, "notice", users, func(i int) []int { return []int{i, -int(n.version)} })...)
+		ops := n.ops(row.Update, "notice", users, func(i int) []int { return []int{i, -int(n.version)} })
+		n.commitEach(slices.Collect(slices.Chunk(ops, rowsInACommit))...)
+		n.runUntil(func() bool { return !n.Views().IsMatching() })
+		n.advance()
 		n.runUntil(func() bool { n.Poll(); return n.WantsTick() })
-		n.expect("every client has its patch when the round ends", n.Stats.Patches-before == users, covered > 0)
+		n.expect("every client has its patch when the next round ends", n.Stats.Patches-before == users, rowsInACommit == 1)
 		n.wait(time.Minute)
 	}
+}
+
+// The user's tasks are not due for seconds, since it has had the idle core.
+func TestAUserInDebtGoesOnWhileRoundsFillTheNode(t *testing.T) {
+	const users, slowness = 200, 30
+	n := newNode(t, slowReads(10))
+	n.notices(10_000)
+	n.crowd(users)
+	debtor := n.scan(users, 2)
+	n.runUntil(func() bool { return debtor.complete() == 2 })
+	debtor.open(notice, 9999)
+	n.follow(time.Second, 100*time.Microsecond, slowness, users)
+	n.expect("whether the user is in debt, and its answers", []any{debtor.group.user.Heavy(n.now()), debtor.complete()}, []any{true, 3})
 }
 
 // The queries wait for twice their deadline: one for its answer, and one for the repair of a view that holds its client.

@@ -115,7 +115,7 @@ func (g *Group) reviewSession() {
 	switch fact, ready, err := s.fact(); {
 	case err != nil && !errors.Is(err, views.ErrRetired):
 		g.fail(sessionInDoubt(err))
-	case !ready, fact != s.want && !g.hub.registry.FactIsCommitted(s.gate[0].View, reviewer{g}):
+	case !ready:
 		s.state = sessionUnknown
 		g.patcher.slots.forgetSession()
 	case fact != s.want && s.wasValid && g.state == live:

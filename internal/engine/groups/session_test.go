@@ -35,14 +35,12 @@ func TestAStateInsideATransactionEndsNoSession(t *testing.T) {
 			n.advancePartway(n.op(row.Insert, "task", i, 7, 0))
 			n.wait(farewell)
 		}
-		n.expect("the gate was hydrated again", n.registry.Stats.Restarts > 0, true)
 		newcomer := n.connect(1)
+		newcomer.open(valued, 0)
 		n.wait(time.Second)
-		n.expect("its rows meanwhile", d.rows(), 1)
-		n.expect("the newcomer waits", newcomer.group.state, loading)
-		newcomer.group.Leave()
+		n.expect("its rows meanwhile, and a newcomer's", []int{d.rows(), newcomer.rows()}, []int{1, 1})
 		n.commit(n.op(row.Insert, "notice", 2-int(bit(comesBack)), 0))
 		n.wait(farewell / 2)
-		n.expect("its rows after the commit", d.rows(), int(bit(comesBack)))
+		n.expect("their rows after the commit", []int{d.rows(), newcomer.rows()}, []int64{bit(comesBack), bit(comesBack)})
 	}
 }

@@ -131,6 +131,15 @@ func (ss *slots) areCurrent(registry *views.Registry) bool {
 	return true
 }
 
+// hurry takes the repairs of all the views out of their backlogs, so that the group is woken once and not for each.
+func (ss *slots) hurry(registry *views.Registry) {
+	for _, id := range ss.ids {
+		if v := registry.View(id); !registry.IsCurrent(id) && v != nil {
+			v.Hurry()
+		}
+	}
+}
+
 // stale appends the places of the slots whose views may have other rows than were sent.
 func (ss *slots) stale(registry *views.Registry, places []int) []int {
 	for i, id := range ss.ids {

@@ -89,9 +89,6 @@ func (p Pacer) Delay() time.Duration { return p.delay }
 // SparesForCrowd reports whether the node is at work beside a crowd, so that what can wait for some seconds should.
 func (p Pacer) SparesForCrowd() bool { return p.crowd }
 
-// Covered returns that of the pacer's Load.
-func (p Pacer) Covered() time.Duration { return p.covered }
-
 // Change notes a change in a client's rhythm, and returns when it is due. That may be in the past.
 func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
 	if r.note(arrived); r.mean() > p.within {

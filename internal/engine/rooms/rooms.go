@@ -177,7 +177,7 @@ func (g *Gate) tellFact(member Standing) {
 	case err != nil:
 		logRoomBug(err)
 		g.tell("", errRoomUnknown)
-	case !ready, gate.View != nil && gate.Fact() != compile.Something && !registry.FactIsCommitted(gate.View, g):
+	case !ready:
 		g.tell("", nil)
 	case gate.View == nil || gate.Fact() != compile.Something:
 		g.tell("", errRoomForbidden)

@@ -41,6 +41,12 @@ type Fiber struct {
 	err      error
 	retainer rows.Retainer
 
+	// With a meter, the present slice is charged at a rate. It also notes its work by the plain prices, and its time.
+	meter        *Meter
+	clock        func() time.Duration
+	rate         rate
+	priced, took time.Duration
+
 	memory       int     // as Task.SetMemory last gave it
 	continuedFor *Client // among whose account's continued tasks the present slice counts, even if the payer changes meanwhile
 
@@ -50,6 +56,7 @@ type Fiber struct {
 	class     Class // in which the task began
 	finished  bool  // the step's Run has returned
 	cancelled bool  // guarded by the owner's lock
+	wasDue    bool  // the present slice was due when it was taken
 	mayWait   bool  // the goroutine that runs the present slice is no worker
 	waited    bool  // the present slice has waited for the disk, so how long it took says nothing of its work
 	abandoned bool  // the step is to unwind; only set while it is paused
@@ -71,14 +78,24 @@ func (f *Fiber) Job() Job { return f.task.Job }
 // Slice runs the step until it ends or has used up a slice. It needs no lock.
 func (f *Fiber) Slice() {
 	f.mayWait = true
+	f.goOn()
+}
+
+func (f *Fiber) goOn() {
+	if f.meter == nil {
+		f.next()
+		return
+	}
+	began := f.clock()
 	f.next()
+	f.took = f.clock() - began
 }
 
 // TrySlice is Slice for a worker that others are waiting for. It returns false if the step is about to wait for the disk.
 // Another goroutine must then call Slice, which does the waiting and the rest of this slice.
 func (f *Fiber) TrySlice() (ended bool) {
 	f.mayWait = false
-	f.next()
+	f.goOn()
 	return !f.mayWait
 }
 
@@ -93,7 +110,7 @@ func (f *Fiber) StepAside() {
 // Spend counts work that the step has done, and pauses it if its slice is used up. If Spend returns false, the step must
 // return without delay.
 func (f *Fiber) Spend(cost time.Duration) bool {
-	if f.cost += cost; f.cost >= f.slice && !f.abandoned {
+	if f.Spent(cost); f.cost >= f.slice && !f.abandoned {
 		f.expected = SliceTime
 		f.yield(struct{}{})
 	}
@@ -101,7 +118,7 @@ func (f *Fiber) Spend(cost time.Duration) bool {
 }
 
 // Spent counts the last of a step's work, after which a pause would only delay its result.
-func (f *Fiber) Spent(cost time.Duration) { f.cost += cost }
+func (f *Fiber) Spent(cost time.Duration) { f.cost, f.priced = f.cost+f.rate.of(cost), f.priced+cost }
 
 func (q *Queue) newFiber(t *Task) *Fiber {
 	var f *Fiber
@@ -123,7 +140,7 @@ func (q *Queue) newFiber(t *Task) *Fiber {
 	if f.class = t.class; f.class.KeepsUp() {
 		q.keepingUp++
 	}
-	f.slice = q.sliceFor(f)
+	f.slice, f.rate = q.sliceFor(f), atPar
 	return f
 }
 

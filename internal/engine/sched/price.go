@@ -2,8 +2,8 @@ package sched
 
 import "time"
 
-// The prices of all the work that a node does for its users. Work is counted and not timed, so that a simulation
-// repeats exactly and a user is not billed for a pause of the process. Each price is about what the work takes on one core.
+// The prices of all the work that a node does for its users. Work is counted, so that a simulation repeats exactly and
+// a user is not billed for a pause of the process. Each price is about what the work takes on one core, with narrow rows.
 const (
 	// TaskPrice is for starting and finishing any task.
 	TaskPrice = 2 * time.Microsecond

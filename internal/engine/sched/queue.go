@@ -14,6 +14,9 @@
 // A user who always has work waiting is backlogged. However many such users there are, they have only a tenth of a core as
 // their own, so they run into debt even on a node that has less left over than their shares add up to.
 //
+// The work of a large change is spread out, and never takes over half of the cores from work that waits (bulk.go). Work is
+// counted in prices (price.go), which a Meter corrects where they are far too low.
+//
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
 // for seconds pool some of their turns, so that they end one after another (leaders.go).
 //
@@ -82,6 +85,13 @@ func (t *Task) Begun() bool { return t.state == running || t.state == paused }
 // keeps that. The queue releases it after the step's Finish, however the step has ended. The task must have begun.
 func (t *Task) Retainer() *rows.Retainer { return &t.fiber.retainer }
 
+// PriceBy has a meter correct the prices of a step. It is for the step's Start.
+func (q *Queue) PriceBy(t *Task, m *Meter) {
+	if q.Clock != nil {
+		t.fiber.meter, t.fiber.clock, t.fiber.rate = m, q.Clock, m.rate()
+	}
+}
+
 // SetMemory says how many bytes a paused task retains. One that retains little is never a reason to throttle its user.
 func (t *Task) SetMemory(bytes int) { t.fiber.memory = bytes }
 
@@ -97,6 +107,10 @@ func (t *Task) Ran() time.Duration {
 type Queue struct {
 	// Now is the present, as any duration that only grows. The owner keeps it current.
 	Now time.Duration
+	// Clock, if set, times the slices that have a Meter. Any core calls it. A simulation has none, and so repeats exactly.
+	Clock func() time.Duration
+	// Cores is how many slices may run at once; 0 means 1.
+	Cores int
 	// Recover has a step that panics finish with a *Panic. Without it, the panic goes on in the caller of Slice.
 	Recover bool
 	// Deadline, if set, is about how long the owner lets a task wait before it cancels that.
@@ -113,6 +127,7 @@ type Queue struct {
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
+	bulk       Bucket        // limits the bulk work that goes ahead of other work (bulk.go)
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
 	starting   *Fiber        // while its job's Start runs, and for good if that panics
 	spare      []*Fiber
@@ -122,6 +137,7 @@ type Queue struct {
 type backlog struct {
 	tasks   int
 	lastDue time.Duration // of the latest that was spread out
+	putOff  time.Duration // the due time of the latest that was put off
 	mean    time.Duration // what one slice has cost lately
 }
 
@@ -225,6 +241,10 @@ func (q *Queue) Next() *Fiber {
 	const mostEmptyStarts = 64 // so that the owner can let go of its lock now and then
 	for i := 0; i < mostEmptyStarts && len(q.accounts) > 0; i++ {
 		t := q.accounts[0].value.clients.heap[0].value.next()
+		isDue := q.HasDue(q.Now)
+		if isDue && q.putsOff(t) {
+			continue
+		}
 		q.noteWait(t)
 		if leader := q.turnOf(t); leader != t {
 			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
@@ -239,11 +259,11 @@ func (q *Queue) Next() *Fiber {
 		q.unlist(t)
 		q.fetchAhead()
 		if t.state = running; t.fiber != nil {
-			t.fiber.taken, t.fiber.slice = q.Now, q.sliceFor(t.fiber)
+			t.fiber.taken, t.fiber.slice, t.fiber.wasDue = q.Now, q.sliceFor(t.fiber), isDue
 			return t.fiber
 		}
 		t.fiber = q.newFiber(t)
-		q.starting = t.fiber
+		q.starting, t.fiber.wasDue = t.fiber, isDue
 		if t.fiber.step, q.starting = t.Job.Start(), nil; t.fiber.step != nil {
 			return t.fiber
 		}
@@ -295,12 +315,16 @@ func (q *Queue) End(f *Fiber) {
 	}
 	if f.waited {
 		f.taken, f.waited = q.Now, false
+	} else if f.meter != nil {
+		f.meter.note(f.priced+TaskPrice, f.took)
+		f.rate = f.meter.rate()
 	}
+	q.chargeBulk(f)
 	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
 	t.payer.busyWork += f.cost
 	q.Charge(t.payer, t.class, f.cost)
 	b.mean += (min(f.cost, SliceTime) + TaskPrice - b.mean) / 16
-	if f.cost = 0; f.finished || f.cancelled {
+	if f.cost, f.priced = 0, 0; f.finished || f.cancelled {
 		q.finish(f)
 		return
 	}

@@ -1,6 +1,7 @@
 package views
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
@@ -50,6 +51,35 @@ func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
 	return bulk
 }
 
+// findOrdinary tells a large tick's ordinary commits from its large ones, by their rows alone. It may have hundreds of the first
+// kind, which have waited beside one of the second, or only those.
+func (t *tick) findOrdinary() {
+	t.ordinary = make([]bool, len(t.Changes))
+	deletes, ordinary := 0, 0
+	for from, to := 0, 0; from < len(t.Changes); from = to {
+		version, rows := uint64(0), 0
+		for ; to < len(t.Changes); to++ {
+			if c := &t.Changes[to].New; c.Row == nil {
+				deletes++
+			} else if version = cmp.Or(version, c.Version); c.Version == version {
+				rows++
+			} else {
+				break
+			}
+		}
+		for i := from; i < to && !bulkHits.ExceededBy(rows+1); i++ {
+			t.ordinary[i] = true
+		}
+	}
+	for i := range t.Changes {
+		if t.Changes[i].New.Row == nil { // a delete has no version, so all count as one commit
+			t.ordinary[i] = !bulkHits.ExceededBy(deletes + 1)
+		}
+		ordinary += int(bit(t.ordinary[i]))
+	}
+	t.isBacklog = t.isWhole() && 2*ordinary > len(t.Changes)
+}
+
 // sameCause reports whether two changes, with no others between them, are of one commit and one table. Judging each table
 // apart spares the clients of a commit's small side effects. A delete has no version, so all deletes count as one commit.
 func sameCause(a, b *store.Change) bool { return a.Table == b.Table && a.New.Version == b.New.Version }
@@ -67,7 +97,9 @@ func areBulkWork(hits []hit, w way) bool {
 		switch {
 		case h.tick.end != hits[0].tick.end:
 			return !ordinary
-		case bulkHits.ExceededBy(i + 2), h.change == listedChanges, h.change == allChanges && w != polled:
+		case h.tick.isBacklog:
+		case bulkHits.ExceededBy(i + 2), h.change == allChanges && w != polled,
+			h.change == listedChanges && (!h.ordinary || bulkHits.ExceededBy(len(*h.list)+1)):
 			return true
 		}
 		ordinary = ordinary || h.change < 0 || !h.isBulk()
@@ -75,10 +107,10 @@ func areBulkWork(hits []hit, w way) bool {
 	return !ordinary
 }
 
-// haveOrdinaryWork reports whether a commit after the first among some hits is not bulk work.
+// haveOrdinaryWork reports whether some hits that begin with bulk work also have a commit that is none.
 func haveOrdinaryWork(hits []hit, w way) bool {
-	for i := 1; i < len(hits); i++ {
-		if hits[i].tick.end != hits[i-1].tick.end && !areBulkWork(hits[i:], w) {
+	for i, h := range hits {
+		if h.ordinary || i > 0 && h.tick.end != hits[i-1].tick.end && !areBulkWork(hits[i:], w) {
 			return true
 		}
 	}

@@ -39,6 +39,7 @@ func (r *Registry) Check(uses map[*View]int) {
 		pins[l.tick]++
 	}
 	delete(pins, nil)
+	require(r.ticks.kept[0].isWhole(), "the start of a commit is gone")
 	for _, t := range r.ticks.kept {
 		require(t.pins == pins[t], "a tick has miscounted its pins")
 		delete(pins, t)
@@ -69,7 +70,7 @@ func checkView(v *View) {
 		require(v.state != ended && v.through == 0 && v.past == nil, "a view that is not hydrated claims a result")
 	}
 	require(v.state != current && v.state != behind || v.way != unreached, "no change can reach a hydrated view")
-	waits := base != nil || v.lists&onParked != 0 || v.warmth == freezing || v.plan.registry.ticks.awaitsCommit(v)
+	waits := base != nil || v.lists&onParked != 0 || v.warmth == freezing
 	require(v.state == current || v.task.Busy() || waits, "a view has work, but no task")
 }
 

@@ -16,14 +16,15 @@ import (
 type gathering []gathered
 
 type gathered struct {
-	mu      sync.Mutex // until all is matched; then the registry's lock guards the rest
-	view    *View      // nil if no change reaches it, or it has been told
-	changes []int32    // nil once they are too many to be worth judging
-	hits    int
+	mu       sync.Mutex // until all is matched; then the registry's lock guards the rest
+	view     *View      // nil if no change reaches it, or it has been told
+	changes  []int32    // nil once they are too many to be worth judging
+	hits     int32
+	ordinary bool // some of the changes are of ordinary commits
 }
 
 // add needs no lock, and returns its work.
-func (g gathering) add(v *View, changes route.Changes) (work int) {
+func (g gathering) add(v *View, changes route.Changes, t *tick) (work int) {
 	if int(v.id) >= len(g) || v.takesAll.Load() == hasEnded { // its routes last until its step ends, but another may have its ID
 		return 1
 	}
@@ -33,14 +34,15 @@ func (g gathering) add(v *View, changes route.Changes) (work int) {
 	switch isFirst := e.view == nil; {
 	case !isFirst && e.view != v: // one has ended since the tick came, so the other is younger
 		return 1
-	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges():
+	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges(), t.unlisted != nil:
 		e.changes, work = nil, 1
 	default:
 		for work = 0; work < len(changes); work++ {
-			e.changes = append(e.changes, int32(changes.Change(work)))
+			change := changes.Change(work)
+			e.changes, e.ordinary = append(e.changes, int32(change)), e.ordinary || t.ordinary[change]
 		}
 	}
-	e.view, e.hits = v, e.hits+work
+	e.view, e.hits = v, e.hits+int32(work)
 	return work
 }
 
@@ -52,13 +54,14 @@ func (g gathering) tell(v *View, t *tick) {
 	if !g.awaits(v) {
 		return
 	}
-	e, h := &g[v.id], hit{tick: t, change: allChanges}
+	e := &g[v.id]
+	h := hit{tick: t, change: allChanges, ordinary: e.ordinary}
 	if e.changes != nil {
 		h.change, h.list = listedChanges, new(e.changes)
 	}
 	e.view, e.changes = nil, nil
 	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(e.hits)) {
-		v.hitAndSchedule(h, sched.Bulk)
+		v.hitAndSchedule(h, sched.Upkeep) // unless it is bulk work
 	}
 }
 

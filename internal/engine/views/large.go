@@ -5,10 +5,12 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A tick that changes very many rows of a table, or truncates it, is published before the views of that table have their
@@ -31,6 +33,8 @@ type largeTicks struct {
 	*Registry
 	all     []*largeTick // the oldest first
 	helpers []*helper
+	meter   sched.Meter // of their steps
+	open    openCommit
 }
 
 // largeTick is the work that is left of a tick.
@@ -46,23 +50,61 @@ type largeTick struct {
 	nextTold   int  // the first place in the gathering that may await a view
 }
 
+// openCommit is what the ticks of the latest commit have cost so far. A commit of a million rows comes in dozens of them.
+type openCommit struct {
+	bytes    int
+	matching map[*row.Table]time.Duration
+	givenUp  []*row.Table // whose views will all be hydrated again
+}
+
+var (
+	// mostOpenBytes bounds the changes that are kept of a commit that has yet to end, but for one tick.
+	mostOpenBytes = threshold.New("bytes in an open commit", 32<<20, 0, 300)
+	givenUpTables = threshold.NewPath("changes of a table that a commit has given up")
+)
+
 // setApart chooses what becomes of each table that has many changes. It returns those whose changes are to be matched. The
 // others count as truncated, since hydrating all their views costs less.
 func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
-	many := cmp.Or(r.config.LargeTick, manyChanges)
-	if len(t.Changes) < many {
+	many, open := cmp.Or(r.config.LargeTick, manyChanges), &r.open
+	unlists := !t.isWhole() && mostOpenBytes.ExceededBy(open.bytes)
+	if open.bytes += t.bytes + len(t.Changes)*changeSize; t.isWhole() {
+		defer func() { *open = openCommit{} }()
+	}
+	if len(t.Changes) < many && !unlists {
 		return nil
 	}
+	if t.findOrdinary(); open.matching == nil {
+		open.matching = map[*row.Table]time.Duration{}
+	}
 	for _, n := range countByTable(t.Changes) {
-		switch matching := time.Duration(n.changes*(1+t.Templates(n.table))) * matchPrice; {
+		if unlists {
+			t.unlisted = append(t.unlisted, n.table)
+		}
+		cost := r.meter.Correct(time.Duration(n.changes*(1+t.Templates(n.table))) * matchPrice)
+		// While the helpers keep up, matching delays nobody, and spares the views that the commit misses.
+		if open.matching[n.table] += cost; len(r.all) >= mostLarge {
+			cost = open.matching[n.table]
+		}
+		switch {
 		case n.changes < many:
-		case r.plans.hydrationCost(n.table) < matching:
+		case slices.Contains(open.givenUp, n.table):
+			givenUpTables.Take()
+			t.Apart = append(t.Apart, n.table)
+		case r.plans.hydrationCost(n.table) < cost:
 			t.Apart, t.truncated = append(t.Apart, n.table), append(slices.Clip(t.truncated), n.table)
+			open.givenUp = append(open.givenUp, n.table)
 		case len(r.all) < mostLarge:
 			t.Apart, routed = append(t.Apart, n.table), append(routed, n.table)
 		}
 	}
 	return routed
+}
+
+const changeSize = int(unsafe.Sizeof(store.Change{}))
+
+func (r *largeTicks) isMatching(t *tick) bool {
+	return slices.ContainsFunc(r.all, func(l *largeTick) bool { return l.tick == t })
 }
 
 // matchPrice is for one unit of matching: making a key, looking one up, or judging a change for a view.
@@ -153,12 +195,12 @@ func (l *largeTick) handOut() bool {
 // helper is a task that works on a large tick, one short step at a time.
 type helper struct {
 	matcher
-	of       *largeTick
-	from, to int // the changes that its step begins
-	spent    time.Duration
-	task     sched.Task
-	payer    sched.Client
-	account  sched.Account
+	of           *largeTick
+	from, to     int           // the changes that its step begins
+	price, spent time.Duration // of its step, and of all so far
+	task         sched.Task
+	payer        sched.Client
+	account      sched.Account
 }
 
 // enqueue puts the next step behind the tasks that wait now, unless the tick's helpers have had less than one core. The work
@@ -174,6 +216,7 @@ func (h *helper) Start() sched.Step {
 		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.large.rangeSize(l), len(l.Changes))
 		l.nextChange = h.to
 	}
+	h.registry.queue.PriceBy(&h.task, &h.registry.large.meter)
 	return h
 }
 
@@ -183,9 +226,8 @@ func (h *helper) Run(fiber *sched.Fiber) {
 	if h.from < h.to {
 		work, h.from = h.to-h.from+h.registry.index.StartApart(&h.cursor, &h.tick.Batch, h.of.routed, h.from, h.to), h.to
 	}
-	cost := time.Duration(work+h.match()) * matchPrice
-	fiber.Spent(cost)
-	h.spent += max(cost, sched.SliceTime/4) // a step that matches nothing has its work under the lock
+	h.price = time.Duration(work+h.match()) * matchPrice
+	fiber.Spent(h.price)
 }
 
 // Finish implements sched.Step.
@@ -196,6 +238,7 @@ func (h *helper) Finish(err error) {
 	} else if err != nil {
 		return
 	}
+	h.spent += max(r.large.meter.Correct(h.price), sched.SliceTime/4) // a step that matches nothing has its work under the lock
 	r.router.take(&h.matcher)
 	switch {
 	case l.isMatched:
@@ -230,7 +273,7 @@ func (r *largeTicks) tellTruncated(l *largeTick) {
 	end := min(int(l.nextView)+viewsAtOnce, len(r.views.byID))
 	for _, v := range r.views.byID[l.nextView:end] {
 		if v != nil && v.isHydrated() && l.isNewsTo(v) && l.truncates(v.plan) {
-			v.hitAndSchedule(hit{tick: l.tick, change: allChanges}, sched.Bulk)
+			v.hitAndSchedule(hit{tick: l.tick, change: allChanges}, sched.Upkeep) // unless it is bulk work
 		}
 	}
 	if l.nextView = ID(end); end == len(r.views.byID) {

@@ -32,7 +32,8 @@ type plan struct {
 	// build makes the ivm.Plan. The first hydration calls it, so that planning is paid for and needs no lock.
 	build func() *ivm.Plan
 
-	templates planTemplates
+	templates            planTemplates
+	hydrating, repairing sched.Meter
 
 	sharing sharing // for a common view: how well those of this shape have lately paid off
 	// tooBroad counts, for a ValueSet, how many views in a row have given up.
@@ -82,7 +83,8 @@ func (r *Registry) releasePlan(p *plan) {
 func (ps *plans) hydrationCost(t *row.Table) (cost time.Duration) {
 	for _, p := range ps.byShape {
 		if p.Views > 0 && p.Hydrations > 0 && p.build().Reads(t) {
-			cost += time.Duration(p.Views) * (2*time.Duration(p.HydrationWork/p.Hydrations)*sched.ReadPrice + 2*sched.FramePrice)
+			reading := p.hydrating.Correct(time.Duration(p.HydrationWork/p.Hydrations) * sched.ReadPrice)
+			cost += time.Duration(p.Views) * (2*reading + 2*sched.FramePrice)
 		}
 	}
 	return cost

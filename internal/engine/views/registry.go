@@ -255,6 +255,11 @@ func (r *Registry) Latest() (tick int64, snapshot store.Snapshot) {
 	return r.ticks.latest().number, r.ticks.latest().Snapshot
 }
 
+// LatestCommit is Latest for the last tick that is whole.
+func (r *Registry) LatestCommit() (tick int64, snapshot store.Snapshot) {
+	return r.ticks.latestWhole().number, r.ticks.latestWhole().Snapshot
+}
+
 // Retire fails every view that reads a column for which gone reports true, with ErrRetired.
 func (r *Registry) Retire(gone func(t *row.Table, column int) bool) {
 	if !r.plans.retire(gone) {
@@ -312,12 +317,13 @@ func (k Kept) withDefaults() Kept {
 
 func (r *Registry) abandonOldTicks() {
 	oldest, most := r.ticks.oldestPinned(), &r.config.Kept
-	if oldest == nil || r.queue.Now-oldest.arrived < most.For && r.ticks.changes < most.Changes && r.ticks.bytes < most.Bytes &&
+	commit := r.ticks.latest().whole.Tick // which is kept in any case, with all that follow
+	if oldest == nil || oldest.number >= commit || r.queue.Now-oldest.arrived < most.For && r.ticks.changes < most.Changes && r.ticks.bytes < most.Bytes &&
 		!mostKeptChanges.ExceededBy(r.ticks.changes+1) {
 		return
 	}
 	// Letting go of the older half keeps this pass over all views rare.
-	middle := (oldest.number + r.ticks.latest().number) / 2
+	middle := min((oldest.number+r.ticks.latest().number)/2, commit)
 	for v := range r.views.all() {
 		if v.pinned != nil && v.pinned.number < middle {
 			v.restart()
@@ -342,6 +348,7 @@ type agingResult struct {
 // forget drops the ticks and results that no view or subscriber can need any more.
 func (r *Registry) forget() {
 	r.ticks.trim()
+	r.ticks.dropChanges(r.large.isMatching)
 	reached, whole := r.ticks.kept[0].whole.Tick, r.ticks.latest().whole.Tick
 	if r.merged != 0 && r.queue.Now-r.merged < keepResults {
 		reached = 0 // views may then meet only at an earlier tick than all have reached

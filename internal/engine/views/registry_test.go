@@ -25,16 +25,16 @@ type fixture struct {
 	table    *row.Table
 	store    *store.Store
 	version  uint64
-	paused   int // snapshots that the registry has not released
+	retained int // snapshots that the registry has not released
 }
 
 type countedSnapshot struct {
 	store.Snapshot
-	paused *int
+	retained *int
 }
 
-func (s countedSnapshot) Retain()  { *s.paused++; s.Snapshot.Retain() }
-func (s countedSnapshot) Release() { *s.paused--; s.Snapshot.Release() }
+func (s countedSnapshot) Retain()  { *s.retained++; s.Snapshot.Retain() }
+func (s countedSnapshot) Release() { *s.retained--; s.Snapshot.Release() }
 
 func newFixture(t *testing.T) *fixture {
 	table := storetest.IntTable("post", 1, []string{"id", "board"}, []row.Sort{{Column: 1}})
@@ -44,16 +44,16 @@ func newFixture(t *testing.T) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fixture{T: t, compiler: compile.NewCompiler(schema, rules), table: table, store: storetest.Open(t, schema), version: 1, paused: 1}
+	f := &fixture{T: t, compiler: compile.NewCompiler(schema, rules), table: table, store: storetest.Open(t, schema), version: 1, retained: 1}
 	f.Registry = New(
 		Config{Buckets: 64, Env: ivm.Env{Rows: rows.NewTable(rows.Hasher{}), MaxRows: 100, MaxBytes: 1 << 20}},
-		&sched.Queue{Now: time.Hour}, store.Tick{Version: 1, Snapshot: countedSnapshot{f.store.Snapshot(), &f.paused}})
+		&sched.Queue{Now: time.Hour}, store.Tick{Version: 1, Snapshot: countedSnapshot{f.store.Snapshot(), &f.retained}})
 	t.Cleanup(func() {
 		f.Close()
 		f.queue.Close()
 		f.config.Env.Rows.CheckEmpty()
 		f.expect("views, rows, bytes, routes and snapshots in the end",
-			[]any{f.Stats.Views, f.Stats.Rows, f.Stats.Memory, f.index.Owners(), f.paused}, []int{0, 0, 0, 0, 0})
+			[]any{f.Stats.Views, f.Stats.Rows, f.Stats.Memory, f.index.Owners(), f.retained}, []int{0, 0, 0, 0, 0})
 	})
 	return f
 }
@@ -129,7 +129,7 @@ func (f *fixture) stage(more bool, ops ...row.Op) int64 {
 	if !more {
 		f.version++
 	}
-	f.paused, tick.Snapshot = f.paused+1, countedSnapshot{tick.Snapshot, &f.paused}
+	f.retained, tick.Snapshot = f.retained+1, countedSnapshot{tick.Snapshot, &f.retained}
 	f.Stage(tick)
 	return f.ticks.latest().number
 }
@@ -204,7 +204,7 @@ func TestAViewKeepsOlderResultsForOneThatIsBehindButOnlyForAWhile(t *testing.T) 
 	f.finish(stuck)
 	f.expect("once the slow view has caught up", []any{f.cut(slow, quick), quick.rowsAt(latest)}, []any{latest, 4})
 	f.commit()
-	f.expect("snapshots held", f.paused, 1)
+	f.expect("snapshots retained", f.retained, 1)
 }
 
 func TestNoCutIsInsideATransaction(t *testing.T) {
@@ -220,10 +220,11 @@ func TestNoCutIsInsideATransaction(t *testing.T) {
 	late := f.open(`["id", ">", 0]`)
 	f.work()
 	f.expect("the cut, the rows there, and wake-ups", []any{f.cut(r), r.rowsAt(before), r.wakeUp}, []any{before, 1, 0})
-	f.expect("results kept from inside it, and the cut of a view hydrated there", []any{len(r.older()), f.cut(late)}, []int{0, 0})
+	f.expect("results kept from inside it", len(r.older()), 0)
+	f.expect("the cut and the rows of a view that was opened meanwhile", []any{f.cut(late), late.rowsAt(before)}, []any{before, 1})
 	whole := f.commit()
 	f.work()
-	f.expect("once it is whole", []any{f.cut(r, late), r.rowsAt(whole), r.wakeUp}, []any{whole, 9, 1})
+	f.expect("once it is whole", []any{f.cut(r, late), r.rowsAt(whole), late.rowsAt(whole), r.wakeUp}, []any{whole, 9, 9, 1})
 }
 
 func TestAViewHearsOfTheTicksThatCameWhileItWasHydrated(t *testing.T) {
@@ -251,8 +252,8 @@ func TestAViewThatNeverRunsLetsGoOfOldTicks(t *testing.T) {
 		var latest int64
 		for id := 1; id < 90; id++ {
 			f.queue.Now += time.Minute / 10
-			if latest = f.commit(f.post(id, 1)); f.paused > 15 {
-				t.Fatalf("%d snapshots are held", f.paused)
+			if latest = f.commit(f.post(id, 1)); f.retained > 15 {
+				t.Fatalf("%d snapshots are held", f.retained)
 			}
 		}
 		f.expect("it has a result that may be used, and its subscriber knows that it lags", []bool{f.cut(r) > 0, r.rowChanges > 0}, []bool{false, true})

@@ -6,7 +6,7 @@ import "slices"
 // the views has passed over.
 type Span struct {
 	From, To int64
-	// Slowest is the view that keeps To from being the latest whole tick, if any.
+	// Slowest is the last view that keeps To from being the latest whole tick, if any.
 	Slowest *View
 
 	gaps []gap
@@ -23,7 +23,7 @@ func (s *Span) Narrow(v *View) {
 	} else if len(v.plan.registry.large.all) > 0 {
 		through = v.known()
 	}
-	if s.From = max(s.From, since); through < s.To {
+	if s.From = max(s.From, since); through < s.To || through == s.To && s.Slowest != nil {
 		s.To, s.Slowest = through, v
 	}
 	for i := range v.older() {
@@ -54,19 +54,4 @@ func (r *Registry) Whole(s Span) (Stamp, bool) {
 		whole = s.gaps[i].last
 	}
 	return whole, whole.Tick >= s.From
-}
-
-// FactIsCommitted reports whether the latest fact of a gate, which may be nil, is known to be true at the end of some commit.
-// If not, the waiter is woken when that may have changed.
-func (r *Registry) FactIsCommitted(gate *View, w Waiter) bool {
-	if gate == nil {
-		return true
-	}
-	span := r.Span(0)
-	span.Narrow(gate)
-	_, committed := r.Whole(span)
-	if !committed {
-		r.Await(span.Slowest, w)
-	}
-	return committed
 }

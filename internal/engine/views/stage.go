@@ -11,7 +11,7 @@ import (
 
 // A tick comes in three steps, so that no row is read under the lock:
 //
-//  1. Stage, under the lock, makes it the latest. Views may be hydrated at it, but nobody can be shown it.
+//  1. Stage, under the lock, makes it the latest. If it is whole, views may be hydrated at it, but nobody can be shown it.
 //  2. Match, without the lock, finds the views that its changes concern.
 //  3. Publish, under the lock, gives those views their hits. All others are thereby known to be unchanged.
 //
@@ -91,7 +91,7 @@ func (m *matcher) match() int {
 // Hit implements route.Watcher.
 func (m *matcher) Hit(v *View, changes route.Changes) (work int) {
 	if m.gathering != nil {
-		work = m.gathering.add(v, changes)
+		work = m.gathering.add(v, changes, m.tick)
 		m.hits += int64(work)
 		return work
 	}

@@ -148,3 +148,35 @@ func TestNoViewMissesATickWhoseNumberHasComeRound(t *testing.T) {
 		}
 	}
 }
+
+// Its first few ticks are kept, and the rest only say which views they concern.
+func TestACommitOfManyTicksKeepsFewOfThem(t *testing.T) {
+	const ticks, rowsInATick = 40, 16_000
+	f := newFixture(t)
+	var missed []*reader
+	for board := range 500 { // so many that hydrating them all would cost more than matching
+		missed = append(missed, f.board(100+board))
+	}
+	hitEarly, hitLate := f.board(2), f.board(3)
+	f.work()
+	hydrations, mostChanges, mostSnapshots := f.Stats.Hydrations, 0, 0
+	for i := range ticks {
+		ops := make([]row.Op, rowsInATick)
+		for j := range ops {
+			ops[j] = f.post(i*rowsInATick+j, 1)
+		}
+		if i == 0 || i == ticks-3 {
+			ops[0] = f.post(i*rowsInATick, 2+min(i, 1))
+		}
+		f.tick(true, ops...)
+		f.work()
+		mostChanges, mostSnapshots = max(mostChanges, f.ticks.changes), max(mostSnapshots, f.retained)
+	}
+	whole := f.commit()
+	f.work()
+	if most := mostOpenBytes.Value()/changeSize + 3*rowsInATick; mostChanges > most || mostSnapshots > 2+most/rowsInATick {
+		t.Errorf("it kept %d of %d changes, and %d snapshots", mostChanges, ticks*rowsInATick, mostSnapshots)
+	}
+	f.expect("the cut, the rows, and the views that were hydrated again",
+		[]any{f.cut(hitEarly, hitLate, missed[0]), hitEarly.rowsAt(whole), hitLate.rowsAt(whole), f.Stats.Hydrations - hydrations}, []any{whole, 1, 1, 1})
+}

@@ -38,17 +38,13 @@ type step struct {
 // Start implements sched.Job. A view that is behind is repaired, and any other is hydrated.
 func (v *View) Start() sched.Step {
 	r, base := v.plan.registry, v.base
-	if r.ticks.awaitsCommit(v) {
-		r.Await(nil, v)
-		return nil
-	}
 	at := r.hydrationTick(v)
 	if v.state == behind {
 		at = v.pinned.end
 	}
 	// A personal part is never ahead of its base. A new one does not start from before it was asked for: its base may have
 	// outlasted a migration, and an earlier snapshot may lack its tables.
-	if base != nil && base.known() < max(at.number, v.created, v.extra().outgrewAt+1) {
+	if base != nil && base.known() < max(at.number, v.created) {
 		if r.Await(base, v); v.task.Class() <= sched.Opening {
 			base.Hurry()
 		}
@@ -69,7 +65,11 @@ func (v *View) Start() sched.Step {
 		s.in.Feeds = base.resultAt(at.number).Exports
 		feedAfter(v, at)
 	}
-	s.pinned, v.reached = v.pinned, s.tick.number
+	if s.pinned, v.reached = v.pinned, s.tick.number; s.hydrates {
+		r.queue.PriceBy(&v.task, &v.plan.hydrating)
+	} else {
+		r.queue.PriceBy(&v.task, &v.plan.repairing)
+	}
 	retainer := v.task.Retainer() // the step may pause, and the view may end meanwhile
 	s.last.RetainIn(retainer)
 	retainer.Retain(s.in.Feeds...)
@@ -78,16 +78,14 @@ func (v *View) Start() sched.Step {
 	return s
 }
 
-// hydrationTick returns the latest tick, or for a personal part the one that its base has reached.
+// hydrationTick returns the latest whole tick, or for a personal part the latest that its base has reached. So no view ever has a
+// result from inside a transaction, and a query that is opened during a large one does not wait for its end.
 func (r *Registry) hydrationTick(v *View) *tick {
 	if base := v.base; base != nil && v.state != behind && base.isHydrated() {
-		return r.ticks.at(base.known())
+		return r.ticks.at(r.ticks.wholeAt(base.known()).Tick)
 	}
-	return r.ticks.latest()
+	return r.ticks.latestWhole()
 }
-
-// awaitsCommit reports whether a view has outgrown its budget inside a transaction that has yet to end.
-func (ts *ticks) awaitsCommit(v *View) bool { return v.extra().outgrewAt > ts.latest().whole.Tick }
 
 func (r *Registry) newStep() *step {
 	if n := len(r.steps) - 1; n >= 0 {
@@ -193,10 +191,6 @@ func (s *step) Finish(err error) {
 	case v.pinned != s.pinned: // it was restarted meanwhile
 		v.hits = nil
 		r.router.setWay(v, unreached)
-		v.schedule()
-	case errors.Is(failure, ivm.ErrOverBudget) && !s.tick.isWhole():
-		v.discard() // those rows may be gone by the commit, and no client may learn of them before it
-		v.extend().outgrewAt = s.tick.number
 		v.schedule()
 	case failure != nil:
 		v.plan.Failures++

@@ -33,6 +33,12 @@ type tick struct {
 	round     int64 // counts the whole ticks up to its end
 	migrated  int64 // the last tick up to this one that began a schema
 	truncated []*row.Table
+	// unlisted has the tables that it changes, if its commit is so large that the changes are dropped once they are matched.
+	// A view that one of them concerns is then hydrated again. It never changes, and no step reads the Batch if it is set.
+	unlisted []*row.Table
+	// Of a large tick: for each change, whether it is of an ordinary commit; and whether most are, as after an outage.
+	ordinary  []bool
+	isBacklog bool
 	bulk      []bool // for each change, whether its commit is bulk work; nil if none is
 	arrived   time.Duration
 	feeds     rows.Retainer // for the hits that it has given personal parts
@@ -59,6 +65,12 @@ func (t *tick) retain() bool {
 
 func (t *tick) letGo() {
 	if t.refs.Add(-1) == 0 {
+		t.dropBatch()
+	}
+}
+
+func (t *tick) dropBatch() {
+	if t.Snapshot != nil {
 		t.Snapshot.Release()
 		t.Recycle()
 	}
@@ -73,13 +85,15 @@ func (t *tick) release() {
 
 // ticks is the recent ticks, without a gap.
 //
-// Invariant: it has the latest tick and every tick that is pinned. It also has the one before a pinned tick, unless that
-// was gone when the pin was made: a view may be hydrated at the oldest tick, and give its personal parts a hit there.
+// Invariant: it starts at a whole tick, and has the latest whole tick and every tick that is pinned. It also has the whole tick
+// before a pinned one, unless that was gone when the pin was made: a view may be hydrated at the oldest tick, and give its
+// personal parts a hit there.
 type ticks struct {
 	kept           []*tick
-	published      *tick // the latest, or the one before it
-	before         Stamp // the last whole tick before those
-	changes, bytes int   // in all that are kept
+	published      *tick   // the latest, or the one before it
+	before         Stamp   // the last whole tick before those
+	changes, bytes int     // in all that are kept
+	unlisted       []*tick // those whose changes have yet to be dropped
 	// meetings has the latest whole tick whose round has so many trailing zeros. Views that are behind meet at those: see stop.
 	meetings [64]Stamp
 }
@@ -117,12 +131,16 @@ func (ts *ticks) add(t *tick) {
 		ts.kept[i].end = t
 	}
 	ts.kept, ts.changes, ts.bytes = append(ts.kept, t), ts.changes+len(t.Changes), ts.bytes+t.bytes
-	last.next.Store(t)
+	if last.next.Store(t); t.unlisted != nil {
+		ts.unlisted = append(ts.unlisted, t)
+	}
 }
 
 func (t *tick) isWhole() bool { return t.end == t }
 
 func (ts *ticks) latest() *tick { return ts.kept[len(ts.kept)-1] }
+
+func (ts *ticks) latestWhole() *tick { return ts.at(ts.latest().whole.Tick) }
 
 func (ts *ticks) at(number int64) *tick { return ts.kept[number-ts.kept[0].number] }
 
@@ -175,11 +193,29 @@ func (ts *ticks) oldestPinned() *tick {
 }
 
 func (ts *ticks) trim() {
-	for len(ts.kept) > 1 && ts.kept[0].pins == 0 && ts.kept[1].pins == 0 {
+	first := ts.latest().whole.Tick
+	if pinned := ts.oldestPinned(); pinned != nil {
+		first = min(first, ts.wholeAt(pinned.number-1).Tick)
+	}
+	for ts.kept[0].number < first {
+		ts.unlisted = slices.DeleteFunc(ts.unlisted, func(t *tick) bool { return t == ts.kept[0] })
 		ts.kept[0].release()
 		ts.before, ts.changes, ts.bytes = ts.kept[0].whole, ts.changes-len(ts.kept[0].Changes), ts.bytes-ts.kept[0].bytes
 		ts.kept[0], ts.kept = nil, ts.kept[1:]
 	}
+}
+
+// dropChanges lets go of the rows and snapshots of the unlisted ticks that have been matched. The latest keeps its snapshot.
+func (ts *ticks) dropChanges(isMatching func(*tick) bool) {
+	ts.unlisted = slices.DeleteFunc(ts.unlisted, func(t *tick) bool {
+		if t == ts.latest() || isMatching(t) {
+			return false
+		}
+		t.dropBatch()
+		ts.changes, ts.bytes = ts.changes-len(t.Changes), ts.bytes-t.bytes
+		t.Batch, t.bytes, t.bulk, t.ordinary = route.Batch{}, 0, nil, nil
+		return true
+	})
 }
 
 func (ts *ticks) close() {
@@ -193,7 +229,7 @@ func (t *tick) truncates(p *plan) bool {
 	return len(t.truncated) > 0 && slices.ContainsFunc(t.truncated, p.build().Reads)
 }
 
-func (t *tick) isEmpty() bool { return len(t.Changes)+len(t.truncated) == 0 }
+func (t *tick) isEmpty() bool { return len(t.Changes)+len(t.truncated)+len(t.unlisted) == 0 }
 
 // appendChanges adds the tick's changes that are in the tables of a plan to a list, until that has so many. It also returns
 // how many it has looked at.

@@ -18,7 +18,7 @@ import (
 // Invariants, while no step of it has begun:
 //   - It is current or behind if and only if it has a result that may be used. Changes then reach it: it is routed or polled.
 //   - It is behind if and only if it has hits. It then pins the tick of the first.
-//   - Unless it is current or has ended, its task is queued, or it is among the waiters for its base or for a commit, or
+//   - Unless it is current or has ended, its task is queued, or it is among the waiters for its base, or
 //     it is parked until a tick has been published.
 //
 // A node has hundreds of thousands of views, and nearly all are current. So a View has only what those need.
@@ -68,7 +68,6 @@ type extras struct {
 	dependents []*View // personal parts that have this view as their base
 	err        error
 	failedAt   int64         // the tick of the step that failed
-	outgrewAt  int64         // the last tick inside a transaction at which it was over its budget
 	staleSince time.Duration // while it is stale: when the first tick that it had yet to take in arrived
 	revision   uint32        // counts the facts of a gate, after its first
 	facts      sched.Bucket  // limits how often a ValueSet's fact may change
@@ -173,7 +172,6 @@ func (v *View) FailedAt() int64 { return v.extra().failedAt }
 func (v *View) Key() compile.Key { return compile.Key{Shape: v.plan.Form.Key.Shape, Args: v.args} }
 
 // Fact returns a gate's latest fact. The gate has no result from before that became true.
-// The fact may be from inside a transaction, so no client may learn of it but through a Span or FactIsCommitted.
 func (v *View) Fact() compile.Fact { return v.newest.Fact }
 
 // Rows returns the view's rows at a tick in its Span, and whether it is known to have others at a later tick.

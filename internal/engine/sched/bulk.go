@@ -1,0 +1,35 @@
+package sched
+
+import "time"
+
+// A backlog is spread out by what its class's slices have lately cost, and over at most MostSpread. So one that is dearer or longer
+// than that falls due faster than the cores do it, and all later work would wait for its end. Instead, bulk work that is due may take
+// half of the cores, by what it has really cost. The rest of it is spread out again, and so runs whenever a core is idle.
+
+// bulkBurst is for how long bulk work that is due may take all the cores.
+const bulkBurst = 4 * time.Millisecond
+
+// isBulk leaves out a burst's patches. Their price is known, and each client has only one.
+func (t *Task) isBulk(class Class) bool {
+	return class == Awaited || class == Rebinding || class == Bulk && !t.Last
+}
+
+// chargeBulk follows each slice.
+func (q *Queue) chargeBulk(f *Fiber) {
+	if f.wasDue && f.task.isBulk(f.class) {
+		q.bulk.Borrow(q.Now, 2*(f.cost+TaskPrice)/time.Duration(max(q.Cores, 1)))
+	}
+}
+
+// putsOff reports whether a task that is due has been given a later time instead of its turn.
+func (q *Queue) putsOff(t *Task) bool {
+	if t.state != fresh || !t.isBulk(t.class) || q.bulk.Owed(q.Now) <= bulkBurst {
+		return false
+	}
+	b := &q.classes[t.class]
+	b.putOff = min(max(b.putOff, q.bulk.fullAt)+2*max(b.mean, leastExpected), q.Now+MostSpread)
+	q.unlist(t)
+	t.due = b.putOff
+	q.list(t)
+	return true
+}

@@ -1,0 +1,39 @@
+# 2541. No round waits for a large change
+
+**The problem.** Hawserline's nightly job changes 14,000 rows. Clients that it did not touch waited a second and more. A private build logged each tick, the queue every 25 ms, and the price and the time of every slice.
+With the commit in one tick, the engine took 630 ms after that tick had come, on three cores. In all that time it took only three further ticks, whose rounds lasted 179, 288 and 128 ms.
+
+## Four causes
+
+**A round waited for bulk work on purpose.** [1210](1210-a-tick-waits-for-the-last-ones-round.md) had a tick that covers much of Postgres's time wait for its bulk work, since a backlog has no bystanders. But the commits that queue behind a large one also cover half a second.
+The rule is gone. A large tick now looks at the sizes of its commits. If most of its rows are of small ones, its work is ordinary, and so the round waits for it without a special case.
+
+**Ordinary commits in the large one's tick counted as bulk work,** if they changed the same table. A view's list of changes now says whether it has any such commit.
+
+**Prices were far too low for wide rows.** These are means of one run, in µs:
+
+| work | price | time |
+|---|--:|--:|
+| a patch, Hawserline; Roarstand | 20; 12 | 18; 6 |
+| compiling a client's new queries | 62 | 30 to 39 |
+| repairing a chat's list of narrow rows | 6.5 | 18 |
+| repairing a list with a test of jsonb | 118 | 410 |
+| repairing a list with a count for each row | 7 | 68 |
+| a slice of matching | 590 | 2,010 |
+
+| option | |
+|---|---|
+| More terms, for a row's bytes and for each kind of test | It mends this app. The next has a collation or a pattern that costs more. |
+| Charge the time itself | A user would pay for a pause of the process, and no test by counting would say anything about a real node. |
+| **A meter for each plan,** which raises its prices by the ratio of recent times to recent prices | Chosen. A slice counts as at most four times what was expected. A ratio of up to two is left alone, so ordinary work costs what the simulation says. The simulation has no clock for it, and repeats exactly. |
+
+**A backlog could fall due all at once.** It is spread out by the mean cost of its class, and over at most 3 s. One that is dearer or longer overtakes the clock, and then every later task waits for its end.
+Bulk work that is due may now take half of the cores, by what it has cost, and the rest is spread out again. In `TestOrdinaryWorkDoesNotWaitForABacklogThatIsOverdue`, a task waits under 12 ms beside seconds of it.
+We also thought of keeping bulk tasks out of the queue and admitting a few at a time. Those few could all be of users in debt, who would then stall the rest.
+
+## A round ends with a rest
+
+A node that is a little over its limit takes ticks as fast as their rounds end, and so is never idle. Whatever is not due then gets nothing: bulk work, and for up to 11 s a user who had used idle time.
+If such tasks wait, the next tick now waits for a quarter of the round's time more. Without that, the user of `TestAUserInDebtGoesOnWhileRoundsFillTheNode` has no answer to a query of one row.
+
+A client that waits for bulk repairs also takes all of them out of the backlog at once. It used to be woken for each, which was 10,000 vain looks under the lock.
