@@ -20,8 +20,6 @@ const (
 
 	probeAfter = 1500 * time.Millisecond // after which a reader asks whether it has missed something
 	epochPause = time.Second
-	// partPatience is how long a commit may pause once pieces of it have been given early.
-	partPatience = 2 * time.Second
 )
 
 var (
@@ -132,26 +130,17 @@ func (r *Reader) await(ctx context.Context, enoughParts func() bool) error {
 		r.putOff = nil
 		return err
 	}
-	for reached, since := r.chain.position(), time.Now(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		r.joinAhead()
 		for n := len(r.live); n > 0 && !r.chain.full(); n-- {
 			r.receive(<-r.live)
 		}
-		now, wake := time.Now(), r.fillAt
-		if at := r.chain.position(); at != reached {
-			reached, since = at, now
-		}
-		switch {
-		case r.chain.abandoned:
+		if r.chain.abandoned {
 			return ErrAbandoned
-		case len(r.chain.ready) > 0 || enoughParts():
+		} else if len(r.chain.ready) > 0 || enoughParts() {
 			return nil
-		case !r.Early():
-		case now.Sub(since) >= partPatience:
-			return ErrAbandoned
-		case wake.Sub(since) > partPatience:
-			wake = since.Add(partPatience)
 		}
+		now := time.Now()
 		if r.otherEpoch && now.Sub(r.otherEpochTold) > epochPause {
 			r.otherEpoch, r.otherEpochTold = false, now
 			return ErrOtherEpoch
@@ -166,7 +155,7 @@ func (r *Reader) await(ctx context.Context, enoughParts func() bool) error {
 			}
 			continue
 		}
-		r.timer.Reset(wake.Sub(now))
+		r.timer.Reset(r.fillAt.Sub(now))
 		select {
 		case b := <-r.live:
 			r.receive(b)

@@ -5,12 +5,10 @@ import (
 	"io"
 	"math"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
@@ -99,27 +97,8 @@ func TestALargeCommitOutlivesItsTailer(t *testing.T) {
 	n.want(0, 1, 0)
 }
 
-// ration is a way to the log that can be cut after some bytes.
-type ration struct {
-	left atomic.Int64
-}
-
-func (w *world) rationed() (*node, *ration) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(w.t, err)
-	w.t.Cleanup(func() { listener.Close() })
-	r := new(ration)
-	r.left.Store(math.MaxInt64)
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			go r.carry(near, w.servers[0].role.Listen)
-		}
-	}()
-	log, err := changelog.Connect(changelog.Config{URLs: "nats://" + listener.Addr().String(), Secret: clusterSecret, Logger: testLogger(w.t)})
-	must(w.t, err)
-	w.t.Cleanup(log.Close)
-	return startNode(w.t, w.url, w.t.TempDir(), log), r
-}
+// ration is a way from a tailer to Postgres that is cut after some bytes.
+type ration struct{ left atomic.Int64 }
 
 func (r *ration) carry(near net.Conn, address string) {
 	defer near.Close()
@@ -138,25 +117,35 @@ func (r *ration) carry(near net.Conn, address string) {
 	}
 }
 
-// breakOff has a node get a third of a large commit, and waits until it is back at the version before.
-func (w *world) breakOff(n *node, r *ration) (before seen, count int64) {
-	before = n.awaitCount(w.grow(1))
-	r.left.Store(4 << 20)
+// breakOff leaves a node inside a large commit, of which its tailer can get only a part.
+func breakOff(t *testing.T) (w *world, n *node, r *ration, count int64) {
+	t.Parallel()
+	postgres := pgtest.Server(t, localpg.Options{})
+	w, r = installedWorld(t, postgres.URL("postgres")), new(ration)
+	w.servers, w.urls = startLogServers(t, 1)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	r.left.Store(math.MaxInt64)
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go r.carry(near, fmt.Sprint("127.0.0.1:", postgres.Port()))
+		}
+	}()
+	w.tailers = []*process{startProcess(t, role{Upstream: fmt.Sprintf("postgres://postgres@%s/postgres", listener.Addr()), Log: w.urls})}
+	n = w.current()
+	r.left.Store(10 << 20)
 	count = w.grow(300_000)
-	await(w.t, "the commit to be undone", func() bool { return n.state().undone > 0 })
-	if s := n.state(); s.inside || s.count != before.count || s.rows != before.rows || len(s.ends) > 0 {
-		w.t.Fatalf("it is left with %d rows, inside a commit: %v, having ended for %v", s.rows, s.inside, s.ends)
-	}
-	return before, count
+	await(t, "the node to be inside the commit", func() bool { return n.state().inside && r.left.Load() < 0 })
+	return w, n, r, count
 }
 
 func TestACommitThatBreaksOffIsUndoneAndComesAgain(t *testing.T) {
-	w := ownWorld(t)
-	n, r := w.rationed()
-	n.awaitCount(1)
-	_, count := w.breakOff(n, r)
+	w, n, r, count := breakOff(t)
 	r.left.Store(math.MaxInt64)
-	n.wantCount(count)
+	if n.wantCount(count); n.state().undone != 1 {
+		t.Errorf("it was undone %d times", n.state().undone)
+	}
 	n.want(0, 1, 0)
 	n = w.restart(n)
 	n.wantCount(w.grow(1))
@@ -164,16 +153,20 @@ func TestACommitThatBreaksOffIsUndoneAndComesAgain(t *testing.T) {
 }
 
 func TestACommitThatBreaksOffWithItsSlotComesByMending(t *testing.T) {
-	w := ownWorld(t)
-	n, r := w.rationed()
-	n.awaitCount(1)
-	before, _ := w.breakOff(n, r)
+	w, n, _, _ := breakOff(t)
 	count := w.loseSlot(dropSlot)
-	w.killServers(func(dir string) { must(t, os.RemoveAll(dir)) })
-	w.startServers()
-	r.left.Store(math.MaxInt64)
 	w.addTailer()
-	n.wantRepaired(count, before.epoch)
+	if n.wantRepaired(count, n.state().epoch); n.state().undone != 1 {
+		t.Errorf("it was undone %d times", n.state().undone)
+	}
+}
+
+func TestANodeThatStopsInsideACommitStartsFromBeforeIt(t *testing.T) {
+	w, n, r, count := breakOff(t)
+	n = w.restart(n)
+	r.left.Store(math.MaxInt64)
+	n.wantCount(count)
+	n.want(0, 0, 0)
 }
 
 func TestANodeInsideACommitGivesTheVersionBeforeIt(t *testing.T) {

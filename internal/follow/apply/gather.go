@@ -49,6 +49,9 @@ func (t *Ticker) gather(ctx context.Context, limit load, whole, early bool) (p p
 		}
 		p.transactions, p.history, p.early = append(p.transactions, read...), t.feed.History(), t.feed.Early()
 		if !p.more() {
+			for i := len(p.transactions) - len(read) - 1; i >= 0; i-- { // the engine knows a commit's changes by their version
+				p.transactions[i].Version = p.transactions[i+1].Version
+			}
 			return p
 		}
 		size.add(read)

@@ -170,7 +170,7 @@ func (t *Ticker) readAgain() {
 
 // undo takes back the early pieces of a commit that has broken off, in a tick of the version before them.
 func (t *Ticker) undo(cause error) (store.Tick, error) {
-	t.config.Logger.Warn("undoing the start of a large commit, whose rest has not come", "reason", cause)
+	t.config.Logger.Warn("undoing the start of a large commit, which has broken off", "reason", cause)
 	tick, err := t.copy.Undo()
 	if err == nil {
 		t.needsRollback, t.undoable, t.overgrown = false, false, nil
