@@ -11,6 +11,7 @@ import (
 
 	"github.com/levada-sync/levada/client/link"
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -94,7 +95,7 @@ const maxBodyBytes = protocol.MaxMessageBytes - 256
 // Queries opened between two calls of Take share a message, and so a patch when they can.
 func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err error) {
 	qs := &c.queries
-	q := &openQuery{Query: protocol.Query{ID: qs.lastID + 1, Query: text, Params: params}, stale: true, changed: true}
+	q := &openQuery{Query: protocol.Query{ID: qs.lastID + 1, Query: query.WithAssertions(text), Params: params}, stale: true, changed: true}
 	if q.size, err = measure(q.Query); err != nil {
 		return 0, fmt.Errorf("query: %w", err)
 	}
@@ -296,7 +297,7 @@ func (q *openQuery) enter(state State, reason *protocol.Error) {
 	old := q.result.Reason
 	sameReason := reason == old || reason != nil && old != nil && *reason == *old
 	if q.alive() && (q.result.State != state || !sameReason) {
-		q.stale = q.stale || q.result.State == Refused || q.compiled != nil && q.compiled.HasAggregate
+		q.stale = q.stale || q.result.State == Refused || q.compiled != nil && q.compiled.HasStatements
 		q.result.State, q.result.Reason, q.changed = state, reason, true
 	}
 }

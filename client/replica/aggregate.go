@@ -159,7 +159,7 @@ func (e *evaluation) changesUncertainRow(q *query.Query, parent row.Row) bool {
 func (e *evaluation) isConfirmed(q *query.Query, parent row.Row) bool {
 	if e.confirmed == nil {
 		e.confirmed = map[aggregateOf]bool{}
-		e.replica.withoutPending().noteParents(e.query.root, nil, e.confirmed)
+		e.replica.withoutPending().noteParents(e.query, e.query.root, nil, e.confirmed)
 	}
 	answered := e.confirmed[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
 	e.query.unanswered = e.query.unanswered || !answered
@@ -173,15 +173,15 @@ type aggregateOf struct {
 }
 
 // noteParents adds to the set each aggregate in the answer to q, for each of its parents.
-func (r *Replica) noteParents(q *query.Query, parent row.Row, set map[aggregateOf]bool) {
+func (r *Replica) noteParents(of *Query, q *query.Query, parent row.Row, set map[aggregateOf]bool) {
 	if q.Aggregate != nil {
 		set[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}] = true
 		return
 	}
-	q, rows := r.shown(q, parent)
+	q, rows := r.shown(of, q, parent)
 	for _, shown := range rows {
 		for _, child := range q.Related {
-			r.noteParents(child.Query, shown.data, set)
+			r.noteParents(of, child.Query, shown.data, set)
 		}
 	}
 }
@@ -189,9 +189,7 @@ func (r *Replica) noteParents(q *query.Query, parent row.Row, set map[aggregateO
 // sentTotals returns what the node has sent for a parent, and how many rows that adds up.
 func (e *evaluation) sentTotals(q *query.Query, parent row.Row) (ts totals, rows int) {
 	ts = totals{}
-	of := q.AppendOf(nil, q.Aggregate.Name(), parent)
-	key := row.Aggregates.Type(row.AggregateOf).AppendSortKey(nil, row.Cell(of), false)
-	for _, data := range e.replica.groups(row.Aggregates, []int{row.AggregateOf})[string(key)] {
+	for _, data := range e.replica.statements(row.Cell(q.AppendOf(nil, q.Aggregate.Name(), parent))) {
 		t := ts.of(data.Cell(row.AggregateGroup))
 		t.rows, t.values = data.Cell(row.AggregateRows).Int(), data.Cell(row.AggregateValues).Int()
 		if value := data.Cell(row.AggregateValue); value != nil {

@@ -15,22 +15,24 @@ type Values = map[string]json.RawMessage
 // Query is a query bound to its values and to one replica's schema. It has no rules: all rows held are readable.
 type Query struct {
 	root *query.Query
-	// HasAggregate says that its answer depends on Complete.
-	HasAggregate bool
-	// Complete says that the node has answered it, so that an aggregate for which the node has sent nothing has no rows.
+	// HasStatements says that its answer depends on Complete.
+	HasStatements bool
+	// Complete says that the node has answered it, so that an aggregate or an assertion for which the node has sent
+	// nothing has no rows.
 	Complete bool
 
 	// totalInDoubt says that in the last answer the pending writes made a total that the device cannot work out.
 	totalInDoubt bool
 	doubts       doubts
-	// unanswered says that the last answer had an aggregate that the node had not answered. It can do so without
-	// sending a row.
+	// unanswered says that the last answer had an aggregate or an asserted list that the node may not have answered. It
+	// can do so without sending a row.
 	unanswered bool
+	surveyed   *survey // while there are pending writes
 }
 
 // Compile checks a query against the replica's schema.
 func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
-	template, err := query.Parse(r.whole, asSent(text))
+	template, err := query.Parse(r.whole, asSent(query.WithAssertions(text)))
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +40,7 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Query{root: root, HasAggregate: template.HasAggregate()}, nil
+	return &Query{root: root, HasStatements: template.HasStatements()}, nil
 }
 
 // Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row
@@ -46,12 +48,12 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
 	reusable := len(before) > 0 && !q.unanswered && !q.totalInDoubt
-	q.unanswered, q.totalInDoubt = false, false
+	q.unanswered, q.totalInDoubt, q.surveyed = false, false, nil
 	e := evaluation{replica: r, query: q}
 	if !reusable || q.root.Aggregate != nil {
 		return e.answer(q.root, nil)
 	}
-	rows := r.relist(q.root, before)
+	rows := r.relist(q, before)
 	if len(q.root.Related) == 0 {
 		return rows
 	}
@@ -80,9 +82,10 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 
 // relist returns a root query's own rows, given those at the last Forget. Any row that was neither shown nor touched is still
 // after the last that was shown, so it reads the table only if too few rows are left up to there, or a subquery may have turned.
-func (r *Replica) relist(q *query.Query, before []Row) []Row {
-	if slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
-		return r.list(q, row.Row(nil))
+func (r *Replica) relist(of *Query, before []Row) []Row {
+	q := of.root
+	if q.Assertion != nil || slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
+		return r.list(of, q, row.Row(nil))
 	}
 	rows, held, key := make([]Row, 0, len(before)+2), r.rowsOf(q.Table), row.Row(nil)
 	consider := func(was row.Row) {
@@ -105,7 +108,7 @@ func (r *Replica) relist(q *query.Query, before []Row) []Row {
 	order := row.Index{Table: q.Table, Order: q.Order}
 	end := func(full []Row) []byte { return order.AppendSortKey(nil, full[q.Limit-1].data) }
 	if len(rows) < q.Limit || bytes.Compare(end(rows), end(before)) > 0 {
-		return r.list(q, row.Row(nil))
+		return r.list(of, q, row.Row(nil))
 	}
 	return rows
 }
@@ -147,7 +150,7 @@ func (e *evaluation) answer(q *query.Query, parent row.Row) []Row {
 	if q.Aggregate != nil {
 		return e.aggregate(q, parent)
 	}
-	q, rows := e.replica.shown(q, parent)
+	q, rows := e.replica.shown(e.query, q, parent)
 	if len(q.Related) > 0 {
 		for i := range rows {
 			rows[i].related = make([][]Row, len(q.Related))
@@ -160,19 +163,20 @@ func (e *evaluation) answer(q *query.Query, parent row.Row) []Row {
 }
 
 // shown returns the rows that q shows for a parent, and the query that they are of: for a junction, the one beyond it.
-func (r *Replica) shown(q *query.Query, parent row.Row) (*query.Query, []Row) {
+func (r *Replica) shown(of *Query, q *query.Query, parent row.Row) (*query.Query, []Row) {
 	if q.Junction {
-		return q.Related[0].Query, r.list(q.Related[0].Query, r.joined(q, parent)...)
+		return q.Related[0].Query, r.list(of, q.Related[0].Query, r.joined(q, parent)...)
 	}
-	return q, r.list(q, parent)
+	return q, r.list(of, q, parent)
 }
 
-// list returns a query's own rows that belong to any of the parents, each once and in order.
-func (r *Replica) list(q *query.Query, parents ...row.Row) []Row {
+// list returns the own rows of q, a part of a query, that belong to any of the parents, each once and in order.
+func (r *Replica) list(of *Query, q *query.Query, parents ...row.Row) []Row {
 	var rows []Row
+	excludes := r.exclusion(of, q)
 	for _, parent := range parents {
 		for _, candidate := range r.joined(q, parent) {
-			if r.isListed(q, candidate) {
+			if r.isListed(q, candidate) && !excludes(candidate) {
 				rows = append(rows, Row{query: q, data: candidate})
 			}
 		}
@@ -284,7 +288,7 @@ func reads(q *query.Query, t touch) bool {
 
 // readsBelow reports whether a subquery or a relation of q could accept the row.
 func readsBelow(q *query.Query, t touch) bool {
-	return q.Aggregate != nil && t.table == row.AggregateTable || subqueryReads(q.Where, t) ||
+	return (q.Aggregate != nil || q.Assertion != nil) && t.table == row.AggregateTable || subqueryReads(q.Where, t) ||
 		slices.ContainsFunc(q.Related, func(child query.Related) bool { return reads(child.Query, t) })
 }
 

@@ -63,10 +63,12 @@ func (e *evaluation) coverageOf(parent *row.Table, sub *query.Query) coverage {
 	for _, other := range e.replica.CompleteQueries() {
 		q := other.root
 		c.all = c.all || q.Limit == query.NoLimit && hasAllOf(q, sub)
-		shows := slices.ContainsFunc(q.Related, func(child query.Related) bool { return child.Query.Limit == query.NoLimit && covers(child.Query) })
+		shows := slices.ContainsFunc(q.Related, func(child query.Related) bool {
+			return child.Query.Limit == query.NoLimit && !child.Query.IsRanked() && covers(child.Query)
+		})
 		denies := slices.ContainsFunc(filtersOf(q.Where), func(f *query.Cond) bool { return f.Op == query.NotExists && covers(f.Query) })
 		if q.Table == parent && q.Aggregate == nil && (shows || denies) {
-			for _, listed := range e.replica.withoutPending().list(q, row.Row(nil)) {
+			for _, listed := range e.replica.withoutPending().list(&Query{root: q, Complete: true}, q, row.Row(nil)) {
 				c.joins[string(sub.AppendOf(nil, nil, listed.data))] = true
 			}
 		}

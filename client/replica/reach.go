@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -32,8 +31,6 @@ func (d *doubts) noteShift(q *query.Query, g guessed) {
 type reach struct {
 	evaluation
 	shifts map[*query.Query][]shift
-	// ends has the lists that the node has sent, each with its last row if it is full. It is nil until it is needed.
-	ends map[aggregateOf]row.Row
 }
 
 // exceeds checks q's lists for some parents, which are rows of above. moved says that those may not be the node's.
@@ -46,22 +43,28 @@ func (e *reach) exceeds(above, q *query.Query, parents []row.Row, moved bool) bo
 	if !known || q.Aggregate != nil { // an aggregate judges the held rows itself
 		return !known
 	}
-	isUncertain := func(like row.Row) bool {
-		data := r.find(q.Table, like)
-		return data != nil && !e.isCertain(r, q, data) &&
-			slices.ContainsFunc(parents, func(parent row.Row) bool { return mayJoin(q, unknown{data: data}, parent) })
-	}
-	if subqueriesOf(q.Where) != nil && slices.ContainsFunc(slices.Concat(turned, rowsIn(e.shifts[q], true, true)), isUncertain) {
+	if subqueriesOf(q.Where) != nil && e.isUncertain(q, parents, turned) {
 		return true
 	}
 	loses := q.Limit != query.NoLimit && (len(turned) > 0 || slices.ContainsFunc(e.shifts[q], func(s shift) bool { return s.before != nil }))
+	wasSent := e.wasSent
+	if q.IsRanked() {
+		beyond := q.Related[0].Query
+		gains, known := e.turned(beyond, false)
+		if !known {
+			return true
+		}
+		moved = moved || len(gains)+len(e.shifts[beyond])+len(e.shifts[q]) > 0
+		gains = append(gains, rowsIn(e.shifts[beyond], false, true)...)
+		wasSent = func(q *query.Query, parent row.Row, _ []Row) bool { return e.junctionWasSent(q, parent, gains) }
+	}
 	var shown []row.Row
 	for _, parent := range parents {
 		if !moved && !loses && len(q.Related) == 0 {
 			break
 		}
-		rows := r.list(q, parent)
-		if (moved || loses) && !e.wasSent(q, parent, rows) && !e.holdsList(above, q, parent) {
+		rows := r.list(e.query, q, parent)
+		if (moved || loses) && !wasSent(q, parent, rows) && !e.holdsList(above, q, parent) {
 			return true
 		}
 		for _, listed := range rows {
@@ -70,6 +73,21 @@ func (e *reach) exceeds(above, q *query.Query, parents []row.Row, moved bool) bo
 	}
 	moved = moved || len(turned)+len(e.shifts[q]) > 0
 	return slices.ContainsFunc(q.Related, func(child query.Related) bool { return e.exceeds(q, child.Query, shown, moved) })
+}
+
+// isUncertain reports whether the device cannot tell if q has some row that the pending writes have changed or turned.
+func (e *reach) isUncertain(q *query.Query, parents, turned []row.Row) bool {
+	r, excludes := e.replica, e.replica.exclusion(e.query, q)
+	for i, like := range slices.Concat(turned, rowsIn(e.shifts[q], true, true)) {
+		data := r.find(q.Table, like)
+		if data == nil || excludes(data) && i >= len(turned) || e.isCertain(r, q, data) && !(excludes(data) && r.matches(q, data)) {
+			continue
+		}
+		if slices.ContainsFunc(parents, func(parent row.Row) bool { return mayJoin(q, unknown{data: data}, parent) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *reach) isShifted(q *query.Query) bool {
@@ -90,11 +108,11 @@ func rowsIn(shifts []shift, before, after bool) (rows []row.Row) {
 }
 
 // turned returns the held rows of q for which an "exists" may have turned. known is false if a row that is not held may
-// have come to match, or for an aggregate have ceased to.
+// have come to match, or have ceased to where the node sends no evidence.
 func (e *reach) turned(q *query.Query, inTotal bool) (rows []row.Row, known bool) {
 	for _, c := range existsIn(q.Where) {
 		sub := c.Query
-		deeper, known := e.turned(sub, inTotal)
+		deeper, known := e.turned(sub, inTotal || q.Assertion != nil)
 		if !known {
 			return nil, false
 		}
@@ -128,31 +146,8 @@ func joinedTo(q, sub *query.Query) *query.Query {
 
 // wasSent reports whether the node has sent q's list for a parent, as far as these rows go.
 func (e *reach) wasSent(q *query.Query, parent row.Row, rows []Row) bool {
-	if e.ends == nil {
-		e.ends = map[aggregateOf]row.Row{}
-		e.replica.withoutPending().noteEnds(e.query.root, nil, e.ends)
-	}
-	end, sent := e.ends[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
-	if end == nil {
-		return sent
-	}
-	order := row.Index{Table: q.Table, Order: q.Order}
-	return len(rows) == q.Limit && bytes.Compare(order.AppendSortKey(nil, rows[q.Limit-1].data), order.AppendSortKey(nil, end)) <= 0
-}
-
-func (r *Replica) noteEnds(q *query.Query, parent row.Row, ends map[aggregateOf]row.Row) {
-	if q.Aggregate != nil {
-		return
-	}
-	list, rows := aggregateOf{q, string(q.AppendOf(nil, nil, parent))}, r.list(q, parent)
-	if ends[list] = nil; len(rows) > 0 && len(rows) == q.Limit && !isSingle(q) {
-		ends[list] = rows[q.Limit-1].data
-	}
-	for _, shown := range rows {
-		for _, child := range q.Related {
-			r.noteEnds(child.Query, shown.data, ends)
-		}
-	}
+	end, sent := e.replica.survey(e.query).ends[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
+	return sent && (end == nil || len(rows) == q.Limit && isWithin(q, rows[q.Limit-1].data, end))
 }
 
 // isSingle reports whether q's join and its tests fix the whole key.

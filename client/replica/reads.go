@@ -10,7 +10,9 @@ import (
 
 // read is a pending mutator's query. Unless the device has its whole answer, the backend may write anything.
 type read struct {
-	root *query.Query
+	query *Query
+	// unasserted says that it has read a list which the node had not asserted, and so may have had rows too many.
+	unasserted bool
 	// needs are its parts that do not just ask for held rows by their keys.
 	needs []*query.Query
 	// unknown says that its answer has, or turns on, something that only Postgres can tell.
@@ -19,7 +21,7 @@ type read struct {
 
 // noteRead is called at the read, since what is unknown depends on the writes that come before it.
 func (r *Replica) noteRead(q *Query, rows []Row) {
-	d := read{root: q.root}
+	d := read{query: q}
 	d.visit(r, q.root, nil)
 	if d.unknown = d.unknown || len(d.needs) > 0 && r.InDoubt(q, rows); d.unknown || len(d.needs) > 0 {
 		r.unknowns.reads = append(r.unknowns.reads, d)
@@ -29,8 +31,9 @@ func (r *Replica) noteRead(q *Query, rows []Row) {
 func (d *read) visit(r *Replica, q *query.Query, parent row.Row) {
 	var rows []Row
 	if q.Aggregate == nil {
-		rows = r.list(q, parent)
+		rows = r.list(d.query, q, parent)
 	}
+	d.unasserted = d.unasserted || q.Assertion != nil && !r.isAsserted(d.query, q)
 	if !r.holdsByKey(q, parent, rows) {
 		d.need(q)
 	}
@@ -93,7 +96,8 @@ func (r *Replica) HasUncertainRead() bool {
 		return !slices.ContainsFunc(complete, func(q *Query) bool { return q.root.Limit == query.NoLimit && hasAllOf(q.root, need) })
 	}
 	return slices.ContainsFunc(r.unknowns.reads, func(d read) bool {
-		isSame := func(q *Query) bool { return reflect.DeepEqual(q.root, d.root) }
-		return d.unknown || slices.ContainsFunc(d.needs, isLacking) && !slices.ContainsFunc(complete, isSame)
+		return d.unknown || slices.ContainsFunc(d.needs, isLacking) && (d.unasserted || !slices.ContainsFunc(complete, d.query.isSame))
 	})
 }
+
+func (q *Query) isSame(other *Query) bool { return reflect.DeepEqual(q.root, other.root) }

@@ -42,6 +42,7 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	q.Complete = q.HasStatements && slices.ContainsFunc(tx.replica.CompleteQueries(), q.isSame)
 	rows := tx.replica.Answer(q, nil)
 	tx.replica.noteRead(q, rows)
 	return rows, nil

@@ -20,7 +20,8 @@ type unknown struct {
 	columns []int
 	// shown says that data is the row as it is shown. A later write that replaces the row ends the doubt.
 	shown bool
-	// former says that it is about the row before the write. A complete list would have brought that, so it matters only to an aggregate.
+	// former says that it is about the row before the write. A complete list would have brought that, so it matters only where the
+	// node sends no evidence.
 	former bool
 	// held, unless it is 0, is the column families that the device has of the row. A query that needs no others sees the write.
 	held row.Families
@@ -137,7 +138,8 @@ func (r *Replica) InDoubt(q *Query, rows []Row) bool {
 	return len(d.shifts) > 0 && e.exceeds(nil, q.root, []row.Row{nil}, false)
 }
 
-// sort files an unknown under each part of q that can turn on it. A node sends no rows for an aggregate or its subqueries.
+// sort files an unknown under each part of q that can turn on it. A node sends no rows for an aggregate or its subqueries,
+// and only some for the subqueries of an asserted list.
 func (d *doubts) sort(q *query.Query, inTotal bool, u unknown) {
 	inTotal = inTotal || q.Aggregate != nil
 	if q.Table.ID == u.table.ID && (inTotal || !u.former) && (u.held == 0 || q.Needs()&^u.held != 0) &&
@@ -145,7 +147,7 @@ func (d *doubts) sort(q *query.Query, inTotal bool, u unknown) {
 		d.of[q] = append(d.of[q], u)
 	}
 	for _, sub := range subqueriesOf(q.Where) {
-		d.sort(sub, inTotal, u)
+		d.sort(sub, inTotal || q.Assertion != nil, u)
 	}
 	for _, child := range q.Related {
 		d.sort(child.Query, inTotal, u)

@@ -118,13 +118,13 @@ func (p *pass) checkList(n *Node, shows func(rows.Row)) {
 		w, passing := &l.windows[i], 0
 		from, to := l.span(w)
 		for j, e := range l.entries[from:to] {
-			if j > 0 && n.Query.Table.Compare(n.order, l.entries[from+j-1].row.Cells(), e.row.Cells()) >= 0 {
+			if j > 0 && n.compareEntries(l.entries[from+j-1], e) >= 0 {
 				panic("ivm: a window's rows are out of order")
 			}
 			if e.shown != (limit < 0 || passing < limit) {
 				panic("ivm: a window does not show exactly the rows up to its limit")
 			}
-			if e.passes {
+			if l.counts(n, from+j, to) {
 				passing++
 			}
 			if e.shown && e.passes && n.sendsEntries() {

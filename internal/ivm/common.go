@@ -61,8 +61,8 @@ func (k *counter) counts(cells row.Row) bool {
 	return v.passes
 }
 
-// isMention tells a mention from a row. No query reads the table that tuples claim to be of.
-func isMention(of rows.Row) bool { return of.Table() == row.LedgerTable }
+// isMention tells a mention from other evidence, all of which has cells.
+func isMention(of rows.Row) bool { return len(of.Cells()) == 0 }
 
 // keepMentions drops the mentions from start on, but for those from mark on.
 func (j *judge) keepMentions(start, mark int) { j.mentions = slices.Delete(j.mentions, start, mark) }

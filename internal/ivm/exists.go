@@ -20,8 +20,9 @@ import (
 type exists struct{ node *Node }
 
 // verdict is whether a row meets a condition, and the evidence: the other rows that a client needs to come to the same
-// conclusion from its replica alone. protocol/README.md says which those are. In a common view, the evidence ends with
-// the mentions of the users for whom the verdict may be another (common.go).
+// conclusion from its replica alone. protocol/README.md says which those are. In an asserted list, a row that
+// passes also has its assertion, and one that fails has no witnesses. In a common view, the evidence ends with the mentions of the
+// users for whom the verdict may be another (common.go).
 type verdict struct {
 	passes   bool
 	evidence []rows.Row
@@ -57,14 +58,19 @@ type judge struct {
 
 // verdict decides the subqueries of a node's condition, for a row that passes its other tests.
 func (j *judge) verdict(n *Node, cells row.Row) verdict {
-	if len(n.Source.Rest) == 0 {
+	if len(n.Source.Rest) == 0 && n.Query.Assertion == nil {
 		return verdict{passes: true}
 	} else if s, t := n.shortcut, n.Query.Table; s != nil && j.pass.Passes(t, s.Readable, cells) && !j.pass.Passes(t, s.Costly, cells) {
 		return verdict{}
 	}
 	v := verdict{passes: j.decideParts(n, n.Source.Rest, false, cells)}
+	if n.Query.Assertion != nil && v.passes {
+		v.evidence = []rows.Row{j.assert(n.Query, cells)}
+	} else if n.Query.Assertion != nil {
+		j.dropEvidence(0, len(j.evidence))
+	}
 	if size := len(j.evidence) + len(j.mentions); size > 0 {
-		v.evidence = make([]rows.Row, 0, size)
+		v.evidence = slices.Grow(v.evidence, size)
 		for _, w := range j.evidence {
 			v.evidence = j.appendCopies(v.evidence, w)
 			j.pass.Spend(0) // copying is work, and may call for a pause
@@ -74,6 +80,14 @@ func (j *judge) verdict(n *Node, cells row.Row) verdict {
 		j.evidence, j.mentions = j.evidence[:0], j.mentions[:0]
 	}
 	return v
+}
+
+// assert returns the row which tells a client that a list has one of its table's rows. Its key is all that it says, so it has the
+// earliest version, and is not sent again to a client that resumes with that key.
+func (j *judge) assert(q *query.Query, cells row.Row) rows.Row {
+	p := j.pass
+	p.piece = q.AppendAssertion(p.piece[:0], q.Assertion.NameIn(p.Args), cells)
+	return p.copyOf(row.Aggregates, store.Stored{Row: p.piece})
 }
 
 func (j *judge) appendCopies(evidence []rows.Row, w witness) []rows.Row {
@@ -167,7 +181,7 @@ func (j *judge) search(n *Node, parent row.Row) bool {
 		if !j.decideParts(n, n.Source.Rest, false, found.Row) {
 			return false // its evidence stays, and is needed if no other row passes
 		}
-		if j.dropEvidence(start, mark); !n.Hidden {
+		if j.dropEvidence(start, mark); !n.Hidden || n.Ranks {
 			j.evidence = append(j.evidence, witness{node: n, stored: found})
 		} else { // any row will do, so it does not matter for whom an earlier one would have passed
 			j.keepMentions(firstMention, mentioned)

@@ -64,7 +64,7 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 	case !had && !has:
 		return false
 	// A personal part may yet be given other parents for an earlier tick, so its windows say nothing about this one.
-	case n.number < 0, v == nil, v.lists == nil, n.Query.Aggregate != nil, v.plan.Kind == compile.PersonalRows, n.isSparse(), f.steps.Left <= 0:
+	case n.number < 0, v == nil, v.lists == nil, n.Query.Aggregate != nil, v.plan.Kind == compile.PersonalRows, n.isSparse(), n.isRanked(), f.steps.Left <= 0:
 		return true
 	}
 	// This follows stage.change.

@@ -10,6 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // The list operator is a query's filter, join, order and limit in one. It keeps each window's rows sorted, with a few
@@ -36,6 +37,8 @@ type stage struct {
 	unsettled   []window // by their hashes and ids: the windows that may be short, or may show the wrong rows
 	read        []candidate
 	unkept      []store.Stored // the rows of the last of those, which have yet to be copied
+	best        []ranked       // the rows that a refill of a ranked list has kept so far
+	bestBytes   int            // of their keys
 	tally       access.Tally   // of the lookups that have filled its windows
 	failing     int            // rows that this pass has read for the list, and keeps only for their evidence
 	rows, bytes int            // that this pass has read for the list and will show
@@ -80,7 +83,9 @@ func (l *list) apply(s *stage, changes []*store.Change) {
 			s.followParents() // first, since a change may look for its parent in the list above
 		}
 		for _, c := range changes {
-			if c.Table == n.Query.Table {
+			if c.Table == n.Query.Table && n.isRanked() {
+				s.changeRanked(c)
+			} else if c.Table == n.Query.Table {
 				s.change(c)
 			}
 		}
@@ -169,6 +174,9 @@ func (s *stage) judgeAgain(found store.Stored) {
 	w := s.windowOf(found.Row)
 	if w == nil || w.parents == 0 {
 		s.openWindowFor(found.Row)
+		return
+	} else if s.node.isRanked() {
+		s.rankAgain(w, found)
 		return
 	}
 	at := s.locate(s.node, w, found.Row)
@@ -362,29 +370,36 @@ func (s *stage) settle(place int) {
 	w.dirty = false
 	from, to := s.span(w)
 	passing := 0
-	for _, e := range s.entries[from:to] {
-		if e.passes {
+	for i := from; i < to; i++ {
+		if s.counts(s.node, i, to) {
 			passing++
 		}
 	}
-	spare := s.spare()
+	switch began := s.Work; {
+	case w.parents == 0 || w.complete || passing >= limit:
+	case s.node.isRanked():
+		to += s.refillRanked(w, from, to, passing)
+	default:
+		if to += s.refill(w, from, to, passing); s.node.earns() {
+			s.earn(w, s.Work-began)
+		}
+	}
+	most := limit + 2*s.spare() + int(w.earned)
 	if w.parents == 0 {
-		limit, spare = 0, 0
-	} else if !w.complete && passing < limit {
-		to += s.refill(w, from, to, passing)
+		limit, most = 0, 0
 	}
 	s.Spend((to - from) / 64)
 
 	end := to
 	passing = 0
 	for i := from; i < to; i++ {
-		if passing == limit+2*spare && end == to {
+		if passing == most && end == to {
 			end, w.complete = i, false
 		}
 		if s.entries[i].shown != (passing < limit) {
 			s.setShown(i, passing < limit)
 		}
-		if s.entries[i].passes {
+		if s.counts(s.node, i, to) {
 			passing++
 		}
 	}
@@ -420,4 +435,19 @@ func (s *stage) spare() int {
 		return s.env.Tuning.Spare - 1
 	}
 	return min(s.node.Query.Limit/12, 16)
+}
+
+var (
+	workForSpare = threshold.New("work that earns a spare row", 512, 2, 8)
+	mostEarned   = threshold.New("spare rows that a window has earned", 4096, 1, 3)
+)
+
+func (n *Node) earns() bool { return n.Query.Assertion != nil || n.isRanked() }
+
+// earn lets a window keep further spare rows for the work of a refill. Its rows may lie far apart, as the few old jobs that have
+// no invoice do. It then keeps those while newer ones come and go, and does not have to look for them again.
+func (s *stage) earn(w *window, work int) {
+	if workForSpare.ExceededBy(work) {
+		w.earned = max(w.earned, uint16(min(work/workForSpare.Value(), mostEarned.Value())))
+	}
 }

@@ -20,7 +20,7 @@ import "github.com/levada-sync/levada/internal/store"
 //  5. It counts its work (run.Spend), which is where a long run may be paused or abandoned. Abandoning is a panic that
 //     View.execute recovers, after which the view is never repaired again, so an operator has nothing to undo.
 //  6. A client computes the query again from its replica. So an operator that decides by other rows than the result's
-//     must push those rows as evidence (see verdict), unless its Node is Hidden. Nothing in this package notices evidence
+//     must push those rows as evidence (see verdict), unless its Node is Hidden or its list is asserted. Nothing in this package notices evidence
 //     that is missing; the random tests in lab/oracle do.
 //
 // The method apply is only the half of an operator that reacts to changes. Hydration calls it too, with no changes and

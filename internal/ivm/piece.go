@@ -12,7 +12,7 @@ import (
 
 // sendsEntries reports whether the entries of a list are what its clients are sent. A list that uses several families keeps
 // those together, to sort and join by, and has a relation for each piece.
-func (n *Node) sendsEntries() bool { return !n.Hidden && !n.Query.Families.Several() }
+func (n *Node) sendsEntries() bool { return !n.Hidden && !n.Query.Families.Several() && !n.isRanked() }
 
 // planColumns completes a node's sets of columns.
 func (n *Node) planColumns() {

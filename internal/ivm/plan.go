@@ -59,6 +59,8 @@ type Node struct {
 	Subqueries, Related []*Node
 	// Hidden says that its rows only serve a read rule or an aggregate, and are never sent.
 	Hidden bool
+	// Ranks says that it is the subquery whose rows give a ranked list its order.
+	Ranks bool
 
 	number  int           // in Plan.Lists, or -1 for a subquery
 	list    *Node         // the node itself, or the list whose condition this subquery is part of
@@ -135,7 +137,7 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	if i := slices.IndexFunc(q.Where.Conjuncts(), isCursor); q.Limit == query.NoLimit && i >= 0 {
 		n.order = q.Table.TotalOrder(q.Where.Conjuncts()[i].Order)
 		readOrder = n.order
-	} else if q.Limit != query.NoLimit && !n.Hidden {
+	} else if q.Limit != query.NoLimit && !n.Hidden && !n.isRanked() {
 		readOrder = n.order
 	}
 	putCheapPartsFirst(q.Where)
@@ -145,7 +147,7 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	}
 	n.decides, n.reads = n.decides.With(q.Aggregate.Columns()...), n.reads.With(q.Aggregate.Columns()...)
 	fed, byKey := parent == nil && p.Kind == compile.PersonalRows, parent != nil && query.NamesKey(q.On, parent.Query.Table)
-	if (fed || byKey) && n.isPinned() && q.Aggregate == nil {
+	if (fed || byKey) && n.isPinned() && q.Aggregate == nil && !n.isRanked() && (fed || !parent.isRanked()) {
 		if n.unjoined = access.NewSource(q.Table, nil, conjunction(n.Source.Tests), nil, p.secret); byKey {
 			p.planReversal(n)
 		}
@@ -209,6 +211,8 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 	}
 	q := c.Query
 	n := &Node{Query: q, Parent: parent, Hidden: parent.Hidden || c.Rule, number: -1, list: parent.list}
+	n.Ranks = parent.isRanked() && !c.Rule
+	n.Hidden = n.Hidden || n.Ranks
 	n.negated = parent.negated != (c.Op == query.NotExists)
 	parent.Subqueries, n.list.below = append(parent.Subqueries, n), append(n.list.below, n)
 	for len(p.subqueries) <= c.Subquery() {
@@ -219,9 +223,13 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 	if !n.list.isSums() {
 		p.planReversal(n)
 	}
-	if n.Hidden {
+	switch {
+	case n.Ranks:
+		p.addNode(n, parent.Query.Rank)
+		n.reads = n.reads.WithOrder(parent.Query.Rank)
+	case n.Hidden:
 		p.addNode(n, nil)
-	} else {
+	default:
 		p.addNode(n, q.Order) // a client is sent the first witness by key, so that every node sends the same
 	}
 }

@@ -57,7 +57,7 @@ type routing struct {
 	toOneParent bool         // of a subquery: its join names the parent's key
 	axes        [][]row.Sort // of a root that has a range: those that a view chooses from
 
-	hasEvidence bool // of a list: it has a subquery whose rows are sent, or a Mention
+	hasEvidence bool // of a list: its entries may have some
 }
 
 // site is one template, with where a view gets the values for its keys.
@@ -105,7 +105,8 @@ const mostJoinRoutes = 128 * slack
 func (p *Plan) planRoutes() {
 	for _, n := range p.nodes {
 		n.toOneParent = n.number < 0 && query.NamesKey(n.Query.On, n.Parent.Query.Table) && n.mayBeRoutedThroughParent()
-		n.list.hasEvidence = n.list.hasEvidence || n.number < 0 && !n.Hidden || n.Query.Where.Mentions()
+		n.list.hasEvidence = n.list.hasEvidence || n.number < 0 && !n.Hidden || n.Query.Where.Mentions() ||
+			n.Query.Assertion != nil || n.isRanked()
 	}
 	for _, n := range p.nodes {
 		constants := termsOf(n.Source.Covers[0], access.FromTest)

@@ -22,7 +22,7 @@ import (
 )
 
 // TestScripts runs the scripts in testdata, each of which takes one operator through a series of changes. Read them in
-// the order list, exists, gate, feed, common. After a deliberate change, run the test with -rewrite and read the diff.
+// the order list, exists, assert, gate, feed, common. After a deliberate change, run the test with -rewrite and read the diff.
 //
 // A script has these commands. The expected output follows each, after a line "----".
 //
@@ -74,12 +74,12 @@ type script struct {
 	snapshot store.Snapshot
 	version  uint64
 
-	env          Env
-	lookups      int
-	index        *route.Index[*scriptView]
-	compiled     *compile.Compiled
-	common       bool
-	gates, parts []*scriptView
+	env           Env
+	lookups, work int
+	index         *route.Index[*scriptView]
+	compiled      *compile.Compiled
+	common        bool
+	gates, parts  []*scriptView
 }
 
 type scriptView struct {
@@ -240,7 +240,7 @@ func (s *script) run(v *scriptView, verb string, f func(*Env, Input) Output, in 
 	in.Snapshot, s.lookups = s.snapshot.Reader(), 0
 	out := f(&s.env, in)
 	s.must(cmp.Or(out.Err, in.Snapshot.Close()))
-	if out.Routes.Replace {
+	if s.work += out.Work; out.Routes.Replace {
 		if v.owner != 0 {
 			s.index.RemoveOwner(v.owner)
 		}
@@ -305,6 +305,9 @@ func (s *script) findings(v *scriptView) (lines []string) {
 }
 
 func (s *script) row(r rows.Row) string {
+	if r.Table() == row.AggregateTable {
+		return "the assertion of " + cells(row.Row(r.Cells().Cell(row.AggregateGroup)))
+	}
 	return s.compiler.Schema().Tables[r.Table()].Name + cells(r.Cells())
 }
 

@@ -189,6 +189,7 @@ func (p *pass) size() int {
 		return 0
 	}
 	size := p.Reader.Retained() + p.judge.remembered + bytesOf(p.stage.read) + bytesOf(p.stage.rejudge) +
+		bytesOf(p.stage.best) + p.stage.bestBytes +
 		bytesOf(p.deltas) + bytesOf(p.mentionDeltas) + bytesOf(p.judge.evidence) + bytesOf(p.judge.mentions) +
 		bytesOf(p.router.newKeys) + bytesOf(p.router.windowKeys)
 	for _, exported := range p.exports {

@@ -30,14 +30,15 @@ type list struct {
 //
 // Invariant: its entries are exactly the rows that pass the node's condition or have evidence, up to and including the
 // last entry. If it is complete, that is also true past the last entry. Between passes, a window that is not complete has
-// at least as many passing entries as the limit.
+// at least as many entries that count as the limit.
 type window struct {
 	parent   rows.Row // some version of a parent row with that join value; nil at the root
 	hash     uint32   // of the join value
 	id       uint32
-	parents  int32 // how many shown parent rows have that join value
-	complete bool  // the copy has no further row for it
-	dirty    bool  // it is among the stage's unsettled windows
+	parents  int32  // how many shown parent rows have that join value
+	earned   uint16 // further spare rows that it may keep; see stage.earn
+	complete bool   // the copy has no further row for it
+	dirty    bool   // it is among the stage's unsettled windows
 }
 
 type entry struct {

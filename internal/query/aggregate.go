@@ -182,8 +182,8 @@ var (
 	errAggregateVia      = errors.New("via: a many-to-many relation cannot be an aggregate; aggregate its junction table instead")
 )
 
-// nameAggregates gives each aggregate of a query that has just been bound its Name.
-func (b *binder) nameAggregates(t *Template, root *Query) {
+// nameStatements gives each aggregate and assertion of a query that has just been bound its Name.
+func (b *binder) nameStatements(t *Template, root *Query) {
 	var request []traced.Value
 	for _, name := range slices.Sorted(slices.Values(t.Params)) {
 		request = append(request, traced.Constant([]byte{0}), b.Read(paramNumber(slices.Index(t.Params, name))))
@@ -194,6 +194,8 @@ func (b *binder) nameAggregates(t *Template, root *Query) {
 		if q.Aggregate != nil {
 			q.Aggregate = new(*q.Aggregate)
 			q.Aggregate.name = traced.Derived(aggregateName{t, path}, params)
+		} else if q.Assertion != nil {
+			q.Assertion = &Assertion{name: traced.Derived(aggregateName{t, path}, params)}
 		}
 		for _, r := range q.Related {
 			if q.Junction {

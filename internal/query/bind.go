@@ -45,8 +45,8 @@ func (b *Binding) Query(t *Template) (*Query, error) {
 	if binder.err != nil {
 		return nil, binder.err
 	}
-	if t.aggregates {
-		binder.nameAggregates(t, q)
+	if t.stated {
+		binder.nameStatements(t, q)
 	}
 	return q, nil
 }

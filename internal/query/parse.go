@@ -38,8 +38,8 @@ type Template struct {
 	Tables []*row.Table // that it names
 	Weight int          // about its bytes while it is open, apart from its params and its rows
 
-	root       *queryTemplate
-	aggregates bool // it has one
+	root   *queryTemplate
+	stated bool // see HasStatements
 }
 
 type queryTemplate struct {
@@ -64,12 +64,13 @@ type parser struct {
 	operands   int
 	subqueries int
 	tests      int
-	aggregates bool
+	inExists   int // how deeply
+	stated     bool
 	literals   operandReader
 }
 
-// HasAggregate reports whether the query or any of its relations is an aggregate.
-func (t *Template) HasAggregate() bool { return t.aggregates }
+// HasStatements reports whether the query has an Aggregate or an Assertion, so that the node states a part of its answer.
+func (t *Template) HasStatements() bool { return t.stated }
 
 // Parse checks a query's JSON against the schema.
 func Parse(schema *row.Schema, text []byte) (*Template, error) {
@@ -88,7 +89,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	root.findFamilies(true)
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
-		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Tables: p.tables, Weight: weight, root: root, aggregates: p.aggregates,
+		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Tables: p.tables, Weight: weight, root: root, stated: p.stated,
 	}, nil
 }
 
@@ -129,7 +130,7 @@ func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Key
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
 	fields, err := Object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "through", "limit",
-		"related", "aggregate", "group", "select")
+		"related", "aggregate", "group", "select", "assert")
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +165,10 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	if q.Select, err = parseSelect(fields["select"], &q.Query); err != nil {
 		return nil, fmt.Errorf("select: %w", err)
 	}
-	p.aggregates = p.aggregates || q.Aggregate != nil
+	if q.Assertion, err = p.parseAssertion(fields["assert"], &q.Query); err != nil {
+		return nil, err
+	}
+	p.stated = p.stated || q.Aggregate != nil
 	if fields["related"] == nil {
 		return q, nil
 	}

@@ -82,9 +82,9 @@ func (p *parser) cond(tree any, t *row.Table, negated bool, depth int) (*condTem
 			return p.parts(Choose(negated, Or, And), tree["or"], t, negated, depth)
 		case tree["exists"] != nil:
 			outer := p.denying
-			p.denying = outer != negated
+			p.denying, p.inExists = outer != negated, p.inExists+1
 			q, err := p.query(tree["exists"], t, depth)
-			p.denying = outer
+			p.denying, p.inExists = outer, p.inExists-1
 			if err != nil {
 				return nil, fmt.Errorf("exists: %w", err)
 			} else if q.Aggregate != nil {

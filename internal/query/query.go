@@ -28,6 +28,11 @@ type Query struct {
 	// Aggregate, if set, is what the client gets in the place of the rows. Such a query has no Related.
 	Aggregate *Aggregate
 
+	// Assertion, if set, is what the client gets in the place of the evidence against the rows that are not listed.
+	Assertion *Assertion
+	// Rank is set in a junction that has been Ranked. It takes the place of the Order, and is in the columns of the far side.
+	Rank []row.Sort
+
 	// Select lists the columns that an answer shows, or is nil for all. Only a client uses it.
 	Select []int
 	// Families and Chosen are none unless the table is divided into column families (permit/family.go) and the query is no rule's.

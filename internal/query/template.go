@@ -11,9 +11,11 @@ import (
 func (t *Template) ExplainSize(err error) error { return t.root.explainSize("", err) }
 
 func (q *queryTemplate) explainSize(name string, err error) error {
-	if q.Junction {
-		err = fmt.Errorf("%w. No limit bounds the many-to-many relation %.60q, which needs all of a row's junction rows: "+
-			"start from the other side, with whereExists", err, name)
+	if q.Junction && q.related[0].query.Limit != NoLimit && q.related[0].query.Assertion == nil {
+		err = fmt.Errorf("%w. The limit of the many-to-many relation %.60q does not bound its junction rows: "+
+			"upgrade the client", err, name)
+	} else if q.Aggregate == nil && q.Limit != NoLimit && q.Assertion == nil && q.where.denies() {
+		err = fmt.Errorf("%w. The limit of %s does not bound the evidence for its negated exists: upgrade the client", err, q.Table.Name)
 	} else if q.Aggregate != nil && q.Aggregate.Group != nil {
 		err = fmt.Errorf("%w. No limit bounds the groups of %s: filter its rows, or group them by fewer columns",
 			err, q.Table.Name)
@@ -81,4 +83,10 @@ func (c *condTemplate) subqueries(visit func(*condTemplate)) {
 	if c.query != nil {
 		visit(c)
 	}
+}
+
+// denies reports whether a condition has a NotExists, at any depth.
+func (c *condTemplate) denies() (found bool) {
+	c.subqueries(func(sub *condTemplate) { found = found || sub.op == NotExists || sub.query.where.denies() })
+	return found
 }

@@ -78,7 +78,7 @@ type neededTotal struct {
 	reason      *translate.Asked
 }
 
-// findTotals adds the rows that the aggregates in an answer need.
+// findTotals adds the rows that the aggregates and asserted lists in an answer need.
 func (t *trial) findTotals(q *translate.Query, a *translate.Answer, reason *translate.Asked) error {
 	if a.Held != nil {
 		q, _ = q.ByJunction()
@@ -113,14 +113,18 @@ func (t *trial) encodeTotal(q *translate.Query, found translate.Total) (needed n
 		return pgdata.AppendCell(dst, value)
 	}
 	needed.group = pgdata.Cell{}
-	for i, name := range translate.JoinColumns(q, table) {
+	join, group := translate.JoinColumns(q, table), q.Group
+	if q.Assert {
+		join, group = nil, translate.KeyColumns(table)
+	}
+	for i, name := range join {
 		needed.join = add(needed.join, typeOf(name), found.Join[i])
 	}
-	for i, name := range q.Group {
+	for i, name := range group {
 		needed.group = add(needed.group, typeOf(name), found.Group[i])
 	}
 	count, value := &pgdata.Type{Kind: "int", Name: "int8"}, &pgdata.Type{Kind: "numeric", Name: "numeric"}
-	if q.Aggregate[0] == "min" || q.Aggregate[0] == "max" {
+	if !q.Assert && (q.Aggregate[0] == "min" || q.Aggregate[0] == "max") {
 		value = typeOf(q.Aggregate[1])
 	}
 	needed.rest = add(add(add(nil, count, &found.Rows), count, &found.Values), value, found.Value)
@@ -144,13 +148,13 @@ func (t *trial) compareTotals(held []keyedHash) {
 		}
 		if !right {
 			t.violate(verdict.RightAnswers, fmt.Sprintf("%s(%x, %x)", aggregateTableName, of, group),
-				"no complete query has this aggregate in Postgres")
+				"no complete query has this aggregate or assertion in Postgres")
 		}
 	}
 	for i, needed := range t.totals {
 		if !found[i] {
 			t.violate(verdict.RightAnswers, fmt.Sprintf("%s(…%x, %x)", aggregateTableName, needed.join, needed.group),
-				"the replica lacks Postgres's aggregate, in %s", needed.reason.Text)
+				"the replica lacks Postgres's aggregate or assertion, in %s", needed.reason.Text)
 		}
 	}
 	t.findings.Count(func(r *verdict.Result) { r.CheckedAggregates += len(held) })

@@ -66,7 +66,7 @@ type nonsense struct{ error }
 const dataException = "22"
 
 func (j *judge) state(ctx context.Context, s *state) ([]verdict.Violation, error) {
-	t := &trial{judge: j, state: s, claims: s.claims}
+	t := &trial{judge: j, state: s, claims: s.claims, denied: map[string]denials{}}
 	if err := t.run(ctx); errors.As(err, new(nonsense)) || strings.HasPrefix(capture.SqlState(err), dataException) {
 		t.violate(verdict.OneVersion, "", "it cannot be compared with Postgres: %v", err)
 	} else if err != nil {
@@ -92,6 +92,7 @@ type trial struct {
 	claims     map[string]json.RawMessage
 	violations []verdict.Violation
 	totals     []neededTotal
+	denied     map[string]denials // by the Text of each complete query
 
 	loaded *replica.RowSet
 	places []string          // of the loaded rows, by their lab_place
@@ -123,7 +124,10 @@ func (t *trial) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if local[a.Text], err = t.ask(ctx, a, true); err != nil {
+		if t.denied[a.Text], err = t.findDenials(ctx, a); err != nil {
+			return err
+		}
+		if local[a.Text], err = t.askWithout(ctx, a, true, t.denied[a.Text]); err != nil {
 			return err
 		}
 		real[a.Text] = want
@@ -161,7 +165,12 @@ func (t *trial) run(ctx context.Context) error {
 }
 
 func (t *trial) ask(ctx context.Context, a *translate.Asked, onReplica bool) (*translate.Answer, error) {
+	return t.askWithout(ctx, a, onReplica, nil)
+}
+
+func (t *trial) askWithout(ctx context.Context, a *translate.Asked, onReplica bool, denied denials) (*translate.Answer, error) {
 	x := t.translation(a, t.claims, onReplica)
+	x.Denied = denied
 	sql := "SELECT " + x.Answer(a.Query, translate.Source{})
 	if x.Err != nil {
 		return nil, nonsense{fmt.Errorf("%w, in %s", x.Err, a.Text)}
@@ -327,8 +336,13 @@ func (t *trial) compareShows(ctx context.Context, known map[string]*translate.An
 			}
 			pending, known = sh.pending, map[string]*translate.Answer{}
 		}
-		if known[sh.Text] == nil {
-			if known[sh.Text], err = t.ask(ctx, sh.Asked, true); err != nil {
+		asked, denied := sh.Asked, maps.Clone(t.denied[sh.Text])
+		if len(denied) > 0 {
+			asked = t.state.completeAs(asked)
+			t.excuse(denied, sh, asked.Query, sh.shown)
+		}
+		if known[sh.Text] == nil || len(denied) > 0 {
+			if known[sh.Text], err = t.askWithout(ctx, asked, true, denied); err != nil {
 				return err
 			}
 		}

@@ -54,7 +54,7 @@ func (c *client) showed(event *history.Event) error {
 		c.violate(verdict.OnlyForward, "", "it showed version %d after version %d", s.position.Version, c.lastShown.Version)
 	}
 	c.lastShown = s.position
-	if event.Complete && !s.has(a) {
+	if event.Complete && s.completeAs(a) == nil {
 		c.violate(verdict.QueriesAnswered, "", "it showed as complete, at step %d, what was not: %s", event.Step, a.Text)
 	}
 	shown := &show{Asked: a, schema: s.schema, rows: s.rows, complete: event.Complete}
@@ -83,13 +83,14 @@ func (c *client) showed(event *history.Event) error {
 	return nil
 }
 
-func (s *state) has(a *translate.Asked) bool {
+// completeAs returns a watched query as it was sent, or nil if it is not complete.
+func (s *state) completeAs(a *translate.Asked) *translate.Asked {
 	for _, complete := range s.complete {
 		if complete.Text == a.Text {
-			return true
+			return complete
 		}
 	}
-	return false
+	return nil
 }
 
 func (s *state) violation(promise verdict.Promise, row, format string, args ...any) verdict.Violation {

@@ -7,6 +7,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/workload"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/network"
@@ -39,6 +41,7 @@ type crowd struct {
 	share     *part.Assignment
 	plan      *part.Plan
 	workload  *workload.Workload
+	queries   map[string]json.RawMessage // the workload's, as a client sends them
 	paneNames []string
 	clock     *measure.Clock
 	tally     *measure.Tally
@@ -123,6 +126,10 @@ func Clients(
 func (c *crowd) list(ctx context.Context) (err error) {
 	if c.workload, err = c.plan.Workload(); err != nil {
 		return err
+	}
+	c.queries = map[string]json.RawMessage{}
+	for name, text := range c.workload.Queries {
+		c.queries[name] = query.WithAssertions(text)
 	}
 	if err := c.workload.Check(ctx, c.plan.Upstream); err != nil {
 		return err

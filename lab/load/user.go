@@ -132,7 +132,7 @@ func (u *user) openPane(p *pane, due measure.Time) {
 	_ = json.Unmarshal(p.entries[u.random.IntN(len(p.entries))], &p.params) // the workload has checked it
 	queries := make([]json.RawMessage, len(p.Queries))
 	for i, name := range p.Queries {
-		queries[i] = u.crowd.workload.Queries[name]
+		queries[i] = u.crowd.queries[name]
 	}
 	p.ids = u.open(queries, p.params)
 	for i, id := range p.ids {

@@ -105,6 +105,14 @@ func TestRandomSubtotals(t *testing.T) {
 	runSomeSeeds(t, draw.FirstLongSubtotalSeed+*firstSeed, *seedCount/10, *postgresEvery*2)
 }
 
+// TestRandomAssertions runs cases whose lists mostly have a limit, and a negated exists or a junction. It takes the same flags.
+func TestRandomAssertions(t *testing.T) {
+	total := runSeeds(t, draw.FirstAssertedSeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers with assertions"] < total["distinct answers with rows"]/3 {
+		t.Error("too few answers are asserted")
+	}
+}
+
 // TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
 func TestRandomFamilies(t *testing.T) {
 	total := runSeeds(t, draw.FirstFamilySeed+*firstSeed)

@@ -78,7 +78,7 @@ func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Que
 			r, err = nil, fmt.Errorf("explaining failed, which is a bug: %v", p)
 		}
 	}()
-	request, err := compiler.Request(q.Query, q.Params)
+	request, err := compiler.Request(query.WithAssertions(q.Query), q.Params)
 	if err != nil {
 		return nil, err
 	}

@@ -84,6 +84,9 @@ func (t *trial) steps() (steps []Step) {
 		if sum := t.tallies[n.Source]; sum != nil {
 			step.How, step.Lookups, step.Read, step.Found = t.words.how(n, sum.costliest), sum.lookups, sum.work, sum.accepted
 		}
+		if n.Query.Assertion != nil {
+			step.How = append(step.How, "tell the client which rows those are, and send nothing about the others")
+		}
 		steps = append(steps, step)
 		for _, child := range slices.Concat(n.Subqueries, n.Related) {
 			add(child, depth+1)
@@ -109,6 +112,8 @@ func what(n *ivm.Node) string {
 		return fmt.Sprintf("%s, for the column family of %s in each row", name, familyColumns(n.Query))
 	case n.Hidden && n.Parent != nil && n.Parent.Query.Aggregate != nil:
 		return fmt.Sprintf("%s, to see if each %s counts", name, n.Parent.Query.Table.Name)
+	case n.Ranks:
+		return fmt.Sprintf("%s, to find the place of each %s", name, n.Parent.Query.Table.Name)
 	case n.Parent == nil && len(n.Query.On) > 0:
 		return name + ", related to the shared rows"
 	case n.Parent == nil:
@@ -153,6 +158,9 @@ func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 	switch order := sorts(q.Table, q.Order); {
 	case q.Limit == query.NoLimit || n.Hidden || n.Parent != nil && slices.Contains(n.Parent.Subqueries, n):
 		return lines
+	case q.Rank != nil:
+		far := n.Subqueries[slices.IndexFunc(n.Subqueries, func(sub *ivm.Node) bool { return sub.Ranks })].Query.Table
+		return append(lines, fmt.Sprintf("sort them by %s of their %s, and keep those that lead to the first %d", sorts(far, q.Rank), far.Name, q.Limit))
 	case slices.ContainsFunc(path.Legs, func(leg access.Leg) bool { return leg.Sorts }):
 		return append(lines, fmt.Sprintf("sort them by %s, and keep the first %d", order, q.Limit))
 	default:

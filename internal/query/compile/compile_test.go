@@ -144,6 +144,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		`{"from": "task", "where": ["id", "=", {"param": "q"}]}`:                                          `"q" is missing`,
 		`{"from": "task", "where": ["id", "like", "a\\"]}`:                                                "backslash",
 		`{"from": "task", "after": {"rank": "a"}}`:                                                        "leading part",
+		`{"from": "task", "aggregate": ["count"], "assert": true}`:                                        "only a list",
+		`{"from": "task", "where": {"exists": {"from": "tag", "assert": true}}}`:                          "only a list",
 		`{"from": "task", "limit": -1}`:                                                                   "limit",
 		`{"from": "task", "where": ` + strings.Repeat(`{"not": `, 99) + `true` + strings.Repeat(`}`, 100): "too large",
 	} {

@@ -97,7 +97,10 @@ func essential(q *query.Query) *query.Query {
 	if isEssential(q) {
 		return q
 	}
-	out := query.Query{Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit, Aggregate: q.Aggregate, Families: q.Families}
+	out := query.Query{
+		Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit, Families: q.Families,
+		Aggregate: q.Aggregate, Assertion: q.Assertion, Rank: q.Rank,
+	}
 	if q.Limit == query.NoLimit {
 		out.Order = q.Table.Indexes[0].Order
 	}

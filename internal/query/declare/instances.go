@@ -41,7 +41,7 @@ func instancesOf(schema *row.Schema, name string, tree any) ([]Instance, error) 
 				continue
 			}
 			seen[text] = true
-			template, err := query.Parse(schema, []byte(text))
+			template, err := query.Parse(schema, query.WithAssertions([]byte(text)))
 			if err != nil {
 				return nil, err
 			}

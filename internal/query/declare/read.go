@@ -92,6 +92,7 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		defer delete(fields, name)
 		return fields[name]
 	}
+	take("assert") // which changes no answer
 	q := &queryNode{where: r.conjunction(take("where")), limit: query.NoLimit}
 	for _, cursor := range query.ThroughCursors(take("through")) {
 		q.through = append(q.through, readFields(cursor, r.operand))

@@ -26,6 +26,9 @@ type securer struct {
 
 // query applies the read rules to every table that q names.
 func (u *securer) query(q *query.Query, parent *scope) *query.Query {
+	if q.IsRanked() {
+		q = q.Ranked()
+	}
 	rule := u.bound[q.Table]
 	if rule == nil {
 		rule = u.rules.on(q.Table).bindRead(q.Table, u.claims)

@@ -96,7 +96,7 @@ func (x *Translation) exclusions(q *Query, parent Source, window string) string 
 type Answer struct {
 	Rows     []AnswerRow
 	Evidence []string
-	Totals   []Total // of an aggregate, which has no Rows
+	Totals   []Total // of an aggregate, which has no Rows; or the assertions of a list
 	Held     *Answer // for a many-to-many relation, the answer with its junction
 }
 

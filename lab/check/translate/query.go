@@ -24,12 +24,16 @@ type Query struct {
 
 	Aggregate []string // the function, and its column if it has one
 	Group     []string
+	Assert    bool
+
+	ranked bool // it is a junction of which a replica needs only some rows
 }
 
 // ByJunction returns a many-to-many relation as the two ordinary ones that say which rows a replica needs for it.
 func (q *Query) ByJunction() (junction, target *Query) {
 	junction, target = new(*q.Via), new(*q)
 	junction.Select, junction.Related, target.Via = []string{}, map[string]*Query{"": target}, nil
+	junction.ranked = q.Assert && q.Limit != nil
 	return junction, target
 }
 
@@ -187,11 +191,12 @@ func (qs *Queries) Ask(text json.RawMessage, params map[string]json.RawMessage) 
 	return &a
 }
 
-// respell writes JSON with its top-level names in order and no spaces.
+// respell writes a query with its names in order and no spaces, and without what a client adds on the wire.
 func respell(text json.RawMessage) string {
-	var fields map[string]json.RawMessage
-	if json.Unmarshal(text, &fields) == nil {
-		text, _ = json.Marshal(fields)
+	var tree any
+	d := json.NewDecoder(bytes.NewReader(text))
+	if d.UseNumber(); d.Decode(&tree) == nil {
+		text, _ = json.Marshal(withoutAsserts(tree))
 	}
 	return string(text)
 }

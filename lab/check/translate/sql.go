@@ -23,6 +23,7 @@ type Translation struct {
 	ByteOrder bool // the database's default collation is C
 	Params    map[string]json.RawMessage
 	Claims    map[string]json.RawMessage
+	Denied    map[*Query][]string // on a replica: the tags of the rows that each asserted list leaves out
 
 	Arguments Arguments
 	aliases   int
@@ -436,21 +437,28 @@ func (x *Translation) Answer(q *Query, parent Source) string {
 	for _, name := range q.RelatedNames() {
 		related = append(related, x.Answer(q.Related[name], row))
 	}
-	included, excluded, held := noEvidence, noEvidence, "NULL"
+	included, excluded, held, asserted := noEvidence, noEvidence, "NULL", "NULL"
 	matching, shown := x.matching(q, scan, parent), x.shows(q, scan.Table)
 	if x.OnReplica {
-		matching += " AND " + x.Has(scan, shown&^x.Rules[q.From].Guarded())
+		matching += " AND " + x.Has(scan, shown&^x.Rules[q.From].Guarded()) + " AND " + x.undenied(q, scan)
 	} else if q.Via != nil {
 		junction, _ := q.ByJunction()
 		held = x.Answer(junction, parent)
 	} else {
 		included = x.evidence(q.filter(), row, true) + " || " + x.pieces(row, x.uses(q)|shown)
-		excluded = x.exclusions(q, parent, window)
+		if q.Assert {
+			asserted = x.assertions(q, window)
+		} else {
+			excluded = x.exclusions(q, parent, window)
+		}
+	}
+	if q.ranked {
+		matching += " AND " + x.leads(q, scan, parent)
 	}
 	rows := fmt.Sprintf(
 		"SELECT json_agg(json_build_object('tag', %s, 'evidence', %s, 'related', ARRAY[%s]::json[]) %s) FROM %s %s",
 		row.Tag(), included, strings.Join(related, ", "), orderBy(x.order(q.Order, row)), window, row.Alias)
 	return fmt.Sprintf(
-		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s, 'held', %s))",
-		window, x.From(scan), matching, orderBy(x.order(q.Order, scan)), limit, rows, excluded, held)
+		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s, 'held', %s, 'totals', %s))",
+		window, x.From(scan), matching, orderBy(x.order(q.Order, scan)), limit, rows, excluded, held, asserted)
 }

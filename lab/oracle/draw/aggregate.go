@@ -39,6 +39,7 @@ func (g *generator) aggregate(q object) {
 		return
 	}
 	delete(q, "related")
+	delete(q, "assert")
 	function := Pick(g, "count", "count", "count", "sum", "sum", "avg", "min", "max")
 	columns := columnsOf(map[string][]string{
 		"sum": {"int8", "numeric"}, "avg": {"int8"}, "min": {"int8", "text", "mood"}, "max": {"int8", "text", "mood"},

@@ -28,6 +28,7 @@ type generator struct {
 	narrow   bool
 	personal bool                    // see common.go
 	large    bool                    // its tables have up to ten times the rows
+	asserts  bool                    // see assertion.go
 	long     bool                    // see long.go
 	tracker  bool                    // a long case with only lists of a table whose rows are public or private
 	params   []map[string]func() any // for each query, how to draw each of its params
@@ -38,10 +39,17 @@ type generator struct {
 
 // Case returns the same case for the same seed.
 func Case(seed uint64) *cases.Case {
-	if seed >= FirstLongSeed {
+	switch {
+	case seed >= FirstAssertedSeed:
+		return assertedCase(seed - FirstAssertedSeed)
+	case seed >= FirstLongSeed:
 		return Long(seed, 0)
 	}
-	g := newGenerator(seed)
+	return shortCase(seed, false)
+}
+
+func shortCase(seed uint64, asserts bool) *cases.Case {
+	g := newGenerator(seed, asserts)
 	if g.knobs(); seed >= FirstLagSeed {
 		return g.lagging()
 	} else if g.hasSubtotals() && g.chance(30) {
@@ -75,9 +83,9 @@ func BlankGenerator(seed, stream uint64) *generator {
 }
 
 // newGenerator draws the tables, rules, users and queries.
-func newGenerator(seed uint64) *generator {
+func newGenerator(seed uint64, asserts bool) *generator {
 	g := BlankGenerator(seed, 1)
-	g.narrow, g.large = g.chance(20), g.chance(4)
+	g.narrow, g.large, g.asserts = g.chance(20), g.chance(4), asserts
 	g.personal = !g.narrow && (g.chance(25) || seed >= FirstLagSeed && g.chance(50))
 	if g.hasTokens() || g.hasSubtotals() {
 		g.narrow, g.personal = false, true
@@ -404,7 +412,7 @@ func (g *generator) deleteWindow() (ops []cases.Op) {
 
 // Requests draws a case without steps, and so many params and claims for each of its queries, which take turns.
 func Requests(seed uint64, each int) (c *cases.Case, requests []cases.Binding) {
-	g := newGenerator(seed)
+	g := newGenerator(seed, false)
 	for i := range each * len(g.c.Queries) {
 		params := drawParams(g.params[i%len(g.c.Queries)])
 		requests = append(requests, cases.Binding{Params: params, Claims: g.values.claims(g.values.valueOf(cases.Integers))})

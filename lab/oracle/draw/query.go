@@ -12,6 +12,7 @@ import (
 type author struct {
 	*generator
 	drawn      map[string]func() any // its params; nil for a rule, which has none
+	hidden     int                   // how many subqueries of an exists have the query that it is drawing as a relation
 	subqueries int                   // that it may still add
 }
 
@@ -170,7 +171,7 @@ func (a *author) query(t, parent *cases.Table, depth int, shown bool) object {
 	q := object{"from": t.Name}
 	var equal []string
 	var terms []any
-	if parent != nil && a.subqueries > 0 && a.chance(15) {
+	if parent != nil && (a.subqueries > 0 && a.chance(15) || a.asserts && shown && a.chance(50)) {
 		a.subqueries--
 		junction := Pick(a.generator, a.c.Tables...)
 		q["via"], parent = object{"from": junction.Name, "on": a.on(junction, parent)}, junction
@@ -201,8 +202,15 @@ func (a *author) query(t, parent *cases.Table, depth int, shown bool) object {
 	if shown || a.chance(10) {
 		a.window(q, t)
 	}
+	if a.asserts && shown && a.hidden == 0 {
+		a.assert(q, t, depth)
+	}
 	if a.chance(50) {
 		a.addIndex(t, slices.Compact(slices.Sorted(slices.Values(equal))), cases.Items(q["order"]), a.predicate(t, q)...)
+	}
+	if !shown {
+		a.hidden++
+		defer func() { a.hidden-- }()
 	}
 	related := object{}
 	for _, name := range []string{"x", "y"} {

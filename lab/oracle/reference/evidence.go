@@ -8,30 +8,54 @@ import (
 
 // This file is "Which rows a replica holds" of protocol/README.md, sentence by sentence.
 
-// Needs returns the rows that a query needs for one parent, some of them more than once.
-func (r *Evaluator) Needs(q object, parent *cases.Record) (rows []*cases.Record) {
-	if q["aggregate"] != nil {
-		return nil
-	} else if q["via"] != nil {
-		q = JunctionOf(q)
+// Needs is what a replica has for one query. Some of it may be listed more than once.
+type Needs struct {
+	Rows       []*cases.Record
+	Assertions []Assertion
+}
+
+// Needs returns what a query needs. Without assertions, that is what it would need of a client that asks for none.
+func (r *Evaluator) Needs(q object, assertions bool) (all Needs) {
+	var visit func(q object, path string, parent *cases.Record)
+	visit = func(q object, path string, parent *cases.Record) {
+		asserted := assertions && isAsserted(q)
+		if q["aggregate"] != nil {
+			return
+		} else if q["via"] != nil {
+			junction := JunctionOf(q)
+			target, links := cases.Fields(cases.Fields(junction["related"])[""]), r.joined(junction, parent, nil)
+			if target["assert"] = asserted; asserted && q["limit"] != nil {
+				links = r.leadingRows(q, parent)
+			}
+			for _, link := range links {
+				all.Rows = append(all.Rows, r.sentAsResult(junction, link)...)
+				visit(target, path, link)
+			}
+			return
+		}
+		found := 0
+		for _, candidate := range r.joined(q, parent, r.Table(q["from"]).Order(q)) {
+			if found == cases.Limit(q) {
+				break
+			}
+			match, evidence := r.judgeRow(q, candidate)
+			if match || !asserted {
+				all.Rows = append(all.Rows, evidence...)
+			}
+			if !match {
+				continue
+			}
+			if found++; asserted {
+				all.Assertions = append(all.Assertions, Assertion{path, candidate})
+			}
+			all.Rows = append(all.Rows, r.sentAsResult(q, candidate)...)
+			for name, related := range cases.Fields(q["related"]) {
+				visit(cases.Fields(related), path+"\x00"+name, candidate)
+			}
+		}
 	}
-	found := 0
-	for _, candidate := range r.joined(q, parent, r.Table(q["from"]).Order(q)) {
-		if found == cases.Limit(q) {
-			break
-		}
-		match, evidence := r.judgeRow(q, candidate)
-		rows = append(rows, evidence...)
-		if !match {
-			continue
-		}
-		found++
-		rows = append(rows, r.sentAsResult(q, candidate)...)
-		for _, related := range cases.Fields(q["related"]) {
-			rows = append(rows, r.Needs(cases.Fields(related), candidate)...)
-		}
-	}
-	return rows
+	visit(q, "", nil)
+	return all
 }
 
 // splitJunction returns the two halves of a many-to-many relation, as new objects.

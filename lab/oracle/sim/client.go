@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -147,11 +146,10 @@ func (c *simClient) checkVersion(v *Version) {
 		cases.Fail("write", "client %d has settled %d; version %d has %d", c.number, c.settled, v.number, last)
 	}
 	var held []string
+	var statements []row.Row
 	for item, cells := range c.core.Confirmed() {
-		if item.Table == row.AggregateTable { // the answers check what these rows say
-			if !slices.ContainsFunc(slices.Collect(maps.Values(c.synced)), func(o *Opening) bool { return reference.HasAggregate(o.Query) }) {
-				cases.Fail("extra rows", "client %d holds an aggregate that no query needs", c.number)
-			}
+		if item.Table == row.AggregateTable {
+			statements = append(statements, cells)
 			continue
 		}
 		t := c.Engine.Tables[item.Table]
@@ -166,6 +164,7 @@ func (c *simClient) checkVersion(v *Version) {
 	}
 	c.holds = slices.Clone(held)
 	c.CheckRows(v, held)
+	c.checkStatements(v, statements)
 	if c.core.Status().Pending == 0 {
 		c.CheckAnswers(v, c.open)
 	}
@@ -193,7 +192,7 @@ func (c *simClient) openQuery(q, params object) {
 		return
 	}
 	text, values := cases.Encode(q), cases.RawValues(params)
-	if reference.HasAggregate(q) { // its name is a hash of its bytes, and a simulated socket does not escape them as a real one does
+	if reference.HasAggregate(q) || reference.HasAssertion(q) { // its name is a hash of its bytes, and a simulated socket does not escape them as a real one does
 		sent, _ := json.Marshal(protocol.Query{Query: text, Params: values})
 		var received protocol.Query
 		cases.Must(json.Unmarshal(sent, &received))

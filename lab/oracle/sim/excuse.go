@@ -120,6 +120,7 @@ func (s *socket) mostBytes(o *Opening) (most int) {
 				bytes += extraColumn
 			}
 		}
+		bytes += aggregateRow * len(s.expect(v, o, s.who).needs.Assertions)
 		if reference.HasAggregate(o.Query) { // the reference has no such rows, but there is at most one for each row, or for none
 			for _, records := range v.db {
 				bytes += aggregateRow * (1 + len(records))

@@ -61,7 +61,7 @@ type questionKey struct {
 type expectation struct {
 	pgsql.Question
 	answer string
-	needs  []*cases.Record
+	needs  reference.Needs
 	asked  bool
 }
 
@@ -100,7 +100,7 @@ func (h *History) expect(v *Version, o *Opening, who identity) *expectation {
 		b := cases.Binding{Params: o.Params, Claims: who.claims}
 		r := reference.New(v.Case, v.db, b)
 		h.known[key] = &expectation{
-			Question: pgsql.Question{Of: v.Case, Commits: v.Commits, Query: o.Query, Binding: b}, answer: r.Answer(o.Query, nil), needs: r.Needs(o.Query, nil),
+			Question: pgsql.Question{Of: v.Case, Commits: v.Commits, Query: o.Query, Binding: b}, answer: r.Answer(o.Query, nil), needs: r.Needs(o.Query, true),
 		}
 	}
 	return h.known[key]
@@ -110,7 +110,7 @@ func (h *History) expect(v *Version, o *Opening, who identity) *expectation {
 func (h *History) needed(v *Version, openings []*Opening, who identity) map[string]*cases.Record {
 	rows := map[string]*cases.Record{}
 	for _, o := range openings {
-		for _, r := range h.expect(v, o, who).needs {
+		for _, r := range h.expect(v, o, who).needs.Rows {
 			rows[r.Label] = r
 		}
 	}
@@ -132,13 +132,16 @@ func (h *History) checkAnswer(v *Version, o *Opening, who identity, rows []repli
 	if reference.HasAggregate(o.Query) {
 		h.Counts["distinct answers with aggregates"]++
 	}
+	if len(want.needs.Assertions) > 0 {
+		h.Counts["distinct answers with assertions"]++
+	}
 	if strings.Contains(want.answer, "]{") {
 		h.Counts["distinct answers that lack columns"]++
 	}
 	if want.answer != "" {
 		h.Counts["distinct answers with rows"]++
 	}
-	if slices.ContainsFunc(want.needs, func(r *cases.Record) bool { return !strings.Contains(want.answer, cmp.Or(r.Whole, r).Label) }) {
+	if slices.ContainsFunc(want.needs.Rows, func(r *cases.Record) bool { return !strings.Contains(want.answer, cmp.Or(r.Whole, r).Label) }) {
 		h.Counts["distinct answers with evidence"]++
 	}
 }
@@ -208,7 +211,7 @@ func (r *Report) Dump() []byte {
 				readable, whole = append(readable, naive.SentWhole(r)...), append(whole, r)
 			}
 		}
-		needed := e.needs
+		needed := naive.Needs(e.Query, false).Rows
 		if reference.HasAggregate(e.Query) { // which an engine without a node can only work out from the rows
 			needed = readable
 		}

@@ -108,3 +108,26 @@ func (w *Witness) CheckAnswers(v *Version, open []uint32) {
 		}
 	}
 }
+
+// checkStatements takes a replica's rows of row.Aggregates. The answers check their names, and what an aggregate's rows say.
+func (w *Witness) checkStatements(v *Version, statements []row.Row) {
+	asserted, aggregates := map[string]bool{}, false
+	for _, o := range w.synced {
+		aggregates = aggregates || reference.HasAggregate(o.Query)
+		for _, a := range w.history.expect(v, o, w.Who).needs.Assertions {
+			asserted[string(w.history.Engine.Table(a.Listed.Table.Name).AppendKey(nil, a.Listed.Cells))] = false
+		}
+	}
+	for _, cells := range statements {
+		key := string(cells.Cell(row.AggregateGroup))
+		if _, ok := asserted[key]; !ok && !aggregates {
+			cases.Fail("extra rows", "at version %d the replica of %s has the statement %q, which no query needs", v.number, w.Who.Text, cells)
+		}
+		asserted[key] = true
+	}
+	for key, has := range asserted {
+		if !has {
+			cases.Fail("missing rows", "at version %d the replica of %s lacks an assertion of the key %q", v.number, w.Who.Text, key)
+		}
+	}
+}

@@ -49,6 +49,8 @@ export interface QueryAst {
   readonly aggregate?: readonly [name: AggregateName, column?: string];
   /** The answer has the aggregate for each group of rows that are equal in these columns. */
   readonly group?: readonly string[];
+  /** Whether the node is asked to assert the list. The client decides that itself, so leave it out. */
+  readonly assert?: boolean;
   /** The app wants the first row or `undefined`, instead of a list. Nodes are not told. */
   readonly one?: boolean;
   /** It is answered from the replica alone, and never sent to a node. */
@@ -150,6 +152,22 @@ export function hasExists(condition: ConditionAst): boolean {
   if ("and" in condition) return condition.and.some(hasExists);
   return "or" in condition ? condition.or.some(hasExists) : "exists" in condition;
 }
+
+function hasNegatedExists(condition: ConditionAst = true, negated = false): boolean {
+  if (typeof condition === "boolean") return false;
+  if ("not" in condition) return hasNegatedExists(condition.not, !negated);
+  if ("exists" in condition) return negated || hasNegatedExists(condition.exists.where);
+  const parts = "and" in condition ? condition.and : "or" in condition ? condition.or : [];
+  return parts.some((part) => hasNegatedExists(part, negated));
+}
+
+/** Whether the node is to say which rows a list has. The proof that it has no others could cost far more than the list. */
+export const isAsserted = ({ assert, limit, through, aggregate, via, where }: QueryAst): boolean =>
+  assert ?? ((limit ?? through?.[0]) !== undefined && !aggregate && (!!via || hasNegatedExists(where)));
+
+/** Whether the query or any of its relations `isAsserted`. */
+export const hasAssertion = (query: QueryAst): boolean =>
+  isAsserted(query) || Object.values(query.related ?? {}).some(hasAssertion);
 
 /** Equal for two queries that were built in the same way, also in different processes. */
 export const queryKey = (query: QueryAst): string => JSON.stringify({ ...query, priority: undefined });

@@ -4,6 +4,7 @@
  * A name that the schema does not have is left as it is, for the node to judge.
  */
 import {
+  isAsserted,
   mapValues,
   own,
   reference,
@@ -54,6 +55,7 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, p
     aggregate: aggregate?.[1] ? [aggregate[0], column(aggregate[1])] : aggregate,
     group: group?.map(column),
     select: query.select?.map(column),
+    assert: query.assert,
   };
 }
 
@@ -72,6 +74,12 @@ export function sqlCondition<C>(schema: Schema, table: string, condition: C, f =
   }) as C;
 }
 
+const withAssertions = (query: QueryAst): QueryAst => ({
+  ...query,
+  related: query.related && mapValues(query.related, withAssertions),
+  assert: isAsserted(query) || undefined,
+});
+
 export function toWire(schema: Schema, query: QueryAst): WireQuery {
   const params: Record<string, Operand> = {};
   let count = 0;
@@ -81,7 +89,7 @@ export function toWire(schema: Schema, query: QueryAst): WireQuery {
     params[param] = operand;
     return { param };
   });
-  return { text: JSON.stringify({ ...fixed, paged: undefined }), params: JSON.stringify(params) };
+  return { text: JSON.stringify({ ...withAssertions(fixed), paged: undefined }), params: JSON.stringify(params) };
 }
 
 export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: Schema, body: Body): Body {

@@ -38,7 +38,7 @@ export interface Change {
   readonly puts: Bytes;
 }
 
-/** The table in whose rows a node sends aggregates. Every layout has it, though no node says so. */
+/** The table in whose rows a node sends aggregates and assertions. Every layout has it, though no node says so. */
 const aggregates = {
   id: 0,
   name: "levada.aggregates",

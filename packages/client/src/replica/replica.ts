@@ -41,6 +41,8 @@ export class Replica {
   readonly reads = new Map<string, readonly QueryAst[]>();
   /** A pending mutator has read something that an earlier guess left unknown. */
   readUnknown = false;
+  /** It is within `confirmed`. */
+  readsConfirmed = false;
   readonly #byNameOrId = new Map<string | number, Table>();
   readonly tables: Table[] = [];
   /** The layouts of `tables`, as JSON. */
@@ -248,7 +250,13 @@ export class Replica {
 
   /** Runs `read` on the rows without the guesses. */
   confirmed<T>(read: () => T): T {
-    return undone(this.#guesses, read);
+    if (this.readsConfirmed) return read();
+    this.readsConfirmed = true;
+    try {
+      return undone(this.#guesses, read);
+    } finally {
+      this.readsConfirmed = false;
+    }
   }
 
   /** Looks up a table's rows without the guesses. Unlike `confirmed`, it moves no row in any index. */

@@ -87,7 +87,7 @@ export interface Unknown {
   readonly columns?: readonly number[];
   /** Set if `row` is shown under this id. A later write that replaces it ends the doubt. */
   readonly shownAs?: Sortable;
-  /** It is about the row before the write. A complete list would have brought that, so it matters only to an aggregate. */
+  /** It is about the row before the write. A complete list would have brought that, so it matters only where no evidence is sent. */
   readonly former?: boolean;
   /** The column families that the device has of the row. A query that needs no others sees the write. */
   readonly held?: number;

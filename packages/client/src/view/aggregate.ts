@@ -4,16 +4,15 @@
  * node has answered, the held rows are aggregated. protocol/README.md describes the node's rows, under "Aggregates".
  */
 import { hasExists, type QueryAst } from "../query/ast.ts";
-import { toWire } from "../query/names.ts";
-import { cell, fromText, splitCells, type Bytes } from "../replica/bytes.ts";
+import { cell, splitCells, type Bytes } from "../replica/bytes.ts";
 import { appValue, type Sortable } from "../replica/decode.ts";
 import { checkUse } from "../replica/equality.ts";
-import type { Move, Moves, Replica } from "../replica/replica.ts";
+import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
-import { fingerprint } from "../sync/content.ts";
 import { rowsFor } from "./evidence.ts";
 import { extensions, type Place, type Plan } from "./plan.ts";
+import { nameOf } from "./statement.ts";
 import { Tallies } from "./tallies.ts";
 import { Total, compareCells, decimal, isSum, knownBytes, trimScale } from "./tally.ts";
 import { markStale, viewExtensions, type Level } from "./view.ts";
@@ -48,17 +47,6 @@ function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]
     list.total = total;
     markStale(list);
   }
-}
-
-/** The start of the key of each of an aggregate's rows: a hash of its place and of the query as the node gets it. */
-function nameOf({ schema }: Replica, [root, path]: Place): Bytes {
-  const { text, params } = toWire(schema, root);
-  const values = Object.entries(JSON.parse(params)).sort(([a], [b]) => (a < b ? -1 : 1));
-  const halves = fingerprint(
-    fromText(path),
-    fromText([text, ...values.map(([, value]) => JSON.stringify(value))].join("\0")),
-  );
-  return String.fromCharCode(...halves.flatMap((half) => [24, 16, 8, 0].map((shift) => (half >> shift) & 255)));
 }
 
 /** The place and the value of a number's first digit in base 10,000, in which Postgres keeps numerics. */
@@ -151,7 +139,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   talliesOf.set(plan, tallies);
   const doubts = new Set<Sortable>();
   doubtsOf.set(plan, doubts);
-  const ownName = nameOf(replica, place);
+  const ownName = nameOf(replica, place[0], place[1]);
   const isConfirmed = confirmedParents(plan, place);
 
   /** Whether a pending write has brought in a parent that may have rows in Postgres. Nothing refers to a new row yet. */

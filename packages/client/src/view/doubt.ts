@@ -51,6 +51,7 @@ function hasUnknown(plan: Plan, lists?: Level["lists"]): boolean {
 function meetsUnknown(level: Level): boolean {
   const { plan, lists, below } = level;
   if (lists.size === 0) return false;
+  if (plan.rankedBy && hasUnknown(plan.rankedBy)) return true; // the device lacks some of the junction's rows
   return hasUnknown(plan, lists) || (!!plan.aggregate && viewExtensions.isInDoubt!(level)) || below.some(meetsUnknown);
 }
 

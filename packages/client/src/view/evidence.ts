@@ -7,7 +7,7 @@ import type { Sortable } from "../replica/decode.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
-const joinedRows = (plan: Plan, parent: Row | undefined): Row[] =>
+export const joinedRows = (plan: Plan, parent: Row | undefined): Row[] =>
   [...plan.candidates(parent)].filter((row) => plan.joins(row, parent));
 
 /** A plan's own rows for a parent, in no order and beyond any limit. */
@@ -37,7 +37,7 @@ function coveredJoins(parent: Plan, { ast: sub, parentColumns }: Plan): Readonly
     const covers = (child: QueryAst) => same(child.on, sub.on) && hasAllOf(child, sub);
     if (ast.from !== parent.ast.from || ast.aggregate || ![...Object.values(ast.related ?? {}), ...denied].some(covers))
       continue;
-    const list = parent.beside({ ...ast, related: undefined });
+    const list = parent.beside(ast);
     for (const row of rowsFor(list, undefined).sort(list.compare).slice(0, list.limit))
       joins.add(combine(row, parentColumns));
   }

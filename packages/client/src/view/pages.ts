@@ -8,7 +8,7 @@ import { callEach, listen } from "../live.ts";
 import { QueryBuilder } from "../query/query.ts";
 import type { Schema } from "../query/schema.ts";
 import { cursorAt } from "./cursor.ts";
-import { sameItems } from "./view.ts";
+import { sameItems } from "./sent.ts";
 import type { Watched, Watches } from "./watches.ts";
 
 type Page = Watched<readonly object[]>;

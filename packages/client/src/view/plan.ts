@@ -2,6 +2,7 @@
 import {
   conjuncts,
   hasExists,
+  isAsserted,
   malformed,
   nullsFirst,
   own,
@@ -15,7 +16,9 @@ import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { combine, knownCells, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
+import { Assertion } from "./assertion.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
+import { nameOf } from "./statement.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
 
 // So few candidates are not worth building another index for.
@@ -56,8 +59,12 @@ export class Plan {
   readonly select: readonly number[] | undefined;
   /** Set if its answer for a parent is an aggregate, and not a list. */
   readonly aggregate: Aggregate | undefined;
+  /** Set if the node says which rows its lists have. */
+  readonly assertion: Assertion | undefined;
   /** The whole condition, but for the join. */
   readonly matches: Predicate;
+  /** The same, by the rows on the device alone, without the assertion. */
+  readonly seemsToMatch: Predicate;
   /** Leaves out some rows of a run that do not match. */
   readonly sieve: Sieve = (run) => run;
   /** That part of the condition which reads no other row. */
@@ -71,9 +78,11 @@ export class Plan {
   #needs = 0;
   /** The columns that decide its answer: what it tests, sorts, joins by or aggregates. */
   readonly #uses: number[] = [];
+  /** Those that the parts of its condition with a subquery depend on. */
+  readonly #asks: number[] = [];
   /** The parts of its condition that read no other row, with their columns. */
   readonly #tests: (readonly [test: Predicate, columns: readonly number[]])[] = [];
-  /** It is an aggregate or one's subquery, so the node sends none of its rows. */
+  /** It is an aggregate, or a subquery of that or of an asserted list, so the node leaves out rows that decide the answer. */
   readonly isTotal: boolean;
   /** It is the subquery of a negated `exists`. */
   negated = false;
@@ -85,13 +94,17 @@ export class Plan {
   /** Throws if the query does not fit the replica. */
   constructor(replica: Replica, query: QueryAst, claims: ClaimValues, parent?: Table, place: Place = [query, ""]) {
     const { via, ...target } = query;
-    if (via) query = { ...via, one: query.one, related: { target }, select: [] };
+    if (via)
+      query = { ...via, one: query.one, related: { target: { ...target, assert: isAsserted(query) } }, select: [] };
     this.ast = query;
     this.junction = Boolean(via);
     const table = (this.table = replica.table(query.from));
     this.replica = replica;
     this.#claims = claims;
     this.isTotal = Boolean(target.aggregate ?? place[0].aggregate);
+    const [root, path, complete, above = []] = place;
+    const assertion = isAsserted(query) ? new Assertion(this, nameOf(replica, root, path), complete) : undefined;
+    this.assertion = assertion;
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
     if ((via && !parent) || (query.after && query.start) || this.limit < 0 || this.limit !== Math.floor(this.limit))
@@ -122,6 +135,7 @@ export class Plan {
       const [subqueries, uses] = [this.subqueries.length, this.#uses.length];
       const predicate = this.#condition(part, false);
       if (this.subqueries.length === subqueries) this.#tests.push([predicate, this.#uses.slice(uses)]);
+      else this.#asks.push(...this.#uses.slice(uses), ...this.subqueries.flatMap((sub) => sub.parentColumns));
       (this.subqueries.length === subqueries ? local : joined).push(predicate);
       if (Array.isArray(part) && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
         const column = table.column(part[0]);
@@ -132,8 +146,8 @@ export class Plan {
       }
     }
     this.mayMatch = all(local);
-    this.matches = all([...local, ...joined]);
-    const [root, path, complete, above = []] = place;
+    this.seemsToMatch = all([...local, ...joined]);
+    this.matches = assertion ? all([...local, (row) => !assertion.excludes(row), ...joined]) : this.seemsToMatch;
     this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
       name,
       new Plan(replica, q, claims, table, [root, via ? path : `${path}\0${name}`, complete, [...above, this]]),
@@ -155,9 +169,15 @@ export class Plan {
     return this.table !== this.replica.table(this.table.layout.name) || this.#below.some((plan) => plan.stale);
   }
 
-  /** The plan of another query, for the same replica and claims. */
+  /** If the node sends only those of this junction's rows that lead to the first few beyond it, the plan of the latter. */
+  get rankedBy(): Plan | undefined {
+    const far = this.junction ? this.related[0]![1] : undefined;
+    return far?.assertion && far.limit < Infinity ? far : undefined;
+  }
+
+  /** The plan of a complete query's own rows, for the same replica and claims. */
   beside(query: QueryAst): Plan {
-    return new Plan(this.replica, query, this.#claims);
+    return ownRowsOf(this.replica, query, this.#claims);
   }
 
   /** The rows that may match this plan, whatever its subqueries find, as a relation of the rows of one of those. */
@@ -194,10 +214,15 @@ export class Plan {
     return this.#uses.some((at) => knownCells(a).at(at) !== knownCells(b).at(at));
   }
 
+  /** Whether they differ in one that a part of its condition with a subquery depends on. */
+  asksOtherwise(a: Row, b: Row): boolean {
+    return this.#asks.some((at) => a.at(at) !== b.at(at));
+  }
+
   /** Notes that a pending write's guess depends on its answer. */
   forGuess(): Plan {
     this.table.reads.push(this.mayMatch);
-    if (this.aggregate) this.replica.table(0).reads.push(all([]));
+    if (this.aggregate ?? this.assertion) this.replica.table(0).reads.push(all([]));
     for (const plan of this.#below) plan.forGuess();
     return this;
   }
@@ -232,10 +257,10 @@ export class Plan {
     if (target.aggregate) throw malformed();
     const child = new Plan(
       this.replica,
-      { ...(via ? { ...via, where: { exists: target } } : target), select: [] },
+      { ...(via ? { ...via, where: { exists: target } } : target), select: [], assert: false },
       this.#claims,
       this.table,
-      [this.isTotal ? { ...target, aggregate: ["count"] } : target, ""],
+      [this.isTotal || this.assertion ? { ...target, aggregate: ["count"] } : target, ""],
     );
     child.negated = negated;
     this.subqueries.push(child);
@@ -300,6 +325,8 @@ export class Plan {
 
   /** The candidates, in runs of which each comes wholly before the next. */
   runs(parent: Row | undefined): Iterable<Run<Row>> {
+    const asserted = parent ? undefined : this.assertion?.candidates;
+    if (asserted) return [asserted];
     const rows = this.candidates(parent);
     return this.limit < Infinity ? this.table.inOrder(rows, JSON.stringify(this.#order), this.compare) : [rows];
   }
@@ -308,7 +335,8 @@ export class Plan {
   misses(moves: Moves): boolean {
     const [equality] = this.#equalities;
     const hits = (row: Row | undefined) => !equality || row?.at(equality[0]) === equality[1];
-    return !this.#below[0] && !this.aggregate && !moves.get(this.table)?.some((move) => move.some(hits));
+    const readsOthers = this.#below[0] ?? this.aggregate ?? this.assertion;
+    return !readsOthers && !moves.get(this.table)?.some((move) => move.some(hits));
   }
 
   /**
@@ -334,3 +362,7 @@ export class Plan {
     return affected;
   }
 }
+
+/** The plan of a complete query, without its relations. */
+export const ownRowsOf = (replica: Replica, query: QueryAst, claims: ClaimValues): Plan =>
+  new Plan(replica, { ...query, related: undefined }, claims, undefined, [query, "", true]);

@@ -1,13 +1,13 @@
 /** Finds whether the device has the whole answer to a mutator's read. If not, the backend may write anything. */
-import { conjuncts, queryKey, type QueryAst } from "../query/ast.ts";
+import { conjuncts, hasAssertion, queryKey, type QueryAst } from "../query/ast.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Row } from "../replica/table.ts";
 import { isInDoubt } from "./doubt.ts";
 import { hasAllOf } from "./evidence.ts";
-import type { Plan } from "./plan.ts";
-import type { Level, View } from "./view.ts";
+import { Plan } from "./plan.ts";
+import type { ClaimValues } from "./test.ts";
+import { levelsOf, type Level, type View } from "./view.ts";
 
-const levelsOf = (level: Level): Level[] => [level, ...level.below.flatMap(levelsOf)];
 const subqueriesOf = (plan: Plan): Plan[] => plan.subqueries.flatMap((sub) => [sub, ...subqueriesOf(sub)]);
 const rowsKey = (query: QueryAst) => queryKey({ ...query, one: undefined, local: undefined } as never);
 
@@ -37,13 +37,20 @@ function isHeldByKey({ plan, lists }: Level): boolean {
   });
 }
 
+/** Plans a read. It goes by the assertions of an open query that is the same. */
+export function planRead(replica: Replica, ast: QueryAst, claims: ClaimValues): Plan {
+  const complete = hasAssertion(ast) && replica.completeQueries().some((other) => rowsKey(other) === rowsKey(ast));
+  return new Plan(replica, ast, claims, undefined, [ast, "", complete]).forGuess();
+}
+
 /** To be called at the read, since what is unknown depends on the writes that come before it. */
 export function noteRead({ plan: { replica, ast }, root }: View): void {
   const levels = levelsOf(root.level).filter(({ lists }) => lists.size > 0);
   const needs = levels.flatMap((level) => [...(isHeldByKey(level) ? [] : [level.plan]), ...subqueriesOf(level.plan)]);
   if (levels.some(showsUnknown) || (needs[0] && isInDoubt(root.level))) replica.readUnknown = true;
   else if (needs[0]) {
-    const key = rowsKey(ast);
+    // Without its assertions it may have read rows too many, even if the same query is complete later.
+    const key = levels.some(({ plan }) => plan.assertion?.given === false) ? "" : rowsKey(ast);
     replica.reads.set(key, [...new Set([...(replica.reads.get(key) ?? []), ...needs.map((plan) => plan.ast)])]);
   }
 }

@@ -7,6 +7,7 @@ import type { Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
+import { sameItems, sentFor } from "./sent.ts";
 import { Window } from "./window.ts";
 
 // Past this many moves, one scan is cheaper than placing each row.
@@ -22,7 +23,7 @@ interface Entry {
 }
 
 /** A plan's answer for one value of its join, shared by all parents that have that value. */
-interface List {
+export interface List {
   readonly level: Level;
   readonly id: Sortable;
   readonly window: Window;
@@ -50,12 +51,11 @@ export interface Level {
 
 const empty: readonly object[] = Object.freeze([]);
 
-export const sameItems = (a: readonly unknown[], b: readonly unknown[]) =>
-  a.length === b.length && a.every((item, i) => item === b[i]);
-
 function newLevel(plan: Plan): Level {
   return { plan, lists: new Map(), below: plan.related.map(([, child]) => newLevel(child)) };
 }
+
+export const levelsOf = (level: Level): Level[] => [level, ...level.below.flatMap(levelsOf)];
 
 function setFormer(level: Level, former: Level | undefined): void {
   level.former = former?.lists;
@@ -122,9 +122,10 @@ export const viewExtensions: {
 function route(level: Level, moves: Moves): void {
   if (level.lists.size === 0) return;
   const affected = level.plan.affected(moves);
+  const turned = level.plan.assertion ? level.plan.assertion.takeTurned() : [];
   if (level.plan.aggregate) viewExtensions.recount!(level, moves, affected);
-  else if (affected.length > BULK_MOVES) level.lists.forEach(refill);
-  else if (affected.length > 0) place(level, affected);
+  else if (!turned || affected.length + turned.length > BULK_MOVES) level.lists.forEach(refill);
+  else if (affected.length + turned.length > 0) place(level, [...affected, ...turned]);
   for (const below of level.below) route(below, moves);
 }
 
@@ -167,18 +168,15 @@ function valueOf(list: List, row: Row, gone: Gone): object {
   });
 }
 
-/** The rows that a junction's rows lead to, each once, in their own order and within their own limit. */
-function beyondJunction({ window, entries, level }: List): object[] {
+/** The rows that a junction's rows lead to, with their values: each once, in their own order and within their own limit. */
+export function beyondJunction({ window, entries, level }: List): [Row, object][] {
   const { plan } = level.below[0]!;
   const found = new Map<Row, object>();
   for (const row of window.rows) {
     const target = entries.get(row)!.lists[0]!;
     target.values.forEach((value, i) => found.set(target.window.rows[i]!, value));
   }
-  return [...found.keys()]
-    .sort(plan.compare)
-    .slice(0, plan.limit)
-    .map((row) => found.get(row)!);
+  return [...found].sort(([a], [b]) => plan.compare(a, b)).slice(0, plan.limit);
 }
 
 /** Entries that are no longer shown go to `gone`, to be released last: a row's next version reuses their lists. */
@@ -188,7 +186,7 @@ function answerOf(list: List, gone: Gone): unknown {
     list.stale = false;
     list.round++;
     let values = list.window.rows.slice(0, plan.limit).map((row) => valueOf(list, row, gone));
-    if (plan.junction) values = beyondJunction(list);
+    if (plan.junction) values = beyondJunction(list).map(([, value]) => value);
     list.staleBelow = false;
     if (!sameItems(values, list.values)) list.values = values;
     list.entries.forEach((entry, row) => {
@@ -204,19 +202,33 @@ export class View {
   answer: unknown;
   readonly plan: Plan;
   readonly root: List;
+  readonly #asserted: readonly Plan[];
 
   /** `former` is a view of the same query, on a replica that shares rows with this one's. */
   constructor(plan: Plan, former?: View) {
     const level = newLevel(plan);
     this.plan = plan;
+    this.#asserted = levelsOf(level).flatMap(({ plan }) => (plan.assertion ? plan : []));
+    this.#deny();
+    for (const { assertion } of this.#asserted) assertion!.takeTurned();
     setFormer(level, former?.root.level);
     this.root = listFor(level, undefined);
     this.answer = answerOf(this.root, []);
     setFormer(level, undefined);
   }
 
-  /** The replica must already have all the moves. */
-  update(moves: Moves): void {
+  #deny(): void {
+    const { mark, readsConfirmed } = this.plan.replica;
+    for (const plan of this.#asserted) {
+      const hasPending = mark > 0 && !readsConfirmed && plan.assertion!.given;
+      plan.assertion!.deny(hasPending ? sentFor(this.plan)(plan).denied : undefined);
+    }
+  }
+
+  /** The replica must already have all the moves. `complete` says whether the node has answered the query, if that has changed. */
+  update(moves: Moves, complete?: boolean): void {
+    for (const { assertion } of this.#asserted) assertion!.follow(moves, complete);
+    this.#deny();
     route(this.root.level, moves);
     if (!this.root.stale) return;
     const gone: Gone = [];

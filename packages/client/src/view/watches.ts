@@ -12,7 +12,7 @@ import type { Verdict } from "../sync/patch.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { isInDoubt } from "./doubt.ts";
-import { Plan, extensions } from "./plan.ts";
+import { Plan, extensions, ownRowsOf } from "./plan.ts";
 import { toPreview } from "./preview.ts";
 import { hasUncertainRead } from "./reads.ts";
 import { View, noAnswer } from "./view.ts";
@@ -63,7 +63,7 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   const wired = () => (wire ??= toWire(owner.app.schema, ast));
   const aggregates = key.includes('"aggregate":[');
   const listeners = new Set<(value: Result<unknown>) => void>();
-  /** It has an aggregate, and has been complete since it was last refused. Meanwhile, an aggregate that the node sends nothing for has no rows. */
+  /** It has been complete since it was last refused. Meanwhile, an aggregate or assertion that the node sends nothing for has no rows. */
   let wasCounted = false;
   /** The view threw, and is made anew at the next update. */
   let failed = false;
@@ -109,11 +109,12 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     update({ replica, claims, verdicts }: Shown, moves?: Moves): boolean {
       const started = performance.now();
       let verdict = refusal ?? verdicts[watch.handle!];
-      const counted = aggregates && (verdict ? verdict === true : wasCounted);
-      if (counted !== wasCounted) [wasCounted, moves] = [counted, undefined];
+      const counted = verdict ? verdict === true : wasCounted;
+      if (counted !== wasCounted && aggregates) moves = undefined;
+      wasCounted = counted;
       try {
         const accepted = verdict === true;
-        if (moves && !failed && (watch.view || !accepted)) watch.view?.update(moves);
+        if (moves && !failed && (watch.view || !accepted)) watch.view?.update(moves, counted);
         else
           watch.view =
             answered && (replica.queries?.includes(key) ?? true)
@@ -231,7 +232,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
     /** A list's rows without the pending writes, and without their related rows. */
     confirmed(ast: QueryAst): readonly object[] {
       const { replica, claims } = shown;
-      const view = replica.confirmed(() => new View(new Plan(replica, { ...ast, related: undefined }, claims)));
+      const view = replica.confirmed(() => new View(ownRowsOf(replica, ast, claims)));
       return view.answer as readonly object[];
     },
 

@@ -6,7 +6,6 @@ import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
 import type { GuessedRow } from "./labels.ts";
 import { decodeArgs, type Claims, type Mutators, type Transaction } from "./mutators.ts";
-import { Plan } from "../view/plan.ts";
 import { lacksZone, leftOut } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
 import { changesMeaning, converted } from "./types.ts";
@@ -23,7 +22,7 @@ import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf } from "../replica/stored.ts";
 import { unseenWrite } from "../replica/unknown.ts";
-import { noteRead } from "../view/reads.ts";
+import { noteRead, planRead } from "../view/reads.ts";
 import { View } from "../view/view.ts";
 
 export interface WriteBody {
@@ -270,7 +269,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     claims: copyOf(claims) as Claims,
     read: (query) =>
       during(() => {
-        const view = new View(new Plan(replica, query.ast, claims).forGuess());
+        const view = new View(planRead(replica, query.ast, claims));
         noteRead(view);
         return copyOf(view.answer) as never;
       }),

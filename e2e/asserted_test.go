@@ -1,0 +1,217 @@
+package e2e
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/protocol"
+)
+
+var (
+	assertedSeed   = flag.Uint64("asserted-seed", 1, "the seed of the random writes beside asserted lists")
+	assertedRounds = flag.Int("asserted-rounds", 40, "how many devices make those")
+)
+
+// assertedCases is testdata/asserted.json. packages/client/test/asserted.test.ts describes it, and runs it too.
+type assertedCases struct {
+	*world
+	SQL, Rows string
+	Tables    map[string]map[string]int
+	Others    map[string]json.RawMessage
+	Queries   map[string]struct {
+		Query json.RawMessage
+		SQL   string
+	}
+	Cases []struct {
+		Name, Query, Shows, Status string
+		Others                     []string
+		Write                      protocol.Op
+	}
+
+	tables []string
+}
+
+func startAssertedCases(t *testing.T) *assertedCases {
+	c := new(assertedCases)
+	if text, err := os.ReadFile("../testdata/asserted.json"); err != nil || json.Unmarshal(text, c) != nil {
+		t.Fatal("the cases cannot be read", err)
+	}
+	c.tables = slices.Sorted(maps.Keys(c.Tables))
+	c.world = start(t, openTables(c.SQL, c.tables...), devcluster.Options{})
+	return c
+}
+
+// begin replaces all rows, and returns a device that has some other queries open.
+func (c *assertedCases) begin(rows string, others []string) *user {
+	c.exec("DELETE FROM " + strings.Join(c.tables, "; DELETE FROM ") + "; " + rows)
+	u := c.connect(1, client.Options{})
+	c.must(u.CatchUp(c.ctx()))
+	for _, name := range others {
+		u.complete(string(c.Others[name]), nil)
+	}
+	return u
+}
+
+// whilePending makes a write, and calls look before Postgres can save it. It returns once that has happened.
+func (c *assertedCases) whilePending(u *user, ops []client.Op, look func()) {
+	lock, err := c.db.Begin(c.ctx())
+	c.must(err)
+	_, err = lock.Exec(c.ctx(), "LOCK "+strings.Join(c.tables, ", ")+" IN SHARE MODE")
+	c.must(err)
+	write := u.write(ops...)
+	look()
+	c.must(lock.Rollback(c.ctx()))
+	c.must(write.Wait(c.ctx()))
+	c.untilWritesAreVisible()
+}
+
+func (c *assertedCases) untilWritesAreVisible() {
+	c.exec("BEGIN; LOCK " + strings.Join(c.tables, ", ") + " IN SHARE MODE; COMMIT")
+}
+
+func (c *assertedCases) inPostgres(name string) string {
+	rows, _ := c.db.Query(c.ctx(), c.Queries[name].SQL)
+	answer, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	c.must(err)
+	return "complete: " + strings.Join(answer, " ")
+}
+
+func spellAsserted(q *client.Query) string {
+	result, ids := q.Result(), []string{}
+	for _, r := range result.Rows {
+		text := fmt.Sprint(r.Get("id"))
+		for _, name := range r.Relations() {
+			for _, related := range r.Related(name) {
+				text += fmt.Sprint(":", related.Get("id"))
+			}
+		}
+		ids = append(ids, text)
+	}
+	return result.State.String() + ": " + strings.Join(ids, " ")
+}
+
+func TestAPendingWriteShowsInAnAssertedListAndItsStateSaysWhetherThatIsKnown(t *testing.T) {
+	t.Parallel()
+	c := startAssertedCases(t)
+	for _, one := range c.Cases {
+		u := c.begin(c.Rows, one.Others)
+		q := u.complete(string(c.Queries[one.Query].Query), nil)
+		c.whilePending(u, []client.Op{client.RawOp(one.Write)}, func() {
+			if got, want := spellAsserted(q), one.Status+": "+one.Shows; got != want {
+				t.Errorf("%s is %q, want %q", one.Name, got, want)
+			}
+		})
+		if got, want := spellAsserted(q), c.inPostgres(one.Query); got != want {
+			t.Errorf("%s is %q once the write is saved, want %q", one.Name, got, want)
+		}
+		u.Close()
+	}
+}
+
+// assertedWriter draws rows, and writes that succeed on those.
+type assertedWriter struct {
+	*assertedCases
+	*rand.Rand
+	ids   map[string][]int
+	newID int
+}
+
+func (w *assertedWriter) value(table, column string) int {
+	if ids := w.ids[column]; len(ids) > 0 && w.IntN(8) == 0 {
+		return ids[len(ids)-1]
+	}
+	return w.IntN(w.Tables[table][column])
+}
+
+func (w *assertedWriter) row(table string, id int) client.Values {
+	values := client.Values{}
+	for _, column := range slices.Sorted(maps.Keys(w.Tables[table])) {
+		values[column] = w.value(table, column)
+	}
+	values["id"] = id
+	return values
+}
+
+func (w *assertedWriter) rows() (sql string) {
+	w.ids = map[string][]int{}
+	for _, table := range w.tables {
+		for id := range w.Tables[table]["id"] {
+			text, _ := json.Marshal(w.row(table, id))
+			sql += fmt.Sprintf("INSERT INTO %s SELECT * FROM json_populate_record(NULL::%[1]s, '%s');", table, text)
+			w.ids[table] = append(w.ids[table], id)
+		}
+	}
+	return sql
+}
+
+func (w *assertedWriter) op() client.Op {
+	table, verb := w.tables[w.IntN(len(w.tables))], w.IntN(4)
+	ids := w.ids[table]
+	if verb == 0 || len(ids) == 0 {
+		w.newID++
+		w.ids[table] = append(ids, w.newID)
+		return client.Insert(table, w.row(table, w.newID))
+	}
+	at := w.IntN(len(ids))
+	values := client.Values{"id": ids[at]}
+	if verb == 1 {
+		w.ids[table] = slices.Delete(ids, at, at+1)
+		return client.Delete(table, values)
+	}
+	columns := slices.DeleteFunc(slices.Sorted(maps.Keys(w.Tables[table])), func(name string) bool { return name == "id" })
+	column := columns[w.IntN(len(columns))]
+	values[column] = w.value(table, column)
+	return client.Update(table, values)
+}
+
+func (w *assertedWriter) some(names []string, inFive int) []string {
+	return slices.DeleteFunc(names, func(string) bool { return w.IntN(5) >= inFive })
+}
+
+func TestWhateverADeviceHasAndWritesACompleteAssertedListIsPostgress(t *testing.T) {
+	t.Parallel()
+	w, known := &assertedWriter{assertedCases: startAssertedCases(t), Rand: rand.New(rand.NewPCG(*assertedSeed, 0)), newID: 100}, 0
+	for round := range *assertedRounds {
+		others, names := w.some(slices.Sorted(maps.Keys(w.Others)), 1+w.IntN(4)), w.some(slices.Sorted(maps.Keys(w.Queries)), 3)
+		u, open := w.begin(w.rows(), others), map[string]*client.Query{}
+		for _, name := range names {
+			open[name] = u.complete(string(w.Queries[name].Query), nil)
+		}
+		for step := range 12 {
+			var ops []client.Op
+			for range 1 + w.IntN(3) {
+				ops = append(ops, w.op())
+			}
+			guessed := map[string]string{}
+			w.whilePending(u, ops, func() {
+				for name, q := range open {
+					guessed[name] = spellAsserted(q)
+				}
+			})
+			for name, q := range open {
+				got, want, isKnown := spellAsserted(q), w.inPostgres(name), strings.HasPrefix(guessed[name], "complete")
+				if got != want || isKnown && guessed[name] != want {
+					t.Fatalf("round %d.%d, beside %q and %q, after %+v: %s was %q, is %q, and should be %q",
+						round, step, others, names, ops, name, guessed[name], got, want)
+				} else if isKnown {
+					known++
+				}
+			}
+		}
+		u.Close()
+	}
+	if known < 500 {
+		t.Errorf("only %d answers were complete while a write was pending", known)
+	}
+}

@@ -1,0 +1,94 @@
+package ivm
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// costs counts what a view costs at two sizes of its tables. Changes is given the size, and commits each change.
+type costs struct {
+	schema, query string
+	rows          func(i, size int) string
+	changes       func(size int, commit func(format string, args ...any))
+	sent          int // rows, at the start and at the end
+}
+
+func (c costs) check(t *testing.T) {
+	workAt := func(size int) int {
+		s := &script{T: t, version: 1}
+		s.define(c.schema)
+		var rows strings.Builder
+		for i := range size {
+			rows.WriteString(c.rows(i, size))
+		}
+		s.commit(rows.String())
+		s.open(c.query, 1, 1, false)
+		first := s.parts[0].result.Rows.Len()
+		s.work = 0
+		c.changes(size, func(format string, args ...any) { s.commit(fmt.Sprintf(format, args...)) })
+		if last := s.parts[0].result.Rows.Len(); first != c.sent || last != c.sent {
+			t.Errorf("of %d rows, a client has %d and then %d, want %d", size, first, last, c.sent)
+		}
+		return s.work
+	}
+	small, large := workAt(2_000), workAt(20_000)
+	if t.Log(small, large); small == 0 || large > small+small/2 {
+		t.Errorf("the same changes cost %d, and %d at ten times the rows", small, large)
+	}
+}
+
+func unbilledJobs(isBilled func(i, size int) bool, changes func(int, func(string, ...any))) costs {
+	return costs{
+		schema: "job: id*\nbill: id* job\nindex bill: job\n", sent: 2 * 20, changes: changes,
+		query: `{"from": "job", "where": {"not": {"exists": {"from": "bill", "on": {"job": "id"}}}},
+			"order": [["id", "desc"]], "limit": 20, "assert": true}`,
+		rows: func(i, size int) string {
+			if isBilled(i, size) {
+				return fmt.Sprintf("insert job %d\ninsert bill %[1]d %[1]d\n", i)
+			}
+			return fmt.Sprintf("insert job %d\n", i)
+		},
+	}
+}
+
+func TestOldRowsThatLieFarApartAreNotSoughtAgainWhileNewOnesComeAndGo(t *testing.T) {
+	unbilledJobs(func(i, size int) bool { return i%(size/40) != 0 }, func(size int, commit func(string, ...any)) {
+		for first := size; first < size+200; first += 10 {
+			for id := first; id < first+10; id++ {
+				commit("insert job %d", id)
+			}
+			for id := first; id < first+10; id++ {
+				commit("insert bill %d %[1]d", id)
+			}
+		}
+	}).check(t)
+}
+
+func TestAnAssertedListIsRefilledFromWhereItEnds(t *testing.T) {
+	unbilledJobs(func(i, _ int) bool { return i%10 != 0 }, func(size int, commit func(string, ...any)) {
+		for id := size - 10; id > size-1000; id -= 10 {
+			commit("insert bill %d %[1]d", id)
+			commit("delete bill %d", 1+id%500)
+			commit("insert bill %d %[1]d", 1+id%500)
+		}
+	}).check(t)
+}
+
+func TestAManyToManyRelationWithALimitCostsItsAnswer(t *testing.T) {
+	costs{
+		schema: "tag: id*\npost: id* score\nlink: tag* post*\nindex link: post\n", sent: 1 + 3*20,
+		query: `{"from": "tag", "related": {"posts": {"from": "post", "via": {"from": "link", "on": {"tag": "id"}}, "on": {"id": "post"},
+			"order": [["score", "asc"]], "limit": 20, "assert": true}}}`,
+		rows: func(i, _ int) string {
+			return strings.Repeat("insert tag 1\n", 1-min(i, 1)) + fmt.Sprintf("insert post %d %[1]d\ninsert link 1 %[1]d\n", i)
+		},
+		changes: func(size int, commit func(string, ...any)) {
+			for i := range 450 {
+				commit("delete link 1 %d", 2*i)                  // the first leaves
+				commit("update post %d %d", 2*i+1, 2*size)       // so does the next
+				commit("update post %d %d", size-1-i, 2*size+10) // a row moves far beyond the end
+			}
+		},
+	}.check(t)
+}

@@ -1,0 +1,167 @@
+package ivm
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
+)
+
+// A ranked list is in an order that none of its table's indexes can have: that of the rows which one of its subqueries finds.
+// The junction of a many-to-many relation with a limit is one, and its subquery is the far side (query.Query.Ranked). The exists
+// operator tells it when a row's rank may have changed, just as when the row may have come or gone.
+//
+// An entry is a tuple with the row's cells. The key of that tuple has two cells: the rank, which is the sort key of the row
+// found, and the sort key of the row's own key. What clients are sent of the row is the entry's evidence. Rows of one rank lead
+// to the same row, so they count once towards the limit, and a window has all of them or none.
+//
+// A refill has to read all of a window's rows. It pays for that with further spare rows (see stage.earn).
+
+func (n *Node) isRanked() bool { return n.Query.Rank != nil }
+
+func rankIn(e entry) []byte { return e.row.KeyCells().Cell(0) }
+
+func compareRanked(a, b row.Row) int {
+	return cmp.Or(bytes.Compare(a.Cell(0), b.Cell(0)), bytes.Compare(a.Cell(1), b.Cell(1)))
+}
+
+// ranked is a row of the snapshot, with the key that its entry would have.
+type ranked struct {
+	key    row.Row
+	stored store.Stored
+}
+
+// rank decides the subqueries of a row that passes the node's own tests. The result has no key if the row fails.
+func (s *stage) rank(found store.Stored) (r ranked) {
+	n, j := s.node, &s.judge
+	if j.decideParts(n, n.Source.Rest, false, found.Row) {
+		far := j.evidence[0] // no other subquery leaves any
+		order := row.Index{Table: far.node.Query.Table, Order: n.Query.Rank}
+		s.key = order.AppendSortKey(s.key[:0], far.stored.Row)
+		end := len(s.key)
+		s.key = n.Query.Table.Indexes[0].AppendSortKey(s.key, found.Row)
+		r = ranked{make(row.Row, 0, len(s.key)+4).Append(s.key[:end]).Append(s.key[end:]), found}
+		s.Spend(len(s.key) / bytesPerWork)
+	}
+	j.dropEvidence(0, len(j.evidence))
+	return r
+}
+
+func (s *stage) rankedEntry(r ranked) candidate {
+	kept := s.entryOf(r.stored)
+	s.key = append(s.key[:0], r.key...)
+	c := candidate{s.tuple(kept.Cells()), verdict{passes: true}}
+	if !s.node.Query.Families.Several() { // or else it has a relation for each piece
+		c.evidence = []rows.Row{kept}
+	}
+	return c
+}
+
+// changeRanked is stage.change for a ranked list.
+func (s *stage) changeRanked(c *store.Change) {
+	n := s.node
+	if s.Spend(1); n.ignores(c) {
+		return
+	}
+	stays := n.passes(&s.Reader, c.New.Row)
+	if n.passes(&s.Reader, c.Old.Row) {
+		if w := s.windowOf(c.Old.Row); w != nil && !(stays && w == s.windowOf(c.New.Row)) {
+			s.unrank(w, c.Old.Row)
+		}
+	}
+	if stays {
+		s.judgeAgain(c.New)
+	}
+}
+
+// rankAgain gives a row of a window the entry that it should now have.
+func (s *stage) rankAgain(w *window, found store.Stored) {
+	r := s.rank(found)
+	from, to := s.span(w)
+	inside := r.key != nil && (w.complete || from < to && bytes.Compare(r.key.Cell(0), rankIn(s.entries[to-1])) <= 0)
+	if s.unrank(w, found.Row); inside {
+		from, to = s.span(w)
+		i, _ := slices.BinarySearchFunc(s.entries[from:to], r.key, func(e entry, key row.Row) int { return compareRanked(e.row.KeyCells(), key) })
+		s.put(w, from+i, s.rankedEntry(r))
+	}
+}
+
+// unrank takes out a row's entry, if it has one. Its former rank is not known.
+func (s *stage) unrank(w *window, cells row.Row) {
+	from, to := s.span(w)
+	s.Spend((to - from) / 8)
+	s.key = s.node.Query.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
+	if i := slices.IndexFunc(s.entries[from:to], func(e entry) bool { return bytes.Equal(e.row.KeyCells().Cell(1), s.key) }); i >= 0 {
+		s.remove(w, from+i)
+	}
+}
+
+// refillRanked is stage.refill for a ranked list. It keeps the best rows so far, and sorts them when they have doubled.
+func (s *stage) refillRanked(w *window, from, to, passing int) int {
+	began, wanted, sortAt := s.Work, s.limit()+s.spare()-passing, 2*mostEarned.Value()
+	var after, last []byte // the ranks that it is between, if it has left any out
+	if from < to {
+		after = rankIn(s.entries[to-1])
+	}
+	keepFirst := func(ranks int) {
+		if rank := s.keepRanks(ranks); rank != nil {
+			last = rank
+		}
+	}
+	s.Each(access.Request{Source: s.node.Source, Parent: w.parent.Cells(), Want: access.All, Tally: &s.tally}, func(found store.Stored) bool {
+		r := s.rank(found)
+		if r.key == nil || bytes.Compare(r.key.Cell(0), after) <= 0 || last != nil && bytes.Compare(r.key.Cell(0), last) > 0 {
+			return r.key != nil
+		}
+		if s.best, s.bestBytes = append(s.best, r), s.bestBytes+len(r.key); mostEarned.ExceededBy(len(s.best)) && len(s.best) >= sortAt {
+			keepFirst(wanted + mostEarned.Value())
+			sortAt = 2 * len(s.best)
+		}
+		return true
+	})
+	s.earn(w, s.Work-began)
+	keepFirst(wanted + int(w.earned))
+	w.complete = last == nil
+	added := len(s.best)
+	s.insert(s.node, to, added)
+	for i, r := range s.best {
+		s.set(w, to+i, s.rankedEntry(r))
+	}
+	s.best, s.bestBytes = nil, 0
+	return added
+}
+
+// keepRanks sorts the best rows, each once, and keeps those of the first few ranks. If it drops any, it returns the last rank kept.
+func (s *stage) keepRanks(ranks int) (last []byte) {
+	s.Spend(len(s.best) / 2)
+	slices.SortFunc(s.best, func(a, b ranked) int { return compareRanked(a.key, b.key) })
+	s.best, s.bestBytes = slices.CompactFunc(s.best, func(a, b ranked) bool { return bytes.Equal(a.key, b.key) }), 0
+	for i, r := range s.best {
+		if rank := r.key.Cell(0); !bytes.Equal(rank, last) {
+			if ranks == 0 {
+				s.best = slices.Delete(s.best, i, len(s.best))
+				return last
+			}
+			ranks, last = ranks-1, rank
+		}
+		s.bestBytes += len(r.key)
+	}
+	return nil
+}
+
+// counts reports whether an entry of a window, which ends before another place, takes up one of the limit.
+func (l *list) counts(n *Node, i, end int) bool {
+	return l.entries[i].passes && (!n.isRanked() || i+1 == end || !bytes.Equal(rankIn(l.entries[i]), rankIn(l.entries[i+1])))
+}
+
+// compareEntries is the order in which a list keeps its entries.
+func (n *Node) compareEntries(a, b entry) int {
+	if n.isRanked() {
+		return compareRanked(a.row.KeyCells(), b.row.KeyCells())
+	}
+	return n.Query.Table.Compare(n.order, a.row.Cells(), b.row.Cells())
+}
