@@ -3,6 +3,7 @@ package e2e
 import (
 	"io"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ type slowLink struct {
 	bytesPerSecond atomic.Int64 // 0 is no bound
 	life           atomic.Int64 // the bytes that a socket brings before it is cut, or 0
 	sockets, bytes atomic.Int64
+	bytesUp        atomic.Int64
 }
 
 func (w *world) startSlowLink() *slowLink {
@@ -32,6 +34,12 @@ func (w *world) startSlowLink() *slowLink {
 	return link
 }
 
+// Write counts what the client sends.
+func (l *slowLink) Write(sent []byte) (int, error) {
+	l.bytesUp.Add(int64(len(sent)))
+	return len(sent), nil
+}
+
 func (l *slowLink) carry(near net.Conn, node string) {
 	defer near.Close()
 	far, err := net.Dial("tcp", node)
@@ -39,7 +47,7 @@ func (l *slowLink) carry(near net.Conn, node string) {
 		return
 	}
 	defer far.Close()
-	go func() { _, _ = io.Copy(far, near); far.Close() }()
+	go func() { _, _ = io.Copy(far, io.TeeReader(near, l)); far.Close() }()
 	packets := make(chan []byte, 1<<14)
 	go func() {
 		defer close(packets)
@@ -115,6 +123,44 @@ func TestAnInterruptedLoadOrChangeGoesOnWhereItStopped(t *testing.T) {
 	wantBounded("the change")
 	if bad := u.Stats().BadPatches; bad > 0 {
 		t.Errorf("%d patches were bad", bad)
+	}
+}
+
+func TestACutCostsLittleEvenIfRowsAreShort(t *testing.T) {
+	w := start(t, openTables(`CREATE TABLE tick (id int PRIMARY KEY, n int8);
+		INSERT INTO tick SELECT id, random() * 2^40 FROM generate_series(1, 48000) id`, "tick"), devcluster.Options{Nodes: 2, LogServers: 1})
+	whole, cut := w.startSlowLink(), w.startSlowLink()
+	w.connect(2, client.Options{Addrs: []string{whole.addr}}).complete(`{"from": "tick"}`, nil)
+	cut.life.Store(whole.bytes.Load() * 2 / 5)
+	u := w.connect(1, client.Options{Addrs: []string{cut.addr}})
+	u.agree(u.complete(`{"from": "tick"}`, nil), "SELECT id, n FROM tick ORDER BY id")
+	if bytes := cut.bytes.Load() + cut.bytesUp.Load(); cut.sockets.Load() < 3 || bytes > whole.bytes.Load()*12/10 {
+		t.Errorf("%d sockets took %d bytes both ways, and without cuts %d", cut.sockets.Load(), bytes, whole.bytes.Load())
+	}
+}
+
+func TestAWriteIsSavedWhileALargeResumeIsOnItsWay(t *testing.T) {
+	w, link := startWithDocs(t)
+	options := client.Options{Addrs: []string{link.addr}, Storage: client.File(filepath.Join(t.TempDir(), "state"))}
+	u := w.connect(1, options)
+	u.complete(allDocs, nil)
+	u.Close()
+	w.exec("UPDATE doc SET body = " + noise)
+	w.settled()
+	link.bytesPerSecond.Store(2000) // the resume would take minutes
+	u = w.connect(1, options)
+	docs := u.open(allDocs, nil)
+	for id := range 2 {
+		_, err := u.Write(client.Insert("todo", client.Values{"id": id}))
+		w.must(err)
+	}
+	direct := w.connect(2, client.Options{})
+	todos := direct.open(`{"from": "todo"}`, nil)
+	direct.await("both writes are saved", func(*client.Snapshot) bool { return len(todos.Result().Rows) == 2 })
+	link.bytesPerSecond.Store(0)
+	w.must(u.CatchUp(w.ctx()))
+	if u.agree(docs, docsInPG); len(u.KeptWrites()) > 0 {
+		t.Errorf("it keeps %v", u.KeptWrites())
 	}
 }
 

@@ -11,10 +11,12 @@ import (
 // A take frame then says which of them the next patch puts. Nothing else gives the list a meaning: it has no version and no
 // schema, and a row in it stands only for its bytes.
 const (
-	rowsFrame = 4
-	takeFrame = 5
+	rowsFrame   = 4
+	takeFrame   = 5
+	reuseFrame  = 6
+	ledgerFrame = 7
 
-	// MaxAhead is how many rows a hello describes in Ahead. They take a third of its room.
+	// MaxAhead is how many bundles a hello describes in Ahead. They take a third of its room.
 	MaxAhead = 1_000_000
 )
 
@@ -31,8 +33,8 @@ func (s Items) Each() iter.Seq[Items] {
 	}
 }
 
-// OfItem is the fingerprint by which Hello.Ahead describes a row.
-func (s Salt) OfItem(item Items) uint64 { return s.Fingerprint("", item) }
+// OfBundle is the fingerprint by which Hello.Ahead describes a bundle.
+func (s Salt) OfBundle(bundle Items) uint64 { return s.Fingerprint("", bundle) }
 
 // AppendRows adds a frame of rows to dst. Left is how many bytes of rows are known to follow.
 func AppendRows(dst []byte, rows Items, left int, answer bool) []byte {
@@ -57,27 +59,45 @@ func AppendTake(dst []byte, places Bitmap, keep bool) []byte {
 	return append(append(dst, takeFrame, flag(keep, 1)), places...)
 }
 
+// AppendReuse adds to dst the frame by which the rows of some bundles that the hello has described join the list.
+func AppendReuse(dst []byte, places Bitmap) []byte { return append(append(dst, reuseFrame), places...) }
+
+// AppendLedger adds to dst the frame that tells ahead of a long first patch which ledger it has.
+func AppendLedger(dst []byte, ledger *Ledger) []byte {
+	return (&Patch{Ledger: ledger}).Append(append(dst, ledgerFrame))
+}
+
 // Waiting is a client's list of the rows that have come ahead of their patch. The zero Waiting is empty.
 type Waiting struct {
-	Bytes, Left int    // of the rows that have come since the list was empty, and of those that are known to follow
-	Frames      uint64 // of rows, that the present socket has brought
-	Answer      bool   // the node has asked to be told of the frame that was added last
+	Bytes, Left int     // of the rows that have come since the list was empty, and of those that are known to follow
+	Frames      uint64  // of rows, that the present socket has brought
+	Answer      bool    // the node has asked to be told of the frame that was added last
+	Ledger      *Ledger // of the first patch, if the frame that was added last has told it
 
-	rows  []Items
-	taken Bitmap // the places of those that some patch has put
-	take  []byte // the frame, until its patch comes
+	described []Items // the hello's bundles, by their places
+	reused    Bitmap  // the places of those that have joined the rows
+	rows      []Items
+	taken     Bitmap // the places of those that some patch has put
+	take      []byte // the frame, until its patch comes
 }
 
 var errBadRows = errors.New("a frame of rows is malformed, or a patch takes a row that has not come")
 
 // Add takes a whole binary frame. It returns a patch with all its puts and not compressed, or nil for any other frame.
 func (w *Waiting) Add(frame []byte) (patch []byte, _ error) {
-	w.Answer = false
+	w.Answer, w.Ledger = false, nil
 	switch frame = decompress(frame); {
 	case len(frame) < 2:
 		return nil, ErrBadPatch
 	case frame[0] == rowsFrame:
 		return nil, w.addRows(frame)
+	case frame[0] == reuseFrame:
+		return nil, w.reuse(frame[1:])
+	case frame[0] == ledgerFrame:
+		var p Patch
+		err := p.Decode(frame[1:])
+		w.Ledger = p.Ledger
+		return nil, err
 	case frame[0] == takeFrame:
 		w.take = frame
 		return nil, nil
@@ -130,39 +150,64 @@ func (w *Waiting) addRows(frame []byte) error {
 	return nil
 }
 
+func (w *Waiting) reuse(places Bitmap) error {
+	for place := range 8 * len(places) {
+		if !places.Has(place) {
+			continue
+		} else if place >= len(w.described) || w.described[place] == nil {
+			return errBadRows
+		}
+		w.rows = slices.AppendSeq(w.rows, w.described[place].Each())
+		w.reused.Set(place)
+	}
+	return nil
+}
+
 // Forget empties the list.
 func (w *Waiting) Forget() { *w = Waiting{Frames: w.Frames} }
 
 // Rows returns the list, which must not be changed.
 func (w *Waiting) Rows() []Items { return w.rows }
 
-// Offer describes for a hello the rows that no patch has put, or returns nil if there are none.
-func (w *Waiting) Offer(salt Salt) (content Content) {
-	var rows []Items
-	for place, item := range w.rows {
-		if !w.taken.Has(place) {
-			rows = append(rows, item)
+// Bundles returns the rows that no patch has put, as a hello describes them.
+func (w *Waiting) Bundles() []Items {
+	var rows Items
+	for place, bundle := range w.described {
+		if !w.reused.Has(place) {
+			rows = append(rows, bundle...)
 		}
 	}
-	if rows = rows[max(len(rows)-MaxAhead, 0):]; len(rows) > 0 {
-		fingerprints := make([]uint64, len(rows))
-		for i, item := range rows {
-			fingerprints[i] = salt.OfItem(item)
+	for place, item := range w.rows {
+		if !w.taken.Has(place) {
+			rows = append(rows, item...)
+		}
+	}
+	bundles := slices.Collect(rows.Bundles())
+	return bundles[max(len(bundles)-MaxAhead, 0):]
+}
+
+// Offer describes those rows for a hello, or returns nil if there are none.
+func (w *Waiting) Offer(salt Salt) (content Content) {
+	bundles := w.Bundles()
+	if len(bundles) > 0 {
+		fingerprints := make([]uint64, len(bundles))
+		for i, bundle := range bundles {
+			fingerprints[i] = salt.OfBundle(bundle)
 		}
 		content = salt.NewContent(fingerprints, false)
 	}
-	w.Restart(content, rows)
+	w.Restart(content, bundles)
 	return content
 }
 
-// Restart makes the list what a socket starts with: the rows that its hello has described, by their places. It takes those from
-// among the given ones. A place that the node cannot find a row at stays empty.
+// Restart makes the list what a socket starts with: it is empty, and can reuse the bundles that its hello has described. It takes
+// those from among the given ones. A place that the node cannot find a bundle at stays empty.
 func (w *Waiting) Restart(described Content, among []Items) {
 	index, _ := described.Index()
-	*w = Waiting{rows: make([]Items, index.Len()), Bytes: w.Bytes, Left: w.Left}
-	for _, item := range among {
-		if place, found := index.Find(index.Salt.OfItem(item)); found && w.rows[place] == nil {
-			w.rows[place] = item
+	*w = Waiting{described: make([]Items, index.Len()), reused: NewBitmap(index.Len()), Bytes: w.Bytes, Left: w.Left}
+	for _, bundle := range among {
+		if place, found := index.Find(index.Salt.OfBundle(bundle)); found && w.described[place] == nil {
+			w.described[place] = bundle
 		}
 	}
 }

@@ -131,9 +131,9 @@ func (c *Core) Take() Effects {
 	}
 	if c.driver.live() {
 		c.queries.send()
-		if !c.token.waits() {
-			c.writes.send(gathers)
-		}
+	}
+	if (c.driver.live() || c.welcome != nil && c.writes.early.sending) && !c.token.waits() {
+		c.writes.send(gathers)
 	}
 	c.rooms.send(c.welcome)
 	var held Effects

@@ -21,6 +21,10 @@ func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) 
 		return
 	}
 	frame, binary, whole, err := c.inbox.add(frame, binary)
+	if ledger := c.inbox.waiting.Ledger; ledger != nil && c.welcome != nil && !c.driver.live() {
+		c.inbox.waiting.Ledger = nil
+		c.writes.foresee(ledger)
+	}
 	if whole && c.config.Received != nil {
 		c.config.Received(frame, binary)
 	}
@@ -42,7 +46,7 @@ func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) 
 // Receiving reports that bytes have come which the caller has yet to pass on, so that this is not taken for silence.
 func (c *Core) Receiving(now time.Time, socket uint64) {
 	c.driver.now = now
-	c.driver.link.Receiving(now, socket)
+	c.driver.link.Heard(now, socket)
 	c.followLink()
 }
 
@@ -76,6 +80,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 	case *protocol.Stored:
 		c.held.tracker.stored(m.Step, c.position.Step)
 	case *protocol.Error:
+		c.writes.early.refused = c.writes.early.refused || c.writes.early.sending
 		if c.receiveError(m); m.NoSession {
 			c.forgetRows()
 		}
@@ -104,7 +109,7 @@ func (c *Core) receiveWelcome(w *protocol.Welcome) error {
 	if c.client == "" {
 		c.client, c.driver.out.Save = w.Client, true
 	}
-	c.welcome = w
+	c.welcome, c.writes.early.sending = w, false
 	c.writes.hearOfFormer(w.Former)
 	return nil
 }
@@ -129,7 +134,7 @@ func (c *Core) receivePatch(frame []byte) error {
 	c.writes.moveTo(c.welcome.Line, c.position)
 	if p.First {
 		c.driver.link.MarkLive(c.driver.now)
-		c.writes.sentHere = 0
+		c.writes.goLive()
 		c.token.refusal, c.token.refusals = nil, 0
 	}
 	if p.First || p.Claims {

@@ -59,6 +59,8 @@ type writes struct {
 	unshown  bool // a patch has taken their guesses off the replica
 	sentHere int  // so many were sent on the present socket
 
+	early early
+
 	marked       int    // so many are saved as sent, though they may not be; see gather.go
 	acknowledged uint64 // settled, as it was last saved
 	unresolved   bool   // some may use temporary ids that have since been settled

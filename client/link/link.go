@@ -23,10 +23,6 @@ const (
 	shunnedDials = 4           // that pass over a silent host; it may be the only one that works, if the client's network was at fault
 	strayFor     = time.Minute // how long the network may hold up a request
 
-	// Amid a long frame, a socket may be silent for so many times as long. TLS passes on nothing until a record of 16 KiB is
-	// whole, and a full link stalls for seconds when it loses a packet.
-	midwayPatience = 3
-
 	// A dial that is refused has cost no node anything. A balancer refuses some until it has noticed that a node is dead,
 	// and the unluckiest of a crowd meets a dozen in a row. So the back-off doubles only with every fourth.
 	refusedDial = 0.25
@@ -72,7 +68,6 @@ type socket struct {
 	dialedAt    time.Time
 	helloInDial bool      // its hello was asked for with the dial
 	worksSince  time.Time // when it became live or was first midway
-	midway      bool      // more of a long frame is on its way
 	deadline    time.Time // when it is given up unless something comes; while Waiting, the end of the back-off
 }
 
@@ -230,24 +225,13 @@ func (l *Link) Heard(now time.Time, number uint64) bool {
 	if number != l.present.number || l.present.phase <= Dialing {
 		return false
 	}
-	l.present.deadline, l.present.midway = now.Add(l.patience()), false
+	l.present.deadline = now.Add(l.patience())
 	l.trust(now)
 	return true
 }
 
-// Receiving is Heard for bytes that have yet to be read, and so say nothing of what follows them.
-func (l *Link) Receiving(now time.Time, number uint64) {
-	if midway := l.present.midway; l.Heard(now, number) && midway {
-		l.Midway(now)
-	}
-}
-
-// Midway follows Heard if more of a long frame or of a patch is on its way. The link is then what the client waits for, and another node
-// would be no quicker.
-func (l *Link) Midway(now time.Time) {
-	l.present.deadline, l.spare.suspectAt, l.present.midway = now.Add(midwayPatience*l.patience()), time.Time{}, true
-	l.present.worksSince = Earliest(l.present.worksSince, now)
-}
+// Midway follows Heard if more of a long frame or of a patch is on its way. The socket works, though it may not be live.
+func (l *Link) Midway(now time.Time) { l.present.worksSince = Earliest(l.present.worksSince, now) }
 
 // Receive takes each message of the present socket, after Heard. It acts on those that concern the connection.
 func (l *Link) Receive(now time.Time, message protocol.Message) {

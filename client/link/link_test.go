@@ -131,6 +131,16 @@ func TestAnActiveClientLeavesASilentNodeAfterTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestANodeThatFallsSilentAmidALongFrameIsLeftAsSoon(t *testing.T) {
+	r := liveRig(t, "a", "b")
+	r.Heard(r.now, r.last.Socket)
+	r.Midway(r.now)
+	raced := r.until(dialsSpare)
+	if left := raced + r.until(func(e Effects) bool { return e.Hangup != nil }); raced != 2*time.Second || left != 4800*time.Millisecond {
+		t.Errorf("a spare is dialed after %v, and the node is left after %v", raced, left)
+	}
+}
+
 func TestANodeThatSpeaksBeforeTheSpareConnectsKeepsItsClient(t *testing.T) {
 	r := liveRig(t, "a", "b")
 	r.until(dialsSpare)

@@ -41,7 +41,7 @@ func (l *Link) trust(now time.Time) {
 
 // Sent reports that the client has sent a message. The node then owes it a frame soon, even if it was idle.
 func (l *Link) Sent(now time.Time) {
-	if l.present.phase == Live && l.quickBeat > 0 && l.spare.suspectAt.IsZero() && !l.spare.racing && !l.present.midway {
+	if l.present.phase == Live && l.quickBeat > 0 && l.spare.suspectAt.IsZero() && !l.spare.racing {
 		l.spare.suspectAt = now.Add(l.beat * 2 / 3) // a quick heartbeat takes under half of the long interval
 	}
 }

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -13,7 +15,7 @@ type inboxes struct {
 type inbox struct {
 	joiner  protocol.Joiner
 	waiting protocol.Waiting
-	ever    []protocol.Items // the rows that have come ahead on this socket
+	ever    []protocol.Items // the bundles of each frame that has come ahead on this socket
 }
 
 func (all *inboxes) of(socket int) *inbox {
@@ -32,7 +34,7 @@ func (all *inboxes) hello(socket int, hello *protocol.Hello) {
 	var ever []protocol.Items
 	for _, in := range all.bySocket {
 		if len(hello.Ahead) > 0 {
-			ever = append(ever, in.ever...)
+			ever = slices.Concat(ever, in.ever, in.waiting.Bundles())
 		}
 	}
 	in := all.of(socket)
@@ -55,7 +57,7 @@ func (all *inboxes) join(event *history.Event) (bool, error) {
 	}
 	had := len(in.waiting.Rows())
 	if event.Patch, err = in.waiting.Add(whole); event.Patch == nil && err == nil {
-		in.ever = append(in.ever, in.waiting.Rows()[had:]...)
+		in.ever = slices.AppendSeq(in.ever, slices.Concat(in.waiting.Rows()[had:]...).Bundles())
 	}
 	return event.Patch != nil, err
 }

@@ -27,6 +27,7 @@ func TestAPatchIsCheckedWithTheRowsThatAnEarlierSocketBrought(t *testing.T) {
 	_, _ = client.Add(protocol.AppendRows(nil, row, 0, false))
 
 	all.hello(2, &protocol.Hello{Ahead: client.Offer(7)})
+	receive(2, protocol.AppendReuse(nil, protocol.Bitmap{1}))
 	receive(2, protocol.AppendTake(nil, protocol.Bitmap{1}, false))
 	want := (&protocol.Patch{Puts: row, PutCount: 1}).Append(nil)
 	if got := receive(2, new(protocol.Patch).Append(nil)).Patch; !bytes.Equal(got, want) {

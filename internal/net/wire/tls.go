@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -73,14 +74,21 @@ func (c *tlsTransport) Read(into []byte) (int, error) {
 	}
 }
 
+// recordBytes bounds a record, of which a client can read nothing until all has come. On a slow link, a longer one would look like
+// silence.
+const recordBytes = 4 << 10
+
 // seal exchanges frames for their records, or for nil if TLS has failed. Only the socket's writer may call it.
 func (c *tlsTransport) seal(plain *Frames) *Frames {
 	defer plain.Release()
 	c.mu.Lock()
-	c.sealed, c.sealing = c.sealed.WithRoom(len(plain.bytes)+len(plain.bytes)/512+32), true
+	c.sealed, c.sealing = c.sealed.WithRoom(len(plain.bytes)+len(plain.bytes)/128+32), true
 	c.mu.Unlock()
 
-	_, err := c.conn.Write(plain.bytes)
+	var err error
+	for record := range slices.Chunk(plain.bytes, recordBytes) {
+		_, err = c.conn.Write(record) // an error lasts
+	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,9 +42,9 @@ type courier struct {
 
 // aheadList is what a node knows of the client's list. The zero list is empty.
 type aheadList struct {
-	described      protocol.ContentIndex // the rows that the hello brought, which come first
+	described      protocol.ContentIndex // the bundles that the hello brought
 	describedBytes int                   // that those take here
-	loaded         map[uint64]int32      // the places of the rows of loads, by a secret hash
+	loaded         map[uint64]int32      // the places of the rows of loads, and of the reused ones, by a secret hash
 	length         int
 	sentBytes      int
 }
@@ -53,7 +54,7 @@ func newCourier(s *egress.Socket, described protocol.Content) (*courier, error) 
 	if len(described) > 0 && (!ok || index.Brief() || index.Len() > protocol.MaxAhead) {
 		return nil, protocol.Errorf(protocol.BadResume, "the content of the rows that came ahead is malformed")
 	}
-	return &courier{socket: s, list: aheadList{described: index, describedBytes: 2 * len(described), length: index.Len()}}, nil
+	return &courier{socket: s, list: aheadList{described: index, describedBytes: 2 * len(described)}}, nil
 }
 
 var loadedSeed = maphash.MakeSeed()
@@ -74,27 +75,50 @@ func (l *aheadList) isFull() bool {
 	return l.length > 4*protocol.MaxAhead || l.sentBytes > protocol.MaxFrameBytes
 }
 
-func (l *aheadList) find(item protocol.Items) (place int, found bool) {
-	if place, ok := l.loaded[maphash.Bytes(loadedSeed, item)]; ok {
-		return int(place), true
-	}
+// reuse has the client add to its list those bundles of some sorted rows that it has described. It returns the other rows, which it
+// has moved together.
+func (c *courier) reuse(rows protocol.Items, send func([]byte)) (lacking protocol.Items) {
+	l, found := &c.list, map[int]protocol.Items{}
 	if l.described.Len() == 0 {
-		return 0, false
+		return rows
 	}
-	return l.described.Find(l.described.Salt.OfItem(item))
+	var others []protocol.Items
+	for bundle := range rows.Bundles() {
+		if place, has := l.described.Find(l.described.Salt.OfBundle(bundle)); has && found[place] == nil {
+			found[place] = bundle
+		} else {
+			others = append(others, bundle)
+		}
+	}
+	if len(found) == 0 {
+		return rows
+	}
+	places := protocol.NewBitmap(l.described.Len())
+	for _, place := range slices.Sorted(maps.Keys(found)) {
+		places.Set(place)
+		l.remember(found[place])
+		count, _ := found[place].Count()
+		l.length += count
+	}
+	send(protocol.AppendReuse(nil, places))
+	lacking = rows[:0]
+	for _, bundle := range others {
+		lacking = append(lacking, bundle...)
+	}
+	return lacking
 }
 
 // without returns the rows that the list lacks, and tells found of the others.
 func (l *aheadList) without(rows protocol.Items, found func(place int)) (lacking protocol.Items) {
-	if l.length == 0 {
+	if len(l.loaded) == 0 {
 		return rows
 	}
 	copying := false // most rows of a load are all lacking, and need no copy
 	for item := range rows.Each() {
-		place, has := l.find(item)
+		place, has := l.loaded[maphash.Bytes(loadedSeed, item)]
 		switch {
 		case has:
-			if found(place); !copying {
+			if found(int(place)); !copying {
 				lacking, copying = slices.Clip(lacking), true
 			}
 		case copying:
@@ -110,7 +134,7 @@ func (c *courier) sendPatch(frame []byte, burst bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	keep := c.keep.Load() && !c.list.isFull()
-	if c.list.length > 0 || len(frame) >= aheadBytes {
+	if c.list.length+c.list.described.Len() > 0 || len(frame) >= aheadBytes {
 		frame = c.sendAhead(frame, keep, burst)
 	}
 	c.socket.SendPatch(frame, burst)
@@ -128,6 +152,10 @@ func (c *courier) sendAhead(frame []byte, keep, burst bool) []byte {
 	if p.Decode(frame) != nil {
 		return frame
 	}
+	send := func(frame []byte) { c.socket.SendAhead(frame, burst) }
+	if p.First && p.Ledger != nil && len(frame) >= aheadBytes {
+		send(protocol.AppendLedger(nil, p.Ledger)) // so that the client's writes need not wait for the rest
+	}
 	var taken protocol.Bitmap
 	take := func(place int) {
 		taken = append(taken, make([]byte, max(place/8+1-len(taken), 0))...)
@@ -138,12 +166,14 @@ func (c *courier) sendAhead(frame []byte, keep, burst bool) []byte {
 	if len(p.Puts) > c.list.length/8 { // or the bitmap could be longer than the rows
 		p.Puts = c.list.without(p.Puts, take)
 	}
-	send := func(frame []byte) { c.socket.SendAhead(frame, burst) }
 	if first, later := c.list.length, c.loadBytes(); sliced || len(p.Puts) >= aheadBytes {
-		for len(p.Puts) > 0 {
-			n := rowsLength(p.Puts, c.list.sentBytes/rowsShare)
-			c.sendRows(p.Puts[:n], len(p.Puts)-n+later, false, send)
-			p.Puts = p.Puts[n:]
+		sorted := sortRows(p.Puts)
+		defer sorted.free()
+		p.Puts = nil
+		for rows := c.reuse(sorted.rows, send); len(rows) > 0; {
+			n := rowsLength(rows, c.list.sentBytes/rowsShare)
+			c.sendRows(rows[:n], len(rows)-n+later, false, send)
+			rows = rows[n:]
 		}
 		for place := first; place < c.list.length; place++ {
 			take(place)
@@ -160,7 +190,7 @@ func (c *courier) sendAhead(frame []byte, keep, burst bool) []byte {
 }
 
 // rowsLength returns how much of some rows the next frame has. A frame ends at a row that its own bytes choose, so that the
-// frames of clients who get the same rows are the same, and are compressed only once.
+// frames of clients who get the same rows are the same, and are compressed only once. That row also ends a bundle.
 func rowsLength(rows protocol.Items, least int) (n int) {
 	for item := range rows.Each() {
 		if n += len(item); n >= max(least, leastRowsBytes) && int(protocol.Hash(0, item)%leastRowsBytes) < len(item) {

@@ -22,32 +22,42 @@ const (
 	framesInWindow          = 8
 )
 
-// waitingLoad is a load with the rows that have yet to be sent.
-type waitingLoad struct {
-	*patch.Load
-	rows     protocol.Items
-	retained int // the length of all its rows, whose memory is freed only with the last
-
-	region []byte // that memory, if it lies outside the heap
+// sortedRows is a copy of some rows, in the order in which every node sends them ahead.
+type sortedRows struct {
+	rows   protocol.Items
+	region []byte // their memory, if it lies outside the heap
 }
 
-// newWaitingLoad copies the rows. Many go outside the heap, where each would also let the collector keep as much garbage.
-func newWaitingLoad(l *patch.Load, rows protocol.Items) waitingLoad {
+// sortRows puts many rows outside the heap, where each would also let the collector keep as much garbage.
+func sortRows(rows protocol.Items) sortedRows {
 	if len(rows) > roomForQueries {
 		if region, err := mapped.Zeroes(len(rows)); err == nil {
 			mapped.AdviseHuge(region, false)
-			return waitingLoad{l, region[:copy(region, rows)], len(rows), region}
+			return sortedRows{rows.AppendSorted(region[:0]), region}
 		}
 	}
-	return waitingLoad{Load: l, rows: slices.Clone(rows), retained: len(rows)}
+	return sortedRows{rows: rows.AppendSorted(make(protocol.Items, 0, len(rows)))}
+}
+
+func (s sortedRows) free() {
+	if s.region != nil {
+		mapped.Free(s.region)
+	}
+}
+
+// waitingLoad is a load with the rows that have yet to be sent.
+type waitingLoad struct {
+	*patch.Load
+	sortedRows
+	retained int // the length of all its rows, whose memory is freed only with the last
 }
 
 // dropLoads lets go of the loads that have ended. The caller owns the lock.
 func (c *courier) dropLoads(hasEnded func(waitingLoad) bool) {
 	c.loads = slices.DeleteFunc(c.loads, func(l waitingLoad) bool {
 		ended := hasEnded(l)
-		if ended && l.region != nil {
-			mapped.Free(l.region)
+		if ended {
+			l.free()
 		}
 		return ended
 	})
@@ -99,9 +109,12 @@ func (c *courier) Keep(keep bool) { c.keep.Store(keep) }
 // Load implements patch.Loader.
 func (c *courier) Load(l *patch.Load, rows protocol.Items) {
 	rows, _ = rows.Sliced()
+	sorted := sortRows(rows)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.loads = append(c.loads, newWaitingLoad(l, c.list.without(rows, func(int) {})))
+	lacking := append(sorted.rows[:0], c.list.without(sorted.rows, func(int) {})...)
+	sorted.rows = c.reuse(lacking, c.socket.SendLoad)
+	c.loads = append(c.loads, waitingLoad{l, sorted, len(rows)})
 	c.sendLoads(false)
 }
 

@@ -187,10 +187,17 @@ test("parts that keep coming are waited for, and the node is told of them", () =
   for (let parts = 0; parts < 100; parts++) {
     first.onmessage!({ data: Uint8Array.of(3, 0, 1).buffer });
     link.send("write");
-    vi.advanceTimersByTime(14_000);
+    vi.advanceTimersByTime(1900);
   }
-  expect([sockets.length, first.closed, first.sent.at(-2)]).toEqual([1, false, '{"type":"got","parts":100}']);
-  expect(timeUntil(() => first.closed)).toBe(450);
+  expect([sockets.length, first.closed, first.sent.at(-3)]).toEqual([1, false, '{"type":"got","parts":99}']);
+});
+
+test("a node that falls silent amid a long frame is left as soon", () => {
+  const { first, sockets } = live();
+  first.onmessage!({ data: Uint8Array.of(3, 0, 1).buffer });
+  const raced = timeUntil(() => sockets.length === 2);
+  expect(raced).toBeCloseTo(2050, -1);
+  expect(raced + timeUntil(() => first.closed)).toBeCloseTo(4850, -1);
 });
 
 test("a hand-over keeps the old socket until the next node is prepared, and the app hears of no end", () => {

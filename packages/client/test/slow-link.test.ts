@@ -150,6 +150,44 @@ test.each([
   },
 );
 
+test("writes are saved while a large resume is on its way, also across a cut, and are settled by it", async () => {
+  const link = await startSlowLink(rig.addresses);
+  const client = connect(link.address);
+  client.watch(comments).subscribe(() => {});
+  await client.fetch(comments);
+  client.setOffline(true);
+  await rig.sql(`UPDATE comment SET body = ${noise("body")} WHERE issue_id = 100`);
+  await rig.caughtUp();
+  link.bytesPerSecond = crawl / 10;
+  const retitle = async (title: string) => {
+    const { outcome } = client.update("issue", { id: 200, title });
+    client.setOffline(false);
+    await expect.poll(() => rig.sql("SELECT title FROM issue WHERE id = 200")).toEqual([title]);
+    await rig.caughtUp();
+    client.setOffline(title === "before the cut");
+    return { outcome };
+  };
+  const writes = [await retitle("before the cut"), await retitle("after it")];
+  expect(client.status.current).toMatchObject({ connection: "connecting", pendingWrites: 2 });
+  link.bytesPerSecond = Infinity;
+  for (const { outcome } of writes) expect(await outcome).toEqual({ status: "saved" });
+  expect((await client.fetch(comments)).map(({ body }) => body)).toEqual(await bodies());
+});
+
+test("a cut costs little even if rows are short", async () => {
+  await rig.sql(
+    `INSERT INTO comment SELECT 100000 + n, 200, 1, left(md5(n::text), 12) FROM generate_series(1, 40000) n`,
+  );
+  await rig.caughtUp();
+  const short = q.comment.where("issue_id", "=", 200);
+  const whole = await startSlowLink(rig.addresses);
+  const rows = await connect(whole.address).fetch(short);
+  const cut = await startSlowLink(rig.addresses, { life: 0.4 * whole.bytes });
+  expect(await connect(cut.address).fetch(short)).toEqual(rows);
+  expect(cut.sockets).toBeGreaterThan(2);
+  expect(cut.bytes + cut.bytesUp).toBeLessThan(1.2 * whole.bytes);
+});
+
 test("a load that is closed stops, and its rows are forgotten", async () => {
   const link = await startSlowLink(rig.addresses, { bytesPerSecond: crawl });
   const client = connect(link.address);

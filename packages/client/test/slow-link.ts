@@ -12,6 +12,7 @@ export async function startSlowLink(nodes: readonly string[], { bytesPerSecond =
     address: "",
     sockets: 0,
     bytes: 0,
+    bytesUp: 0,
     bytesPerSecond,
     life,
     onCut: undefined as (() => void) | undefined,
@@ -20,6 +21,7 @@ export async function startSlowLink(nodes: readonly string[], { bytesPerSecond =
     const far = connect(Number(nodes[link.sockets++ % nodes.length]!.split(":")[1]), "127.0.0.1");
     const chunks: Buffer[] = [];
     near.setNoDelay().pipe(far);
+    near.on("data", ({ length }) => (link.bytesUp += length));
     near.on("error", () => {}).on("close", () => far.destroy());
     far.on("error", () => {}).on("data", (chunk: Buffer) => chunks.push(chunk));
     for (let brought = 0, owedMs = 0; !near.destroyed && brought < link.life;) {

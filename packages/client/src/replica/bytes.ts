@@ -103,15 +103,26 @@ export function splitCells(row: Bytes): (Bytes | null)[] {
 /** A slice keeps the whole of its string alive. This is a copy, so that one row does not keep a whole patch. */
 export const detach = (bytes: Bytes): Bytes => (" " + bytes).slice(1);
 
-const castagnoli = Int32Array.from({ length: 256 }, (_, crc) => {
-  for (let bit = 0; bit < 8; bit++) crc = crc & 1 ? (crc >>> 1) ^ 0x82f63b78 : crc >>> 1;
+/** Four tables, by which a CRC takes four bytes at a time. The nth has a byte's effect after n more. */
+const castagnoli = Int32Array.from({ length: 1024 }, (_, i) => {
+  let crc = i & 255;
+  for (let bit = 0; bit < 8 + 8 * (i >> 8); bit++) crc = crc & 1 ? (crc >>> 1) ^ 0x82f63b78 : crc >>> 1;
   return crc;
 });
 
 /** A row's or a key's term in a digest. Like a digest, it is kept as a signed 32-bit integer. */
 export function hash(table: number, bytes: Bytes): number {
+  const { length } = bytes;
   let h = -1;
-  for (let i = 0, { length } = bytes; i < length; i++) h = castagnoli[(h ^ byteAt(bytes, i)) & 255]! ^ (h >>> 8);
+  let i = 0;
+  for (; i + 4 <= length; i += 4) {
+    h =
+      castagnoli[768 + ((h ^ byteAt(bytes, i)) & 255)]! ^
+      castagnoli[512 + (((h >>> 8) ^ byteAt(bytes, i + 1)) & 255)]! ^
+      castagnoli[256 + (((h >>> 16) ^ byteAt(bytes, i + 2)) & 255)]! ^
+      castagnoli[((h >>> 24) ^ byteAt(bytes, i + 3)) & 255]!;
+  }
+  for (; i < length; i++) h = castagnoli[(h ^ byteAt(bytes, i)) & 255]! ^ (h >>> 8);
   return mix((~h + Math.imul(table, 0x9e3779b1)) | 0);
 }
 

@@ -10,9 +10,6 @@ export const SLOW_DIAL_MS = 3000;
 export const SLOW_FIRST_DIAL_MS = 500;
 // In a race, another spare follows this long after one that fails.
 export const SPARE_RETRY_MS = 400;
-// Amid a long frame, a socket may be silent for so many times as long. TLS passes on nothing until a record of 16 KiB is
-// whole, and a full link stalls for seconds when it loses a packet.
-export const MIDWAY_PATIENCE = 3;
 export const DEFAULT_BEAT_MS = 3000;
 export const FIRST_BACKOFF_MS = 100;
 export const MAX_BACKOFF_MS = 5000;
@@ -46,6 +43,9 @@ export const TOKEN_PATIENCE_MS = 30_000;
 
 // A browser cannot stop reading a socket, so past this backlog for storage the session hangs up.
 export const MAX_UNSTORED_BYTES = 67_108_864; // 64 MiB
+// A patch of over so many bytes, and so many times the replica's, is stored and shown as all the rows anew.
+export const DWARFING_BYTES = 262_144;
+export const DWARFING_FACTOR = 8;
 // Each commit makes every tab replay all pending writes, and a node may send a patch for each write. So while a long queue
 // drains, a patch that settles a write waits for others: a millisecond for each write in the queue, or until the node has
 // settled all that it was sent. The longest wait leaves half of the second in which a commit is to be shown.
@@ -62,7 +62,7 @@ export const REPLACED_AGAIN_MS = 60_000;
 export const TRACKING_SLACK = 256;
 // The content grows by a third in base64, and shares a hello of 16 MiB with its queries.
 export const MAX_CONTENT_BYTES = 8_388_608; // 8 MiB
-/** A hello describes at most so many of the rows that came ahead of their patch. */
+/** A hello describes at most so many bundles of the rows that came ahead of their patch. */
 export const MAX_AHEAD = 1_000_000;
 
 // Queries (queries.ts)

@@ -15,7 +15,6 @@ import {
   FIRST_BACKOFF_MS,
   LAST_CALL_MS,
   MAX_BACKOFF_MS,
-  MIDWAY_PATIENCE,
   PROVEN_MS,
   REFUSED_DIAL,
   SHUNNED_DIALS,
@@ -158,7 +157,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     if (!present!.helloInDial) link.send(listener.hello());
   }
 
-  /** Without a frame, a part of one has come. The client then waits for its link, and another node would be no quicker. */
+  /** Without a frame, a part of one has come. */
   function heard(frame?: string | ArrayBuffer): void {
     const connection = present!;
     next = { idle: false, midway: frame === undefined };
@@ -170,14 +169,14 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     answered = true;
     if (next.midway) worksSince ??= start;
     if (link.live) shunned = undefined;
-    connection.deadline = start + link.patienceMs * (next.midway ? MIDWAY_PATIENCE : 1);
+    connection.deadline = start + link.patienceMs;
     suspectAt = Infinity;
     if (!next.idle) expectFrame(start);
     setTimer();
   }
 
   function expectFrame(from: number): void {
-    if (link.live && link.quickBeatMs && suspectAt === Infinity && !racing && !next.midway) {
+    if (link.live && link.quickBeatMs && suspectAt === Infinity && !racing) {
       suspectAt = from + SUSPECT_BEATS * link.beatMs;
     }
   }

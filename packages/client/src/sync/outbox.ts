@@ -283,13 +283,25 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       ];
     },
 
-    /** The messages for a live socket. Nothing is sent before the client's id, the mark and the bases are stored. */
-    flush(stored: GroupState): string[] {
+    /** Takes the ledger that the first patch will have. Returns whether writes can go on from it: it has none but the group's own. */
+    foresee(ledger: Ledger): boolean {
+      const reached = ledger.last + state.offset;
+      if (!state.bases || reached < state.settled || reached > state.sent || inLedger(ledger)[0] < reached)
+        return false;
+      sentHere = reached;
+      return true;
+    },
+
+    /**
+     * The messages for the socket. Nothing is sent before the client's id, the mark and the bases are stored. If it is `early`,
+     * the first patch has yet to tell whether a default has changed.
+     */
+    flush(stored: GroupState, early: boolean): string[] {
       const messages: string[] = [];
       if (stored.client !== state.client || !stored.bases) return messages;
       const upTo = Math.min(stored.sent, writes.last());
       for (let number = Math.max(sentHere, state.settled) + 1; number <= upTo; number++) {
-        const message = messageFor(number, stored);
+        const message = !(early && writeAt(number)?.body.assumed) && messageFor(number, stored);
         if (!message) break;
         messages.push(message);
         sentHere = number;

@@ -31,6 +31,12 @@ export interface Ledger {
   readonly entries: ReadonlyMap<number, Problem>;
 }
 
+const LEDGER_FRAME = 7;
+
+/** The ledger of a long first patch, if this is the frame that tells it beforehand. */
+export const ledgerAhead = (frame: Bytes): Ledger | undefined =>
+  byteAt(frame, 0) === LEDGER_FRAME ? decodePatch(frame.slice(1)).ledger : undefined;
+
 /** Throws if the frame is malformed. */
 export function decodePatch(frame: Bytes): Patch {
   const r = new Reader(frame);

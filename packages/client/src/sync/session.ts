@@ -13,7 +13,7 @@ import { Ahead } from "./ahead.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
-import { decodePatch, type Patch } from "./patch.ts";
+import { decodePatch, ledgerAhead, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
 import { formerClients, hearOfFormer, hearOfLoss } from "./realids.ts";
 import { Held } from "./held.ts";
@@ -21,6 +21,8 @@ import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
 import {
+  DWARFING_BYTES,
+  DWARFING_FACTOR,
   LONGEST_GATHER_MS,
   LONG_QUEUE,
   MAX_UNSTORED_BYTES,
@@ -103,6 +105,12 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let onlineFrom = 0;
 
   let welcome: Welcome | undefined;
+  /**
+   * Writes are `sent` before this socket's first patch, whose ledger has come ahead of it. A node may end a socket for a write,
+   * as when the ledger has no room for its outcome. They are then `refused` until a first patch, which could otherwise never come.
+   */
+  let earlyWrites: "sent" | "refused" | undefined;
+  const sendsWrites = () => link.live || (!!welcome && earlyWrites === "sent");
   let beat: { behindMs: number; at: number } | undefined;
   /**
    * No other token is offered until a patch follows this one, since a patch does not say which it follows. A busy node may
@@ -202,10 +210,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (offered.answered) send({ type: "token", token: offerToken() });
       else if (token !== offered.latest) send({ type: "token", token: (offered.latest = token), extend: true });
     }
-    if (!link.live) return;
+    if (!sendsWrites()) return;
     // A write that overtook the latest token would run under former claims.
-    for (const message of [...queries.flush(), ...(token === offered.token ? outbox.flush(stored) : [])])
-      link.send(message);
+    const writes = token === offered.token ? outbox.flush(stored, !link.live) : [];
+    for (const message of [...(link.live ? queries.flush() : []), ...writes]) link.send(message);
   }
 
   function ended(reason: Problem | undefined): void {
@@ -229,6 +237,12 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function receiveBinary(frame: Bytes): void {
     if (ahead.add(frame, (rows) => send({ type: "got", rows }))) return link.markMidway();
+    const ledger = ledgerAhead(frame);
+    if (ledger) {
+      if (welcome && !link.live && !earlyWrites && outbox.foresee(ledger)) earlyWrites = "sent";
+      flush();
+      return wake();
+    }
     const patch = decodePatch(frame);
     const taken = ahead.take();
     receivePatch(taken ? { ...patch, puts: patch.puts + taken } : patch);
@@ -277,6 +291,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       throw new Error("a welcome out of turn, or for another group");
     }
     welcome = message;
+    if (earlyWrites === "sent") earlyWrites = undefined;
     if (welcome.beat_ms) link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
     link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, link.beatMs);
     flush();
@@ -289,6 +304,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   function receiveError(received: NodeError): void {
     const { code, message, action, retry_ms, try: suggested, lost_from } = received;
     const error = { code, message };
+    if (welcome && earlyWrites) earlyWrites = "refused";
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
     if (code === "replaced" && (!recent(replacedAt) || recent(link.strayAt))) {
@@ -345,7 +361,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (!link.online) onlineFrom = state.commits + 1;
       link.markLive();
       tellSeatsLive();
-      outbox.restart();
+      if (earlyWrites !== "sent") outbox.restart();
+      earlyWrites = undefined;
       patched = true;
       problem = undefined;
       refusals = 0;
@@ -383,10 +400,13 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       held.apply({ deletes, puts }, step, digest);
       return held.snapshot();
     }
-    const layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : held!.layout;
+    let layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : held!.layout;
+    let all = patch.edits ? puts + held!.expand(patch.edits) : puts;
+    // The rows then need no copies, and no list of the keys that have moved.
+    if (!reset && !deletes && kept === undefined && puts.length > DWARFING_BYTES + DWARFING_FACTOR * held!.bytes)
+      [layout, all] = [held!.layout, held!.snapshot().puts + all];
     if (layout) held = new Held(layout, fromStep + 1);
-    const change = { layout, deletes: kept === undefined ? deletes : held!.deletes(kept, brief, puts), puts };
-    change.puts += held!.expand(patch.edits);
+    const change = { layout, deletes: kept === undefined ? deletes : held!.deletes(kept, brief, puts), puts: all };
     held!.apply(change, fromStep + 1, digest);
     return change;
   }
@@ -464,7 +484,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     take(adding: number): Commit | undefined {
       clearTimeout(gathering);
       gathering = undefined;
-      const reserved = link.live && outbox.reserve(adding);
+      const reserved = sendsWrites() && outbox.reserve(adding);
       if (!reserved && !dirty) return undefined;
       const open = queries.take();
       if (open && patched) state.verdicts = queries.verdicts();
@@ -491,7 +511,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       compaction.stored(stored);
       flush();
       link.dial();
-      if (link.live && outbox.waiting) wake();
+      if (sendsWrites() && outbox.waiting) wake();
       if (stored.commits === onlineFrom && !stopped) report();
     },
   };
