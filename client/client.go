@@ -43,6 +43,9 @@ type Options struct {
 	// write while it cannot get a token. Otherwise its writes fail with ErrNoUser until Token has given one, for which they
 	// wait up to 3 s after New.
 	User string
+	// Tables names those that the program may write offline before it has ever queried them. With over 64 synced tables, a
+	// client is told only of these and of its queries' tables, and can show no write to another.
+	Tables []string
 	// Mutators guess the effects of named mutators. One that has no guess is shown when it is saved.
 	Mutators map[string]Mutator
 	// NoRetry makes it final when a node refuses a query, unless as protocol.Migrating. Otherwise the client tries the query
@@ -167,6 +170,7 @@ func load(options Options) (*core.Core, error) {
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryRefused: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
 		User: options.User, Stepwise: options.Observer.Stepwise, Received: options.Observer.Received,
+		Tables: options.Tables,
 	}
 	if options.Storage != nil {
 		state, err := options.Storage.Load()

@@ -63,4 +63,17 @@ func TestAClientOfALargeSchemaIsToldOnlyOfTheTablesThatItUses(t *testing.T) {
 	if expect("a return", 0); u.Stats().Resets > 0 {
 		t.Error("its replica was reset")
 	}
+
+	u.Close()
+	options.Tables = []string{"t70", "no such table"}
+	u = w.connect(1, options)
+	w.must(u.CatchUp(w.ctx()))
+	expect("a table that it may write", 3)
+	u.Close()
+	w.killLevada()
+	u = w.connect(1, options)
+	_, err := u.Write(client.Insert("t70", client.Values{"id": 2, "n": 5}))
+	w.must(err)
+	written := u.open(`{"from": "t70"}`, nil)
+	u.await("it shows the write offline", func(*client.Snapshot) bool { return len(written.Result().Rows) == 1 })
 }

@@ -63,11 +63,12 @@ type Hello struct {
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
 	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
 	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
+	Tables   []string `json:"tables,omitempty"`  // and these
 	Edits    bool     `json:"edits,omitempty"`   // it can read a patch's edits
 	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
 	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld
 	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts, and rows ahead of their patch
-	Ahead    Content  `json:"ahead,omitempty"`   // the rows that came ahead on earlier sockets, and whose patch did not
+	Ahead    Content  `json:"ahead,omitempty"`   // the bundles that came ahead on earlier sockets, and whose patch did not
 }
 
 // Prepare asks a node to open the views of a client that another node still serves. The node answers Prepared, and the
@@ -306,6 +307,9 @@ func (*Error) messageType() string       { return "error" }
 func (*Prepare) messageType() string     { return "prepare" }
 func (*Prepared) messageType() string    { return "prepared" }
 func (*Move) messageType() string        { return "move" }
+func (*Whole) messageType() string       { return "whole" }
+func (*Compare) messageType() string     { return "compare" }
+func (*Compared) messageType() string    { return "compared" }
 func (*Got) messageType() string         { return "got" }
 func (*Large) messageType() string       { return "large" }
 func (u *Unknown) messageType() string   { return u.Type }
@@ -346,6 +350,12 @@ func newMessage(name string) Message {
 		return new(Prepared)
 	case "move":
 		return new(Move)
+	case "whole":
+		return new(Whole)
+	case "compare":
+		return new(Compare)
+	case "compared":
+		return new(Compared)
 	case "got":
 		return new(Got)
 	case "large":

@@ -32,6 +32,8 @@ type Config struct {
 	Stepwise bool
 	// User, if set, is the "sub" that every token must have.
 	User string
+	// Tables are to be known before any query names them, though the schema is large.
+	Tables []string
 	// Received, if set, sees each whole message and patch of the present socket, just before it is handled.
 	Received func(frame []byte, binary bool)
 }

@@ -59,7 +59,8 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
 		Schema: c.held.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
-		Line: c.writes.line, Former: c.writes.former.clients(), Deflate: true, Subset: true, Edits: true, Holds: true, Parts: true,
+		Line: c.writes.line, Former: c.writes.former.clients(), Deflate: true, Subset: true, Tables: c.config.Tables,
+		Edits: true, Holds: true, Parts: true,
 	}, rest
 }
 

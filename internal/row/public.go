@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,15 +70,32 @@ func NewPublic(s *Schema) *Public {
 }
 
 // SubsetFor returns the subset with which to welcome a client that takes subsets, given the id of its replica's schema, if any.
-// No replica ever loses a table by it.
-func (p *Public) SubsetFor(id string) Subset {
-	switch {
-	case len(p.schema.byName) <= mostWholeTables:
+// No replica ever loses a table by it, and it has those of the named tables that are served.
+func (p *Public) SubsetFor(id string, names ...string) Subset {
+	if len(p.schema.byName) <= mostWholeTables {
 		return nil
-	case id == "":
-		return Subset{}
 	}
-	return SubsetOf(id)
+	subset := Subset{}
+	if id != "" {
+		subset = SubsetOf(id)
+	}
+	for _, name := range names {
+		if t := p.schema.Table(name); t != nil && !t.Hidden {
+			subset = subset.With(t.ID)
+		}
+	}
+	return subset
+}
+
+// Tables yields the tables that clients are told of.
+func (p *Public) Tables() iter.Seq[*Table] {
+	return func(yield func(*Table) bool) {
+		for _, t := range p.schema.Tables[LedgerTable+1:] {
+			if !t.Hidden && !yield(t) {
+				return
+			}
+		}
+	}
 }
 
 // Text returns a subset of the schema, and an id for that text.

@@ -115,6 +115,10 @@ func (p *patchStep) send() {
 	if r.told != p.schema || len(r.tables) != len(p.tables) {
 		public.Schema, public.ID = p.schema.Public.Text(p.tables)
 	}
+	if r.told != p.schema && p.tables != nil {
+		_, whole := p.schema.Public.Text(nil)
+		p.group.patcher.socket.Send(&protocol.Whole{ID: whole})
+	}
 	migrates := r.schema != "" && r.schema != public.ID
 	if p.addRows(migrates); invariants.Enabled {
 		p.check()

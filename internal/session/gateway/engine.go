@@ -87,5 +87,5 @@ func (s *State) schemaFor(hello *protocol.Hello) (text []byte, id string) {
 	if !hello.Subset {
 		return s.Public.Text(nil)
 	}
-	return s.Public.Text(s.Public.SubsetFor(hello.Schema))
+	return s.Public.Text(s.Public.SubsetFor(hello.Schema, hello.Tables...))
 }

@@ -72,7 +72,7 @@ func TestALoadWaitsForAnswersWhilePatchesPassIt(t *testing.T) {
 		frames := waiting.Frames
 		g.Loader.Keep(false)
 		g.Socket.SendPatch(large, false)
-		patchtest.WantSame(t, p.patch(joiner, waiting), large)
+		wantSameInAnyOrder(t, p.patch(joiner, waiting), large)
 		if synctest.Wait(); !sent.Load() || waiting.Frames != frames || waiting.Bytes != 0 || r.outbox.Unsent() != 0 {
 			t.Errorf("sent: %v, with %d further frames; %d bytes are still charged", sent.Load(), waiting.Frames-frames, r.outbox.Unsent())
 		}

@@ -45,6 +45,18 @@ func (p *peer) patch(joiner *protocol.Joiner, waiting *protocol.Waiting) (patch 
 	return patch
 }
 
+// wantSameInAnyOrder is for a patch whose rows may have gone ahead, and so have been sorted.
+func wantSameInAnyOrder(t *testing.T, got, want []byte) {
+	t.Helper()
+	sorted := func(frame []byte) []byte {
+		var p protocol.Patch
+		must(t, p.Decode(frame))
+		p.Puts = p.Puts.AppendSorted(nil)
+		return p.Append(nil)
+	}
+	patchtest.WantSame(t, sorted(got), sorted(want))
+}
+
 func TestLongFramesOfEveryKindComeInParts(t *testing.T) {
 	everyWay(t, func(t *testing.T, r *rig) {
 		hello := helloInParts()
@@ -56,7 +68,7 @@ func TestLongFramesOfEveryKindComeInParts(t *testing.T) {
 			patch := patchtest.Of(uint64(step), step, rows)
 			g.Socket.SendPatch(patch, false)
 			g.Socket.Send(line)
-			patchtest.WantSame(t, p.patch(joiner, new(protocol.Waiting)), patch)
+			wantSameInAnyOrder(t, p.patch(joiner, new(protocol.Waiting)), patch)
 			if got, binary := p.whole(joiner); binary || !bytes.Equal(got, text) {
 				t.Fatalf("a message of %d bytes came with %d", len(text), len(got))
 			}

@@ -57,6 +57,7 @@ type Server struct {
 	load        load.Meter
 	poller      *wire.Poller // nil where there is none
 	counters    counters
+	digests     latestDigests
 	claims      claimMonitor
 	accepted    atomic.Uint64
 	toSteer     atomic.Int64

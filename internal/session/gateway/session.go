@@ -33,6 +33,8 @@ type session struct {
 	verification *verification // as in the arrival
 	askedAt      atomic.Int64  // when it was last asked to move, as an uptime; 0 if never
 	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
+
+	compared *row.Public // the last schema with which the client has compared its own
 }
 
 func newSession(s *Server, conn net.Conn, source netip.Addr) *session {
@@ -200,10 +202,12 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		if c.socket.Got(m.Parts); c.socket.courier != nil {
 			c.socket.courier.got(m.Rows)
 		}
+	case *protocol.Compare:
+		c.compare(m)
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
-		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, enter, here and leave")
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, compare, enter, here and leave")
 	}
 	return nil
 }

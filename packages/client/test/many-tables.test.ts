@@ -16,8 +16,7 @@ test("an app with many tables writes to one that it has not been told of, and th
   expect(first.current.data).toEqual([{ id: 1, n: 1 }]);
 
   await rig.sql("ALTER TABLE t2 DROP n");
-  await client.catchUp();
-  expect(client.status.current.outdated).toBeUndefined();
+  await expect.poll(() => client.status.current.outdated?.message).toBe("update the app: t2.n is not synced");
   await client.fetch(q.t2);
   expect(client.status.current.outdated?.message).toBe("update the app: t2.n is not synced");
 });

@@ -77,7 +77,8 @@ export function guessLayout(schema: Schema): string {
 }
 
 /** Two types give the app the same kind of value just if this is the same. */
-const shape = (type: ColumnType): string => `${type.kind} ${type.name === "int8"} ${type.elem && shape(type.elem)}`;
+export const shape = (type?: ColumnType): string =>
+  type ? `${type.kind} ${type.name === "int8"} ${shape(type.elem)}` : "";
 
 /** Names the first thing that the app's types promise and the node's rows do not keep. The node may have more, or tell only a subset. */
 export function findMisfit(schema: Schema, tables: readonly TableLayout[], subset: boolean): string | undefined {

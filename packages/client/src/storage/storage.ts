@@ -8,6 +8,7 @@ import type { TableTypes } from "../write/types.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
+import type { Comparison } from "../sync/compare.ts";
 import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
@@ -56,6 +57,8 @@ export interface GroupState {
   idSources?: Readonly<Record<string, IdSource>>;
   /** The numbers of the writes that are to be held, since Postgres cannot tell whether it has saved them. */
   unsure?: readonly number[];
+  /** It counts only while the rows' layout is a subset. */
+  comparison?: Comparison;
   /** That of the last patch, if its node named one. */
   line?: string | undefined;
   /** For a write that was stored without a basis, the first of these that reaches its number. The first patch sets it. */

@@ -24,9 +24,17 @@ export interface NodeError extends Problem {
   readonly no_session?: boolean;
 }
 
+export interface Compared {
+  readonly id: string;
+  readonly schema: object;
+  readonly missing?: readonly number[];
+}
+
 export type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
+  | { type: "whole"; id: string }
+  | ({ type: "compared" } & Compared)
   | { type: "line"; line: string }
   | { type: "need_content" }
   | { type: "verify"; kept: string; sum?: string; digest?: number }

@@ -10,6 +10,7 @@ import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
 import { atOnce, inSlices } from "../slices.ts";
 import { Ahead } from "./ahead.ts";
+import { comparisonOf, digestsOf, isOf } from "./compare.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
@@ -261,6 +262,12 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "schema":
         welcome &&= { ...welcome, schema_id: message.schema_id, schema: message.schema };
         return;
+      case "whole":
+        if (config.once || (state.comparison?.whole === message.id && isOf(config.schema, state.comparison))) return;
+        return send({ type: "compare", tables: digestsOf(config.schema) });
+      case "compared":
+        state.comparison = comparisonOf(config.schema, message);
+        return touch();
       case "line":
         welcome &&= { ...welcome, line: message.line };
         return;

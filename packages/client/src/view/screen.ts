@@ -6,6 +6,7 @@ import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
 import { callEach, differ, firstToHear, listen, liveRecord } from "../live.ts";
+import { isOf } from "../sync/compare.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
@@ -83,6 +84,8 @@ export class Screen {
   readonly kept = newKeptWrites();
   ended = false;
   readonly #app: App;
+  /** How the rows' layout fits the app. */
+  #fit: { subset?: boolean; misfit?: string | undefined } = {};
   readonly #floor = newFloor(this);
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
   #hadListener = false;
@@ -173,6 +176,7 @@ export class Screen {
     }
     if (this.sound && this.replica.digest === state.digest) {
       this.basis = basisOf(state);
+      this.#showMisfit();
       if (preview) this.replica.adopt(preview);
       return true;
     }
@@ -181,18 +185,22 @@ export class Screen {
     return (this.sound = false);
   }
 
+  #showMisfit(): void {
+    const [{ comparison }, { outdated }] = [this.state, this.status.current];
+    const ofOthers = this.#fit.subset && comparison?.misfit && isOf(this.#app.schema, comparison) && comparison.misfit;
+    const misfit = this.#fit.misfit ?? ofOthers;
+    const message = `update the app: ${misfit}`;
+    if (misfit && outdated?.message !== message) this.status.set({ outdated: { code: "old_schema", message } });
+    else if (!misfit && outdated?.code === "old_schema") this.status.set({ outdated: undefined });
+  }
+
   #apply(change: Prepared): void {
     if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
       if (!this.sound || !this.replica.extend(change.layout))
         this.replica = change.replica ?? new Replica(change.layout, this.#app.schema);
       this.sound = true;
-      const misfit = findMisfit(
-        this.#app.schema,
-        this.replica.tables.map((table) => table.layout),
-        JSON.parse(change.layout).subset,
-      );
-      if (misfit) this.status.set({ outdated: { code: "old_schema", message: `update the app: ${misfit}` } });
-      else if (this.status.current.outdated?.code === "old_schema") this.status.set({ outdated: undefined });
+      const [tables, { subset }] = [this.replica.tables.map((table) => table.layout), JSON.parse(change.layout)];
+      this.#fit = { subset, misfit: findMisfit(this.#app.schema, tables, subset) };
     }
     if (this.sound && !change.replica) this.replica.apply(change);
   }
