@@ -13,9 +13,9 @@ import (
 
 var errCopied = errors.New("another copy of this client's saved state has written under its id")
 
-func (w *pendingWrite) run() string {
-	run, _, _ := strings.Cut(w.Origin, ".")
-	return cmp.Or(w.Run, run)
+func (w *pendingWrite) launch() string {
+	launch, _, _ := strings.Cut(w.Origin, ".")
+	return cmp.Or(w.Run, launch)
 }
 
 // mayStillBeHeld reports whether the ledger has dropped a write's entry, which another copy has acknowledged. If that said
@@ -35,13 +35,13 @@ func (ws *writes) settle(client string, ledger *protocol.Ledger) (copied bool) {
 	own, doubtful, possible := 0, 0, 0 // the ledger has so many, may have so many that cannot be sent again, and may have so many
 	for i := range int(min(ledger.Last-ws.settled, uint64(len(ws.pending)))) {
 		w, sent := &ws.pending[i], i < ws.sentEver
-		switch author := ledger.AuthorOf(ws.settled+1+uint64(i), w.run()); {
+		switch author := ledger.AuthorOf(ws.settled+1+uint64(i), w.launch()); {
 		case author == protocol.ThisRun, author == protocol.Unnamed && !ahead && own == i:
 			if own, possible = min(i+1, ws.sentEver), i+1; sent || !w.Traced {
 				doubtful = possible
 			}
 			doubtful = max(doubtful, own)
-		case author != protocol.AnotherRun && possible == i && (sent || w.run() == "" && i < ws.restored):
+		case author != protocol.AnotherRun && possible == i && (sent || w.launch() == "" && i < ws.restored):
 			if possible++; author != protocol.Forgotten || !w.Traced {
 				doubtful = possible
 			}

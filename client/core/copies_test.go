@@ -35,7 +35,7 @@ func TestOnlyTheWritesOfItsOwnRunAreSettledByTheirIDs(t *testing.T) {
 			h.writes.pending[c.untraced-1].Traced = false
 		}
 		p := ledger(c.last)
-		p.Ledger.Runs = protocol.Runs(strings.Replace(c.runs, "OWN", h.writes.run, 1))
+		p.Ledger.Runs = protocol.Runs(strings.Replace(c.runs, "OWN", h.writes.launch, 1))
 		saved, unknown := 0, 0
 		for _, o := range h.patch(p, nil).Settled {
 			if o.Err == nil {

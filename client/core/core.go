@@ -90,7 +90,7 @@ type Core struct {
 	stopped       *protocol.Error
 
 	inbox   inbox
-	held    heldRows
+	synced  syncedRows
 	token   token
 	queries queries
 	writes  writes
@@ -108,14 +108,14 @@ type schema struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, driver: driver{now: now, random: config.Rand, link: link.New(config.Addrs, config.Rand, now)}}
 	d := &c.driver
-	c.held = heldRows{driver: d, salt: protocol.Salt(config.Rand.Uint64() | 1)}
+	c.synced = syncedRows{driver: d, salt: protocol.Salt(config.Rand.Uint64() | 1)}
 	d.link.EarlyHello = config.EarlyHello
 	c.token = token{driver: d, refreshAt: now, user: config.User, vouched: config.User != ""}
 	c.queries = queries{
-		driver: d, held: &c.held, retryRefused: config.RetryRefused,
+		driver: d, synced: &c.synced, retryRefused: config.RetryRefused,
 		open: map[uint32]*openQuery{}, byWire: map[uint32]*openQuery{},
 	}
-	c.writes = writes{driver: d, held: &c.held, mutators: config.Mutators, seen: seenTypes{}, run: runName(uint64(c.held.salt), now)}
+	c.writes = writes{driver: d, synced: &c.synced, mutators: config.Mutators, seen: seenTypes{}, launch: launchName(uint64(c.synced.salt), now)}
 	c.rooms, c.inbox = rooms{driver: d}, inbox{driver: d}
 	return c
 }
@@ -138,9 +138,9 @@ func (c *Core) Take() Effects {
 		c.writes.send(gathers)
 	}
 	c.rooms.send(c.welcome)
-	var held Effects
+	var gathered Effects
 	if out := &c.driver.out; gathers {
-		held.Applied, held.Settled, out.Applied, out.Settled = out.Applied, out.Settled, nil, nil
+		gathered.Applied, gathered.Settled, out.Applied, out.Settled = out.Applied, out.Settled, nil, nil
 	} else {
 		if !c.config.Stepwise {
 			c.writes.markAhead()
@@ -150,7 +150,7 @@ func (c *Core) Take() Effects {
 		c.gathering.shown, out.Save = c.Status(), out.Save || len(out.Applied) > 0
 	}
 	out := c.driver.out
-	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, held
+	out.Socket, out.Spare, c.driver.out = c.socket, c.spare, gathered
 	return out
 }
 
@@ -207,4 +207,4 @@ func (c *Core) Status() Status {
 }
 
 // Confirmed yields the replica's rows without pending writes, in a fixed order. They must not be changed.
-func (c *Core) Confirmed() iter.Seq2[replica.Item, []byte] { return c.held.confirmed() }
+func (c *Core) Confirmed() iter.Seq2[replica.Item, []byte] { return c.synced.confirmed() }

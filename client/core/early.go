@@ -17,7 +17,7 @@ func (ws *writes) foresee(ledger *protocol.Ledger) {
 	}
 	has := int(ledger.Last - ws.settled)
 	for i := range has {
-		if author := ledger.AuthorOf(ws.settled+1+uint64(i), ws.pending[i].run()); author != protocol.ThisRun && author != protocol.Unnamed {
+		if author := ledger.AuthorOf(ws.settled+1+uint64(i), ws.pending[i].launch()); author != protocol.ThisRun && author != protocol.Unnamed {
 			return
 		}
 	}

@@ -19,7 +19,7 @@ func TestWritesGoAheadOfAFirstPatchOnlyFromALedgerThatIsTheirOwn(t *testing.T) {
 	for _, c := range []struct {
 		last       uint64
 		runs, want string
-	}{{3, h.writes.run, ""}, {1, "another", ""}, {1, h.writes.run, "write 2 settled 0"}} {
+	}{{3, h.writes.launch, ""}, {1, "another", ""}, {1, h.writes.launch, "write 2 settled 0"}} {
 		h.reconnect()
 		h.foretell(c.last, c.runs)
 		h.sent(c.want)

@@ -22,7 +22,7 @@ const (
 
 // gathering holds back the effects of patches.
 type gathering struct {
-	until time.Time // zero unless some are held back
+	until time.Time // zero unless some are delayed
 	shown Status    // as of the last effects that were not
 }
 

@@ -43,7 +43,7 @@ type formerRow struct {
 
 // guess shows a mutator.
 func (ws *writes) guess(w *pendingWrite, mutator Mutator) {
-	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
+	_ = ws.synced.replica.Try(ws.synced.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
 		tx.Now = w.shownAt
 		g := &Guess{tx: tx, writes: ws, write: w, counts: map[string]int{}, byName: map[rowName]int{}, labels: map[rowName]bool{}}
 		for _, guessed := range protocol.GuessedRows(w.Guessed) {

@@ -91,7 +91,7 @@ func TestAHeldWriteIsKeptUntilItsRetryWhichHasItsOriginAndTodaysBasis(t *testing
 	h.retry(1)
 	h.keeps("")
 	h.shows(1, "complete")
-	if w := h.sentWrites()[0]; w.ID != 3 || !w.Retry || w.Origin != made.Origin || w.Run != h.writes.run || w.Run == made.Run ||
+	if w := h.sentWrites()[0]; w.ID != 3 || !w.Retry || w.Origin != made.Origin || w.Run != h.writes.launch || w.Run == made.Run ||
 		w.Basis != "g.1.b:30" || made.Basis != "g.1.a:10" || w.Ops[0].Delete != "note" {
 		t.Errorf("the write was %+v, and its retry is %+v", made, w)
 	}
@@ -334,7 +334,7 @@ func TestABackupAsksOnceWhetherAWriteWhoseEntryIsGoneWasHeld(t *testing.T) {
 	}
 	h.restart("g.1.a", dropped(3, 2))
 	h.settled("[{3 c1 3 <nil>}]")
-	if w := h.sentWrites(); len(w) != 2 || w[0].Hold == "" || w[0].Ops != nil || w[0].Retry || w[0].Run != h.writes.run {
+	if w := h.sentWrites(); len(w) != 2 || w[0].Hold == "" || w[0].Ops != nil || w[0].Retry || w[0].Run != h.writes.launch {
 		t.Fatalf("it sent %+v", w)
 	}
 	p := dropped(5, 4)

@@ -43,8 +43,8 @@ func (c *Core) followLink() {
 	if e.SendHello {
 		hello, rest := c.hello()
 		hello.Token, c.queries.unsent, c.queries.closing = c.token.offer(), rest, nil
-		hello.Held, hello.Content = c.held.offer()
-		hello.Ahead = c.inbox.restart(c.held.salt)
+		hello.Held, hello.Content = c.synced.offer()
+		hello.Ahead = c.inbox.restart(c.synced.salt)
 		c.driver.send(hello)
 	}
 	if e.Prepare {
@@ -58,7 +58,7 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 	queries, rest := c.queries.forHello()
 	return &protocol.Hello{
 		Protocol: protocol.Version, Token: c.token.text, Queries: queries, Client: c.client,
-		Schema: c.held.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
+		Schema: c.synced.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
 		Line: c.writes.line, Former: c.writes.former.clients(), Deflate: true, Subset: true, Tables: c.config.Tables,
 		Edits: true, Holds: true, Parts: true,
 	}, rest
@@ -74,9 +74,9 @@ func (c *Core) receiveError(e *protocol.Error) {
 	case e.Code == protocol.LedgerBehind, e.Code == protocol.ClientExpired:
 		c.newGroup(e)
 	case e.Code == protocol.NewEpoch:
-		c.held.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch
+		c.synced.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch
 	case e.Action == protocol.Resync:
-		c.held.distrust = true
+		c.synced.distrust = true
 		c.inbox.waiting.Forget()
 	case c.driver.link.MustStop(c.driver.now, e):
 		c.stopped = e

@@ -46,8 +46,8 @@ type Change struct {
 
 type queries struct {
 	driver       *driver
-	held         *heldRows // on which they are answered
-	retryRefused bool      // as in Config
+	synced       *syncedRows // on which they are answered
+	retryRefused bool        // as in Config
 
 	// open is keyed by the id that Open returned. The node knows a query by that id until the query is tried again.
 	open   map[uint32]*openQuery
@@ -163,7 +163,7 @@ func (qs *queries) forHello() (list []protocol.Query, rest []uint32) {
 			rest = append(rest, id)
 		default:
 			if list, bytes = append(list, q.Query), bytes+q.size; !answered {
-				list[len(list)-1].MayLoad = qs.patched || !qs.held.showsAnyOf(q.Query.Query)
+				list[len(list)-1].MayLoad = qs.patched || !qs.synced.showsAnyOf(q.Query.Query)
 				room--
 			}
 		}
@@ -212,7 +212,7 @@ func (qs *queries) complete() (all []*replica.Query) {
 	for _, q := range qs.open {
 		compiled := q.compiled
 		if q.stale {
-			compiled, _ = qs.held.replica.Compile(q.Query.Query, q.Params, qs.held.claims)
+			compiled, _ = qs.synced.replica.Compile(q.Query.Query, q.Params, qs.synced.claims)
 		}
 		if compiled != nil && q.result.State == Complete {
 			all = append(all, compiled)
@@ -323,16 +323,16 @@ func (q *openQuery) alive() bool { return !q.forgotten }
 // refreshAnswers runs again the queries that a changed row could concern, and reports those whose result differs.
 func (qs *queries) refreshAnswers() {
 	uncertain := false
-	if qs.held.replica != nil {
-		qs.held.replica.CompleteQueries = qs.complete
-		uncertain = qs.held.replica.HasUncertainRead()
+	if qs.synced.replica != nil {
+		qs.synced.replica.CompleteQueries = qs.complete
+		uncertain = qs.synced.replica.HasUncertainRead()
 	}
 	for id, q := range qs.open {
 		if q.result.State == Refused {
 			q.result.Rows = nil
-		} else if qs.held.replica != nil {
+		} else if qs.synced.replica != nil {
 			qs.refreshAnswer(q)
-			inDoubt := q.compiled != nil && (uncertain || qs.held.replica.InDoubt(q.compiled, q.result.Rows))
+			inDoubt := q.compiled != nil && (uncertain || qs.synced.replica.InDoubt(q.compiled, q.result.Rows))
 			q.changed, q.inDoubt = q.changed || inDoubt != q.inDoubt, inDoubt
 		}
 		if q.changed {
@@ -340,8 +340,8 @@ func (qs *queries) refreshAnswers() {
 		}
 	}
 	slices.SortFunc(qs.driver.out.Changed, func(a, b Change) int { return int(a.ID) - int(b.ID) })
-	if qs.held.replica != nil {
-		qs.held.replica.Forget()
+	if qs.synced.replica != nil {
+		qs.synced.replica.Forget()
 	}
 }
 
@@ -349,14 +349,14 @@ func (qs *queries) refreshAnswer(q *openQuery) {
 	before := q.result.Rows
 	if q.stale {
 		before = nil
-		q.compiled, _ = qs.held.replica.Compile(q.Query.Query, q.Params, qs.held.claims)
-	} else if q.compiled == nil || !qs.held.replica.Affects(q.compiled) {
+		q.compiled, _ = qs.synced.replica.Compile(q.Query.Query, q.Params, qs.synced.claims)
+	} else if q.compiled == nil || !qs.synced.replica.Affects(q.compiled) {
 		return
 	}
 	var rows []replica.Row
 	if q.compiled != nil {
 		q.compiled.Complete = q.result.State == Complete
-		rows = qs.held.replica.Answer(q.compiled, before)
+		rows = qs.synced.replica.Answer(q.compiled, before)
 	}
 	q.changed = q.changed || !replica.Equal(rows, q.result.Rows)
 	q.result.Rows, q.stale = rows, false

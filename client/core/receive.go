@@ -37,7 +37,7 @@ func (c *Core) Receive(now time.Time, socket uint64, frame []byte, binary bool) 
 	}
 	if err != nil {
 		c.stats.BadPatches++
-		c.held.distrust = true
+		c.synced.distrust = true
 		c.inbox.waiting.Forget()
 		c.driver.link.Reconnect(now, fmt.Errorf("%w: %w", ErrBadPatch, err))
 	}
@@ -69,16 +69,16 @@ func (c *Core) receiveMessage(frame []byte) error {
 			c.welcome.Line = m.Line
 		}
 	case *protocol.NeedContent:
-		c.driver.send(&protocol.Have{Content: c.held.content(c.driver.link.Brief(true))})
+		c.driver.send(&protocol.Have{Content: c.synced.content(c.driver.link.Brief(true))})
 	case *protocol.Verify:
-		if c.held.holds(m) {
+		if c.synced.verifies(m) {
 			c.driver.send(&protocol.Verified{})
 		} else {
-			c.held.tracker = tracker{since: c.position.Step} // so that the next hello gives the content
+			c.synced.tracker = tracker{since: c.position.Step} // so that the next hello gives the content
 			c.driver.link.Mistaken(c.driver.now)
 		}
 	case *protocol.Stored:
-		c.held.tracker.stored(m.Step, c.position.Step)
+		c.synced.tracker.stored(m.Step, c.position.Step)
 	case *protocol.Error:
 		c.writes.early.refused = c.writes.early.refused || c.writes.early.sending
 		if c.receiveError(m); m.NoSession {
@@ -92,11 +92,11 @@ func (c *Core) receiveMessage(frame []byte) error {
 
 // forgetRows empties the replica, and leaves its position and the pending writes. The next hello gives its content.
 func (c *Core) forgetRows() {
-	if c.inbox.waiting.Forget(); c.held.replica == nil || c.held.replica.Len() == 0 {
+	if c.inbox.waiting.Forget(); c.synced.replica == nil || c.synced.replica.Len() == 0 {
 		return
 	}
-	_ = c.held.apply(&protocol.Welcome{SchemaID: c.held.schema.id}, &protocol.Patch{Reset: true}) // that schema was read before
-	c.held.tracker.since = c.position.Step
+	_ = c.synced.apply(&protocol.Welcome{SchemaID: c.synced.schema.id}, &protocol.Patch{Reset: true}) // that schema was read before
+	c.synced.tracker.since = c.position.Step
 	c.queries.recompile()
 	c.writes.unshown, c.driver.out.Save = true, true
 }
@@ -122,8 +122,8 @@ func (c *Core) receivePatch(frame []byte) error {
 	if err := c.checkStart(p); err != nil {
 		return err
 	}
-	rows := c.held.replica
-	if err := c.held.apply(c.welcome, p); err != nil {
+	rows := c.synced.replica
+	if err := c.synced.apply(c.welcome, p); err != nil {
 		c.writes.replay()
 		return err
 	}
@@ -138,11 +138,11 @@ func (c *Core) receivePatch(frame []byte) error {
 		c.token.refusal, c.token.refusals = nil, 0
 	}
 	if p.First || p.Claims {
-		c.held.claims, c.token.unanswered = claimsOf(c.token.offered), false
+		c.synced.claims, c.token.unanswered = claimsOf(c.token.offered), false
 	}
-	if p.First || p.Claims || c.held.replica != rows {
+	if p.First || p.Claims || c.synced.replica != rows {
 		c.queries.recompile()
-		c.writes.seen.see(c.held.replica)
+		c.writes.seen.see(c.synced.replica)
 		c.driver.out.Save = true // so it is not gathered
 	}
 	c.queries.receiveStates(p)
@@ -159,7 +159,7 @@ func (c *Core) checkStart(p *protocol.Patch) error {
 	if c.welcome == nil || p.First == c.driver.live() {
 		return errors.New("it came out of turn")
 	}
-	if !p.Reset && c.held.replica == nil {
+	if !p.Reset && c.synced.replica == nil {
 		return errors.New("it keeps rows, and there are none")
 	}
 	return c.welcome.Allows(c.position, p)

@@ -121,7 +121,7 @@ func TestANewEpochKeepsNoRowByItsVersion(t *testing.T) {
 }
 
 func (h *harness) noteFingerprint(id int64, text string) uint64 {
-	return h.held.salt.Fingerprint("note", key(id).Append(row.Cell(text)))
+	return h.synced.salt.Fingerprint("note", key(id).Append(row.Cell(text)))
 }
 
 // keeping returns a first patch by content, which keeps these notes of those that the hello offered.
@@ -210,7 +210,7 @@ func TestResumeSendsTheKeysMovedSinceStored(t *testing.T) {
 		for id, text := range h.notes {
 			fingerprints = append(fingerprints, h.noteFingerprint(id, text))
 		}
-		return h.held.salt.NewContent(fingerprints, false)
+		return h.synced.salt.NewContent(fingerprints, false)
 	}
 	resume := func(want string) {
 		t.Helper()

@@ -78,8 +78,8 @@ func (c *Core) Save() []byte { return c.SaveUntold(nil) }
 // them in its first Effects, so that a crash cannot hide one. Save again once they are reported.
 func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 	s := saved{
-		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.held.schema.id, Schema: c.held.schema.text,
-		Claims: c.held.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
+		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.synced.schema.id, Schema: c.synced.schema.text,
+		Claims: c.synced.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
 		Kept: c.writes.kept.writes, Line: c.writes.line, Former: c.writes.former,
 	}
@@ -141,7 +141,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	for _, u := range s.Untold {
 		c.driver.out.Settled = append(c.driver.out.Settled, u.outcome())
 	}
-	c.client, c.position, c.held.claims, c.held.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
+	c.client, c.position, c.synced.claims, c.synced.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
 	c.writes.forgotten, c.writes.former, c.writes.line, c.writes.at = s.Forgot, s.Former, s.Line, s.Position
@@ -159,8 +159,8 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	}
 	if restored, err := replica.New(s.Schema); err == nil {
 		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
-			restored.Salt = c.held.salt
-			c.held.replica, c.held.schema = restored, schema{s.SchemaID, s.Schema}
+			restored.Salt = c.synced.salt
+			c.synced.replica, c.synced.schema = restored, schema{s.SchemaID, s.Schema}
 		}
 	}
 	c.writes.replay()

@@ -69,7 +69,7 @@ func (c *Core) SetToken(now time.Time, text string) {
 			return
 		}
 		if c.token.user != "" && !c.token.vouched { // the saved state has proved to be another user's
-			c.client, c.position, c.held = "", protocol.Position{}, heldRows{driver: &c.driver, salt: c.held.salt}
+			c.client, c.position, c.synced = "", protocol.Position{}, syncedRows{driver: &c.driver, salt: c.synced.salt}
 			c.writes.forgetGroup()
 			c.queries.empty()
 		} else if c.token.user != "" && user != "" && c.client != "" {
@@ -110,7 +110,7 @@ func isSavedAs(user, saved string) bool {
 
 // forgetGroup leaves what belongs to this process. No write may be pending or held.
 func (ws *writes) forgetGroup() {
-	*ws = writes{driver: ws.driver, held: ws.held, mutators: ws.mutators, lastRef: ws.lastRef, seen: ws.seen, run: ws.run}
+	*ws = writes{driver: ws.driver, synced: ws.synced, mutators: ws.mutators, lastRef: ws.lastRef, seen: ws.seen, launch: ws.launch}
 }
 
 func anothersToken(user, own string) *protocol.Error {

@@ -49,7 +49,7 @@ func TestRowsThatWereSavedUnderAnotherNameAreNotShown(t *testing.T) {
 	h, config := liveHarness(t), testConfig()
 	config.User = "2"
 	for _, h.token.user = range []string{"", "2"} {
-		if c, err := Restore(config, h.now, h.Save()); err != nil || c.held.replica != nil || c.client != "" {
+		if c, err := Restore(config, h.now, h.Save()); err != nil || c.synced.replica != nil || c.client != "" {
 			t.Errorf("under the name %q it has the rows or the group, or the error %v", h.token.user, err)
 		}
 	}

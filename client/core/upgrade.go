@@ -39,7 +39,7 @@ func (s *saved) upgrade(state []byte) error {
 			w.Hold, w.Unsure = "it was sent before a restore, and a table that the backup lacks may have it", true
 		}
 		if w.Barrier {
-			w.Run, w.Origin, w.Basis, w.Hold = w.run(), "", "", ""
+			w.Run, w.Origin, w.Basis, w.Hold = w.launch(), "", "", ""
 		}
 	}
 	if rows, err := replica.New(s.Schema); err == nil && !old.Labelled {

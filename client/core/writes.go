@@ -46,10 +46,10 @@ type Outcome struct {
 // writes are numbered by their place: pending[i] has the id settled+1+i.
 type writes struct {
 	driver   *driver
-	held     *heldRows // on which the pending writes are shown
+	synced   *syncedRows // on which the pending writes are shown
 	mutators map[string]Mutator
 	seen     seenTypes
-	run      string // of the app, which names the origins of its writes
+	launch   string // of the app, which names the origins of its writes
 
 	pending  []pendingWrite
 	settled  uint64
@@ -188,9 +188,9 @@ func (c *Core) queue(w pendingWrite) (ref uint64) {
 		w.Basis = ws.basis()
 	}
 	if w.Traced = c.config.Stored; w.Traced && (w.Barrier || w.Retry) {
-		w.Run = ws.run
+		w.Run = ws.launch
 	} else if w.Traced {
-		w.Origin = fmt.Sprintf("%s.%d", ws.run, w.Ref)
+		w.Origin = fmt.Sprintf("%s.%d", ws.launch, w.Ref)
 	}
 	ws.revive(&w)
 	ws.resolve(&w)
@@ -218,7 +218,7 @@ func (ws *writes) moveTo(line string, at protocol.Position) {
 }
 
 func (ws *writes) show(w *pendingWrite) {
-	if ws.held.replica == nil || w.Doomed || w.Hold != "" || ws.usesLostID(w) {
+	if ws.synced.replica == nil || w.Doomed || w.Hold != "" || ws.usesLostID(w) {
 		return
 	}
 	if w.shownAt.IsZero() {
@@ -228,7 +228,7 @@ func (ws *writes) show(w *pendingWrite) {
 		ws.guess(w, mutator)
 		return
 	}
-	_ = ws.held.replica.Try(ws.held.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
+	_ = ws.synced.replica.Try(ws.synced.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
 		tx.Now = w.shownAt
 		types := protocol.ValueTypes{}
 		for _, op := range w.Ops {
@@ -250,8 +250,8 @@ func (ws *writes) showAll() {
 func (ws *writes) replay() {
 	ws.passOnIDs()
 	ws.unshown = false
-	if ws.held.replica != nil {
-		ws.held.replica.Rewind()
+	if ws.synced.replica != nil {
+		ws.synced.replica.Rewind()
 	}
 	for i := range ws.pending {
 		ws.show(&ws.pending[i])
@@ -286,7 +286,7 @@ func (ws *writes) send(unsaved bool) {
 }
 
 func (ws *writes) message(w *pendingWrite) *protocol.Write {
-	m := &protocol.Write{Origin: w.Origin, Run: w.run(), Basis: w.Basis, Retry: w.Retry, Hold: w.Hold}
+	m := &protocol.Write{Origin: w.Origin, Run: w.launch(), Basis: w.Basis, Retry: w.Retry, Hold: w.Hold}
 	m.Bases = slices.DeleteFunc(slices.Clone(w.Bases), func(basis string) bool { return covers(w.Basis, basis) })
 	switch {
 	case w.Hold != "":
@@ -338,7 +338,7 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 		}
 		outcome.IDs, outcome.Value = ws.learn(client, &w, result), result.Value
 		if w.mayStillBeHeld(entry) {
-			w.Hold, w.Run, w.Recalled = holdToAsk, ws.run, false
+			w.Hold, w.Run, w.Recalled = holdToAsk, ws.launch, false
 			again = append(again, w)
 			continue
 		}
@@ -393,5 +393,5 @@ func (c *Core) renumber() {
 		ws.pending[i].Recalled = false
 	}
 	ws.settled, ws.sentEver, ws.marked = 0, 0, 0
-	c.client, c.held.tracker.recorded, c.driver.out.Save = "", false, true
+	c.client, c.synced.tracker.recorded, c.driver.out.Save = "", false, true
 }

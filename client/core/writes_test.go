@@ -258,7 +258,7 @@ func TestAnotherUserGetsNoneOfTheSavedRows(t *testing.T) {
 	h, config := liveHarness(t), testConfig()
 	for user, want := range map[string]bool{"1": true, "2": false} {
 		config.User = user
-		if c, err := Restore(config, h.now, h.Save()); err != nil || (c.held.replica != nil) != want {
+		if c, err := Restore(config, h.now, h.Save()); err != nil || (c.synced.replica != nil) != want {
 			t.Errorf("the user %s should have rows: %v; the error is %v", user, want, err)
 		}
 	}

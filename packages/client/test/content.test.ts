@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { cell, fromText } from "../src/replica/bytes.ts";
 import { atOnce } from "../src/slices.ts";
 import { encodingContent, fingerprint, saltedFingerprint } from "../src/sync/content.ts";
-import { Held } from "../src/sync/held.ts";
+import { SyncedRows } from "../src/sync/rows.ts";
 
 const encodeContent = (...args: Parameters<typeof encodingContent>) => atOnce(encodingContent(...args));
 
@@ -25,7 +25,7 @@ test("so has a salted one", () => {
 });
 
 test("each replica has a salt of its own", () => {
-  const [one, other] = [0, 1].map(() => atob(new Held('{"tables":[]}', 0).content(false)));
+  const [one, other] = [0, 1].map(() => atob(new SyncedRows('{"tables":[]}', 0).content(false)));
   expect(one).toHaveLength(9);
   expect(one).not.toBe(other);
 });
@@ -33,23 +33,23 @@ test("each replica has a salt of its own", () => {
 const layout = JSON.stringify({ tables: [{ id: 1, name: "note", key: [0], columns: [{ name: "id", type: "text" }] }] });
 
 test("a patch may come while the keys are being made in slices", () => {
-  const held = new Held(layout, 0);
+  const synced = new SyncedRows(layout, 0);
   const rows = Array.from({ length: 1000 }, (_, i) => cell(String(i)));
-  for (const row of rows) held.put(1, row);
-  const sliced = held.keying();
+  for (const row of rows) synced.put(1, row);
+  const sliced = synced.keying();
   expect(sliced.next().done).toBe(false);
-  atOnce(held.keying());
+  atOnce(synced.keying());
   expect(sliced.next().done).toBe(true);
-  expect(rows.flatMap((row) => held.latest(1, row))).toHaveLength(1000);
+  expect(rows.flatMap((row) => synced.latest(1, row))).toHaveLength(1000);
 });
 
 // Under one salt in 70, two of these rows have the same bucket and check, and a node would send both again.
 test("a brief content tells every row apart", () => {
   const rows = Array.from({ length: 120 }, (_, i) => cell(String(i)));
   for (let tries = 0; tries < 1000; tries++) {
-    const held = new Held(layout, 0);
-    for (const row of rows) held.put(1, row);
-    const salt = atob(held.content(true)).slice(-8);
+    const synced = new SyncedRows(layout, 0);
+    for (const row of rows) synced.put(1, row);
+    const salt = atob(synced.content(true)).slice(-8);
     const prints = rows.map((row) => saltedFingerprint(salt, "note", row));
     expect(new Set(prints.map(([high, low]) => `${high % 120} ${low % 4096}`)).size).toBe(120);
   }

@@ -5,7 +5,7 @@ import { appValue, sortable } from "../src/replica/decode.ts";
 import { guessLayout } from "../src/replica/layout.ts";
 import { parseLiteral } from "../src/replica/literal.ts";
 import { Replica } from "../src/replica/replica.ts";
-import { Held } from "../src/sync/held.ts";
+import { SyncedRows } from "../src/sync/rows.ts";
 import { decodePatch } from "../src/sync/patch.ts";
 import { claimsOf } from "../src/sync/token.ts";
 import { average } from "../src/view/aggregate.ts";
@@ -29,9 +29,9 @@ test("a damaged patch fails to decode or fails its digest, and never hangs", () 
     let rows: string;
     try {
       const patch = decodePatch(frame.slice(0, at) + noise + frame.slice(at + draw(4)));
-      const held = new Held(layout, 0);
-      held.apply(patch, 1, patch.digest);
-      rows = held.snapshot().puts;
+      const synced = new SyncedRows(layout, 0);
+      synced.apply(patch, 1, patch.digest);
+      rows = synced.snapshot().puts;
     } catch {
       continue;
     }

@@ -7,7 +7,7 @@ import { Replica } from "../src/replica/replica.ts";
 import { Row } from "../src/replica/table.ts";
 import { firstState } from "../src/storage/storage.ts";
 import { newCompaction } from "../src/sync/compaction.ts";
-import { Held } from "../src/sync/held.ts";
+import { SyncedRows } from "../src/sync/rows.ts";
 import { newSyncedQueries } from "../src/sync/queries.ts";
 import { Plan } from "../src/view/plan.ts";
 import { View } from "../src/view/view.ts";
@@ -153,12 +153,12 @@ test("a hello leaves the preloads for later, unless that would cost the replica 
 });
 
 test("a replica is stored anew for the rows that were replaced, and not for those that were added", () => {
-  const [held, { stateAfter }] = [new Held(layout, 0), newScreen()];
+  const [synced, { stateAfter }] = [new SyncedRows(layout, 0), newScreen()];
   const compaction = newCompaction({ ...firstState }, () => {});
   const snapshots = ["a", "b"].map((letter) => {
     const change = { deletes: "", puts: many(300, (id) => issue(id, { title: letter.repeat(1000) })) };
-    held.apply(change, 1, stateAfter(change).digest);
-    return Boolean(compaction.snapshotFor([change], held, false));
+    synced.apply(change, 1, stateAfter(change).digest);
+    return Boolean(compaction.snapshotFor([change], synced, false));
   });
   expect(snapshots).toEqual([false, true]);
 });

@@ -3,7 +3,7 @@ import pg from "pg";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { createClient, defineSchema, queries } from "../src/index.ts";
-import { Held } from "../src/sync/held.ts";
+import { SyncedRows } from "../src/sync/rows.ts";
 import { wholeFrames } from "./frames.ts";
 import { someIssues, startRig, tokenFor, type Rig } from "./rig.ts";
 import { schema as tracker } from "./tracker.ts";
@@ -155,7 +155,7 @@ test("a client that sees its epoch end is resumed by a brief content", async () 
   const people = watch(q.person);
   await expect.poll(() => people.current.status).toBe("complete");
   const count = people.current.data.length;
-  const verify = vi.spyOn(Held.prototype, "verify").mockReturnValueOnce(false); // as if the node had mistaken a row
+  const verify = vi.spyOn(SyncedRows.prototype, "verify").mockReturnValueOnce(false); // as if the node had mistaken a row
   for (const round of [1, 2]) {
     const before = client.inspect().position.epoch;
     seen.patches = "";
@@ -170,13 +170,13 @@ test("a client that sees its epoch end is resumed by a brief content", async () 
 
 test("a resume by keys is verified", async () => {
   const { client, seen, watch } = connect();
-  const recorded = vi.spyOn(Held.prototype, "recordStored");
+  const recorded = vi.spyOn(SyncedRows.prototype, "recordStored");
   const [people, issues] = [watch(q.person), watch(q.issue.select("id", "title"))];
   await expect.poll(() => [people.current.status, issues.current.status]).toEqual(["complete", "complete"]);
-  const verify = vi.spyOn(Held.prototype, "verify");
+  const verify = vi.spyOn(SyncedRows.prototype, "verify");
   onTestFinished(() => void vi.restoreAllMocks());
   for (const agrees of [true, false]) {
-    await expect.poll(() => (recorded.mock.contexts[0] as Held | undefined)?.offer(false).held).toBeDefined();
+    await expect.poll(() => (recorded.mock.contexts[0] as SyncedRows | undefined)?.offer(false).held).toBeDefined();
     client.setOffline(true);
     await rig.sql(`UPDATE person SET name = '${agrees}' WHERE id = 1`);
     const probe = connect().watch(q.person);

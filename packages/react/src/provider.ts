@@ -128,25 +128,25 @@ function BeforePaint({ run }: { readonly run: () => void }): null {
 const canHide = "Activity" in React;
 
 /** Gives a function that keeps the client open until what it returns is called. */
-function holder(client: OwnedClient): () => () => void {
-  let holds = 0;
+function retainer(client: OwnedClient): () => () => void {
+  let users = 0;
   return () => {
-    holds++;
+    users++;
     // The children's effects are cleaned up after their parent's, in the same turn.
-    return () => void (--holds === 0 && queueMicrotask(() => holds === 0 && void client.close()));
+    return () => void (--users === 0 && queueMicrotask(() => users === 0 && void client.close()));
   };
 }
 
 function Owner({ props, spare, hydrating }: { props: ProviderProps; spare: Spare; hydrating: boolean }): ReactElement {
   const [client] = useState(() => (hydrating ? lazyClient(props) : spare.take(props)));
-  const [hold] = useState(() => holder(client));
+  const [retain] = useState(() => retainer(client));
   useInsertionEffect(() => {
     spare.commit(client);
-    return canHide ? hold() : undefined;
-  }, [client, hold, spare]);
+    return canHide ? retain() : undefined;
+  }, [client, retain, spare]);
   useEffect(() => {
     void client.status; // a lazy client starts now, so that it sends its queue whatever the page reads
-    return hold();
-  }, [client, hold]);
+    return retain();
+  }, [client, retain]);
   return useProvided({ ...props, client });
 }

@@ -9,9 +9,9 @@ import { formerOf, mayBeFormer, placeOf, storeOf } from "./place.ts";
 /** How long a transaction waits behind a silent one. A tab that is stopped inside one, as in a debugger, holds up all others. */
 const TURN_PATIENCE_S = 15;
 
-const heldUp = new Error("another tab holds the database, and does not answer");
+const blockedError = new Error("another tab holds the database, and does not answer");
 /** The databases in which a transaction of this page has waited in vain, until they are free. No other waits meanwhile. */
-const held = new Set<string>();
+const blocked = new Set<string>();
 
 /** The errors with which a database could not be made, as on a full disk. A page that starts with one has no queue before it. */
 const neverMade = new WeakSet<object>();
@@ -87,7 +87,7 @@ export const indexedDBStorage: StorageDriver = {
   queueNote,
 
   async open(database, wiped) {
-    if (held.has(storeOf(database))) throw heldUp;
+    if (blocked.has(storeOf(database))) throw blockedError;
     try {
       return connection(await openStore(database, wiped), placeOf(database)?.name ?? "");
     } catch (error) {
@@ -166,15 +166,15 @@ function connection(db: IDBDatabase, name: string): StorageDatabase {
 }
 
 function begin(db: IDBDatabase, mode: TransactionMode): IDBTransaction {
-  if (held.has(db.name)) throw heldUp;
+  if (blocked.has(db.name)) throw blockedError;
   const durability = mode === "durable write" ? "strict" : "relaxed";
   return db.transaction(STORES, mode === "read" ? "readonly" : "readwrite", { durability });
 }
 
-function markHeld(db: IDBDatabase): void {
+function markBlocked(db: IDBDatabase): void {
   const next = begin(db, "write");
-  held.add(db.name);
-  next.oncomplete = next.onabort = () => held.delete(db.name);
+  blocked.add(db.name);
+  next.oncomplete = next.onabort = () => blocked.delete(db.name);
   next.objectStore("meta").get("last");
 }
 
@@ -190,8 +190,8 @@ async function transact<T>(tx: IDBTransaction, name: string, work: (tx: StorageT
     if (++waited < TURN_PATIENCE_S) return;
     clearInterval(timer);
     if (!abort(tx)) return;
-    late = heldUp;
-    attempt(() => markHeld(tx.db));
+    late = blockedError;
+    attempt(() => markBlocked(tx.db));
   }, 1000);
   const committed = new Promise<boolean>((resolve) => {
     tx.oncomplete = () => resolve(true);

@@ -4,7 +4,7 @@ import type { Change } from "../replica/layout.ts";
 import type { Row, Table } from "../replica/table.ts";
 import { checksum } from "../storage/records.ts";
 import type { GroupState, Preview } from "../storage/storage.ts";
-import type { Held } from "./held.ts";
+import type { SyncedRows } from "./rows.ts";
 import { LEAST_LOG_COST, LOG_ENTRY_COST, PREVIEWED_BYTES, PREVIEW_GAP_MS, RESIDUE_MS } from "./limits.ts";
 
 export type ShownRows = readonly [
@@ -63,19 +63,19 @@ export function newCompaction(state: GroupState, commit: () => void) {
      * Counts the changes of a commit, and returns the snapshot that it is to have, if any. A snapshot needs room for all the
      * rows a second time, so while filling the disk could cost a queue, there is one only if a tab cannot do without.
      */
-    snapshotFor(changes: readonly Change[], held: Held | undefined, queueAtRisk: boolean): Change | undefined {
-      // A row that is still held takes no longer to read from the log than from a snapshot.
+    snapshotFor(changes: readonly Change[], synced: SyncedRows | undefined, queueAtRisk: boolean): Change | undefined {
+      // A row that is still there takes no longer to read from the log than from a snapshot.
       for (const { layout, deletes } of changes) {
         if (layout) beginLog();
         else state.logCost += deletes.length + LOG_ENTRY_COST;
       }
-      if (held) [state.logCost, held.wasted] = [state.logCost + held.wasted, 0];
-      const wanted = held && (overdue || state.logCost > Math.max(held.bytes / 2, LEAST_LOG_COST));
-      const due = held && (demanded || (wanted && !queueAtRisk));
+      if (synced) [state.logCost, synced.wasted] = [state.logCost + synced.wasted, 0];
+      const wanted = synced && (overdue || state.logCost > Math.max(synced.bytes / 2, LEAST_LOG_COST));
+      const due = synced && (demanded || (wanted && !queueAtRisk));
       if (due) beginLog();
       // The changes are stored beside a snapshot too, for the tabs that are up to date.
       state.residue ||= changes.some(({ deletes }) => deletes.length > 0);
-      return due ? held.snapshot() : undefined;
+      return due ? synced.snapshot() : undefined;
     },
 
     /**
@@ -84,13 +84,13 @@ export function newCompaction(state: GroupState, commit: () => void) {
      */
     previewFor(
       changes: readonly Change[],
-      held: Held | undefined,
+      synced: SyncedRows | undefined,
       shown: () => ShownRows | undefined,
     ): Preview | undefined {
       if (state.claims !== claims || !state.preview || changes.some(outdatesPreview)) state.preview = undefined;
       else state.preview++;
       ({ claims } = state);
-      if (!held || held.bytes < PREVIEWED_BYTES) return undefined;
+      if (!synced || synced.bytes < PREVIEWED_BYTES) return undefined;
       // The tab does not yet show this commit's changes, so it could not name the rows that they bring into its lists.
       const lists = previewDue && !changes[0] && shown();
       if (!lists) {
@@ -105,9 +105,9 @@ export function newCompaction(state: GroupState, commit: () => void) {
       const [rows, queries, tables] = lists;
       previewed = tables;
       const entries = rows.flatMap(([table, row]) =>
-        table.pieces(row).flatMap((one) => held.latest(table.layout.id, one)),
+        table.pieces(row).flatMap((one) => synced.latest(table.layout.id, one)),
       );
-      const [preview, before] = [{ ...held.snapshot(entries), queries }, state.preview];
+      const [preview, before] = [{ ...synced.snapshot(entries), queries }, state.preview];
       state.preview = checksum(preview) + state.commits;
       return state.preview === before ? undefined : preview;
     },

@@ -56,7 +56,7 @@ export const LONGEST_GATHER_MS = 500;
 export const REPLACED_WAIT_MS = 1000;
 export const REPLACED_AGAIN_MS = 60_000;
 
-// Describing the replica (held.ts)
+// Describing the replica (rows.ts)
 
 // With this many more moved keys than rows, sending the content is shorter.
 export const TRACKING_SLACK = 256;

@@ -19,7 +19,7 @@ import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
 import { DAMAGED, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
-import { authorOf, runOfName } from "./runs.ts";
+import { authorOf, launchOf } from "./launches.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_BODY_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
 
@@ -124,7 +124,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       id: number - stored.offset,
       // The ledger must go on listing a held write until the device does.
       settled: Math.max(Math.min(outbox.acknowledged(stored), writes.firstUnkept() - 1 - stored.offset), 0),
-      run: runOfName(body.name),
+      run: launchOf(body.name),
       origin: originOf(body),
       retry: body.again?.origin ? true : undefined,
       basis: write && basisFor(number, body),

@@ -1,5 +1,5 @@
 /**
- * The group's conversation with a node, held by the leading tab. It checks what the node sends and turns it into commits
+ * The group's conversation with a node, led by the leading tab. It checks what the node sends and turns it into commits
  * for storage. It shows nothing itself: every tab, this one too, shows only what has been stored.
  */
 import type { Problem, Status } from "../api.ts";
@@ -8,8 +8,9 @@ import { guessLayout, type Change } from "../replica/layout.ts";
 import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "../query/schema.ts";
 import type { Commit, GroupState } from "../storage/storage.ts";
-import { atOnce, inSlices } from "../slices.ts";
+import { inSlices } from "../slices.ts";
 import { Ahead } from "./ahead.ts";
+import { applyRows } from "./apply.ts";
 import { comparisonOf, digestsOf, isOf } from "./compare.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
@@ -17,13 +18,11 @@ import { newOutbox, type StoredWrites } from "./outbox.ts";
 import { decodePatch, ledgerAhead, type Patch } from "./patch.ts";
 import { newSyncedQueries, type Interest } from "./queries.ts";
 import { formerClients, hearOfFormer, hearOfLoss } from "./realids.ts";
-import { Held } from "./held.ts";
+import { SyncedRows } from "./rows.ts";
 import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
 import {
-  DWARFING_BYTES,
-  DWARFING_FACTOR,
   LONGEST_GATHER_MS,
   LONG_QUEUE,
   MAX_UNSTORED_BYTES,
@@ -97,8 +96,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let dirty = false;
   let gathering: ReturnType<typeof setTimeout> | undefined;
   /** Unset if the rows cannot be trusted, which asks for a reset. */
-  let held: Held | undefined;
-  /** `held` is still being made of the stored rows, or described. */
+  let synced: SyncedRows | undefined;
+  /** `synced` is still being made of the stored rows, or described. */
   let loading = !!start.replica;
   /** Until the first patch, the verdicts of the session before still describe the rows. */
   let patched = false;
@@ -178,8 +177,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   function hello(): string {
     welcome = beat = undefined;
-    const hello = { type: "hello", token: offerToken(), ...held?.offer(link.brief(false)), ahead: ahead.offer() };
-    return introduce(hello, queries.forHello(!state.schemaId, held?.haveRows()));
+    const hello = { type: "hello", token: offerToken(), ...synced?.offer(link.brief(false)), ahead: ahead.offer() };
+    return introduce(hello, queries.forHello(!state.schemaId, synced?.haveRows()));
   }
 
   /** Completes a hello or a prepare message. The token comes before any list, as a node under attack asks. */
@@ -194,7 +193,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       parts: true,
       once: config.once,
       client: client || undefined,
-      schema: held && schemaId,
+      schema: synced && schemaId,
       position,
       line: state.line,
       settled: outbox.acknowledged(stored),
@@ -251,7 +250,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
 
   /** The next hello asks for a reset. */
   function distrust(): void {
-    held = undefined;
+    synced = undefined;
     ahead.forget();
   }
 
@@ -272,13 +271,13 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         welcome &&= { ...welcome, line: message.line };
         return;
       case "need_content":
-        return send({ type: "have", content: held?.content(link.brief(true)) });
+        return send({ type: "have", content: synced?.content(link.brief(true)) });
       case "verify":
-        if (held?.verify(atob(message.kept), message.digest ?? atob(message.sum!))) return send({ type: "verified" });
-        held?.forget(state.position.step);
+        if (synced?.verify(atob(message.kept), message.digest ?? atob(message.sum!))) return send({ type: "verified" });
+        synced?.forget(state.position.step);
         return link.mistaken();
       case "stored":
-        return message.step <= state.position.step ? held?.recordStored(message.step) : undefined;
+        return message.step <= state.position.step ? synced?.recordStored(message.step) : undefined;
       case "beat":
         beat = { behindMs: message.behind_ms, at: performance.now() };
         return message.idle ? link.markIdle() : undefined;
@@ -302,7 +301,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (welcome.beat_ms) link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
     link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, link.beatMs);
     flush();
-    if (held) void inSlices(held.keying());
+    if (synced) void inSlices(synced.keying());
     const named = !state.client;
     state.client = welcome.client;
     if (hearOfFormer(state, message.former) || named) touch();
@@ -318,7 +317,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       replacedAt = performance.now();
       return link.hangUp(error, false, REPLACED_WAIT_MS);
     }
-    if (code === "new_epoch") held?.forget(state.position.step);
+    if (code === "new_epoch") synced?.forget(state.position.step);
     if (code === "ledger_behind" || code === "client_expired") hearOfLoss(state, lost_from);
     if (code === "client_expired") outbox.expire();
     if (code === "unauthorized" && retry_ms) {
@@ -335,23 +334,25 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   /** Empties the replica, in storage and in every tab, and leaves its position and the pending writes. */
   function forgetRows(): void {
     ahead.forget();
-    if (!state.schemaId || held?.bytes === 0) return;
+    if (!state.schemaId || synced?.bytes === 0) return;
     // Rows that cannot be trusted are still shown. Their layout is not known here, so the next node must send its own.
-    if (!held) state.schemaId = "unknown";
-    held = new Held(held?.layout ?? guessLayout(config.schema), state.position.step);
-    changes = [held.snapshot()];
+    if (!synced) state.schemaId = "unknown";
+    synced = new SyncedRows(synced?.layout ?? guessLayout(config.schema), state.position.step);
+    changes = [synced.snapshot()];
     state.digest = 0;
     touch();
   }
 
   function newGroup(): void {
     outbox.renumber();
-    held?.forget(state.position.step);
+    synced?.forget(state.position.step);
     touch();
   }
 
   function receivePatch(patch: Patch): void {
-    const change = applyRows(patch);
+    if (!welcome || patch.first === link.live) throw new Error("a patch out of turn");
+    const { rows, change } = applyRows(patch, welcome, state, synced);
+    synced = rows;
     state.line = welcome!.line;
     state.position = {
       epoch: welcome!.epoch,
@@ -389,52 +390,23 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     touch(); // only now, since `wake` gathers patches if the node has writes to work on, which may have waited for an id
   }
 
-  /** Throws unless the patch fits. */
-  function applyRows(patch: Patch): Change {
-    const { first, reset, fromVersion, fromStep, version, digest, kept, brief, deletes, puts } = patch;
-    const { position: at, schemaId } = state;
-    if (!welcome || first === link.live) throw new Error("a patch out of turn");
-    if (fromVersion !== at.version || fromStep !== at.step) throw new Error("a patch from another position");
-    if (welcome.epoch === at.epoch && version < at.version && !(first && welcome.rewound))
-      throw new Error("a patch that goes back");
-    const trusted = kept !== undefined ? first : welcome.epoch === at.epoch && welcome.history === at.history;
-    if (!reset && (!held || !trusted)) throw new Error("a patch that keeps another history's rows");
-    if (!reset) atOnce(held!.keying());
-    if (!reset && welcome.schema_id !== schemaId) {
-      // What is stored and shown is all the rows, as after a reset, so that no tab needs the old layout to read them.
-      const [old, layout, step] = [held!, JSON.stringify(welcome.schema), fromStep + 1];
-      held = kept === undefined ? old.migrate(layout, step) : old.carryOver(kept, brief, layout, step);
-      held.apply({ deletes, puts }, step, digest);
-      return held.snapshot();
-    }
-    let layout = !reset ? undefined : welcome.schema ? JSON.stringify(welcome.schema) : held!.layout;
-    let all = patch.edits ? puts + held!.expand(patch.edits) : puts;
-    // The rows then need no copies, and no list of the keys that have moved.
-    if (!reset && !deletes && kept === undefined && puts.length > DWARFING_BYTES + DWARFING_FACTOR * held!.bytes)
-      [layout, all] = [held!.layout, held!.snapshot().puts + all];
-    if (layout) held = new Held(layout, fromStep + 1);
-    const change = { layout, deletes: kept === undefined ? deletes : held!.deletes(kept, brief, puts), puts: all };
-    held!.apply(change, fromStep + 1, digest);
-    return change;
-  }
-
   /** Makes the next hello's content ahead of the dial. For a small replica, that is done before `inSlices` returns. */
   function* describing() {
     loading = true;
-    if (held && !held.recorded) yield* held.describing(link.brief(false));
+    if (synced && !synced.recorded) yield* synced.describing(link.brief(false));
     yield* ahead.describing();
     loading = false;
   }
 
-  function* holding(replica: Replica) {
-    const loaded = new Held(replica.layout, state.position.step, replica.digest);
+  function* syncing(replica: Replica) {
+    const loaded = new SyncedRows(replica.layout, state.position.step, replica.digest);
     yield* replica.visitingConfirmed((table, row) => loaded.put(table, row));
-    held = loaded;
+    synced = loaded;
     yield* describing();
   }
 
   // It dials once that commit is stored, in a task of its own.
-  if (start.replica) void inSlices(holding(start.replica)).then(touch);
+  if (start.replica) void inSlices(syncing(start.replica)).then(touch);
   if (!state.client && outbox.startWithoutId()) newGroup();
 
   return {
@@ -498,10 +470,10 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       const queued = host.writes.last() + adding > state.settled;
       const queueAtRisk = queued && host.evictable;
       const purges = compaction.purges(queueAtRisk);
-      const snapshot = compaction.snapshotFor(changes, held, queueAtRisk);
+      const snapshot = compaction.snapshotFor(changes, synced, queueAtRisk);
       state.commits++;
       outbox.forgetOldIds();
-      const preview = compaction.previewFor(changes, patched && !queued ? held : undefined, host.shown);
+      const preview = compaction.previewFor(changes, patched && !queued ? synced : undefined, host.shown);
       const { outcomes, kept } = outbox;
       const commit = { state: { ...state }, changes, snapshot, purges, preview, outcomes, kept, queries: open };
       changes = [];

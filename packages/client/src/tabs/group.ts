@@ -3,7 +3,7 @@
  * the single loop in which they trade with storage.
  */
 import type { Problem } from "../api.ts";
-import { newRun } from "../write/run.ts";
+import { newLaunch } from "../write/launch.ts";
 import { Screen } from "../view/screen.ts";
 import type { App } from "../view/app.ts";
 import { throwLater } from "../live.ts";
@@ -48,11 +48,11 @@ export const groups = new WeakMap<object, Group>();
 
 export function joinGroup(config: GroupConfig): Group {
   const { database, name, driver } = config;
-  const run = newRun();
+  const launch = newLaunch();
   const dropped = () => driver!.sharedByTabs && postOnce(name, { type: "dropped" });
   const home = newHome(database, driver, (commit) => lead.announce(commit), dropped);
-  const screen: Screen = new Screen(config, run.tab, () => lead.setInterests());
-  const lead = newLead(config, run.tab, { screen, wake, loaded: () => loaded });
+  const screen: Screen = new Screen(config, launch.tab, () => lead.setInterests());
+  const lead = newLead(config, launch.tab, { screen, wake, loaded: () => loaded });
   const trader = newTrader(config, screen, home, lead, wake);
   const tenant = tenantOf(database, driver);
   const hasUnsaved = () => screen.kept.held > 0 || screen.pending.some(({ body }) => !body.barrier);
@@ -167,7 +167,7 @@ export function joinGroup(config: GroupConfig): Group {
       await home.discard(number);
       lead.stored("writes");
     },
-    nextName: () => driver && run.name(),
+    nextName: () => driver && launch.name(),
   };
   return group;
 }

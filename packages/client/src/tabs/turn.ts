@@ -27,18 +27,18 @@ export async function shareFile(one: Tenant, other: Tenant): Promise<boolean | u
   return here && there ? here === there : undefined;
 }
 
-/** A client that is closing, or a logout, which holds the whole store. */
-interface Hold {
+/** A client that is closing, or a logout, which has the whole store. */
+interface Closing {
   readonly tenant: Tenant;
   readonly wholeStore: boolean;
   readonly over: Promise<void>;
   wait(): Promise<void>;
 }
-const holds = new Set<Hold>();
+const closings = new Set<Closing>();
 
 /** Returns a promise if a new client may have to wait. */
 export function awaitTurn(next: Tenant): Promise<unknown> | undefined {
-  const waits = [...holds]
+  const waits = [...closings]
     .filter(({ tenant, wholeStore }) => (wholeStore ? tenant.store === next.store : tenant.database === next.database))
     .map(({ tenant, over, wait }) =>
       Promise.race([over, shareFile(tenant, next).then((same) => (same === false ? undefined : wait()))]),
@@ -58,8 +58,8 @@ export function passTurn(
   wholeStore = false,
 ): () => Promise<void> {
   let waiting: Promise<void> | undefined;
-  const forget = () => void holds.delete(hold);
-  const hold: Hold = { tenant, wholeStore, over: closed.then(forget, forget), wait: () => (waiting ??= wait()) };
+  const forget = () => void closings.delete(closing);
+  const closing: Closing = { tenant, wholeStore, over: closed.then(forget, forget), wait: () => (waiting ??= wait()) };
   async function wait(): Promise<void> {
     await turn;
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -67,9 +67,9 @@ export function passTurn(
     const late = new Promise(function tick(resolve) {
       timer = setTimeout(--left ? tick : resolve, 1000, resolve);
     });
-    await Promise.race([hold.over, late.then(evict).then(forget, forget)]);
+    await Promise.race([closing.over, late.then(evict).then(forget, forget)]);
     clearTimeout(timer);
   }
-  holds.add(hold);
-  return hold.wait;
+  closings.add(closing);
+  return closing.wait;
 }

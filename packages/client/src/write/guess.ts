@@ -108,22 +108,22 @@ export function rowWriter<Returns>(
     run(() => {
       const columns = own(schema, table)?.columns;
       const given = writtenFields(own(schema, table), name, row);
-      const held = replica.find(table);
+      const known = replica.find(table);
       let keep: string[] | undefined;
       const labels: [string, string][] = [];
       const literals = Object.fromEntries(
         given.map(([column, value]) => {
-          const at = attempt(() => held!.column(column))!;
+          const at = attempt(() => known!.column(column))!;
           // A column may be newer than the app's schema. Its rows have it all the same, and `{...row}` writes it.
-          const heldType = held?.types[at];
+          const knownType = known?.types[at];
           const type =
-            markedType(row, column, value) ?? held?.readAs(row, column, value) ?? own(columns, column) ?? heldType;
+            markedType(row, column, value) ?? known?.readAs(row, column, value) ?? own(columns, column) ?? knownType;
           if (type) labels.push([column, labelOf(type)]);
           const json = holdsJson(type);
           // The row may have no key yet, or not fit the replica. A node will say if that is wrong.
           const before =
             originOf(row, column) ??
-            (json ? attempt(() => storedIn(heldType!, held!.lastKnown(held!.idIn(row), at))) : undefined);
+            (json ? attempt(() => storedIn(knownType!, known!.lastKnown(known!.idIn(row), at))) : undefined);
           if (json && !before && name !== "insert") (keep ??= []).push(column);
           return [column, writtenLiteral(type, value, before)];
         }),

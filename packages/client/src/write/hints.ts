@@ -49,15 +49,15 @@ function unchangedFields(
     for (const object of objects) {
       // A row that is not held rules out all its fields, so few lookups can fail.
       if (!unchanged.some((field) => Object.hasOwn(object, field)) || !has(object, key)) continue;
-      let held: Fields | undefined;
+      let shown: Fields | undefined;
       try {
         // The app may have edited the value that it was given, so this makes a new one.
         if (has(object, whole))
-          held = encodeArgs(table.pick(rowOf(table.idIn(decodeArgs(object) as object))!)) as Fields;
+          shown = encodeArgs(table.pick(rowOf(table.idIn(decodeArgs(object) as object))!)) as Fields;
       } catch {
         // The device has no such row.
       }
-      const same = (field: string) => JSON.stringify(object[field]) === JSON.stringify(own(held, field));
+      const same = (field: string) => JSON.stringify(object[field]) === JSON.stringify(own(shown, field));
       unchanged = unchanged.filter((field) => !has(object, [field]) || same(field));
     }
   };

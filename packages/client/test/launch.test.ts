@@ -1,10 +1,10 @@
 import { expect, onTestFinished, test, vi } from "vitest";
-import { newRun } from "../src/write/run.ts";
+import { newLaunch } from "../src/write/launch.ts";
 
 function nameAt(now: number): string {
   const clock = vi.spyOn(Date, "now").mockReturnValue(now);
   onTestFinished(() => clock.mockRestore());
-  return newRun().name();
+  return newLaunch().name();
 }
 
 test.for([1960, 1970, 2027, 2084])("a run's name does not look old in %i", (year) => {

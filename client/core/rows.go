@@ -49,8 +49,8 @@ func compareItems(a, b replica.Item) int {
 	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
 }
 
-// heldRows is the replica, with what lets a node resume it.
-type heldRows struct {
+// syncedRows is the replica, with what lets a node resume it.
+type syncedRows struct {
 	driver   *driver
 	schema   schema
 	replica  *replica.Replica // nil before the first patch
@@ -60,7 +60,7 @@ type heldRows struct {
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
 }
 
-func (h *heldRows) confirmed() iter.Seq2[replica.Item, []byte] {
+func (h *syncedRows) confirmed() iter.Seq2[replica.Item, []byte] {
 	if h.replica == nil {
 		return func(func(replica.Item, []byte) bool) {}
 	}
@@ -68,7 +68,7 @@ func (h *heldRows) confirmed() iter.Seq2[replica.Item, []byte] {
 }
 
 // offer describes the replica for a hello, in the shorter of two ways. With neither, the hello asks for a reset.
-func (h *heldRows) offer() (*protocol.Held, protocol.Content) {
+func (h *syncedRows) offer() (*protocol.Held, protocol.Content) {
 	if h.replica == nil || h.distrust {
 		return nil, nil
 	}
@@ -98,7 +98,7 @@ func (h *heldRows) offer() (*protocol.Held, protocol.Content) {
 }
 
 // showsAnyOf reports false if the replica has no row that could be in a query's answer.
-func (h *heldRows) showsAnyOf(query json.RawMessage) bool {
+func (h *syncedRows) showsAnyOf(query json.RawMessage) bool {
 	var root struct {
 		From      string
 		Aggregate json.RawMessage
@@ -106,8 +106,8 @@ func (h *heldRows) showsAnyOf(query json.RawMessage) bool {
 	return h.replica != nil && (json.Unmarshal(query, &root) != nil || root.Aggregate != nil || h.replica.HasConfirmed(root.From))
 }
 
-// holds reports whether the rows that a node is about to keep are the ones that it means.
-func (h *heldRows) holds(v *protocol.Verify) bool {
+// verifies reports whether the rows that a node is about to keep are the ones that it means.
+func (h *syncedRows) verifies(v *protocol.Verify) bool {
 	if v.Digest == nil {
 		return v.Holds(h.fingerprints())
 	}
@@ -123,7 +123,7 @@ func (h *heldRows) holds(v *protocol.Verify) bool {
 
 // content describes the replica. Two rows that a brief content cannot tell apart would both be sent again, which
 // happens under up to one salt in eight, so it then draws another.
-func (h *heldRows) content(brief bool) protocol.Content {
+func (h *syncedRows) content(brief bool) protocol.Content {
 	const mostDraws = 4
 	for draws := 1; ; draws++ {
 		fingerprints := h.fingerprints()
@@ -136,14 +136,14 @@ func (h *heldRows) content(brief bool) protocol.Content {
 	}
 }
 
-func (h *heldRows) fingerprints() []uint64 {
+func (h *syncedRows) fingerprints() []uint64 {
 	if h.replica == nil {
 		return nil
 	}
 	return h.replica.Fingerprints()
 }
 
-func (h *heldRows) apply(w *protocol.Welcome, p *protocol.Patch) error {
+func (h *syncedRows) apply(w *protocol.Welcome, p *protocol.Patch) error {
 	if !p.Reset && w.SchemaID == h.schema.id {
 		moved, err := h.replica.Apply(p)
 		if err == nil {

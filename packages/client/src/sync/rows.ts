@@ -1,6 +1,6 @@
 /**
  * The confirmed rows as the session knows them, which is a little ahead of what is stored and shown. It checks each
- * patch before anything else sees it, and tells a node what the replica holds.
+ * patch before anything else sees it, and tells a node what the replica has.
  */
 import { attempt } from "../attempt.ts";
 import { Reader, detach, forEachItem, fromText, hash, item, type Bytes } from "../replica/bytes.ts";
@@ -27,7 +27,7 @@ interface Description {
   readonly rows: readonly Entry[];
 }
 
-export class Held {
+export class SyncedRows {
   readonly layout: string;
   /** Of all rows together. */
   bytes = 0;
@@ -99,8 +99,8 @@ export class Held {
   }
 
   /** Returns the rows that are kept under another layout: those of the tables that have not changed. */
-  migrate(layout: string, step: number): Held {
-    const next = new Held(layout, step);
+  migrate(layout: string, step: number): SyncedRows {
+    const next = new SyncedRows(layout, step);
     for (const { table, row } of this.#rows.values()) {
       const kept = next.#tables.get(table.id);
       if (kept && kept.revision === table.revision) next.put(table.id, row, step);
@@ -212,8 +212,8 @@ export class Held {
   }
 
   /** Returns the rows that a patch by content keeps under another layout, where a table may have another id. */
-  carryOver(kept: Bytes, brief: boolean, layout: string, step: number): Held {
-    const next = new Held(layout, step);
+  carryOver(kept: Bytes, brief: boolean, layout: string, step: number): SyncedRows {
+    const next = new SyncedRows(layout, step);
     const ids = new Map(parseLayout(layout).map((table) => [table.name, table.id]));
     this.#content(brief).rows.forEach(({ table, row }, place) => {
       if (hasBit(kept, place)) next.put(ids.get(table.name)!, row, step);
@@ -225,7 +225,7 @@ export class Held {
   offer(brief: boolean): { held?: object; content?: string } {
     const size = contentSize(this.#all().length, brief);
     if (size > MAX_CONTENT_BYTES) return {};
-    const list = (held: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === held).join("");
+    const list = (has: boolean) => [...this.#moved.keys()].filter((key) => this.#rows.has(key) === has).join("");
     const [gained, lost] = [list(true), list(false)];
     if (!this.recorded || gained.length + lost.length > size) return { content: this.content(brief) };
     return {
@@ -239,7 +239,7 @@ export class Held {
     return (name) => (tables ??= new Set(this.#all().map(({ table }) => table.name))).has(name);
   }
 
-  /** The held row that has the same key as another, if there is one. */
+  /** The row that has the same key as another, if there is one. */
   latest(table: number, row: Bytes): Entry | [] {
     // The other row may be of another layout, or a guess in a table that no node has described.
     return attempt(() => this.#rows.get(item(table, this.#keyCells(table, row)))) ?? [];
