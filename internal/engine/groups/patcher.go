@@ -47,7 +47,7 @@ func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
 	t := &p.timer
 	t.prompt = t.prompt || !bulk
 	t.concerns(arrived)
-	switch at := max(p.hub.Pacer.Change(arrived, &t.rhythm), p.hub.now(), t.restsUntil); {
+	switch at := max(p.hub.Pacer.Change(arrived, bulk, &t.rhythm), p.hub.now(), t.restsUntil); {
 	case t.due == 0:
 		t.burst = bulk && !p.awaitsPromptNews()
 		p.sendAt(at)

@@ -90,8 +90,15 @@ func (p Pacer) Delay() time.Duration { return p.delay }
 func (p Pacer) SparesForCrowd() bool { return p.crowd }
 
 // Change notes a change in a client's rhythm, and returns when it is due. That may be in the past.
-func (p Pacer) Change(arrived time.Duration, r *Rhythm) time.Duration {
-	if r.note(arrived); r.mean() > p.within {
+//
+// A burst, which very many clients get together, waits long enough for the cores and the link. So a client's first in a
+// while is due at once, and takes its other changes along. That costs it at most one more patch in a second.
+func (p Pacer) Change(arrived time.Duration, burst bool, r *Rhythm) time.Duration {
+	rare := burst && arrived-r.lastBurst > quiet
+	if burst {
+		r.lastBurst = arrived
+	}
+	if r.note(arrived); r.mean() > p.within || rare && !p.crowd {
 		return arrived
 	}
 	return p.Unhurried(arrived)
@@ -124,8 +131,8 @@ func (r *Rate) Note(now time.Duration, total int64) float64 {
 
 // Rhythm is how often one client's rows change. It does not depend on whether they are delayed. The zero Rhythm is quiet.
 type Rhythm struct {
-	last  time.Duration
-	haste time.Duration // by how much the running mean of the time between changes is less than quiet
+	last, lastBurst time.Duration
+	haste           time.Duration // by how much the running mean of the time between changes is less than quiet
 }
 
 func (r *Rhythm) mean() time.Duration { return quiet - r.haste }

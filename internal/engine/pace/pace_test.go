@@ -66,7 +66,7 @@ func delayedOf(t *testing.T, p Pacer, meanGap time.Duration) float64 {
 	random, now, delayed := rand.New(rand.NewPCG(1, 2)), time.Hour, 0
 	for range changes {
 		now += time.Duration(random.ExpFloat64() * float64(meanGap))
-		if due := p.Change(now, &r); due < now || due > now+p.Delay() || due > now && due%Beat != 0 {
+		if due := p.Change(now, false, &r); due < now || due > now+p.Delay() || due > now && due%Beat != 0 {
 			t.Fatalf("a change of %v is due at %v", now, due)
 		} else if due > now {
 			delayed++
@@ -93,6 +93,24 @@ func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
 	} {
 		if delayed := delayedOf(t, c.Pacer, c.gap); delayed < c.least || delayed > c.most {
 			t.Errorf("%s: %.3f are held", name, delayed)
+		}
+	}
+}
+
+func TestOnlyARareBurstIsDueAtOnceAndNotBesideACrowd(t *testing.T) {
+	for _, c := range []struct {
+		Load
+		gap     time.Duration
+		delayed bool
+	}{
+		{Load{Link: 1}, 5 * time.Second, false}, {Load{Link: 1}, quiet / 4, true}, {Load{Link: 1, Crowd: true}, 5 * time.Second, true},
+	} {
+		var r Rhythm
+		p, now := New(DefaultBudget, c.Load, 20_000), time.Hour
+		p.Change(now-c.gap, true, &r)
+		p.Change(now-Beat, false, &r)
+		if due := p.Change(now, true, &r); due > now != c.delayed {
+			t.Errorf("%+v: it is delayed for %v", c, due-now)
 		}
 	}
 }
