@@ -98,6 +98,7 @@ func (s *Server) runHeartbeats() {
 	l := heartbeatLoop{Server: s, step: s.heartbeats.round / roundSlices, at: uptime()}
 	for all := []*session(nil); ; clear(all) {
 		all = s.sessions.appendAll(all[:0])
+		cores.Serving(len(all))
 		for i := range roundSlices {
 			if !l.awaitSlice() {
 				return

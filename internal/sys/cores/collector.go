@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +43,8 @@ func runtimeRoom(live uint64, governed bool) uint64 {
 
 // SpaceCollections sets the collector's pace anew after each collection, unless the operator has set it.
 func SpaceCollections() {
-	// Setting GOGC above garbagePercent makes collections rarer. The node does not, because that takes memory for each client
-	// and gains at most a twentieth of its processor time. Set it if memory is to spare. See journal/1001-the-collector.md.
+	// Setting GOGC to 200 or more makes collections rarer. The node does not, because that takes memory for each client
+	// and gains at most a fortieth of its processor time. Set it if memory is to spare. See journal/1001-the-collector.md.
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -57,11 +58,9 @@ func setPace() {
 	metrics.Read(live)
 	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
 	heap := max(live[0].Value.Uint64(), leastHeap)
-	room := runtimeRoom(heap, governed.Load())
-	if isCrowded() {
-		room += crowdRoom(heap, mapped.Room())
-	}
-	debug.SetGCPercent(int(100 * room / heap))
+	served, spare := uint64(clients.Load()), sync.OnceValue(mapped.Room)
+	lent.Store(loan(heap, served, false, spare))
+	debug.SetGCPercent(int(100 * (runtimeRoom(heap, governed.Load()) + loan(heap, served, isCrowded(), spare)) / heap))
 }
 
 // collector starts the collections.
@@ -100,7 +99,7 @@ func (c *collector) due(now time.Duration) bool {
 }
 
 func isDue(garbage, live uint64, since time.Duration) bool {
-	return garbage > presentRoom(live) || since > collectEvery
+	return garbage > presentRoom(live)+lent.Load() || since > collectEvery
 }
 
 // collect takes how many cores the process has used lately.

@@ -45,11 +45,19 @@ func TestANodeAtWorkNeverStopsToGiveMuchMemoryBack(t *testing.T) {
 	}
 }
 
-func TestACrowdPutsCollectionsOffOnlyAsFarAsMemoryIsSpare(t *testing.T) {
-	const live = 300 << 20
-	for spare, want := range map[int64]uint64{64 << 30: 3 * live, 800 << 20: 100 << 20, 0: 0, -1 << 20: 0} {
-		if got := crowdRoom(live, spare); got != want {
-			t.Errorf("with %d MiB spare, it allows %d more", spare>>20, got>>20)
+func TestGarbageIsLentMemoryForClientsAndCrowdsOnlyAsFarAsThatIsSpare(t *testing.T) {
+	const live, mib = 300 << 20, 1 << 20
+	for _, c := range []struct {
+		clients uint64
+		crowded bool
+		spare   int64
+		want    uint64
+	}{
+		{0, false, 64 << 30, 0}, {10 << 10, false, 64 << 30, 120 * mib}, {10 << 10, true, 64 << 30, 120*mib + 3*live},
+		{10 << 10, false, 80 * mib, 10 * mib}, {10 << 10, true, 800 * mib, 100 * mib}, {10 << 10, true, -mib, 0},
+	} {
+		if got := loan(live, c.clients, c.crowded, func() int64 { return c.spare }); got != c.want {
+			t.Errorf("%+v: it lends %d MiB", c, got/mib)
 		}
 	}
 }
