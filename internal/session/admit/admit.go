@@ -38,6 +38,8 @@ const (
 
 	// crowd is far more waiting clients than there are at ordinary times.
 	crowd = 64
+	// The last of a crowd have loaded when fewLoading are left, or at the latest after lastLoads.
+	fewLoading, lastLoads = 8, time.Second
 
 	// LeastRetry is the soonest that a client which was turned away comes back.
 	LeastRetry = 250 * time.Millisecond
@@ -104,6 +106,7 @@ type Controller struct {
 	review         *time.Timer
 	reviewing      bool
 
+	crowdedAt time.Time     // when HasCrowd last found one waiting
 	entered   int           // the Places that have not joined
 	behindOwn int           // those of them that wait only for other sockets of their own user
 	loadTime  time.Duration // a running mean of how long a turn to load lasts
@@ -276,7 +279,18 @@ func (c *Controller) competing() int {
 }
 
 // HasCrowd reports whether far more arrivals wait than do at ordinary times.
-func (c *Controller) HasCrowd() bool { return c.competing() > crowd }
+//
+// A crowd lasts until the last of it have loaded. All that was put off begins at its end, and would hold those up.
+func (c *Controller) HasCrowd() bool {
+	waiting := c.competing()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if waiting > crowd {
+		c.crowdedAt = time.Now()
+		return true
+	}
+	return c.out[load] > fewLoading && time.Since(c.crowdedAt) < lastLoads
+}
 
 // FirstWait returns how long the first client in the queue has waited to load. Neither strangers nor users who keep asking count.
 func (c *Controller) FirstWait() time.Duration {

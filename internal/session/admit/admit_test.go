@@ -261,3 +261,33 @@ func TestAUserWhoKeepsAskingIsPassedButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdLastsUntilItsLastHaveLoadedButNotForLong(t *testing.T) {
+	for _, slow := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t)
+			if r.arrive(r.cfg.Loading); r.HasCrowd() {
+				t.Error("clients that load without having waited count as a crowd")
+			}
+			r.arrive(crowd + 1)
+			for range crowd + 1 {
+				if !r.HasCrowd() {
+					t.Fatalf("the crowd is over with %+v", r.Counts())
+				}
+				(<-r.loading).Loaded()
+				synctest.Wait()
+			}
+			for ; !slow && r.Counts().Loading > fewLoading; (<-r.loading).Loaded() {
+				if !r.HasCrowd() {
+					t.Fatalf("the crowd is over with %+v", r.Counts())
+				}
+			}
+			if slow {
+				time.Sleep(lastLoads)
+			}
+			if r.HasCrowd() {
+				t.Errorf("the crowd goes on with %+v", r.Counts())
+			}
+		})
+	}
+}
