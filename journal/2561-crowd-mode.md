@@ -29,3 +29,6 @@ We first let the node serve handshakes in order for 6 s, to match. That failed t
 ## Measured
 
 [2563](2563-longer-delays-under-load.md) has the runs of each design.
+
+**A crowd must outlast its queue.** At first it ended when fewer than 64 waited. The collection that had been put off then began while the last 96 were loading, and they took 0.6 s: 99% were current after 4.4 s, and all after 5.2.
+A crowd now lasts until at most eight are loading, or for a second.

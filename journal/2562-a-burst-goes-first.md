@@ -15,3 +15,17 @@ The first two figures are from a trial with six phases each.
 A change stops waiting after 300 ms. At 600 ms the node would count as late, and refuse the spare sockets by which a silent machine's clients arrive.
 
 On a simulated link, beside 5,000 to 28,000 changes a second, the burst takes at most 370 ms, and no change over 400 (`burst_test.go`). [2563](2563-longer-delays-under-load.md) has the lab's runs.
+
+## In the lab
+
+Tallyboard at scale 0.2, with 13,333 clients, 1,000 commits a second, TLS, and `--link-packets 30000`. A node with three cores paces itself to 24,000 writes a second, so the floor is 416 ms.
+Each figure is one run of five tries on a shared machine. Clients checked their digests, but no state was compared with SQL.
+
+| | hot row: median; worst, ms | commit p99 | open p99 |
+|---|--:|--:|--:|
+| half of each batch | 693; 748 | 596 | 67 |
+| the burst before later changes | 546; 579 | 470 | 64 |
+| … with a delay of 100 ms and ticks of 25 | 583; 591 | 512 | 68 |
+| … and a client's first burst in a second due at once | 523; 529 | 501 | 61 |
+
+The last rule came from the third row. On a busy link every client is delayed, and that came on top of the burst's own wait. Exempting all bursts would undo the merging for apps whose shared rows change several times a second.
