@@ -71,6 +71,8 @@ That leaves a snapshot taken in a busy line, whose clock goes back too. We tried
 | When the clock is corrected later, withdraw the recent lines. | A machine that was only paused looks the same, and would have good writes held. |
 | Fresh randomness in each fence, folded into one hash. | The database must tell whether a given link is in its chain, and cannot without keeping something of each link. |
 | A line for each fence, or a few random bits kept for each. | Exact, if the kernel reseeds its generator. But a busy tailer would leave up to 43 million records a day, for as long as a device may stay offline, and each patch would need a new line. |
+| An accumulator of the fences' randomness, of constant size. | A proof of membership changes with each later fence, and the device that needs it is offline. |
+| The commit's timestamp as the randomness, which differs even if the kernel's generator goes back. | It solves the reseeding, and needs the same record of each fence. |
 
 So it is a known issue, with a test. It needs a device that was last updated in the minute after the snapshot.
 

@@ -24,6 +24,17 @@ It costs 1 ms at a table's first change, and 17 to 25 ms at a migration with 1,0
 We first asked only whether the restored table was empty. Our own test defeated that, since its app inserts a row before `levada resume`.
 A dump makes a table's indexes after its rows, so now only rows that are at least as old as the first index count. A restore in two steps makes the indexes first. The list itself shows which kind it was, and after that kind any row counts.
 
+We later tried again, on paper, to tell the dump's rows from those that the app inserts before the indexes are made.
+
+| option | why not |
+|---|---|
+| Record a witness row of each table. | The app's new row can have its key and its values, and any update or delete of the witness would hold all writes. |
+| Record each table's count of rows with the fence. | The dump's snapshot is later than its fence, so the count is only a bound, and the app can insert as many. |
+| Compare the rows' transaction with that of a table of ours that is loaded last. | A parallel restore has no last table, and the app can insert before it. |
+| A `CHECK` on the app's tables, which is there before the rows, and notes who loads them. | Every write of the app would pay, and only a guess tells a restore's session from the app's. |
+
+The two databases can be the same in every row, so no rule at `levada resume` is exact.
+
 ## What is left
 
 - A row that the app inserts while the restore is still running looks like the dump's ([OP40](bugs/OP40-an-insert-hides-omitted-rows.md)). The procedure stops the app first.
