@@ -140,7 +140,8 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 	}
 	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
 		part, whole := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
-		if s.note(whole); part > 0 || time.Now().Before(s.aloneUntil) { // then the fault was its own
+		blamed := time.Now().Before(s.aloneUntil)
+		if s.note(whole); part > 0 || blamed {
 			return part
 		}
 	}

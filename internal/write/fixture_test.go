@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"encoding/json"
 	"log/slog"
 	"testing"
@@ -105,6 +106,7 @@ func newFixture(t *testing.T, ddl ...string) *fixture {
 // node returns a Writer that shares nothing with the others but the database.
 func (f *fixture) node(config Config) *Writer {
 	config.URL, config.Log = f.url, slog.New(slog.DiscardHandler)
+	config.sharedFor = cmp.Or(config.sharedFor, time.Minute) // a busy machine must not break up a group
 	w, err := New(config)
 	if err != nil {
 		f.Fatal(err)

@@ -184,6 +184,11 @@ func repeatableState(err error) string {
 	return ""
 }
 
+func timedOut(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == "57014"
+}
+
 // lacksPrivilege reports whether Postgres has denied the write's own statement, which it does whatever the rows are.
 func lacksPrivilege(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,6 +42,7 @@ type group struct {
 
 	// These are set before done is closed.
 	took    time.Duration // if it was saved
+	overran time.Duration // if it gave up at its deadline
 	culprit *batch        // in one of whose writes it has failed, if that is known
 }
 
@@ -67,7 +69,7 @@ func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(c
 		own.stayAlone(aloneTime)
 	}
 	if g.took == 0 {
-		return 0, 0
+		return 0, g.overran
 	}
 	return g.took/time.Duration(len(g.members)) + 1, g.took
 }
@@ -84,7 +86,11 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 		if g.hasLostMember() {
 			return errUnfit
 		}
-		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), sqlgen.Manner{Hopeful: true, Shared: true}, writes...)
+		how := sqlgen.Manner{Hopeful: true, Shared: true}
+		if len(g.members) > 1 {
+			how.Deadline = cmp.Or(w.config.sharedFor, batchTime)
+		}
+		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), how, writes...)
 		if a.statements = runnable(statements...); statements == nil {
 			return errUnfit
 		}
@@ -93,6 +99,9 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	switch {
 	case r.err == nil:
 		g.took = r.took
+	case timedOut(r.err) && len(g.members) > 1: // the statement that ran out of time need not be the slow one
+		g.overran = max(r.took, batchTime+1)
+		return false
 	case noteActive(g.policy, statements, r):
 	case len(statements) > r.failed && r.failed > 0 && statements[r.failed].Write > 0:
 		g.blame(statements[r.failed].Write)

@@ -61,7 +61,7 @@ type Config struct {
 
 	Log *slog.Logger
 
-	giveUpAfter, giveUpAloneAfter, heldReview time.Duration // in place of their defaults
+	giveUpAfter, giveUpAloneAfter, heldReview, sharedFor time.Duration // in place of their defaults
 }
 
 // Writer runs the writes of all of a node's sockets.

@@ -70,18 +70,23 @@ func (k *writeKind) rowOf(user int) int {
 	return map[string]int{"item": user, "hot": 1}[k.table]
 }
 
+// row is that of a user's nth write.
+func (k *writeKind) row(user, n int) client.Values {
+	if id := k.rowOf(user); id != 0 {
+		return client.Values{"id": id, "n": -n}
+	}
+	return client.Values{"tenant": user, "n": -n}
+}
+
+func (k *writeKind) args(user, n int) object { return object{"table": k.table, "row": k.row(user, n)} }
+
 func (k *writeKind) write(c *client.Client, user int) *client.Write {
 	k.made[user]++
-	row, id := client.Values{"n": -k.made[user]}, k.rowOf(user)
-	if id == 0 {
-		row["tenant"] = user
-	} else {
-		row["id"] = id
-	}
+	row := k.row(user, k.made[user])
 	switch {
 	case *mutators:
-		return must(c.Mutate("save", object{"table": k.table, "row": row}))
-	case id == 0:
+		return must(c.Mutate("save", k.args(user, k.made[user])))
+	case k.rowOf(user) == 0:
 		insert, _ := client.InsertNew(k.table, "id", row)
 		return must(c.Write(insert))
 	}

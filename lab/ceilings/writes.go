@@ -3,12 +3,15 @@
 package main
 
 import (
+	"bytes"
 	"embed"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -52,7 +55,7 @@ func writes(s *stack) {
 	watched := []*process{node}
 	s.generate()
 	if *mutators {
-		watched = append(watched, s.backend(url))
+		watched = append(watched, s.backend(url, 22))
 	}
 	clients := readers(node, *writers)
 
@@ -114,6 +117,36 @@ func writes(s *stack) {
 	fmt.Printf("pgbench with one connection: %.0f a second\n", s.pgbench(url, k, 1))
 	rate, floor := float64(saved.Load())/took, s.pgbench(url, k, 16)
 	fmt.Printf("Levada %.0f writes/s / pgbench %.0f = %.2f\n", rate, floor, rate/floor)
+	if *drizzle {
+		floor = s.plainBackend(k, url)
+		fmt.Printf("Levada %.0f writes/s / a plain backend %.0f = %.2f\n", rate, floor, rate/floor)
+	}
+}
+
+// plainBackend returns the rate of the same transactions without Levada. As many are posted at once as a node would. The process
+// is a new one, since Node slows all promises once a mutator has run.
+func (s *stack) plainBackend(k *writeKind, url string) float64 {
+	const atOnce, offset = 64, 23
+	backend := s.backend(url, offset)
+	poster := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: atOnce}}
+	var saved atomic.Int64
+	load := func(lasts time.Duration) float64 {
+		saved.Store(0)
+		end := time.Now().Add(lasts)
+		return parallel(atOnce, func(i int) {
+			for ; time.Now().Before(end); saved.Add(1) {
+				body := must(json.Marshal(k.args(i%*writers+1, int(saved.Load()))))
+				response := must(poster.Post("http://"+addr(offset)+"/floor", "application/json", bytes.NewReader(body)))
+				must(io.Copy(io.Discard, response.Body))
+				check(response.Body.Close())
+			}
+		})
+	}
+	load(4 * time.Second) // so that its code is compiled too
+	used, postgres := meter(backend), s.backendsCPU()
+	took := load(time.Duration(*seconds) * time.Second)
+	fmt.Printf("a plain backend:%s; Postgres used %.0f µs for each write\n", used(), (s.backendsCPU()-postgres)*1e6/float64(saved.Load()))
+	return float64(saved.Load()) / took
 }
 
 // generate makes the folder an app with a schema.
@@ -131,11 +164,11 @@ func (s *stack) generate() {
 //go:embed writesapp
 var writesApp embed.FS
 
-func (s *stack) backend(url string) *process {
-	p := s.start("backend", *levadaCPUs, "node", s.dir+"/backend.mjs", url, "m"+secret, strconv.Itoa(*basePort+22), *isolation,
+func (s *stack) backend(url string, offset int) *process {
+	p := s.start("backend", *levadaCPUs, "node", s.dir+"/backend.mjs", url, "m"+secret, strconv.Itoa(*basePort+offset), *isolation,
 		strconv.FormatBool(*drizzle))
 	until(func() bool {
-		conn, err := net.Dial("tcp", addr(22))
+		conn, err := net.Dial("tcp", addr(offset))
 		return err == nil && conn.Close() == nil
 	})
 	return p

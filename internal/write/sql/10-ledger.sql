@@ -79,9 +79,10 @@ BEGIN
   ELSIF rejection IS NULL AND (entries->-1->'id')::bigint <= settled THEN
     RETURN jsonb_build_array(jsonb_build_object('id', entries->-1->'id', 'code', 'restored'));
   END IF;
-  known := jsonb_build_object('settled', settled);
-  unseen := jsonb_path_query_array(entries, '$[*] ? (@.id > $settled)', known);
-  IF {{most_result_bytes}} / 2 <= octet_length(jsonb_path_query_array(unseen, '$[*] ? (@.code == "saved")')::text)
+  unseen := jsonb_path_query_array(entries, 'strict $[*] ? (@.id > $settled)', jsonb_build_object('settled', settled));
+  -- Results are JSON, so to print them at most doubles their size.
+  IF {{most_result_bytes}} / 4 <= pg_column_size(unseen)
+    AND {{most_result_bytes}} / 2 <= octet_length(jsonb_path_query_array(unseen, '$[*] ? (@.code == "saved")')::text)
     OR rejection IS NOT NULL AND {{most_rejections}} <= jsonb_array_length(unseen)
   THEN
     RETURN NULL;
@@ -90,7 +91,7 @@ BEGIN
   THEN
     rejection := rejection #- '{0,message}';
   END IF;
-  known := jsonb_path_query_array(entries, '$[*] ? (@.id <= $settled).id', known)->-1; -- entries are in the order of their ids
+  known := entries->(-1 - jsonb_array_length(unseen))->'id'; -- entries are in the order of their ids
   RETURN CASE WHEN known IS NULL THEN '[]' ELSE jsonb_build_array(jsonb_build_object('id', known, 'code', 'restored')) END
     || unseen || coalesce(rejection, '[]');
 END $$;
@@ -108,9 +109,14 @@ CREATE OR REPLACE FUNCTION levada.next_list(entries jsonb, settled bigint, rejec
 RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
   own   CONSTANT text := coalesce(nullif(split_part(runs, '.', 2), ''), '-');
-  head  jsonb := '[]';
-  named text := '-';
+  head  jsonb;
+  named text;
 BEGIN
+  IF rejection IS NULL AND entries->-1->>'code' = 'runs' AND split_part(entries->0->>'message', ' ', 1) = own THEN
+    RETURN entries; -- as for most writes
+  END IF;
+  head := '[]';
+  named := '-';
   IF entries->0->>'code' = 'runs' THEN
     head := jsonb_build_array(entries->0);
     named := entries->0->>'message';
@@ -141,11 +147,9 @@ DECLARE
   expired boolean;
   unused  text; -- an assignment is evaluated with no executor, unlike PERFORM
 BEGIN
-  unused := levada.commit_durably();
-
   -- A client can have seen its last write settled before a query here sees it, and nothing below would wait for that
   -- commit. Its lock goes only once it is visible. The first key spells "leva".
-  unused := pg_advisory_xact_lock(x'6c657661'::int, hashtext(who))::text;
+  unused := concat(levada.commit_durably(), pg_advisory_xact_lock(x'6c657661'::int, hashtext(who)));
 
   UPDATE levada.ledger
   SET last = upto, touched = greatest(touched, now()),
@@ -249,43 +253,54 @@ DECLARE
 BEGIN
   verdict := levada.expect_seal()::text;
   IF number IS NOT NULL THEN
-    PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
-    PERFORM pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker)); -- "levo"
-    SELECT coalesce(
-      (SELECT last FROM levada.origin WHERE owner = whose AND run = maker),
-      (SELECT number FROM levada.origin_horizon WHERE owner = whose AND run >= maker AND NOT starts_with(maker, 'zz_')))
-    INTO reached;
+    verdict := concat(pg_advisory_xact_lock(x'6c657661'::int, hashtext(who)),
+      pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker))); -- "levo"
+    SELECT last INTO reached FROM levada.origin WHERE owner = whose AND run = maker;
+    IF NOT FOUND THEN
+      SELECT number INTO reached FROM levada.origin_horizon WHERE owner = whose AND run >= maker AND NOT starts_with(maker, 'zz_');
+    END IF;
   END IF;
   verdict := levada.objection(whose, origin, number <= reached, coalesce(premise, '{}'), fails => rejection IS NOT NULL);
-  IF verdict IS NOT NULL AND rejection IS NULL THEN
-    RETURN verdict;
-  ELSIF verdict <> rejection->0->>'code' THEN
-    rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', verdict,
-      'message', CASE verdict WHEN 'held' THEN '{{held_message}}' ELSE '{{restored_message}}' END));
+  IF verdict IS NOT NULL THEN
+    IF rejection IS NULL THEN
+      RETURN verdict;
+    ELSIF verdict <> rejection->0->>'code' THEN
+      rejection := jsonb_build_array(jsonb_build_object('id', id, 'code', verdict,
+        'message', CASE verdict WHEN 'held' THEN '{{held_message}}' ELSE '{{restored_message}}' END));
+    END IF;
   END IF;
   verdict := levada.advance(who, id, id + more, settled, issued, rejection, whose, most_rows, runs);
-  IF verdict = 'ok' AND rejection IS NOT NULL THEN
-    PERFORM levada.expect_no_restorer(), levada.expect_tables(may_be_gone => true);
-  END IF;
-  IF verdict = 'ok' AND (id + more) % {{forget_ids_every}} <= more THEN
-    PERFORM levada.forget_ids(who, number IS NOT NULL);
+  IF verdict <> 'ok' THEN
+    RETURN verdict;
   END IF;
   origin := set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
-  IF verdict = 'ok' AND number > coalesce(reached, 0) THEN
+  IF (id + more) % {{forget_ids_every}} <= more THEN
+    PERFORM levada.forget_ids(who, number IS NOT NULL);
+  END IF;
+  IF number > coalesce(reached, 0) THEN
     INSERT INTO levada.origin (owner, run, last) VALUES (whose, maker, greatest(number, last_number))
     ON CONFLICT (owner, run) DO UPDATE SET last = excluded.last;
   END IF;
-  IF verdict = 'ok' AND (number - 1 > coalesce(reached, 0) OR number <= reached AND premise ? 'retry') THEN
+  IF number - 1 > coalesce(reached, 0) OR number <= reached AND premise ? 'retry' THEN
     PERFORM levada.note_skipped(whose, maker, coalesce(reached, 0), number);
   END IF;
-  IF verdict = 'ok' AND rejection->0->>'code' = 'held' THEN
-    PERFORM levada.note_held(whose, origin) WHERE number IS NOT NULL;
-    RETURN 'held';
-  ELSIF verdict = 'ok' AND premise ? 'retry' THEN
+  IF rejection IS NOT NULL THEN
+    PERFORM levada.expect_no_restorer(), levada.expect_tables(may_be_gone => true);
+    IF rejection->0->>'code' = 'held' THEN
+      PERFORM levada.note_held(whose, origin) WHERE number IS NOT NULL;
+      RETURN 'held';
+    END IF;
+  END IF;
+  IF premise ? 'retry' THEN
     DELETE FROM levada.held h WHERE owner = whose AND h.origin = advance_from.origin;
   END IF;
   RETURN verdict;
 END $$;
+
+-- keep_deadline gives the next statements of a shared transaction what is left of its time, and enough for a quick one in any case.
+CREATE OR REPLACE FUNCTION levada.keep_deadline(ms int) RETURNS text LANGUAGE sql
+RETURN set_config('statement_timeout',
+  greatest(5, (ms - 1000 * date_part('epoch', clock_timestamp() - transaction_timestamp()))::int)::text, true);
 
 -- hurry has a transaction soon give up on a lock, a slow statement or a long row, since several clients wait for it.
 CREATE OR REPLACE FUNCTION levada.hurry() RETURNS text LANGUAGE sql

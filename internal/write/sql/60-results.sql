@@ -126,6 +126,8 @@ DECLARE
 BEGIN
   IF result->>'matched' = 'true' OR json_typeof(result->'ids') IS DISTINCT FROM 'array' THEN
     RETURN result;
+  ELSIF result->>'ids' = '[]' AND coalesce(guessed, '[]') = '[]' THEN
+    RETURN concat('{"ids":[]', ',"value":' || (result->'value')::text, '}');
   END IF;
   made := levada.undisguised(result->'ids');
   IF jsonb_typeof(guessed) = 'object' THEN -- the ticket is from a node that is yet to be upgraded

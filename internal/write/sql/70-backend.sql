@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION levada.read_ticket(ticket text) RETURNS text[] LANGUA
 DECLARE
   plain CONSTANT text := substr(split_part(ticket, '~', 1), strpos(ticket, '@') + 1);
   parts CONSTANT text[] := string_to_array(plain, ':');
-  whose CONSTANT text[] := CASE WHEN parts[4] ~ '^[0-9]+/' THEN string_to_array(parts[4], '/') END;
+  whose CONSTANT text[] := CASE WHEN starts_with(ltrim(parts[4], '0123456789'), '/') THEN string_to_array(parts[4], '/') END;
 BEGIN
   IF plain !~ '^[0-9]+:[0-9]+:-?[0-9]+:.' THEN
     RAISE EXCEPTION 'levada.claim takes the "ticket" of the request, unchanged';
@@ -26,16 +26,16 @@ RETURN substr(ticket, nullif(strpos(ticket, '@{'), 0) + 1);
 -- limit_time has Postgres end a backend's transaction once the node has stopped waiting for it. The transaction holds its
 -- client's lock, so a backend that froze or lost its power would otherwise stop that client's writes for good.
 -- Shorter limits stay as they are. Postgres has transaction_timeout from version 17.
+CREATE OR REPLACE FUNCTION levada.lower_limit(name text, most int) RETURNS text LANGUAGE sql
+RETURN CASE WHEN current_setting(name, true)::interval NOT BETWEEN interval '1 ms' AND most * interval '1 ms'
+  THEN set_config(name, most::text, true) END;
+
 CREATE OR REPLACE FUNCTION levada.limit_time() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  most CONSTANT int := coalesce(nullif(current_setting('levada.timeout_ms', true), '')::int, {{backend_timeout_ms}});
-  name text;
+  most   CONSTANT int := coalesce(nullif(current_setting('levada.timeout_ms', true), '')::int, {{backend_timeout_ms}});
+  unused CONSTANT text := concat(levada.lower_limit('idle_in_transaction_session_timeout', most),
+    levada.lower_limit('statement_timeout', most), levada.lower_limit('transaction_timeout', most));
 BEGIN
-  FOREACH name IN ARRAY '{idle_in_transaction_session_timeout,statement_timeout,transaction_timeout}'::text[] LOOP
-    IF current_setting(name, true)::interval NOT BETWEEN interval '1 ms' AND most * interval '1 ms' THEN
-      PERFORM set_config(name, most::text, true);
-    END IF;
-  END LOOP;
 END $$;
 
 -- claim and report are all that an app's backend needs, and all that it may call.
@@ -60,9 +60,11 @@ BEGIN
     RAISE lock_not_available USING MESSAGE = 'the node has yet to hear of the latest levada apply, so the write waits';
   END IF;
   -- @levada/server commits with this cursor. It outlives a COMMIT that fails late or is cancelled, and behind a pooler only
-  -- the session's next transaction can close it.
-  IF EXISTS (SELECT FROM pg_cursors WHERE name = 'levada_check') THEN
-    EXECUTE 'CLOSE levada_check';
+  -- the session's next transaction can close it. Only one that has a snapshot declares it.
+  IF levada.has_snapshot() THEN
+    IF EXISTS (SELECT FROM pg_cursors WHERE name = 'levada_check') THEN
+      EXECUTE 'CLOSE levada_check';
+    END IF;
   END IF;
   IF levada.together(ticket) IS NOT NULL THEN
     unused := concat(levada.hurry(), levada.limit_time());
@@ -78,7 +80,7 @@ BEGIN
   END IF;
   unused := concat(levada.limit_time(),
     set_config('{{claims_setting}}', convert_from(decode(split_part(ticket, '~', 5), 'base64'), 'UTF8'), true));
-  IF levada.ticket_part(ticket, 2) IS NOT NULL THEN
+  IF split_part(ticket, '~', 3) <> '' THEN
     PERFORM levada.expect_session(levada.ticket_part(ticket, 2)::text[],
       mark => hashtext(parts[1] || ':' || parts[7]) & x'7fffffff'::int, keeps_failing => split_part(ticket, '~', 6) <> '');
   END IF;

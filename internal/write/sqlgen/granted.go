@@ -38,6 +38,7 @@ type Manner struct {
 	// first, since a role that has other grants instead may go on writing.
 	Denied bool
 
+	Deadline time.Duration // if set, it gives up when it has lasted so long
 	LockWait time.Duration // for how long it waits for a lock, if not for the usual time
 	Mute     []*row.Table  // those of Plain on which Postgres has refused RETURNING too
 	Apart    []*row.Table  // those of Plain whose triggers found a table in use; see apart.go

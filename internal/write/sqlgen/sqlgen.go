@@ -145,7 +145,7 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
 		from := len(t.statements)
 		if i == 0 || !sameClaims(w, writes[i-1]) {
-			t.statements = append(t.statements, showClaims(w.Claims))
+			t.statements, t.timed = append(t.statements, how.timed(showClaims(w.Claims))), true
 		}
 		if rejection := t.add(w, &ids); rejection != nil {
 			return nil, rejection
@@ -170,6 +170,14 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 	return statements, nil
 }
 
+// timed has a SELECT also limit the next statements to what is left until the deadline, if there is one.
+func (m Manner) timed(s Statement) Statement {
+	if m.Deadline > 0 {
+		s.SQL += ", levada.keep_deadline(" + strconv.FormatInt(m.Deadline.Milliseconds(), 10) + ")"
+	}
+	return s
+}
+
 // transaction is what has been compiled so far. To the rules it is one write: each operation is judged in its turn, and
 // what they all rely on must hold to the end.
 type transaction struct {
@@ -179,6 +187,7 @@ type transaction struct {
 	last       *operation
 	entered    []*row.Table // nil while the search path is the trusted one
 	uses       []use
+	timed      bool // the deadline has been looked at since the last operation
 
 	guarded        bool // there is a session rule
 	inSession      bool // its tables are those that were entered last
@@ -213,6 +222,10 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if o.verb == insert && how.Compares { // only then, since it would wait for the tables of its read rule
 			o.read = p.rules.ReadColumns(o.table, o.columns, w.Claims)
 		}
+		if how.Deadline > 0 && !t.timed {
+			t.statements = append(t.statements, how.timed(Statement{SQL: "SELECT" + mark + "NULL", Guards: true}))
+		}
+		t.timed = false
 		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Hopeful
 		o.relies, t.grants.revokes = &t.grants, t.grants.revokes || p.revokes(o)
 		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(p.rules.SessionTables(), o.table))

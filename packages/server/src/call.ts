@@ -39,7 +39,7 @@ export function readCall(text: string, shared = false): Call | undefined {
   try {
     const call = JSON.parse(text) as Call;
     if (typeof call.mutator !== "string" || (!shared && typeof call.ticket !== "string")) return undefined;
-    const exact = call.exact ?? (shared ? "" : text);
+    const exact = call.exact ?? (shared || call.more ? "" : text); // a node sends `exact` wherever it is needed
     if (!/\d[\d.]{15}(?![\da-f.]*@)|\d[eE][+-]?\d{3,}\s*[,\]}]/.test(exact)) return call; // a ticket's digits end in "@"
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
     exactClaims.set(Object(claims), Object(parseJson(exact)).claims);

@@ -16,16 +16,20 @@ export type Written = { readonly table: string; readonly deletes: boolean };
 export class Conduct {
   readonly written: Written[] = [];
   plain = true;
+  /** It has begun an operation after its time in a shared transaction was up. */
+  late = false;
   readonly #abandon: (() => void) | undefined;
+  readonly #deadline: number;
   #operations = 0;
 
-  /** A run that shares its transaction is abandoned once it proves not to be plain. */
-  constructor(abandon?: () => void) {
+  /** A run that shares its transaction is abandoned once it proves not to be plain, or is late. */
+  constructor(abandon?: () => void, deadline = Infinity) {
+    this.#deadline = deadline;
     this.#abandon = abandon;
   }
 
   get abandoned(): boolean {
-    return !this.plain && this.#abandon !== undefined;
+    return this.late || (!this.plain && this.#abandon !== undefined);
   }
 
   stray(): void {
@@ -34,6 +38,7 @@ export class Conduct {
   }
 
   noteOperation(): void {
+    this.late ||= Date.now() > this.#deadline;
     if (++this.#operations > mostOperations) this.stray();
   }
 }

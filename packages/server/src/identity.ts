@@ -12,8 +12,8 @@ const become = (login: string, role: string, untilCommit: boolean) =>
  */
 export function asBackend(own: Identity, select: string | undefined): string {
   // This restores even an identity that looks unchanged, since SET LOCAL can hide an earlier SET.
-  return `SELECT set_config('levada.login', current_setting('session_authorization'), true),
-    set_config('levada.role', current_setting('role'), true),
-    ${become(literal(own.login), literal(own.role), false)}${select ? `; ${select}` : ""},
-    ${become("current_setting('levada.login')", "current_setting('levada.role')", true)}`;
+  const becomeOwn = become(literal(own.login), literal(own.role), false);
+  return `SELECT concat(set_config('levada.login', current_setting('session_authorization'), true),
+    set_config('levada.role', current_setting('role'), true), ${becomeOwn}${select ? `); ${select}, concat(` : ","}
+    ${become("current_setting('levada.login')", "current_setting('levada.role')", true)})`;
 }

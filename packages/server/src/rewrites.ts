@@ -313,17 +313,16 @@ export class Rewrites {
    * If `last` fails unless the written tables are `inert`, nothing is deferred. It reads the catalogue, so the check comes first.
    */
   async commit({ oldest, reads }: Snapshot, last: string, tables?: "inert"): Promise<void> {
-    if (!this.#possible) {
-      await this.#session.query(last);
-      return void (await this.#session.forApp("COMMIT"));
-    }
+    if (!this.#possible) return void (await this.#session.commitAfter(last, "COMMIT"));
     const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
     const check = `SELECT pg_catalog.ts_stat(${longLiteral(search)})
       WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
-    if (!tables) await this.#session.query(`${last}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check}`);
+    const declare = `DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check}`;
     // A COMMIT that fails late leaves the cursor, which the connection's next `levada.claim` closes.
-    const commit = tables ? `${check}; ${last}; COMMIT` : "COMMIT; CLOSE levada_check";
-    await this.#session.forApp(commit).catch((error: SearchError) => {
+    const committing = tables
+      ? this.#session.forApp(`${check}; ${last}; COMMIT`)
+      : this.#session.commitAfter(`${last}; ${declare}`, "COMMIT; CLOSE levada_check");
+    await committing.catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
       if (found) this.#repeatFor(JSON.parse(found[1]!));
       if (`${error.where}${error.internalQuery}`.includes(notice)) this.#session.fail(error);

@@ -62,29 +62,33 @@ export async function inSession<T>(
     };
   });
   restart();
-  const connecting = (async () => options.pool.connect())();
-  const opening = connecting.then((connection) => new Session(connection));
-  let started = false;
-  let clean = false;
-  try {
-    const session = await Promise.race([opening, late]);
-    started = true;
-    session.baseline = await Promise.race([baselineOf(options.pool, await connecting, session), late]);
-    const result = await Promise.race([work(session, () => (restart(), session.restartClock())), late]);
-    if (session.skippedStatement) await Promise.race([session.query("SELECT pg_advisory_unlock_all()"), late]);
-    clean = true;
-    return result;
-  } catch (error) {
-    if (error instanceof NeedsRelease) {
-      const session = await opening;
-      const unlock = session.skippedStatement ? "; SELECT pg_advisory_unlock_all()" : "";
-      await Promise.race([session.query(`ROLLBACK${unlock}`), late]);
+  let session: Session | undefined;
+  let [clean, over] = [false, false];
+  async function borrow(): Promise<T> {
+    const connection = await options.pool.connect();
+    const opened = new Session(connection);
+    if (over) return (opened.end(true), late);
+    session = opened;
+    opened.baseline = await baselineOf(options.pool, connection, opened);
+    const unlock = "SELECT pg_advisory_unlock_all()";
+    try {
+      const result = await work(opened, () => (restart(), opened.restartClock()));
+      if (opened.skippedStatement) await opened.query(unlock);
       clean = true;
+      return result;
+    } catch (error) {
+      if (!(error instanceof NeedsRelease)) throw error;
+      await opened.query(opened.skippedStatement ? `ROLLBACK; ${unlock}` : "ROLLBACK");
+      clean = true;
+      throw error;
     }
-    throw error;
+  }
+  try {
+    return await Promise.race([borrow(), late]);
   } finally {
+    over = true;
     clearTimeout(timer);
-    opening.then((session) => session.end(clean || !started)).catch(() => {});
+    session?.end(clean);
   }
 }
 
@@ -134,8 +138,6 @@ export async function runMutator<S extends Schema>(
   return JSON.stringify({ ...reportIds(call.guessed, made), value });
 }
 
-const identity = "current_setting('session_authorization') AS login, current_setting('role') AS role";
-
 /** Its identity is the backend's own, which may use the schema `levada`. */
 export interface Claimed extends Identity, Snapshot {
   /** The database's. */
@@ -160,24 +162,24 @@ export async function claim<S extends Schema>(
   session.claimed = false;
   session.fit = new Fit(session);
   const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation);
-  const count = isolation === "read committed" ? "" : `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; `;
-  // Postgres keeps the time too, in case this process freezes.
+  const hasSnapshot = isolation !== "read committed";
+  const count = hasSnapshot ? `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; ` : "";
+  // Postgres keeps the time too, in case this process freezes. The driver pays for each result and column, so there are few.
   const results = await session
     .query(
-      `${count}BEGIN ISOLATION LEVEL ${isolation};
-       SET LOCAL statement_timeout = ${timeout}; SET LOCAL levada.looks_again = on;
-       SET LOCAL levada.timeout_ms = ${timeout}${holds}${locks}${discard};
-       SELECT current_setting('server_encoding') AS encoding, ${identity},
-         pg_snapshot_xmin(pg_current_snapshot())::text AS oldest,
-         concat(set_config('idle_in_transaction_session_timeout', '${timeout}', true), set_config('bytea_output', 'hex', true),
-           set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)) AS settings,
-         nullif(levada.claim(${literal(ticket)}::text), true)::text AS refused,
-         current_setting('levada.second_look', true) AS look, set_config('lock_timeout', '${lockTimeout}', true)`,
+      `${count}BEGIN ISOLATION LEVEL ${isolation}; SET LOCAL statement_timeout = ${timeout}${holds}${locks}${discard};
+       SELECT to_json(ARRAY[concat(set_config('levada.looks_again', 'on', true), set_config('levada.timeout_ms', '${timeout}', true),
+           set_config('idle_in_transaction_session_timeout', '${timeout}', true), set_config('bytea_output', 'hex', true),
+           set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)),
+         current_setting('server_encoding'), current_setting('session_authorization'), current_setting('role'),
+         ${hasSnapshot ? "pg_snapshot_xmin(pg_current_snapshot())::text" : "''"}, levada.claim(${literal(ticket)}::text)::text,
+         current_setting('levada.second_look', true), set_config('lock_timeout', '${lockTimeout}', true)])::text AS state`,
     )
     .catch(explainClaim);
   const rows = [results].flat().flatMap((result) => result.rows);
-  session.claimed = !rows.at(-1)!.refused;
-  if (session.claimed) return { ...rows[0], ...rows.at(-1) } as unknown as Claimed;
+  const [, encoding, login, role, oldest, granted, look] = JSON.parse(rows.at(-1)!.state as string);
+  session.claimed = granted === "true";
+  if (session.claimed) return { encoding, login, role, oldest, look, reads: rows[0]!.reads } as Claimed;
   await session.query("ROLLBACK");
   return undefined;
 }

@@ -92,6 +92,12 @@ export class Session {
     return this.#inTurn(() => this.#run(query, values, false));
   }
 
+  /** Runs statements of Levada's own and a COMMIT in one round trip. Only a failure before the COMMIT leaves a transaction open. */
+  commitAfter(own: string, commit: string): Promise<QueryResult> {
+    const wasOwn = async (connection: Connection) => connection.query("SELECT").then(() => false, followsFailure);
+    return this.#inTurn(() => this.#run(`${own}; ${commit}`, undefined, wasOwn));
+  }
+
   /** Notes a failure of Levada's own, and returns the error for which the write waits. */
   fail(error: unknown): unknown {
     this.blameless ||= this.trouble === undefined;
@@ -110,14 +116,20 @@ export class Session {
     return result;
   }
 
-  async #run(query: string | QueryConfig, values: unknown[] | undefined, own: boolean): Promise<QueryResult> {
-    if (!this.#connection) throw new RetryLater("the transaction has ended");
+  async #run(
+    query: string | QueryConfig,
+    values: unknown[] | undefined,
+    isOwn: boolean | ((connection: Connection) => Promise<boolean>),
+  ): Promise<QueryResult> {
+    const connection = this.#connection;
+    if (!connection) throw new RetryLater("the transaction has ended");
     this.#busySince = now();
     try {
-      const result = await this.#connection.query(query, values);
+      const result = await connection.query(query, values);
       this.lastError = undefined;
       return result;
     } catch (error) {
+      const own = typeof isOwn === "boolean" ? isOwn : this.#connection !== undefined && (await isOwn(connection));
       this.lastError ??= error;
       this.skippedStatement ||= !own && followsFailure(error);
       if (own ? !followsFailure(error) : isOfLevada(error)) this.fail(error);

@@ -108,11 +108,15 @@ async function recordGreeting(pool: Pool, connection: Connection): Promise<Query
   return statements;
 }
 
+const mostUnsearched = 16;
+
 export class Settings {
   readonly #session: Session;
   readonly #names = new Set(["request.jwt.claims", ...identity]);
   /** What has looked like a name since the last reading. Most is data, so only what Postgres knows joins `#names`. */
   readonly #candidates = new Set<string>();
+  /** The latest statements, with their texts. Most mutators begin no transaction, and so never need them searched. */
+  readonly #unsearched: [text: string, strings: string[]][] = [];
   /** The names of Levada's own. Its triggers may set them inside a transaction, for the commit. */
   #own: string[] | undefined;
 
@@ -123,6 +127,14 @@ export class Settings {
   /** Notes which settings a statement of the app's may make. */
   hear(text: string, values: readonly unknown[] = []): void {
     const strings = values.flat().filter((value) => typeof value === "string");
+    if (this.#unsearched.push([text, strings]) > mostUnsearched) this.#search();
+  }
+
+  #search(): void {
+    for (const [text, strings] of this.#unsearched.splice(0)) this.#searchIn(text, strings);
+  }
+
+  #searchIn(text: string, strings: string[]): void {
     for (const value of strings) if (asValue.test(value)) this.#candidates.add(value.toLowerCase());
     for (const source of [text.replaceAll('"', ""), ...(/set_config/i.test(text) ? [text, ...strings] : [])])
       for (const [, name] of source.matchAll(inText)) this.#candidates.add(name!.toLowerCase());
@@ -136,6 +148,7 @@ export class Settings {
       this.#own = names.filter((name) => name.startsWith("levada."));
       for (const name of names) this.#names.add(name);
     }
+    this.#search();
     const asked = [...this.#names, ...this.#candidates].filter((name) => !name.startsWith("levada."));
     const { rows } = await this.#session.query(valuesOf(`${listed} UNION SELECT unnest($1::text[])`), [asked]);
     const values = toValues(rows);

@@ -45,13 +45,13 @@ export async function runTogether<S extends Schema>(
       conduct = new Conduct(() => {
         reputations.note(call.mutator, false);
         reject(new Error("the mutator is not plain"));
-      });
+      }, Date.now() + longestRunMs);
       runMutator(given, call, session, new Trial(), { conduct }).then(
         (result) => resolve({ result }),
         () => resolve(undefined),
       );
     });
-    if (!ran || !conduct.plain || (session.trouble ?? session.lastError)) return false;
+    if (!ran || conduct.abandoned || (session.trouble ?? session.lastError)) return false;
     for (const use of conduct.written) {
       const key = use.deletes + use.table;
       if (!written.has(key)) written.set(key, { ...use, by: new Set() });

@@ -1,9 +1,10 @@
 import { createClient, queries } from "@levada/client";
+import pg from "pg";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { tokenFor } from "../../client/test/rig.ts";
 import { schema } from "../../client/test/tracker.ts";
-import { RetryLater } from "../src/index.ts";
+import { RetryLater, sql } from "../src/index.ts";
 import { sleep, startBackend } from "./real-backend.ts";
 
 test("a queue that drains is replayed in step with the time that takes, and not once for each write", async () => {
@@ -19,6 +20,20 @@ test("a queue that drains is replayed in step with the time that takes, and not 
   client.setOffline(false);
   await Promise.all(writes.map((write) => write.outcome));
   expect(runs).toBeLessThan(10 * writes.length + 2 * (performance.now() - began));
+});
+
+test("a mutator that runs SQL and returns a value takes no more round trips than a plain transaction", async () => {
+  const { connect, stop } = await startBackend("", { add: (tx) => sql(tx, "SELECT 1 AS n") });
+  onTestFinished(stop);
+  const client = connect(1);
+  const sent = vi.spyOn(pg.Client.prototype, "query");
+  onTestFinished(() => sent.mockRestore());
+  const outcomes = await Promise.all(Array.from({ length: 200 }, () => client.mutate.add!(null).outcome));
+  expect(outcomes).toMatchObject(Array(200).fill({ status: "saved", value: [{ n: 1 }] }));
+  const runs = sent.mock.calls.filter(([query]: any) => query.text === "SELECT 1 AS n");
+  // A connection's settings are read once.
+  const others = sent.mock.calls.filter(([query]) => !String(query).includes("pg_show_all_settings"));
+  expect([runs.length, others.length]).toEqual([200, 3 * 200]);
 });
 
 test("a long queue that is stuck delays nothing that the client is shown", async () => {

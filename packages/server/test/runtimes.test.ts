@@ -32,8 +32,8 @@ test.each<[string, object]>([
       log.push(...((sent.text ?? sent).match(/^(INSERT \w+|SAVEPOINT|ROLLBACK TO)/g) ?? []));
       if (sent.text === "FAIL")
         throw Object.assign(runInContext("new Error()", context), { code: "22012", severity: "ERROR" });
-      const row = { encoding: "UTF8", oldest: "3", login: "app", role: "none" };
-      return { rows: String(sent).includes("AS login") ? [row] : [] };
+      const row = { state: JSON.stringify(["", "UTF8", "app", "none", "3", "true", null]) };
+      return { rows: String(sent).includes("AS state") ? [row] : [] };
     };
     const handler = createMutatorHandler({
       schema: {},

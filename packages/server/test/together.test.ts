@@ -116,3 +116,18 @@ test("work that a sharing mutator leaves running reaches no other write, and doe
   expect(await rig.saved("SELECT n FROM entry ORDER BY id")).toEqual(upTo(70).map(String));
   expect(Number(await rig.saved("SELECT count(DISTINCT xmin::text) FROM entry"))).toBeLessThan(70);
 });
+
+test("a slow mutator gives up a shared transaction at its next operation", async () => {
+  const slow = `${ddl}; CREATE FUNCTION slow(n int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS
+      'BEGIN PERFORM pg_sleep(0.1) WHERE n = 60; RETURN true; END'; ALTER TABLE entry ADD CHECK (slow(n))`;
+  const { rig, connect } = await startWorldWithBackend(slow, ["entry"], {
+    async add(tx: any, n: number) {
+      for (const who of upTo(n === 60 ? 5 : 1)) await tx.insert("entry", { who, n });
+    },
+  });
+  const client: any = connect({ mutators: { add() {} } });
+  await Promise.all(upTo(70).map((n) => client.mutate.add(n).outcome));
+  const withSlow = "SELECT array_agg(n)::text FROM entry GROUP BY xmin::text HAVING bool_or(n = 60)";
+  expect(await rig.saved(withSlow)).toEqual(["{60,60,60,60,60}"]);
+  expect(await rig.saved("SELECT count(*) FROM entry")).toEqual(["74"]);
+});

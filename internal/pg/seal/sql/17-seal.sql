@@ -60,7 +60,8 @@ return row(wanted->>'name', quote_ident((wanted->>'namespace')::name) || '.' || 
   false, false)::levada.sealed;
 
 -- Every write calls some of the functions below. To set the search path would cost as much as their work, so those that
--- set none rely on a caller that has only pg_catalog in it.
+-- set none rely on a caller that has only pg_catalog in it. A statement costs more to start than to run, so each check is one.
+-- Those in SQL that return a set become part of the statement that calls them.
 
 -- Names the ledger and its turn. Each write carries the number that its node knows, so a node writes nothing after a
 -- levada resume until it has followed that.
@@ -79,18 +80,31 @@ begin
 end $$;
 revoke all on function levada.mark_emptied from public;
 
-create or replace function levada.is_ledger(sealed oid) returns boolean language plpgsql stable as $$
+-- A session never changes its database, so the planner may look this up once.
+create or replace function levada.this_database() returns text language plpgsql immutable as $$
 begin
-  return sealed is not distinct from to_regclass('levada.ledger') and not exists (select from pg_description
-    where (objoid, classoid, description) = ('levada.seal'::regclass, 'pg_class'::regclass, 'emptied'));
+  return (select oid from pg_catalog.pg_database where datname = current_database());
 end $$;
 
--- This leaves out the system id, which is read from a file. Another server has another history, in which no node writes
--- until it has compared the whole seal.
+-- The seal beside the catalog. This leaves out the system id, which is read from a file. Another server has another history, in
+-- which no node writes until it has compared the whole seal.
+create or replace function levada.seal_now(out has_ledger boolean, out in_place boolean, out unbroken boolean, out paused boolean)
+returns setof record language sql stable as $$
+  select has_ledger, has_ledger and here, has_ledger and here and (select min(name) from levada.sealed where replaced) is null,
+    paused or xmax <> '0' and currtid2('levada.seal', ctid) <> ctid
+  from levada.seal, lateral (select split_part(place, ' ', 2) = levada.this_database() as here,
+    ledger is not distinct from to_regclass('levada.ledger') and not exists (select from pg_description
+      where (objoid, classoid, description) = ('levada.seal'::regclass, 'pg_class'::regclass, 'emptied')) as has_ledger) compared
+$$;
+
+create or replace function levada.is_ledger(sealed oid) returns boolean language plpgsql stable as $$
+begin
+  return sealed is not distinct from to_regclass('levada.ledger') and exists (select from levada.seal_now() where has_ledger);
+end $$;
+
 create or replace function levada.in_place() returns boolean language plpgsql stable as $$
 begin
-  return exists (select from levada.seal where levada.is_ledger(ledger)
-    and split_part(place, ' ', 2)::oid = (select oid from pg_database where datname = current_database()));
+  return exists (select from levada.seal_now() where in_place);
 end $$;
 
 -- Whether a relation is there and is a table, whatever the caller's snapshot. A migration that renames a table may leave
@@ -100,12 +114,17 @@ return coalesce((pg_identify_object('pg_class'::regclass, relation, 0)).type = '
 
 -- The tables that clients write, and that are gone or have been replaced. A regclass takes no lock, and ignores the
 -- caller's snapshot. To print one is quicker than to look one up, so that comes first.
+create or replace function levada.unsealed_here(out name text, out replaced boolean) returns setof record language sql stable as $$
+  select s.name, s.replaced or levada.is_table(to_regclass(qualified)) from levada.sealed s
+  where s.replaced or relation::regclass::text <> qualified
+    and (writable or exists (select from levada.written w where w.name = s.name))
+$$;
+
+-- The same, with the settings that it needs.
 create or replace function levada.unsealed(out name text, out replaced boolean) returns setof record
 language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off as $$
 begin
-  return query select s.name, s.replaced or levada.is_table(to_regclass(qualified)) from levada.sealed s
-  where s.replaced or relation::regclass::text <> qualified
-    and (writable or exists (select from levada.written w where w.name = s.name));
+  return query select * from levada.unsealed_here();
 end $$;
 
 -- Every partition that a sealed table has had since the last levada resume.
@@ -222,7 +241,7 @@ end $$;
 -- This goes by the notes, so its cost does not grow with the number of tables.
 create or replace function levada.expect_unbroken() returns void language plpgsql as $$
 begin
-  if not levada.in_place() or (select min(name) from levada.sealed where replaced) is not null then
+  if not exists (select from levada.seal_now() where unbroken) then
     perform levada.wait_for_operator();
   end if;
 end $$;
@@ -231,11 +250,10 @@ end $$;
 -- or sees the change. Its snapshot may be older than that. So currtid2 says whether the row has a later version, and the
 -- write then runs again.
 create or replace function levada.expect_seal() returns void language plpgsql as $$
-declare
-  unused constant text := levada.expect_unbroken(); -- an assignment needs no executor, unlike PERFORM
 begin
   lock levada.ledger in row exclusive mode;
-  if (select paused or xmax <> '0' and currtid2('levada.seal', ctid) <> ctid from levada.seal) then
+  if not exists (select from levada.seal_now() where unbroken and not paused) then
+    perform levada.expect_unbroken();
     raise lock_not_available using message = 'writes are paused, or were a moment ago; levada resume ends a pause';
   end if;
 end $$;
@@ -257,9 +275,11 @@ begin
 end $$;
 
 -- Nothing says which tables a mutator has used, or which a rejection rests on. So those look at every table.
-create or replace function levada.expect_tables(may_be_gone boolean) returns void language plpgsql as $$
+create or replace function levada.expect_tables(may_be_gone boolean) returns void
+language plpgsql set search_path = pg_catalog, pg_temp set quote_all_identifiers = off set jit = off
+  set plan_cache_mode = force_generic_plan as $$
 begin
-  perform levada.wait_for_operator() from levada.unsealed() where replaced or not may_be_gone;
+  perform levada.wait_for_operator() from levada.unsealed_here() where replaced or not may_be_gone;
 end $$;
 
 -- For a write that the app has refused. It fails unless every table that is there is whole, and names those that are gone.
@@ -274,17 +294,7 @@ end $$;
 create unlogged table if not exists levada.committing (probe boolean not null);
 alter table levada.committing drop if exists spared, drop if exists watch, drop if exists behind;
 
--- Returns the id of the command that has queued the check. The row takes that id and the next.
-drop function if exists levada.fire_check;
-create or replace function levada.queue_check() returns bigint language plpgsql set enable_seqscan = off as $$
-declare
-  place tid;
-  command bigint;
-begin
-  insert into levada.committing values (true) returning ctid, cmin::text into place, command;
-  delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
-  return command;
-end $$;
+drop function if exists levada.fire_check, levada.queue_check;
 
 -- A mutator is checked when it has all its locks: at its commit, and after the app's deferred triggers. So this trigger queues
 -- itself again, until no command has written since it last did. Only such a command can have queued another behind it.
@@ -292,25 +302,28 @@ end $$;
 --
 -- The setting has the command that last queued it, or 'queueing', 'early' or 'checked'.
 create or replace function levada.check_mutator() returns trigger
-language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
 declare
-  before constant text := coalesce(current_setting('levada.check', true), '');
+  before text := current_setting('levada.check', true);
   queued text;
+  place tid;
 begin
-  if before = 'queueing' then
+  if before = 'checked' or before <> '' and tg_table_name = 'ledger' then
+    return null;
+  elsif before = 'queueing' then
     queued := set_config('levada.check', 'early', true);
     return null;
-  elsif before = 'checked' or before <> '' and tg_table_name = 'ledger' then
-    return null;
   end if;
-  queued := set_config('levada.check', 'queueing', true);
-  queued := levada.queue_check();
-  if current_setting('levada.check') = 'early' then
+  loop
+    queued := set_config('levada.check', 'queueing', true);
+    insert into levada.committing values (true) returning ctid, cmin into place, queued;
+    delete from levada.committing where ctid = place; -- a search would conflict with other SERIALIZABLE mutators
+    exit when current_setting('levada.check') = 'queueing';
     set constraints levada.sealed deferred;
-    queued := levada.queue_check();
-  elsif queued::bigint - 2 = nullif(before, '')::bigint then
-    perform levada.expect_tables(may_be_gone => true);
-    queued := 'checked';
+    before := null;
+  end loop;
+  if (queued::bigint - 2)::text = before then -- the insert and the delete are a command each
+    queued := concat(levada.expect_tables(may_be_gone => true), 'checked');
   end if;
   queued := set_config('levada.check', queued, true);
   return null;

@@ -11,12 +11,11 @@ return case when line like '%.%.%' then split_part(line, '.', 1) else '0' end;
 create or replace function levada.has(of_line text, version bigint) returns boolean
 language plpgsql stable set enable_seqscan = off set jit = off as $$
 begin
-  if levada.generation_of(of_line) is distinct from (select generation from levada.seal) then
-    return false;
-  elsif of_line like '%.%.%' then -- the latest row comes first, so dead rows behind an old snapshot cost nothing
-    return coalesce((select upto >= version from levada.fence where line = of_line order by upto desc limit 1), false);
+  if of_line like '%.%.%' then -- the latest row comes first, so dead rows behind an old snapshot cost nothing
+    return (select upto >= version and levada.generation_of(of_line) = (select generation from levada.seal)
+      from levada.fence where line = of_line order by upto desc limit 1) is true;
   end if;
-  return levada.had(of_line, version);
+  return exists (select from levada.seal where generation = levada.generation_of(of_line)) and levada.had(of_line, version);
 end $$;
 
 create or replace function levada.start_generation() returns void language sql set search_path = pg_catalog, pg_temp as $$
