@@ -42,7 +42,7 @@ Rows on the device, for a list of 20:
 | jobs without an invoice, behind 60,000 that have one | refused | 40 |
 | the first posts of a tag that has 20,000, with the tag | 40,001 | 61 |
 
-The node's work for the same changes, in rows read, at 2,000 and at 20,000 rows (`internal/ivm/assert_test.go`):
+The node's work for the same changes, in rows read, at 2,000 and at 20,000 rows (`internal/ivm/costs_test.go`):
 
 | | without earned spare rows | with them |
 |---|--:|--:|

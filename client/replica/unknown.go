@@ -220,10 +220,8 @@ func tests(c *query.Cond, columns []int) bool {
 		return false
 	case query.And, query.Or:
 		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return tests(part, columns) })
-	case query.After, query.Search, query.NotSearch:
-		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return slices.Contains(columns, s.Column) })
 	}
-	return slices.Contains(columns, c.Column)
+	return slices.ContainsFunc(c.AppendColumns(nil), func(column int) bool { return slices.Contains(columns, column) })
 }
 
 // mayPass is possible for a row of which only some values are known.

@@ -117,5 +117,5 @@ func isConstant(c *query.Cond) bool {
 	if c.Op == query.And || c.Op == query.Or {
 		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !isConstant(part) })
 	}
-	return c.Op == query.IsNull || c.Op == query.NotNull
+	return c.Op == query.IsNull || c.Op == query.NotNull || c.Op == query.Compare
 }

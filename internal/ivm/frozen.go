@@ -234,7 +234,7 @@ func (f *freezer) list(l *list, n *Node) {
 		w := &l.windows[i]
 		f.out = binary.LittleEndian.AppendUint32(f.out, w.hash)
 		f.numbers(f.name(&w.parent), int(w.id), withFlag(int(w.parents), w.complete))
-		if n.earns() {
+		if n.earns {
 			f.numbers(int(w.earned))
 		}
 	}
@@ -268,7 +268,7 @@ func (t *thawer) list(l *list, n *Node) {
 		w.hash, t.at = binary.LittleEndian.Uint32(t.in[t.at:]), t.at+4
 		w.parent, w.id = t.named(t.number()), uint32(t.number())
 		parents, complete := flagOf(t.number())
-		if w.parents, w.complete, w.earned = int32(parents), complete, 0; n.earns() {
+		if w.parents, w.complete, w.earned = int32(parents), complete, 0; n.earns {
 			w.earned = uint16(t.number())
 		}
 	}

@@ -380,7 +380,7 @@ func (s *stage) settle(place int) {
 	case s.node.isRanked():
 		to += s.refillRanked(w, from, to, passing)
 	default:
-		if to += s.refill(w, from, to, passing); s.node.earns() {
+		if to += s.refill(w, from, to, passing); s.node.earns {
 			s.earn(w, s.Work-began)
 		}
 	}
@@ -442,7 +442,10 @@ var (
 	mostEarned   = threshold.New("spare rows that a window has earned", 4096, 1, 3)
 )
 
-func (n *Node) earns() bool { return n.Query.Assertion != nil || n.isRanked() }
+// earnsSpares reports whether a list has a filter or an order that no index can serve, so that a refill may pass over many rows.
+func earnsSpares(q *query.Query) bool {
+	return q.Assertion != nil || q.Rank != nil || q.Where.Anywhere(func(c *query.Cond) bool { return c.Op == query.Compare })
+}
 
 // earn lets a window keep further spare rows for the work of a refill. Its rows may lie far apart, as the few old jobs that have
 // no invoice do. It then keeps those while newer ones come and go, and does not have to look for them again.

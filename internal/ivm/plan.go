@@ -66,6 +66,7 @@ type Node struct {
 	list    *Node         // the node itself, or the list whose condition this subquery is part of
 	below   []*Node       // of a list: its subqueries at any depth
 	order   []row.Sort    // in which a list keeps its rows
+	earns   bool          // see stage.earn
 	export  int           // the number of its first export
 	decides store.Columns // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
@@ -140,6 +141,7 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	} else if q.Limit != query.NoLimit && !n.Hidden && !n.isRanked() {
 		readOrder = n.order
 	}
+	n.earns = earnsSpares(q)
 	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
 	if p.Kind == compile.ValueSet {

@@ -100,7 +100,7 @@ func compareConds(a, b *Cond) int {
 	if a == b {
 		return 0
 	}
-	if c := cmp.Or(cmp.Compare(a.Op, b.Op), compareBools(b.Rule, a.Rule), cmp.Compare(a.Column, b.Column)); c != 0 {
+	if c := cmp.Or(cmp.Compare(a.Op, b.Op), cmp.Compare(a.Compares, b.Compares), compareBools(b.Rule, a.Rule), cmp.Compare(a.Column, b.Column)); c != 0 {
 		return c
 	}
 	if c := cmp.Or(compareBools(a.Inclusive, b.Inclusive), cmp.Compare(a.Token.Number, b.Token.Number), compareNested(a.Nested, b.Nested)); c != 0 {

@@ -131,7 +131,9 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 	if c.op.IsSearch() && p.rule {
 		return nil, errors.New(`a rule cannot search by words; use "like" or "ilike"`)
 	}
-	c.denying = p.denying
+	if c.denying = p.denying; IsExpression(triple[2]) {
+		return p.compareColumns(c, triple)
+	}
 	if err := c.subject(triple[0], c.typeCheck(triple[2], p.rule)); err != nil {
 		return nil, err
 	}

@@ -91,6 +91,7 @@ const (
 	Nested
 	Search // by words (search.go)
 	NotSearch
+	Compare // of two columns (expression.go)
 	Exists
 	NotExists
 	And
@@ -116,6 +117,8 @@ const (
 //   - the other evaluators: both clients, the SQL of write rules (write/rule.go), and the oracle.
 type Cond struct {
 	Op Op
+	// Compares is how a Compare tests its first column against its second: by one of Equal to GreaterEqual.
+	Compares Op
 	// Inclusive makes an After also pass the rows that tie with its cursor.
 	Inclusive bool
 	// Rule marks an Exists or NotExists that comes from a rule, so that the rows it reads are never sent.
@@ -127,7 +130,7 @@ type Cond struct {
 
 	Column   int          // of a test
 	Operands traced.Value // of a test, as the compiler has them; see Values
-	Order    []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched
+	Order    []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched or compared
 	Nested   *NestedTest  // of Nested, whose Values are of the column's ElementType
 	Parts    []*Cond      // of And and Or: two or more
 	Query    *Query       // of Exists and NotExists; only its Table, On, Where and Families matter
@@ -149,7 +152,7 @@ func (c *Cond) hasValues() bool {
 	if op == Nested {
 		op = c.Nested.Op
 	}
-	return !slices.Contains([]Op{True, False, IsNull, NotNull, Exists, NotExists, And, Or, Mention, NotMention, Deferred}, op)
+	return !slices.Contains([]Op{True, False, IsNull, NotNull, Compare, Exists, NotExists, And, Or, Mention, NotMention, Deferred}, op)
 }
 
 // Values are the params of a query or the claims of a token, by name.

@@ -26,7 +26,7 @@ func (c *Cond) reads(t *row.Table, column func(*row.Table, int) bool) bool {
 		return slices.ContainsFunc(c.Parts, func(part *Cond) bool { return part.reads(t, column) })
 	case Exists, NotExists:
 		return c.Query.reads(t, column)
-	case After, Search, NotSearch, Deferred:
+	case After, Search, NotSearch, Compare, Deferred:
 		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return column(t, s.Column) })
 	}
 	return column(t, c.Column)

@@ -83,6 +83,9 @@ func (e *encoder) cond(c *Cond) {
 			e.shape = append(e.shape, key...)
 		}
 	}
+	if c.Op == Compare {
+		e.ints(int(c.Compares))
+	}
 	if len(c.Order) > 0 {
 		e.order(c.Order)
 	}

@@ -66,7 +66,7 @@ func (c *condTemplate) ownColumns(visit func(column int)) {
 		for _, join := range c.query.On {
 			visit(join.Parent)
 		}
-	case len(c.order) > 0: // a cursor, or a search
+	case len(c.order) > 0: // a cursor, a search, or a comparison of columns
 		for _, sort := range c.order {
 			visit(sort.Column)
 		}

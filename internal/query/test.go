@@ -57,6 +57,8 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *Steps) bool {
 		return c.Op == And
 	case After:
 		return c.follows(t, r.Row, c.Args(args), steps)
+	case Compare:
+		return c.testColumns(t, r, steps)
 	case Search, NotSearch:
 		return c.hasWords(r, c.Args(args), steps) == (c.Op == Search)
 	}
@@ -87,14 +89,8 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 	value := c.Args(args).Cell(0)
 	if !steps.take(t.CompareCost(cell, value)) {
 		return false
-	}
-	switch c.Op {
-	case Equal, NotEqual:
-		return t.Equal(cell, value) == (c.Op == Equal)
-	case Less, GreaterEqual:
-		return (t.Compare(cell, value) < 0) == (c.Op == Less)
-	case Greater, LessEqual:
-		return (t.Compare(cell, value) > 0) == (c.Op == Greater)
+	} else if c.Op <= GreaterEqual {
+		return c.Op.compare(t, cell, value)
 	}
 	steps.Left -= t.Width / 8
 	if t.Lower == row.FoldBytes {
@@ -105,6 +101,17 @@ func (c *Cond) testCell(t *row.Type, cell row.Cell, args *row.Split, steps *Step
 		text, pattern, fold = lowered(t.IgnoringCase(), text, pattern, steps)
 	}
 	return like(text, pattern, fold, steps) == (c.Op == Like || c.Op == ILike)
+}
+
+// compare decides one of Equal to GreaterEqual, for two cells that are not NULL.
+func (op Op) compare(t *row.Type, a, b row.Cell) bool {
+	switch op {
+	case Equal, NotEqual:
+		return t.Equal(a, b) == (op == Equal)
+	case Less, GreaterEqual:
+		return (t.Compare(a, b) < 0) == (op == Less)
+	}
+	return (t.Compare(a, b) > 0) == (op == Greater)
 }
 
 // bytewise makes each byte of a text one character. Those beyond ASCII become private ones, which have no case.

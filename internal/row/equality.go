@@ -194,6 +194,22 @@ func (t *Type) CheckJoin(other *Type) error {
 	return nil
 }
 
+// CheckComparison is for comparing a column with another of the same row, each of which has passed the check for that test.
+func (t *Type) CheckComparison(other *Type, ordered bool) error {
+	isExact := func(t *Type) bool { return t.Kind == Int || t.Kind == Numeric }
+	isMoment := func(t *Type) bool { return t.Kind == Date || t.Kind == Timestamp }
+	switch {
+	case isExact(t) && isExact(other):
+	case isMoment(t) && isMoment(other) && t.Name != other.Name && (t.Name == "timestamptz" || other.Name == "timestamptz"):
+		return fmt.Errorf("their types are %s and %s, for which Postgres's answer depends on the session's time zone", t.Name, other.Name)
+	case t.CheckJoin(other) != nil, t.Kind == Enum && t.Name != other.Name:
+		return fmt.Errorf("their types are %s and %s: give both one type", t.Name, other.Name)
+	case ordered && t.Collated != other.Collated:
+		return errors.New(`only one of them is in the order of its bytes: list both under their table's "byte_order", or neither`)
+	}
+	return nil
+}
+
 // ComparesAs reports whether cells of the two types can be compared with each other, by either type's methods. The two
 // agree on what is equal. They agree on the order, and on sort keys, only if both or neither are Collated.
 func (t *Type) ComparesAs(other *Type) bool {

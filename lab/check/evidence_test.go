@@ -48,6 +48,8 @@ var familyCases = []struct{ query, results, others string }{
 	{`"where": {"not": ["n", "in", [5, null]]}`, "", ""},
 	{`"where": {"not": ["n", "in", {"auth": "absent"}]}`, "", ""},
 	{`"where": ["n", "in", {"auth": "list"}]`, "4 5", ""},
+	{`"where": ["n", ">", {"expr": ["col", "id"]}]`, "1 3 4", ""},
+	{`"where": {"not": ["n", "is", {"expr": ["col", "id"]}]}`, "1 2 3 4 5", ""},
 	{`"where": ["n", "is", null]`, "2", ""},
 	{`"order": [["n", "desc", "nulls last"]], "start": {"n": 5, "id": 3}`, "3 5 2", ""},
 	{`"order": [["n", "asc", "nulls first"]], "after": {"n": null}, "limit": 2`, "5 1", ""},

@@ -113,6 +113,14 @@ func TestRandomAssertions(t *testing.T) {
 	}
 }
 
+// TestRandomComparisons runs cases whose queries and rules compare two columns. It takes the same flags.
+func TestRandomComparisons(t *testing.T) {
+	total := runSeeds(t, draw.FirstComparisonSeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers with rows that compare columns"] < total["distinct answers with rows"]/10 {
+		t.Error("too few answers compare columns")
+	}
+}
+
 // TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
 func TestRandomFamilies(t *testing.T) {
 	total := runSeeds(t, draw.FirstFamilySeed+*firstSeed)

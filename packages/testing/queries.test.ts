@@ -23,7 +23,7 @@ const examples = blocks("ts example")
   });
 
 const module = `
-  import { claim, defineQueries, type Params } from "@levada/client";
+  import { claim, col, defineQueries, type Params } from "@levada/client";
   import { avg, count, max, min, sum } from "@levada/client/aggregates";
   import { schema } from "./related.ts";
   export { schema };

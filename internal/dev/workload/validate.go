@@ -238,7 +238,13 @@ func (v *validator) test(place, table string, test []any) {
 	} else if operator == "in" && !isList && !isNamed {
 		v.fail(place, `"in" needs a list`)
 	}
-	v.value(place, test[2])
+	if named, _ := test[2].(map[string]any); named["expr"] == nil {
+		v.value(place, test[2])
+	} else if words, _ := named["expr"].([]any); len(words) != 2 || words[0] != "col" {
+		v.fail(place, `an expression is {"expr": ["col", COLUMN]}`)
+	} else if v.column(place, table, words[1]); strings.ContainsAny(operator, "<>") {
+		v.noteRange(place, table, words[1])
+	}
 }
 
 func (v *validator) compound(place, table string, c map[string]any) bool {

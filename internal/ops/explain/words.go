@@ -94,6 +94,8 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		return "the user's access by " + sorts(t, c.Order)
 	case query.Search, query.NotSearch:
 		return w.search(t, c)
+	case query.Compare:
+		return t.Columns[c.Order[0].Column].Name + " " + operators[c.Compares] + " " + t.Columns[c.Order[1].Column].Name
 	case query.After:
 		return map[bool]string{false: "after", true: "from"}[c.Inclusive] + " the cursor"
 	}

@@ -97,6 +97,14 @@ var cases = []struct {
 	[]string{`'order': [['a', 'desc']], 'after': {'a': '1'}`, `'order': [['a', 'desc']], 'where': ['b', '>=', '5']`,
 		`'order': [['a', 'desc']], 'limit': 11, 'through': {'a': '5'}`},
 }, {
+	"a param is never a column", `'where': ['a', '=', $x]`,
+	[]string{`'where': ['a', '=', '1']`},
+	[]string{`'where': ['a', '=', {'expr': ['col', 'a']}]`},
+}, {
+	"two columns", `'where': ['a', '<', {'expr': ['col', 'b']}]`,
+	[]string{`'where': ['a', '<', {'expr': ['col', 'b']}]`},
+	[]string{`'where': ['a', '<', {'expr': ['col', 'id']}]`, `'where': ['a', '>', {'expr': ['col', 'b']}]`, `'where': ['a', '<', 'b']`},
+}, {
 	"subqueries", `'where': {'not': {'exists': {'from': 'u', 'on': {'t': 'id'}, 'where': {'optional': ['id', '=', $x]}}}},
 		'related': {'u': {'from': 'u', 'on': {'t': 'id'}, 'limit': 5}}`,
 	[]string{`'where': {'not': {'exists': {'from': 'u', 'on': {'t': 'id'}}}},

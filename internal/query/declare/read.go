@@ -185,7 +185,7 @@ func onlyField(tree any) (name string, value any) {
 }
 
 func (r *reader) cond(tree any) *condNode {
-	if test, ok := tree.([]any); ok && len(test) == 3 {
+	if test, ok := tree.([]any); ok && len(test) == 3 && !query.IsExpression(test[2]) { // for which no param may stand
 		return &condNode{kind: canonical(test[:2]), value: r.operand(test[2])}
 	}
 	name, inner := onlyField(tree)

@@ -47,7 +47,7 @@ func (s *scope) inherit(c *query.Cond) *query.Cond {
 		return -1
 	}
 	switch c.Op {
-	case query.True, query.False, query.After, query.Nested, query.Search, query.NotSearch:
+	case query.True, query.False, query.After, query.Nested, query.Search, query.NotSearch, query.Compare:
 		return nil
 	case query.And, query.Or:
 		parts := make([]*query.Cond, len(c.Parts))
@@ -110,7 +110,7 @@ func (s *scope) simplify(c *query.Cond) *query.Cond {
 		return query.Always
 	}
 	switch c.Op {
-	case query.True, query.False, query.After:
+	case query.True, query.False, query.After, query.Compare:
 		return c
 	case query.And, query.Or:
 		return c.MapParts(s.simplify)

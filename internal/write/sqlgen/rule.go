@@ -163,7 +163,7 @@ func (b *sqlBuilder) equal(s subject, column int, other func(exact bool) string)
 }
 
 var operators = map[query.Op]string{
-	query.NotEqual: "<>", query.Less: "<", query.LessEqual: "<=", query.Greater: ">", query.GreaterEqual: ">=",
+	query.Equal: "=", query.NotEqual: "<>", query.Less: "<", query.LessEqual: "<=", query.Greater: ">", query.GreaterEqual: ">=",
 	query.Like: "~~", query.NotLike: "!~~", query.ILike: "~~*", query.NotILike: "!~~*",
 	query.IsNull: " IS NULL", query.NotNull: " IS NOT NULL", query.And: " AND ", query.Or: " OR ",
 	query.True: "true", query.False: "false",
@@ -196,6 +196,8 @@ func (b *sqlBuilder) cond(c *query.Cond, s subject) {
 		b.cond(after(c.Order, c.Values(), c.Inclusive), s)
 	case query.Nested:
 		b.nested(c, s)
+	case query.Compare:
+		b.compare(c.Compares, s, c.Order[0].Column, s.exact(c.Order[1].Column))
 	default:
 		b.test(c, s)
 	}
@@ -222,12 +224,17 @@ func (b *sqlBuilder) test(c *query.Cond, s subject) {
 	case query.ILike, query.NotILike: // in the column's own collation, as on nodes
 		b.add(s.column(c.Column), builtin(operators[c.Op]), b.arg(cellText(t, c.Values()[0])))
 	default:
-		column, value := s.exact(c.Column), b.operand(t, c.Values()[0])
-		if t.Kind == row.Text && c.Op != query.NotEqual {
-			column, value = inUTF8(column), inUTF8(value)
-		}
-		b.add(column, exactOperator(t, operators[c.Op]), value)
+		b.compare(c.Op, s, c.Column, b.operand(t, c.Values()[0]))
 	}
+}
+
+// compare tests a column by one of Equal to GreaterEqual. The other side is as exact gives it.
+func (b *sqlBuilder) compare(op query.Op, s subject, column int, other string) {
+	t, own := s.table.Type(column), s.exact(column)
+	if t.Kind == row.Text && op >= query.Less {
+		own, other = inUTF8(own), inUTF8(other)
+	}
+	b.add(own, exactOperator(t, operators[op]), other)
 }
 
 // subquery adds a SELECT that locks nothing, at any depth, and returns the row that it finds.
@@ -311,17 +318,7 @@ func arrayText(t *row.Type, cells []row.Cell) []byte {
 
 // needs reports whether a condition reads any column of its row for which lacking is true.
 func needs(c *query.Cond, lacking func(column int) bool) bool {
-	switch c.Op {
-	case query.True, query.False:
-		return false
-	case query.And, query.Or:
-		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return needs(part, lacking) })
-	case query.Exists, query.NotExists:
-		return slices.ContainsFunc(c.Query.On, func(join query.Join) bool { return lacking(join.Parent) })
-	case query.After:
-		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return lacking(s.Column) })
-	}
-	return lacking(c.Column)
+	return slices.ContainsFunc(c.AppendColumns(nil), lacking)
 }
 
 // reads reports whether a condition has a subquery on a table, at any depth.

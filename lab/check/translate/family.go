@@ -73,6 +73,8 @@ func (x *Translation) uses(q *Query) Families {
 	tests = func(c *condition) {
 		if c.operator == "search" {
 			use(c.searched()...)
+		} else if c.other != "" {
+			use(c.column, c.other)
 		} else if c.form == formTest {
 			use(c.column)
 		} else if c.form == formExists {

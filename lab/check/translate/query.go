@@ -74,6 +74,7 @@ type condition struct {
 	column, operator string
 	path             []string // the keys that lead into the column; not nil if the test has a path
 	value, claim     json.RawMessage
+	other            string // the column that it is compared with, in the place of a value
 }
 
 func (c *condition) add(branch *condition) {
@@ -114,6 +115,10 @@ func (c *condition) UnmarshalJSON(data []byte) error {
 			test[0] = &c.path
 		}
 		err := json.Unmarshal(data, &test)
+		var value struct{ Expr []string }
+		if json.Unmarshal(c.value, &value) == nil && len(value.Expr) == 2 && value.Expr[0] == "col" {
+			c.other = value.Expr[1]
+		}
 		if len(c.path) > 0 {
 			c.column, c.path = c.path[0], c.path[1:]
 		}

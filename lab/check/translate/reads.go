@@ -71,6 +71,8 @@ func (c *condition) Columns(all []pgdata.ColumnName, table string) []pgdata.Colu
 		for _, name := range c.searched() {
 			all = append(all, pgdata.ColumnName{Table: table, Name: name})
 		}
+	case c.other != "":
+		return append(all, pgdata.ColumnName{Table: table, Name: c.column}, pgdata.ColumnName{Table: table, Name: c.other})
 	case c.form == formTest:
 		return append(all, pgdata.ColumnName{Table: table, Name: c.column})
 	case c.form == formExists:

@@ -272,6 +272,15 @@ func (x *Translation) test(c *condition, o operand) string {
 	return ""
 }
 
+func compareColumns(a operand, operator string, b operand) string {
+	if strings.ContainsAny(operator, "<>") {
+		return a.ordered + " " + operator + " " + b.ordered
+	} else if a.Type.Kind == "text" && a.Type.Name != "citext" {
+		b.plain += ` COLLATE "C"` // the two may have different collations, which are equal by their bytes
+	}
+	return a.plain + " " + cmp.Or(map[string]string{"is": "IS NOT DISTINCT FROM", "is not": "IS DISTINCT FROM"}[operator], operator) + " " + b.plain
+}
+
 func (x *Translation) Condition(c *condition, s Source) string {
 	var sql string
 	before := x.unusable
@@ -280,6 +289,8 @@ func (x *Translation) Condition(c *condition, s Source) string {
 	case formTest:
 		if o := x.Operand(s, c.column); c.operator == "search" {
 			sql = x.search(c, s)
+		} else if c.other != "" {
+			sql = compareColumns(o, c.operator, x.Operand(s, c.other))
 		} else if c.testsInside() {
 			sql = x.denyOtherTypes(x.inside(c, o), c, o, s)
 		} else {

@@ -46,7 +46,9 @@ func (c *Case) UsedFamilies(q object) map[int]bool {
 			}
 		} else if test != nil {
 			name, _, _ := Subject(test)
-			use(name)
+			if use(name); OtherColumn(test) != "" {
+				use(OtherColumn(test))
+			}
 		} else if o := Fields(cond); o != nil {
 			joins(Fields(o["exists"]))
 			for _, part := range slices.Concat(Items(o["and"]), Items(o["or"]), []any{o["not"]}) {

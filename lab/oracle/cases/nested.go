@@ -37,3 +37,11 @@ func Subject(test []any) (column any, path []any, inside bool) {
 func TakesElements(op any) bool { return op == "contains" || op == "overlaps" }
 
 func (c *Column) Element() *Column { return &Column{Type: strings.TrimSuffix(c.Type, "[]")} }
+
+// OtherColumn returns the column that a test compares its subject with, or "" if it has a value.
+func OtherColumn(test []any) string {
+	if words := Items(Fields(test[2])["expr"]); words != nil {
+		return words[1].(string)
+	}
+	return ""
+}

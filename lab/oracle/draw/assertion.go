@@ -4,15 +4,8 @@ import (
 	"github.com/levada-sync/levada/lab/oracle/cases"
 )
 
-// FirstAssertedSeed is the first seed whose lists are mostly asserted. Each case is otherwise like one of an earlier kind.
+// FirstAssertedSeed is the first seed whose lists are mostly asserted.
 const FirstAssertedSeed = 7 << 32
-
-func assertedCase(n uint64) *cases.Case {
-	kinds := []uint64{0, 0, FirstAggregateSeed, FirstSubtotalSeed, FirstFamilySeed, FirstTokenSeed, FirstLagSeed}
-	c := shortCase(kinds[n%uint64(len(kinds))]+n, true)
-	c.Seed = FirstAssertedSeed + n
-	return c
-}
 
 // assert gives a list a limit, and a negated exists unless it is a many-to-many relation. A few are left without an assertion,
 // as an older client's are, and a few have one that no client would ask for.

@@ -26,9 +26,9 @@ type generator struct {
 	// A narrow case has only short lists that hang on a subquery, whose rows come and go. Drivers and nudges go wrong
 	// there, and the other cases seldom get there.
 	narrow   bool
-	personal bool                    // see common.go
-	large    bool                    // its tables have up to ten times the rows
-	asserts  bool                    // see assertion.go
+	personal bool // see common.go
+	large    bool // its tables have up to ten times the rows
+	theme    theme
 	long     bool                    // see long.go
 	tracker  bool                    // a long case with only lists of a table whose rows are public or private
 	params   []map[string]func() any // for each query, how to draw each of its params
@@ -40,16 +40,35 @@ type generator struct {
 // Case returns the same case for the same seed.
 func Case(seed uint64) *cases.Case {
 	switch {
+	case seed >= FirstComparisonSeed:
+		return themedCase(seed, seed-FirstComparisonSeed, compares)
 	case seed >= FirstAssertedSeed:
-		return assertedCase(seed - FirstAssertedSeed)
+		return themedCase(seed, seed-FirstAssertedSeed, asserts)
 	case seed >= FirstLongSeed:
 		return Long(seed, 0)
 	}
-	return shortCase(seed, false)
+	return shortCase(seed, plain)
 }
 
-func shortCase(seed uint64, asserts bool) *cases.Case {
-	g := newGenerator(seed, asserts)
+// theme is a form of query that a case has often.
+type theme uint8
+
+const (
+	plain    theme = iota
+	asserts        // assertion.go
+	compares       // comparison.go
+)
+
+// themedCase is otherwise like the nth of one of the earlier kinds.
+func themedCase(seed, n uint64, theme theme) *cases.Case {
+	kinds := []uint64{0, 0, FirstAggregateSeed, FirstSubtotalSeed, FirstFamilySeed, FirstTokenSeed, FirstLagSeed}
+	c := shortCase(kinds[n%uint64(len(kinds))]+n, theme)
+	c.Seed = seed
+	return c
+}
+
+func shortCase(seed uint64, theme theme) *cases.Case {
+	g := newGenerator(seed, theme)
 	if g.knobs(); seed >= FirstLagSeed {
 		return g.lagging()
 	} else if g.hasSubtotals() && g.chance(30) {
@@ -83,14 +102,16 @@ func BlankGenerator(seed, stream uint64) *generator {
 }
 
 // newGenerator draws the tables, rules, users and queries.
-func newGenerator(seed uint64, asserts bool) *generator {
+func newGenerator(seed uint64, theme theme) *generator {
 	g := BlankGenerator(seed, 1)
-	g.narrow, g.large, g.asserts = g.chance(20), g.chance(4), asserts
+	g.narrow, g.large, g.theme = g.chance(20), g.chance(4), theme
 	g.personal = !g.narrow && (g.chance(25) || seed >= FirstLagSeed && g.chance(50))
 	if g.hasTokens() || g.hasSubtotals() {
 		g.narrow, g.personal = false, true
 	}
-	g.tables()
+	if g.tables(); theme == compares {
+		g.addPeers()
+	}
 	g.rules()
 	g.populate()
 	for range 1 + g.IntN(4) {
@@ -412,7 +433,7 @@ func (g *generator) deleteWindow() (ops []cases.Op) {
 
 // Requests draws a case without steps, and so many params and claims for each of its queries, which take turns.
 func Requests(seed uint64, each int) (c *cases.Case, requests []cases.Binding) {
-	g := newGenerator(seed, false)
+	g := newGenerator(seed, plain)
 	for i := range each * len(g.c.Queries) {
 		params := drawParams(g.params[i%len(g.c.Queries)])
 		requests = append(requests, cases.Binding{Params: params, Claims: g.values.claims(g.values.valueOf(cases.Integers))})

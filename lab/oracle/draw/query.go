@@ -171,7 +171,7 @@ func (a *author) query(t, parent *cases.Table, depth int, shown bool) object {
 	q := object{"from": t.Name}
 	var equal []string
 	var terms []any
-	if parent != nil && (a.subqueries > 0 && a.chance(15) || a.asserts && shown && a.chance(50)) {
+	if parent != nil && (a.subqueries > 0 && a.chance(15) || a.theme == asserts && shown && a.chance(50)) {
 		a.subqueries--
 		junction := Pick(a.generator, a.c.Tables...)
 		q["via"], parent = object{"from": junction.Name, "on": a.on(junction, parent)}, junction
@@ -202,7 +202,7 @@ func (a *author) query(t, parent *cases.Table, depth int, shown bool) object {
 	if shown || a.chance(10) {
 		a.window(q, t)
 	}
-	if a.asserts && shown && a.hidden == 0 {
+	if a.theme == asserts && shown && a.hidden == 0 {
 		a.assert(q, t, depth)
 	}
 	if a.chance(50) {
@@ -234,7 +234,7 @@ func (a *author) predicate(t *cases.Table, q object) (only [][]any) {
 	}
 	for _, term := range terms {
 		test := cases.Items(term)
-		if test == nil || cases.Items(test[0]) != nil || !t.Column(test[0]).Ordered() || a.chance(40) {
+		if test == nil || cases.Items(test[0]) != nil || cases.OtherColumn(test) != "" || !t.Column(test[0]).Ordered() || a.chance(40) {
 			continue
 		}
 		p, op := t.Column(test[0]).Palette(), Pick(a.generator, "=", "!=", "<", "<=", ">", ">=", "in", "is", "is not")
@@ -333,6 +333,9 @@ func (a *author) cond(t *cases.Table, depth int) any {
 		return a.isMember()
 	case n == 99:
 		return a.chance(50)
+	}
+	if a.theme == compares && a.chance(50) {
+		return a.comparison(t)
 	}
 	if t.Position("j") >= 0 && a.chance(35) {
 		return a.test(t.Column("j"))

@@ -1,6 +1,7 @@
 package pgsql
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -193,6 +194,8 @@ func (t *Translator) cond(cond any, s scope) string {
 	case []any:
 		if c[1] == "search" {
 			return t.search(c, s)
+		} else if other := cases.OtherColumn(c); other != "" {
+			return "(" + compareColumns(s, c[0], c[1].(string), other) + ")"
 		}
 		if name, path, inside := cases.Subject(c); inside {
 			return "(" + t.testInside(s.name(name), s.table.Column(name), path, c[1].(string), c[2]) + ")"
@@ -237,4 +240,13 @@ func (t *Translator) Test(name string, column *cases.Column, op string, operand 
 		return name + " IS DISTINCT FROM " + value
 	}
 	return name + " " + op + " " + value
+}
+
+// compareColumns names a collation only where Postgres would refuse to choose between two, which are then equal by their bytes.
+func compareColumns(s scope, name any, op, other string) string {
+	op = cmp.Or(map[string]string{"is": "IS NOT DISTINCT FROM", "is not": "IS DISTINCT FROM"}[op], op)
+	if (s.table.Column(name).Type == "prose") != (s.table.Column(other).Type == "prose") {
+		return s.name(name) + " " + op + " " + s.name(other) + ` COLLATE "C"`
+	}
+	return s.name(name) + " " + op + " " + s.name(other)
 }

@@ -163,6 +163,8 @@ func (r *Evaluator) eval(cond any, on *cases.Record) truth {
 	case []any:
 		if c[1] == "search" {
 			return r.search(c, on)
+		} else if other := cases.OtherColumn(c); other != "" {
+			return compareColumns(on, c[0].(string), c[1].(string), other)
 		}
 		if name, path, inside := cases.Subject(c); inside {
 			return r.testInside(on.Table.Column(name), on.Values[name.(string)], path, c[1].(string), c[2])
@@ -210,7 +212,11 @@ func (r *Evaluator) test(column *cases.Column, have any, op string, operand any)
 	case op == "ilike":
 		return r.test(column, column.Lowered(have.(string)), "like", column.Lowered(want.(string)))
 	}
-	c := column.Compare(have, want)
+	return meets(op, column.Compare(have, want))
+}
+
+// meets judges a comparison by the order of its two sides.
+func meets(op string, c int) truth {
 	switch op {
 	case "is":
 		return truthOf(c == 0)

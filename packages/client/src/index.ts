@@ -1,5 +1,6 @@
 export * from "./write/mutators.ts";
 export type { ConditionAst, Operand, Order, QueryAst, Test } from "./query/ast.ts";
+export * from "./query/expression.ts";
 export * from "./query/query.ts";
 export * from "./query/priority.ts";
 export * from "./query/schema.ts";

@@ -28,7 +28,9 @@ test.each(readdirSync(folder).filter((file) => file.endsWith(".txt") && file !==
       if (typeof json !== "object" || json === null) return json;
       if (Array.isArray(json)) {
         const isTest = json.length === 3 && typeof json[1] === "string" && !names.has(json[1]);
-        return isTest ? [inApp(json[0]), json[1], json[2]] : json.map((part) => inApp(part));
+        return isTest
+          ? [inApp(json[0]), json[1], json[2]?.expr ? inApp(json[2]) : json[2]]
+          : json.map((part) => inApp(part));
       }
       const isCursor = field === "after" || field === "start";
       const hasColumnKeys = field === "on" || isCursor;

@@ -1,6 +1,7 @@
 /** A query as one SELECT, which gives the answer that a client with every row would, but with Postgres's order of text. */
 import {
   average,
+  checkComparison,
   checkJoin,
   checkSearch,
   checkTest,
@@ -9,6 +10,7 @@ import {
   longNumber,
   fieldsOf,
   nullsFirst,
+  otherColumn,
   reference,
   takesElements,
   totalOrder,
@@ -100,6 +102,28 @@ const backwards = (sort: Sort): Sort => [
   nullsFirst(sort) ? "nulls last" : "nulls first",
 ];
 
+function equalColumns(rows: Source, column: string, others: Source, other: string): string {
+  const type = rows.type(column);
+  return rows.equals(column, (exact) => {
+    // Postgres would go by the session's zone.
+    if (type.kind === "timestamp" && type.name !== others.type(other).name)
+      return `timezone('UTC', ${others.column(other)})`;
+    if (type.kind === "other") return others.column(other);
+    // A subquery's collation yields to that of the column.
+    return exact ? others.exact(other) : `(SELECT ${others.column(other)} COLLATE "default")`;
+  });
+}
+
+/** Compares two columns of one row. */
+function compareColumns(rows: Source, column: string, test: Test, other: string): string {
+  const equal = equalColumns(rows, column, rows, other);
+  if (test === "=" || test === "!=") return test === "=" ? equal : `NOT ${equal}`;
+  if (test === "is" || test === "is not")
+    return `coalesce(${equal}, num_nulls(${rows.column(column)}, ${rows.column(other)}) = 2) ${test} TRUE`;
+  if (!rows.type(column).collated) return `${rows.ordered(column)} ${test} ${rows.ordered(other)}`;
+  return `${rows.column(column)} ${rows.operator(column, test)} (SELECT ${rows.column(other)} COLLATE "default")`;
+}
+
 class Compiler {
   readonly parameters = new Parameters();
   readonly sources: Source[] = [];
@@ -182,16 +206,8 @@ class Compiler {
       return [`EXISTS (SELECT FROM ${junction} WHERE ${joins.join(" AND ") || "true"})`];
     }
     return Object.entries(query.on ?? {}).map(([column, other]) => {
-      const [type, parentType] = [rows.type(column), parent!.type(other)];
-      checkJoin(column, type, other, parentType);
-      return rows.equals(column, (exact) => {
-        // Postgres would go by the session's zone.
-        if (type.kind === "timestamp" && type.name !== parentType.name)
-          return `timezone('UTC', ${parent!.column(other)})`;
-        if (type.kind === "other") return parent!.column(other);
-        // A subquery's collation yields to that of the column.
-        return exact ? parent!.exact(other) : `(SELECT ${parent!.column(other)} COLLATE "default")`;
-      });
+      checkJoin(column, rows.type(column), other, parent!.type(other));
+      return equalColumns(rows, column, parent!, other);
     });
   }
 
@@ -230,6 +246,11 @@ class Compiler {
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }
     const [subject, test, operand] = condition;
+    const other = ofCursor ? undefined : otherColumn(operand);
+    if (other !== undefined) {
+      const column = checkComparison(subject, test, other, (name) => rows.type(name));
+      return `(${compareColumns(rows, column, test, other)})`;
+    }
     if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
     const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);

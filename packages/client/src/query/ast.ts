@@ -8,7 +8,7 @@ export type Test =
 /** What a test is about: a column, a jsonb column and the keys that lead to a part of it, or the columns of a search. */
 export type Subject = string | readonly [column: string, ...keys: string[]];
 
-/** A literal, a list of them for `in`, `{auth: CLAIM}`, or on the wire `{param: NAME}`. */
+/** A literal, a list of them for `in`, `{auth: CLAIM}`, in a test `{expr: ["col", COLUMN]}`, or on the wire `{param: NAME}`. */
 export type Operand = Json;
 
 export type ConditionAst =
@@ -134,6 +134,13 @@ export function enter(objects: Set<unknown>, object: unknown): void {
 export function reference(operand: Operand, source: "auth" | "param"): string | undefined {
   const name = (operand as Record<string, Json> | null)?.[source];
   return typeof name === "string" && Object.keys(operand!).length === 1 ? name : undefined;
+}
+
+/** The column in `{expr: ["col", COLUMN]}`, if a test's operand is an expression. No table has the column of a malformed one. */
+export function otherColumn(operand: Operand): string | undefined {
+  const words = own(Object(operand), "expr");
+  if (words === undefined) return undefined;
+  return Array.isArray(words) && words.length === 2 && words[0] === "col" ? String(words[1]) : "\0";
 }
 
 /** Adds the key to an order, as the tie-breaker, and drops repeated columns. */

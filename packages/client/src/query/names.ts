@@ -6,6 +6,7 @@
 import {
   isAsserted,
   mapValues,
+  otherColumn,
   own,
   reference,
   type DeclarationAst,
@@ -65,7 +66,9 @@ export function sqlCondition<C>(schema: Schema, table: string, condition: C, f =
   if (Array.isArray(condition)) {
     const [subject, test, operand] = condition;
     const part = (name: unknown, i: number) => (i === 0 || test === "search" ? column(name) : name); // or a key of a path
-    return [Array.isArray(subject) ? subject.map(part) : column(subject), test, f(operand)] as C;
+    const other = otherColumn(operand);
+    const value = other === undefined ? f(operand) : { expr: ["col", column(other)] };
+    return [Array.isArray(subject) ? subject.map(part) : column(subject), test, value] as C;
   }
   const inner = (part: unknown) => sqlCondition(schema, table, part, f);
   return mapValues(condition as Record<string, unknown>, (part, name) => {

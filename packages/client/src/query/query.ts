@@ -15,6 +15,7 @@ import {
   type Subject,
   type Test,
 } from "./ast.ts";
+import { Expression } from "./expression.ts";
 import { relatedFields } from "./names.ts";
 import { Param } from "./param.ts";
 import type { ColumnName, Flat, Input, Row, Schema, TableName } from "./schema.ts";
@@ -106,6 +107,25 @@ type ValueOperands<C, Op extends Test> =
 /** What a column may be compared with: a value, a claim, or in a declaration a param. */
 type Compared<C, Op extends Test> = Operands<C, Op> | Param<Operands<C, Op>>;
 
+/** Two columns can be compared if this is the same for both. */
+type ComparedAs<C> = C extends { kind: "int" | "numeric" }
+  ? "exact"
+  : C extends { kind: "timestamp" | "enum" | "other"; name: infer Name }
+    ? Name
+    : C[keyof C & "kind"];
+
+/** The tests that can compare a column of some type with another. */
+type ColumnTest<C> =
+  C extends Untestable<"=">
+    ? never
+    : "=" | "!=" | "is" | "is not" | (C extends Unordered ? never : "<" | "<=" | ">" | ">=");
+
+/** The columns that one of some type can be compared with. */
+type Peers<Columns, C> = {
+  [D in keyof Columns]: ComparedAs<Columns[D]> extends ComparedAs<C> ? D : never;
+}[keyof Columns] &
+  string;
+
 type Ordered<S extends Schema, T extends keyof S> = {
   [C in ColumnName<S, T>]: S[T]["columns"][C] extends Unordered ? never : C;
 }[ColumnName<S, T>];
@@ -159,6 +179,12 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
     test: Op,
     value: PartOperands<Op> | Param<PartOperands<Op>>,
   ): ConditionAst;
+  /** Compares two columns of a row: `c.test("paid", "<", col("total"))`. */
+  test<
+    C extends ColumnName<S, T>,
+    Op extends ColumnTest<S[T]["columns"][C]>,
+    D extends Peers<S[T]["columns"], S[T]["columns"][C]>,
+  >(column: C, test: Op, other: Expression<D>): ConditionAst;
   /** Compares a column with a value. Only `is` and `is not` can find NULL. */
   test<C extends ColumnName<S, T>, Op extends Comparison>(
     column: C,
@@ -166,7 +192,7 @@ export class Conditions<S extends Schema, T extends TableName<S>> {
     value: Compared<S[T]["columns"][C], Op>,
   ): ConditionAst;
   test(subject: Subject, test: Test, value: unknown): ConditionAst {
-    return [subject, test, toLiteral(value)];
+    return [subject, test, Expression.operand(value)];
   }
 
   /**
@@ -245,6 +271,12 @@ export class QueryBuilder<
     test: Op,
     value: Compared<S[T]["columns"][C], Op>,
   ): this;
+  /** Compares two columns of a row: `where("paid", "<", col("total"))`. */
+  where<
+    C extends ColumnName<S, T>,
+    Op extends ColumnTest<S[T]["columns"][C]>,
+    D extends Peers<S[T]["columns"], S[T]["columns"][C]>,
+  >(column: C, test: Op, other: Expression<D>): this;
   where<Op extends Comparison>(path: Path<S, T>, test: Op, value: PartOperands<Op> | Param<PartOperands<Op>>): this;
   /** Keeps the rows that have all the words of a text, in any case and with any accents. The last may be a prefix. */
   where(columns: Searched<S, T>, test: "search", text: string | Claim | Param<string>): this;
@@ -252,7 +284,7 @@ export class QueryBuilder<
   where(first: Subject | ((c: Conditions<S, T>) => ConditionAst), test?: Test, value?: unknown): this {
     const next: ConditionAst =
       typeof first !== "function"
-        ? [first, test!, toLiteral(value)]
+        ? [first, test!, Expression.operand(value)]
         : first(new Conditions(this.#schema, this.ast.from as T));
     const had = this.ast.where;
     if (had === undefined) return this.#with({ where: next });
@@ -273,7 +305,7 @@ export class QueryBuilder<
     const condition = (c: Conditions<S, T>): ConditionAst =>
       first instanceof Param
         ? (second as (c: Conditions<S, T>, given: unknown) => ConditionAst)(c, param)
-        : [first, second as Test, toLiteral(param)];
+        : [first, second as Test, Expression.operand(param)];
     const { call } = Param.stateOf(param);
     if (call) return call.value === undefined ? this : this.where(condition);
     return this.where((c) => ({ optional: condition(c) }) as never); // only a declaration has such a condition

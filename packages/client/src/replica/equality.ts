@@ -100,6 +100,25 @@ export function checkJoin(column: string, type: ColumnType, parentColumn: string
   const names = [type.name, parent.name].sort().join();
   const otherType = type.kind === "other" && type.name !== parent.name;
   if (type.kind !== parent.kind || type.fold !== parent.fold || otherType || names === "bpchar,varchar") {
-    throw new TypeError(`${column} cannot be joined to ${parentColumn}, which has another type`);
+    throw new TypeError(`${column} cannot be compared with ${parentColumn}, which has another type`);
   }
+}
+
+/** Throws unless a test may compare its subject with another column of the same row. Returns the subject's name. */
+export function checkComparison(
+  subject: Subject,
+  test: Test,
+  other: string,
+  typeOf: (column: string) => ColumnType,
+): string {
+  if (typeof subject !== "string" || !/^(!?=|[<>]=?|is|is not)$/.test(test))
+    throw new TypeError(`${subject} cannot be compared with the column ${other} by ${test}`);
+  const [left, right] = [typeOf(subject), typeOf(other)];
+  checkUse(subject, left, test);
+  if ([left, right].every(({ kind }) => kind === "int" || kind === "numeric")) return subject;
+  checkJoin(subject, left, other, right);
+  const byName = left.kind === "timestamp" || left.kind === "enum";
+  if ((byName && left.name !== right.name) || (/<|>/.test(test) && !left.collated !== !right.collated))
+    throw new TypeError(`${subject} cannot be compared with ${other}, which has another type`);
+  return subject;
 }

@@ -5,6 +5,7 @@ import {
   isAsserted,
   malformed,
   nullsFirst,
+  otherColumn,
   own,
   totalOrder,
   type ConditionAst,
@@ -137,7 +138,8 @@ export class Plan {
       if (this.subqueries.length === subqueries) this.#tests.push([predicate, this.#uses.slice(uses)]);
       else this.#asks.push(...this.#uses.slice(uses), ...this.subqueries.flatMap((sub) => sub.parentColumns));
       (this.subqueries.length === subqueries ? local : joined).push(predicate);
-      if (Array.isArray(part) && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
+      const isByValue = Array.isArray(part) && otherColumn(part[2]) === undefined;
+      if (isByValue && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
         const column = table.column(part[0]);
         const type = table.types[column]!;
         const value = operandValue(checkTest(part[0], type, part[1], part[2]), part[2], claims);
@@ -251,6 +253,8 @@ export class Plan {
     if (!("exists" in condition)) {
       // The subject of a search is its columns. Any other is a column, perhaps with a path.
       for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
+      const other = otherColumn(condition[2]);
+      if (other !== undefined) this.#use(other);
       return compileTest(this.table, condition, negated, this.#claims);
     }
     const { via, ...target } = condition.exists;

@@ -1,8 +1,8 @@
 /** Tests of a row's own columns. With negations pushed down to them, "unknown" can be treated as false. */
-import { malformed, reference, type Operand, type Subject, type Test } from "../query/ast.ts";
+import { malformed, otherColumn, reference, type Operand, type Subject, type Test } from "../query/ast.ts";
 import { splitCells, toText, type Bytes } from "../replica/bytes.ts";
 import { compare, sortable, type Sortable } from "../replica/decode.ts";
-import { checkSearch, checkTest, lowerCase, takesElements } from "../replica/equality.ts";
+import { checkComparison, checkSearch, checkTest, lowerCase, takesElements } from "../replica/equality.ts";
 import { claimLiterals, parseLiteral } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import type { ColumnType, Json } from "../query/schema.ts";
@@ -36,31 +36,54 @@ export function likeText(test: Test, type: ColumnType, bytes: Bytes): string {
   return lowerCase(way, type.lower === "bytes" ? bytes : toText(bytes));
 }
 
-function comparison(test: Test, value: Present, type: ColumnType): (cell: Present) => boolean {
+/** Compares two values of one type, of which neither is NULL. */
+function relation(test: Test, type: ColumnType): (a: Present, b: Present) => boolean {
   switch (test) {
     case "=":
-      return (cell) => cell === value;
+      return (a, b) => a === b;
     case "!=":
-      return (cell) => cell !== value;
+      return (a, b) => a !== b;
     case "<":
-      return (cell) => compare(type, cell, value) < 0;
+      return (a, b) => compare(type, a, b) < 0;
     case "<=":
-      return (cell) => compare(type, cell, value) <= 0;
+      return (a, b) => compare(type, a, b) <= 0;
     case ">":
-      return (cell) => compare(type, cell, value) > 0;
+      return (a, b) => compare(type, a, b) > 0;
     case ">=":
-      return (cell) => compare(type, cell, value) >= 0;
-    case "like":
-    case "ilike": {
-      const matches = like(likeText(test, type, value as Bytes));
-      return (cell) => {
-        const text = likeText(test, type, cell as Bytes);
-        return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
-      };
-    }
+      return (a, b) => compare(type, a, b) >= 0;
     default:
       throw malformed();
   }
+}
+
+function comparison(test: Test, value: Present, type: ColumnType): (cell: Present) => boolean {
+  if (test !== "like" && test !== "ilike") {
+    const holds = relation(test, type);
+    return (cell) => holds(cell, value);
+  }
+  const matches = like(likeText(test, type, value as Bytes));
+  return (cell) => {
+    const text = likeText(test, type, cell as Bytes);
+    return matches(type.width ? text + " ".repeat(Math.max(type.width - [...text].length, 0)) : text);
+  };
+}
+
+function compareColumns(table: Table, subject: Subject, test: Test, other: string, negated: boolean): Predicate {
+  const name = checkComparison(subject, test, other, (name) => table.types[table.column(name)]!);
+  const columns = [name, other].map((name) => table.column(name));
+  // An integer that meets a numeric becomes one.
+  const type = table.types[columns.find((at) => table.types[at]!.kind !== "int") ?? columns[0]!]!;
+  const [left, right] = columns.map((at) => (row: Row) => {
+    const cell = row.at(at);
+    return cell === null || table.types[at]!.kind === type.kind ? cell : sortable(type, String(cell));
+  });
+  if (test === "is" || test === "is not")
+    return (row) => (left!(row) === right!(row)) === ((test === "is") !== negated);
+  const holds = relation(test, type);
+  return (row) => {
+    const [a, b] = [left!(row), right!(row)];
+    return a !== null && b !== null && holds(a, b) !== negated;
+  };
 }
 
 function compileSearch(
@@ -87,6 +110,8 @@ export function compileTest(
   claims: ClaimValues,
 ): Predicate {
   const [name, ...path] = [subject].flat();
+  const other = otherColumn(operand);
+  if (other !== undefined) return compareColumns(table, subject, test, other, negated);
   if (test === "search") return compileSearch(table, [subject].flat(), operand, negated, claims);
   const column = table.column(name!);
   const columnType = table.types[column]!;

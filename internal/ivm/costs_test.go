@@ -92,3 +92,20 @@ func TestAManyToManyRelationWithALimitCostsItsAnswer(t *testing.T) {
 		},
 	}.check(t)
 }
+
+func TestAListThatComparesColumnsCostsItsChanges(t *testing.T) {
+	costs{
+		schema: "bill: id* paid total\n", sent: 20,
+		query: `{"from": "bill", "where": ["paid", "<", {"expr": ["col", "total"]}], "order": [["id", "desc"]], "limit": 20}`,
+		rows:  func(i, size int) string { return fmt.Sprintf("insert bill %d %d 1\n", i, min(i%(size/40), 1)) },
+		changes: func(size int, commit func(string, ...any)) {
+			for first := size; first < size+200; first += 4 {
+				for _, change := range []string{"insert bill %d 0 1", "update bill %d 1 1"} {
+					for id := first; id < first+4; id++ {
+						commit(change, id)
+					}
+				}
+			}
+		},
+	}.check(t)
+}
