@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 // Caches hide most of the cost of a small copy, so try -items 10000000 too.
@@ -106,6 +107,30 @@ func BenchmarkTick(b *testing.B) {
 	for b.Loop() {
 		c.tick(b)
 	}
+}
+
+// BenchmarkLargeCommit updates the first half of the items in ticks of 16,384, with flushes and merges beside them.
+func BenchmarkLargeCommit(b *testing.B) {
+	c := newBench(b)
+	var pieces [][]row.Op
+	for first := int64(0); first < *items/2; first += 16 << 10 {
+		var ops []row.Op
+		for id := range int64(16 << 10) {
+			ops = append(ops, row.Op{Kind: row.Update, Table: c.item.ID, Row: c.itemRow(first + id)})
+		}
+		pieces = append(pieces, ops)
+	}
+	cpu := cores.TimeUsed()
+	for b.Loop() {
+		for i, ops := range pieces {
+			tick, err := c.Apply([]row.Transaction{{Version: c.Version() + 1, Ops: ops, More: i < len(pieces)-1}})
+			must(b, err)
+			tick.Snapshot.Release()
+		}
+	}
+	rows := float64(b.N * len(pieces) << 14)
+	b.ReportMetric(float64(b.Elapsed())/rows, "ns/row")
+	b.ReportMetric(float64(cores.TimeUsed()-cpu)/rows, "cpu-ns/row")
 }
 
 func BenchmarkBoard(b *testing.B) {

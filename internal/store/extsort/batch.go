@@ -68,6 +68,23 @@ func (b *Batch) key(it item) []byte {
 	return b.data[it.start+key : it.start+value]
 }
 
+// Drain yields the pairs in the order of their keys, and leaves the batch empty.
+func (b *Batch) Drain(yield func(key, value []byte) bool) {
+	b.sortAll()
+	for _, it := range b.items {
+		pair := b.data[it.start:]
+		if key, value, end := split(pair); !yield(pair[key:value], pair[value:end]) {
+			break
+		}
+	}
+	b.items, b.data = b.items[:0], b.data[:0]
+}
+
+func (b *Batch) sortAll() {
+	b.spare = withRoom(b.spare[:0], len(b.items))[:len(b.items)]
+	b.sort(b.items, 0)
+}
+
 const (
 	fewItems  = 24
 	digitBits = 8

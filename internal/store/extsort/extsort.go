@@ -41,8 +41,7 @@ type Block struct {
 // encode sorts the batch, and leaves its blocks in b.packed.
 func (b *Batch) encode() (blocks []Block) {
 	const lookahead = 16
-	b.spare = withRoom(b.spare[:0], len(b.items))[:len(b.items)]
-	b.sort(b.items, 0)
+	b.sortAll()
 	b.packed, b.block = b.packed[:0], b.block[:0]
 	first := 0
 	for i, it := range b.items {

@@ -3,6 +3,7 @@ package memtable
 import (
 	"slices"
 
+	"github.com/levada-sync/levada/internal/store/extsort"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/trigram"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -75,6 +76,7 @@ type Editor struct {
 	hashes   []filter.Hash // of the pending inserts, for the filter
 	keys     []byte
 	trigrams []trigram.Hash
+	sorted   extsort.Batch
 }
 
 // Do begins a job, which Finish completes. Until then it may be given other jobs of the same arena.
@@ -85,8 +87,12 @@ func (e *Editor) Do(job Job) {
 		e.addTexts(job)
 		return
 	}
-	for records := range slices.Chunk(t.fresh, batchSize) {
-		e.link(t, job.number, records)
+	if n := uint64(len(t.fresh)); n > batchSize && n*sparsest >= t.lists[job.number].nodes {
+		e.merge(t, job.number)
+	} else {
+		for records := range slices.Chunk(t.fresh, batchSize) {
+			e.link(t, job.number, records)
+		}
 	}
 	for _, at := range t.stale {
 		if node := a.words[at+recordWords+place(job.number)]; node != 0 {

@@ -67,6 +67,17 @@ func (l *list) stepBack(p *path, key []byte) {
 	l.search(p, key, newest)
 }
 
+// stepOn turns the path to some place into the path to a later key and record. It redoes only the levels that lead further.
+func (l *list) stepOn(p *path, key []byte, record place) {
+	a, top := l.arena, 0
+	for ; top+1 < levels; top++ {
+		if next := a.next(p[top+1], top+1); next == 0 || !a.before(next, key, record) {
+			break
+		}
+	}
+	l.descend(p, p[top], top, key, record)
+}
+
 // descend finds the lower levels of a path, starting from a node that is before the key.
 func (l *list) descend(p *path, node place, top int, key []byte, record place) (after place) {
 	a := l.arena
@@ -139,6 +150,13 @@ func (a *Arena) advance(p *path, level int, node place) {
 func (a *Arena) link(p *path, node place, height int) {
 	for level := range height {
 		a.advance(p, level, node)
+	}
+	a.splice(p, node, height)
+}
+
+// splice links a node right after a path.
+func (a *Arena) splice(p *path, node place, height int) {
+	for level := range height {
 		a.words[node+place(level)] = a.next(p[level], level)
 	}
 	for level := range height {

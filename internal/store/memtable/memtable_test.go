@@ -1,6 +1,9 @@
 package memtable
 
 import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -73,6 +76,35 @@ func TestNeedIsEnoughForTextInHumanOrder(t *testing.T) {
 				a.Finish()
 				if took := a.Used() - before; took > table.Need(cells) {
 					t.Errorf("%d times %q took %d bytes, not %d", times, piece, took, table.Need(cells))
+				}
+			}
+		}
+	}
+}
+
+// Ticks of all sizes take turns, so that rows are linked one by one, and merged into lists that are empty, sparse and dense.
+func TestEveryLevelOfAListStaysInOrder(t *testing.T) {
+	a, table := newTable(t)
+	random, rows := rand.New(rand.NewPCG(1, 2)), 0
+	for tick, size := range []int{100, 3, 5000, 40, 200, 1, 20_000, 33, 1000} {
+		for range size {
+			id := row.AppendInt(nil, int64(random.IntN(1000)<<20+rows))
+			table.Insert(row.Row(nil).Append(id).Append(fmt.Append(nil, "a long start in common ", random.IntN(50))), 1, uint64(tick))
+			rows++
+		}
+		a.Finish()
+		for number, l := range table.lists {
+			for level := range levels {
+				var last []byte
+				nodes := 0
+				for node := a.next(l.head, level); node != 0; node, nodes = a.next(node, level), nodes+1 {
+					if bytes.Compare(last, a.keyOf(node)) >= 0 {
+						t.Fatalf("after %d rows, level %d of list %d is out of order", rows, level, number)
+					}
+					last = a.keyOf(node)
+				}
+				if share := rows >> (2 * level); nodes < share || nodes > share+min(level, 1) {
+					t.Fatalf("of %d rows, level %d of list %d has %d", rows, level, number, nodes)
 				}
 			}
 		}

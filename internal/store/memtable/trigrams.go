@@ -43,8 +43,9 @@ func (e *Editor) addTexts(job Job) {
 		at = x.open
 		defer func() { x.open = at }()
 	}
-	for _, record := range job.table.fresh[job.from:job.to] {
-		cells, _ := job.table.Row(uint64(record))
+	records := job.table.fresh[job.from:job.to]
+	for n, record := range records {
+		cells := job.table.firstCells(records[n:])
 		if e.trigrams = x.AppendHashes(e.trigrams[:0], cells); len(e.trigrams) == 0 {
 			continue
 		}

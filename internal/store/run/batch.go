@@ -173,7 +173,13 @@ type DeleteBatch struct {
 // Do does a job for a tick.
 func (p *DeleteBatch) Do(job DeathJob, tick uint64) {
 	p.tick = tick
-	for _, row := range job.run.dying {
+	const ahead, mostBytes = 4, 1 << 10
+	rows := job.run.dying
+	for i, row := range rows {
+		if i+ahead < len(rows) {
+			next := rows[i+ahead].cells
+			mapped.PrefetchSlice(next[:min(len(next), mostBytes)])
+		}
 		p.seekEntry(job.run, job.order, row)
 	}
 }
