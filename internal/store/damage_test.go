@@ -106,7 +106,7 @@ func TestAFileCutShortWhileOpenIsAnErrorForEverybody(t *testing.T) {
 	}
 }
 
-func acceptAny(Origin, uint64) error { return nil }
+func acceptAny(int, Origin, uint64) error { return nil }
 
 func checkpointOf(t testing.TB, w *world, rows int) []byte {
 	s, _ := openLoaded(t, w, testTuning(), rows)
@@ -138,7 +138,7 @@ func TestADamagedCheckpointIsNeverRestored(t *testing.T) {
 func TestARefusedCheckpointDeletesNothing(t *testing.T) {
 	w, refusal := newWorld(2), errors.New("not ours")
 	s, _ := openLoaded(t, w, testTuning(), 100)
-	err := s.Restore(bytes.NewReader(checkpointOf(t, newWorld(1), 10)), func(origin Origin, version uint64) error {
+	err := s.Restore(bytes.NewReader(checkpointOf(t, newWorld(1), 10)), func(_ int, origin Origin, version uint64) error {
 		if origin.Database != "db" || version != 13 {
 			t.Errorf("the checkpoint is of %q at %d", origin.Database, version)
 		}
@@ -153,10 +153,10 @@ func TestARefusedCheckpointDeletesNothing(t *testing.T) {
 // FuzzRestore seals the head itself, or no change to it would get past its checksums.
 func FuzzRestore(f *testing.F) {
 	rest := bytes.NewReader(checkpointOf(f, newWorld(0), 4))
-	origin, m, err := checkpoint.ReadHead(rest)
+	head, err := checkpoint.ReadHead(rest)
 	must(f, err)
 	files, _ := io.ReadAll(rest)
-	f.Add(origin.Encode(), m.Append(nil), files)
+	f.Add(head.Origin.Encode(), head.Manifest.Append(nil), files)
 	s := reopened(f, f.TempDir())
 	f.Fuzz(func(t *testing.T, origin, manifest, files []byte) {
 		_ = s.Restore(bytes.NewReader(append([]byte(checkpoint.Magic), files...)), acceptAny) // only must not crash

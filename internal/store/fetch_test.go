@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"path/filepath"
@@ -27,11 +28,11 @@ func (s *Store) Checkpoint(ctx context.Context, w io.Writer) error {
 	var head bytes.Buffer
 	requests := sync.OnceValue(func() io.Reader {
 		var ids bytes.Buffer
-		_, m, err := checkpoint.ReadHead(&head)
+		read, err := checkpoint.ReadHead(&head)
 		if err != nil {
 			return iotest.ErrReader(err)
 		}
-		for _, r := range checkpoint.SmallestFirst(m.Runs) {
+		for _, r := range checkpoint.SmallestFirst(read.Manifest.Runs) {
 			_ = binary.Write(&ids, binary.LittleEndian, r.ID)
 		}
 		return &ids
@@ -44,7 +45,7 @@ type recording struct{ io.ReadCloser }
 
 func (recording) Write(p []byte) (int, error) { return len(p), nil }
 
-func (s *Store) Restore(r io.Reader, accept func(Origin, uint64) error) error {
+func (s *Store) Restore(r io.Reader, accept func(int, Origin, uint64) error) error {
 	return s.Fetch(recording{io.NopCloser(r)}, nil, accept)
 }
 
@@ -134,5 +135,50 @@ func TestAnIdlePeerTakesOverTheRunOfASlowOne(t *testing.T) {
 				t.Errorf("the slow peer has left %v", parts)
 			}
 		})
+	}
+}
+
+// The helper has made its own first copy, or has gone on from the source's, so it lacks all or the newest of the source's runs.
+func TestAFetchLeavesASlowSourceWhoseRunsNoOtherPeerHas(t *testing.T) {
+	for _, related := range []bool{false, true} {
+		w := newWorld(2)
+		helper, _ := openLoaded(t, w, testTuning(), 1000)
+		source, _ := openLoaded(t, newWorld(2), testTuning(), 1000)
+		if related {
+			must(t, source.Fetch(connectTo(t, helper, func([]byte) {}), nil, acceptAny))
+			commit(t, source, insert(1<<40, 1))
+		}
+		w.advance(t, helper, 3)
+		slow, second := stuck{connectTo(t, source, nil), func() {}}, connectTo(t, helper, func([]byte) {})
+		joiner := reopened(t, t.TempDir())
+		giveUp := time.AfterFunc(10*time.Second, func() { slow.Close() })
+		err := joiner.Fetch(slow, []func() (Peer, error){func() (Peer, error) { return second, nil }}, acceptAny)
+		if !giveUp.Stop() {
+			t.Fatal("the fetch waited for its slow source beside an idle helper")
+		}
+		must(t, err)
+		w.checkStore(t, joiner)
+	}
+}
+
+// The source gives nothing until the helper has begun its own checkpoint, which it never finishes.
+func TestASlowOrRefusedRivalLeavesTheFetchToItsSource(t *testing.T) {
+	for _, refusal := range []error{nil, errors.New("it is of another epoch")} {
+		w := newWorld(2)
+		source, _ := openLoaded(t, w, testTuning(), 1000)
+		helper, _ := openLoaded(t, newWorld(5), testTuning(), 10)
+		raced := make(chan struct{})
+		rival := stuck{connectTo(t, helper, nil), sync.OnceFunc(func() { close(raced) })}
+		joiner := reopened(t, t.TempDir())
+		joiner.idleGiver = time.Millisecond
+		must(t, joiner.Fetch(connectTo(t, source, func([]byte) { <-raced }), []func() (Peer, error){func() (Peer, error) { return rival, nil }},
+			func(peer int, _ Origin, _ uint64) error {
+				if peer == 0 || refusal == nil {
+					return nil
+				}
+				close(raced)
+				return refusal
+			}))
+		w.checkStore(t, joiner)
 	}
 }

@@ -131,7 +131,7 @@ func TestMigrationsInTheMiddleOfTransactionsMatchTheModel(t *testing.T) {
 				case 0:
 					var checkpoint bytes.Buffer
 					must(t, s.Checkpoint(t.Context(), &checkpoint))
-					must(t, s.Restore(&checkpoint, func(Origin, uint64) error { return nil }))
+					must(t, s.Restore(&checkpoint, acceptAny))
 				case 1:
 					must(t, s.Close())
 					s, err = open(dir, w.tuning())

@@ -106,21 +106,24 @@ func (s *Store) Give(ctx context.Context, w io.Writer, requests io.Reader) error
 type Peer = checkpoint.Peer
 
 // Fetch replaces the copy by a source's, if accept returns nil for it. Nothing is deleted before that; a failure
-// after it leaves the store Empty. For the helpers, see checkpoint.Receiver.Fetch.
-func (s *Store) Fetch(source Peer, helpers []func() (Peer, error), accept func(origin Origin, version uint64) error) error {
-	origin, m, err := checkpoint.ReadHead(source)
+// after it leaves the store Empty. It may end with a helper's copy instead, if accept has passed that too: see
+// checkpoint.Receiver.Fetch. Any goroutine may call accept, with 0 for the source and the helpers' places from 1.
+func (s *Store) Fetch(source Peer, helpers []func() (Peer, error), accept func(peer int, origin Origin, version uint64) error) error {
+	to := checkpoint.Receiver{Dir: s.dir, SmallRun: s.smallRun, IdleGiver: s.idleGiver}
+	to.Accept = func(peer int, head checkpoint.Head) error { return accept(peer, head.Origin, head.Manifest.Version) }
+	head, err := checkpoint.ReadHead(source)
 	if err != nil {
 		return fmt.Errorf("read a checkpoint: %w", err)
 	}
-	if err := accept(origin, m.Version); err != nil {
+	if err := to.Accept(0, head); err != nil {
 		return err
 	}
 	if err := s.prepare(); err != nil {
 		return err
 	}
-	if err = (checkpoint.Receiver{Dir: s.dir, SmallRun: s.smallRun, IdleGiver: s.idleGiver}).Fetch(m, source, helpers); err == nil {
+	if head, err = to.Fetch(head, source, helpers); err == nil {
 		source.Close()
-		err = s.adopt(origin, m)
+		err = s.adopt(head.Origin, head.Manifest)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("restore a checkpoint: %w", err), s.Wipe())

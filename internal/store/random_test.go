@@ -36,7 +36,7 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 				if w.IntN(2) == 0 {
 					var checkpoint bytes.Buffer
 					must(t, s.Checkpoint(t.Context(), &checkpoint))
-					must(t, s.Restore(&checkpoint, func(Origin, uint64) error { return nil }))
+					must(t, s.Restore(&checkpoint, acceptAny))
 				} else {
 					must(t, s.Close())
 					s, err = open(dir, tuning())

@@ -1,4 +1,4 @@
-# RE9. A fetch waits for a slow peer (partly open)
+# RE9. A fetch waits for a slow peer
 
 **Found by.** An independent tester of the core.
 
@@ -10,6 +10,9 @@
 
 **Cost.** The last runs of a long fetch may be sent and written twice, in part. The peer that loses logs that its checkpoint was cut short.
 
-**What stays open.** A checkpoint is the source's version. So the fetch still waits for the runs that no helper has: the newest, or all if the peers made their own first copies. To leave the source would take racing two whole checkpoints, on twice the disk. We did not build that.
+**The runs that only the source has.** A checkpoint is the source's version, so no helper has its newest runs, nor any if the peers made their own first copies. A helper that has had nothing to give for a second therefore fetches its own checkpoint into the same folder, without the runs that have come. The first whole one is opened, and the other's files are deleted.
+Each second, the rival is dropped unless the two rates so far say that it needs under half the source's time. So beside a source that is well it wastes one second of transfer, and the disk never has much over one and a half copies.
 
-**Tests.** `TestAnIdlePeerTakesOverTheRunOfASlowOne`. `TestAFetchLeavesASlowSourceWhoseRunsNoOtherPeerHas` is expected to fail.
+We also weighed leaving any source that is below some rate. That needs a number which is right for every link, and throws away what has come when it is the receiver that is slow.
+
+**Tests.** `TestAnIdlePeerTakesOverTheRunOfASlowOne`, `TestAFetchLeavesASlowSourceWhoseRunsNoOtherPeerHas` and `TestASlowOrRefusedRivalLeavesTheFetchToItsSource`.

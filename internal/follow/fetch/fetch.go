@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +54,7 @@ type Config struct {
 	Log      *changelog.Log
 	Peers    *peer.Endpoint
 	Began    func(store.Origin) // is told of each copy from Postgres as it begins
-	// Took is told of each checkpoint as it begins: in that history of Postgres, it has the work of every transaction before
+	// Took is told of each checkpoint that has come: in that history of Postgres, it has the work of every transaction before
 	// the horizon.
 	Took   func(history, horizon uint64)
 	Logger *slog.Logger
@@ -222,7 +223,7 @@ func (r *search) fetchAny(ctx context.Context, offers []peer.Offer) bool {
 	offers = slices.DeleteFunc(slices.Clone(offers), func(o peer.Offer) bool { return o.Busy })
 	for i, o := range offers {
 		began := time.Now()
-		err := r.fetch(ctx, o, offers[i+1:min(i+1+maxHelpers, len(offers))])
+		err := r.fetch(ctx, offers[i:min(i+1+maxHelpers, len(offers))])
 		if err == nil {
 			r.fetcher.checkpoints.Add(1)
 			r.config.Logger.Info("took a checkpoint", "from", o.URL, "version", r.config.Copy.Version(), "took", time.Since(began))
@@ -237,26 +238,34 @@ func (r *search) fetchAny(ctx context.Context, offers []peer.Offer) bool {
 	return false
 }
 
-func (r *search) fetch(ctx context.Context, o peer.Offer, others []peer.Offer) error {
+// fetch takes the first offer as the source, and the others as helpers.
+func (r *search) fetch(ctx context.Context, offers []peer.Offer) error {
 	d := r.config.Peers.Download(r.secret)
 	defer d.Stop()
 	var helpers []func() (store.Peer, error)
-	for _, other := range others {
+	for _, other := range offers[1:] {
 		helpers = append(helpers, func() (store.Peer, error) { return d.Connect(ctx, other, checkpointPath) })
 	}
-	source, err := d.Connect(ctx, o, checkpointPath)
+	source, err := d.Connect(ctx, offers[0], checkpointPath)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	return r.config.Copy.Fetch(source, helpers, func(origin store.Origin, version uint64) error {
+	type past struct{ history, horizon uint64 }
+	var pasts sync.Map // by the checkpoint's version
+	err = r.config.Copy.Fetch(source, helpers, func(number int, origin store.Origin, version uint64) error {
 		if want := r.origin; origin.Database != want.Database || origin.Epoch.ID != want.Epoch.ID {
 			return errors.New("it is of another epoch")
 		}
 		asking, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 		defer cancel()
-		horizon, _ := snapshot.HorizonAt(asking, r.config.Upstream, version, o.History) // without it, only the log can continue the copy
-		r.config.Took(o.History, horizon)
+		history := offers[number].History
+		horizon, _ := snapshot.HorizonAt(asking, r.config.Upstream, version, history) // without it, only the log can continue the copy
+		pasts.Store(version, past{history, horizon})
 		return nil
 	})
+	if found, ok := pasts.Load(r.config.Copy.Version()); ok && err == nil {
+		r.config.Took(found.(past).history, found.(past).horizon)
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/store/folder"
@@ -30,6 +31,8 @@ type Receiver struct {
 	Dir       folder.Dir
 	SmallRun  int64         // a run up to this size is not worth a helper
 	IdleGiver time.Duration // after which a peer is asked for a run that another is giving
+	// Accept is asked before a helper's own checkpoint is fetched. It is given the helper's place, counted from 1.
+	Accept func(peer int, head Head) error
 }
 
 // fetch shares out the runs of a checkpoint. The source takes the smallest, which only it has, and helpers the largest.
@@ -38,35 +41,55 @@ type fetch struct {
 	ctx       context.Context // ends once all runs have come, or the source has failed
 	end       func()          // is called under mu
 	receiving sync.WaitGroup
+	racing    sync.Mutex // one helper at a time is a rival
+
+	bytes, partial atomic.Int64 // that have come in all, and of the runs that are being received
 
 	mu      sync.Mutex
 	missing []folder.Run         // the smallest first
 	givers  map[folder.RunID]int // how many peers are giving each
+	come    map[folder.RunID]run.Seal
+	winner  *Head // of a rival that has finished first
 }
 
-// Fetch gets the runs of a manifest that ReadHead has read from the source.
+// Fetch gets the runs of a head that ReadHead has read from the source. It returns that head, or else a helper's whose runs were
+// all there sooner.
 //
 // Copies that descend from one share their large runs, which are seldom merged. So helpers, each of which connects to
 // another peer, give some of those at the same time. What a helper fails to give, the source does.
 // A peer that has nothing else to give is also asked for a run that another has begun, and the first to finish wins.
 // Fetch does not wait for a helper that has yet to connect.
-func (to Receiver) Fetch(m folder.Manifest, source Peer, helpers []func() (Peer, error)) error {
-	runs := SmallestFirst(m.Runs)
-	f := &fetch{to: to, missing: slices.Clone(runs), givers: map[folder.RunID]int{}}
-	f.ctx, f.end = context.WithCancel(context.Background())
+func (to Receiver) Fetch(head Head, source Peer, helpers []func() (Peer, error)) (Head, error) {
+	runs := SmallestFirst(head.Manifest.Runs)
+	f := to.begin(context.Background(), slices.Clone(runs))
 	for i, connect := range helpers {
 		next := len(runs) - 2 - i
 		hasLargeRun := next >= 0 && runs[next].Seal.Size > to.SmallRun
 		go func() {
 			if hasLargeRun || f.lasts(to.IdleGiver) {
-				f.help(connect)
+				f.help(i+1, connect)
 			}
 		}()
 	}
-	err := f.takeFrom(source, runs, slices.All)
+	if err := f.finish(f.takeFrom(source, runs, slices.All)); f.winner == nil {
+		return head, err
+	}
+	return *f.winner, nil
+}
+
+func (to Receiver) begin(ctx context.Context, runs []folder.Run) *fetch {
+	f := &fetch{to: to, missing: runs, givers: map[folder.RunID]int{}, come: map[folder.RunID]run.Seal{}}
+	f.ctx, f.end = context.WithCancel(ctx)
+	return f
+}
+
+// finish takes the source's error. It returns once nothing more is written, and fails unless every run has come.
+func (f *fetch) finish(err error) error {
 	f.mu.Lock()
 	if f.end(); len(f.missing) == 0 {
 		err = nil // the source may have lost the race for the last run
+	} else {
+		err = cmp.Or(err, context.Canceled)
 	}
 	f.mu.Unlock()
 	f.receiving.Wait()
@@ -83,15 +106,19 @@ func (f *fetch) lasts(d time.Duration) bool {
 	}
 }
 
-func (f *fetch) help(connect func() (Peer, error)) {
+func (f *fetch) help(number int, connect func() (Peer, error)) {
 	peer, err := connect()
 	if err != nil {
 		return
 	}
 	defer peer.Close()
-	stop := context.AfterFunc(f.ctx, func() { peer.Close() })
-	if _, has, err := ReadHead(peer); stop() && err == nil {
-		_ = f.takeFrom(peer, has.Runs, slices.Backward) // the source gives the rest
+	defer context.AfterFunc(f.ctx, func() { peer.Close() })()
+	head, err := ReadHead(peer)
+	if err != nil || f.takeFrom(peer, head.Manifest.Runs, slices.Backward) != nil {
+		return // the source gives the rest
+	}
+	if f.lasts(f.to.IdleGiver) && f.to.Accept(number, head) == nil {
+		f.race(peer, head)
 	}
 }
 
@@ -143,16 +170,34 @@ func (f *fetch) take(has map[folder.RunID]run.Seal, order runOrder, idle bool) (
 
 func (f *fetch) receive(peer Peer, r folder.Run) error {
 	defer f.receiving.Done()
-	err := f.to.receiveRun(peer, r)
+	counted := &counter{Peer: peer, fetch: f}
+	err := f.to.receiveRun(counted, r)
+	f.partial.Add(-counted.bytes)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.givers[r.ID]--; err == nil {
+		f.come[r.ID] = r.Seal
 		f.missing = slices.DeleteFunc(f.missing, func(other folder.Run) bool { return other.ID == r.ID })
 	}
 	if len(f.missing) == 0 {
 		f.end()
 	}
 	return err
+}
+
+// counter tells a fetch how much of a run has come.
+type counter struct {
+	Peer
+	fetch *fetch
+	bytes int64
+}
+
+func (c *counter) Read(p []byte) (int, error) {
+	n, err := c.Peer.Read(p)
+	c.bytes += int64(n)
+	c.fetch.bytes.Add(int64(n))
+	c.fetch.partial.Add(int64(n))
+	return n, err
 }
 
 // receiveRun gives the file its name only once it is whole, since another peer may be giving the same.

@@ -1,7 +1,7 @@
 // Package checkpoint moves a saved version of a copy from one node's folder to another's, over any connections.
 //
-// It promises that what it leaves in the folder has passed its checksums, and that one slow peer does not delay a run which
-// another has. It never opens the copy. Any number of Gives may run beside the ticks, and a Fetch needs the folder to itself.
+// It promises that what it leaves in the folder has passed its checksums, and that one slow peer does not delay it
+// beside a quick one. It never opens the copy. Any number of Gives may run beside the ticks, and a Fetch needs the folder to itself.
 package checkpoint
 
 import (
@@ -66,8 +66,14 @@ func sendRun(ctx context.Context, f *folder.Folder, w io.Writer, id folder.RunID
 	return nil
 }
 
-// ReadHead reads what a Give begins with.
-func ReadHead(r io.Reader) (origin folder.Origin, m folder.Manifest, err error) {
+// Head is what a Give begins with.
+type Head struct {
+	Origin   folder.Origin
+	Manifest folder.Manifest
+}
+
+// ReadHead reads one.
+func ReadHead(r io.Reader) (h Head, err error) {
 	var content []byte
 	magic := make([]byte, len(Magic))
 	if _, err = io.ReadFull(r, magic); err == nil && string(magic) != Magic {
@@ -77,14 +83,14 @@ func ReadHead(r io.Reader) (origin folder.Origin, m folder.Manifest, err error) 
 		content, err = folder.ReadSection(r)
 	}
 	if err == nil {
-		origin, err = folder.DecodeOrigin(content)
+		h.Origin, err = folder.DecodeOrigin(content)
 	}
 	if err == nil {
 		content, err = folder.ReadSection(r)
 	}
 	if err == nil {
-		m, err = folder.DecodeManifest(content, nil)
-		origin.Epoch.Schema = m.Schema
+		h.Manifest, err = folder.DecodeManifest(content, nil)
+		h.Origin.Epoch.Schema = h.Manifest.Schema
 	}
-	return origin, m, err
+	return h, err
 }
