@@ -205,6 +205,28 @@ func TestAnOrdinaryCommitInTheTickOfALargeOneDoesNotWaitForItsRepairs(t *testing
 	atMost(t, "repairs before its patch", n.stats.Repairs-repairs, 100)
 }
 
+// The job changes 100 rows for each of 300 users, who all have an ordinary commit waiting behind it, and only one for the last.
+func TestAClientThatALargeChangeBarelyReachesDoesNotWaitForThoseThatItOverwhelms(t *testing.T) {
+	const users, each = 300, 100
+	n := newNodeOf(t, openRules, trackerTables())
+	n.notices(users + 1)
+	task := func(rank int) func(int) []int { return func(i int) []int { return []int{i, i / each, rank + i} } }
+	n.insert("task", users*each+1, task(0))
+	devices := n.crowd(users + 1)
+	for project, d := range devices {
+		d.open(tasksOfAProject, project)
+	}
+	n.wait(time.Minute)
+	n.advance(n.ops(row.Update, "task", users*each+1, task(1))...)
+	n.runUntil(func() bool { return !n.Views().IsMatching() })
+	for i := range devices {
+		n.advance(n.op(row.Update, "notice", i, -1))
+	}
+	patches := n.Stats.Patches
+	n.slowest(devices[users])
+	atMost(t, "patches before its own", n.Stats.Patches-patches, users/10)
+}
+
 // The list has to pass over some notices to find its next row. That takes several slices, and is within what its users may have.
 func TestALongRepairDoesNotWaitForTheBulkRepairsOfOthers(t *testing.T) {
 	for _, c := range []struct{ users, passed int }{{1, 150}, {100, 4000}} {

@@ -26,8 +26,8 @@ func (q *Queue) putsOff(t *Task) bool {
 	if t.state != fresh || !t.isBulk(t.class) || q.bulk.Owed(q.Now) <= bulkBurst {
 		return false
 	}
-	b := &q.classes[t.class]
-	b.putOff = min(max(b.putOff, q.bulk.fullAt)+2*max(b.mean, leastExpected), q.Now+MostSpread)
+	b := &q.classes[t.class].sizes[t.Size]
+	b.putOff = min(max(b.putOff, q.bulk.fullAt)+2*b.expected(t.Size), q.Now+MostSpread)
 	q.unlist(t)
 	t.due = b.putOff
 	q.list(t)

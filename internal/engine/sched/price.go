@@ -66,7 +66,7 @@ const (
 	// part way through at once, each with its memory. So the slices of bulk work are longer by one SliceTime for every
 	// pausedPerSlice tasks that are paused, up to longestSlice. They never are for a user who is deep in debt.
 	pausedPerSlice, longestSlice = 8, 12 * SliceTime
-	// leastExpected is what a task in a backlog is taken to cost at least, with the patch that it leads to. Without it, a
+	// leastExpected is what a Small task in a backlog is taken to cost at least, with the patch that it leads to. Without it, a
 	// class that has run only trivial tasks so far would not spread its first backlog at all.
 	leastExpected = FramePrice
 	// lastStretch takes the place of Bulk's stretch for a Task that is Last. On an eighth of a core, a row that 10,000 clients have

@@ -61,7 +61,21 @@ type Task struct {
 	nextClass Class
 	// Last says that the task's bulk work is the last step on a change's way, such as a patch. The job keeps it current.
 	Last bool
+	// Size is about how much work the task will be. The job keeps it current.
+	Size Size
 }
+
+// Size sorts a backlog's tasks. Those of each size are spread out by themselves, so the sizes share the cores. A client that a large
+// change barely reaches thus does not wait for the repairs of those that it overwhelms.
+type Size uint8
+
+// Each size is about eight times the one before.
+const (
+	Small Size = iota
+	Medium
+	Large
+	sizeCount
+)
 
 type taskState uint8
 
@@ -135,11 +149,20 @@ type Queue struct {
 
 // backlog is the waiting tasks of one class.
 type backlog struct {
-	tasks   int
+	tasks int
+	mean  time.Duration // what one slice has cost lately
+	sizes [sizeCount]spread
+}
+
+// spread is the tasks of one size in a backlog.
+type spread struct {
 	lastDue time.Duration // of the latest that was spread out
 	putOff  time.Duration // the due time of the latest that was put off
-	mean    time.Duration // what one slice has cost lately
+	mean    time.Duration // as in the backlog
 }
+
+// expected returns what the next task is taken to cost.
+func (s *spread) expected(size Size) time.Duration { return max(s.mean, leastExpected<<(3*size)) }
 
 // Add queues a task whose cause arose at the time since. If it is queued already, it keeps the earlier due time, and the
 // account that has less debt. If it has begun, it is queued again when it has finished.
@@ -164,13 +187,13 @@ func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 }
 
 func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration) time.Duration {
-	due, b := since+classes[class].delay, &q.classes[class]
+	due, b := since+classes[class].delay, &q.classes[class].sizes[t.Size]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
-		expected := max(b.mean, leastExpected)
+		expected := b.expected(t.Size)
 		if t.Last && class == Bulk {
 			stretch = lastStretch
 		}
-		if b.tasks > 0 {
+		if q.classes[class].tasks > 0 {
 			due = max(due, min(b.lastDue+stretch*expected, q.Now+MostSpread))
 		}
 		// A user's tasks keep places in the queue only as far as its credit covers them. Otherwise a few users with many
@@ -187,7 +210,11 @@ func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration
 
 // StartBacklog has the tasks that are added to a class from now on spread out from the present, and not behind those that wait
 // already. The two backlogs then share the cores.
-func (q *Queue) StartBacklog(class Class) { q.classes[class].lastDue = 0 }
+func (q *Queue) StartBacklog(class Class) {
+	for size := range sizeCount {
+		q.classes[class].sizes[size].lastDue = 0
+	}
+}
 
 // Transfer lets another account pay for a task, if that makes it due sooner. So a user never waits for a shared view
 // because of what another user has done.
@@ -323,7 +350,9 @@ func (q *Queue) End(f *Fiber) {
 	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
 	t.payer.busyWork += f.cost
 	q.Charge(t.payer, t.class, f.cost)
-	b.mean += (min(f.cost, SliceTime) + TaskPrice - b.mean) / 16
+	for _, mean := range [...]*time.Duration{&b.mean, &b.sizes[t.Size].mean} {
+		*mean += (min(f.cost, SliceTime) + TaskPrice - *mean) / 16
+	}
 	if f.cost, f.priced = 0, 0; f.finished || f.cancelled {
 		q.finish(f)
 		return

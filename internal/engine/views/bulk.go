@@ -117,6 +117,20 @@ func haveOrdinaryWork(hits []hit, w way) bool {
 	return false
 }
 
+// sizeOfRepair goes by the changes among the view's first few hits.
+func (v *View) sizeOfRepair() sched.Size {
+	const medium, large = 8, 64
+	changes := len(v.hits)
+	for _, h := range v.hits[:min(len(v.hits), medium)] {
+		if h.change == listedChanges {
+			changes += len(*h.list)
+		} else if h.change == allChanges {
+			changes += v.mostChanges() / 2
+		}
+	}
+	return sched.Size(bit(changes > medium) + bit(changes > large))
+}
+
 // newsOfRebinding returns what it means for some clients that a step of some class may have changed which views they need. A
 // grant to one user is as urgent as any ordinary commit. Without news, that work joins the backlog.
 func (t *tick) newsOfRebinding(class sched.Class, clients int) News {

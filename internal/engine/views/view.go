@@ -268,6 +268,7 @@ func (v *View) scheduleAs(class sched.Class) {
 		if class == sched.Bulk && haveOrdinaryWork(v.hits, v.way) { // which came while it was parked, or waited for its base
 			class = sched.Awaited
 		}
+		v.task.Size = v.sizeOfRepair()
 		q.Add(&v.task, v.account(class, q.Now), class, v.pinned.end.arrived)
 	}
 }
