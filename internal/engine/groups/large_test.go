@@ -227,6 +227,28 @@ func TestAClientThatALargeChangeBarelyReachesDoesNotWaitForThoseThatItOverwhelms
 	atMost(t, "patches before its own", n.Stats.Patches-patches, users/10)
 }
 
+// Each of the commit's rows has the route of every view, and is turned away by all their tests.
+func TestACommitOfFewRowsThatReachManyViewsIsNotMatchedWhileAllWait(t *testing.T) {
+	const users, tasks = 1000, 500
+	n := newNodeOf(t, openRules, trackerTables())
+	n.notices(1)
+	n.insert("task", tasks, func(i int) []int { return []int{i, 1, 0} })
+	var last *device
+	for person := range users {
+		last = n.connect(person)
+		last.open(`{"from": "task", "where": {"and": [["project", "=", 1], {"or": [["rank", "<", {"param": "p"}], ["id", "<", 0]]}]}}`, -1-person)
+	}
+	bystander := n.crowd(1)[0]
+	n.wait(time.Minute)
+	hits := n.stats.Hits
+	n.advance(n.ops(row.Update, "task", tasks, func(i int) []int { return []int{i, 1, 1 - 2*users*int(bit(i == tasks-1))} })...)
+	atMost(t, "pairs that were judged before the next tick", n.stats.Hits-hits, users*tasks/10)
+	n.advance(n.op(row.Update, "notice", 0, 7))
+	atMost(t, "work before a bystander's patch", n.slowest(bystander), 20*time.Millisecond)
+	n.wait(time.Second)
+	n.expect("the rows that its last change has let in", last.rows(), 1)
+}
+
 // The list has to pass over some notices to find its next row. That takes several slices, and is within what its users may have.
 func TestALongRepairDoesNotWaitForTheBulkRepairsOfOthers(t *testing.T) {
 	for _, c := range []struct{ users, passed int }{{1, 150}, {100, 4000}} {

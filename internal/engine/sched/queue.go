@@ -61,7 +61,7 @@ type Task struct {
 	nextClass Class
 	// Last says that the task's bulk work is the last step on a change's way, such as a patch. The job keeps it current.
 	Last bool
-	// Size is about how much work the task will be. The job keeps it current.
+	// Size is about how much work the task will be, for each client that waits for it. The job keeps it current.
 	Size Size
 }
 
@@ -69,7 +69,7 @@ type Task struct {
 // change barely reaches thus does not wait for the repairs of those that it overwhelms.
 type Size uint8
 
-// Each size is about eight times the one before.
+// Each size is several times the one before.
 const (
 	Small Size = iota
 	Medium
@@ -162,7 +162,7 @@ type spread struct {
 }
 
 // expected returns what the next task is taken to cost.
-func (s *spread) expected(size Size) time.Duration { return max(s.mean, leastExpected<<(3*size)) }
+func (s *spread) expected(size Size) time.Duration { return max(s.mean, leastExpected<<(2*size)) }
 
 // Add queues a task whose cause arose at the time since. If it is queued already, it keeps the earlier due time, and the
 // account that has less debt. If it has begun, it is queued again when it has finished.

@@ -117,7 +117,7 @@ func haveOrdinaryWork(hits []hit, w way) bool {
 	return false
 }
 
-// sizeOfRepair goes by the changes among the view's first few hits.
+// sizeOfRepair goes by the changes among the view's first few hits, for each client that they serve.
 func (v *View) sizeOfRepair() sched.Size {
 	const medium, large = 8, 64
 	changes := len(v.hits)
@@ -128,6 +128,7 @@ func (v *View) sizeOfRepair() sched.Size {
 			changes += v.mostChanges() / 2
 		}
 	}
+	changes /= len(v.subscribers())
 	return sched.Size(bit(changes > medium) + bit(changes > large))
 }
 

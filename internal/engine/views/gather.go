@@ -23,6 +23,16 @@ type gathered struct {
 	ordinary bool // some of the changes are of ordinary commits
 }
 
+// A node with 100,000 views needs 5 MB for each gathering, and a commit may need dozens.
+var spareGatherings = sync.Pool{New: func() any { return new(gathering) }}
+
+func newGathering(views int) gathering {
+	return slices.Grow((*spareGatherings.Get().(*gathering))[:0], views)[:views]
+}
+
+// recycle is for a gathering whose views have all been told.
+func (g gathering) recycle() { spareGatherings.Put(&g) }
+
 // add needs no lock, and returns its work.
 func (g gathering) add(v *View, changes route.Changes, t *tick) (work int) {
 	if int(v.id) >= len(g) || v.takesAll.Load() == hasEnded { // its routes last until its step ends, but another may have its ID
@@ -59,8 +69,9 @@ func (g gathering) tell(v *View, t *tick) {
 	if e.changes != nil {
 		h.change, h.list = listedChanges, new(e.changes)
 	}
-	e.view, e.changes = nil, nil
-	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(e.hits)) {
+	hits := e.hits
+	*e = gathered{}
+	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(hits)) {
 		v.hitAndSchedule(h, sched.Upkeep) // unless it is bulk work
 	}
 }
@@ -88,5 +99,5 @@ func (s *step) unpackLists() {
 		}
 	}
 	s.hits = slices.DeleteFunc(s.hits, func(h hit) bool { return h.change == listedChanges })
-	slices.SortFunc(s.hits, compareHits)
+	s.hits = sortHits(s.hits) // the view may also have found some of those changes as it registered
 }

@@ -66,10 +66,14 @@ func (b *backlog) addHit(h hit) {
 // addHits is addHit for several, in any order.
 func (b *backlog) addHits(more []hit) {
 	if len(more) > 0 {
-		b.hits = append(b.hits, more...)
-		slices.SortFunc(b.hits, compareHits)
-		b.hits = slices.CompactFunc(b.hits, func(a, b hit) bool { return compareHits(a, b) == 0 })
+		b.hits = sortHits(append(b.hits, more...))
 	}
+}
+
+// sortHits also leaves each hit only once.
+func sortHits(hits []hit) []hit {
+	slices.SortFunc(hits, compareHits)
+	return slices.CompactFunc(hits, func(a, b hit) bool { return compareHits(a, b) == 0 })
 }
 
 // gather reports whether the view is to look at the whole of a tick, since it does so already or has so many hits of single

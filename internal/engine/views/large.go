@@ -129,15 +129,40 @@ func countByTable(changes []store.Change) (counts []tableCount) {
 	return counts
 }
 
-// add queues the matching of what has been set apart of a tick, if any view may need that.
-func (r *largeTicks) add(t *tick, routed []*row.Table) {
+// mostStrides is about 20 ms of matching. The views of one hot row are no reason to go on elsewhere, since they take one lookup.
+var mostStrides = threshold.New("calls that match a tick", 8, 0, 1)
+
+// takeOver has the helpers match the rest of a tick whose changes are few, but reach so many views that everybody would wait long.
+func (r *largeTicks) takeOver(m *matcher) {
+	t, next := m.tick, m.cursor.Change()
+	if next <= m.reached {
+		return
+	}
+	if m.reached, m.strides = next, m.strides+1; !mostStrides.ExceededBy(m.strides) || len(r.all) >= mostLarge || r.isMatching(t) {
+		return
+	}
+	var routed []*row.Table
+	for _, n := range countByTable(t.Changes[next+1:]) {
+		if !slices.Contains(t.Apart, n.table) && t.Templates(n.table) > 0 {
+			routed = append(routed, n.table)
+		}
+	}
+	if routed != nil {
+		m.cursor.EndBefore(next + 1) // some of that change's keys may have been looked up
+		t.findOrdinary()
+		r.add(t, routed, next+1)
+	}
+}
+
+// add queues the matching of some of a tick's tables from a change on, and of its truncated ones, if any view may need that.
+func (r *largeTicks) add(t *tick, routed []*row.Table, from int) {
 	l, helpers := &largeTick{tick: t, routed: routed, nextChange: len(t.Changes)}, 0
 	if slices.ContainsFunc(t.truncated, func(table *row.Table) bool { return r.plans.hydrationCost(table) > 0 }) {
 		l.nextView, helpers = 1, 1
 	}
 	if routed != nil {
-		l.gathering = make(gathering, len(r.views.byID))
-		l.nextChange, helpers = 0, min(1+len(t.Changes)/r.rangeSize(l), mostHelpers)
+		l.gathering = newGathering(len(r.views.byID))
+		l.nextChange, helpers = from, min(1+(len(t.Changes)-from)/r.rangeSize(l), mostHelpers)
 	}
 	if helpers == 0 {
 		return
@@ -258,6 +283,7 @@ func (h *helper) Finish(err error) {
 		return
 	}
 	l.pins--
+	l.gathering.recycle()
 	r.large.all = slices.DeleteFunc(r.large.all, func(other *largeTick) bool { return other == l })
 	r.resume()
 	h.end()

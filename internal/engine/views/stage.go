@@ -24,9 +24,9 @@ func (r *Registry) Stage(t store.Tick) {
 	r.index.Begin(&staged.Batch)
 	routed := r.large.setApart(staged)
 	r.ticks.add(staged)
-	r.large.add(staged, routed)
+	r.large.add(staged, routed, 0)
 	r.router.begin(staged)
-	r.matcher.tick, r.matcher.begun = staged, false
+	r.matcher.tick, r.matcher.begun, r.matcher.reached, r.matcher.strides = staged, false, 0, 0
 	r.freezer.sweep()
 }
 
@@ -44,6 +44,7 @@ func (r *Registry) Match() {
 func (r *Registry) Publish() bool {
 	t := r.matcher.tick
 	if r.router.take(&r.matcher); !r.matcher.cursor.Done() {
+		r.large.takeOver(&r.matcher)
 		return false
 	}
 	r.ticks.published, r.isAhead = t, false
@@ -68,6 +69,9 @@ type matcher struct {
 	filter    ivm.Filter
 	vain      route.Sampler
 	gathering gathering // takes the hits of the changes that are set apart, if it matches those
+
+	// The change that the staged tick's matching has come to, and how many calls of Match have come to another.
+	reached, strides int
 
 	hits  int64
 	found []match

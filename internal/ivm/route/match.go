@@ -15,21 +15,21 @@ type Watcher[V any] interface {
 	// Hit says that a view has the key of some changes, and returns how many of those it has looked at. It may be given one
 	// change more than once.
 	Hit(view V, changes Changes) (work int)
-	// Passed says that about PassedLot more runs had a key of the view, but were outside its range.
+	// Passed says that about PassedLot more lookups had a key of the view, but were outside its range.
 	Passed(view V)
 }
 
-// PassedLot is how many runs outside a view's range are reported at once.
+// PassedLot is how many lookups outside a view's range are reported at once.
 const PassedLot = 1024
 
 // Changes is some changes that have the same key, in the order of their points. It is looked up once, so many changes that
 // reach many views cost the sum of those numbers, and not their product.
 type Changes []changeKey
 
-// Change returns the place in the batch of one of the run's changes.
+// Change returns the place in the batch of one of the changes.
 func (cs Changes) Change(i int) int { return int(cs[i].change) }
 
-// within returns the part of a run that concerns a view with some range.
+// within returns the changes that concerns a view with some range.
 func (cs Changes) within(bounds Range) Changes {
 	if !cs[0].ranged || bounds.Low <= cs[0].point && cs[len(cs)-1].point <= bounds.High {
 		return cs
@@ -45,7 +45,7 @@ type Cursor[V any] struct {
 	batch  *Batch
 	keys   []changeKey // that are yet to be looked up
 	room   []changeKey // for the keys of a range
-	apart  bool        // the keys have been sieved, and sorted into runs
+	apart  bool        // the keys have been sieved, and sorted
 	found  []reached[V]
 	told   int // of those
 	passed []V
@@ -60,6 +60,19 @@ type reached[V any] struct {
 // Done reports whether all the keys have been looked up, and the watcher told.
 func (c *Cursor[V]) Done() bool { return len(c.keys)+len(c.found) == 0 }
 
+// Change returns the place of the change whose key a cursor from Start looks up next, or -1 if none is left.
+func (c *Cursor[V]) Change() int {
+	if len(c.keys) == 0 {
+		return -1
+	}
+	return int(c.keys[0].change)
+}
+
+// EndBefore has a cursor from Start leave out a change and all later ones.
+func (c *Cursor[V]) EndBefore(change int) {
+	c.keys = c.keys[:sort.Search(len(c.keys), func(i int) bool { return int(c.keys[i].change) >= change })]
+}
+
 // Start puts a cursor before the changes of a batch that are not set apart, whose keys it makes. It returns its work.
 func (x *Index[V]) Start(c *Cursor[V], b *Batch) (work int) {
 	b.mu.Lock()
@@ -69,8 +82,8 @@ func (x *Index[V]) Start(c *Cursor[V], b *Batch) (work int) {
 	return len(c.keys)
 }
 
-// StartApart is Start for those changes in a range that are in some of the tables that are set apart. Only those come in
-// runs of more than one.
+// StartApart is Start for those changes in a range that are in some of the tables that are set apart. Only those
+// come several at a time.
 func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from, to int) (work int) {
 	c.room = b.appendKeys(c.room[:0], selection{from, to, tables, b.templates}, x.isRegistered)
 	made := len(c.room)
@@ -141,7 +154,7 @@ func (x *Index[V]) Match(c *Cursor[V], w Watcher[V], most int) (work int) {
 	return work
 }
 
-// lookUp lists the views that a run reaches, and returns how many it has looked at.
+// lookUp lists the views that some changes reach, and returns how many it has looked at.
 func (x *Index[V]) lookUp(c *Cursor[V], changes Changes) (met int) {
 	bucket, guard := x.bucketOf(changes[0].key)
 	guard.Lock()
@@ -163,7 +176,7 @@ func (x *Index[V]) lookUp(c *Cursor[V], changes Changes) (met int) {
 // tally counts the registrations that have one key.
 type tally struct{ met, passed, removed int }
 
-// scan reports false if the run can concern no view.
+// scan reports false if the changes can concern no view.
 func (x *Index[V]) scan(c *Cursor[V], changes Changes, part []registration, t *tally) bool {
 	check := uint32(changes[0].key >> 32)
 	for _, r := range part {
