@@ -31,6 +31,15 @@ The rule is gone. A large tick now looks at the sizes of its commits. If most of
 Bulk work that is due may now take half of the cores, by what it has cost, and the rest is spread out again. In `TestOrdinaryWorkDoesNotWaitForABacklogThatIsOverdue`, a task waits under 12 ms beside seconds of it.
 We also thought of keeping bulk tasks out of the queue and admitting a few at a time. Those few could all be of users in debt, who would then stall the rest.
 
+## Two more, found when those were gone
+
+**Small repairs waited behind large ones.** A client that the job barely reached, or reached in vain, stood in one backlog with 2,600 repairs of the largest tenant, for 350 ms.
+A repair now has one of three sizes, by its changes for each subscriber. Each size is spread out by itself, and the larger ones start later. In a test of 300 clients with 100 changed rows each, one with a single row had its patch after 106 others, and now after fewer than five.
+We first went by the changes alone. That put the lists which 1,667 clients share at the very end.
+
+**Only a count of rows chose the parallel path.** A batch of 500 rows whose route 1,000 views have was judged pair by pair, while everybody waited. Lowering the count from 1,024 would park views for ticks that take a millisecond.
+So matching starts as before, and after about 20 ms the helpers take over the rest. In that example 36,000 of the 500,000 pairs are judged first.
+
 ## A round ends with a rest
 
 A node that is a little over its limit takes ticks as fast as their rounds end, and so is never idle. Whatever is not due then gets nothing: bulk work, and for up to 11 s a user who had used idle time.

@@ -65,7 +65,7 @@ type Task struct {
 	Size Size
 }
 
-// Size sorts a backlog's tasks. Those of each size are spread out by themselves, so the sizes share the cores. A client that a large
+// Size sorts a backlog's tasks. Those of each size are spread out by themselves, from a later start if they are larger. A client that a large
 // change barely reaches thus does not wait for the repairs of those that it overwhelms.
 type Size uint8
 
@@ -187,7 +187,7 @@ func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 }
 
 func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration) time.Duration {
-	due, b := since+classes[class].delay, &q.classes[class].sizes[t.Size]
+	due, b := since+classes[class].delay<<t.Size, &q.classes[class].sizes[t.Size]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
 		expected := b.expected(t.Size)
 		if t.Last && class == Bulk {
