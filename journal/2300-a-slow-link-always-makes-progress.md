@@ -44,6 +44,8 @@ Links were shaped by the kernel, at the same rate both ways, with a queue of hal
 | 400 | 48,000 of 41 | 39.6 s | 42.6 s | 47.6 s | 1.00 × | 198 KB | 1.3 s |
 | 128 | 48,000 of 10 | 30.5 s | 33.4 s | **49.9 s** | 1.01 × | 254 KB | 2.7 s |
 
+[2602](2602-short-rows-early-writes-and-silence.md) has since ended the miss below, and the cost on loopback.
+
 The aim was 1.2 times the link's time. **Rows of under about 40 bytes miss it** on a link whose way up is as slow as its way down, since the hello takes 5.7 bytes for each row that waits.
 A socket that cannot carry that hello in its life makes no progress: at 128 kbit/s and 30 s, that is about 80,000 rows.
 

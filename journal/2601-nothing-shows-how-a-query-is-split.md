@@ -28,3 +28,15 @@ A patch's changes are sorted so, and the sample is the first 32 rows of the unio
 | Sort by table and key | It reads every row, and compares bytes. The hash is in the list already, and sorts by radix. |
 
 A patch from one set is in that order already, which one pass finds.
+
+## Which queries are ready together
+
+A longer run found two more, both from time: hidden rows make one of the queries of a message slower than the others.
+
+| seed | what differed | now |
+|---|---|---|
+| 2234 | A query was answered, and then refused in favour of a smaller one that was ready later. | Only smaller queries of its message can push one out. So it waits unless there is room for each that is not ready to be as large as itself. A user far from the budget never waits. |
+| 3088 | Two queries shared a patch's room, so one was called `loading`. | Only a first patch says so, and that waits for all its queries. Later, a load only decides when a query is answered. |
+
+A client still sees in which order its queries are answered, and in which frames their rows come. A query can also still be taken back for a slower one of an *earlier* message ([2201](2201-queries-take-turns-at-the-budget.md)), whose size has no such bound.
+Both are time, and only answering strictly in order would end them, at the price that one slow query holds up all of a user's later ones.

@@ -13,7 +13,15 @@ After a cut, the hello described each waiting row in 5.7 bytes. For rows of 10 b
 | **Keep the list by rows, and only describe it by bundles** | Chosen. The node names the bundles that it finds, and their rows join the list as if it had sent them. |
 
 A bundle ends at a row that its own hash chooses, after about 16 rows or 512 bytes. That needs the same order of rows on every node, which 2300 took for an obstacle. It costs one sort of each load by its bytes.
-If 1% of short rows change during a socket's life, about 15% of the bundles are sent again.
+If 1% of short rows change during a socket's life, about 15% of the bundles are sent again, by arithmetic.
+
+The TypeScript client loaded 48,000 rows over links that the kernel shaped both ways, with the socket cut every 30 s. Each figure is one run.
+
+| kbit/s | bytes a row | the link's time | not cut | cut, before | cut, now | bytes up, before | now |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 128 | 12 | 37.5 s | 39.6 s | 53.6 s | 42.0 s | 213 KB | 16 KB |
+| 100 | 12 | 48.0 s | 50.6 s | 86.4 s | 52.3 s | 414 KB | 13 KB |
+| 300 | 42 | 54.5 s | 57.2 s | 69.2 s | 57.9 s | 415 KB | 18 KB |
 
 ## A large load was slower on a fast link
 
@@ -23,6 +31,8 @@ The profile showed that the network was not the cause: the last frame came after
 - The list keeps each frame's rows together, and cuts them apart only if a patch takes some.
 - Sorted rows spare the view most of its sort, if it is ordered by the key.
 - The digest's CRC takes four bytes at a time.
+
+For 12 MB over loopback in Node, three alternating runs of nine loads had these medians: 445 to 474 ms at `cfea3f0c`, 545 to 596 ms before, and 419 to 439 ms now. The four changes were not timed apart.
 
 ## Writes waited for a large resume
 

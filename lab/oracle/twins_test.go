@@ -55,6 +55,23 @@ func TestHiddenRowsChangeNoTotal(t *testing.T) {
 		"repairs of subtotals", "twins that did other work")
 }
 
+func TestTwinsThatOnceDifferedAreAlike(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/twins-*.json")
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, err := cases.ParseCase(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, failure := runTwins(c, t.TempDir()); failure != nil {
+			t.Errorf("%s: %.2000v", path, failure)
+		}
+	}
+}
+
 // runTwinSeeds also fails unless the cases have reached all that is named.
 func runTwinSeeds(t *testing.T, caseOf func(seed uint64) *cases.Case, reached ...string) {
 	total := sim.Counts{}

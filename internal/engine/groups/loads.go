@@ -15,7 +15,8 @@ import (
 // link takes. Such a query is left loading instead. Its rows go to the client's patch.Loader, which sends them beside the
 // patches, and an ordinary patch then completes the query at whatever version the group has reached.
 //
-// Invariant: a load decides only when its query is answered. It has no slot, and is no part of the replica.
+// Invariant: a load decides only when its query is answered. It has no slot, and is no part of the replica. Only a first patch,
+// which waits for all its queries, tells of one: later it depends on which queries are ready together, and so on hidden rows.
 
 // load is the rows of one subscription on their way.
 type load struct {
@@ -66,11 +67,14 @@ func (p *patcher) answer(step *patchStep, tick int64) {
 	if !p.owesAnswer() {
 		return
 	}
+	if p.group.state == live && !p.group.usage.waived {
+		(&audit{group: p.group}).markUncertain(tick)
+	}
 	if p.loader != nil {
 		p.startLoads(step, tick)
 	}
 	for _, s := range p.group.queries.all {
-		if s.awaitsPatch() && s.answerable(tick) && !s.withheld {
+		if s.awaitsPatch() && s.answerable(tick) && !s.withheld && !s.uncertain {
 			s.endLoad()
 			s.setComplete(true)
 			p.slots.assign(s)
@@ -89,7 +93,7 @@ func (p *patcher) startLoads(step *patchStep, tick int64) {
 	for _, s := range p.group.queries.all {
 		// A first patch takes away the rows of a query that it does not complete, so there the client must have said that it may.
 		mayLoad := (s.mayLoad || p.group.state == live) && s.expires == 0 && (s.load == nil || s.load.Cancelled.Load())
-		if mayLoad && s.answerable(tick) && !s.withheld {
+		if mayLoad && s.answerable(tick) && !s.withheld && !s.uncertain {
 			sets := s.setsAt(tick)
 			bytes := sets[0].Bytes() + sets[1].Bytes()
 			fresh, total = append(fresh, sized{s, bytes}), total+bytes
@@ -150,6 +154,8 @@ func (p *patcher) gainsByLoading(s *subscription, tick int64) bool {
 func (p *patcher) startLoad(step *patchStep, s *subscription, tick int64) {
 	if s.load == nil {
 		p.loads++
+	}
+	if step.patch.First {
 		step.patch.Queries = append(step.patch.Queries, protocol.QueryState{ID: s.id, State: protocol.Loading})
 	}
 	l, sets := new(load), s.setsAt(tick)

@@ -7,8 +7,8 @@ import (
 
 // Which of a user's new queries is ready first depends on hidden rows, and must not decide which is over the user's budget.
 // So they have their turns in the order of opening, on all the user's clients, and the smallest first among those that were
-// opened together. A query that fits for now is answered out of turn, and is taken back if an earlier one needs the room.
-// None is refused before its turn.
+// opened together. A query that fits for now is answered before those of earlier openings, and is taken back if one of them needs
+// the room. None is taken back for one of its own opening, and none is refused before its turn.
 
 // claim is what an open query asks of its user's budget.
 type claim struct {
@@ -139,6 +139,23 @@ func (a *audit) withhold(tick int64) bool {
 	}
 	g.user.setBytes(g, bytes)
 	return true
+}
+
+// markUncertain notes which queries others of their openings could still push out, and so must wait. Only smaller ones can, so a
+// query is certain if there is room for each of those that have no size yet to be as large as itself.
+func (a *audit) markUncertain(tick int64) {
+	g, unknown := a.group, map[uint32]int{}
+	for _, s := range g.queries.all {
+		if !s.complete && s.expires == 0 && s.state != dormant && !s.answerable(tick) {
+			unknown[s.opening]++
+		}
+	}
+	for _, s := range g.queries.all {
+		if s.uncertain = false; len(unknown) > 0 && s.answerable(tick) && unknown[s.opening] > 0 {
+			count, bytes := a.size(s, tick)
+			s.uncertain = unknown[s.opening]*(bytes+rowOverhead*count+int(s.weight)) > g.user.left(g.hub)
+		}
+	}
 }
 
 // reviewWithheld is called when a query has become ready or has ended, which may decide the turn of one that was withheld.

@@ -35,7 +35,8 @@ type subscription struct {
 	// bound says that its views were chosen for the group's present claims.
 	bound bool
 	// withheld says that it is ready, and waits for its turn at its user's budget. Opening gives that turn. See share.go.
-	withheld bool
+	withheld  bool
+	uncertain bool // it is left unanswered while others of its opening could push it out
 	// mayLoad and priority are as in its protocol.Query. It has a load from when the client is told so until it is answered.
 	mayLoad  bool
 	opening  uint32

@@ -121,8 +121,7 @@ func (s *socket) Room() int { return s.Knobs.Room }
 func (s *socket) Keep(bool) {}
 
 // Load implements patch.Loader. A load ends when the node reads an answer to it, which is queued as if the client had sent it.
-func (s *socket) Load(l *patch.Load, rows protocol.Items) {
-	s.heard.addOrder(rows)
+func (s *socket) Load(l *patch.Load, _ protocol.Items) {
 	s.Counts["loads"]++
 	s.up, s.loads = append(s.up, &protocol.Got{Rows: uint64(len(s.loads))}), append(s.loads, l)
 }
