@@ -54,6 +54,9 @@ func (m *migrator) begin() {
 		if g.schema.rehearsal != nil && g.schema.rehearsal.schema.Outdated() {
 			m.endRehearsal(g)
 		}
+		for i := 0; g.schema.mustMove && g.patcher.awaitsTick && i < len(g.queries.all); i++ {
+			g.queries.all[i].waits = h.now() // so far it has waited for a migration's transaction, and not for the node
+		}
 		g.rooms.Review(false)
 		if g.schema.Ends != 0 {
 			g.planChores(g.schema.Ends)

@@ -245,12 +245,6 @@ func (p *patcher) await(v *views.View) {
 
 // Wake implements views.Waiter.
 func (p *patcher) Wake() {
-	if p.group.schema.mustMove && p.awaitsTick {
-		// A migration's transaction has ended, and the wait for the node begins only now.
-		for _, s := range p.group.queries.all {
-			s.waits = p.hub.now()
-		}
-	}
 	p.awaited, p.awaitsTick = nil, false
 	p.sendAt(p.hub.now())
 }
