@@ -99,7 +99,7 @@ type request struct {
 // closeGap is the time between looks at the few requests that are watched closely.
 const closeGap = 10 * time.Millisecond
 
-// claimsSQL finds the transactions that hold levada.advance's lock for some clients. It relies on pg_locks, since
+// claimsSQL finds the transactions that own levada.advance's lock for some clients. It relies on pg_locks, since
 // pg_stat_activity may hide what the backend's role is doing.
 const claimsSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 SELECT n, pid || '/' || virtualtransaction, CASE WHEN pid IN (SELECT pid FROM locks WHERE NOT granted)
@@ -179,14 +179,14 @@ func (a *activity) seeState(state string) {
 // holdersSQL lists the locks that may keep out a writer of the app's tables: those on a whole table, as a migration has,
 // and those of a transaction that may have locked rows. Postgres does not show which rows.
 const holdersSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
-SELECT coalesce(json_agg(held), '[]') FROM (
+SELECT coalesce(json_agg(locks), '[]') FROM (
 	SELECT virtualtransaction AS transaction, pid, relname AS table, mode NOT LIKE 'Row%' AS whole
 	FROM locks JOIN pg_class ON pg_class.oid = relation AND relkind IN ('r', 'p') AND relpersistence <> 't'
 	WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 		AND (mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
 			OR mode LIKE 'Row%' AND relnamespace <> 'levada'::regnamespace
 				AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid'))
-	ORDER BY whole DESC, virtualtransaction LIMIT 1000) AS held`
+	ORDER BY whole DESC, virtualtransaction LIMIT 1000) AS locks`
 
 // holder is a row of holdersSQL.
 type holder struct {

@@ -137,7 +137,7 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 	for i, p := range b.writes {
 		t := b.ticket
 		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
-		t.RunBefore, t.Premise = p.runBefore, p.premise
+		t.LaunchBefore, t.Premise = p.launchBefore, p.premise
 		t.Premise.Safe = w.config.SafeWrites.covers(p.write)
 		var err error
 		if t.Session, err = w.sessionCall(ctx, p, false); err != nil {

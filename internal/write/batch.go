@@ -103,7 +103,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 		return 0
 	}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, &wait{began: began, name: describer(b.ticket, first)})()
-	if w.awaitRun(ctx, b.ticket, first) != nil || atOnce && w.logQuotas.payForRow(ctx, b.ticket, first.user(), 1) != nil {
+	if w.awaitLaunch(ctx, b.ticket, first) != nil || atOnce && w.logQuotas.payForRow(ctx, b.ticket, first.user(), 1) != nil {
 		return 0
 	}
 	var worked time.Duration

@@ -32,12 +32,12 @@ func TestAWriteDoesNotFollowThatOfAnotherCopy(t *testing.T) {
 	if e := <-failed; e.Code != protocol.WriteGap {
 		t.Error(e)
 	}
-	third := ticket{Client: "c", Issued: time.Now(), ID: 3, Owner: "1", Run: "phone", RunBefore: "phone"}
+	third := ticket{Client: "c", Issued: time.Now(), ID: 3, Owner: "1", Launch: "phone", LaunchBefore: "phone"}
 	f.want(fmt.Sprintf("SELECT levada.claim('%s')", third), "false")
 	f.want("SELECT levada.advance_all('{c}', '{3}', '{3}', '{0}', '{phone.phone}')", "write_gap")
 	f.want("SELECT count(*) FROM event", "2")
 
-	third.RunBefore = "tablet"
+	third.LaunchBefore = "tablet"
 	f.want(fmt.Sprintf("SELECT levada.claim('%s')", third), "true")
 	f.want("SELECT levada.advance_all('{c}', '{4}', '{4}', '{0}', '{phone.tablet}')", "ok")
 	f.want(runs, "tablet phone:3 -:1")

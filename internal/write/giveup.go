@@ -27,7 +27,7 @@ const (
 )
 
 // ownFailure is an error that is the write's fault, since whatever ran it is up and nothing was in its way. An outage is
-// never one: a write waits out any number of those, as it does deadlocks and locks that others hold.
+// never one: a write waits out any number of those, as it does deadlocks and locks that others own.
 type ownFailure struct {
 	error
 	told      string // to the client, which must not see the error's own text
@@ -53,7 +53,7 @@ func (l *latestStart) after(t time.Time) bool {
 	return latest != nil && latest.After(t)
 }
 
-// tally is a run of a write's own failures.
+// tally is a series of a write's own failures.
 type tally struct {
 	count int
 	took  time.Duration // from the end of the first; other failures in between add nothing

@@ -13,7 +13,7 @@ import (
 // A write whose ledger.Premise fails is held: it uses up its id as a rejection does, and its client keeps it for the app to
 // retry or discard. The verdict is Postgres's, at the claim and again at any rejection: see sql/12-held.sql.
 
-// SafeWrites names the writes that the app has declared to hold no id which a restore could give to another row.
+// SafeWrites names the writes that the app has declared to have no id which a restore could give to another row.
 type SafeWrites struct {
 	All   bool
 	Names []string // of tables and mutators

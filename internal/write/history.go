@@ -31,7 +31,7 @@ var (
 	errStale        = errors.New("levada apply or a restore has changed the tables or rules, and this node has yet to hear how")
 )
 
-// historyGuard holds writes to the history and the ledger that the node follows. Any goroutine may use it.
+// historyGuard keeps writes to the history and the ledger that the node follows. Any goroutine may use it.
 type historyGuard struct {
 	pool      *pool
 	ledgerOID func() uint32                    // as Config.Ledger
@@ -86,7 +86,7 @@ func (w *Writer) unlessHalfRestored(ctx context.Context, p pending, o outcome) o
 	return outcome{rejection: o.rejection}
 }
 
-// expectHistory fails unless the connection is to that run of Postgres. Any will do for 0.
+// expectHistory fails unless the connection is to that history of Postgres. Any will do for 0.
 func (p *pool) expectHistory(ctx context.Context, c *conn, history uint64) error {
 	if history == 0 || c.history == history {
 		return nil

@@ -16,7 +16,7 @@ const (
 	verdictRepeat = ledger.VerdictRepeat
 	verdictStale  = ledger.VerdictStale
 
-	leastRunReview = 100 * time.Millisecond
+	leastLaunchReview = 100 * time.Millisecond
 )
 
 // newKeeper returns the ledger's keeper, which shares the connections of writes.
@@ -42,19 +42,19 @@ func opening(claim ledger.Statement) sqlgen.Statement {
 	return sqlgen.Statement{SQL: claim.SQL, Args: claim.Args}
 }
 
-// awaitRun waits until the run that made a write is admitted. It asks Postgres only when a socket's writes change runs.
-func (w *Writer) awaitRun(ctx context.Context, t ticket, p pending) error {
-	run, _ := ledger.SplitOrigin(t.Origin)
-	if run == "" || p.admittedRun == nil || *p.admittedRun == run {
+// awaitLaunch waits until the launch that made a write is admitted. It asks Postgres only when a socket's writes change launches.
+func (w *Writer) awaitLaunch(ctx context.Context, t ticket, p pending) error {
+	launch, _ := ledger.SplitOrigin(t.Origin)
+	if launch == "" || p.admittedLaunch == nil || *p.admittedLaunch == launch {
 		return nil
 	}
 	for {
-		admitted, err := w.Keeper.AdmitRun(ctx, p.user(), t.Owner, run)
+		admitted, err := w.Keeper.AdmitLaunch(ctx, p.user(), t.Owner, launch)
 		if err != nil {
 			return err
 		}
 		if admitted {
-			*p.admittedRun = run
+			*p.admittedLaunch = launch
 			return nil
 		}
 		w.paced.Add(1)
@@ -63,7 +63,7 @@ func (w *Writer) awaitRun(ctx context.Context, t ticket, p pending) error {
 				"if many devices share that account, raise limits.runs_per_minute", "write", describe(t, p))
 		})
 		select {
-		case <-time.After(leastRunReview + rand.N(w.Keeper.RunGap()+1)):
+		case <-time.After(leastLaunchReview + rand.N(w.Keeper.LaunchGap()+1)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -111,7 +111,7 @@ func raisedVerdict(err error) string {
 }
 
 // mayMissPartition reports whether a statement may have failed only for lack of a partition. One that waits for ATTACH PARTITION
-// goes on with the partitions from before it, and so misses the rows that were moved there. The next run has them.
+// goes on with the partitions from before it, and so misses the rows that were moved there. The next attempt has them.
 func mayMissPartition(failed sqlgen.Statement, r result) bool {
 	switch protocol.Code(raisedVerdict(r.err)) {
 	case protocol.NotFound:
@@ -271,7 +271,7 @@ func refusesForm(r result) bool {
 	if !ok || nested(failure) {
 		return false
 	}
-	// The second error comes only if no row has the key, which a further run would tell a stranger.
+	// The second error comes only if no row has the key, which a further attempt would tell a stranger.
 	return failure.Code == "0A000" && failure.Routine == "RewriteQuery" ||
 		failure.Code == "55000" && failure.Routine == "ExecCheckIndexConstraints" && !r.unchecked()
 }

@@ -3,7 +3,7 @@ package write
 import "context"
 
 // An attempt that passes its deadline is cancelled, but Postgres ignores a cancel that comes between two statements. The
-// process would then run all that it has been sent, and hold its client's lock meanwhile. So the watchdog ends it.
+// process would then run all that it has been sent, and keep its client's lock meanwhile. So the watchdog ends it.
 
 func (d *watchdog) noteOverdue(f *flight) {
 	d.mu.Lock()

@@ -56,7 +56,7 @@ type attempt struct {
 	schema     *row.Schema          // that they were made for, if they name the app's tables
 	patient    bool                 // it has failed before, or nobody waits for it
 	user       string               // whose it is, if it is a client's
-	history    uint64               // if set, the only run of Postgres in which it means anything
+	history    uint64               // if set, the only history of Postgres in which it means anything
 	silences   int                  // how often it has been cut off as silent
 	hopeful    bool                 // nobody asks why it has failed
 	lingers    bool                 // it may wait long for a lock

@@ -19,7 +19,7 @@ const (
 	maxQueuedWrites = 2 * protocol.MaxPendingWrites
 	maxQueuedBytes  = 16 * protocol.MaxMessageBytes
 
-	// Once all queues together hold this much, each may hold only a little.
+	// Once all queues together have this much, each may have only a little.
 	crowdedBytes = 256 << 20
 	littleBytes  = 16 << 10
 )
@@ -33,7 +33,7 @@ type Queue struct {
 	socket Socket
 
 	// Only the goroutine that runs the writes uses these.
-	admittedRun string // the last that awaitRun let in
+	admittedLaunch string // the last that awaitLaunch let in
 	stride
 
 	mu      sync.Mutex
@@ -44,8 +44,8 @@ type Queue struct {
 	full    bool
 	closed  bool
 
-	lastID  uint64 // of the write that was submitted last
-	lastRun string
+	lastID     uint64 // of the write that was submitted last
+	lastLaunch string
 }
 
 type pending struct {
@@ -54,11 +54,11 @@ type pending struct {
 	schema func() *row.Schema
 	bytes  int
 
-	queue       *Queue
-	admittedRun *string // its queue's
-	runBefore   string  // as in its ticket
-	premise     ledger.Premise
-	hold        *protocol.Error // why it is held without being run
+	queue          *Queue
+	admittedLaunch *string // its queue's
+	launchBefore   string  // as in its ticket
+	premise        ledger.Premise
+	hold           *protocol.Error // why it is held without being run
 
 	manner   sqlgen.Manner // in which its row operations are judged
 	earlier  shown
@@ -81,7 +81,7 @@ type Socket struct {
 	Issued time.Time             // when that id was
 	Holds  bool                  // as in protocol.Hello
 	Schema func() *row.Schema    // the node's latest; nil while it has none
-	Fail   func(*protocol.Error) // closes the socket; called at most once, with no lock held
+	Fail   func(*protocol.Error) // closes the socket; called at most once, outside any lock
 }
 
 // Open makes the queue of a socket.
@@ -91,7 +91,7 @@ func (w *Writer) Open(socket Socket) *Queue {
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
-	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedRun: &q.admittedRun}
+	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedLaunch: &q.admittedLaunch}
 	p.premise, p.hold = ledger.PremiseOf(write)
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -103,9 +103,9 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 		return
 	}
 	if write.ID == q.lastID+1 {
-		p.runBefore = q.lastRun
+		p.launchBefore = q.lastLaunch
 	}
-	q.lastID, q.lastRun = write.ID, ledger.RunOf(write)
+	q.lastID, q.lastLaunch = write.ID, ledger.LaunchOf(write)
 	q.waiting, q.bytes, q.settled = append(q.waiting, p), q.bytes+p.bytes, max(q.settled, write.Settled)
 	q.writer.queued.Add(1)
 	q.writer.queuedBytes.Add(int64(p.bytes))
@@ -116,7 +116,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	}
 }
 
-// size estimates the memory that a write holds.
+// size estimates the memory that a write retains.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
 	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Hold) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
@@ -204,7 +204,7 @@ func (q *Queue) next() (*batch, *protocol.Error) {
 	return b, nil
 }
 
-// drop takes writes off the queue, unless closing it has. The caller holds mu.
+// drop takes writes off the queue, unless closing it has. The caller owns mu.
 func (q *Queue) drop(n int) {
 	for ; n > 0 && !q.closed; n-- {
 		bytes := q.waiting[0].bytes
@@ -265,10 +265,10 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 }
 
 // ticketOf adds what later writes have acknowledged, which keeps the ledger's row short while a long queue drains.
-// The caller holds mu.
+// The caller owns mu.
 func (q *Queue) ticketOf(p pending) ticket {
 	t := q.writer.ticket(q.socket, p.write.ID, max(p.write.Settled, min(q.settled, p.write.ID-1)))
-	t.Origin, t.Run, t.RunBefore = ledger.OriginOf(p.write), ledger.RunOf(p.write), p.runBefore
+	t.Origin, t.Launch, t.LaunchBefore = ledger.OriginOf(p.write), ledger.LaunchOf(p.write), p.launchBefore
 	t.Premise, t.Holds = p.premise, q.socket.Holds
 	return t
 }

@@ -23,7 +23,7 @@ const (
 	leastUserRows = 1024
 
 	// Once a row's rejections take this much, further ones keep only their id and their code. With maxRejections, that
-	// holds the rejections of a row to about 32 KiB. The results of saved writes have their own bound, sqlgen.MaxResultBytes.
+	// keeps the rejections of a row to about 32 KiB. The results of saved writes have their own bound, sqlgen.MaxResultBytes.
 	maxMessageBytes = 8 << 10
 
 	// Each byte of rejections that is logged counts as so many against the user's logBytesPerSecond, since no honest client
@@ -41,8 +41,8 @@ const (
 	logBurstBytes     = 64 << 20
 	// leastLogBytes of rows in one write are free. The limit on writes a second bounds those.
 	leastLogBytes = 8 << 10
-	// standInBytes is what a run that may make a temporary table counts as. It logs about 10 KB, and leaves 5 KB of dead
-	// rows in the catalog. The burst is enough for a client whose protocol.MaxPendingWrites all need such a run.
+	// standInBytes is what an attempt that may make a temporary table counts as. It logs about 10 KB, and leaves 5 KB of dead
+	// rows in the catalog. The burst is enough for a client whose protocol.MaxPendingWrites all need such an attempt.
 	standInBytes = 128 << 10
 )
 

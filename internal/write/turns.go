@@ -45,15 +45,15 @@ func (p *places) take(ctx context.Context, user string, patient bool) (leave fun
 	if user == sharers {
 		most = p.groups
 	}
-	needed, held := append([]semaphore{users.enter(user, most)}, shared...), 0
+	needed, taken := append([]semaphore{users.enter(user, most)}, shared...), 0
 	release := func() {
-		for _, s := range needed[:held] {
+		for _, s := range needed[:taken] {
 			s.release()
 		}
 		users.leave(user)
 	}
-	for ; held < len(needed); held++ {
-		if err := needed[held].acquire(ctx); err != nil {
+	for ; taken < len(needed); taken++ {
+		if err := needed[taken].acquire(ctx); err != nil {
 			release()
 			return nil, err
 		}

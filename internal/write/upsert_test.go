@@ -71,7 +71,7 @@ func TestAnUpsertThatLosesARaceSeesWhatCameWithItsRow(t *testing.T) {
 	}
 }
 
-// A write runs firmly if its rule did not hold to the end of its first run. Its end then does not judge its own rows again.
+// A write runs firmly if its rule did not hold to the end of its first attempt. Its end then does not judge its own rows again.
 func TestAnUpsertThatLosesARaceMustMeetItsRuleWithTheChangeInTheTable(t *testing.T) {
 	f := newFixture(t)
 	schema := eventsUpdatedIf("true", `{"not": {"exists": {"from": "event", "where": ["n", "=", 1]}}}`)

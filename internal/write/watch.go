@@ -25,7 +25,7 @@ const (
 	slowestLink = 8 << 10
 )
 
-// Trouble is what holds up a node's writes.
+// Trouble is what delays a node's writes.
 type Trouble struct {
 	PostgresLost time.Duration `json:"postgres_lost_ns"`     // since it last answered; under a second is normal
 	Elsewhere    time.Duration `json:"-"`                    // for how long it has answered in another history than the node's
@@ -143,7 +143,7 @@ func (d *watchdog) failed(w *wait, err error) {
 	w.err = err
 }
 
-// Trouble returns what holds up writes now. PostgresLost means something only while Run is running.
+// Trouble returns what delays writes now. PostgresLost means something only while Run is running.
 func (w *Writer) Trouble() Trouble {
 	d := w.pool.watchdog
 	d.mu.Lock()
@@ -278,7 +278,7 @@ func (d *watchdog) ask(ctx context.Context, sql string, args [][]byte) ([][][]by
 	return result.Rows, nil
 }
 
-// end interrupts an attempt that is still in flight. It also ends its process, which may be holding the lock on the
+// end interrupts an attempt that is still in flight. It also ends its process, which may own the lock on the
 // client's ledger row while it waits for the rest of a transaction that will never come.
 func (d *watchdog) end(ctx context.Context, f *flight) {
 	d.mu.Lock()

@@ -33,7 +33,7 @@ const (
 	warnEvery    = 10 * time.Second
 
 	// An upsert that loses a race to insert its row can fail on another unique index, or on its rule. The winner has
-	// committed by then, so the next run finds the row, unless that has been deleted and is raced for again.
+	// committed by then, so the next attempt finds the row, unless that has been deleted and is raced for again.
 	mostCollisions = 2
 )
 
@@ -44,15 +44,15 @@ type Config struct {
 	Retention   time.Duration // of a ledger row that is not touched; at most ledger.LongestRetention
 	// SocketsPerUser is the configured limit, if there is one. The ledger remembers four times as many clients of a user.
 	SocketsPerUser int
-	// RunsPerMinute is how fast one user may add runs to the ledger, after a burst; by default 6.
+	// RunsPerMinute is how fast one user may add launches to the ledger, after a burst; by default 6.
 	RunsPerMinute int
 
 	MutatorURL, MutatorSecret string // without them, named mutators are rejected
 
-	// Reached returns how far the node has come, if it follows the log: a version, and the run of Postgres that delivered
+	// Reached returns how far the node has come, if it follows the log: a version, and the history of Postgres that delivered
 	// it, as pg.HistorySQL names that. The schemas of the node's sockets are at least as new.
 	Reached func() (history, version uint64)
-	// History, if set, returns that run of Postgres, or 0 before there is one. Writes go to no other.
+	// History, if set, returns that history of Postgres, or 0 before there is one. Writes go to no other.
 	History func() uint64
 	// Ledger, if set, returns the ledger that the node follows, as seal.LedgerSQL names it, or 0. Writes go to no other.
 	Ledger func() uint32
@@ -261,7 +261,7 @@ func describe(t ticket, p pending) string {
 func describer(t ticket, p pending) func() string { return func() string { return describe(t, p) } }
 
 func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schema, patient bool) outcome {
-	if err := w.awaitRun(ctx, t, p); err != nil {
+	if err := w.awaitLaunch(ctx, t, p); err != nil {
 		return outcome{retry: err}
 	}
 	if !patient {

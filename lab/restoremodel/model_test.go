@@ -14,7 +14,7 @@ var (
 )
 
 var large = budget{
-	inserts: 2, writes: 3, images: 2, faults: 4, retries: 3, rotations: 1, deviceCopies: 1, pauses: 1, idleResumes: 1,
+	inserts: 2, writes: 3, images: 2, faults: 4, retries: 3, rotations: 1, deviceCopies: 1, pauses: 1, idleEnds: 1,
 	secondTailer: true, secondTab: true,
 }
 
@@ -84,7 +84,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			"back up the files; app inserts; sync; swap in the files; app inserts; sync; queue an insert; run write 0"},
 		{"a mixed restore starts a generation", noGeneration,
 			"dump; app inserts; sync; queue an insert; restore the tables, and the ledger stays; levada resume; sync; run write 0"},
-		{"resume awaits the standby", resumeNotAwaited,
+		{"resume awaits the standby", endNotAwaited,
 			"dump; app inserts; sync; queue an insert; restore the tables, and the ledger stays; " +
 				"levada resume; fail over to the awaited standby; sync; run write 0"},
 		{"pause awaits the standby", pauseNotAwaited,
@@ -98,7 +98,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		{"and a dump of an unresumed restore", dumpOfARestoreIsWhole,
 			"sync; queue an insert; dump; run write 0; restore the dump, and a table stays; " +
 				"dump; restore the whole dump; levada resume; sync; run write 0"},
-		{"no other resume does", everyResumeStartsAGeneration,
+		{"no other resume does", everyEndStartsAGeneration,
 			"sync; queue an insert; levada resume, with no need; sync; run write 0"},
 		{"a generation expires client ids", clientIDsOutliveGeneration,
 			"queue an insert; sync; dump; run write 0; restore the tables, and the ledger stays; " +

@@ -11,10 +11,10 @@ func (w *world) operatorEvents(es *events) {
 			w.await()
 		}
 	})
-	es.when((d.broken || d.paused) && w.hasRoom(), "levada resume", (*world).resume)
-	es.when(!d.broken && !d.paused && w.left.idleResumes > 0 && w.hasRoom(), "levada resume, with no need", func(w *world) {
-		w.left.idleResumes--
-		w.resume()
+	es.when((d.broken || d.paused) && w.hasRoom(), "levada resume", (*world).endRestore)
+	es.when(!d.broken && !d.paused && w.left.idleEnds > 0 && w.hasRoom(), "levada resume, with no need", func(w *world) {
+		w.left.idleEnds--
+		w.endRestore()
 	})
 }
 
@@ -34,17 +34,17 @@ func (w *world) backUp(k imageKind) {
 	w.images[w.left.images] = m
 }
 
-// resume starts a generation if the ledger and the tables may be from different moments. Nothing shows a restore of rows, so that
+// endRestore starts a generation if the ledger and the tables may be from different moments. Nothing shows a restore of rows, so that
 // is so after any pause, even one that a dump has brought.
-func (w *world) resume() {
+func (w *world) endRestore() {
 	d := &w.db
 	afterPause := d.paused && w.flaw != pauseStartsNoGeneration && !(d.broken && w.flaw == dumpOfAPauseIsWhole)
-	if d.mixed && w.flaw != noGeneration || afterPause || w.flaw == everyResumeStartsAGeneration {
+	if d.mixed && w.flaw != noGeneration || afterPause || w.flaw == everyEndStartsAGeneration {
 		if d.generation = w.freshName() + 1; w.flaw != clientIDsOutliveGeneration {
 			d.ledger = [mostWrites]entry{}
 		}
 	}
-	if d.broken, d.mixed, d.paused, d.run = false, false, false, 0; w.flaw != resumeNotAwaited {
+	if d.broken, d.mixed, d.paused, d.run = false, false, false, 0; w.flaw != endNotAwaited {
 		w.await()
 	}
 	w.restart(false)

@@ -27,12 +27,12 @@ const (
 	secondTailerDoesNotFence
 	nodeTrustsItsCopy
 	noGeneration
-	resumeNotAwaited
+	endNotAwaited
 	pauseNotAwaited
 	pauseStartsNoGeneration
 	dumpOfAPauseIsWhole
 	dumpOfARestoreIsWhole
-	everyResumeStartsAGeneration
+	everyEndStartsAGeneration
 	clientIDsOutliveGeneration
 	policyIgnoresGeneration
 	realIDHasNoBasis
@@ -159,8 +159,8 @@ type image struct {
 
 // budget bounds a history.
 type budget struct {
-	inserts, writes, images, faults, retries, rotations, deviceCopies, pauses, idleResumes uint8
-	secondTailer, secondTab                                                                bool
+	inserts, writes, images, faults, retries, rotations, deviceCopies, pauses, idleEnds uint8
+	secondTailer, secondTab                                                             bool
 }
 
 type world struct {

@@ -19,7 +19,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// operatorLock is held by a session for the whole of a pause or a resume, so that each finds what the last has left.
+// operatorLock is held by a session for the whole of a pause or the end of a restore, so that each finds what the last has left.
 const operatorLock = 0x6c65766164610010
 
 // operate is pg.WithConn under operatorLock.
@@ -39,12 +39,12 @@ func operate(ctx context.Context, db *pg.DB, use func(*pgx.Conn, seal.State) err
 	return use(conn, found)
 }
 
-// Pause makes all writes wait for Resume. It returns once no write is under way, and a failover could not end the pause.
+// Pause makes all writes wait for End. It returns once no write is under way, and a failover could not end the pause.
 func Pause(ctx context.Context, db *pg.DB, standbyPatience time.Duration) error {
 	return operate(ctx, db, func(conn *pgx.Conn, found seal.State) error {
 		if found.Partial || found.Unsealed { // writes wait already, and a restore may be filling the schema levada
 			return nil
-		} else if found.Foreign() { // writes wait too, but Resume must learn of the pause, unless it holds all writes anyway
+		} else if found.Foreign() { // writes wait too, but End must learn of the pause, unless it holds all writes anyway
 			if version, err := pg.InstalledVersion(ctx, conn); err != nil || version < pg.InstallVersion {
 				return err
 			}
@@ -78,7 +78,7 @@ type Ending struct {
 	InstallLedger func(context.Context) error
 }
 
-// Outcome is what Resume has done, even if it then failed.
+// Outcome is what End has done, even if it then failed.
 type Outcome struct {
 	NewGeneration string // why one was started, or ""
 	Skipped       idskip.Report

@@ -195,15 +195,15 @@ const TurnSQL = "update levada.seal set turn = 1 + floor(random() * 2 ^ 31)"
 // the database at this address had. Known is that of the caller's folder or log, which counts only after levada resume.
 // Either may be empty, and known may be nil.
 func Adopt(ctx context.Context, conn *pgx.Conn, here string, known func(context.Context) string) error {
-	var named, resumed bool
-	if err := conn.QueryRow(ctx, "select named, copied from levada.seal, levada.meta").Scan(&named, &resumed); err != nil || named {
+	var named, restored bool
+	if err := conn.QueryRow(ctx, "select named, copied from levada.seal, levada.meta").Scan(&named, &restored); err != nil || named {
 		return err
 	}
-	if here == "" && resumed && known != nil {
+	if here == "" && restored && known != nil {
 		here = known(ctx)
 	}
 	_, err := conn.Exec(ctx, `with unnamed as (update levada.seal set named = true where not named returning one),
 		renamed as (update levada.applied set renamed_at = case when $1 = '' and $2 then now() end from unnamed)
-		update levada.meta set database = $1 from unnamed where $1 <> ''`, here, resumed)
+		update levada.meta set database = $1 from unnamed where $1 <> ''`, here, restored)
 	return err
 }

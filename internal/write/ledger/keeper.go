@@ -21,10 +21,10 @@ const (
 	collectBatch        = 1000
 )
 
-// The ledger keeps a row for ever for each run of the app that has sent a queued write. What bounds a user's rows is the
-// rate at which new runs are admitted. Postgres counts them, so the bound holds for all nodes together.
+// The ledger keeps a row for ever for each launch of the app that has sent a queued write. What bounds a user's rows is the
+// rate at which new launches are admitted. Postgres counts them, so the bound holds for all nodes together.
 const (
-	runBurst             = 16_384
+	launchBurst          = 16_384
 	defaultRunsPerMinute = 6
 )
 
@@ -73,16 +73,16 @@ func (k Keeper) Admit(ctx context.Context, client string, issued time.Time) *pro
 	return nil
 }
 
-// RunGap is the time in which a user earns another run.
-func (k Keeper) RunGap() time.Duration {
+// LaunchGap is the time in which a user earns another launch.
+func (k Keeper) LaunchGap() time.Duration {
 	return time.Minute / time.Duration(cmp.Or(k.RunsPerMinute, defaultRunsPerMinute))
 }
 
-// AdmitRun reports whether a run of the app may send a user's writes now.
-func (k Keeper) AdmitRun(ctx context.Context, user, owner, run string) (bool, error) {
+// AdmitLaunch reports whether a launch of the app may send a user's writes now.
+func (k Keeper) AdmitLaunch(ctx context.Context, user, owner, launch string) (bool, error) {
 	verdict, err := k.Ask(ctx, user, Statement{
 		SQL:  "SELECT levada.admit_run($1, $2, $3, $4)",
-		Args: [][]byte{[]byte(owner), []byte(run), strconv.AppendInt(nil, runBurst, 10), interval(k.RunGap())},
+		Args: [][]byte{[]byte(owner), []byte(launch), strconv.AppendInt(nil, launchBurst, 10), interval(k.LaunchGap())},
 	})
 	return verdict == "t", err
 }

@@ -1,7 +1,7 @@
 // Package ledger speaks to the ledger in Postgres, whose functions are in ../sql.
 //
 // A Ticket uses up one write's id, at most once and in order. A Keeper decides how long a client's row is kept and how fast
-// runs of the app are added, so that the ledger stays small and no write can be applied twice.
+// launches of the app are added, so that the ledger stays small and no write can be applied twice.
 // The package has no connections of its own. Any goroutine may use a Keeper.
 package ledger
 
@@ -28,7 +28,7 @@ type Ticket struct {
 	ID, Settled uint64
 	Origin      string // empty, or as protocol.Write has it
 	Applied     []byte // names the configuration by which the write is judged
-	History     uint64 // the run of Postgres in which a mutator may claim it; 0 for any
+	History     uint64 // the history of Postgres in which a mutator may claim it; 0 for any
 	Ledger      uint32 // in which alone it may be claimed; 0 for any
 	FirstIDs    []byte // protocol.Write.FirstIDs in JSON, or nil
 	Claims      []byte // the value of sqlgen.ClaimsSetting for a mutator, or nil
@@ -39,8 +39,9 @@ type Ticket struct {
 
 	KeepsFailing bool // the write has been tried several times
 
-	// Run made the write, and RunBefore the one that its socket brought before it. Either may be empty.
-	Run, RunBefore string
+	// A launch is what the protocol and the SQL call a run of the app. Launch made the write, and LaunchBefore the one that its
+	// socket brought before it. Either may be empty.
+	Launch, LaunchBefore string
 
 	More       uint64 // writes after ID for which it also stands
 	LastNumber uint64 // in the origins of those, or 0
@@ -79,12 +80,12 @@ var wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
 // OriginOf returns a write's origin, or "" for a damaged one, which must not stop the client for good.
 func OriginOf(write *protocol.Write) string { return wellFormedOrigin.FindString(write.Origin) }
 
-var wellFormedRun = regexp.MustCompile(`^\w{1,16}$`)
+var wellFormedLaunch = regexp.MustCompile(`^\w{1,16}$`)
 
-// RunOf is OriginOf for a write's run.
-func RunOf(write *protocol.Write) string { return wellFormedRun.FindString(write.Run) }
+// LaunchOf is OriginOf for a write's launch.
+func LaunchOf(write *protocol.Write) string { return wellFormedLaunch.FindString(write.Run) }
 
-func (t Ticket) runs() string { return t.RunBefore + "." + t.Run }
+func (t Ticket) launches() string { return t.LaunchBefore + "." + t.Launch }
 
 // OwnerOf names a user in the ledger and in tickets, with a text of fixed length that needs no escaping.
 func OwnerOf(user string) string {
@@ -95,8 +96,8 @@ func OwnerOf(user string) string {
 // String is the form that levada.claim reads.
 func (t Ticket) String() string {
 	whose := t.Owner
-	if t.Run != "" || t.RunBefore != "" {
-		whose += "/" + t.Origin + "/" + t.runs()
+	if t.Launch != "" || t.LaunchBefore != "" {
+		whose += "/" + t.Origin + "/" + t.launches()
 	} else if t.Origin != "" {
 		whose += "/" + t.Origin
 	}
@@ -123,17 +124,17 @@ func (t Ticket) arguments(rejection []byte) [][]byte {
 	return [][]byte{
 		t.Applied, decimal(t.Ledger), []byte(t.Origin), []byte(t.Client), decimal(t.ID), decimal(t.Settled),
 		strconv.AppendInt(nil, t.Issued.Unix(), 10), rejection, []byte(t.Owner), decimal(t.MostRows),
-		decimal(t.More), decimal(t.LastNumber), []byte(t.runs()), t.Premise.text(),
+		decimal(t.More), decimal(t.LastNumber), []byte(t.launches()), t.Premise.text(),
 	}
 }
 
 // Add makes the ticket stand for its client's next write too, unless that must have a ticket of its own.
 func (t *Ticket) Add(write *protocol.Write) bool {
 	origin := OriginOf(write)
-	run, number := SplitOrigin(origin)
+	launch, number := SplitOrigin(origin)
 	own, first := SplitOrigin(t.Origin)
-	if write.ID != t.ID+t.More+1 || write.ID > math.MaxInt64 || write.Settled >= t.ID || RunOf(write) != t.Run ||
-		origin != "" && (run != own || number <= max(first, t.LastNumber)) {
+	if write.ID != t.ID+t.More+1 || write.ID > math.MaxInt64 || write.Settled >= t.ID || LaunchOf(write) != t.Launch ||
+		origin != "" && (launch != own || number <= max(first, t.LastNumber)) {
 		return false
 	}
 	premise, hold := PremiseOf(write)
@@ -145,14 +146,14 @@ func (t *Ticket) Add(write *protocol.Write) bool {
 	return true
 }
 
-// SplitOrigin returns the run and the number of an origin.
-func SplitOrigin(origin string) (run string, number uint64) {
-	run, digits, _ := strings.Cut(origin, ".")
+// SplitOrigin returns the launch and the number of an origin.
+func SplitOrigin(origin string) (launch string, number uint64) {
+	launch, digits, _ := strings.Cut(origin, ".")
 	number, _ = strconv.ParseUint(digits, 10, 64) // 0 if there is no origin
-	return run, number
+	return launch, number
 }
 
-// MayShare reports whether ClaimAll can take the ticket. A run without the prefix may be one that Postgres has forgotten.
+// MayShare reports whether ClaimAll can take the ticket. A launch without the prefix may be one that Postgres has forgotten.
 func (t Ticket) MayShare() bool {
 	return t.ID > 1 && !t.Premise.Retry && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
 }
@@ -173,7 +174,7 @@ func ClaimAll(tickets []Ticket) Statement {
 	for _, t := range tickets {
 		premise = premise.and(t.Premise)
 		for i, element := range [][]byte{
-			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.runs()), t.origins(),
+			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.launches()), t.origins(),
 		} {
 			args[2+i] = append(append(args[2+i], ','), element...)
 		}
@@ -249,5 +250,5 @@ func expired() *protocol.Error {
 	return protocol.Errorf(protocol.ClientExpired, "this client has not written for so long that the ledger forgot it")
 }
 
-// Unsettled is how many of a client's writes its row may hold rejections of, once this one is in it.
+// Unsettled is how many of a client's writes its row may have rejections of, once this one is in it.
 func (t Ticket) Unsettled() uint64 { return t.ID + t.More - min(t.Settled, t.ID) }

@@ -24,7 +24,7 @@ const (
 	remove
 )
 
-// updatedSetting holds, until the transaction ends, the number of the last upsert that found its row.
+// updatedSetting has, until the transaction ends, the number of the last upsert that found its row.
 const updatedSetting = "'levada.updated'"
 
 // verdict adds an expression that is the SQL then if the rule holds for the row, and otherwise 'forbidden'.

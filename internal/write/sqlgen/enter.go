@@ -20,7 +20,7 @@ type entry struct {
 	owns   bool // as Manner.Denied
 }
 
-// enter returns the statement that comes before a run of operations with one verb on the same tables. It locks those, makes
+// enter returns the statement that comes before a series of operations with one verb on the same tables. It locks those, makes
 // sure that they are as the node takes them to be, and gives the first one's triggers the search path that they have in the app.
 func (p *Policy) enter(o *operation, tables []*row.Table, first bool) Statement {
 	key := entry{first: first, inert: o.inert, owns: o.relies.Denied}

@@ -2,7 +2,7 @@ package sqlgen
 
 import "github.com/levada-sync/levada/internal/query"
 
-// Where no RETURNING can judge a row, a value that is generated or set by a trigger fails the write's first run. The next makes
+// Where no RETURNING can judge a row, a value that is generated or set by a trigger fails the write's first attempt. The next makes
 // the row beforehand, in a try that is undone, and judges that. The written row must then have the values that were judged.
 // To judge it afterwards instead would let the row, or what its triggers insert, vouch for itself.
 const (

@@ -19,7 +19,7 @@ import (
 // again firmly: its operations lock all that an exists finds, and at the end only each not exists is judged. So does a
 // write that passes only by rows which it has written, since it may have made up for a revocation with them.
 //
-// A write that fails even so, and then passes its checks, has banned itself. In its third run only others' rows count.
+// A write that fails even so, and then passes its checks, has banned itself. In its third attempt only others' rows count.
 // The end of a write is in ending.go.
 
 // Manner is what an attempt at row operations does differently, because of how earlier ones ended.
@@ -28,7 +28,7 @@ type Manner struct {
 	Shared     bool // it has several clients' writes, so it hardly waits for any lock
 	Patient    bool // it has failed before
 	Firm       bool // a rule did not hold to its end
-	BansItself bool // a not exists did not hold to the end of a firm run
+	BansItself bool // a not exists did not hold to the end of a firm attempt
 	AtCommit   bool // its deferred triggers failed when they were run early; see ending.go
 	FailedOp   int  // the operation that failed before its rule could be tested, or 0; see defaults.go
 	DoubtedOp  int  // the operation that passed its check and failed, where a trigger may overwrite what that read; or 0
@@ -117,7 +117,7 @@ func (b *checkBuilder) lockRowFirst() {
 		b.add(" FOR NO KEY UPDATE)")
 	}
 	b.add(" WHEN ")
-	if len(b.grants.relied) > 0 { // an earlier operation holds such rows already
+	if len(b.grants.relied) > 0 { // an earlier operation has locked such rows already
 		b.briefly(lock)
 	} else {
 		lock()
@@ -268,7 +268,7 @@ func escapesLocks(c *query.Cond) bool {
 // lockingSubquery adds a SELECT that locks the rows which meet a subquery. Postgres cannot turn a subquery that locks into
 // a join, and would run it for each candidate. So the inner ones lock in a second step, for a row that has been found.
 //
-// A statement cannot lock a row that it has changed itself, as by a BEFORE trigger. That change holds the lock already.
+// A statement cannot lock a row that it has changed itself, as by a BEFORE trigger. That change owns the lock already.
 func (b *sqlBuilder) lockingSubquery(q *query.Query, parent subject) {
 	nested, columns := hasSubquery(q.Where), ""
 	if nested {

@@ -56,7 +56,7 @@ func (b *changeBuilder) updateIfFound() {
 	b.returning(b.stored.After)
 }
 
-// insertUnlessFound fails on the key for a hidden row, and for one that has come since the check. A further run finds that.
+// insertUnlessFound fails on the key for a hidden row, and for one that has come since the check. A further attempt finds that.
 func (b *changeBuilder) insertUnlessFound() {
 	b.upserts = true
 	b.insertValues()

@@ -4,7 +4,7 @@ package sqlgen
 // change cannot be allowed, the insert has trespassed. To reject the write would tell whether the trigger saw a reason to act,
 // and so test a guess at the row. The write runs again without that insert instead, and is told as skipped.
 //
-// A sequence shows how often a write has run, and how far. So the first run that compares is a rehearsal for every write
+// A sequence shows how often a write has run, and how far. So the first attempt that compares is a rehearsal for every write
 // that is skipped beside a hidden row: it goes on to its end, finds all the inserts that trespass, and never commits.
 const (
 	// VerdictTrespassed does not end the transaction. Whatever does, it must run again with the operation in Manner.Omitted.

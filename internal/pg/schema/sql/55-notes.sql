@@ -42,7 +42,7 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   return jsonb_build_object(
     'number', coalesce((was->>'number')::bigint, 0) + 1, 'at', extract(epoch from clock_timestamp())::bigint,
-    'writer', pg_current_xact_id()::text::bigint, 'held', levada.hold(of_name, was->'wanted', (shape->>'oid')::oid));
+    'writer', pg_current_xact_id()::text::bigint, 'held', levada.keep_sealed(of_name, was->'wanted', (shape->>'oid')::oid));
 end $$;
 
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.

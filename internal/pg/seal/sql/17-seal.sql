@@ -1,7 +1,7 @@
 -- The seal says which database, ledger and tables the clients' writes have gone to. A dump carries these numbers, and
 -- makes objects that have others. Package seal has the rest.
 
-drop function if exists levada.runs_dump, levada.notice_restore, levada.end_restore, levada.has_side_effects, levada.stayed_tables,
+drop function if exists levada.hold, levada.runs_dump, levada.notice_restore, levada.end_restore, levada.has_side_effects, levada.stayed_tables,
   levada.doubted_tables, levada.spare_doubted, levada.expect_spared, levada.rows_written;
 
 -- Tells this database from any that is made from a dump of it.
@@ -183,13 +183,13 @@ return jsonb_typeof(wanted->'columns') is not distinct from 'array';
 --
 -- A table that clients do not write follows those that they do: while one of those is gone it is awaited, and once one has
 -- been replaced it is closed. A restore makes every table before any key, so one that it made early is noted again in time.
-create or replace function levada.hold(of_name text, wanted jsonb, present oid) returns boolean
+create or replace function levada.keep_sealed(of_name text, wanted jsonb, present oid) returns boolean
 language plpgsql set search_path = pg_catalog, pg_temp as $$
 declare
   was levada.sealed;
   becomes levada.sealed;
   gone constant boolean := not levada.is_table(present);
-  held boolean := false;
+  closed boolean := false;
 begin
   if of_name = 'levada.ledger' or wanted->>'name' is null then
     delete from levada.sealed where name = of_name;
@@ -203,23 +203,23 @@ begin
     perform levada.seal_parts(becomes) where not gone;
     return false;
   elsif present is distinct from was.relation or was.doubted then
-    select count(*) > 0, coalesce(bool_or(replaced or gone), false) into becomes.doubted, held from levada.unsealed()
+    select count(*) > 0, coalesce(bool_or(replaced or gone), false) into becomes.doubted, closed from levada.unsealed()
     where name <> of_name or present is distinct from was.relation;
-    held := held or not levada.in_place();
-    becomes.replaced := held and not gone;
-    if held or gone then
+    closed := closed or not levada.in_place();
+    becomes.replaced := closed and not gone;
+    if closed or gone then
       becomes.relation := was.relation;
       becomes.doubted := was.doubted;
     end if;
   end if;
-  if not held and not gone and not levada.seal_parts(becomes) then
-    select true, true into held, becomes.replaced;
+  if not closed and not gone and not levada.seal_parts(becomes) then
+    select true, true into closed, becomes.replaced;
   end if;
   if becomes <> was then
     update levada.sealed set (relation, writable, replaced, doubted) =
       (becomes.relation, becomes.writable, becomes.replaced, becomes.doubted) where name = of_name;
   end if;
-  return held or not levada.lists_columns(wanted) and exists (select from levada.synced where name = of_name and note->'blind' = 'true');
+  return closed or not levada.lists_columns(wanted) and exists (select from levada.synced where name = of_name and note->'blind' = 'true');
 end $$;
 
 -- Nodes and backends take this error for a passing one.
