@@ -112,6 +112,9 @@ func (r *Reader) Early() bool {
 	return r.chain.spool != nil && r.chain.spool.given && !r.chain.spool.ended
 }
 
+// Starved reports whether NextEarly would wait for a tailer.
+func (r *Reader) Starved() bool { return len(r.live) == 0 && !r.behind() && !r.chain.spool.hasPiece() }
+
 func (r *Reader) next(ctx context.Context, enoughParts func() bool) ([]row.Transaction, error) {
 	if err := r.await(ctx, enoughParts); err != nil {
 		return nil, err

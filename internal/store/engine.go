@@ -283,8 +283,8 @@ func (e *engine) apply(given []row.Transaction) (Tick, error) {
 		return Tick{}, err
 	}
 	transactions, pruned, err := e.prune(transactions)
-	if e.midTransaction && !e.moreToCome {
-		defer e.changed.Broadcast() // for awaitWholeTick
+	if e.midTransaction {
+		defer e.changed.Broadcast() // for awaitWholeTick, and for merges that wait for its end
 	}
 	if err != nil {
 		e.fail(err)

@@ -35,6 +35,10 @@ func (c *compactor) nextMerge(large bool) *compaction {
 		if t.direct == nil { // runs of different layouts cannot be merged
 			t.runs = l.upToDate(t.runs)
 		}
+		// A large commit needs the cores, and may be about to replace the very rows that a merge would copy.
+		if c.engine.moreToCome && growing(t.runs, limit) < 2*manyRuns {
+			continue
+		}
 		if picked := c.pick(t.runs, limit, large); len(picked) > len(inputs) {
 			inputs = picked
 		}

@@ -27,6 +27,17 @@ func (s *Store) Savepoint() error {
 	return e.flusher.startSync()
 }
 
+// Saving reports whether a flush is under way, for which a Savepoint might wait.
+func (s *Store) Saving() bool {
+	e, err := s.whole()
+	if err != nil {
+		return false
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.flusher.underWay != nil
+}
+
 // Rollback drops the pieces of an unfinished transaction, by opening what was last saved. Without a Savepoint that may be
 // an earlier version than the one before the transaction: ask Version. Local indexes keep their pointers.
 func (s *Store) Rollback() error {

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"context"
+	"time"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -11,11 +12,18 @@ import (
 type load struct{ ops, bytes int }
 
 var (
-	// A commit up to this size is one tick, so that the engine takes it as a whole and the copy need not be saved before it.
+	// A commit up to this size is one tick, unless it starts early. The copy then need not be saved before it.
 	oneTick = load{32 << 10, 16 << 20}
-	// The further ticks of a larger one are smaller, since the engine keeps several. They are still large enough for all cores.
+	// The further ticks of a larger one are smaller, since the engine keeps several.
 	furtherTick = load{16 << 10, 4 << 20}
+	// This much of a commit is worth a tick while the node waits for more. It is enough for all cores, in the store and the engine.
+	earlyTick = load{4 << 10, 2 << 20}
 )
+
+// earlyGap is the least time between two commits that start early though they may fit one tick. Each costs a flush.
+const earlyGap = time.Second
+
+func (l load) reaches(limit load) bool { return l.ops >= limit.ops || l.bytes >= limit.bytes }
 
 func (l *load) add(pieces []row.Transaction) {
 	for _, piece := range pieces {
@@ -37,8 +45,12 @@ type portion struct {
 func (p *portion) more() bool { return p.transactions[len(p.transactions)-1].More }
 
 // gather reads whole commits, or pieces of one commit until it ends or they reach a limit. It may return early pieces if it is
-// told so, and if those can be undone. It touches only the feed and the mender, so it may run beside a tick.
-func (t *Ticker) gather(ctx context.Context, limit load, whole, early bool) (p portion) {
+// told so, and if those can be undone. After a commit's first tick it touches only the feed and the mender, so it may run beside one.
+func (t *Ticker) gather(ctx context.Context, first, whole, early bool) (p portion) {
+	limit := furtherTick
+	if first {
+		limit = oneTick
+	}
 	for size := (load{}); ; whole = false {
 		read, err := t.config.Mender.Next(whole)
 		if len(read) == 0 && err == nil {
@@ -58,10 +70,17 @@ func (t *Ticker) gather(ctx context.Context, limit load, whole, early bool) (p p
 		for i := 0; early && i < len(read); i++ {
 			early = store.CanUndo(read[i])
 		}
-		if (early || !p.early) && (size.ops >= limit.ops || size.bytes >= limit.bytes) {
+		switch {
+		case p.early && !early: // so it waits for the rest
+		case size.reaches(limit), p.early && size.reaches(earlyTick) && t.feed.Starved() && (!first || t.startIsCheap()):
 			return p
 		}
 	}
+}
+
+// startIsCheap reports whether a commit can start early without a wait for the disk, or a flush for each of a stream of batches.
+func (t *Ticker) startIsCheap() bool {
+	return time.Since(t.startedEarly) > earlyGap && !t.copy.Saving()
 }
 
 func (t *Ticker) readFeed(ctx context.Context, early bool) ([]row.Transaction, error) {

@@ -74,9 +74,10 @@ type Ticker struct {
 	askedToHide   time.Time         // those tables
 	compared      time.Time
 
-	ahead      chan portion // is set while the next pieces of a commit are gathered beside a tick
-	mayBeEarly bool         // there is a sink, and no commit has broken off at this version
-	undoable   bool         // the copy has early pieces of a commit that has still not all arrived
+	ahead        chan portion // is set while the next pieces of a commit are gathered beside a tick
+	mayBeEarly   bool         // there is a sink, and no commit has broken off at this version
+	undoable     bool         // the copy has early pieces of a commit that has still not all arrived
+	startedEarly time.Time
 }
 
 // Start begins at the copy's version. The Ticker must be closed.
@@ -113,7 +114,7 @@ func (t *Ticker) read(ctx context.Context) error {
 	if t.ahead != nil {
 		p, t.ahead = <-t.ahead, nil
 	} else {
-		p = t.gather(ctx, oneTick, !t.needsRollback, t.mayBeEarly && !t.needsRollback)
+		p = t.gather(ctx, true, !t.needsRollback, t.mayBeEarly && !t.needsRollback)
 	}
 	if p.err != nil {
 		return p.err
@@ -122,10 +123,11 @@ func (t *Ticker) read(ctx context.Context) error {
 	if p.more() {
 		ahead := make(chan portion, 1)
 		t.ahead = ahead
-		go func() { ahead <- t.gather(ctx, furtherTick, false, p.early) }()
+		go func() { ahead <- t.gather(ctx, false, false, p.early) }()
 	}
 	first := p.early && !t.undoable
 	if t.undoable = p.early; first {
+		t.startedEarly = time.Now()
 		return t.copy.Savepoint()
 	}
 	return nil

@@ -80,6 +80,9 @@ func (f *Feed) AppendBacklog(ctx context.Context, taken []row.Transaction, patie
 // Early is changelog.Reader.Early.
 func (f *Feed) Early() bool { return f.reader.Early() }
 
+// Starved is changelog.Reader.Starved.
+func (f *Feed) Starved() bool { return f.reader.Starved() }
+
 // History is changelog.Reader.History.
 func (f *Feed) History() uint64 { return f.reader.History() }
 
