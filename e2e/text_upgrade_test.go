@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,26 +11,14 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Version 26 sorted text of ICU's en-US with no text_order, and let a rule have a range of such text.
-func TestAnUpgradeKeepsTextSortedOrChangesNothing(t *testing.T) {
+// Version 26 sorted text of ICU's en-US with no text_order.
+func TestAnUpgradeKeepsTextSorted(t *testing.T) {
 	t.Parallel()
-	const setRule = `SELECT levada.renote(name, jsonb_build_object('wanted', jsonb_set(note->'wanted', '{rules,read}', '%s')), false)
-		FROM levada.synced WHERE name = 'band'`
 	w := start(t, bands.inPostgresOrder(), devcluster.Options{})
 	w.Nodes[0].Interrupt()
 	w.exec("UPDATE levada.meta SET version = 26")
 	w.exec(`UPDATE levada.revision SET state = replace(state, '"Provider":"i"', '"Provider":"i","QuotesApart":true')`)
 	epoch := w.value("SELECT id FROM levada.epoch")
-	s := w.shell("LEVADA_UPSTREAM=" + w.Upstream)
-	w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), bands.inPostgresOrder().configText(), 0o600))
-	w.exec(fmt.Sprintf(setRule, `["english", "<", "B"]`))
-	s.run("levada serve --listen 127.0.0.1:0 --admin '' --any-query --allow-weak-secrets").
-		want(1, "nothing was upgraded", "rules.band.read", "byte_order")
-	if version := w.value("SELECT version FROM levada.meta"); version != "26" {
-		t.Fatalf("the installation has version %s", version)
-	}
-
-	w.exec(fmt.Sprintf(setRule, "true"))
 	w.must(w.Nodes[0].Start())
 	w.must(w.Nodes[0].WaitReady(w.ctx()))
 	w.settled()

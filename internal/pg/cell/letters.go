@@ -3,7 +3,6 @@ package cell
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -50,9 +49,4 @@ func AskForLetters(ctx context.Context, conn *pgx.Conn) error {
 		}
 	}
 	return nil
-}
-
-func (t Shape) HasUnusualLetters() bool {
-	return t.Unusual != "" || t.Locale.Unusual != "" || t.Elem != nil && t.Elem.HasUnusualLetters() ||
-		slices.ContainsFunc(t.Parts, Shape.HasUnusualLetters)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"embed"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -43,23 +42,6 @@ var installSQL = func() (script string) {
 	}
 	return script + planless.InstallSQL + relay.ConnectSQL
 }()
-
-// firstRollingVersion is the earliest pg.InstallVersion whose processes may go on beside this release's.
-const firstRollingVersion = 26
-
-var errEarlyBuildRuns = errors.New("a build that cannot run beside this one is serving the database, and nothing was " +
-	"changed: stop every node and tailer of that build, and your backend, as docs/upgrading.md says")
-
-// checkEarlyBuildStopped fails while a tailer has the slot.
-func checkEarlyBuildStopped(ctx context.Context, conn *pgx.Conn) error {
-	var held bool
-	err := conn.QueryRow(ctx, "select exists (select from pg_replication_slots where active and slot_name = "+pg.SlotNameSQL+")").
-		Scan(&held)
-	if held {
-		return errEarlyBuildRuns
-	}
-	return err
-}
 
 // lockForUpgradeSQL locks the tables that an upgrade replaces or alters, whose names take the place of %s. Whoever else
 // uses one waits behind an upgrade that queues for it: every client's write, if that is levada.meta or the ledger.
@@ -120,7 +102,7 @@ func (in *Installation) Install(ctx context.Context) (Identity, error) {
 	if err := CheckServerOn(ctx, in.DB, conn); err != nil {
 		return Identity{}, err
 	}
-	if err := in.install(ctx, conn, starting); err != nil {
+	if err := in.install(ctx, conn); err != nil {
 		return Identity{}, err
 	}
 	identity, err := in.identify(ctx, conn)
@@ -200,7 +182,7 @@ func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error
 		_, err = conn.Exec(ctx, "rollback")
 	}
 	if err == nil {
-		err = in.install(ctx, conn, applying)
+		err = in.install(ctx, conn)
 	}
 	if err == nil {
 		err = schema.SetIdentities(ctx, conn, described.Notes)
@@ -215,28 +197,18 @@ func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error
 	}
 }
 
-// Occasion is why a process installs.
-type Occasion int
-
-const (
-	starting Occasion = iota
-	applying
-	EndingRestore // after a restore
-)
-
-func (in *Installation) install(ctx context.Context, conn *pgx.Conn, why Occasion) error {
+func (in *Installation) install(ctx context.Context, conn *pgx.Conn) error {
 	if err := in.CheckMayInstall(ctx, conn); err != nil {
 		return err
 	}
 	if err := in.outwaitLongJobs(ctx, conn); err != nil {
 		return err
 	}
-	return in.RunInstall(ctx, conn, why)
+	return in.RunInstall(ctx, conn, false)
 }
 
-// RunInstall installs or upgrades, whatever the seal says.
-func (in *Installation) RunInstall(ctx context.Context, conn *pgx.Conn, why Occasion) error {
-	restored := why == EndingRestore
+// RunInstall installs or upgrades, whatever the seal says. Restored says that this is to end a restore.
+func (in *Installation) RunInstall(ctx context.Context, conn *pgx.Conn, restored bool) error {
 	if version, err := pg.InstalledVersion(ctx, conn); err != nil || version >= pg.InstallVersion {
 		return err
 	}
@@ -248,9 +220,6 @@ func (in *Installation) RunInstall(ctx context.Context, conn *pgx.Conn, why Occa
 		database := pg.NewID()
 		if err == nil && version == 0 {
 			err = CheckSchemaIsFree(ctx, conn)
-		}
-		if err == nil && version > 0 && version < firstRollingVersion {
-			err = checkEarlyBuildStopped(ctx, conn)
 		}
 		if err == nil && version == 0 && in.MayInstall != nil {
 			err = in.MayInstall(database)
@@ -277,13 +246,10 @@ func (in *Installation) RunInstall(ctx context.Context, conn *pgx.Conn, why Occa
 		rand.Read(secret)
 		_, err = tx.Exec(ctx, `insert into levada.meta (version, database, secret, copied) values ($1, $2, $3, $4)
 			on conflict (one) do update set version = excluded.version`, pg.InstallVersion, database, secret, restored)
-		if err == nil && version != 0 && why != EndingRestore { // which checks the rules that it stores
-			err = refuseOutdatedRules(ctx, conn, in, why)
-		}
 		if err == nil && version == 0 {
 			err = beginSeal(ctx, conn, restored)
 		} else if err == nil && version < schema.FirstOwnOrderVersion {
-			err = upgradeTextOrder(ctx, conn, in, why)
+			err = upgradeTextOrder(ctx, conn, restored)
 		}
 		return err
 	})

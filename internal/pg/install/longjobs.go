@@ -21,7 +21,7 @@ const (
 // epoch, and the next one's slot has to wait for every open transaction that has written, in any database.
 func (in *Installation) outwaitLongJobs(ctx context.Context, conn *pgx.Conn) error {
 	version, err := pg.InstalledVersion(ctx, conn)
-	if err != nil || version < firstRollingVersion || version >= pg.InstallVersion {
+	if err != nil || version == 0 || version >= pg.InstallVersion {
 		return err
 	}
 	for range mostJobWaits {

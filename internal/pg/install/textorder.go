@@ -13,12 +13,12 @@ import (
 
 // upgradeTextOrder keeps the sorted lists of an earlier installation working: each stored table that had Levada's order
 // now asks for it. Its note says "kept_order", so that a file which is as old cannot take that back.
-func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, in *Installation, why Occasion) error {
+func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, restored bool) error {
 	lacking, err := schema.StoredInOwnOrder(ctx, conn)
 	if err != nil {
 		return err
 	}
-	if why != EndingRestore { // which ends the epoch
+	if !restored { // a restore ends the epoch anyway
 		if err := endEpochOfAnotherOrder(ctx, conn); err != nil {
 			return err
 		}

@@ -1,13 +1,11 @@
 package install_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/harness"
-	"github.com/levada-sync/levada/internal/pg/install"
 )
 
 // The mutator stays open throughout, so an upgrade that waited for it would fail, and one that held levada.meta meanwhile
@@ -66,21 +64,6 @@ func TestAnUpgradeLeavesTheEpochServingBesideALongJob(t *testing.T) {
 	}
 	f.GoOn(job, "commit")
 	f.Must(<-upgraded)
-	if harness.Ask[int](f, "select version from levada.meta") != pg.InstallVersion {
-		t.Error("there was no upgrade")
-	}
-}
-
-func TestAnUpgradeFromAnEarlyBuildWaitsUntilThatHasStopped(t *testing.T) {
-	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
-	f.Exec(fmt.Sprint("update levada.meta set version = ", install.FirstRollingVersion-1))
-	f.CatchUp()
-	_, err := f.Installation.Install(f.Ctx)
-	f.WantError(err, install.ErrEarlyBuildRuns)
-	f.Tail.Close()
-	f.AwaitSQL("not exists (select from pg_replication_slots where active and database = current_database())")
-	f.Install()
 	if harness.Ask[int](f, "select version from levada.meta") != pg.InstallVersion {
 		t.Error("there was no upgrade")
 	}

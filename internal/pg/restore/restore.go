@@ -147,7 +147,7 @@ func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found se
 	if _, err := conn.Exec(ctx, fmt.Sprintf("rollback; set levada.upgrades_backup = %t", found.Foreign())); err != nil {
 		return err
 	}
-	if err := install.New(db).RunInstall(ctx, conn, install.EndingRestore); err != nil {
+	if err := install.New(db).RunInstall(ctx, conn, true); err != nil {
 		return err
 	}
 	if err := r.InstallLedger(ctx); err != nil {

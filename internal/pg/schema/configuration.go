@@ -11,7 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-func StoredShapes(ctx context.Context, conn *pgx.Conn) ([]Note, error) {
+func storedShapes(ctx context.Context, conn *pgx.Conn) ([]Note, error) {
 	var stored []pg.WantedTable
 	err := conn.QueryRow(ctx, `select jsonb_agg(note->'wanted') from levada.synced where note->'wanted' <> 'null'`).Scan(&stored)
 	if err != nil || stored == nil {
@@ -69,7 +69,7 @@ func WithKeptOrder(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable) (
 
 // StoredInOwnOrder returns the stored tables whose text an earlier installation sorted without being asked to.
 func StoredInOwnOrder(ctx context.Context, conn *pgx.Conn) (names []string, _ error) {
-	notes, err := StoredShapes(ctx, conn)
+	notes, err := storedShapes(ctx, conn)
 	for _, n := range notes {
 		r := n.Prepared().Reading(nil)
 		if len(r.Fatal) == 0 && slices.ContainsFunc(r.Table.Columns, func(c row.Column) bool {

@@ -68,7 +68,6 @@ func (f *fence) Line() line             { return f.line }
 
 var FencePassage = (*fence).passage
 var FenceRun = (*fence).run
-var FollowLetters = followLetters
 
 func (g *guard) Fence() *fence                                { return g.fence }
 func (g *guard) Reconciler() *pgx.Conn                        { return g.reconciler }

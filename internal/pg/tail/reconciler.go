@@ -66,7 +66,7 @@ func (r *reconciler) run() error {
 	for followed := false; ; {
 		s := r.progress.state.Load()
 		if !followed {
-			err = followLetters(r.running, r.conn, s)
+			err = cell.AskForLetters(r.running, r.conn)
 			followed = err == nil
 			r.try("ask how Postgres lowercases text", err)
 		}
@@ -226,22 +226,5 @@ func (r *reconciler) add(n *schema.Note) error {
 func (r *reconciler) alterPublication(ctx context.Context, sql string) error {
 	_, err := r.conn.Exec(ctx,
 		fmt.Sprintf("select set_config('lock_timeout', '%s', true); %s; select levada.note()", schema.TablePatience, sql))
-	return err
-}
-
-// followLetters is cell.AskForLetters for a tailer. One of version 26 reads a note without its letters, so it also has
-// those tables noted again of which the state lacks them.
-func followLetters(ctx context.Context, conn *pgx.Conn, s *schema.State) error {
-	if err := cell.AskForLetters(ctx, conn); err != nil {
-		return err
-	}
-	var usual []string
-	for name, e := range s.Entries {
-		if !slices.ContainsFunc(e.Note.Shape.Columns, func(c schema.ColumnShape) bool { return c.Type.HasUnusualLetters() }) {
-			usual = append(usual, name)
-		}
-	}
-	_, err := conn.Exec(ctx, `select levada.renote(name, '{}', false) from levada.synced
-		where name = any ($1) and jsonb_path_exists(note, '$.shape.columns[*].type.**.unusual')`, usual)
 	return err
 }

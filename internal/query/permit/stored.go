@@ -23,12 +23,6 @@ func RulesOf(schema *row.Schema) (*Rules, error) {
 	return r, errors.Join(problems...)
 }
 
-// OutdatedRules returns the refusal of each of a schema's own rules that only an earlier release took.
-func OutdatedRules(schema *row.Schema) []error {
-	_, problems := storedRules(schema)
-	return slices.DeleteFunc(problems, func(err error) bool { return !errors.Is(err, row.ErrOrderInRule) && !errors.Is(err, row.ErrNoOffset) })
-}
-
 func storedRules(schema *row.Schema) (_ *Rules, problems []error) {
 	r, texts := newStoredRules(schema), newRuleTexts(schema.Rules)
 	for _, name := range slices.Sorted(maps.Keys(texts.byTable())) {

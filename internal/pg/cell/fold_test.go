@@ -1,8 +1,6 @@
-package tail_test
+package cell_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -11,8 +9,6 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg/harness"
-	"github.com/levada-sync/levada/internal/pg/schema"
-	"github.com/levada-sync/levada/internal/pg/tail"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -73,25 +69,5 @@ func TestCitextKeysAreFoldedAsPostgresFoldsThem(t *testing.T) {
 			compare(mixed)
 			compare(contexts)
 		})
-	}
-}
-
-func TestATableIsNotedAgainIfAnEarlierTailerDroppedItsLetters(t *testing.T) {
-	t.Parallel()
-	f := harness.Follow(t, harness.OnPostgres(t, "17-npm", `create table t (id int primary key, name text collate "und-x-icu")`), harness.Tables("t"))
-	conn, whole := pgtest.Connect(t, f.URL), f.Tail.Status().State
-	text, err := json.Marshal(whole)
-	f.Must(err)
-	dropped := new(schema.State)
-	f.Must(json.Unmarshal(bytes.ReplaceAll(text, []byte(`"Unusual"`), []byte(`"Unknown"`)), dropped))
-	number := func() int {
-		return harness.Ask[int](f, "select (note->>'number')::int from levada.synced where name = 't'")
-	}
-	for want, s := range []*schema.State{whole, dropped} {
-		before := number()
-		f.Must(tail.FollowLetters(f.Ctx, conn, s))
-		if got := number() - before; got != want {
-			t.Errorf("it was noted %d times, and not %d", got, want)
-		}
 	}
 }
