@@ -25,7 +25,10 @@ type DB struct {
 	Wanted []WantedTable
 	// FailoverMayLoseWrites says that nothing waits for any standby but a synchronous one.
 	FailoverMayLoseWrites bool
-	Primaries             *pghosts.Primaries
+	// Lease is how long a process may be silent before Postgres takes the slot from it, so that a frozen tailer soon has a
+	// successor. Tests make it longer, unless that is their subject, since an overloaded machine freezes every process.
+	Lease     time.Duration
+	Primaries *pghosts.Primaries
 
 	Config *pgx.ConnConfig
 	Log    *slog.Logger
@@ -58,7 +61,7 @@ func New(url string, tables []Table, log *slog.Logger) (*DB, error) {
 		ledger.Columns = append(ledger.Columns, column.Name)
 	}
 	byName := slices.SortedFunc(slices.Values(tables), func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
-	db := &DB{Primaries: primaries, Config: config, Log: cmp.Or(log, slog.Default()), Patience: SuspectAfter}
+	db := &DB{Primaries: primaries, Config: config, Log: cmp.Or(log, slog.Default()), Patience: SuspectAfter, Lease: DefaultLease}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		go db.watchConn(Watched(conn.Conn()), conn.PID(), db.Patience)
 		return liftTransactionTimeout(ctx, conn)
@@ -78,3 +81,12 @@ func NewID() string { return strings.ToLower(rand.Text()[:20]) }
 func (db *DB) Address() string {
 	return fmt.Sprintf("%s:%d/%s", db.Config.Host, db.Config.Port, db.Config.Database)
 }
+
+// DefaultLease is a DB's Lease.
+const DefaultLease = 2 * time.Second
+
+// StreamTimeout is the Lease as a setting of Postgres.
+func (db *DB) StreamTimeout() string { return fmt.Sprint(db.Lease.Milliseconds(), "ms") }
+
+// LockTimeout is the same for the lock of a process that is about to take the slot, which gets half as long again.
+func (db *DB) LockTimeout() string { return fmt.Sprint(db.Lease.Milliseconds()*3/2, "ms") }

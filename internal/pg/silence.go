@@ -16,7 +16,7 @@ import (
 
 const (
 	// SuspectAfter is how long a Tail waits for an answer before it asks Postgres about that connection. By then Postgres
-	// has ended a stream from which it has heard nothing for senderTimeout.
+	// has ended a stream from which it has heard nothing for DefaultLease.
 	SuspectAfter = 2500 * time.Millisecond
 	AskTimeout   = time.Second
 )

@@ -14,5 +14,8 @@ If those are all the unseen entries, none is a trace. The table is still backfil
 
 **Cost.** While a synced table has an unseen entry, each look counts all of `pg_inherits` twice more.
 
-**What is left.** No index has both a child and its parent, so the counts are of the whole database. A trace in any table hides this one as before, for as long as the slot keeps that trace.
-`TestATableIsServedWhileAPartitionIsBeingCreatedAfterAnotherWasDropped` is expected to fail. `ATTACH PARTITION` takes a weaker lock, and the table is backfilled at once.
+**Other tables' traces.** No index has both a child and its parent, so the counts were at first of the whole database. Now they are of what the transaction has locked, and the indexes of that.
+Without those indexes the count would be wrong: a new partition's index has an entry too, and the lock on its parent index is not kept.
+
+**What is left.** A trace under the table itself, or under another that the transaction has locked, hides the table for as long as the slot keeps that trace. To subtract the new entries, we would have to tell a new table from a new index, and no snapshot shows either.
+`TestATableIsServedWhileAPartitionIsBeingCreatedAfterItHasLostAnother` is expected to fail. `ATTACH PARTITION` takes a weaker lock, and the table is backfilled at once.

@@ -57,5 +57,16 @@ Since copies are [repaired in place](../1080-repairing-a-copy-in-place.md), it c
 
 **Cost.** The check moves from Postgres to the tailer, in those databases only.
 
-**What is left.** The value of over 1 GB, and a byte that a real encoding leaves undefined. For the second, the tailer would need Postgres's own conversion of each encoding, or else a streamed row could differ from a copied one. That was not built.
-`TestAnUnsyncedTextThatCannotBeConvertedKeepsTheSlot` shows it, and is expected to fail.
+## A byte that an encoding leaves undefined
+
+**How it showed.** `chr(129)` in an unsynced column of a `WIN1252` database lost the slot. In a column's name, it did so at each write.
+
+**Cause.** As above: Postgres converted every column. We had thought that the tailer would need its own copy of Postgres's tables of conversion.
+
+**Fix** (`cell.Charset`). Every database that is not in UTF-8 is streamed as it is stored. Each of Postgres's conversions to UTF-8 goes character by character, so the tailer asks Postgres once for each character that it meets in a synced cell.
+
+**Tests.** `TestTheStreamConvertsEachCharacterAsACopyDoes`, for five encodings, and `TestAnUnsyncedTextOrANameThatCannotBeConvertedKeepsTheSlot`.
+
+**Cost.** A round trip for each new character of each stream: at most 128, or some thousands in Chinese, Japanese or Korean. Those are always streamed as text, since a binary stream leaves out long values by their stored length.
+
+**What is left.** The value of over 1 GB. `TestAnUnsyncedValueThatCannotBePrintedKeepsTheSlot` shows it, and is expected to fail.

@@ -1,7 +1,7 @@
 // Package cell turns Postgres's types into a row's, and its values into cells.
 //
 // It promises that a value gives the same cell, or the same error, in binary and as text, so that the stream, a first copy and
-// a backfill agree. It has no state, so any goroutine may call it.
+// a backfill agree. Only a Charset has state.
 package cell
 
 import "embed"

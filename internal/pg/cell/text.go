@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 
@@ -211,19 +210,6 @@ func CutElement(text []byte) (element, rest []byte) {
 		element = append(element, text[i])
 	}
 	return element, nil
-}
-
-// IsUTF8 reports whether all text in a cell is.
-func IsUTF8(t *row.Type, cell row.Cell) bool {
-	if t.Kind == row.Array && cell != nil {
-		for _, rest := cell.Array(); len(rest) > 0; {
-			if cell, rest = rest.Next(); !IsUTF8(t.Elem, cell) {
-				return false
-			}
-		}
-	}
-	isText := t.Kind == row.Text || t.Kind == row.Enum || t.Kind == row.JSON || t.Kind == row.Other
-	return !isText || utf8.Valid(cell)
 }
 
 // ParseRow makes a row of a table from its values as Postgres prints them.

@@ -51,7 +51,7 @@ func EvictOwner(ctx context.Context, db *pg.DB, ifAt uint64) (confirmed uint64, 
 // connection can own a slot, so this lock covers the steps before; Postgres takes it from a process that freezes.
 func LockSlot(ctx context.Context, db *pg.DB) (*pgx.Conn, error) {
 	conn, err := db.Connect(ctx, "control",
-		pg.Settings{"idle_session_timeout": OwnerTimeout, "idle_in_transaction_session_timeout": OwnerTimeout})
+		pg.Settings{"idle_session_timeout": db.LockTimeout(), "idle_in_transaction_session_timeout": db.LockTimeout()})
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +105,6 @@ func DropSlot(ctx context.Context, conn *pgx.Conn) error {
 		"select pg_drop_replication_slot(slot_name) from pg_replication_slots where slot_name = "+pg.SlotNameSQL)
 	return pg.ExplainSlot(err)
 }
-
-const OwnerTimeout = "3s" // and after this much, the lock from one that is about to take the slot
 
 const StatusInterval = 250 * time.Millisecond
 

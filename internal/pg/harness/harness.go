@@ -69,6 +69,7 @@ func New(t testing.TB, url string, tables []pg.Table) *Fixture {
 	f := &Fixture{TB: t, Ctx: ctx, URL: url}
 	db, err := pg.New(url, tables, slog.New(slog.DiscardHandler))
 	f.Must(err)
+	db.Lease = Patience / 2
 	f.Use(db)
 	return f
 }
@@ -77,6 +78,12 @@ func New(t testing.TB, url string, tables []pg.Table) *Fixture {
 func (f *Fixture) Use(db *pg.DB) {
 	f.DB, f.Installation, f.Source = db, install.New(db), tail.NewSource(db)
 	f.Installation.PollForMigrations = true // a test chooses by its role
+}
+
+// WithRealLease is for a test of what Postgres takes from a silent process. It holds from the next Tail on.
+func (f *Fixture) WithRealLease() *Fixture {
+	f.DB.Lease = pg.DefaultLease
+	return f
 }
 
 // Follow installs, tails and copies.

@@ -13,13 +13,12 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
-	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
-// OutlastAnIdleHolder returns once Postgres has ended a new session with the timeout of one that has the slot's lock.
-func (f *Fixture) OutlastAnIdleHolder() error {
-	idle, err := f.DB.Connect(f.Ctx, "clock", pg.Settings{"idle_session_timeout": epochs.OwnerTimeout})
+// OutlastAnIdleOwner returns once Postgres has ended a new session with the timeout of one that has the slot's lock.
+func (f *Fixture) OutlastAnIdleOwner() error {
+	idle, err := f.DB.Connect(f.Ctx, "clock", pg.Settings{"idle_session_timeout": f.DB.LockTimeout()})
 	if err == nil {
 		defer pg.HangUp(idle)
 		_, _ = idle.WaitForNotification(f.Ctx)

@@ -39,9 +39,9 @@ func TestUninstallingDoesNotQueueBehindALongReader(t *testing.T) {
 // A session that began after the lock's, and has its timeout, shows when that timeout has passed.
 func TestUninstallingKeepsItsLockWhileALogIsSlowToRemove(t *testing.T) {
 	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t")).WithRealLease()
 	f.Tail.Close()
-	f.Must(f.Installation.Uninstall(f.Ctx, func(string) error { return f.OutlastAnIdleHolder() }))
+	f.Must(f.Installation.Uninstall(f.Ctx, func(string) error { return f.OutlastAnIdleOwner() }))
 	if harness.Ask[bool](f, "select to_regnamespace('levada') is not null") {
 		t.Error("the schema is left")
 	}

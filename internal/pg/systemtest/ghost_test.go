@@ -81,11 +81,22 @@ func TestATableIsServedWhileAPartitionIsBeingCreated(t *testing.T) {
 	wantServedWhileCreating(harness.FollowAs(t, url, false, harness.Partitioned, harness.PartitionedColumns))
 }
 
+func TestATableIsServedWhileAPartitionIsBeingCreatedAfterAnotherTableHasLostOne(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowOwnServer(t, false, harness.Partitioned+";"+twoPartitions, harness.PartitionedColumns)
+	f.Exec("drop table a")
+	wantServedWhileCreating(f)
+}
+
 func TestAnOpenMigrationConcealsNoPartitionThatHasComeAndGone(t *testing.T) {
 	t.Parallel()
 	for _, migration := range []string{createPartition, "alter table t add n int; create table spare (id int primary key) partition by list (id);" +
-		"create table spare1 partition of spare default"} {
-		f := harness.FollowOwnServer(t, false, harness.Partitioned, harness.PartitionedColumns)
+		"create table spare1 partition of spare default",
+		"alter table t add n int; create table c partition of m for values in (3)", // which has a row for its index too
+		"alter table t add n int; create table c partition of bare default",
+		createPartition + "; create table c (id int); alter table bare attach partition c default",
+	} {
+		f := harness.FollowOwnServer(t, false, harness.Partitioned+";"+twoPartitions+"; create table bare (id int) partition by list (id)", harness.PartitionedColumns)
 		f.Tail.Close()
 		f.Exec(harness.AttachRow, "drop table t3")
 		f.Open(migration)

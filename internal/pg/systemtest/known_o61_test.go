@@ -8,8 +8,9 @@ import (
 	"github.com/levada-sync/levada/internal/pg/harness"
 )
 
-func TestATableIsServedWhileAPartitionIsBeingCreatedAfterAnotherWasDropped(t *testing.T) {
-	f := harness.FollowOwnServer(t, false, harness.Partitioned+";"+twoPartitions, harness.PartitionedColumns)
-	f.Exec("drop table a")
+func TestATableIsServedWhileAPartitionIsBeingCreatedAfterItHasLostAnother(t *testing.T) {
+	f := harness.FollowOwnServer(t, false, harness.Partitioned, harness.PartitionedColumns)
+	f.Exec("drop table t2")
+	f.Verify()
 	wantServedWhileCreating(f)
 }

@@ -12,11 +12,11 @@ import (
 
 func TestNoTailerTakesTheSlotDuringASlowChange(t *testing.T) {
 	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t")).WithRealLease()
 	f.Tail.Close()
 	var tailed error
 	f.Must(f.Installation.Alone(f.Ctx, time.Minute, func() error {
-		err := f.OutlastAnIdleHolder()
+		err := f.OutlastAnIdleOwner()
 		var opened *tail.Tail
 		if opened, tailed = f.Source.Tail(f.Ctx, tail.Options{}); tailed == nil {
 			opened.Close()

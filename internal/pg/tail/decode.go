@@ -20,6 +20,7 @@ type decoder struct {
 	draft     *schema.State        // has notes that no op has needed yet, so that one schema covers them all
 	relations map[uint32]*relation // by OID
 	piece     piece
+	charset   *cell.Charset
 	// missed is told of a row that has come to a key of a hidden table without all its values.
 	missed func(xid uint32, t *row.Table, key row.Row) error
 	// oversized is told of a column that is given up because one of its values is too long.
@@ -70,7 +71,6 @@ type tuple struct {
 	values    [][]byte
 	printed   []bool // the value is text, and not binary
 	unchanged []bool // the value is TOASTed and the update left it alone, so it is not here
-	unchecked bool   // its text may be no UTF-8; see encoding.go
 }
 
 // commit ends a transaction, whose last ops are in the piece.
@@ -107,7 +107,9 @@ func (d *decoder) decode(message []byte) (c commit, err error) {
 		oid := w.Uint32()
 		r := stream.ReadRelation(w)
 		for i, column := range r.Columns {
-			r.Columns[i].Name = schema.Spelled(column.Name)
+			if r.Columns[i].Name, err = d.spelled([]byte(column.Name)); err != nil {
+				return commit{}, err
+			}
 		}
 		d.relations[oid] = &relation{Relation: r}
 	case 'I', 'U', 'D':
@@ -255,7 +257,7 @@ func (d *decoder) readKey(t *target) (err error) {
 		if d.old.values[place] == nil {
 			return d.misfit(t.table, column, errNoKey)
 		}
-		if t.key, err = d.old.appendCell(t.key, t.table.Type(column), place); err != nil {
+		if t.key, err = d.appendCell(t.key, t.table.Type(column), &d.old, place); err != nil {
 			return d.misfit(t.table, column, err)
 		}
 	}
@@ -287,27 +289,39 @@ func (d *decoder) readRow(t *target, hasOld bool) (err error) {
 		default:
 			return d.misfit(t.table, column, errNoKey)
 		}
-		if op.Row, err = from.appendCell(op.Row, t.table.Type(column), place); err != nil {
+		if op.Row, err = d.appendCell(op.Row, t.table.Type(column), from, place); err != nil {
 			return d.misfit(t.table, column, err)
 		}
 	}
 	return nil
 }
 
-// appendCell adds to a row the cell for the value at a place.
-func (t *tuple) appendCell(dst row.Row, of *row.Type, place int) (longer row.Row, err error) {
-	switch value := t.values[place]; {
-	case t.printed[place]:
-		longer, err = cell.AppendText(dst, of, value)
-	case value != nil && cell.NeedsText(of):
+// appendCell adds to a row the cell for the value at a place of a tuple.
+func (d *decoder) appendCell(dst row.Row, of *row.Type, from *tuple, place int) (row.Row, error) {
+	value := from.values[place]
+	if from.printed[place] {
+		text, err := d.charset.Text(value)
+		if err != nil {
+			return dst, err
+		}
+		return cell.AppendText(dst, of, text)
+	} else if value != nil && cell.NeedsText(of) {
 		return dst, ErrNeedsText
-	default:
-		longer, err = cell.AppendValue(dst, of, value)
 	}
-	if t.unchecked && err == nil && !cell.IsUTF8(of, longer[len(dst):].Cell(0)) {
-		return dst, cell.ErrTooLarge // as for any text that is unconvertible
+	value, err := d.charset.Binary(of, value)
+	if err != nil {
+		return dst, err
 	}
-	return longer, err
+	return cell.AppendValue(dst, of, value)
+}
+
+// spelled returns a name or a text of the stream as a note has it.
+func (d *decoder) spelled(stored []byte) (string, error) {
+	text, err := d.charset.Text(stored)
+	if errors.Is(err, cell.ErrTooLarge) {
+		return schema.Illegible(stored), nil
+	}
+	return string(text), err
 }
 
 // read reports whether the next tuple is well formed.

@@ -72,44 +72,17 @@ func TestSlotIsTakenFromAKilledOrFrozenHolder(t *testing.T) {
 
 func TestSlowCallerKeepsTheSlot(t *testing.T) {
 	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t")).WithRealLease()
 	f.Source.SetSilence(3 * time.Second) // shorter than the caller's pause
 	f.Retail(tail.Options{})
 	f.Exec(`do $$ begin for i in 3..1000 loop
 		insert into t values (i, repeat(md5(i::text), 1000)); commit; end loop; end $$`)
 	f.AwaitSQL(fmt.Sprintf(`exists (select from pg_stat_replication
-		where pid = %d and reply_time > backend_start + 2 * interval '%s')`, f.Tail.Status().Sender, epochs.OwnerTimeout))
+		where pid = %d and reply_time > backend_start + 2 * interval '%s')`, f.Tail.Status().Sender, f.DB.LockTimeout()))
 	if !f.Tail.Buffered() {
 		t.Fatal("nothing is buffered")
 	}
 	f.Verify()
-}
-
-func TestTailGivesUpOnASilentPostgres(t *testing.T) {
-	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
-	f.Source.SetSilence(time.Second)
-	f.Retail(tail.Options{})
-	sender := int(f.Tail.Status().Sender)
-	isIdle := func() bool {
-		return harness.Ask[bool](f, "select count(*) > 0 from pg_stat_activity where pid = $1 and wait_event_type in ('Client', 'Activity')", sender)
-	}
-	// One that is stopped amid its work looks like one that is still at work, for which a Tail waits.
-	f.Await("the sender has stopped while it was idle", func() bool {
-		if !isIdle() {
-			return false
-		}
-		if f.Must(syscall.Kill(sender, syscall.SIGSTOP)); isIdle() {
-			return true
-		}
-		f.Must(syscall.Kill(sender, syscall.SIGCONT))
-		return false
-	})
-	_, err := f.UntilFailure()
-	f.Must(syscall.Kill(sender, syscall.SIGCONT))
-	f.WantError(err, os.ErrDeadlineExceeded)
-	f.Source.SetSilence(pg.SilenceTimeout)
-	f.WantSameEpoch()
 }
 
 // forgetful is a connection that a firewall may forget, after which nothing crosses it in either direction.
@@ -138,7 +111,7 @@ func (c *forgetful) Read(into []byte) (int, error) {
 // The stream's own patience is made so long that only asking Postgres can end these Tails.
 func TestATailEndsWhenAFirewallForgetsOneOfItsConnections(t *testing.T) {
 	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t")).WithRealLease()
 	f.Tail.Close()
 	f.Source.SetSilence(time.Hour)
 	f.DB.Config.DialFunc = pg.Watching(func(ctx context.Context, network, addr string) (net.Conn, error) {

@@ -51,7 +51,7 @@ func TestATailerStoresNoRulesOfItsOwnAfterARestore(t *testing.T) {
 	conn, err := epochs.LockSlot(f.Ctx, f.DB)
 	f.Must(err)
 	defer pg.UnlockAll(conn)
-	f.Must(f.Installation.RunInstall(f.Ctx, conn, install.EndingRestore))
+	f.Must(f.Installation.RunInstall(f.Ctx, conn, true))
 	err = tail.ClaimEpoch(f.Ctx, f.DB, conn)
 	f.WantError(err, seal.ErrBroken)
 	if harness.Ask[bool](f, "select exists (table levada.synced)") {

@@ -48,8 +48,7 @@ func (t *Tail) newReader() *slotReader {
 	r.decoder = newDecoder(t.epoch.ID, t.progress.state.Load(), r.missed)
 	r.decoder.piece.pass = r.passPiece
 	r.decoder.oversized = func(table, column string) { snapshot.WarnOversized(t.db.Log, table, column) }
-	unchecked := sendsAnyBytes(t.stream.Postgres)
-	r.decoder.old.unchecked, r.decoder.new.unchecked = unchecked, unchecked
+	r.decoder.charset = cell.NewCharset(t.running, r.conn)
 	return r
 }
 

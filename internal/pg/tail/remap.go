@@ -1,7 +1,6 @@
 package tail
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -51,9 +50,21 @@ func (d *decoder) settle() error {
 
 // ownChange reads a change of one of our tables. Only its first two columns are read.
 func (d *decoder) ownChange(table string, kind byte) error {
-	switch values := d.new.values; {
-	case table == "fill":
+	if table == "fill" {
 		d.backfilling = true
+		return nil
+	}
+	var values []string
+	for i := 0; kind != 'D' && i < min(2, len(d.new.values)); i++ {
+		if i == 0 && table != "synced" { // it is no text
+			values = append(values, "")
+		} else if text, err := d.spelled(d.new.values[i]); err != nil {
+			return err
+		} else {
+			values = append(values, strings.TrimPrefix(text, "\x01")) // a binary jsonb starts so
+		}
+	}
+	switch {
 	case table == "synced" && kind == 'D':
 		return pg.Ended("a row of levada.synced was deleted")
 	case table == "unnoted" && kind == 'D':
@@ -70,14 +81,14 @@ func (d *decoder) ownChange(table string, kind byte) error {
 	case table == "ended" && kind == 'I':
 		return pg.Ended("%s", values[1])
 	case table == "unnoted":
-		if name := string(values[1]); d.drafted().Entries[name] != nil {
+		if name := values[1]; d.drafted().Entries[name] != nil {
 			e := d.draft.Edit(name)
 			e.Unnoted = append(e.Unnoted, d.new.leadingUUID())
 			d.draft.Doubt(name, e.Note.Shape.Key) // without which nothing of the table is served
 		}
 	case table == "touched":
 		var c schema.Command
-		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &c); err != nil {
+		if err := json.Unmarshal([]byte(values[1]), &c); err != nil {
 			return pg.Ended("a row of levada.touched is malformed: %v", err)
 		}
 		if c.Added != nil {
@@ -87,11 +98,11 @@ func (d *decoder) ownChange(table string, kind byte) error {
 		}
 	case table == "synced":
 		var n schema.Note
-		if err := json.Unmarshal(bytes.TrimPrefix(values[1], []byte{1}), &n); err != nil { // a binary jsonb starts so
+		if err := json.Unmarshal([]byte(values[1]), &n); err != nil {
 			return pg.Ended("a row of levada.synced is malformed: %v", err)
 		}
 		if n.Number > 0 {
-			d.takeNote(string(values[0]), n)
+			d.takeNote(values[0], n)
 		}
 	}
 	return nil
@@ -185,7 +196,7 @@ func (d *decoder) displaced(t *row.Table, oid uint32, r *relation, places []int)
 func (d *decoder) misfit(t *row.Table, column int, err error) error {
 	// Text in a backfill or from the trigger does not say what its type is, so the column may have been given another.
 	retyped := cell.NeedsText(t.Type(column)) || t.Columns[column].Generated
-	if errors.Is(err, ErrNeedsText) {
+	if errors.Is(err, ErrNeedsText) || errors.Is(err, cell.ErrUnasked) {
 		return err
 	} else if errors.Is(err, cell.ErrTooLarge) {
 		d.oversized(t.Name, t.Columns[column].Name)

@@ -74,9 +74,9 @@ func TestSecondTailGivesTheSameCommitsAndOutlivesTheFirst(t *testing.T) {
 	f.AwaitSQL(noSecondSlot)
 }
 
-func TestSecondSlotGoesWithAHolderThatFallsSilent(t *testing.T) {
+func TestSecondSlotGoesWithAnOwnerThatFallsSilent(t *testing.T) {
 	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t")).WithRealLease()
 	silent, err := tail.TailOpenStream(f.Tail.Sibling(f.Ctx, f.Source, true), f.Ctx, "", false)
 	f.Must(err)
 	defer silent.Socket.Close()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
-	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/harness"
 	"github.com/levada-sync/levada/internal/pg/tail"
 )
@@ -18,8 +17,8 @@ import (
 // A new primary is that busy, since all its clients come at once.
 func TestTheSlotIsTakenThoughALoginOutlastsTheLocksTimeout(t *testing.T) {
 	t.Parallel()
-	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
-	timeout, err := time.ParseDuration(epochs.OwnerTimeout)
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t")).WithRealLease()
+	timeout, err := time.ParseDuration(f.DB.LockTimeout())
 	f.Must(err)
 	slow, err := pg.New(f.URL, harness.Tables("t"), f.DB.Log)
 	f.Must(err)

@@ -70,7 +70,7 @@ var ErrNeedsText = errors.New("a column has been added whose type is synced as t
 func (s *Source) streamsText(ctx context.Context, conn *pgx.Conn) (bool, error) {
 	rows, _ := conn.Query(ctx, "select note from levada.synced")
 	notes, err := pgx.CollectRows(rows, pgx.RowTo[schema.Note])
-	return s.metText.Load() || slices.ContainsFunc(notes, func(n schema.Note) bool {
+	return s.metText.Load() || cell.NewCharset(ctx, conn).Shrinks() || slices.ContainsFunc(notes, func(n schema.Note) bool {
 		return n.Wanted != nil && slices.ContainsFunc(n.Reading(nil).Table.Columns, func(c row.Column) bool {
 			return cell.NeedsText(&c.Type) && !c.Generated
 		})

@@ -5,15 +5,11 @@ import (
 	"io"
 	"strconv"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
 	"github.com/levada-sync/levada/internal/pg"
-	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/stream"
 )
 
 const (
-	senderTimeout = "2s" // after this much silence, Postgres takes the slot from its owner
 	// Postgres is also silent while it prints a huge value or decodes a large transaction, and would start again for each new
 	// stream. So we wait while it says that it is at work. In case it cannot be asked, each silence in a row also doubles our
 	// patience, up to so many times, which makes 11 hours.
@@ -34,7 +30,7 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 	if t.second {
 		options.Pause = secondPause
 	}
-	session := pg.Settings{"wal_sender_timeout": senderTimeout, "idle_session_timeout": epochs.OwnerTimeout}
+	session := pg.Settings{"wal_sender_timeout": t.db.StreamTimeout(), "idle_session_timeout": t.db.LockTimeout()}
 	t.spills = spillWatch{raised: &t.source.workMem, had: t.source.workMem.Load(), memory: t.memory}
 	session["logical_decoding_work_mem"] = strconv.FormatUint(t.spills.kilobytes(), 10)
 	config := t.db.ConfigureReplication("tailer", session)
@@ -45,8 +41,8 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 	if t.second {
 		slot, err = copySlot(ctx, s.Postgres)
 	}
-	if err == nil && sendsAnyBytes(s.Postgres) {
-		err = takeAnyBytes(ctx, s.Postgres)
+	if encoding := s.Postgres.ParameterStatus("server_encoding"); err == nil && encoding != "UTF8" { // see cell.Charset
+		err = s.Postgres.Exec(ctx, "set client_encoding = 'SQL_ASCII'").Close()
 	}
 	if err == nil {
 		err = s.Start(ctx, slot)
@@ -57,12 +53,4 @@ func (t *Tail) openStream(ctx context.Context, slot string, text bool) (*stream.
 	}
 	t.spills.pid, t.spills.socket = s.PID, pg.Watched(s.Socket)
 	return s, nil
-}
-
-func sendsAnyBytes(conn *pgconn.PgConn) bool {
-	return conn.ParameterStatus("server_encoding") == "SQL_ASCII"
-}
-
-func takeAnyBytes(ctx context.Context, conn *pgconn.PgConn) error {
-	return conn.Exec(ctx, "set client_encoding = 'SQL_ASCII'").Close()
 }

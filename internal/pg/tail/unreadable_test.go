@@ -25,22 +25,9 @@ func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.
 			pgtest.Exec(t, server.URL("postgres"),
 				"create database app template template0 locale_provider libc locale 'C' encoding "+encoding)
 			f := harness.FollowAs(t, server.URL("app"), true, "create table t (id int primary key, n int, v text)", harness.Tables("t"))
+			first := f.Tail
 			f.Exec("insert into t values (7, 1, " + value + ")")
 			var err error
-			if encoding != "SQL_ASCII" { // which needs no conversion, so its stream goes on
-				for err == nil {
-					_, err = f.Next()
-				}
-				f.WantError(err, tail.ErrRestart, "UTF-8")
-				epoch := f.Tail.Epoch().ID
-				if f.Retail(tail.Options{}); f.Tail.Epoch().ID != epoch || f.Tail.Start() <= f.Version {
-					t.Fatal("the epoch did not go on after a gap")
-				}
-				f.Await("a copy succeeds", func() bool {
-					f.Copy, f.Schema, f.Version, err = f.Snapshot()
-					return err == nil
-				})
-			}
 			var obstacles []snapshot.Obstacle
 			f.Await("the backfill has met the row", func() bool {
 				f.CatchUp()
@@ -53,7 +40,9 @@ func TestATextThatCannotBeConvertedHidesOnlyItsColumnUntilItIsMended(t *testing.
 				t.Fatalf("%q are served, and the status says: %s", served, said)
 			}
 			f.Exec("update t set v = 'mended'")
-			f.Verify()
+			if f.Verify(); f.Tail != first {
+				t.Error("the stream has ended")
+			}
 		})
 	}
 }
@@ -198,4 +187,44 @@ func TestARowWithALabelThatIsNoUTF8HidesItsColumnUntilTheLabelIsRenamed(t *testi
 	}
 	f.Exec(`alter type e rename value E'caf\xc3' to 'cafe'`)
 	f.Verify()
+}
+
+func TestAnUnsyncedTextOrANameThatCannotBeConvertedKeepsTheSlot(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowEncoded(t, "WIN1252", "")
+	first := f.Tail
+	f.Exec("insert into t values ('a', chr(129))", `do $$ begin execute format('alter table t add %I int', chr(129)); end $$`,
+		"insert into t values ('b')")
+	if f.Verify(); f.Tail != first || len(f.Copy) != 2 {
+		t.Fatalf("the stream has ended, or has brought %d rows", len(f.Copy))
+	}
+}
+
+// A copy has Postgres's own conversion, and Verify compares the stream with that.
+func TestTheStreamConvertsEachCharacterAsACopyDoes(t *testing.T) {
+	t.Parallel()
+	const bytes, pairs = "select to_hex(a) from generate_series(128, 255) a",
+		"select prefix || to_hex(a) || to_hex(b) from generate_series(161, 254, 3) a, generate_series(161, 254, 7) b, unnest(array"
+	for name, c := range map[string]struct{ encoding, characters, more string }{
+		"binary":       {"WIN1252", bytes, ""},
+		"text":         {"WIN1251", bytes, ", p point"},
+		"three bytes":  {"EUC_JP", pairs + "['', '8f']) prefix union select '8eb1'", ""},
+		"four bytes":   {"EUC_TW", pairs + "['', '8ea2']) prefix", ""},
+		"combinations": {"EUC_JIS_2004", pairs + "['', '8f']) prefix union select 'a4f7'", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := harness.FollowEncoded(t, c.encoding, ", a varchar[], j jsonb, b bytea, n int[]"+c.more)
+			f.Exec(`create table known as select convert_from(decode(hex, 'hex'), getdatabaseencoding()) c from (`+c.characters+`) s(hex);
+				delete from known where not levada.legible(c)`,
+				`do $$ declare c text := (select max(c) from known); begin
+					execute format('create type e as enum (%L); alter table t add %1$I e default %1$L', c); end $$`,
+				`insert into t (id, a, j, b, n) select distinct 'x' || c || c, array[[c, null], ['', 'y' || c]], to_jsonb(c), '\x81'::bytea,
+					'{129}'::int[] from known`)
+			birth := f.Schema.Table("t").Birth
+			if f.Verify(); len(f.Copy) < 100 || f.Schema.Table("t").Birth != birth {
+				t.Fatalf("%d rows have come, or the table was backfilled", len(f.Copy))
+			}
+		})
+	}
 }

@@ -13,7 +13,7 @@ begin
 end $$;
 
 -- A name cannot be left out of a note as a constant can. So this gives each text in a part of a note that is not legible
--- another spelling, which is too long to be any other name. The function "spelled" in encoding.go does the same.
+-- another spelling, which is too long to be any other name. The function Illegible in encoding.go does the same.
 create or replace function levada.spelled(part jsonb) returns jsonb
 language plpgsql stable strict set search_path = pg_catalog, pg_temp as $$
 begin

@@ -20,29 +20,36 @@ begin
 end $$;
 
 -- Whether a table's unseen rows are all of partitions that an open transaction is creating: no snapshot shows those, and it
--- has locked them and the table exclusively. No index has both a child and its parent, so all the database's rows must be such.
+-- has locked them and the table exclusively. No index has both a child and its parent, so the rows must be such
+-- under all that the transaction may have given a child: the relations that it has locked, and their indexes.
 create or replace function levada.only_creating(parent oid) returns boolean
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   unseen bigint := levada.unseen_links(null, 0, 4294967295);
   before bigint;
   created bigint;
+  concerned bigint;
 begin
   for attempt in 1..5 loop -- that transaction may be adding more meanwhile
-    created := levada.unseen_links(array(
-      with locks as materialized (
-        select * from pg_locks where granted and (locktype, mode) in (('relation', 'AccessExclusiveLock'), ('transactionid', 'ExclusiveLock'))
-          and (database is null or database = (select oid from pg_database where datname = current_database())))
-      select relation from locks where relation is not null and (select true from pg_class where oid = relation) is null
-        and virtualtransaction in (
-          select virtualtransaction from locks, pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next
-          group by 1 having bool_or(relation = parent)
-            and not bool_and(pg_visible_in_snapshot((next + ((transactionid::text::bigint - next) << 32 >> 32))::text::xid8, now)))
-      ), null, null);
+    with locks as materialized (
+      select * from pg_locks where granted and locktype in ('relation', 'transactionid')
+        and (database is null or database = (select oid from pg_database where datname = current_database()))),
+    creators as materialized (
+      select relation, mode from locks where relation is not null and virtualtransaction in (
+        select virtualtransaction from locks, pg_current_snapshot() now, cast(pg_snapshot_xmax(now)::text as bigint) next
+        where (locktype, mode) in (('relation', 'AccessExclusiveLock'), ('transactionid', 'ExclusiveLock'))
+        group by 1 having bool_or(relation = parent)
+          and not bool_and(pg_visible_in_snapshot((next + ((transactionid::text::bigint - next) << 32 >> 32))::text::xid8, now))))
+    select levada.unseen_links(array(
+        select relation from creators where mode = 'AccessExclusiveLock' and (select true from pg_class where oid = relation) is null
+      ), null, null),
+      (select sum(levada.unseen_links(null, relation, relation)) from (
+        select relation from creators union select indexrelid from creators join pg_index on indrelid = relation) parents)
+    into created, concerned;
     before := unseen;
     unseen := levada.unseen_links(null, 0, 4294967295);
     if unseen = before then
-      return created = unseen and created > 0;
+      return created > 0 and created = concerned;
     end if;
   end loop;
   return false;
