@@ -95,7 +95,7 @@ func (s *stack) logReader() (finish func() *waits) {
 	go func() {
 		defer close(done)
 		for version := uint64(0); version < end.Load(); {
-			for _, t := range must(reader.Next(ctx)) {
+			for _, t := range must(reader.NextEarly(ctx)) {
 				if !t.More {
 					version = t.Version
 					w.add(time.Since(t.Time))
