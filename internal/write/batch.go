@@ -70,7 +70,7 @@ type stride struct {
 }
 
 // note keeps a client out of groups after a slow transaction, whether it had company or not. So whoever is slow stays out, and
-// is charged for its own time, and whoever only had slow company spends a small part of its time on that.
+// is charged for its own time, and whoever only had company that overran spends a small part of its time on that.
 func (s *stride) note(took time.Duration) {
 	if took > batchTime {
 		s.stayAlone(min(heavyFactor*took, aloneTime))
@@ -139,9 +139,9 @@ func (w *Writer) saveTogether(ctx context.Context, b *batch, policy *sqlgen.Poli
 		}
 	}
 	if b.mayShare() && time.Now().After(s.aloneUntil) && w.logQuotas.charge(b.ticket.Owner, 0) <= 0 {
-		part, whole := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
+		part, slow := w.sharing.share(member{batch: b, ctx: ctx}, policy, s, w.saveGroup)
 		blamed := time.Now().Before(s.aloneUntil)
-		if s.note(whole); part > 0 || blamed {
+		if s.note(slow); part > 0 || blamed {
 			return part
 		}
 	}

@@ -173,9 +173,9 @@ func TestClientsShareATransactionOnlyIfNoneCanTell(t *testing.T) {
 	}
 	for name, c := range map[string]struct{ ddl, second, outcomes, transactions string }{
 		"an inert table":   {"SELECT", notice(3, 1), "{none,none,none}", "1"},
-		"one is forbidden": {"SELECT", notice(3, 2), "{none,forbidden,none}", "2"},
-		"a hidden row":     {"SELECT", `{"update": "notice", "row": {"id": 1, "author": 1}}`, "{none,forbidden,none}", "2"},
-		"a row given away": {"INSERT INTO notice VALUES (0, 1)", `{"update": "notice", "row": {"id": 0, "author": 2}}`, "{none,forbidden,none}", "2"},
+		"one is forbidden": {"SELECT", notice(3, 2), "{none,forbidden,none}", "1"},
+		"a hidden row":     {"SELECT", `{"update": "notice", "row": {"id": 1, "author": 1}}`, "{none,forbidden,none}", "1"},
+		"a row given away": {"INSERT INTO notice VALUES (0, 1)", `{"update": "notice", "row": {"id": 0, "author": 2}}`, "{none,forbidden,none}", "1"},
 		"a deferred key":   {"ALTER TABLE notice ADD UNIQUE (id, author) INITIALLY DEFERRED", notice(3, 1), "{none,none,none}", "3"},
 		"a domain's default": {"CREATE FUNCTION f() RETURNS int8 LANGUAGE sql RETURN 1; CREATE DOMAIN d int8 DEFAULT f(); ALTER TABLE notice ADD n d",
 			notice(3, 1), "{none,none,none}", "3"},

@@ -19,6 +19,10 @@ const (
 	mostSharedBytes = 4 << 10 // of one batch, by size
 	// aloneTime is for how long a client whose batch has failed stays out of groups, since it would fail all their members.
 	aloneTime = 10 * time.Second
+	// mostExpelled bounds how often a group runs again.
+	mostExpelled = 3
+	// fewSharers is the size below which the connections of groups would do less than all of them do with single writes.
+	fewSharers = 4
 	// sharers takes the turns of all groups as one user, so they have a few connections however many clients write.
 	sharers = "\x00sharers"
 )
@@ -41,9 +45,11 @@ type group struct {
 	done    chan struct{}
 
 	// These are set before done is closed.
-	took    time.Duration // if it was saved
-	overran time.Duration // if it gave up at its deadline
-	culprit *batch        // in one of whose writes it has failed, if that is known
+	took     time.Duration // if it was saved
+	overran  time.Duration // if it gave up at its deadline
+	culprit  *batch        // in one of whose writes it has failed, if that is known
+	rejected bool          // the culprit would have failed alone too, and did not just wait for a lock
+	expelled []*batch      // the culprits of its earlier attempts, which are no members any more
 }
 
 type member struct {
@@ -55,23 +61,40 @@ type member struct {
 var errUnfit = errors.New("a member's socket has closed, or its write will be rejected")
 
 // share saves a batch in a group, and returns its part of the time that this took. If that is 0 it may not have been saved.
-// The first member calls run, which reports whether groups may grow.
-func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(context.Context, *group) bool) (part, whole time.Duration) {
+// It also returns how long the group took, if the batch may be to blame for that. The first member calls run, which reports
+// whether groups may grow.
+func (s *sharing) share(m member, policy *sqlgen.Policy, own *stride, run func(context.Context, *group) bool) (part, slow time.Duration) {
 	g, leads := s.join(m, policy)
 	if g == nil {
 		return 0, 0
 	} else if leads {
-		s.learn(run(m.ctx, g))
-		g.close()
-		close(g.done)
+		s.lead(m.ctx, g, run)
 	}
-	if <-g.done; g.culprit == m.batch {
+	switch <-g.done; {
+	case g.culprit == m.batch || slices.Contains(g.expelled, m.batch):
 		own.stayAlone(aloneTime)
-	}
-	if g.took == 0 {
+		return 0, 0
+	case g.took == 0:
 		return 0, g.overran
+	case len(g.members) == 1:
+		return g.took + 1, g.took
 	}
-	return g.took/time.Duration(len(g.members)) + 1, g.took
+	return g.took/time.Duration(len(g.members)) + 1, 0 // it kept its deadline in Postgres, and the rest may be the node's own lateness
+}
+
+// lead runs a group, and runs it again without each member that is rejected. If the others went alone, a few such writes would
+// leave a busy node with more transactions than its connections can take, and groups would hardly have a turn again.
+func (s *sharing) lead(ctx context.Context, g *group, run func(context.Context, *group) bool) {
+	defer close(g.done)
+	for {
+		passed := run(ctx, g)
+		s.learn(passed, g.rejected)
+		if g.close(); !g.rejected || len(g.members) == 1 || len(g.expelled) == mostExpelled {
+			return
+		}
+		g.members = slices.DeleteFunc(g.members, func(m member) bool { return m.batch == g.culprit })
+		ctx, g.expelled, g.culprit, g.rejected = g.members[0].ctx, append(g.expelled, g.culprit), nil, false
+	}
 }
 
 // saveGroup runs a group of row operations.
@@ -83,15 +106,13 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 		for _, m := range g.members {
 			writes = append(writes, m.compilable()...)
 		}
-		if g.hasLostMember() {
-			return errUnfit
-		}
 		how := sqlgen.Manner{Hopeful: true, Shared: true}
 		if len(g.members) > 1 {
 			how.Deadline = cmp.Or(w.config.sharedFor, batchTime)
 		}
 		statements, _ = g.policy.Compile(opening(ledger.ClaimAll(g.tickets())), how, writes...)
-		if a.statements = runnable(statements...); statements == nil {
+		if a.statements = runnable(statements...); statements == nil || g.hasLostMember() {
+			g.blameUnfit(how)
 			return errUnfit
 		}
 		return nil
@@ -99,12 +120,15 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	switch {
 	case r.err == nil:
 		g.took = r.took
+	case g.rejected:
+		return false
 	case timedOut(r.err) && len(g.members) > 1: // the statement that ran out of time need not be the slow one
 		g.overran = max(r.took, batchTime+1)
 		return false
 	case noteActive(g.policy, statements, r):
 	case len(statements) > r.failed && r.failed > 0 && statements[r.failed].Write > 0:
 		g.blame(statements[r.failed].Write)
+		g.rejected = !lockedOut(r.err)
 		return false
 	default:
 		if g.close(); len(g.members) == 1 {
@@ -137,13 +161,22 @@ func (g *group) blame(write int) {
 	}
 }
 
+// blameUnfit looks for a member whose socket has closed, or whose writes cannot be compiled.
+func (g *group) blameUnfit(how sqlgen.Manner) {
+	for _, m := range g.members {
+		if statements, _ := g.policy.Compile(claimOf(m.ticket), how, m.compilable()...); statements == nil || m.ctx.Err() != nil {
+			g.culprit, g.rejected = m.batch, true
+		}
+	}
+}
+
 // join returns no group while groups are small and the open one is full. The few connections of groups would not do then.
 func (s *sharing) join(m member, policy *sqlgen.Policy) (g *group, leads bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g = s.open
 	full := g != nil && (len(g.members) >= mostSharers-s.cut || g.posted+m.posted > mostMoreBytes)
-	if full && s.cut > mostSharers/2 {
+	if full && mostSharers-s.cut < fewSharers {
 		return nil, false
 	} else if leads = g == nil || full || g.policy != policy || !g.first.ticket.SamePlace(m.ticket); leads {
 		g = &group{policy: policy, first: m.batch, done: make(chan struct{})}
@@ -161,12 +194,16 @@ func (s *sharing) close(g *group) {
 	}
 }
 
-func (s *sharing) learn(passed bool) {
+// learn halves the groups after a failure that their size may have caused. Rejections only keep them so small that half pass.
+func (s *sharing) learn(passed, rejected bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if passed {
+	switch {
+	case passed:
 		s.cut = max(s.cut-1, 0)
-	} else {
+	case rejected:
+		s.cut = min(s.cut+1, mostSharers-1)
+	default:
 		s.cut += (mostSharers - s.cut) / 2
 	}
 }
