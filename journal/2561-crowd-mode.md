@@ -28,7 +28,23 @@ We first let the node serve handshakes in order for 6 s, to match. That failed t
 
 ## Measured
 
-[2563](2563-longer-delays-under-load.md) has the runs of each design.
+`scripts/measure.sh crash --tls`, with shorter steady parts, on a **shared machine** whose speed moved by half. Each figure is one run. Clients checked their digests; only the first run also compared states with SQL.
+
+| seconds until the last client is current | `cfea3f0c` | with [2562](2562-a-burst-goes-first.md) and [2563](2563-longer-delays-under-load.md) too |
+|---|--:|--:|
+| three cores; the nodes used 1.6 of them on average | | 3.1, with the others' p99 at 535 ms |
+| three cores, in a slower hour; 2.2 | | 4.9; crowd mode alone 5.2 |
+| two cores | 16.6 | 8.9; 9.9 with ticks of 10 ms; **13.0 if garbage gets no more room** |
+| `tight-crash` | 18 to 21, in earlier drills | 7.9 |
+
+On an idle but slower machine, with every check, the first version gave 4.8, 8.7 and 9.8 s, and `cfea3f0c` 10.8, 9.0 and 7.1. The survivor there used over two of its three cores before the crash. **So the bound of 3 s is not met,** and on that machine no gain was shown.
+The peak of memory rose from about 100 KB a client to 120 to 145.
+
+**What is left.** In the run of 3.1 s the cores were 98% busy. Of 8.5 core-seconds, the crowd took about 5.5: 0.6 ms each for the handshake, 0.5 for hydration, 0.3 for the hello and its record, and 0.25 for compiling and the first patch.
+We found nothing else of over 3%. Growing each goroutine's stack is 2.7%, faulting in fresh pages about 3%, and the tables of a resume's keys 1%. More needs views that are already warm, or a handshake that is already done.
 
 **A crowd must outlast its queue.** At first it ended when fewer than 64 waited. The collection that had been put off then began while the last 96 were loading, and they took 0.6 s: 99% were current after 4.4 s, and all after 5.2.
 A crowd now lasts until at most eight are loading, or for a second.
+
+**The collection then waits for 2 s more.** On that slower machine, opens outside the failure had a p99 of 300 to 470 ms, against 140 to 180 in two of the old build's runs and 535 in the third. We suspected the longer ticks, but ticks of 10 ms were no better.
+On two cores we logged each collection. Most seconds with such a p99 had one, on a node over 80% busy. The longest was the one after the crowd, 1.3 to 1.5 s where others took 0.7, and it fell on the patches of all the clients that had been delayed.

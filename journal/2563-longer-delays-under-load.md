@@ -16,3 +16,18 @@ The delay grows as the root of the patches a second, and is whole at 6,000. At 1
 A full link used to triple the delay, to 105 ms. It now only makes the 100 ms apply to every client.
 
 The trial also sent the log's batches 25 ms apart. The tailer cannot know which nodes are idle, so we left that at 5.
+
+**Collections** took a twentieth of the node. The trial let garbage grow to 150% of the live heap, but that would also raise the peak of a bulk job, and of a node with little memory.
+So the node lends 12 KB for each client instead, within an eighth of its spare memory.
+
+## Measured
+
+Three nodes ran side by side on the slice, each with three cores and 13,300 clients, so that all met the same noise. One run, on a shared machine.
+
+| | cores | marking, s in 40 | MB |
+|---|--:|--:|--:|
+| the delay and the ticks | 1.01 | 1.8 | 1,270 |
+| … and slower to take more cores | 1.00 | 1.8 | 1,290 |
+| … and garbage of 100%, with fewer workers woken | 0.95 | 0.9 | 1,450 |
+
+**A wrong guess:** that a tick of 25 ms would make the node call for all its cores each time, and so lose the fifth that one core saves. It did change its cores four times as often as with higher thresholds, but those gained 1%. We left them.

@@ -20,9 +20,10 @@ var (
 // Serving says how many clients the node has.
 func Serving(n int) { clients.Store(int64(n)) }
 
-// Crowded says that a crowd of clients waits for the cores. It counts for a moment, in which chores are put off.
+// Crowded says that a crowd of clients waits for the cores. Chores are put off until a little after the last call, since the
+// end of a crowd brings the patches of every client that was delayed for it.
 func Crowded() {
-	const moment = 200 * time.Millisecond
+	const moment = 2 * time.Second
 	now := clock.Uptime()
 	if before := time.Duration(crowdedUntil.Swap(int64(now + moment))); before <= now && spaced.Load() {
 		go setPace() // which stops the world, and the caller's heartbeats must not wait for that
