@@ -12,7 +12,8 @@ An aggregate whose condition depends on the user is divided in two views (`query
 
 The **subtotals** are shared. They evaluate the condition as far as it is the same for everybody, and what is left of it is the row's *class*: nothing for a task of an open project,
 "a member of project 7" for one of a private project, "user 42, or a member of project 7" if owners may read their rows too. They keep one total for each class and group.
-They follow any subquery that joins to a key, so the time entries of all a project's tasks are of one class.
+They follow any subquery that joins to a key, so the time entries of all a project's tasks are of one class. At first that failed for keys that begin with the tenant, because the
+query's own tenant had already turned that part of the join into a test.
 
 The **sums** are the user's. They get the subtotals as a personal part gets its parents, decide each class with the user's own tests, and add up. A grant adds up all the subtotals again.
 A filter of the subtotals that the user may read spares the view all other changes, as for [personal parts](../internal/ivm/ownjoins.go).
@@ -30,7 +31,8 @@ So a subquery is now looked up with those changes undone (`ivm/class.go`). The v
 goes unheard is by definition one that alters no verdict.
 
 That argument fails for a subquery that is routed through the counted row, such as "has the tag bug". If one commit moves the row out of the view's routes and deletes its tag, the view
-hears of the row and not of the tag. Those aggregates keep their keys, and so do capped counts, which have only some of their rows. "Not read by me" is routed by the user's id, and keeps none.
+hears of the row and not of the tag. Those aggregates keep their keys, and so do capped counts, which have only some of their rows. "Not read by me" and "shared with me" are routed by the user's id, and keep none.
+Subtotals route "has the tag bug" by the tag alone, for the same effect.
 
 ## Options
 
@@ -59,7 +61,7 @@ Tollgarth at scale 0.5, with 6,667 clients on three node cores and TLS, for 45 s
 
 ## When not to divide
 
-Subtotals cost more than a private view if each user reads a tiny part of them. So an aggregate is not divided if every row must name the user, or if it has a subquery for each single row.
+Subtotals cost more than a private view if each user reads a tiny part of them. So an aggregate is not divided if every row must name the user, or if it asks for the user's own mark or grant on each single row.
 If every row needs one of the user's grants, as in "my teams' files", it is divided only under an equality that could be a tenant, and gives up after reading half a million rows.
 "Not hidden, or mine" still tries its common view first, since one answer for nearly all users is cheaper than sums for each. The authors of hidden rows then go on to subtotals.
 

@@ -25,12 +25,18 @@ type aggregate struct{}
 // And a subquery that is routed through the aggregate's row goes unheard when that row leaves, so it cannot be undone.
 func (p *Plan) planAggregate(n *Node) {
 	n.keepsKeys = len(n.Source.Rest) > 0 && n.Query.Limit != query.NoLimit || slices.ContainsFunc(n.Subqueries, func(sub *Node) bool {
-		return query.NamesKey(sub.Query.On, n.Query.Table) && !(sub.isPinned() && sub.negated)
+		return query.NamesKey(sub.Query.On, n.Query.Table) && !sub.isRoutedByConstants()
 	})
 	for i := 0; !n.keepsKeys && i < len(n.below); i++ {
 		q := n.below[i].Query
 		n.below[i].undriven = access.NewSource(q.Table, q.On, conjunction(n.below[i].Source.Tests), nil, p.secret)
 	}
+}
+
+// isRoutedByConstants reports whether a node hears of all rows that pass its equalities, whatever they join to. Subtotals have
+// no keys, so that is their way to hear of a subquery such as "has the tag bug".
+func (n *Node) isRoutedByConstants() bool {
+	return n.isPinned() || n.Parent != nil && n.Parent.hasSubtotals() && query.NamesKey(n.Query.On, n.Parent.Query.Table)
 }
 
 // mayBeRoutedThroughParent is false where a subquery's changes have to be undone, and where its parent is a test of sums.

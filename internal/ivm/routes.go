@@ -115,7 +115,7 @@ func (p *Plan) planRoutes() {
 			n.axes = n.Source.Axes()
 			p.planCovers(n, n.Source, true)
 			continue
-		case n.isPinned():
+		case n.isRoutedByConstants():
 			n.byConstant = p.newSite(n, route.Template{}, constants, true)
 		case n.number >= 0:
 			n.byJoin = p.newSite(n, route.Template{}, termsOf(n.Source.Covers[0], access.FromTest, access.FromParent), true)
@@ -226,7 +226,7 @@ func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through b
 	s := &site{template: route.NewTemplate(t), bit: templateBit(len(p.Templates)), terms: terms, node: n}
 	p.Templates = append(p.Templates, s.template)
 	for _, sub := range n.Subqueries {
-		if through && sub.toOneParent && !sub.isPinned() {
+		if through && sub.toOneParent && !sub.isRoutedByConstants() {
 			child := route.Template{Parent: s.template, On: sub.Query.On}
 			s.through = append(s.through, p.newSite(sub, child, termsOf(sub.Source.Covers[0], access.FromTest), true))
 		}

@@ -2,6 +2,7 @@ package ivm
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
@@ -120,13 +121,21 @@ func (k *counter) replaceSubtotal(t *total, old, new rows.Row) {
 }
 
 func (k *counter) addSubtotal(t *total, g *group, subtotal rows.Row, sign int) {
-	if !subtotal.IsZero() {
-		cells := subtotal.Cells()
-		k.add(t, g, terms{
-			rows: int(cells.Cell(row.AggregateRows).Int()), values: int(cells.Cell(row.AggregateValues).Int()),
-			value: cells.Cell(row.AggregateValue), kind: row.Numeric,
-		}, sign)
+	if subtotal.IsZero() {
+		return
 	}
+	cells, function := subtotal.Cells(), k.node.Query.Aggregate.Function
+	more := terms{
+		rows: int(cells.Cell(row.AggregateRows).Int()), values: int(cells.Cell(row.AggregateValues).Int()),
+		value: cells.Cell(row.AggregateValue), kind: row.Numeric,
+	}
+	if more.value != nil && (function == query.Sum || function == query.Avg) {
+		if whole, err := strconv.ParseInt(string(more.value), 10, 64); err == nil { // which needs no big number
+			k.stage.piece = row.Row(row.AppendInt(row.Cell(k.stage.piece[:0]), whole))
+			more.value, more.kind = row.Cell(k.stage.piece), row.Int
+		}
+	}
+	k.add(t, g, more, sign)
 }
 
 // admitted is a filter of the subtotals that a user may read. It spares the user's view the changes of all others.

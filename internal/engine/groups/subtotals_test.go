@@ -55,8 +55,10 @@ func TestTheRowsOfATotalAreReadOnceWhateverTheRule(t *testing.T) {
 		"or the owner":  {`{"or": [` + byParent + `, ` + isOwner + `]}`, countTasks, `[{"count":6000}]`},
 		"a ban":         {`{"and": [` + byParent + `, ` + notBanned + `]}`, countTasks, `[{"count":5000}]`},
 		"my projects":   {isMember, countTasks, `[{"count":1000}]`},
-		"a sum":         {byParent, `{"from": "task", ` + ofFirm + `, "aggregate": ["sum", "points"]}`, `[{"sum":"12000"}]`},
-		"a max":         {byParent, `{"from": "task", ` + ofFirm + `, "aggregate": ["max", "id"]}`, `[{"max":9995}]`},
+		"a tag": {byParent, `{"from": "task", "aggregate": ["count"], "where": {"and": [["firm", "=", {"param": "p"}],
+			{"exists": {"from": "note", "on": {"task": "id"}, "where": ["firm", "=", 1]}}]}}`, `[{"count":6000}]`},
+		"a sum": {byParent, `{"from": "task", ` + ofFirm + `, "aggregate": ["sum", "points"]}`, `[{"sum":"12000"}]`},
+		"a max": {byParent, `{"from": "task", ` + ofFirm + `, "aggregate": ["max", "id"]}`, `[{"max":9995}]`},
 		"groups": {byParent, `{"from": "task", ` + ofFirm + `, "aggregate": ["count"], "group": ["points"]}`,
 			`[{"points":2,"count":6000}]`},
 		"each of my projects": {byParent, `{"from": "project", "where": {"and": [["firm", "=", {"param": "p"}], ["id", ">", 3]]},
@@ -106,17 +108,43 @@ func TestUsersCountForThemselvesOnceSubtotalsAreTooMany(t *testing.T) {
 }
 
 func TestATotalOfAUsersOwnKeepsNothingForItsRows(t *testing.T) {
-	const unread = `{"from": "task", "aggregate": ["count"], "where": {"and": [["firm", "=", {"param": "p"}],
-		{"not": {"exists": {"from": "ban", "on": {"project": "id"}, "where": ["person", "=", {"auth": "sub"}]}}}]}}`
+	// Here a ban whose project is a task's id is a mark on that task.
+	const isMarked = `{"exists": {"from": "ban", "on": {"project": "id"}, "where": ["person", "=", {"auth": "sub"}]}}`
+	t.Run("not read by me", func(t *testing.T) { costsTheSameForAnyRows(t, `{"not": `+isMarked+`}`, -3) })
+	t.Run("open, or shared with me", func(t *testing.T) { costsTheSameForAnyRows(t, `{"or": [["points", "=", 2], `+isMarked+`]}`, -2) })
+}
+
+func costsTheSameForAnyRows(t *testing.T, condition string, change int) {
+	text := `{"from": "task", "aggregate": ["count"], "where": {"and": [["firm", "=", {"param": "p"}], ` + condition + `]}}`
 	var costs []string
 	for _, tasks := range []int{300, 10_000} {
 		n := firm(t, byParent, 1, tasks)
-		answer := n.allOpen(1, unread)[0]
+		answer := n.allOpen(1, text)[0]
 		n.commit(n.op(row.Insert, "ban", 1, 0), n.op(row.Delete, "task", 1), n.op(row.Insert, "ban", 2, 0), n.op(row.Delete, "task", 0))
-		n.expect("the answer", answer(), fmt.Sprintf(`[{"count":%d}]`, tasks*6/10-3))
+		n.expect("the answer", answer(), fmt.Sprintf(`[{"count":%d}]`, tasks*6/10+change))
 		costs = append(costs, fmt.Sprint(n.stats.Memory, " bytes and ", n.stats.RepairWork, " work"))
 	}
 	if costs[0] != costs[1] {
 		t.Errorf("300 rows took %s, and 10,000 took %s", costs[0], costs[1])
 	}
+}
+
+// The query's tenant turns that part of each join into a test, so no subquery joins to a whole key any more.
+func TestSubtotalsFollowParentsWhoseKeysBeginWithTheTenant(t *testing.T) {
+	const rule = `{"exists": {"from": "task", "on": {"firm": "firm", "id": "task"}, "where":
+		{"exists": {"from": "project", "on": {"firm": "firm", "id": "project"}, "where": {"or": [["open", "=", 1],
+		{"exists": {"from": "member", "on": {"firm": "firm", "project": "id"}, "where": ["person", "=", {"auth": "sub"}]}}]}}}}}`
+	n := newNodeOf(t, `{"note": {"read": `+rule+`}}`, []*row.Table{
+		storetest.IntTable("project", 2, []string{"firm", "id", "open"}),
+		storetest.IntTable("member", 3, []string{"firm", "person", "project"}),
+		storetest.IntTable("task", 2, []string{"firm", "id", "project"}),
+		storetest.IntTable("note", 2, []string{"firm", "id", "task"}),
+	})
+	n.insert("project", 10, func(i int) []int { return []int{1, i, 1 - i/5} })
+	n.insert("member", 50, func(i int) []int { return []int{1, i, 5 + i%5} })
+	n.insert("task", 5000, func(i int) []int { return []int{1, i, i % 10} })
+	n.insert("note", 5000, func(i int) []int { return []int{1, i, i} })
+	var answers []func() string
+	atMost(t, "reads", n.readsOf(func() { answers = n.allOpen(50, `{"from": "note", `+ofFirm+`, "aggregate": ["count"]}`) }), 20_000)
+	n.expect("the answer", answers[0](), `[{"count":3000}]`)
 }

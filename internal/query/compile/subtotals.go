@@ -51,21 +51,14 @@ func (c *compilation) subtotals(q *query.Query) *openCommon {
 // shared. Those are the subtotals of all the projects that the row alone cannot rule out, and a task counts only for the users
 // who have its project.
 func divideUnderOwnList(q *query.Query) (parents *query.Query, own []*query.Query) {
-	var common, rest []*query.Cond
-	for _, c := range q.Where.Conjuncts() {
-		if c.Local() && !isPersonal(c) {
-			common = append(common, c)
-		} else {
-			rest = append(rest, c)
-		}
-	}
+	common := slices.DeleteFunc(slices.Clone(q.Where.Conjuncts()), func(c *query.Cond) bool { return !c.Local() || isPersonal(c) })
 	parents = &query.Query{Table: q.Table, Where: query.Combine(query.And, common...), Order: q.Order, Limit: query.NoLimit, Unsent: true}
 	list := *q
 	list.Related, own = nil, []*query.Query{&list}
 	for _, r := range q.Related {
 		var d *division
-		if counted := *r.Query; counted.Aggregate != nil && query.NamesKey(counted.On, q.Table) {
-			isListed := query.NewExists(query.Exists, true, parents, reversed(counted.On), query.Combine(query.And, rest...))
+		if counted := *r.Query; counted.Aggregate != nil {
+			isListed := query.NewExists(query.Exists, true, parents, reversed(counted.On), q.Where)
 			counted.Where = query.Combine(query.And, counted.Where, isListed)
 			d = divide(&counted)
 		}
@@ -95,7 +88,7 @@ type division struct{ subtotals, sums *query.Query }
 
 // divide returns nil for an aggregate that each user had better count alone.
 func divide(q *query.Query) *division {
-	if q.Limit != query.NoLimit || !isPersonal(q.Where) || joinsByKey(q.Where, q.Table) {
+	if q.Limit != query.NoLimit || !isPersonal(q.Where) || hasOwnSubquery(q.Where, q.Table) {
 		return nil
 	}
 	for _, keepsLists := range []bool{false, true} {
@@ -124,20 +117,24 @@ func isPersonal(c *query.Cond) bool {
 
 func isPersonalTest(test query.Related) bool { return isPersonal(test.Query.Where) }
 
-// joinsByKey reports whether a condition has a subquery for each single row, as "I have not read it" has.
-func joinsByKey(c *query.Cond, t *row.Table) bool {
-	return c.Query != nil && query.NamesKey(c.Query.On, t) ||
-		slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return joinsByKey(part, t) })
+// hasOwnSubquery reports whether a condition has a subquery for each single row that subtotals cannot have. "I have not read it"
+// would make each row a class, and "it has a comment" would have them hear of all tenants' comments.
+func hasOwnSubquery(c *query.Cond, t *row.Table) bool {
+	return c.Query != nil && query.NamesKey(c.Query.On, t) && (isPersonal(c) || !hasSelectiveTest(c.Query)) ||
+		slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return hasOwnSubquery(part, t) })
 }
 
-// isSelective reports whether a query asks for certain values of a column that can have many, as it would for a tenant.
-func isSelective(q *query.Query) bool {
+// hasSelectiveTest reports whether a query asks for certain values of a column that can have many, as it would for a tenant.
+func hasSelectiveTest(q *query.Query) bool {
 	return slices.ContainsFunc(q.Where.Conjuncts(), func(c *query.Cond) bool {
-		if c.Op == query.Exists {
-			return isSelective(c.Query)
-		}
 		return (c.Op == query.Equal || c.FromAccess()) && !slices.Contains([]row.Kind{row.Bool, row.Enum}, q.Table.Type(c.Column).Kind)
 	})
+}
+
+// isSelective is hasSelectiveTest for a query or for any subquery that all its rows need.
+func isSelective(q *query.Query) bool {
+	return hasSelectiveTest(q) ||
+		slices.ContainsFunc(q.Where.Conjuncts(), func(c *query.Cond) bool { return c.Op == query.Exists && isSelective(c.Query) })
 }
 
 // need is what every row that passes a condition must have of the user's.
@@ -153,6 +150,7 @@ const (
 type deferrer struct {
 	keepsLists bool            // that every row must pass, so that they name the subtotals
 	tests      []query.Related // by their numbers
+	pins       []*query.Cond   // that stay, since they leave a subquery only one row
 	failed     bool
 }
 
@@ -160,7 +158,7 @@ type deferrer struct {
 func (d *deferrer) cond(c *query.Cond, t *row.Table, required bool) (*query.Cond, need) {
 	out := *c
 	switch {
-	case c.AllClaims() == 0:
+	case c.AllClaims() == 0 || slices.Contains(d.pins, c):
 		return c, needsNothing
 	case c.Parts != nil:
 		var needs []need
@@ -173,7 +171,7 @@ func (d *deferrer) cond(c *query.Cond, t *row.Table, required bool) (*query.Cond
 			return &out, slices.Max(needs)
 		}
 		return &out, slices.Min(needs)
-	case c.Query != nil && hasOneRow(c.Query):
+	case c.Query != nil && d.hasOneRow(c.Query):
 		sub := *c.Query
 		where, needs := d.cond(sub.Where, sub.Table, required && c.Op == query.Exists)
 		if sub.Where, out.Query = where, &sub; c.Op == query.NotExists {
@@ -186,9 +184,21 @@ func (d *deferrer) cond(c *query.Cond, t *row.Table, required bool) (*query.Cond
 	return d.deferred(c, t), needOf(c)
 }
 
-// hasOneRow reports whether a subquery joins to its table's key. Subtotals follow such a subquery, so that the comments of
-// all a project's tasks are of one class.
-func hasOneRow(q *query.Query) bool { return query.NamesKey(reversed(q.On), q.Table) }
+// hasOneRow reports whether a subquery gives its table's key, by its join and by values that many users have. Subtotals follow
+// such a subquery, so that the comments of all a project's tasks are of one class.
+func (d *deferrer) hasOneRow(q *query.Query) bool {
+	given, pins := reversed(q.On), d.pins
+	for _, c := range q.Where.Conjuncts() {
+		if c.Op == query.Equal && !isPersonal(c) && slices.Contains(q.Table.Key, c.Column) {
+			given, pins = append(given, query.Join{Parent: c.Column}), append(pins, c)
+		}
+	}
+	if !query.NamesKey(given, q.Table) {
+		return false
+	}
+	d.pins = pins
+	return true
+}
 
 func needOf(test *query.Cond) need {
 	op := test.Op

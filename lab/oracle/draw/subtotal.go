@@ -23,8 +23,11 @@ func (a *author) ruleThroughParents(t *cases.Table, parents int) any {
 			return Pick[any](a.generator, through, through, through, object{"not": through})
 		case n < 60:
 			return a.isMember()
-		case n < 70:
+		case n < 66:
 			return object{"exists": a.myRows(t, 1)}
+		case n < 72:
+			shares := Pick(a.generator, a.c.Tables...)
+			return object{"exists": object{"from": shares.Name, "on": a.toChildren(t, shares), "where": isMine}}
 		case n < 80:
 			return []any{Pick(a.generator, "u", "id"), "in", object{"auth": "int8s"}}
 		}
@@ -57,20 +60,28 @@ func (a *author) toKeyOf(keyed, other *cases.Table) object {
 	return on
 }
 
+// toChildren is toKeyOf the other way round.
+func (a *author) toChildren(keyed, child *cases.Table) object {
+	on, back := object{}, a.toKeyOf(keyed, child)
+	for _, key := range cases.Names(back) {
+		on[back[key].(string)] = key
+	}
+	return on
+}
+
 // dashboards draws the queries, which g.aggregates is to follow: totals, and lists with a total for each row.
 func (g *generator) dashboards() {
 	for range 1 + g.IntN(3) {
 		t, a := Pick(g, g.c.Tables...), &author{generator: g, drawn: map[string]func() any{}, subqueries: 1}
-		q := object{"from": t.Name, "where": Pick[any](g, true, []any{"p", "=", a.operand(t.Column("p"))}, a.cond(t, 1))}
+		ofProject, tags := []any{"p", "=", a.operand(t.Column("p"))}, Pick(g, g.c.Tables...)
+		tagged := object{"exists": object{"from": tags.Name, "on": a.toChildren(t, tags), "where": []any{"u", "=", a.operand(tags.Column("u"))}}}
+		q := object{"from": t.Name, "where": Pick[any](g, true, ofProject, ofProject, a.cond(t, 1), tagged, object{"not": tagged})}
 		if g.chance(50) {
 			related := object{}
 			for _, name := range []string{"x", "y"}[:1+g.IntN(2)] {
-				child, on := Pick(g, g.c.Tables...), object{}
-				back := a.toKeyOf(t, child)
-				for _, key := range cases.Names(back) {
-					on[back[key].(string)] = key
-				}
-				related[name] = object{"from": child.Name, "on": on, "where": Pick[any](g, true, true, a.cond(child, 0))}
+				child := Pick(g, g.c.Tables...)
+				related[name] = object{"from": child.Name, "on": Pick(g, a.toChildren(t, child), a.toChildren(t, child), a.on(child, t)),
+					"where": Pick[any](g, true, true, a.cond(child, 0))}
 			}
 			if q["related"] = related; g.chance(25) {
 				q["limit"] = cases.Number(1 + g.IntN(3))
