@@ -358,11 +358,15 @@ func (e *engine) makeRoom(more bool) error {
 	l, need := e.current.layout, e.roomNeeded()
 	e.compactor.expect(need)
 	entering := more && !e.midTransaction // nothing can be saved until the transaction ends, so save now
+	limit := e.memtableLimit
+	if e.moreToCome { // a large commit would fill whatever room there is for waiting out a slow disk
+		limit = max(limit/3, e.flushBytes)
+	}
 	for e.failed() == nil {
 		if l != e.current.layout {
 			l, need = e.current.layout, e.roomNeeded()
 		}
-		fits := need <= l.active.Room() && l.active.Used() < e.memtableLimit
+		fits := need <= l.active.Room() && l.active.Used() < limit
 		switch {
 		case e.compactor.delaysTicks():
 		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes):

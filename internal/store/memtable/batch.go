@@ -3,7 +3,6 @@ package memtable
 import (
 	"slices"
 
-	"github.com/levada-sync/levada/internal/store/extsort"
 	"github.com/levada-sync/levada/internal/store/filter"
 	"github.com/levada-sync/levada/internal/store/trigram"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -76,7 +75,6 @@ type Editor struct {
 	hashes   []filter.Hash // of the pending inserts, for the filter
 	keys     []byte
 	trigrams []trigram.Hash
-	sorted   extsort.Batch
 }
 
 // Do begins a job, which Finish completes. Until then it may be given other jobs of the same arena.

@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/extsort"
@@ -12,16 +13,20 @@ import (
 // sparsest is how many nodes a list may have for each new one, if those are to be merged in.
 const sparsest = 64
 
+var batches = sync.Pool{New: func() any { return new(extsort.Batch) }}
+
 // merge links a table's fresh records into a list in the order of their keys. Each search then starts from the last, and takes
 // a few steps in place of twenty. Their nodes also lie in that order, for scans and the flush.
 func (e *Editor) merge(t *Table, number int) {
 	e.Finish()
 	a, l, x := t.arena, &t.lists[number], t.orders[number]
+	sorted := batches.Get().(*extsort.Batch)
+	defer batches.Put(sorted)
 	words, first := 0, l.nodes
 	for i, at := range t.fresh {
 		if cells := t.firstCells(t.fresh[i:]); x.Has(cells) {
 			e.keys = x.AppendEntryKey(e.keys[:0], cells)
-			e.sorted.Add(e.keys, binary.LittleEndian.AppendUint32(make([]byte, 0, 4), at))
+			sorted.Add(e.keys, binary.LittleEndian.AppendUint32(make([]byte, 0, 4), at))
 			words += nodeWords(e.keys, l.nextHeight())
 		}
 	}
@@ -31,7 +36,7 @@ func (e *Editor) merge(t *Table, number int) {
 	for level := range p {
 		p[level] = l.head
 	}
-	for key, value := range e.sorted.Drain {
+	for key, value := range sorted.Drain {
 		at, height := binary.LittleEndian.Uint32(value), l.nextHeight()
 		e.hashes = filter.AppendAll(e.hashes[:0], x, key)
 		for _, h := range e.hashes {
@@ -45,10 +50,7 @@ func (e *Editor) merge(t *Table, number int) {
 			p[level] = node
 		}
 	}
-	const mostKept = 2 << 20
-	if e.hashes = e.hashes[:0]; 4*words > mostKept {
-		e.sorted = extsort.Batch{}
-	}
+	e.hashes = e.hashes[:0]
 }
 
 // firstCells returns those of the first of some records. It starts to fetch a later one's, which another core has written.

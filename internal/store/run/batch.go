@@ -3,6 +3,7 @@ package run
 import (
 	"fmt"
 	"math"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store/filter"
@@ -119,6 +120,8 @@ type dying struct {
 	cells row.Row
 }
 
+var dyingLists = sync.Pool{New: func() any { return new([]dying) }}
+
 // DeathJob is to mark the dying rows of a run in one index. The jobs of one tick may run side by side.
 type DeathJob struct {
 	run   *Run
@@ -129,10 +132,10 @@ type DeathJob struct {
 // this one is read.
 func (d *Deaths) Add(r *Run, position int, at Ref, cells row.Row, tick uint64) {
 	r.markRow(position, cells, tick)
-	if len(r.dying) == 0 {
-		d.runs = append(d.runs, r)
+	if r.dying == nil {
+		r.dying, d.runs = dyingLists.Get().(*[]dying), append(d.runs, r)
 	}
-	r.dying = append(r.dying, dying{at, cells})
+	*r.dying = append(*r.dying, dying{at, cells})
 }
 
 func (r *Run) markRow(position int, cells row.Row, tick uint64) {
@@ -156,6 +159,9 @@ func (d *Deaths) Jobs() []DeathJob {
 // Reset forgets the rows.
 func (d *Deaths) Reset() {
 	for _, r := range d.runs {
+		clear(*r.dying)
+		*r.dying = (*r.dying)[:0]
+		dyingLists.Put(r.dying)
 		r.dying = nil
 	}
 	clear(d.runs)
@@ -174,7 +180,7 @@ type DeleteBatch struct {
 func (p *DeleteBatch) Do(job DeathJob, tick uint64) {
 	p.tick = tick
 	const ahead, mostBytes = 4, 1 << 10
-	rows := job.run.dying
+	rows := *job.run.dying
 	for i, row := range rows {
 		if i+ahead < len(rows) {
 			next := rows[i+ahead].cells

@@ -33,11 +33,14 @@ type markLine struct {
 	latest uint32 // a place in deaths, or 0
 }
 
-// death is that of some entries of one leaf.
+// death is that of one entry. A large commit keeps one for each index of each row that it changes, until it ends.
 type death struct {
-	tick                   uint64
-	leaf, entries, earlier uint32
+	tick              uint64
+	position, earlier uint32
 }
+
+func (d death) leaf() int   { return int(d.position / leafEntries) }
+func (d death) bit() uint32 { return 1 << (d.position % leafEntries) }
 
 func (m *marks) word(number int) (*markLine, *uint32) {
 	line := &m.lines[uint(number)/leavesInLine]
@@ -48,26 +51,22 @@ func (m *marks) span(number int) mapped.Span {
 	return mapped.SpanOf(&m.lines[uint(number)/leavesInLine], 1)
 }
 
-// markDead reports whether the entry was alive.
+// markDead reports whether the entry was alive. Its bit is set last: whoever sees that also finds its death.
 func (m *marks) markDead(position int, tick uint64) bool {
-	return m.markLeaf(position/leafEntries, 1<<(position%leafEntries), tick)
-}
-
-// markLeaf marks some entries of a leaf, if all of them are alive. The bits are set last: whoever sees one also finds its
-// death.
-func (m *marks) markLeaf(number int, entries uint32, tick uint64) bool {
-	line, word := m.word(number)
-	if *word&entries != 0 {
+	d := death{tick: tick, position: uint32(position)}
+	line, word := m.word(d.leaf())
+	if *word&d.bit() != 0 {
 		return false
 	}
 	m.used++
-	m.deaths[m.used] = death{tick, uint32(number), entries, line.latest}
+	d.earlier = line.latest
+	m.deaths[m.used] = d
 	atomic.StoreUint32(&line.latest, m.used)
 	if m.last.Load() != tick {
 		m.last.Store(tick)
 		m.some.Store(true)
 	}
-	atomic.OrUint32(word, entries)
+	atomic.OrUint32(word, d.bit())
 	return true
 }
 
@@ -80,8 +79,8 @@ func (m *marks) deadAt(number int, tick uint64) uint32 {
 	}
 	// A death that is being trimmed just now reads as it was, or as of tick 0. Either ends the walk.
 	for i := atomic.LoadUint32(&line.latest); i > m.trimmed.Load() && m.deaths[i].tick > tick; i = m.deaths[i].earlier {
-		if int(m.deaths[i].leaf) == number {
-			dead &^= m.deaths[i].entries
+		if d := m.deaths[i]; d.leaf() == number {
+			dead &^= d.bit()
 		}
 	}
 	return dead

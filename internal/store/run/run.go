@@ -78,7 +78,7 @@ type Run struct {
 	rowLines  int          // cache lines that a typical row touches
 	wholeKeys bool         // its filters cannot be asked for the start of a key
 	dead      int
-	dying     []dying // see Deaths
+	dying     *[]dying // see Deaths
 }
 
 // Guard runs f, and returns as an error any damage that it meets, a fault in a mapped file included.

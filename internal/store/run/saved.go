@@ -65,11 +65,11 @@ func (r *Run) AppendNewMarks(dst []byte, tick uint64) []byte {
 }
 
 func appendDeaths(dst []byte, deaths []death) []byte {
-	slices.SortFunc(deaths, func(a, b death) int { return cmp.Compare(a.leaf, b.leaf) })
+	slices.SortFunc(deaths, func(a, b death) int { return cmp.Compare(a.position, b.position) })
 	previous, dead := -1, uint32(0)
 	for i, d := range deaths {
-		if dead |= d.entries; i == len(deaths)-1 || deaths[i+1].leaf != d.leaf {
-			dst, previous, dead = appendLeaf(dst, previous, int(d.leaf), dead), int(d.leaf), 0
+		if dead |= d.bit(); i == len(deaths)-1 || deaths[i+1].leaf() != d.leaf() {
+			dst, previous, dead = appendLeaf(dst, previous, d.leaf(), dead), d.leaf(), 0
 		}
 	}
 	return dst
