@@ -34,7 +34,7 @@ We first let the node serve handshakes in order for 6 s, to match. That failed t
 |---|--:|--:|
 | three cores; the nodes used 1.6 of them on average | | 3.1, with the others' p99 at 535 ms |
 | three cores, in a slower hour; 2.2 | | 4.9; crowd mode alone 5.2 |
-| two cores | 16.6 | 8.9; 9.9 with ticks of 10 ms; **13.0 if garbage gets no more room** |
+| two cores | 16.6 | 8.9; 10.4. With ticks of 10 ms, 9.9. **If garbage gets no more room, 13.0.** |
 | `tight-crash` | 18 to 21, in earlier drills | 7.9 |
 
 On an idle but slower machine, with every check, the first version gave 4.8, 8.7 and 9.8 s, and `cfea3f0c` 10.8, 9.0 and 7.1. The survivor there used over two of its three cores before the crash. **So the bound of 3 s is not met,** and on that machine no gain was shown.
