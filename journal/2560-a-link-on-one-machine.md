@@ -25,3 +25,4 @@ A p99 of deliveries is mostly the busiest clients' waits. `stalled_share` counts
 `action_ms` starts when a user's write was due, so it includes the way to Postgres. The lab finds a write's commit by the ledger's row in its own slot. It counts only deliveries in the writer's load process, since joining them across processes would need every delivery's time at the observer.
 
 The bounds on clients for each core became ratios to an earlier build's run, since our machines differ in speed by half.
+Such a build refuses a query that asks for an assertion, as the Go client now does for some lists. So with `--no-assertions` thin clients send the plain query, and full clients leave it out. Spot checks still compare its rows with SQL.

@@ -83,6 +83,9 @@ func (f *shapeFlags) add(flags *pflag.FlagSet) {
 	// run is to find wrong answers. See journal/0521-drills.md.
 	flags.BoolVar(&f.Drills, "drills", false,
 		"resend committed writes, revoke access and empty lists, as every run with --fault does")
+	// This lets the lab drive a release from before assertions, and gains nothing else. It is off because today's clients
+	// ask for them. Turn it on with such a --levada. See journal/2560-a-link-on-one-machine.md.
+	flags.BoolVar(&f.NoAssertions, "no-assertions", false, "for nodes of cfea3f0c, which refuse a query that asks for an assertion")
 	flags.StringSliceVar(&f.Scenarios, "scenario", nil,
 		"any of "+strings.Join(load.Scenarios(), ", ")+"; all is all but hostile, lurking and strangers")
 	flags.Float64Var(&f.ScenarioShare, "scenario-share", 0.01, "the share of the clients in each scenario")

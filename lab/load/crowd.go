@@ -6,6 +6,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -129,7 +130,9 @@ func (c *crowd) list(ctx context.Context) (err error) {
 	}
 	c.queries = map[string]json.RawMessage{}
 	for name, text := range c.workload.Queries {
-		c.queries[name] = query.WithAssertions(text)
+		if c.queries[name] = text; !c.plan.NoAssertions {
+			c.queries[name] = query.WithAssertions(text)
+		}
 	}
 	if err := c.workload.Check(ctx, c.plan.Upstream); err != nil {
 		return err
@@ -154,6 +157,11 @@ func (c *crowd) list(ctx context.Context) (err error) {
 	}
 	c.resting = append(c.resting, spares...)
 	return nil
+}
+
+// goClientAsserts reports whether the Go client would change a query's text to ask for an assertion.
+func (c *crowd) goClientAsserts(name string) bool {
+	return !bytes.Equal(query.WithAssertions(c.queries[name]), c.queries[name])
 }
 
 // ramp seats the users, no faster than the nodes load them.

@@ -66,6 +66,7 @@ type user struct {
 
 type pane struct {
 	*workload.Pane
+	names   []string // of the queries that this user opens
 	entries []json.RawMessage
 	params  workload.Values
 	ids     []uint32
@@ -104,8 +105,12 @@ func (u *user) start(full bool) (err error) {
 	}
 	for _, name := range u.crowd.paneNames {
 		if entries := u.who.Panes[name]; entries != nil {
-			u.panes[name] = &pane{Pane: u.crowd.workload.Panes[name], entries: entries}
-			u.openPane(u.panes[name], u.arrival.due)
+			p := &pane{Pane: u.crowd.workload.Panes[name], entries: entries}
+			if p.names = p.Queries; full && u.crowd.plan.NoAssertions {
+				p.names = slices.DeleteFunc(slices.Clone(p.names), u.crowd.goClientAsserts)
+			}
+			u.panes[name] = p
+			u.openPane(p, u.arrival.due)
 		}
 	}
 	u.device.start()
@@ -130,8 +135,8 @@ func (u *user) token() string {
 func (u *user) openPane(p *pane, due measure.Time) {
 	p.params = nil
 	_ = json.Unmarshal(p.entries[u.random.IntN(len(p.entries))], &p.params) // the workload has checked it
-	queries := make([]json.RawMessage, len(p.Queries))
-	for i, name := range p.Queries {
+	queries := make([]json.RawMessage, len(p.names))
+	for i, name := range p.names {
 		queries[i] = u.crowd.queries[name]
 	}
 	p.ids = u.open(queries, p.params)
@@ -298,7 +303,7 @@ func (u *user) waited(wait measure.Wait, from, until measure.Time) {
 func (u *user) queryName(id uint32) string {
 	for _, p := range u.panes {
 		if i := slices.Index(p.ids, id); i >= 0 {
-			return p.Queries[i]
+			return p.names[i]
 		}
 	}
 	return "a closed query"

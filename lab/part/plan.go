@@ -33,6 +33,7 @@ type Shape struct {
 	SpotChecks    int  // about how many snapshots of clients, thin or full, are compared with SQL
 	Drills        bool // force the rare paths that a short run would not take; every run with a fault does
 	LeanOnRecords bool // half of the thin clients resume by their records, even if their content would be shorter
+	NoAssertions  bool // the nodes know none: thin clients ask for none, and full ones leave out the queries that would
 	Mutators      bool // every other write of a full client is a named mutator
 	Scenarios     []string
 	ScenarioShare float64 // of the clients, for each scenario
