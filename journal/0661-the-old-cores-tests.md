@@ -12,15 +12,15 @@ Where we found no heir, we ported the old test and ran it. Of the TypeScript tes
 | old test | then | now |
 |---|---|---|
 | `TestAChangedRowReachesOnlyTheListsThatItsChildrenPutItIn` | A hundred lists of one project differed only in a subquery's value. A changed row's children were looked up once, and one list was repaired. | All hundred are repaired, at about two units of work each, also after 500 such changes. The behaviour and its test have since come back ([680](0680-changes-that-reach-a-view-in-vain.md)). |
-| `TestAHeldGroupIsSentWhatCameBeforeTheMigration` | A group that a migration held was still sent the commits from before it. | It gets them with its first patch under the new schema: the new `TestAHeldGroupLosesNoCommitFromBeforeTheMigration`. |
+| `TestAHeldGroupIsSentWhatCameBeforeTheMigration` | A group that a migration held was still sent the commits from before it. | It gets them with its first patch under the new schema: the new `TestAPausedGroupLosesNoCommitFromBeforeTheMigration`. |
 | `TestAHeldGroupThatLacksACommitGoesFirst` | Of the held groups, those that a commit concerned moved first. | They move in the order of the queue. |
 
 ## Tests that were missing
 
 | old test | new test |
 |---|---|
-| `TestAHeldGroupThatOpensAQueryGoesFirst` | the same name |
-| `TestABusyNodeOpensFirstWhatGroupsAreHeldForAndNothingThatWasClosed` | `TestAGroupThatIsHeldForAViewWaitsBehindLittleOfWhatAnotherUserOpens`; its second half had `TestAClosedQueryThatNobodyHasAnsweredCostsNothingMore` |
+| `TestAPausedGroupThatOpensAQueryGoesFirst` | the same name |
+| `TestABusyNodeOpensFirstWhatGroupsAreHeldForAndNothingThatWasClosed` | `TestAGroupThatIsPausedForAViewWaitsBehindLittleOfWhatAnotherUserOpens`; its second half had `TestAClosedQueryThatNobodyHasAnsweredCostsNothingMore` |
 | `TestWhereEveryUsersQueryIsCostlyNoneIsInDebt` | `TestWhereEveryUsersQueryIsCostlyNoneWaitsOnAnIdleCore` |
 | `TestACommonViewThatStrangersKeepBusyIsGivenUp` | `TestStrangersWhoKeepACommonViewBusyCostItsUsersNothing`. The view is no longer given up, and each change costs one repair. |
 | `TestRecipesChangeNoForm` | `TestWhatACompilerRemembersChangesNoForm` |
@@ -51,9 +51,9 @@ The other two new tests are in the first table.
 | `TestNothingIsForgivenWhileAUserWaitsForMore` | `TestAUserStaysInDebtForAsLongAsItTakesMuch` |
 | `TestOnAStrainedNodeAUserThatTakesMuchLosesItsCostlyQueries` | `TestAUserWhoseViewsOutrunTheNodeIsServedOrRefusedByTheDeadline` |
 | `TestWhatAQueryCostsBesidesRowsIsBudgeted` | `TestWhatAQueryCostsBesidesRowsIsCharged` |
-| `TestADebtorsGroupIsHeldOnlyForAWhile` | `TestAGroupIsHeldOnlyForAWhile` |
-| `TestSearchingAndSortingHoldNoReadableRowThatTheyPassOver` | `TestSearchingAndSortingHoldNoRowThatTheyPassOver` |
-| `TestAQueryThatIsClosedBeforeItsRefusalIsHeardIsDroppedOnTime` | `TestAQueryThatAMigrationBreaksLosesItsRowsThoughItsGroupIsHeld` |
+| `TestADebtorsGroupIsHeldOnlyForAWhile` | `TestAGroupIsPausedOnlyForAWhile` |
+| `TestSearchingAndSortingHoldNoReadableRowThatTheyPassOver` | `TestSearchingAndSortingRetainNoRowThatTheyPassOver` |
+| `TestAQueryThatIsClosedBeforeItsRefusalIsHeardIsDroppedOnTime` | `TestAQueryThatAMigrationBreaksLosesItsRowsThoughItsGroupIsPaused` |
 | `TestAFrozenGroupCutsAGracePeriodShortRatherThanRefuse` | `TestAGroupCutsAGracePeriodShortRatherThanRefuse` |
 | `TestAViewThatATickOverworksIsOpenedAfresh` | `TestABulkChangeCostsAListNoMoreThanReadingItAgain` |
 | `TestANewSecretHoldsAGroupThatOpensAQueryOnItsTable` | `TestANewSecretAppliesToAGroupThatIsStillOnTheOldSchema` |
@@ -69,7 +69,7 @@ The other two new tests are in the first table.
 | `TestADrivenListJoinsACrowdAndStillFollowsItsDriver` | `TestADrivenListHearsNothingPastItsEndAndStillFollowsItsDriver` |
 | `TestALongScanWithoutARivalIsReadOnce` | `TestALongScanWithoutARivalIsReadAtMostTwice`, which allows twice the reads |
 | `TestAMergedScanStopsLookingOnceTheOthersHaveFilledTheList` | `TestPlansAreNearlyAsGoodAsTheBest` judges plans in general ([602](0602-how-good-the-plans-are.md)); this case came back later ([681](0681-plans-that-go-by-progress.md)) |
-| `TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds` | `TestHiddenValuesChangeNothing` compares what is sent. Equal cost is no longer promised ([536](0536-twin-databases.md)). |
+| `TestACommonViewCostsTheSameWhateverAnUnreadableRowHas` | `TestHiddenValuesChangeNothing` compares what is sent. Equal cost is no longer promised ([536](0536-twin-databases.md)). |
 
 ## Tests of code that is gone
 

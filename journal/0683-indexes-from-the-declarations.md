@@ -36,4 +36,4 @@ These are the runs of [680](0680-changes-that-reach-a-view-in-vain.md), so the g
 Those that cost enough are built from traffic, as before.
 
 **Trigrams.** The node did build a trigram index for patterns such as `%zq%`, which have no three bytes in a row, and could then never use it. It no longer does. A word with no hit in a million rows takes under 1,000 units of work, which is 0.4 ms,
-and its view holds under 1 KiB: `TestAWordWithNoHitInAMillionRowsReadsAndHoldsAlmostNothing`.
+and its view holds under 1 KiB: `TestAWordWithNoHitInAMillionRowsReadsAndRetainsAlmostNothing`.

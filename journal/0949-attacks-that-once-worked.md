@@ -16,7 +16,7 @@ Each of these was run against an earlier build, and did its harm. Each is now a 
 | `git add -A` staged a node's folder, with every synced row. | The folder ignores itself. | `TestGitIgnoresANodesFolder` |
 | One write under one user's 40,000 searches stopped sync for 16 s. | Those views look at the commit in their own turn. | `TestOneCommitIsNotRoutedToEachOfAUsersViewsForEachOfItsChanges`, `TestAChangeDoesNotKeepPassingOverViewsThatHaveGone` |
 | Patterns that nearly match a long title held every core for 3 s at a time. | A test pauses, even within one row. | `TestOneLongTestOfOneRowPauses` |
-| Under `--any-query`, one hello stopped sync for over 30 s, and one long JSON list for 4 s. | The others wait for under 0.1 s. | `TestCountingAClientsRowsHoldsTheLockForASliceAtATime`, `TestARowWithAHugeListHasOneKey` |
+| Under `--any-query`, one hello stopped sync for over 30 s, and one long JSON list for 4 s. | The others wait for under 0.1 s. | `TestCountingAClientsRowsOwnsTheLockForASliceAtATime`, `TestARowWithAHugeListHasOneKey` |
 | One user's unfinished hellos kept other clients from resuming by content. | Half of that memory is kept for users who hold little. | `TestAUserWhoNeverFinishesItsMessagesLeavesMemoryForThoseOfOthers` |
 | Made-up replicas, and views that were part way through, each took over 2 GB that no limit counted. | Both are counted. | `TestAReplicasContentCountsUntilItsFirstPatchOrItsEnd`, `TestViewsThatArePartWayThroughCountAgainstTheNodesMemory` |
 | Short updates of long rows made every node copy 860 MB a second. | A user's rows count against a quota of 1 MiB a second. | `TestShortUpdatesOfLongRowsArePaced` |

@@ -14,7 +14,7 @@ What is left is one map of the tables' names. Three readers still parse all the 
 
 ## A new read rule: not reached
 
-The bound is that its clients wait under a second. `TestAChangeOfRulesHoldsNoClientForASecond` has 100,000 private views of the table on one simulated core, and still takes **2.9 s**. K5 stays open.
+The bound is that its clients wait under a second. `TestAChangeOfRulesPausesNoClientForASecond` has 100,000 private views of the table on one simulated core, and still takes **2.9 s**. K5 stays open.
 
 No patch may follow the old rule once the new one is committed, so a client waits for all its new views, and the last client for everybody's. These are estimates from the scheduler's prices:
 

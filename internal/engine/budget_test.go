@@ -11,7 +11,7 @@ import (
 )
 
 // The gateway counts a user's unread patches, and the hub holds back further ones. This is the way from one to the other.
-func TestTheGatewaysCountOfUnreadPatchesHoldsAGroupBack(t *testing.T) {
+func TestTheGatewaysCountOfUnreadPatchesThrottlesAGroup(t *testing.T) {
 	epoch, commit := newCounter(t)
 	synctest.Test(t, func(t *testing.T) {
 		e, socket := begin(t, Config{Workers: 1}, epoch, commit()), &timedSocket{patches: make(chan time.Time, 8)}

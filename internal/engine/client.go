@@ -20,7 +20,7 @@ type client struct {
 
 // Join implements gateway.Engine.
 func (e *Engine) Join(a gateway.Arrival) (gateway.Group, *protocol.Error) {
-	in := e.run.Load()
+	in := e.instance.Load()
 	if in == nil || in.schema.Load().Epoch.ID != a.Epoch {
 		return nil, errStopped
 	}

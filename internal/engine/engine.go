@@ -1,4 +1,4 @@
-// Package engine runs a node's views and groups. It gives the pure hub.Hub its lock, its clock and one worker for each
+// Package engine runs a node's views and groups. It gives the pure groups.Hub its lock, its clock and one worker for each
 // core.
 //
 // The follower feeds it ticks and the gateway feeds it clients. Both only take the lock for a moment, to note what has
@@ -23,11 +23,11 @@ import (
 
 // Engine serves one sequence of ticks after another.
 type Engine struct {
-	config  Config
-	indexes *indexes
-	run     atomic.Pointer[instance]
+	config   Config
+	indexes  *indexes
+	instance atomic.Pointer[instance]
 
-	epochEnded atomic.Pointer[time.Time] // nil unless that is why the last run of ticks ended
+	epochEnded atomic.Pointer[time.Time] // nil unless that is why the last instance ended
 }
 
 // New returns an engine that is not ready until its first Begin.
@@ -47,13 +47,13 @@ func New(config Config) *Engine {
 // Begin implements follow.Sink.
 func (e *Engine) Begin(epoch row.Epoch, first store.Tick) {
 	in := startInstance(e.config, e.indexes, epoch, first)
-	e.run.Store(in)
+	e.instance.Store(in)
 	e.indexes.review(in)
 }
 
 // Tick implements follow.Sink.
 func (e *Engine) Tick(t store.Tick) {
-	in := e.run.Load()
+	in := e.instance.Load()
 	if in == nil {
 		t.Snapshot.Release()
 		return
@@ -68,7 +68,7 @@ func (e *Engine) Tick(t store.Tick) {
 // Pace returns when the next tick is wanted. It takes when the last one, which must have been whole, was begun.
 func (e *Engine) Pace(began time.Time) {
 	time.Sleep(e.config.Load().TickGap() - time.Since(began))
-	if in := e.run.Load(); in != nil {
+	if in := e.instance.Load(); in != nil {
 		in.awaitRound()
 	}
 }
@@ -84,7 +84,7 @@ func (e *Engine) End(reason error) {
 		ended, told = new(time.Now()), errNewEpoch
 	}
 	e.epochEnded.Store(ended)
-	if in := e.run.Swap(nil); in != nil {
+	if in := e.instance.Swap(nil); in != nil {
 		in.end(told)
 	}
 }
@@ -94,7 +94,7 @@ const overloadedBehind = 2 * time.Second
 
 // State implements gateway.Engine.
 func (e *Engine) State() gateway.State {
-	in := e.run.Load()
+	in := e.instance.Load()
 	if in == nil {
 		ended := e.epochEnded.Load()
 		return gateway.State{Renewing: ended != nil && time.Since(*ended) < renewal}

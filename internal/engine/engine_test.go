@@ -120,7 +120,7 @@ func TestManyWorkersKeepEveryClientInStep(t *testing.T) {
 	})
 }
 
-func TestChangesAreHeldOnlyByANodeThatIsAtWorkOnManyPatches(t *testing.T) {
+func TestChangesAreDelayedOnlyByANodeThatIsAtWorkOnManyPatches(t *testing.T) {
 	const ticks = 400
 	for name, c := range map[string]struct {
 		load    pace.Load

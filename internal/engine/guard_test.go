@@ -49,7 +49,9 @@ func TestAPanicUnderTheLockEndsTheRunAndNotTheProcess(t *testing.T) {
 			broken.Changes[0].Table = nil
 			e.Tick(broken)
 		},
-		"in a request": func(e *Engine, _ *buggy, _ func() store.Tick) { e.run.Load().do(func(*groups.Hub) { panic("a bug") }) },
+		"in a request": func(e *Engine, _ *buggy, _ func() store.Tick) {
+			e.instance.Load().do(func(*groups.Hub) { panic("a bug") })
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			epoch, commit := newCounter(t)

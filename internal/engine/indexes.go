@@ -19,7 +19,7 @@ import (
 )
 
 // indexes tells the store which indexes to build: those that the declared queries need, and those that the views have shown
-// a need for. It outlasts each run of ticks, so a copy that is taken afresh gets the same ones.
+// a need for. It outlasts each instance, so a copy that is taken afresh gets the same ones.
 type indexes struct {
 	advisor access.Advisor
 	want    func([]store.IndexSpec)

@@ -111,7 +111,7 @@ func TestTheIndexesOfDeclaredQueriesAreBuiltBeforeAnyClientAsks(t *testing.T) {
 	}
 }
 
-func TestAWordWithNoHitInAMillionRowsReadsAndHoldsAlmostNothing(t *testing.T) {
+func TestAWordWithNoHitInAMillionRowsReadsAndRetainsAlmostNothing(t *testing.T) {
 	text := row.Type{Kind: row.Text, Name: "text"}
 	notes := storetest.IntTable("note", 1, []string{"id"})
 	notes.Columns = append(notes.Columns, row.Column{Name: "title", Type: text}, row.Column{Name: "code", Type: text})

@@ -20,7 +20,7 @@ import (
 
 // ask runs f under the lock. The answer is the zero value if there is no run.
 func ask[T any](e *Engine, f func(*instance, *groups.Hub) T) (answer T) {
-	if in := e.run.Load(); in != nil {
+	if in := e.instance.Load(); in != nil {
 		in.do(func(h *groups.Hub) { answer = f(in, h) })
 	}
 	return answer

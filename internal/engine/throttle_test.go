@@ -31,7 +31,7 @@ func (c slowCursor) Next() (store.Stored, bool) {
 }
 
 // The test's clock moves only while every goroutine sleeps, so it never ends if a worker spins on the tasks that it may not take.
-func TestWorkersSleepWhileAUsersTasksAreHeldBack(t *testing.T) {
+func TestWorkersSleepWhileAUsersTasksAreThrottled(t *testing.T) {
 	table := storetest.IntTable("notice", 1, []string{"id", "value"})
 	schema := row.NewSchema([]*row.Table{row.Ledger(), table})
 	schema.Rules = []byte(`{"notice": {"read": true}}`)

@@ -158,7 +158,7 @@ func (j *judge) lookUp(n *Node, parent row.Row) bool {
 	return found
 }
 
-var mostRemembered = threshold.New("findings in a run", 1<<14, 1, 3)
+var mostRemembered = threshold.New("findings in a pass", 1<<14, 1, 3)
 
 func (j *judge) remember(key string, found bool, witnesses []witness, mentions []rows.Row) {
 	const perFinding = 128

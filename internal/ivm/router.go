@@ -9,7 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// router is the part of a run that works out the keys of the routes which the run comes to rely on. It collects them
+// router is the part of a pass that works out the keys of the routes which the pass comes to rely on. It collects them
 // until publish, which leaves it empty.
 type router struct {
 	pass       *pass
@@ -135,7 +135,7 @@ func (r *router) watches(n *Node, cells row.Row) bool {
 	})
 }
 
-// publish fills in the run's Routes.
+// publish fills in the pass's Routes.
 func (r *router) publish() {
 	state, out := &r.pass.routes, &r.pass.out.Routes
 	slices.Sort(r.newKeys)

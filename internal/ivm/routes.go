@@ -22,7 +22,7 @@ import (
 //   - The remaining subqueries, such as "its project is public", have a route for each join value that was looked up.
 //   - A driver that an access path has relied on is routed like a root.
 
-// Routes is what a run changes in its view's routes.
+// Routes is what a pass changes in its view's routes.
 type Routes struct {
 	Replace bool        // the view's earlier routes are no longer needed
 	Keys    []route.Key // to be added

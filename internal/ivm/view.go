@@ -48,7 +48,7 @@ var ErrTooManyRows = fmt.Errorf("%w", ErrOverBudget)
 var ErrFull = errors.New("this node has no room for more rows")
 
 // ErrAbandoned is the error of a pass whose Pause asked for that.
-var ErrAbandoned = errors.New("the run was abandoned")
+var ErrAbandoned = errors.New("the pass was abandoned")
 
 // View is one running compile.Form. It knows nothing of ticks or subscribers, which registry.View adds.
 // After a pass that ends in an error, it can only be hydrated again. It retains rows until it is closed or frozen.

@@ -14,7 +14,7 @@ and now includes each group's key, sum and extremes, which were left out even of
 That alone left the node at 1,145 to 1,248 MiB, since the user then sat at its bound. So while a user holds over `user_mib`, the turn of any of its large tasks goes to the oldest of them, whichever client that is for (`Queue.turnOf`).
 The tester's counts now take 745 and 896 MiB, and its sorted lists 410 and 513.
 
-**Tests.** `TestWhatAQueryHoldsWhileItIsReadIsCharged` and `TestTheLargeQueriesOfAUsersClientsEndOneAfterAnother`. The random tests check the sum of the groups' sizes.
+**Tests.** `TestWhatAQueryRetainsWhileItIsReadIsCharged` and `TestTheLargeQueriesOfAUsersClientsEndOneAfterAnother`. The random tests check the sum of the groups' sizes.
 
 **Cost.** A grouped `sum`, `min` or `max` is charged more than before, so a user reaches its bound with fewer. While a user holds that much, a large query of one of its devices waits for the older ones of the others.
 Counting a row takes a few more additions, which we did not measure. The sizes are estimates, and what the store's own cursors hold, as for a search by words, is not in them.

@@ -8,6 +8,6 @@
 
 **Fix.** After each slice, a view tells the scheduler what it holds (`Task.Holds`). Only a large task counts towards the two cores: one with over a 512th of `Queue.MuchMemory`, which is 256 KiB by default. The same sums now have 4.7 cores, and none is refused.
 
-**Test.** `TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks` has a case for such tasks. Its earlier cases used views that held nothing, and so demanded this bug. They now use lists of 900 rows, and demand the same numbers.
+**Test.** `TestAUserWhoRetainsMuchHasFewCoresForItsLongTasks` has a case for such tasks. Its earlier cases used views that held nothing, and so demanded this bug. They now use lists of 900 rows, and demand the same numbers.
 
 **What remains.** The large queries of a user who holds over `user_mib` still have two cores, and while two of them run, that user's other tasks of the same kind wait for a slice to end. That time counts towards `wait_s`. It is the price of the bound on memory.

@@ -12,4 +12,4 @@
 
 **Cost.** That client gets no update until its queries have run again. So does one with a view of over 1,024 rows that has the table and changes.
 
-**What failed.** Treating every lost column as one that was taken off the list held all readers of the table, which `TestADroppedColumnHoldsOnlyTheGroupsThatNameIt` forbids.
+**What failed.** Treating every lost column as one that was taken off the list held all readers of the table, which `TestADroppedColumnPausesOnlyTheGroupsThatNameIt` forbids.

@@ -11,7 +11,7 @@ has the budgets checked there, and puts those rows aside instead. If the group t
 
 The move waits for a second at most. A view that takes longer has made that commit late by itself, and the group's other views keep their earlier results no longer. A commit that changes the user's own access needs new views in any case, so it comes with those.
 
-**Tests.** `TestAHeldGroupGetsTheCommitsFromBeforeTheChangeOfRules`, `TestAHeldGroupGetsACommitThoughItsViewsWereBehind` and `TestAGroupMovesThoughItsOldViewNeverCatchesUp`.
+**Tests.** `TestAPausedGroupGetsTheCommitsFromBeforeTheChangeOfRules`, `TestAPausedGroupGetsACommitThoughItsViewsWereBehind` and `TestAGroupMovesThoughItsOldViewNeverCatchesUp`.
 In a quarter of the simulation's lagging cases, sockets stay busy across migrations, and `TestRandomLags` asserts that such patches are made.
 
 **Cost.** One more pass over the groups at each migration. A group whose views are behind moves up to a second later.

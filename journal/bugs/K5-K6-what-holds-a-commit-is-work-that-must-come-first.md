@@ -5,7 +5,7 @@
 Both are open. In neither does a client wait for anything that the order of versions would let it skip, so only less work or more cores would shorten them.
 
 **K5.** A rule applies from its own version on, and a replica is at one version. So a client that reads the table can be sent no later commit until its views have been read under the new rule. Going on under the old one meanwhile would send rows that the new one hides.
-That takes half a millisecond for one client of `TestAChangeOfRulesHoldsNoClientForASecond`. The last of its 5,000 waits 2.6 s, because one core reads 100,000 views. Each goes on as soon as its own are ready, and clients that do not read the table are not held.
+That takes half a millisecond for one client of `TestAChangeOfRulesPausesNoClientForASecond`. The last of its 5,000 waits 2.6 s, because one core reads 100,000 views. Each goes on as soon as its own are ready, and clients that do not read the table are not held.
 
 **K6.** Postgres streams transactions in the order of their commits, so a later commit comes only after all of a large one. For a million narrow rows, the later commit took 8.3 to 9.1 s on five cores of a busy machine.
 Postgres alone took 2.8 s there to decode them for a slot that did nothing else, which is already over the bound of a second. The engine's workers took 0.2 ms. The rest is in the tailer, the log and the copy.

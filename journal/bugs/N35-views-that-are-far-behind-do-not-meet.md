@@ -33,4 +33,4 @@ Keeping the results alone gave 7.8 s for 20 views, and 15.8 s for 60.
 
 **What stays open.** `TestViewsThatAreOverASecondBehindStillMeet` allows 5 s for 20 views, and is still expected to fail. While their lag grows, views pass over the tick at which the earlier ones stopped, and first meet at the 32nd. Shorter strides would cost every overloaded node more repairs, so we did not try them.
 
-**Tests.** `TestAClientWhoseViewsAreFarBehindMovesOnOrIsRefused` and `TestAViewKeepsAFewOldResultsWhileItsSubscriberIsHeld`. 1,200 new seeds of `TestRandomLags` passed, and read such a kept result 162 times.
+**Tests.** `TestAClientWhoseViewsAreFarBehindMovesOnOrIsRefused` and `TestAViewKeepsAFewOldResultsWhileItsSubscriberIsPaused`. 1,200 new seeds of `TestRandomLags` passed, and read such a kept result 162 times.

@@ -16,7 +16,7 @@ And the runtime's threshold is now twice the live heap, or 256 MiB over it if th
 
 With 32 workers on five cores, and that goroutine left on, the attack took 1,160 and 1,219 MiB before, and 321 and 325 after. We had no 32 idle cores to repeat it on.
 
-**Tests.** `TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks` and `TestTheHeapAtMostDoublesHoweverLateGovernIs` fail without their halves of the fix. `TestAUserWhoHoldsMuchHasFewCoresForItsLargeRepairs` covers a user's further account, and `TestWorkersSleepWhileAUsersTasksAreHeldBack` the workers.
+**Tests.** `TestAUserWhoRetainsMuchHasFewCoresForItsLongTasks` and `TestTheHeapAtMostDoublesHoweverLateGovernIs` fail without their halves of the fix. `TestAUserWhoRetainsMuchHasFewCoresForItsLargeRepairs` covers a user's further account, and `TestWorkersSleepWhileAUsersTasksAreThrottled` the workers.
 `TestAUserTakesNoMoreMemoryOnManyCores` is S5's test with 32 workers. On two real cores it passes without the fix, so it is not what guards the bound. The attack stays in the check's scene `hostile`.
 
 **Cost.** A user who holds that much has its costly queries computed two at a time, even on an idle node. A user who holds less still takes every idle core. We wrote here that nothing new is refused, which was wrong: see [G31](G31-tasks-that-took-no-memory-were-held-back.md), and for what the fix missed, [G30](G30-what-a-query-held-while-it-was-read.md).

@@ -9,6 +9,6 @@ little to open, and the searches made it look busy. One user could have all 32 t
 
 **Fix.** A turn ends as soon as the socket is what a group waits for (`awaitSocket` in internal/hub, where two other waits did so already). One user has at most four turns at once.
 
-**Tests.** `TestAnArrivalWhoseSocketIsBlockedHoldsNoTurn`, `TestOneUserHasOnlyAFewTurnsAtOnce`, and `TestBlockedSocketsKeepNoTurnToLoad` with a real node.
+**Tests.** `TestAnArrivalWhoseSocketIsBlockedKeepsNoTurn`, `TestOneUserHasOnlyAFewTurnsAtOnce`, and `TestBlockedSocketsKeepNoTurnToLoad` with a real node.
 
 **Cost.** A user's fifth device waits until one of the first four has been loaded, or has given up its turn.

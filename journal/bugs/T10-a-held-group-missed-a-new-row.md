@@ -11,6 +11,6 @@ That takes a set of over 512 rows, or a chance match in the replica's directory,
 
 **Fix.** `slots.lend`, through which every patch gets its sets, sorts the list.
 
-**Tests.** `TestAHeldGroupGetsANewRowInThePatchThatEndsAnotherQuery`, and the shrunk case `a-query-ends-beside-the-news-from-before-a-migration`.
+**Tests.** `TestAPausedGroupGetsANewRowInThePatchThatEndsAnotherQuery`, and the shrunk case `a-query-ends-beside-the-news-from-before-a-migration`.
 
 **Cost.** One pass over the sets that a patch replaces.

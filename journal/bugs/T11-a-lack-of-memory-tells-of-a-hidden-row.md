@@ -4,7 +4,7 @@
 
 This bug is open.
 
-**How it showed.** We restored `TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds` of `18a7216`. A user guesses at a value in another user's row. The reads are the same for a right guess and a wrong one, and so are the bytes that count
+**How it showed.** We restored `TestACommonViewCostsTheSameWhateverAnUnreadableRowHas` of `18a7216`. A user guesses at a value in another user's row. The reads are the same for a right guess and a wrong one, and so are the bytes that count
 against the user's budget. But the views take 2,261 bytes for the right guess, and 2,221 for the wrong one. On a node that has just the lesser amount free, only the right guess is refused as `overloaded`.
 
 **Cause.** A common view remembers whom its hidden rows mention, and the memory for that is charged like any other. That is one of several ways. A hidden row also decides whether a user has a common view or its own, and which routes a view keeps.

@@ -115,7 +115,7 @@ func (h *Hub) hasOverHalf(set rows.Set) bool {
 }
 
 // overBudget ends one query whose two parts together need too many rows at a tick, and reports whether there was one, or
-// may still be one when the audit is spent. A view that is too large by itself has already ended its run.
+// may still be one when the audit is spent. A view that is too large by itself has already failed.
 func (a *audit) overBudget(at views.Stamp) bool {
 	g, env := a.group, &a.group.hub.config.Views.Env
 	g.usage.hadLargeView = g.usage.hadLargeView || g.patcher.slots.anyStale(g.hub.registry, at.Tick, g.hub.hasOverHalf)

@@ -290,7 +290,7 @@ func TestUsersWhoFillTheNodeLoseOnlyTheirOwnQueries(t *testing.T) {
 	n.expect("the others were refused as overloaded", n.Stats.Overloaded > 100, true)
 }
 
-func TestWhereAllUsersHoldMuchNoneIsRefused(t *testing.T) {
+func TestWhereAllUsersRetainMuchNoneIsRefused(t *testing.T) {
 	n := newNode(t)
 	n.notices(1000)
 	for user := range 50 {

@@ -165,7 +165,7 @@ func TestRowsThatACompleteQueryGainsAreCountedBeforeTheyAreSent(t *testing.T) {
 	}
 }
 
-func TestAUserWhoHasNotReadItsPatchesGetsNoMoreAndHoldsNoTurn(t *testing.T) {
+func TestAUserWhoHasNotReadItsPatchesGetsNoMoreAndKeepsNoTurn(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 1000, func(i int) []int { return []int{i, 7} })
 	var unsent atomic.Int64
@@ -181,7 +181,7 @@ func TestAUserWhoHasNotReadItsPatchesGetsNoMoreAndHoldsNoTurn(t *testing.T) {
 	n.expect("its rows once it has read", hoarder.rows(), 1000)
 }
 
-func TestAnArrivalWhoseSocketIsBlockedHoldsNoTurn(t *testing.T) {
+func TestAnArrivalWhoseSocketIsBlockedKeepsNoTurn(t *testing.T) {
 	n := newNode(t)
 	n.notices(10)
 	d := n.connect(1)

@@ -49,7 +49,7 @@ func TestMembersOfAProjectShareItsBoard(t *testing.T) {
 	}
 }
 
-func TestAHotRowIsHeldOnceAndWritesNoRecord(t *testing.T) {
+func TestAHotRowIsKeptOnceAndWritesNoRecord(t *testing.T) {
 	n := newNode(t)
 	n.project(1000, 50)
 	n.commit(n.op(row.Insert, "notice", 1, 0))
@@ -247,7 +247,7 @@ func TestAMergedScanStopsLookingOnceTheOthersHaveFilledTheList(t *testing.T) {
 	n.expect("rows", d.rows(), 10)
 }
 
-func TestABusyClientGetsOneMergedPatchAndHoldsNothingExtra(t *testing.T) {
+func TestABusyClientGetsOneMergedPatchAndRetainsNothingExtra(t *testing.T) {
 	n := newNode(t)
 	n.commit(n.op(row.Insert, "notice", 1, 1))
 	d := n.connect(0)

@@ -44,7 +44,7 @@ func TestASubqueryThatADriverAnsweredHearsOfThatDriversOwnDriver(t *testing.T) {
 	n.expect("rows with the second project", d.rows(), 200+4)
 }
 
-func TestARowThatFailsAFixedColumnOfTheOrderHoldsBackNoOtherRow(t *testing.T) {
+func TestARowThatFailsAFixedColumnOfTheOrderStallsNoOtherRow(t *testing.T) {
 	tables := trackerTables()
 	tables[2].Columns = append(tables[2].Columns, row.Column{Name: "state", Type: tables[2].Columns[0].Type})
 	n := newNodeOf(t, allOpen, tables)

@@ -208,7 +208,7 @@ func (n *node) slowest(devices ...*device) time.Duration {
 	})
 }
 
-func TestCostlyViewsOfALongTickHoldOnlyTheirOwnUsers(t *testing.T) {
+func TestCostlyViewsOfALongTickStallOnlyTheirOwnUsers(t *testing.T) {
 	n := newNode(t)
 	modest := n.crowd(500)
 	var greedy []*device
@@ -306,7 +306,7 @@ func (n *node) longestSilence(views int) time.Duration {
 }
 
 // A user has been let into a project, and their client gets no patch until the board's new view is ready.
-func TestAGroupThatIsHeldForAViewWaitsBehindLittleOfWhatAnotherUserOpens(t *testing.T) {
+func TestAGroupThatIsPausedForAViewWaitsBehindLittleOfWhatAnotherUserOpens(t *testing.T) {
 	n := noticeBoard(t)
 	n.project(1, 10)
 	held := n.connect(1)
@@ -347,7 +347,7 @@ func TestWhereEveryUserIsInDebtForOpeningCommitsStillArriveAtOnce(t *testing.T) 
 	n.expect("their queries still wait", n.Stats.Waiting > 500, true)
 }
 
-func TestAUserWhoHoldsMuchHasFewCoresForItsLongTasks(t *testing.T) {
+func TestAUserWhoRetainsMuchHasFewCoresForItsLongTasks(t *testing.T) {
 	const views = 6
 	n := noticeBoard(t, func(c *Config) { c.Limits.UserBytes, c.Limits.NodeBytes = 2<<20, 64<<20 })
 	// coresFor hands out slices as to any number of workers, once each of a user's views is part way through.

@@ -38,7 +38,7 @@ func TestADropIsOverdueFromTheEndOfItsGraceUntilItIsSent(t *testing.T) {
 	n.expect("in the end", []any{d.rows(), d.drops.Overdue(n.now())}, []any{0, false})
 }
 
-func TestAHeldGroupDropsItsClosedQueriesOnTime(t *testing.T) {
+func TestAPausedGroupDropsItsClosedQueriesOnTime(t *testing.T) {
 	for name, change := range map[string]func(*row.Schema){
 		"other rules": func(s *row.Schema) {
 			s.Rules = []byte(`{"task": {"read": ["id", "<", 100]}, "tag": {"read": true}}`)
@@ -78,7 +78,7 @@ func TestAHeldGroupDropsItsClosedQueriesOnTime(t *testing.T) {
 	}
 }
 
-func TestAQueryThatAMigrationBreaksLosesItsRowsThoughItsGroupIsHeld(t *testing.T) {
+func TestAQueryThatAMigrationBreaksLosesItsRowsThoughItsGroupIsPaused(t *testing.T) {
 	n := newNode(t)
 	n.sevens()
 	d := n.connect(1)
@@ -176,7 +176,7 @@ func TestAGracePeriodIsCutShortOnlyIfTheUsersBudgetIsFull(t *testing.T) {
 	}
 }
 
-func TestAGroupIsHeldOnlyForAWhile(t *testing.T) {
+func TestAGroupIsPausedOnlyForAWhile(t *testing.T) {
 	for name, c := range map[string]struct {
 		stuck  func(*sched.Fiber) bool
 		notice int // that changes every second

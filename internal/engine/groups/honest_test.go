@@ -253,7 +253,7 @@ func TestTheAdviceInRefusalsOfManyQueriesIsTrue(t *testing.T) {
 }
 
 // Each event makes work for 5,000 users. A bystander's own row changes in the same tick, and then in the next.
-func TestAChangeThatMissesAClientsViewsDoesNotHoldItUp(t *testing.T) {
+func TestAChangeThatMissesAClientsViewsDoesNotStallIt(t *testing.T) {
 	const users = 5000
 	for name, event := range map[string]func(n *node) []row.Op{
 		"a grant to everybody": func(n *node) []row.Op {

@@ -157,7 +157,7 @@ func TestARefusalDoesNotTellAHiddenValue(t *testing.T) {
 	}
 }
 
-func TestSearchingAndSortingHoldNoRowThatTheyPassOver(t *testing.T) {
+func TestSearchingAndSortingRetainNoRowThatTheyPassOver(t *testing.T) {
 	n := withNotes(t)
 	n.project(2, 1)
 	n.insert("note", 5000, func(i int) []int { return []int{i, 0, i} })
@@ -242,7 +242,7 @@ func TestOneCommitIsNotRoutedToEachOfAUsersViewsForEachOfItsChanges(t *testing.T
 }
 
 // The personal part has the same rows as the shared part, so only a look at each row tells how many the query needs.
-func TestCountingAClientsRowsHoldsTheLockForASliceAtATime(t *testing.T) {
+func TestCountingAClientsRowsOwnsTheLockForASliceAtATime(t *testing.T) {
 	const queries, notices = 200, 900
 	n := newNode(t, func(c *Config) { c.Limits.UserBytes = queries / 2 * notices * 80 })
 	n.notices(notices)

@@ -70,7 +70,7 @@ func TestAClosedQueryStaysForItsGracePeriod(t *testing.T) {
 	n.expect("rows of the client and the node, and views", []any{d.rows(), n.stats.Rows, n.stats.Views}, []int{0, 0, 0})
 }
 
-func TestARuleThatDiffersByRowHoldsWithFewMembershipsAndWithMany(t *testing.T) {
+func TestARuleThatDiffersByRowAppliesWithFewMembershipsAndWithMany(t *testing.T) {
 	n := newNode(t)
 	n.insert("task", 200, func(i int) []int { return []int{i, i, i} })
 	d := n.connect(0)

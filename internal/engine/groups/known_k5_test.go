@@ -12,7 +12,7 @@ import (
 
 // One simulated core has the 5,000 clients that a core has in the target. Each has 20 lists of the table whose rule changes,
 // and every answer stays the same. The times are the scheduler's own prices, so this does not depend on the machine.
-func TestAChangeOfRulesHoldsNoClientForASecond(t *testing.T) {
+func TestAChangeOfRulesPausesNoClientForASecond(t *testing.T) {
 	const users, lists = 5000, 20
 	n := newNodeOf(t, openRules, trackerTables())
 	n.insert("task", 10*users, func(i int) []int { return []int{i, i / 10, i} })

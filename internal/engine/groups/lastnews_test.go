@@ -8,7 +8,7 @@ import (
 )
 
 // A client's socket is busy at a commit. A change of rules then holds its group, whose new views take long.
-func TestAHeldGroupGetsTheCommitsFromBeforeTheChangeOfRules(t *testing.T) {
+func TestAPausedGroupGetsTheCommitsFromBeforeTheChangeOfRules(t *testing.T) {
 	n := newNode(t)
 	n.sevens()
 	d := n.connect(1)
@@ -26,7 +26,7 @@ func TestAHeldGroupGetsTheCommitsFromBeforeTheChangeOfRules(t *testing.T) {
 }
 
 // A change of rules follows a commit so closely that the client's view has yet to be repaired. Its new view takes long.
-func TestAHeldGroupGetsACommitThoughItsViewsWereBehind(t *testing.T) {
+func TestAPausedGroupGetsACommitThoughItsViewsWereBehind(t *testing.T) {
 	for name, c := range map[string]struct {
 		repair time.Duration
 		tune   func(*Config)
@@ -76,7 +76,7 @@ func TestAGroupMovesThoughItsOldViewNeverCatchesUp(t *testing.T) {
 
 // The patch that brings the news from before the change also ends an earlier query. So that patch has to look in
 // the other's earlier list, to see whether the client had the new row.
-func TestAHeldGroupGetsANewRowInThePatchThatEndsAnotherQuery(t *testing.T) {
+func TestAPausedGroupGetsANewRowInThePatchThatEndsAnotherQuery(t *testing.T) {
 	const long = 600
 	n := newNode(t, roomForLongLists)
 	n.insert("notice", long, func(i int) []int { return []int{-1 - i, 7} })

@@ -43,7 +43,7 @@ func below(id uint32, p string, mayLoad bool) protocol.Query {
 	return protocol.Query{ID: id, Query: []byte(noticesBelow), Params: query.Values{"p": []byte(p)}, MayLoad: mayLoad}
 }
 
-func TestALargeQueryHoldsUpNoPatchAndIsCompletedAtTheLatestVersion(t *testing.T) {
+func TestALargeQueryStallsNoPatchAndIsCompletedAtTheLatestVersion(t *testing.T) {
 	d, loader := slowDevice(t, below(0, "5000", true), below(1, "10", true))
 	d.expect("the states", [2]protocol.State{d.states[0].State, d.states[1].State}, [2]protocol.State{protocol.Loading, protocol.Complete})
 	d.expect("the rows that are shown and that load", [2]int{d.rows(), loader.rows[0]}, [2]int{10, 990})

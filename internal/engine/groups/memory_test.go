@@ -13,7 +13,7 @@ const (
 	byValue      = `{"from": "notice", "where": ["id", ">", {"param": "p"}], "order": [["value", "desc"]], "limit": 20000}`
 )
 
-func TestWhatAQueryHoldsWhileItIsReadIsCharged(t *testing.T) {
+func TestWhatAQueryRetainsWhileItIsReadIsCharged(t *testing.T) {
 	const slices, rowsRead = 10, 10_000 // at least
 	for name, c := range map[string]struct {
 		query  string
@@ -58,7 +58,7 @@ func TestTheLargeQueriesOfAUsersClientsEndOneAfterAnother(t *testing.T) {
 		[]any{complete >= 5, n.Stats.OverBudget}, []any{true, clients - complete})
 }
 
-func TestAUserWhoHoldsMuchHasFewCoresForItsLargeRepairs(t *testing.T) {
+func TestAUserWhoRetainsMuchHasFewCoresForItsLargeRepairs(t *testing.T) {
 	const limit = 2 << 20
 	n := newNode(t, slowReads(10), func(c *Config) { c.Limits.UserBytes, c.Limits.NodeBytes = limit, 32*limit })
 	d, begun := n.connect(1), map[sched.Job]bool{}

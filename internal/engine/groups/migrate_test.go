@@ -164,7 +164,7 @@ func TestAClientThatStallsGetsNothingByAFormerRule(t *testing.T) {
 	n.expect("its version and rows in the end", []any{d.position.Version, d.rows()}, []any{n.version, 0})
 }
 
-func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
+func TestADroppedColumnPausesOnlyTheGroupsThatNameIt(t *testing.T) {
 	n := newNode(t)
 	n.sevens()
 	n.project(3, 5)
@@ -198,7 +198,7 @@ func TestADroppedColumnHoldsOnlyTheGroupsThatNameIt(t *testing.T) {
 	}
 }
 
-func TestANewRuleHoldsOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *testing.T) {
+func TestANewRulePausesOnlyTheGroupsThatItReachesAndKeepsTheirGracePeriods(t *testing.T) {
 	n := newNode(t)
 	n.sevens()
 	n.project(3, 5)
@@ -393,7 +393,7 @@ func TestAQueryThatWaitedForACommonViewOpensNothingOnATableThatIsGone(t *testing
 }
 
 // A new rule holds every group. One of them then opens a query, so its user is waiting for something.
-func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
+func TestAPausedGroupThatOpensAQueryGoesFirst(t *testing.T) {
 	n := newNode(t)
 	n.project(3, 5)
 	n.notices(300)
@@ -416,7 +416,7 @@ func TestAHeldGroupThatOpensAQueryGoesFirst(t *testing.T) {
 }
 
 // The client's socket is behind, so it still lacks a commit when a new rule holds its group.
-func TestAHeldGroupLosesNoCommitFromBeforeTheMigration(t *testing.T) {
+func TestAPausedGroupLosesNoCommitFromBeforeTheMigration(t *testing.T) {
 	n := newNode(t)
 	n.insert("notice", 3, func(i int) []int { return []int{1 + i, 7} })
 	d := n.connect(1)

@@ -9,7 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/store/storetest"
 )
 
-func TestOnAFullLinkChangesWaitOutTheHoldTogetherButAnswersDoNot(t *testing.T) {
+func TestOnAFullLinkChangesWaitOutTheDelayTogetherButAnswersDoNot(t *testing.T) {
 	n := newNode(t)
 	const hold = 300 * time.Millisecond
 	n.Pacer = pace.New(hold, pace.Load{Link: 1}, 0)
@@ -63,7 +63,7 @@ func (n *node) changeOften(changes int) int64 {
 	return n.Stats.Patches - before
 }
 
-func TestOnlyAClientWithManyChangesIsHeld(t *testing.T) {
+func TestOnlyAClientWithManyChangesIsDelayed(t *testing.T) {
 	n, d := nodeAtWork(t, 1)
 	n.expect("patches after a quiet time", n.changeOften(1), 1)
 	n.changeOften(10)
@@ -80,7 +80,7 @@ func TestOnlyAClientWithManyChangesIsHeld(t *testing.T) {
 	n.expect("patches when it is quiet again", n.changeOften(1), 1)
 }
 
-func TestTheTimeOfARepairCountsTowardsTheHold(t *testing.T) {
+func TestTheTimeOfARepairCountsTowardsTheDelay(t *testing.T) {
 	n, d := nodeAtWork(t, 1)
 	n.changeOften(20)
 	n.wait(busyHold)
@@ -92,7 +92,7 @@ func TestTheTimeOfARepairCountsTowardsTheHold(t *testing.T) {
 	n.expect("current one hold after the commit", d.isCurrent(), true)
 }
 
-func TestABurstIsNotHeldButThoseThatFollowEachOtherAre(t *testing.T) {
+func TestABurstIsNotDelayedButThoseThatFollowEachOtherAre(t *testing.T) {
 	const clients = 4096
 	n, _ := nodeAtWork(t, clients)
 	n.commit(n.op(row.Update, "notice", 0, -1))

@@ -12,7 +12,7 @@ func guessAtAHiddenRow(t *testing.T, guess int, tune ...func(*Config)) (d *devic
 	return d, query
 }
 
-func TestACommonViewCostsTheSameWhateverAnUnreadableRowHolds(t *testing.T) {
+func TestACommonViewCostsTheSameWhateverAnUnreadableRowHas(t *testing.T) {
 	right, _ := guessAtAHiddenRow(t, 42)
 	wrong, _ := guessAtAHiddenRow(t, 43)
 	cost := func(d *device) []int {

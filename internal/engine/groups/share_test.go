@@ -101,7 +101,7 @@ func TestAQueryThatFitsDoesNotWaitForAnEarlierOne(t *testing.T) {
 	n.unstick()
 }
 
-func TestAQueryThatWaitsForItsTurnHoldsUpNothingElse(t *testing.T) {
+func TestAQueryThatWaitsForItsTurnStallsNothingElse(t *testing.T) {
 	n, d, tab := race(t, 600)
 	slow := tab.open(noticesBelow, 700)
 	d.open(noticesBelow, 600)

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
+func TestTheDelayGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	const budget = 100 * time.Millisecond
 	for load, want := range map[Load]time.Duration{
 		{}: 0, {Cores: 0.3}: budget, {Cores: 1}: budget, {Link: 0.3}: budget, {Cores: 1, Link: 1}: budget,
@@ -20,7 +20,7 @@ func TestTheHoldGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 	}
 }
 
-func TestACrowdLengthensTheHoldOnlyWhereThatFreesTime(t *testing.T) {
+func TestACrowdLengthensTheDelayOnlyWhereThatFreesTime(t *testing.T) {
 	for _, c := range []struct {
 		Load
 		patches float64
@@ -75,7 +75,7 @@ func delayedOf(t *testing.T, p Pacer, meanGap time.Duration) float64 {
 	return float64(delayed) / changes
 }
 
-func TestChangesAreHeldOnlyWhereThatMergesMany(t *testing.T) {
+func TestChangesAreDelayedOnlyWhereThatMergesMany(t *testing.T) {
 	atWork := New(DefaultBudget, Load{Cores: 1}, 20_000)
 	for name, c := range map[string]struct {
 		Pacer
@@ -115,7 +115,7 @@ func TestOnlyARareBurstIsDueAtOnceAndNotBesideACrowd(t *testing.T) {
 	}
 }
 
-func TestTheWaitForATickCountsAsPartOfTheHold(t *testing.T) {
+func TestTheWaitForATickCountsAsPartOfTheDelay(t *testing.T) {
 	for covered, want := range map[time.Duration]time.Duration{
 		2 * Beat: DefaultBudget, longestGap + 2*Beat: DefaultBudget - 2*Beat, time.Second: 0,
 	} {

@@ -20,7 +20,7 @@ func versions(table *rows.Table, values ...[]byte) (sets []rows.Set) {
 	return sets
 }
 
-func TestAnEditStartsFromWhatEachClientHoldsAndIsWorkedOutOnce(t *testing.T) {
+func TestAnEditStartsFromWhatEachClientHasAndIsWorkedOutOnce(t *testing.T) {
 	table, text := rows.NewTable(rows.Hasher{}), bytes.Repeat([]byte("token "), 200)
 	defer table.Close()
 	sets := versions(table, text[:20], bytes.ToUpper(bytes.ReplaceAll(text, []byte(" "), nil)), text[:1000], text[:1100], text)

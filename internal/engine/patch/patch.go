@@ -3,7 +3,7 @@
 // A group's replica is the union of some immutable sets of rows, one for each of its views. Nothing is stored for each
 // row: to make a patch, a Maker compares each set that the client was last sent with that view's present set, and then
 // looks for each row that came or went in the group's other sets. The reference counts are thus derived when they are
-// needed, and a client of a shared list of 10,000 rows costs the node four bytes.
+// needed, and a client of a shared list of 10,000 rows costs the node eight bytes.
 //
 // Everything here is a function of its arguments. One goroutine at a time may use a Maker.
 package patch

@@ -257,7 +257,7 @@ func TestAUserWhoHasSpentItsReserveStillHasEqualTurns(t *testing.T) {
 	}
 }
 
-func TestAClientsCostlyTasksDoNotHoldUpItsUsersOtherClient(t *testing.T) {
+func TestAClientsCostlyTasksDoNotStallItsUsersOtherClient(t *testing.T) {
 	c, greedy := newCore(t), newUser()
 	for range 100 {
 		c.add(greedy, Opening, 10*SliceTime)

@@ -2,7 +2,7 @@ package views
 
 import "testing"
 
-func TestAViewKeepsAFewOldResultsWhileItsSubscriberIsHeld(t *testing.T) {
+func TestAViewKeepsAFewOldResultsWhileItsSubscriberIsPaused(t *testing.T) {
 	const commits, mostMeetings = 100, 7
 	f := newFixture(t)
 	_, quick := f.board(1), f.board(2)

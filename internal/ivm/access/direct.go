@@ -26,7 +26,7 @@ func directScan(c *Cover, scans []*scan) *scan {
 // readDirectly is Each by such a scan, for a request without After.
 func (r *Reader) readDirectly(q *Request, s *scan, accept func(store.Stored) bool) Outcome {
 	began, outcome, tally := r.Work, Exhausted, Tally{scan: s}
-	defer func() { r.report(q, []leg{{scan: s}}, 1, r.Work-began, tally) }() // also if the run is abandoned
+	defer func() { r.report(q, []leg{{scan: s}}, 1, r.Work-began, tally) }() // also if the pass is abandoned
 	offer := func(found store.Stored) {
 		if r.passes(s, q.Parent, found.Row) && accept(found) {
 			if tally.Accepted++; tally.Accepted == q.Want {

@@ -25,7 +25,7 @@ type merger struct {
 
 	// Invariant: a stream that has not ended is either waiting or in the heap.
 	streams []stream
-	waiting []*stream // for their next run of rows
+	waiting []*stream // for their next batch of rows
 	heap    []*stream // the one whose row comes first is on top
 	taken   bool      // the top's row has been dealt with
 }
@@ -43,7 +43,7 @@ type stream struct {
 	at      int
 	head    row.Cell     // of the row at that place, in the first column of the order; only while there are several streams
 	ahead   store.Stored // the row that ended it, not yet tested
-	clipped bool         // the run was too long, and rows has only its first part
+	clipped bool         // the batch was too long, and rows has only its first part
 
 	// A stream that is one of several must not read on until it finds a row, since the others may fill the list first. So
 	// it goes back into the heap with a row that has failed, the fence, and reads on only when that comes to the top.
@@ -197,7 +197,7 @@ func (m *merger) before(a, b *stream) bool {
 
 func (m *merger) compare(a, b row.Row) int { return m.source.Table.Compare(m.source.Order, a, b) }
 
-// load gives a stream its next run of rows, or a fence. After a pause it goes on where it was.
+// load gives a stream its next batch of rows, or a fence. After a pause it goes on where it was.
 func (m *merger) load(s *stream, until int) step {
 	for {
 		found := s.ahead

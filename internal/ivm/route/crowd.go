@@ -9,11 +9,11 @@ import (
 )
 
 // crowd is the interval index of a bucket in which many views have one key, and differ by their ranges: the pages of a
-// ladder, or the boxes on a map. The bucket's first registrations are sorted by where their ranges begin, and each run of
-// them has a range that covers all of theirs. A change then looks only into the runs that have its point, and at the
+// ladder, or the boxes on a map. The bucket's first registrations are sorted by where their ranges begin, and each segment of
+// them has a range that covers all of theirs. A change then looks only into the segments that have its point, and at the
 // registrations that have come since.
 //
-// Invariant: a run's range covers that of each live owner in it, but for one whose SetRange has yet to return.
+// Invariant: a segment's range covers that of each live owner in it, but for one whose SetRange has yet to return.
 type crowd struct {
 	segments []Range
 	// regret is how many registrations changes have passed over since the bucket was sorted. Sorting it again waits until

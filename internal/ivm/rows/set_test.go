@@ -174,7 +174,7 @@ func rewrite(table *Table, set Set, id, version int) Set {
 	return next
 }
 
-func TestASmallChangeOfALargeSetCopiesOnePageAndHoldsOneRow(t *testing.T) {
+func TestASmallChangeOfALargeSetCopiesOnePageAndRetainsOneRow(t *testing.T) {
 	table := newTable(t, Hasher{})
 	large := setOf(table, 50_000)
 	next := rewrite(table, large, 7, 1)

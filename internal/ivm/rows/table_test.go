@@ -150,7 +150,7 @@ func TestASweepFreesABoundedNumberOfRows(t *testing.T) {
 	}
 }
 
-func TestABundleHoldsItsSetsAndRowsUntilItIsReleased(t *testing.T) {
+func TestABundleRetainsItsSetsAndRowsUntilItIsReleased(t *testing.T) {
 	table := newTable(t, Hasher{})
 	b := table.NewBundle([]Set{{}, setOf(table, 3)}, []Row{table.Tuple(nil, []byte("key"))}, []byte("state"))
 	table.Sweep()

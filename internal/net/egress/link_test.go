@@ -149,7 +149,7 @@ func TestThroughputIsOfBurstsAlone(t *testing.T) {
 	}
 }
 
-func TestArrivalsAreNotHeldToARateThatHasSunk(t *testing.T) {
+func TestArrivalsAreNotBoundToARateThatHasSunk(t *testing.T) {
 	p := NewLink(firstRate)
 	p.rate = leastRate
 	if frames, used := p.Spare(); frames < firstRate || used > 0 {
