@@ -39,6 +39,7 @@ We first went by the changes alone. That put the lists which 1,667 clients share
 
 **Only a count of rows chose the parallel path.** A batch of 500 rows whose route 1,000 views have was judged pair by pair, while everybody waited. Lowering the count from 1,024 would park views for ticks that take a millisecond.
 So matching starts as before, and after about 20 ms the helpers take over the rest. In that example 36,000 of the 500,000 pairs are judged first.
+Our first version of that lost changes: a view could get two lists for one tick, and kept only the first. We found it by reading, and the random cases had not. `TestAViewTakesInBothTablesOfATickThatIsMatchedInTwoGoes` has it.
 
 ## A round ends with a rest
 

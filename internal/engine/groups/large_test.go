@@ -2,6 +2,7 @@ package groups
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -247,6 +248,33 @@ func TestACommitOfFewRowsThatReachManyViewsIsNotMatchedWhileAllWait(t *testing.T
 	atMost(t, "work before a bystander's patch", n.slowest(bystander), 20*time.Millisecond)
 	n.wait(time.Second)
 	n.expect("the rows that its last change has let in", last.rows(), 1)
+}
+
+// The helpers are done with the tags before they take over the tasks, so each view gets two lists for one tick.
+func TestAViewTakesInBothTablesOfATickThatIsMatchedInTwoGoes(t *testing.T) {
+	const users, tasks, tags = 1000, 100, 1100
+	n := newNodeOf(t, openRules, trackerTables())
+	n.insert("task", tasks, func(i int) []int { return []int{i, 1, -users * int(bit(i == 0))} })
+	var last *device
+	for person := range users {
+		last = n.connect(person)
+		last.open(`{"from": "task", "where": {"and": [["project", "=", 1], {"or": [["rank", "<", {"param": "p"}], ["id", "<", 0]]}]},
+			"related": {"tags": {"from": "tag", "on": {"task": "id"}}}}`, -person)
+	}
+	n.wait(time.Minute)
+	n.version++
+	tick, err := n.store.Apply([]row.Transaction{{Version: n.version, Ops: slices.Concat(
+		n.ops(row.Insert, "tag", tags, func(i int) []int { return []int{tasks * i, 0} }),
+		n.ops(row.Update, "task", tasks-1, func(i int) []int { return []int{1 + i, 1, 1 - 2*users*int(bit(i == tasks-2))} }),
+	)}})
+	n.must(err)
+	n.Stage(tick)
+	for done := false; !done; done = n.Publish() {
+		n.wait(0)
+		n.Views().Match()
+	}
+	n.wait(time.Second)
+	n.expect("its first task, a tag of that, and the task that has come", last.rows(), 3)
 }
 
 // The list has to pass over some notices to find its next row. That takes several slices, and is within what its users may have.

@@ -54,6 +54,9 @@ func (r reach) bulkChanges(changes []store.Change) (bulk []bool) {
 // findOrdinary tells a large tick's ordinary commits from its large ones, by their rows alone. It may have hundreds of the first
 // kind, which have waited beside one of the second, or only those.
 func (t *tick) findOrdinary() {
+	if t.ordinary != nil {
+		return
+	}
 	t.ordinary = make([]bool, len(t.Changes))
 	deletes, ordinary := 0, 0
 	for from, to := 0, 0; from < len(t.Changes); from = to {

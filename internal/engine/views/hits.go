@@ -60,6 +60,8 @@ func (b *backlog) addHit(h hit) {
 		b.hits = append(b.hits, h)
 	} else if i, found := slices.BinarySearchFunc(b.hits, h, compareHits); !found {
 		b.hits = slices.Insert(b.hits, i, h)
+	} else if h.change == listedChanges { // the helpers have taken over the rest of a large tick
+		*b.hits[i].list, b.hits[i].ordinary = append(*b.hits[i].list, *h.list...), b.hits[i].ordinary || h.ordinary
 	}
 }
 

@@ -138,7 +138,7 @@ func (r *largeTicks) takeOver(m *matcher) {
 	if next <= m.reached {
 		return
 	}
-	if m.reached, m.strides = next, m.strides+1; !mostStrides.ExceededBy(m.strides) || len(r.all) >= mostLarge || r.isMatching(t) {
+	if m.reached, m.strides = next, m.strides+1; !mostStrides.ExceededBy(m.strides) || len(r.all) >= mostLarge {
 		return
 	}
 	var routed []*row.Table
