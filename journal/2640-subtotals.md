@@ -59,6 +59,11 @@ Tollgarth at scale 0.5, with 6,667 clients on three node cores and TLS, for 45 s
 | busy cores | 2.63 | 0.66 |
 | misses | 2,917 | 0 |
 
+## Counts that rest
+
+A list with a count for each row kept over 300 bytes of Go's heap for each, frozen or not. But the row that a count or a sum of integers shows is all its state. So such a total now keeps nothing,
+and a repair takes each group that it touches from the view's result (`ivm/resting.go`). Freezing the totals was the first idea, but the views that have many are the busy ones, which stay thawed.
+
 ## When not to divide
 
 Subtotals cost more than a private view if each user reads a tiny part of them. So an aggregate is not divided if every row must name the user, or if it asks for the user's own mark or grant on each single row.

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
@@ -27,6 +28,7 @@ func (p *Plan) planAggregate(n *Node) {
 	n.keepsKeys = len(n.Source.Rest) > 0 && n.Query.Limit != query.NoLimit || slices.ContainsFunc(n.Subqueries, func(sub *Node) bool {
 		return query.NamesKey(sub.Query.On, n.Query.Table) && !sub.isRoutedByConstants()
 	})
+	n.rests = n.mayRest()
 	for i := 0; !n.keepsKeys && i < len(n.below); i++ {
 		q := n.below[i].Query
 		n.below[i].undriven = access.NewSource(q.Table, q.On, conjunction(n.below[i].Source.Tests), nil, p.secret)
@@ -58,7 +60,7 @@ type counter struct {
 func (aggregate) apply(s *stage, changes []*store.Change) {
 	began := s.Work
 	if s.fresh {
-		s.totals = &totals{byWindow: map[uint32]*total{}}
+		s.totals = new(totals)
 	}
 	s.counter = counter{stage: s, node: s.node, totals: s.totals, now: classifier{stage: s}, before: classifier{stage: s}}
 	if !s.fresh && !s.reread {
@@ -78,6 +80,7 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 	if s.fresh || s.reread {
 		s.fillWork = int32(min(s.Work-began, access.All))
 	}
+	s.counter.rest()
 	clear(s.rejudge)
 }
 
@@ -88,7 +91,7 @@ func (k *counter) totalOf(cells row.Row) *total {
 		return nil
 	}
 	k.stage.unsettle(w)
-	return k.totals.byWindow[w.id]
+	return k.totalIn(w)
 }
 
 // takeIn applies the changes of the aggregate's own rows, and those of its subqueries' answers. It may set stage.reread instead.
@@ -178,11 +181,11 @@ func (k *counter) count(t *total, cells row.Row, of class, sign int) bool {
 	g, more := &t.whole, terms{rows: 1, values: 1}
 	if k.node.hasSubtotals() {
 		s.key = q.Aggregate.AppendGroup(row.Row(s.key[:0]).Append(row.Cell(of)), cells)
-		g = t.group(s.key)
+		g = k.groupIn(t, s.key)
 		s.checkSubtotals(k.totals.groups, t.groupBytes)
 	} else if q.Aggregate.Group != nil {
 		s.key = q.Aggregate.AppendGroup(s.key[:0], cells)
-		g = t.group(s.key)
+		g = k.groupIn(t, s.key)
 		s.checkBudget(t.filling, t.fillingBytes)
 	}
 	if q.Aggregate.Function != query.Count {
@@ -212,13 +215,9 @@ func (k *counter) enough() int {
 // settleTotal reads a window if its total does not give the answer, and then shows the groups that have changed.
 func (k *counter) settleTotal(place int) {
 	w := &k.stage.windows[place]
-	t := k.totals.byWindow[w.id]
-	if w.dirty = false; t == nil {
-		t = new(total)
-		k.totals.byWindow[w.id] = t
-	}
-	if w.parents == 0 {
-		t.empty()
+	t := k.totalIn(w)
+	if w.dirty = false; w.parents == 0 {
+		k.empty(t)
 	} else if !w.complete || t.isShort(k.node.Query) {
 		k.readTotal(w, t)
 	}
@@ -235,8 +234,8 @@ func (k *counter) settleTotal(place int) {
 func (k *counter) readTotal(w *window, t *total) {
 	n, enough := k.node, k.enough()
 	t.extremes = max(or(k.stage.env.Tuning.Spare, fewestExtremes), t.rows()/rowsPerExtreme)
+	k.empty(t)
 	t.filling, t.fillingBytes = k.stage.rows, k.stage.bytes
-	t.empty()
 	// A lookup that takes another path begins again, and one that reads a union can give a row twice. The keys tell a
 	// repeat, and where they are not needed later, they are kept only while a union is read.
 	if t.keys = nil; n.keepsKeys {
@@ -267,7 +266,7 @@ func (k *counter) readTotal(w *window, t *total) {
 func (k *counter) showTotal(w *window, t *total) {
 	q := k.node.Query
 	var ofRoom, cellsRoom [96]byte
-	of := q.AppendOf(ofRoom[:0], q.Aggregate.NameIn(k.stage.Args), w.parent.Cells())
+	of := k.appendOf(ofRoom[:0], w)
 	for _, g := range t.touched {
 		g.touched = false
 		var cells row.Row
@@ -275,11 +274,9 @@ func (k *counter) showTotal(w *window, t *total) {
 			k.stage.Work += g.sum.Digits() / digitsPerWork
 		}
 		if g.rows > 0 {
-			joinValues, key := row.Cell(nil), row.Row(raw.Bytes(g.key))
-			if k.node.isSums() {
-				joinValues, key = key.Next()
-			}
-			cells = g.appendCells(row.Row(cellsRoom[:0]).Append(append(row.Cell(of), joinValues...)), q, key)
+			cells = g.appendValues(k.appendKeyCells(cellsRoom[:0], of, raw.Bytes(g.key)), q)
+		} else if invariants.Enabled && g.rows < 0 {
+			panic("ivm: a row has been taken out of a group that it was not in")
 		} else if g != &t.whole {
 			delete(t.groups, g.key)
 			t.groupBytes -= g.size()
@@ -289,6 +286,20 @@ func (k *counter) showTotal(w *window, t *total) {
 		}
 	}
 	t.touched, t.filling, t.fillingBytes = nil, 0, 0
+}
+
+func (k *counter) appendOf(dst row.Row, w *window) row.Row {
+	return k.node.Query.AppendOf(dst, k.node.Query.Aggregate.NameIn(k.stage.Args), w.parent.Cells())
+}
+
+// appendKeyCells adds row.AggregateOf and row.AggregateGroup for the key of a group. It may write past the end of of.
+func (k *counter) appendKeyCells(dst, of, key row.Row) row.Row {
+	if k.node.isSums() {
+		var joinValues row.Cell
+		joinValues, key = key.Next()
+		of = append(of, joinValues...)
+	}
+	return dst.Append(row.Cell(of)).Append(append(row.Cell{}, key...))
 }
 
 // show gives a group another row, or none.

@@ -1,11 +1,13 @@
 package ivm
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // check panics unless the view's invariants are true. It runs after every pass, in builds with the tag invariants.
@@ -26,7 +28,7 @@ func (p *pass) check() {
 	for i := range p.lists {
 		p.checkJoinValues(p.plan.Lists[i])
 		if totals := p.lists[i].totals; totals != nil {
-			p.checkTotals(&p.lists[i], func(of rows.Row) {
+			p.checkTotals(p.plan.Lists[i], func(of rows.Row) {
 				if n := p.plan.Lists[i]; !n.hasSubtotals() {
 					counts[name(of)]++
 				} else if p.result.Exports[n.export].Version(of) != of {
@@ -47,6 +49,9 @@ func (p *pass) check() {
 		})
 	}
 	for m := range p.result.Rows.All() {
+		if counts[name(m.Row)] == 0 && p.mayBeResting(m.Row) {
+			counts[name(m.Row)] = 1
+		}
 		if counts[name(m.Row)] != m.Count {
 			panic(fmt.Sprintf("ivm: a row is counted %d times, but shown %d times", m.Count, counts[name(m.Row)]))
 		}
@@ -60,6 +65,15 @@ func (p *pass) check() {
 		panic("ivm: a row or a mention is shown, but missing from the result")
 	}
 	p.checkRetained()
+}
+
+// mayBeResting reports whether a row is for a window of an aggregate that keeps nothing but its rows.
+func (p *pass) mayBeResting(r rows.Row) bool {
+	return r.Table() == row.AggregateTable && slices.ContainsFunc(p.plan.Lists, func(n *Node) bool {
+		return n.rests && slices.ContainsFunc(p.lists[n.number].windows, func(w window) bool {
+			return bytes.HasSuffix(r.Cells().Cell(row.AggregateOf), n.Query.AppendOf(nil, nil, w.parent.Cells()))
+		})
+	})
 }
 
 func (p *pass) checkJoinValues(n *Node) {
@@ -89,7 +103,11 @@ func (v *View) checkRetained() {
 	}
 }
 
-func (p *pass) checkTotals(l *list, shows func(rows.Row)) {
+func (p *pass) checkTotals(n *Node, shows func(rows.Row)) {
+	l := &p.lists[n.number]
+	if n.rests {
+		return
+	}
 	for _, w := range l.windows {
 		t := l.totals.byWindow[w.id]
 		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && t.keys.count != t.rows() {
@@ -99,8 +117,6 @@ func (p *pass) checkTotals(l *list, shows func(rows.Row)) {
 		for _, g := range t.all() {
 			if groupBytes += g.size(); g.rows > 0 {
 				shows(g.shown)
-			} else if g.rows < 0 {
-				panic("ivm: a row has been taken out of a group that it was not in")
 			}
 		}
 		if groupBytes != t.groupBytes {

@@ -77,6 +77,7 @@ type Node struct {
 	shortcut *permit.Shortcut // of the Source's Rest; may be nil
 
 	keepsKeys bool    // of an aggregate: see planAggregate
+	rests     bool    // of an aggregate or sums: see resting.go
 	tests     []*Node // of sums: one for each test that the subtotals defer
 
 	// Of a subquery:

@@ -49,7 +49,7 @@ func (n *Node) hasSubtotals() bool { return n.Query.Is(query.Subtotals) }
 // addSums plans sums, with a node below them for each test. Only the subqueries of those read the copy.
 func (p *Plan) addSums(q *query.Query) {
 	n := &Node{Query: q, Hidden: true, number: len(p.Lists), Source: access.NewSource(q.Table, nil, query.Always, nil, p.secret)}
-	n.list, p.Lists = n, append(p.Lists, n)
+	n.list, n.rests, p.Lists = n, n.mayRest(), append(p.Lists, n)
 	for _, r := range q.Related {
 		test := &Node{Query: r.Query, Parent: n, Hidden: true, number: -1, list: n}
 		putCheapPartsFirst(r.Query.Where)
@@ -60,11 +60,12 @@ func (p *Plan) addSums(q *query.Query) {
 
 func (sums) apply(s *stage, changes []*store.Change) {
 	if s.fresh {
-		s.totals = &totals{byWindow: map[uint32]*total{0: {extremes: or(s.env.Tuning.Spare, extremesOfSums)}}}
+		s.totals = new(totals)
 		s.windows = append(s.windows, window{parents: 1, complete: true})
 	}
 	s.counter = counter{stage: s, node: s.node, totals: s.totals}
-	k, t, feed := &s.counter, s.totals.byWindow[0], s.node.Query.Feed
+	k, t, feed := &s.counter, s.counter.totalIn(&s.windows[0]), s.node.Query.Feed
+	t.extremes = or(s.env.Tuning.Spare, extremesOfSums)
 	subtotals := s.feeds[feed]
 	if s.in.Feeds != nil {
 		subtotals = s.in.Feeds[feed]
@@ -75,7 +76,7 @@ func (sums) apply(s *stage, changes []*store.Change) {
 	}
 	if anew || t.isShort(s.node.Query) {
 		began := s.Work
-		t.empty()
+		k.empty(t)
 		k.totals.admitted = admitted{}
 		for m := range subtotals.All() {
 			k.replaceSubtotal(t, rows.Row{}, m.Row)
@@ -84,6 +85,7 @@ func (sums) apply(s *stage, changes []*store.Change) {
 	}
 	k.showTotal(&s.windows[0], t)
 	k.totals.resize(t)
+	k.rest()
 }
 
 // altersAccess reports whether a change may alter which classes the user may read.
@@ -93,9 +95,11 @@ func (s *stage) altersAccess(c *store.Change) bool {
 	})
 }
 
+// passedOverPerWork is how many members of a set are looked at in the time that reading a row takes.
+const passedOverPerWork = 8
+
 // replaceSubtotal takes two versions of one subtotal, of which either may be zero.
 func (k *counter) replaceSubtotal(t *total, old, new rows.Row) {
-	const passedOverPerWork = 8
 	s, either := k.stage, old
 	if old.IsZero() {
 		either = new
@@ -115,16 +119,18 @@ func (k *counter) replaceSubtotal(t *total, old, new rows.Row) {
 	}
 	k.totals.admitted.add(print)
 	s.key = append(row.Row(s.key[:0]).Append(of), groupKey...)
-	g := t.group(s.key)
-	k.addSubtotal(t, g, new, 1)
-	k.addSubtotal(t, g, old, -1)
+	g := k.groupIn(t, s.key)
+	if !new.IsZero() {
+		k.add(t, g, k.termsIn(new), 1)
+	}
+	if !old.IsZero() {
+		k.add(t, g, k.termsIn(old), -1)
+	}
 }
 
-func (k *counter) addSubtotal(t *total, g *group, subtotal rows.Row, sign int) {
-	if subtotal.IsZero() {
-		return
-	}
-	cells, function := subtotal.Cells(), k.node.Query.Aggregate.Function
+// termsIn returns what a subtotal or an aggregate's row stands for. It is valid until the next call.
+func (k *counter) termsIn(r rows.Row) terms {
+	cells, function := r.Cells(), k.node.Query.Aggregate.Function
 	more := terms{
 		rows: int(cells.Cell(row.AggregateRows).Int()), values: int(cells.Cell(row.AggregateValues).Int()),
 		value: cells.Cell(row.AggregateValue), kind: row.Numeric,
@@ -135,7 +141,7 @@ func (k *counter) addSubtotal(t *total, g *group, subtotal rows.Row, sign int) {
 			more.value, more.kind = row.Cell(k.stage.piece), row.Int
 		}
 	}
-	k.add(t, g, more, sign)
+	return more
 }
 
 // admitted is a filter of the subtotals that a user may read. It spares the user's view the changes of all others.

@@ -13,7 +13,7 @@ import (
 
 // totals is the state of one aggregate operator in one view.
 type totals struct {
-	byWindow      map[uint32]*total // by window.id
+	byWindow      map[uint32]*total // by window.id; none between passes if the node rests
 	bytes, groups int               // the sums of their sizes, and of their groups
 	mentions      map[string]bool   // in a common view: the tokens that the aggregate has noted
 	admitted      admitted          // of sums
@@ -50,6 +50,7 @@ type total struct {
 	// keys has those of the rows that are counted, if the node keepsKeys.
 	keys    *keySet
 	atLeast bool
+	of      row.Row // the row.AggregateOf of its rows, if the node rests
 
 	extremes int      // how many values each group of a min or a max keeps
 	touched  []*group // by this pass
@@ -85,17 +86,13 @@ type extreme struct {
 	rows  int
 }
 
-func (t *total) group(key []byte) *group {
-	g := t.groups[string(key)]
-	if g == nil {
-		if t.groups == nil {
-			t.groups = map[string]*group{}
-		}
-		g = &group{key: string(key)}
-		t.groups[g.key] = g
-		t.groupBytes += g.size()
-		t.filling, t.fillingBytes = t.filling+1, t.fillingBytes+len(key)
+func (t *total) addGroup(key []byte) *group {
+	if t.groups == nil {
+		t.groups = map[string]*group{}
 	}
+	g := &group{key: string(key)}
+	t.groups[g.key] = g
+	t.groupBytes += g.size()
 	return g
 }
 
@@ -216,8 +213,8 @@ func (g *group) dropExtremes(from, to int) {
 	g.extremes = slices.Delete(g.extremes, from, to)
 }
 
-// appendCells adds the cells that follow row.AggregateOf to the group's row.
-func (g *group) appendCells(dst row.Row, q *query.Query, key row.Row) row.Row {
+// appendValues adds the cells that follow row.AggregateGroup to the group's row.
+func (g *group) appendValues(dst row.Row, q *query.Query) row.Row {
 	count := g.rows
 	if q.Limit != query.NoLimit {
 		count = min(count, q.Limit)
@@ -231,6 +228,6 @@ func (g *group) appendCells(dst row.Row, q *query.Query, key row.Row) row.Row {
 		value = g.extremes[0].value
 	}
 	var room [8]byte
-	dst = dst.Append(append(row.Cell{}, key...)).Append(row.AppendInt(room[:0], int64(count)))
+	dst = dst.Append(row.AppendInt(room[:0], int64(count)))
 	return dst.Append(row.AppendInt(room[:0], int64(g.values))).Append(value)
 }

@@ -176,3 +176,17 @@ func TestAPendingWriteMovesAnAggregateOnceInTheGoClient(t *testing.T) {
 		n.op(row.Delete, "task", 99), n.op(row.Update, "task", 98, 1, 100))
 	n.expect("once they are saved", all(), after)
 }
+
+func TestACountForEachRowOfAListKeepsNoMoreThanAWindow(t *testing.T) {
+	const tasks = 400
+	memory := func(related string) int64 {
+		n := newNode(t)
+		n.project(1, tasks)
+		n.connect(0).openAsSent(ofProject(`"related": {"tags": {"from": "tag", "on": {"task": "id"}`+related+`}}`), 1)
+		n.wait(time.Minute)
+		return n.stats.Memory
+	}
+	rows := memory("")
+	atMost(t, "bytes for counts, beside those for one row each", memory(`, "aggregate": ["count"]`), rows+10*tasks)
+	atMost(t, "and for sums", memory(`, "aggregate": ["sum", "label"]`), rows+10*tasks)
+}

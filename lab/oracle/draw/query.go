@@ -31,7 +31,9 @@ func (g *generator) rules() {
 	for i, t := range g.c.Tables {
 		a := &author{generator: g, subqueries: 3}
 		switch {
-		case g.hasSubtotals() && g.chance(85):
+		case g.hasSubtotals() && len(g.c.Tables) > 1 && i == 0 && g.chance(40):
+			g.c.Rules[t.Name] = true // so that its lists are shared
+		case g.hasSubtotals():
 			g.c.Rules[t.Name] = a.ruleThroughParents(t, 2)
 		case g.hasTokens() && g.chance(60):
 			g.c.Rules[t.Name] = a.ruleWithTokens(t)

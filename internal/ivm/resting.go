@@ -1,0 +1,106 @@
+package ivm
+
+import (
+	"bytes"
+
+	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// The row that a count or a sum of integers shows says all that there is to know of its group. So such a total rests between
+// passes: it keeps nothing, and a pass takes each group that it touches from the view's result. A list of 100 rows with a count
+// for each then costs no more than 100 windows.
+
+// mayRest is false for the groups of a relation, since finding those of one window would take a walk through the whole result.
+func (n *Node) mayRest() bool {
+	q, a := n.Query, n.Query.Aggregate
+	isExact := a.Function == query.Count && q.Limit == query.NoLimit ||
+		(a.Function == query.Sum || a.Function == query.Avg) && q.Table.Type(a.Column).Kind == row.Int
+	return isExact && !n.keepsKeys && !n.hasSubtotals() && (a.Group == nil || n.Parent == nil && len(q.On) == 0)
+}
+
+// hasGroups reports whether a total of the node has groups other than its whole.
+func (n *Node) hasGroups() bool {
+	return n.Query.Aggregate.Group != nil || n.Query.Aggregate.Role != query.Undivided
+}
+
+// totalIn returns the total of a window, which is empty if the window is new.
+func (k *counter) totalIn(w *window) *total {
+	t := k.totals.byWindow[w.id]
+	if t != nil {
+		return t
+	} else if k.totals.byWindow == nil {
+		k.totals.byWindow = map[uint32]*total{}
+	}
+	t = new(total)
+	if k.totals.byWindow[w.id] = t; k.node.rests {
+		t.of = k.appendOf(nil, w)
+		if !k.node.hasGroups() {
+			k.wake(t, &t.whole, k.shownFor(t, nil))
+		}
+	}
+	return t
+}
+
+// groupIn returns one of a total's groups, which is empty if it is new.
+func (k *counter) groupIn(t *total, key []byte) *group {
+	if g := t.groups[string(key)]; g != nil {
+		return g
+	}
+	g := t.addGroup(key)
+	if k.node.rests {
+		k.wake(t, g, k.shownFor(t, key))
+	}
+	if g.shown.IsZero() {
+		t.filling, t.fillingBytes = t.filling+1, t.fillingBytes+len(key)
+	}
+	return g
+}
+
+// shownFor returns the row that the last pass has left for a group, or the zero Row.
+func (k *counter) shownFor(t *total, key row.Row) rows.Row {
+	var cellsRoom, keyRoom [96]byte
+	cells := k.appendKeyCells(cellsRoom[:0], t.of, key)
+	return k.stage.result.Rows.Find(row.AggregateTable, row.Aggregates.AppendKey(keyRoom[:0], cells))
+}
+
+func (k *counter) wake(t *total, g *group, shown rows.Row) {
+	if g.shown = shown; !shown.IsZero() {
+		t.groupBytes -= g.size()
+		g.add(k.node.Query, k.termsIn(shown), 1, 0)
+		t.groupBytes += g.size()
+	}
+}
+
+// empty takes every row out of a total, so that the groups which stay empty will show nothing.
+func (k *counter) empty(t *total) {
+	if k.node.rests && k.node.hasGroups() {
+		k.wakeAll(t)
+	}
+	t.empty()
+}
+
+// wakeAll is for a node's only total.
+func (k *counter) wakeAll(t *total) {
+	k.stage.Spend(k.stage.result.Rows.Len() / passedOverPerWork)
+	for m := range k.stage.result.Rows.All() {
+		if m.Row.Table() != row.AggregateTable {
+			continue
+		}
+		joinValues, isOwn := bytes.CutPrefix(m.Row.Cells().Cell(row.AggregateOf), t.of)
+		key := row.Row(m.Row.Cells().Cell(row.AggregateGroup))
+		if isOwn && k.node.isSums() {
+			k.groupIn(t, append(row.Row(nil).Append(joinValues), key...))
+		} else if isOwn {
+			k.groupIn(t, key)
+		}
+	}
+}
+
+// rest follows each stage.
+func (k *counter) rest() {
+	if k.node.rests {
+		k.totals.byWindow, k.totals.bytes, k.totals.groups = nil, 0, 0
+	}
+}
