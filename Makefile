@@ -58,7 +58,7 @@ GO_TEST = go test -tags invariants -vet off -timeout 30m -count 1
 
 # Packages begin in the order given, so the slow ones are named first.
 # Those whose servers give up on a silent peer within seconds run apart from those that keep every core busy.
-UPSTREAM = -p 2 $(addprefix ./internal/pg/,tail systemtest install snapshot restore cell)
+UPSTREAM = $(addprefix ./internal/pg/,tail systemtest install snapshot restore cell)
 BUSY = /(lab/oracle|internal/(engine|engine/(groups|patch)|ivm|ivm/.*|store))$$
 TIMED = /internal/(changelog|follow|follow/fetch|session/gateway|node|session/record|pg/.*|write.*)$$
 OTHERS = go list ./... | grep -Ev '/(e2e|pg/(tail|systemtest|install|snapshot|restore|cell)|cmd/levada-lab)$$'
@@ -91,7 +91,7 @@ HUGE = ^TestA(Value|Row)ThatIsTooLong
 test-huge: prepare
 	$(TEST_ENV) $(GO_TEST) ./e2e -run '$(HUGE)'
 test-upstream: prepare
-	$(TEST_ENV) $(SHARDED) $(GO_TEST) $(ROOMY) $(UPSTREAM)
+	$(TEST_ENV) $(SHARDED) $(GO_TEST) -p 2 $(ROOMY) $(UPSTREAM)
 test-timed: prepare
 	$(TEST_ENV) $(GO_TEST) $(TIMED_AT_ONCE) ./internal/write ./internal/follow $$($(OTHERS) | grep -E '$(TIMED)')
 
@@ -117,7 +117,7 @@ race-write:
 race-follow:
 	$(RACE_ENV) $(GO_TEST) -race ./internal/follow
 race-upstream:
-	$(RACE_ENV) $(SHARDED) $(GO_TEST) -race $(ROOMY) $(UPSTREAM)
+	$(RACE_ENV) $(SHARDED) $(GO_TEST) -race -p 2 $(ROOMY) $(UPSTREAM)
 race-lab:
 	$(RACE_ENV) $(GO_TEST) -race -parallel 1 ./cmd/levada-lab -run 'ThroughACrash|InEveryScenario'
 
