@@ -30,8 +30,9 @@ Postgres, Levada with the backend, and the clients had three, three and two core
 | 4 s each, without the two changes for results | 0.27, 0.20, 0.19 | 0.31, 0.33, 0.37 |
 | 10 s each, with the other cores busy | 0.26 | 0.33, 0.33 |
 | one client's queue of 10,000, in those runs | 26.7 s | 21.1, 21.4 s |
+| three runs on another, idle machine, from `ac0e5b5a` to `f28feb8e` | 0.44 to 0.46 | 0.50 to 0.55 |
 
-So it misses 0.35 in most runs. Row writes were unchanged: 0.27 to 0.30 of pgbench before, and 0.30 to 0.31 after, with clients that were short of cores.
+So the share depends on the machine: it passes 0.35 on the idle one, and misses it in most runs on the shared one. Row writes were unchanged: 0.27 to 0.30 of pgbench before, and 0.30 to 0.31 after, with clients that were short of cores.
 
 ## Not built
 
