@@ -47,3 +47,10 @@ A node that is a little over its limit takes ticks as fast as their rounds end, 
 If such tasks wait, the next tick now waits for a quarter of the round's time more. Without that, the user of `TestAUserInDebtGoesOnWhileRoundsFillTheNode` has no answer to a query of one row.
 
 A client that waits for bulk repairs also takes all of them out of the backlog at once. It used to be woken for each, which was 10,000 vain looks under the lock.
+
+## What is still open
+
+**N35.** Views that lag stop at round ticks, and a rounder one can come just before the last of a client's views has reached the one before. We tried having a view also stop where others had, if that took it a third or a quarter of its way.
+With 20 costly views, a patch then came after every pass through them, where one pass in three had had none. But the first wait grew from 5.1 s to 5.8, and over 3 to 60 views the longest wait was longer in five of 13 cases. It is not kept.
+
+**K5.** A new read rule is still 2.9 s of work for 100,000 private views on one core ([1042](1042-what-a-migration-reads.md)). What has changed is that such a backlog no longer stalls other clients once it is 3 s old.
