@@ -277,6 +277,20 @@ func TestAViewTakesInBothTablesOfATickThatIsMatchedInTwoGoes(t *testing.T) {
 	n.expect("its first task, a tag of that, and the task that has come", last.rows(), 3)
 }
 
+func TestAQueryIsAnsweredWhileTheTicksOfAnOpenCommitAreMatched(t *testing.T) {
+	n, _ := crowdOfOwnViews(t)
+	d := n.connect(10_000)
+	n.wait(time.Minute)
+	for piece := range 4 {
+		n.advancePartway(n.ops(row.Insert, "notice", 60_000, func(i int) []int { return []int{10_000 + 60_000*piece + i, 0} })...)
+	}
+	n.SetTime(n.now() + time.Second) // in which the copy has had the core
+	d.open(notice, 1)
+	n.runUntil(func() bool { return d.complete() == 1 })
+	n.expect("its rows, and whether matching goes on", []any{d.rows(), n.Views().IsMatching()}, []any{1, true})
+	n.commit()
+}
+
 // The list has to pass over some notices to find its next row. That takes several slices, and is within what its users may have.
 func TestALongRepairDoesNotWaitForTheBulkRepairsOfOthers(t *testing.T) {
 	for _, c := range []struct{ users, passed int }{{1, 150}, {100, 4000}} {

@@ -228,11 +228,17 @@ type helper struct {
 	account      sched.Account
 }
 
-// enqueue puts the next step behind the tasks that wait now, unless the tick's helpers have had less than one core. The work
-// is the node's own, so it runs up no debt.
+// enqueue puts the next step behind the tasks that wait now, unless the commit has ended, so that clients wait for it, and the tick's
+// helpers have had less than one core since. The work is the node's own, so it runs up no debt.
 func (h *helper) enqueue() {
 	h.account, h.payer = sched.Account{}, sched.Client{Account: &h.account}
-	h.registry.queue.Add(&h.task, &h.payer, sched.Upkeep, min(h.registry.queue.Now, h.tick.arrived+h.spent*mostHelpers))
+	q, since := h.registry.queue, h.registry.queue.Now
+	if end := h.tick.end; end != nil {
+		since = min(since, end.arrived+h.spent*mostHelpers)
+	} else {
+		h.spent = 0
+	}
+	q.Add(&h.task, &h.payer, sched.Upkeep, since)
 }
 
 // Start implements sched.Job.
