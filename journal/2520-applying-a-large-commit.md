@@ -12,9 +12,38 @@ An update must find the old row, kill its entry in each index, add one to each, 
 2. **A tick of over 512 ops is spread.** Ranges of ops find their old rows side by side. One goroutine then reduces the ops to one edit for each key, and copies the rows. Then each index of each memtable and run is a job, so it still has one writer and needs no lock.
    The place of the old row is kept from the lookup. Before, it was searched for twice.
 3. **Many new entries are sorted, and merged into the skip list,** each search starting from the last. After step 2, searching from the head was over half of all the time.
-4. **A commit that outgrows its first tick is applied while Postgres still sends it.**
+4. **A commit is applied while Postgres still sends it,** from 2 MiB or 4,096 ops on. That costs a flush, as explained below. So one that may fit a tick starts early only if no flush is under way, and at most once a second: a stream of batches pays little.
+5. **Merges wait for the commit's end,** since it may replace the rows that they copy. They took a fifth of the time.
 
-Updating a million rows with three indexes took 7.3 µs of processor time for each row before, 5.1 µs after step 2, and 3.4 µs after step 3 (`BenchmarkLargeCommit -items 2000000`).
+## Figures
+
+Three cores of a virtual machine whose other cores were busy. The first two columns are three alternating runs of `BenchmarkLargeCommit -items 2000000`, with flushes and merges.
+The last is a tick like the nightly job's on Hawserline's copy, ten times, with nothing else running.
+
+| | µs a row | processor time | Hawserline, ms |
+|---|--:|--:|--:|
+| before | 6.3 to 7.0 | 8.7 to 9.6 | 234 to 457, on a quieter machine |
+| steps 1 and 2 | 2.3 to 2.5 | 5.9 to 6.6 | 106 to 154 |
+| step 3 | 1.8 to 1.9 | 4.5 to 4.7 | 69 to 107 |
+
+A tick of 25 rows took 185 to 202 µs before, and 154 to 192 after step 2. Steps 4 and 5 were not timed alone.
+
+End to end, with the tailer's and the engine's changes ([2500](2500-a-large-commit-is-passed-on-as-it-comes.md), 2542): `lab/ceilings bulk -rows 1000000 -jobs one -decoding-memory 1GB`, three alternating runs with three cores for all of Levada.
+
+| | `ac0e5b5a` | now |
+|---|--:|--:|
+| a bystander's wait, s | 11.1; 10.6; 12.2 | 3.8; 2.4; 2.5 |
+| of that, after the log had the commit | 5.4; 5.0; 6.1 | 0.1; 0.6; 0.3 |
+| a bare reader of the slot | 4.1; 4.4; 1.7 | 1.8; 3.8; 4.7 |
+| the node's peak, MiB; it has 26 when idle | 593; 578; 581 | 249; 303; 305 |
+
+With batches of 1,000 or 10,000 rows, a bystander waited at most 0.1 s. A job that makes 670,000 rows a second in such batches still outruns the pipeline: with three nodes, their tailers and Postgres on eight cores,
+the bystander fell 13 s behind, and heard nothing for 0.9 s. We did not trace that run. Each node takes about 5 µs of processor time for such a row. A fifth of that is merges, which wait only inside a commit, and the next batch is not fetched while one is applied.
+
+In a node with 6,667 clients, the nightly job came in five or six ticks, and the last had ended about 300 ms after the commit. Together they took 205 to 250 ms, since matching and the flush share the three cores. That was one run on a busy machine.
+
+**Memory.** A dead entry keeps 16 bytes, down from 24, for as long as the engine reads the version before the commit. That still grows with the commit, by 48 MB for a million rows with three indexes.
+Inside a commit the memtables get a third of their usual room, which is there to wait out a slow disk.
 
 ## When the rest never comes
 
@@ -39,8 +68,7 @@ The oracle's knob `breaks` undoes commits at random places. The tests of `follow
 ## What was not built
 
 - **Leaving an index's entries alone when its columns are unchanged.** A row lives in exactly one layer, with all its entries, and that is why reads need no tombstones. An entry that stayed would have to point into another layer, through every flush and merge.
-  The flush must write all entries of the new row anyway, so the work would be put off, and not saved. Tokens of unchanged JSON are about a quarter of Hawserline's tick.
-- **Applying a commit of under 16 MiB early.** It would hide most of those 70 ms. But each such commit would begin with a flush, which takes twice as much of the same cores.
+  The flush must write all entries of the new row anyway, so the work would be put off, and not saved. Tokens of unchanged JSON are a quarter to a third of Hawserline's tick, so that is where to begin.
 - **Writing a large tick straight to a run.** No tick waited for a flush in these runs.
 
 ## Wrong guesses
