@@ -42,22 +42,22 @@ Subtotals route "has the tag bug" by the tag alone, for the same effect.
 | Send the shared part and the user's part as two rows, and add them on the device | It would spare the sums. But the split tells which rows are in open projects, which the user may not be allowed to know, and a ban needs a negative part. Not built. |
 | Turn the user's tests into gates, so that sums have no subquery | A gate gives up at 128 values, so a user with many projects would fall back to reading every row. Not built. |
 | Remember each subquery's answer for each join value, in the place of keys | Through a grandparent that is as large as the keys. Not built. |
-| Make the whole rule a gate: "the projects that I may read" | See below. |
+| Make the whole rule a gate: "the projects that I may read" | Tried, in the third column below. Each user's list is another, so the keys go, but the rows are still read and repaired for each. It needs gates of 512 values, and rules that join by the firm too. |
 
 ## Measured
 
-Tollgarth at scale 0.5, with 6,667 clients on three node cores and TLS, for 45 s, on a shared machine. Every answer that was compared with SQL was right.
+Tollgarth at scale 0.5, with 6,667 clients on three node cores and TLS, for 45 s, on a shared machine. Every answer that was compared with SQL was right. Each column is one run, and the gate's had the busiest machine.
 
-| | before | subtotals |
-|---|--:|--:|
-| KB a client | 1,853 | 84 |
-| commit to client, p99, ms | 12,363 | 38 |
-| a large change to its last client, at worst, ms | 36,536 | 269 |
-| the longest wait beside it, ms | 38,477 | 118 |
-| open, p99, ms | over 60,000 | 13 |
-| first load, p99, ms | 38,133 | 28 |
-| busy cores | 2.63 | 0.66 |
-| misses | 2,917 | 0 |
+| | before | subtotals | the rule as a gate |
+|---|--:|--:|--:|
+| KB a client | 1,853 | 84 | 434 |
+| commit to client, p99, ms | 12,363 | 38 | 19,067 |
+| a large change to its last client, at worst, ms | 36,536 | 269 | 55,136 |
+| the longest wait beside it, ms | 38,477 | 118 | 41,448 |
+| open, p99, ms | over 60,000 | 13 | over 60,000 |
+| first load, p99, ms | 38,133 | 28 | 43,425 |
+| busy cores | 2.63 | 0.66 | 2.85 |
+| misses | 2,917 | 0 | 3,254 |
 
 ## Counts that rest
 

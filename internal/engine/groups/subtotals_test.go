@@ -148,3 +148,21 @@ func TestSubtotalsFollowParentsWhoseKeysBeginWithTheTenant(t *testing.T) {
 	atMost(t, "reads", n.readsOf(func() { answers = n.allOpen(50, `{"from": "note", `+ofFirm+`, "aggregate": ["count"]}`) }), 20_000)
 	n.expect("the answer", answers[0](), `[{"count":3000}]`)
 }
+
+func TestTheRowsThatAnybodyMayReadAreKeptOnceInAListWithoutALimit(t *testing.T) {
+	n := firm(t, `{"or": [`+byParent+`, `+isOwner+`]}`, 50, 1000)
+	var devices []*device
+	for person := range 50 {
+		devices = append(devices, n.connect(person))
+		devices[person].open(`{"from": "task", `+ofFirm+`}`, 1)
+	}
+	n.wait(0)
+	n.expect("rows of a member", devices[0].rows(), 600)
+	atMost(t, "rows in views: the open ones twice, and each user's project and own tasks", n.stats.Rows, 2*500+50*(100+50))
+
+	before := n.stats.Repairs
+	n.commit(n.op(row.Update, "task", 0, 1, 0, 0, 3))
+	atMost(t, "repairs for an open task", n.stats.Repairs-before, 3)
+	n.commit(n.op(row.Update, "project", 5, 1, 1))
+	n.expect("rows of a member and of another, once a project has opened", []int{devices[0].rows(), devices[1].rows()}, []int{600, 700})
+}

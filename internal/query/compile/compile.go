@@ -159,7 +159,7 @@ func (c *compilation) given(s *secured, facts []traced.Value) *outcome {
 		return o
 	}
 	q = essential(q)
-	o.own, o.common = c.parts(SharedRows, q), c.common(q)
+	o.own, o.common = c.ownParts(q), c.common(q)
 	return o
 }
 
