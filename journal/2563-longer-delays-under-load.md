@@ -31,3 +31,13 @@ Three nodes ran side by side on the slice, each with three cores and 13,300 clie
 | … and garbage of 100%, with fewer workers woken | 0.95 | 0.9 | 1,450 |
 
 **A wrong guess:** that a tick of 25 ms would make the node call for all its cores each time, and so lose the fifth that one core saves. It did change its cores four times as often as with higher thresholds, but those gained 1%. We left them.
+
+The slice itself ran once with each build, one after the other, for 25 s with every check. That was before the loan, and before a burst was due at once.
+
+| | clients a core | commit: median; p99 | open; first load, p99 | hot row | patches a second | KB a client |
+|---|--:|--:|--:|--:|--:|--:|
+| `cfea3f0c` | 16,500 | 29; 67 | 17; 40 | 86 | 16,300 | 89 |
+| the delay and the ticks | 17,300 | 68; 134 | 16; 36 | 117 | 11,900 | 91 |
+
+**That is 1.05 times, where the bound is 1.15.** Handshakes, hydration and following the log, which neither change touches, took 6 to 14% longer in the second run, so the true gain may be nearer the bound. With the loan a client took 105 KB.
+The rest of the profile is flat: sending 18%, of which a third of the writes are heartbeats; hydration 14%; the engine's queue 11%; patches and the log 9% each. Fewer heartbeats and more shared views are what is left.
