@@ -25,7 +25,7 @@ The rule is gone. A large tick now looks at the sizes of its commits. If most of
 |---|---|
 | More terms, for a row's bytes and for each kind of test | It mends this app. The next has a collation or a pattern that costs more. |
 | Charge the time itself | A user would pay for a pause of the process, and no test by counting would say anything about a real node. |
-| **A meter for each plan,** which raises its prices by the ratio of recent times to recent prices | Chosen. A slice counts as at most four times what was expected. A ratio of up to two is left alone, so ordinary work costs what the simulation says. The simulation has no clock for it, and repeats exactly. |
+| **A meter for each plan,** which raises its prices by the ratio of recent times to recent prices | Chosen. A slice counts as at most four times what was expected. A ratio of up to two is left alone, so ordinary work costs what the simulation says. Prices rise at most eightfold, since all users of a plan share its meter. The simulation has no clock for it, and repeats exactly. |
 
 **A backlog could fall due all at once.** It is spread out by the mean cost of its class, and over at most 3 s. One that is dearer or longer overtakes the clock, and then every later task waits for its end.
 Bulk work that is due may now take half of the cores, by what it has cost, and the rest is spread out again. In `TestOrdinaryWorkDoesNotWaitForABacklogThatIsOverdue`, a task waits under 12 ms beside seconds of it.
@@ -50,7 +50,7 @@ A client that waits for bulk repairs also takes all of them out of the backlog a
 
 ## What it gained
 
-These are single runs of Hawserline with 6,667 clients, each of about 40 s and two jobs. The lab had eight cores of a shared machine, of which the node had three. Waits are in ms, and no answer that was checked was wrong.
+These are single runs of Hawserline with 6,667 clients, each of about 40 s and two jobs. The lab had eight cores of a shared machine, of which the node had three. Waits are in ms, and no answer was wrong among the few that were compared with SQL.
 The log and the copy became faster in the same hours ([2500](2500-a-large-commit-is-passed-on-as-it-comes.md)), so the rows do not part this work from theirs. Only the tests above show each change by itself.
 
 | build | commit, p99 | the job's last client | a bystander |

@@ -17,7 +17,8 @@ const (
 	// The sums are of about so many slices.
 	meterMemory = 16
 
-	atPar, mostRate rate = 16, 64 * 16
+	// All users of a plan share its meter, so mostRate bounds what one user's slow values can add to the others' prices.
+	atPar, mostRate rate = 16, 8 * 16
 )
 
 // rate is what prices are multiplied by, in sixteenths.

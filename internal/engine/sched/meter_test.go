@@ -33,6 +33,7 @@ func TestAMeterCorrectsOnlyAPriceThatIsAlwaysFarTooLow(t *testing.T) {
 		"less than its price":  {usually: price / 4, least: price, most: price},
 		"within the tolerance": {usually: price * tolerance, least: price, most: price},
 		"16 times its price":   {usually: 16 * price, least: 7 * price, most: 8 * price},
+		"100 times its price":  {usually: 100 * price, least: 8 * price, most: 8 * price},
 		"with one long pause":  {usually: price, once: time.Minute, least: price, most: price},
 		"without a real clock": {usually: 16 * price, least: price, most: price, simulated: true},
 	} {
