@@ -16,7 +16,7 @@ The listed rows keep their evidence, so the device can still judge and sort them
 |---|---|---|
 | a negated `exists` | its witnesses | a witness against each row passed over |
 | a many-to-many relation | its junction rows | the same, if it has such a filter |
-| an order by a to-one relation (not built) | the related row | the related row of every other candidate, which would sort as NULL without it |
+| [an order by a to-one relation](2622-an-order-by-a-relation.md) | the related row | the related row of every other candidate, which would sort as NULL without it |
 | an order, filter or limit by an aggregate (not built) | its aggregate's row | the aggregate of every other candidate, which would count as 0 |
 
 **The client asks in the query,** with `"assert": true` on each list. It does so for a list that has an end, and a junction or a negated `exists`. An older client does not ask, and gets the evidence as before.

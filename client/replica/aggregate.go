@@ -45,7 +45,7 @@ func (e *evaluation) aggregate(q *query.Query, parent row.Row) []Row {
 			rows = append(rows, Row{query: answer, data: row.Row(group).Append(t.result(q))})
 		}
 	}
-	sortRows(answer, rows)
+	e.replica.sortRows(answer, rows)
 	return rows
 }
 

@@ -105,8 +105,7 @@ func (r *Replica) relist(of *Query, before []Row) []Row {
 	if rows = r.first(q, rows); len(before) != q.Limit {
 		return rows
 	}
-	order := row.Index{Table: q.Table, Order: q.Order}
-	end := func(full []Row) []byte { return order.AppendSortKey(nil, full[q.Limit-1].data) }
+	end := func(full []Row) []byte { return r.appendSortKey(nil, q, full[q.Limit-1].data) }
 	if len(rows) < q.Limit || bytes.Compare(end(rows), end(before)) > 0 {
 		return r.list(of, q, row.Row(nil))
 	}
@@ -192,7 +191,7 @@ func (r *Replica) isListed(q *query.Query, data row.Row) bool {
 // first returns those of some matching rows that are within the query's limit, each once and in order.
 func (r *Replica) first(q *query.Query, rows []Row) []Row {
 	if len(rows) > 1 {
-		sortRows(q, rows)
+		r.sortRows(q, rows)
 		rows = slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.data, b.data) })
 	}
 	if q.Limit != query.NoLimit && len(rows) > q.Limit {
@@ -205,16 +204,15 @@ func (r *Replica) first(q *query.Query, rows []Row) []Row {
 }
 
 // sortRows goes by sort keys, since each comparison of two rows would have to find their cells anew.
-func sortRows(q *query.Query, rows []Row) {
+func (r *Replica) sortRows(q *query.Query, rows []Row) {
 	type keyed struct {
 		key  []byte
 		data row.Row
 	}
-	order := row.Index{Table: q.Table, Order: q.Order}
 	sorted, keys := make([]keyed, len(rows)), make([]byte, 0, 24*len(rows))
 	for i, shown := range rows {
 		start := len(keys)
-		keys = order.AppendSortKey(keys, shown.data)
+		keys = r.appendSortKey(keys, q, shown.data)
 		sorted[i] = keyed{keys[start:], shown.data}
 	}
 	slices.SortFunc(sorted, func(a, b keyed) int { return bytes.Compare(a.key, b.key) })
@@ -223,9 +221,33 @@ func sortRows(q *query.Query, rows []Row) {
 	}
 }
 
+// appendSortKey adds bytes that are in q's order.
+func (r *Replica) appendSortKey(dst []byte, q *query.Query, data row.Row) []byte {
+	if q.Ranking != nil {
+		return q.Ranking.AppendSortKey(dst, r.rankOf(q, data))
+	}
+	return (&row.Index{Table: q.Table, Order: q.Order}).AppendSortKey(dst, data)
+}
+
+// rankOf returns a row's values in an order that has columns of relations.
+func (r *Replica) rankOf(q *query.Query, data row.Row) row.Row {
+	return q.Ranking.AppendRank(nil, func(subquery int) row.Row {
+		for _, c := range filtersOf(q.Where) {
+			if c.Op == query.Lookup && c.Column == subquery {
+				if found := r.joined(c.Query, data); len(found) > 0 && sees(c.Query, found[0]) {
+					return found[0]
+				}
+				return nil
+			}
+		}
+		return data
+	})
+}
+
 // matches reports whether a row passes a query's condition. Without a family that the query needs, it does not.
 func (r *Replica) matches(q *query.Query, data row.Row) bool {
-	return sees(q, data) && r.holds(q.Where, q.Table, data)
+	return sees(q, data) && r.holds(q.Where, q.Table, data) &&
+		(q.Ranking == nil || q.Ranking.Bounds.Test(q.Ranking.Table, r.rankOf(q, data)))
 }
 
 func sees(q *query.Query, data row.Row) bool {
@@ -241,6 +263,8 @@ func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 	case query.Exists, query.NotExists:
 		found := slices.ContainsFunc(r.joined(c.Query, data), func(child row.Row) bool { return r.matches(c.Query, child) })
 		return found == (c.Op == query.Exists)
+	case query.Lookup:
+		return true
 	}
 	return c.Test(t, data)
 }
@@ -293,7 +317,7 @@ func readsBelow(q *query.Query, t touch) bool {
 }
 
 func subqueryReads(c *query.Cond, t touch) bool {
-	if c.Op == query.Exists || c.Op == query.NotExists {
+	if c.Query != nil {
 		return reads(c.Query, t)
 	}
 	return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return subqueryReads(part, t) })
@@ -306,7 +330,7 @@ func possible(c *query.Cond, t *row.Table, data row.Row) bool {
 		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !possible(part, t, data) })
 	case query.Or:
 		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return possible(part, t, data) })
-	case query.Exists, query.NotExists:
+	case query.Exists, query.NotExists, query.Lookup:
 		return true
 	}
 	return c.Test(t, data)

@@ -16,13 +16,13 @@ import (
 type survey struct {
 	of     *Query
 	in     *Replica
-	ends   map[aggregateOf]row.Row             // the lists that it has sent, each with its last row if it is full
+	ends   map[aggregateOf][]byte              // the lists that it has sent, each with the sort key of its last row if it is full
 	denied map[*query.Query]map[string]row.Row // by their keys
 }
 
 func (r *Replica) survey(of *Query) *survey {
 	if in := r.withoutPending(); of.surveyed == nil || of.surveyed.in != in {
-		of.surveyed = &survey{of, in, map[aggregateOf]row.Row{}, map[*query.Query]map[string]row.Row{}}
+		of.surveyed = &survey{of, in, map[aggregateOf][]byte{}, map[*query.Query]map[string]row.Row{}}
 		of.surveyed.visit(of.root, nil)
 	}
 	return of.surveyed
@@ -35,17 +35,17 @@ func (s *survey) visit(q *query.Query, parent row.Row) {
 		return
 	}
 	listed, parents := q, []row.Row{parent}
-	if q.IsRanked() {
+	if q.IsRankedJunction() {
 		listed, parents = q.Related[0].Query, s.in.joined(q, parent)
 	}
 	rows := s.in.list(s.of, listed, parents...)
-	if s.ends[list] = nil; len(rows) > 0 && len(rows) == listed.Limit && (q.IsRanked() || !isSingle(q)) {
-		s.ends[list] = rows[len(rows)-1].data
+	if s.ends[list] = nil; len(rows) > 0 && len(rows) == listed.Limit && (q.IsRankedJunction() || !isSingle(q)) {
+		s.ends[list] = s.in.appendSortKey(nil, listed, rows[len(rows)-1].data)
 	}
 	s.deny(listed, parents, s.ends[list])
-	if q.IsRanked() {
+	if q.IsRankedJunction() {
 		for _, junction := range parents {
-			if first := s.in.list(s.of, listed, junction); len(first) > 0 && isWithin(listed, first[0].data, s.ends[list]) {
+			if first := s.in.list(s.of, listed, junction); len(first) > 0 && s.in.isWithin(listed, first[0].data, s.ends[list]) {
 				s.visit(listed, junction)
 			}
 		}
@@ -58,7 +58,7 @@ func (s *survey) visit(q *query.Query, parent row.Row) {
 	}
 }
 
-func (s *survey) deny(q *query.Query, parents []row.Row, end row.Row) {
+func (s *survey) deny(q *query.Query, parents []row.Row, end []byte) {
 	if !s.in.isAsserted(s.of, q) {
 		return
 	} else if s.denied[q] == nil {
@@ -66,7 +66,7 @@ func (s *survey) deny(q *query.Query, parents []row.Row, end row.Row) {
 	}
 	for _, parent := range parents {
 		for _, data := range s.in.joined(q, parent) {
-			if isWithin(q, data, end) && s.in.matches(q, data) && !s.in.asserts(q, data) {
+			if s.in.matches(q, data) && s.in.isWithin(q, data, end) && !s.in.asserts(q, data) {
 				s.denied[q][string(q.Table.AppendKey(nil, data))] = data
 			}
 		}
@@ -74,8 +74,8 @@ func (s *survey) deny(q *query.Query, parents []row.Row, end row.Row) {
 }
 
 // isWithin reports whether a row does not come after the end of a list, which is nil unless the list is full.
-func isWithin(q *query.Query, data, end row.Row) bool {
-	return end == nil || q.Table.Compare(q.Order, data, end) <= 0
+func (r *Replica) isWithin(q *query.Query, data row.Row, end []byte) bool {
+	return end == nil || bytes.Compare(r.appendSortKey(nil, q, data), end) <= 0
 }
 
 // isAsserted reports whether the node has asserted q, which is a part of a query. It sends nothing for a list without rows.
@@ -112,7 +112,8 @@ func (r *Replica) exclusion(of *Query, q *query.Query) func(data row.Row) bool {
 	}
 }
 
-// asksOtherwise reports whether two versions of a row differ in a column of those parts of q's condition that have subqueries.
+// asksOtherwise reports whether two versions of a row differ in a column of those parts of q's condition that have subqueries,
+// or of an order that has those.
 func asksOtherwise(q *query.Query, a, b row.Row) bool {
 	if bytes.Equal(a, b) {
 		return false
@@ -121,7 +122,8 @@ func asksOtherwise(q *query.Query, a, b row.Row) bool {
 	joinsBy := func(sub *query.Query) bool {
 		return slices.ContainsFunc(sub.On, func(join query.Join) bool { return slices.Contains(changed, join.Parent) })
 	}
-	return slices.ContainsFunc(filtersOf(q.Where), func(c *query.Cond) bool {
+	sortsBy := func(s row.Sort) bool { return slices.Contains(changed, s.Column) }
+	return q.Ranking != nil && slices.ContainsFunc(q.Order, sortsBy) || slices.ContainsFunc(filtersOf(q.Where), func(c *query.Cond) bool {
 		return !c.Local() && (tests(c, changed) || slices.ContainsFunc(subqueriesOf(c), joinsBy))
 	})
 }
@@ -132,22 +134,22 @@ func (e *reach) junctionWasSent(q *query.Query, parent row.Row, gains []row.Row)
 	r, before := e.replica, e.replica.survey(e.query)
 	beyond, rows := r.shown(e.query, q, parent)
 	end, sent := before.ends[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
-	var last row.Row
+	var last []byte
 	if len(rows) > 0 && len(rows) == beyond.Limit {
-		last = rows[len(rows)-1].data
+		last = r.appendSortKey(nil, beyond, rows[len(rows)-1].data)
 	}
-	if !sent || end != nil && (last == nil || !isWithin(beyond, last, end)) {
+	if !sent || end != nil && (last == nil || bytes.Compare(last, end) > 0) {
 		return false
 	}
 	back := joinedTo(q, beyond)
 	return !slices.ContainsFunc(gains, func(like row.Row) bool {
 		now, was := r.find(beyond.Table, like), before.in.find(beyond.Table, like)
 		switch {
-		case now == nil || !possible(beyond.Where, beyond.Table, now) || !isWithin(beyond, now, last):
+		case now == nil || !possible(beyond.Where, beyond.Table, now) || !r.isWithin(beyond, now, last):
 			return false
 		case slices.ContainsFunc(r.joined(back, now), func(junction row.Row) bool { return mayJoin(q, unknown{data: junction}, parent) }):
 			return false
-		case was != nil && bytes.Equal(back.AppendOf(nil, nil, was), back.AppendOf(nil, nil, now)) && isWithin(beyond, was, end) &&
+		case was != nil && bytes.Equal(back.AppendOf(nil, nil, was), back.AppendOf(nil, nil, now)) && r.isWithin(beyond, was, end) &&
 			before.in.matches(beyond, was) && e.isCertain(before.in, beyond, was): // the node would have sent the link
 			return false
 		}

@@ -28,7 +28,7 @@ func filtersOf(c *query.Cond) []*query.Cond {
 }
 
 func existsIn(c *query.Cond) (all []*query.Cond) {
-	if c.Op == query.Exists || c.Op == query.NotExists {
+	if c.Query != nil {
 		return []*query.Cond{c}
 	}
 	for _, part := range c.Parts {
@@ -47,9 +47,9 @@ func subqueriesOf(c *query.Cond) (all []*query.Query) {
 // hasAllOf reports whether a query has every row of a subquery, their joins and its limit aside.
 func hasAllOf(q, sub *query.Query) bool {
 	narrows := func(a *query.Cond) bool {
-		return !slices.ContainsFunc(filtersOf(sub.Where), func(b *query.Cond) bool { return reflect.DeepEqual(a, b) })
+		return a.Op != query.Lookup && !slices.ContainsFunc(filtersOf(sub.Where), func(b *query.Cond) bool { return reflect.DeepEqual(a, b) })
 	}
-	return q.Table == sub.Table && q.Aggregate == nil && sub.Needs()&^q.Needs() == 0 &&
+	return q.Table == sub.Table && q.Aggregate == nil && (q.Ranking == nil || !q.IsBounded()) && sub.Needs()&^q.Needs() == 0 &&
 		!slices.ContainsFunc(filtersOf(q.Where), narrows)
 }
 
@@ -64,7 +64,7 @@ func (e *evaluation) coverageOf(parent *row.Table, sub *query.Query) coverage {
 		q := other.root
 		c.all = c.all || q.Limit == query.NoLimit && hasAllOf(q, sub)
 		shows := slices.ContainsFunc(q.Related, func(child query.Related) bool {
-			return child.Query.Limit == query.NoLimit && !child.Query.IsRanked() && covers(child.Query)
+			return child.Query.Limit == query.NoLimit && !child.Query.IsRankedJunction() && covers(child.Query)
 		})
 		denies := slices.ContainsFunc(filtersOf(q.Where), func(f *query.Cond) bool { return f.Op == query.NotExists && covers(f.Query) })
 		if q.Table == parent && q.Aggregate == nil && (shows || denies) {

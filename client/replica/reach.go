@@ -48,7 +48,7 @@ func (e *reach) exceeds(above, q *query.Query, parents []row.Row, moved bool) bo
 	}
 	loses := q.Limit != query.NoLimit && (len(turned) > 0 || slices.ContainsFunc(e.shifts[q], func(s shift) bool { return s.before != nil }))
 	wasSent := e.wasSent
-	if q.IsRanked() {
+	if q.IsRankedJunction() {
 		beyond := q.Related[0].Query
 		gains, known := e.turned(beyond, false)
 		if !known {
@@ -117,7 +117,7 @@ func (e *reach) turned(q *query.Query, inTotal bool) (rows []row.Row, known bool
 			return nil, false
 		}
 		back := joinedTo(q, sub)
-		gains := rowsIn(e.shifts[sub], inTotal || c.Op == query.NotExists, inTotal || c.Op == query.Exists)
+		gains := rowsIn(e.shifts[sub], inTotal || c.Op != query.Exists, inTotal || c.Op != query.NotExists)
 		for _, child := range slices.Concat(deeper, gains) {
 			if possible(sub.Where, sub.Table, child) && !e.holdsAllChildren(sub.Table, back, child) {
 				return nil, false
@@ -147,7 +147,7 @@ func joinedTo(q, sub *query.Query) *query.Query {
 // wasSent reports whether the node has sent q's list for a parent, as far as these rows go.
 func (e *reach) wasSent(q *query.Query, parent row.Row, rows []Row) bool {
 	end, sent := e.replica.survey(e.query).ends[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
-	return sent && (end == nil || len(rows) == q.Limit && isWithin(q, rows[q.Limit-1].data, end))
+	return sent && (end == nil || len(rows) == q.Limit && e.replica.isWithin(q, rows[q.Limit-1].data, end))
 }
 
 // isSingle reports whether q's join and its tests fix the whole key.

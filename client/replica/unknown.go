@@ -216,7 +216,7 @@ func dependsOn(q *query.Query, columns []int) bool {
 // tests reports whether a condition reads any of these columns of its own row.
 func tests(c *query.Cond, columns []int) bool {
 	switch c.Op {
-	case query.True, query.False, query.Exists, query.NotExists:
+	case query.True, query.False, query.Exists, query.NotExists, query.Lookup:
 		return false
 	case query.And, query.Or:
 		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return tests(part, columns) })

@@ -109,3 +109,19 @@ func TestAListThatComparesColumnsCostsItsChanges(t *testing.T) {
 		},
 	}.check(t)
 }
+
+func TestAListInTheOrderOfARelationCostsItsAnswer(t *testing.T) {
+	costs{
+		schema: "customer: id* score\njob: id* customer\nindex job: customer\n", sent: 3 * 20,
+		query: `{"from": "job", "order": [["of.score", "asc"]], "limit": 20, "assert": true,
+			"related": {"of": {"from": "customer", "on": {"id": "customer"}}}}`,
+		rows: func(i, _ int) string { return fmt.Sprintf("insert customer %d %[1]d\ninsert job %[1]d %[1]d\n", i) },
+		changes: func(size int, commit func(string, ...any)) {
+			for i := range 450 {
+				commit("delete job %d", 2*i)                         // the first leaves
+				commit("update customer %d %d", 2*i+1, 2*size)       // so does the next
+				commit("update customer %d %d", size-1-i, 2*size+10) // a row moves far beyond the end
+			}
+		},
+	}.check(t)
+}

@@ -91,7 +91,9 @@ func (j *judge) assert(q *query.Query, cells row.Row) rows.Row {
 }
 
 func (j *judge) appendCopies(evidence []rows.Row, w witness) []rows.Row {
-	if w.copies == nil {
+	if w.node.Hidden { // it only gives a rank
+		return evidence
+	} else if w.copies == nil {
 		return j.pass.appendWitness(evidence, w.node, w.stored)
 	}
 	if *w.copies == nil {
@@ -110,6 +112,9 @@ func (j *judge) decide(n *Node, c *query.Cond, cells row.Row) bool {
 		return j.decideParts(n, c.Parts, c.Op == query.Or, cells)
 	case query.Exists, query.NotExists:
 		return j.lookUp(j.pass.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
+	case query.Lookup:
+		j.lookUp(j.pass.plan.subqueries[c.Subquery()], cells)
+		return true
 	case query.Mention, query.NotMention:
 		return j.mention(n, c, cells)
 	}
@@ -181,7 +186,7 @@ func (j *judge) search(n *Node, parent row.Row) bool {
 		if !j.decideParts(n, n.Source.Rest, false, found.Row) {
 			return false // its evidence stays, and is needed if no other row passes
 		}
-		if j.dropEvidence(start, mark); !n.Hidden || n.Ranks {
+		if j.dropEvidence(start, mark); !n.Hidden || n.Ranks > 0 {
 			j.evidence = append(j.evidence, witness{node: n, stored: found})
 		} else { // any row will do, so it does not matter for whom an earlier one would have passed
 			j.keepMentions(firstMention, mentioned)
@@ -214,10 +219,10 @@ func (e exists) apply(s *stage, changes []*store.Change) {
 				continue
 			}
 			if had {
-				reversal{stage: s, until: until, admits: n.negated, expels: !n.negated}.follow(n, c.Old.Row)
+				reversal{stage: s, until: until, admits: n.negated || n.bothWays, expels: !n.negated || n.bothWays}.follow(n, c.Old.Row)
 			}
 			if has {
-				reversal{stage: s, until: until, adds: true, admits: !n.negated, expels: n.negated}.follow(n, c.New.Row)
+				reversal{stage: s, until: until, adds: true, admits: !n.negated || n.bothWays, expels: n.negated || n.bothWays}.follow(n, c.New.Row)
 			}
 		}
 	}

@@ -444,7 +444,7 @@ var (
 
 // earnsSpares reports whether a list has a filter or an order that no index can serve, so that a refill may pass over many rows.
 func earnsSpares(q *query.Query) bool {
-	return q.Assertion != nil || q.Rank != nil || q.Where.Anywhere(func(c *query.Cond) bool { return c.Op == query.Compare })
+	return q.Assertion != nil || q.Ranking != nil || q.Where.Anywhere(func(c *query.Cond) bool { return c.Op == query.Compare })
 }
 
 // earn lets a window keep further spare rows for the work of a refill. Its rows may lie far apart, as the few old jobs that have

@@ -59,8 +59,8 @@ type Node struct {
 	Subqueries, Related []*Node
 	// Hidden says that its rows only serve a read rule or an aggregate, and are never sent.
 	Hidden bool
-	// Ranks says that it is the subquery whose rows give a ranked list its order.
-	Ranks bool
+	// Ranks is its number among the subqueries whose rows give a list its order (query.Ranking), or 0.
+	Ranks int
 
 	number  int           // in Plan.Lists, or -1 for a subquery
 	list    *Node         // the node itself, or the list whose condition this subquery is part of
@@ -85,6 +85,7 @@ type Node struct {
 	reverse        *access.Source // the parent's rows that one of its rows joins to
 	reverseInOrder *access.Source // the same in the parent's order, if that is a root with a limit and they can be many
 	seenInEntries  bool           // they can be many, and the parent is a list whose entries have the join's columns
+	bothWays       bool           // it is a Lookup, or lies under one, so any change of it may move a row of the list either way
 	negated        bool           // it lies under an odd number of negations, its own included
 
 	routing
@@ -145,6 +146,7 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	n.earns = earnsSpares(q)
 	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
+	n.reads = n.reads.With(n.ownRankColumns()...)
 	if p.Kind == compile.ValueSet {
 		n.reads = n.reads.With(p.gather)
 	}
@@ -214,8 +216,8 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 	}
 	q := c.Query
 	n := &Node{Query: q, Parent: parent, Hidden: parent.Hidden || c.Rule, number: -1, list: parent.list}
-	n.Ranks = parent.isRanked() && !c.Rule
-	n.Hidden = n.Hidden || n.Ranks
+	n.Ranks, n.bothWays = c.Column, parent.bothWays || c.Op == query.Lookup
+	n.Hidden = n.Hidden || n.Ranks > 0 && c.Op == query.Exists // what lies beyond a junction is sent by its own list
 	n.negated = parent.negated != (c.Op == query.NotExists)
 	parent.Subqueries, n.list.below = append(parent.Subqueries, n), append(n.list.below, n)
 	for len(p.subqueries) <= c.Subquery() {
@@ -227,9 +229,12 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 		p.planReversal(n)
 	}
 	switch {
-	case n.Ranks:
-		p.addNode(n, parent.Query.Rank)
-		n.reads = n.reads.WithOrder(parent.Query.Rank)
+	case c.Op == query.Lookup: // which has one row at most
+		p.addNode(n, nil)
+		n.reads = n.reads.WithOrder(q.Order)
+	case n.Ranks > 0:
+		p.addNode(n, q.Order)
+		n.reads = n.reads.WithOrder(q.Order)
 	case n.Hidden:
 		p.addNode(n, nil)
 	default:

@@ -6,22 +6,30 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
-	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 )
 
-// A ranked list is in an order that none of its table's indexes can have: that of the rows which one of its subqueries finds.
-// The junction of a many-to-many relation with a limit is one, and its subquery is the far side (query.Query.Ranked). The exists
-// operator tells it when a row's rank may have changed, just as when the row may have come or gone.
+// A ranked list is in an order that none of its table's indexes can have, since it goes by the rows that some subqueries find
+// (query.Ranking). A list that is ordered by a relation is one. So is the junction of a many-to-many relation with a limit. The
+// exists operator tells it when a row's rank may have changed, just as when the row may have come or gone.
 //
-// An entry is a tuple with the row's cells. The key of that tuple has two cells: the rank, which is the sort key of the row
-// found, and the sort key of the row's own key. What clients are sent of the row is the entry's evidence. Rows of one rank lead
-// to the same row, so they count once towards the limit, and a window has all of them or none.
+// An entry is a tuple with the row's cells. The key of that tuple has two cells: the sort keys of its rank and of the row's
+// own key. What clients are sent of the row is among the entry's evidence. Only a junction's rows can have one rank. They then lead to
+// the same row, so they count once towards the limit, and a window has all of them or none.
 //
 // A refill has to read all of a window's rows. It pays for that with further spare rows (see stage.earn).
 
-func (n *Node) isRanked() bool { return n.Query.Rank != nil }
+func (n *Node) isRanked() bool { return n.Query.Ranking != nil }
+
+func (n *Node) ownRankColumns() (columns []int) {
+	for i := 0; n.isRanked() && i < len(n.Query.Ranking.Sources); i++ {
+		if source := n.Query.Ranking.Sources[i]; source.Subquery == 0 {
+			columns = append(columns, source.Column)
+		}
+	}
+	return columns
+}
 
 func rankIn(e entry) []byte { return e.row.KeyCells().Cell(0) }
 
@@ -35,30 +43,41 @@ type ranked struct {
 	stored store.Stored
 }
 
-// rank decides the subqueries of a row that passes the node's own tests. The result has no key if the row fails.
-func (s *stage) rank(found store.Stored) (r ranked) {
-	n, j := s.node, &s.judge
-	if j.decideParts(n, n.Source.Rest, false, found.Row) {
-		far := j.evidence[0] // no other subquery leaves any
-		order := row.Index{Table: far.node.Query.Table, Order: n.Query.Rank}
-		s.key = order.AppendSortKey(s.key[:0], far.stored.Row)
-		end := len(s.key)
-		s.key = n.Query.Table.Indexes[0].AppendSortKey(s.key, found.Row)
-		r = ranked{make(row.Row, 0, len(s.key)+4).Append(s.key[:end]).Append(s.key[end:]), found}
-		s.Spend(len(s.key) / bytesPerWork)
+// rank decides the subqueries and the cursors for a row that passes the node's own tests. The result has no key if the row fails.
+// Its key is valid until the next call.
+func (s *stage) rank(found store.Stored) ranked {
+	n, j, by := s.node, &s.judge, s.node.Query.Ranking
+	defer func() { j.dropEvidence(0, len(j.evidence)) }()
+	if !j.decideParts(n, n.Source.Rest, false, found.Row) {
+		return ranked{}
 	}
-	j.dropEvidence(0, len(j.evidence))
-	return r
+	s.piece = by.AppendRank(s.piece[:0], func(subquery int) row.Row {
+		if subquery == 0 {
+			return found.Row
+		} else if i := slices.IndexFunc(j.evidence, func(w witness) bool { return w.node.Ranks == subquery }); i >= 0 {
+			return j.evidence[i].stored.Row
+		}
+		return nil
+	})
+	if !s.Passes(by.Table, by.Bounds.Conjuncts(), s.piece) {
+		return ranked{}
+	}
+	s.key = by.AppendSortKey(s.key[:0], s.piece)
+	end := len(s.key)
+	s.key = n.Query.Table.Indexes[0].AppendSortKey(s.key, found.Row)
+	s.rankKey = s.rankKey[:0].Append(s.key[:end]).Append(s.key[end:])
+	s.Spend(len(s.key) / bytesPerWork)
+	return ranked{s.rankKey, found}
 }
 
+// rankedEntry judges the row again, for its evidence. Few of the rows that are ranked need that.
 func (s *stage) rankedEntry(r ranked) candidate {
-	kept := s.entryOf(r.stored)
-	s.key = append(s.key[:0], r.key...)
-	c := candidate{s.tuple(kept.Cells()), verdict{passes: true}}
+	v, kept := s.judge.verdict(s.node, r.stored.Row), s.entryOf(r.stored)
 	if !s.node.Query.Families.Several() { // or else it has a relation for each piece
-		c.evidence = []rows.Row{kept}
+		v.evidence = append(v.evidence, kept)
 	}
-	return c
+	s.key = append(s.key[:0], r.key...)
+	return candidate{s.tuple(kept.Cells()), v}
 }
 
 // changeRanked is stage.change for a ranked list.
@@ -90,10 +109,13 @@ func (s *stage) rankAgain(w *window, found store.Stored) {
 	}
 }
 
+// entriesPerWork is how fast a window is looked through.
+const entriesPerWork = 8
+
 // unrank takes out a row's entry, if it has one. Its former rank is not known.
 func (s *stage) unrank(w *window, cells row.Row) {
 	from, to := s.span(w)
-	s.Spend((to - from) / 8)
+	s.Spend((to - from) / entriesPerWork)
 	s.key = s.node.Query.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
 	if i := slices.IndexFunc(s.entries[from:to], func(e entry) bool { return bytes.Equal(e.row.KeyCells().Cell(1), s.key) }); i >= 0 {
 		s.remove(w, from+i)
@@ -117,9 +139,12 @@ func (s *stage) refillRanked(w *window, from, to, passing int) int {
 		if r.key == nil || bytes.Compare(r.key.Cell(0), after) <= 0 || last != nil && bytes.Compare(r.key.Cell(0), last) > 0 {
 			return r.key != nil
 		}
+		r.key = bytes.Clone(r.key)
 		if s.best, s.bestBytes = append(s.best, r), s.bestBytes+len(r.key); mostEarned.ExceededBy(len(s.best)) && len(s.best) >= sortAt {
 			keepFirst(wanted + mostEarned.Value())
-			sortAt = 2 * len(s.best)
+			if sortAt = 2 * len(s.best); s.limit() == access.All {
+				s.checkBudget(len(s.best), 0)
+			}
 		}
 		return true
 	})

@@ -32,7 +32,10 @@ var shortList = threshold.New("entries in a list", 256, 0, 2, 4)
 
 // left returns the work that may still be done.
 func (r reversal) left() int {
-	const judgeWork = 4
+	judgeWork := 4
+	if r.node.isRanked() { // see unrank
+		judgeWork += len(r.entries) / entriesPerWork / max(len(r.windows), 1)
+	}
 	return r.until - r.Work - judgeWork*len(r.rejudge)
 }
 

@@ -172,6 +172,7 @@ type pass struct {
 	mentionDeltas []rows.Member
 	key           []byte
 	piece         row.Row
+	rankKey       row.Row
 	made          []rows.Row // room for the references of a hydration, during which it has the view's own
 }
 

@@ -35,18 +35,6 @@ func (q *Query) AppendAssertion(dst row.Row, name []byte, listed row.Row) row.Ro
 	return dst.Append(name).Append(row.Cell(q.Table.AppendKey(room[:0], listed))).Append(row.Cell{1}).Append(row.Cell{0}).Append(nil)
 }
 
-// IsRanked reports whether q is a junction of which a client gets only the rows that lead to the first few beyond it.
-func (q *Query) IsRanked() bool {
-	return q.Junction && q.Related[0].Query.Assertion != nil && q.Related[0].Query.Limit != NoLimit
-}
-
-// Ranked returns a junction that IsRanked as a node runs it: with the rows that lead to some row beyond it, in the order of those.
-func (q *Query) Ranked() *Query {
-	out, beyond := *q, q.Related[0].Query
-	out.Where, out.Rank, out.Limit = NewExists(Exists, false, beyond, beyond.On, beyond.Where), beyond.Order, beyond.Limit
-	return &out
-}
-
 var errAssert = errors.New("assert: only a list whose rows are shown can be asserted")
 
 // parseAssertion returns nil for a query that asks for none. Its Aggregate has been parsed.
@@ -63,10 +51,10 @@ func (p *parser) parseAssertion(tree any, q *Query) (*Assertion, error) {
 	return new(Assertion), nil
 }
 
-// WithAssertions returns a query as a client sends it. It asks for an assertion of each list that has an end, and that either
-// is a many-to-many relation or has a negated exists. A list that has the field "assert" is left as it is.
+// WithAssertions returns a query as a client sends it. It asks for an assertion of each list that has an end, and that
+// is a many-to-many relation, has a negated exists or is ordered by a relation. The last needs one with any cursor too. A list that has the field "assert" is left as it is.
 func WithAssertions(text []byte) []byte {
-	if !bytes.Contains(text, []byte(`"not"`)) && !bytes.Contains(text, []byte(`"via"`)) {
+	if !bytes.Contains(text, []byte(`"not"`)) && !bytes.Contains(text, []byte(`"via"`)) && !bytes.Contains(text, []byte(".")) {
 		return text
 	}
 	tree, err := Decode(text)
@@ -81,7 +69,9 @@ func WithAssertions(text []byte) []byte {
 func askForAssertions(tree any) (changed bool) {
 	fields, _ := tree.(map[string]any)
 	ends := fields["limit"] != nil || len(ThroughCursors(fields["through"])) > 0
-	if ends && fields["assert"] == nil && fields["aggregate"] == nil && (fields["via"] != nil || deniesExists(fields["where"], false)) {
+	needs := ends && (fields["via"] != nil || deniesExists(fields["where"], false)) ||
+		(ends || fields["after"] != nil || fields["start"] != nil) && ordersByRelation(fields)
+	if needs && fields["assert"] == nil && fields["aggregate"] == nil {
 		fields["assert"], changed = true, true
 	}
 	related, _ := fields["related"].(map[string]any)
@@ -105,7 +95,6 @@ func deniesExists(tree any, negated bool) bool {
 }
 
 func (e *encoder) assertion(q *Query) {
-	e.order(q.Rank)
 	if e.ints(traced.Truth(q.Assertion != nil)); q.Assertion != nil {
 		e.args = append(e.args, q.Assertion.name)
 	}

@@ -72,6 +72,7 @@ func (b *binder) fail(format string, args ...any) {
 func (b *binder) query(t *queryTemplate) *Query {
 	q := t.Query
 	q.Where = b.cond(t.where)
+	q.Ranking = t.Ranking.withBounds(func(*Cond) *Cond { return b.cond(t.bounds) })
 	q.Related = slices.Grow(q.Related, len(t.related))
 	for _, r := range t.related {
 		q.Related = append(q.Related, Related{r.name, b.query(r.query)})
@@ -118,6 +119,8 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 			where = Never
 		}
 		return NewExists(t.op, t.rule, &t.query.Query, t.query.On, where)
+	case Lookup:
+		return ranking(Lookup, t.column, &t.query.Query, Always)
 	case After:
 		cursor := make([]traced.Value, len(t.order))
 		for i, s := range t.order {

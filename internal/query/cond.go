@@ -58,7 +58,7 @@ func Combine(op Op, parts ...*Cond) *Cond {
 // NewExists makes a canonical Exists or NotExists of a subquery, with another join and condition.
 func NewExists(op Op, rule bool, q *Query, on []Join, where *Cond) *Cond {
 	if where.Op == False {
-		return Constant(op == NotExists)
+		return Constant(op != Exists)
 	}
 	first := &Query{Table: q.Table, On: on, Where: where, Order: q.Table.Indexes[0].Order, Limit: 1, Families: q.Families}
 	return &Cond{Op: op, Rule: rule, Query: first}
@@ -138,6 +138,8 @@ func bit(set bool) byte {
 func (c *Cond) WithWhere(on []Join, where *Cond) *Cond {
 	if where == c.Query.Where && len(on) == len(c.Query.On) {
 		return c
+	} else if c.Column > 0 {
+		return ranking(c.Op, c.Column, c.Query, where)
 	}
 	return NewExists(c.Op, c.Rule, c.Query, on, where)
 }

@@ -56,7 +56,9 @@ func (b *Binding) CheckValues(q *Query) error {
 }
 
 func (q *Query) weigh(m *traced.Meter) {
-	q.Where.weigh(m)
+	if q.Where.weigh(m); q.Ranking != nil {
+		q.Ranking.Bounds.weigh(m)
+	}
 	for _, r := range q.Related {
 		r.Query.weigh(m)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -45,6 +46,7 @@ type Template struct {
 type queryTemplate struct {
 	Query   // without Where and Related
 	where   *condTemplate
+	bounds  *condTemplate // of its Ranking; an And
 	related []relatedTemplate
 }
 
@@ -150,13 +152,19 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	if q.On, err = parseOn(fields["on"], q.Table, parent); err != nil {
 		return nil, fmt.Errorf("on: %w", err)
 	}
-	if q.Order, err = parseOrder(fields["order"], q.Table); err != nil {
+	var lookups []*condTemplate
+	if ordersByRelation(fields) {
+		lookups, err = p.parseRanking(fields, &q.Query, depth)
+	} else {
+		q.Order, err = parseOrder(fields["order"], q.Table)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("order: %w", err)
 	}
 	if q.Limit, err = parseLimit(fields["limit"]); err != nil {
 		return nil, err
 	}
-	if q.where, err = p.where(fields, q, depth); err != nil {
+	if q.where, err = p.where(fields, q, lookups, depth); err != nil {
 		return nil, err
 	}
 	if q.Aggregate, err = parseAggregate(fields, &q.Query, parent); err != nil {
@@ -166,6 +174,8 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 		return nil, fmt.Errorf("select: %w", err)
 	}
 	if q.Assertion, err = p.parseAssertion(fields["assert"], &q.Query); err != nil {
+		return nil, err
+	} else if err := p.checkRanking(q); err != nil {
 		return nil, err
 	}
 	p.stated = p.stated || q.Aggregate != nil
@@ -196,6 +206,8 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 		return nil, errors.New("via: only a subquery has a parent")
 	} else if fields["aggregate"] != nil {
 		return nil, errAggregateVia
+	} else if ordersByRelation(fields) {
+		return nil, errors.New("via: a many-to-many relation cannot be ordered by a further relation")
 	}
 	junction, err := p.query(via, parent, depth)
 	if err != nil {
@@ -208,8 +220,13 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 	return junction, err
 }
 
-func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*condTemplate, error) {
-	all := &condTemplate{op: And}
+func (p *parser) where(fields map[string]any, q *queryTemplate, lookups []*condTemplate, depth int) (*condTemplate, error) {
+	all := &condTemplate{op: And, parts: lookups}
+	cursors, sorted := all, &q.Query
+	if r := q.Ranking; r != nil {
+		q.bounds = &condTemplate{op: And}
+		cursors, sorted = q.bounds, &Query{Table: r.Table, Order: r.Order}
+	}
 	if fields["after"] != nil && fields["start"] != nil {
 		return nil, errors.New("give either after or start")
 	}
@@ -224,18 +241,18 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*con
 		if fields[name] == nil {
 			continue
 		}
-		c, err := p.cursor(fields[name], q)
+		c, err := p.cursor(fields[name], sorted)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		c.inclusive, all.parts = name == "start", append(all.parts, c)
+		c.inclusive, cursors.parts = name == "start", append(cursors.parts, c)
 	}
 	for _, cursor := range ThroughCursors(fields["through"]) {
-		c, err := p.through(cursor, q)
+		c, err := p.through(cursor, sorted)
 		if err != nil {
 			return nil, fmt.Errorf("through: %w", err)
 		}
-		all.parts = append(all.parts, c)
+		cursors.parts = append(cursors.parts, c)
 	}
 	if len(all.parts) == 1 {
 		return all.parts[0], nil
@@ -243,7 +260,7 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, depth int) (*con
 	return all, nil
 }
 
-func (p *parser) cursor(tree any, q *queryTemplate) (*condTemplate, error) {
+func (p *parser) cursor(tree any, q *Query) (*condTemplate, error) {
 	fields, err := Object(tree, "a cursor")
 	if err != nil {
 		return nil, err
@@ -326,20 +343,37 @@ func parseOrder(tree any, t *row.Table) ([]row.Sort, error) {
 	}
 	var order []row.Sort
 	for _, item := range list {
-		words, _ := item.([]any)
-		placesNulls := len(words) == 3 && (words[2] == "nulls first" || words[2] == "nulls last")
-		if len(words) != 2 && !placesNulls || words[1] != "asc" && words[1] != "desc" {
-			return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"], and may add "nulls first" or "nulls last"`)
-		}
-		column, err := FindColumn(t, words[0], (*row.Type).CheckOrder)
+		words, err := sortWords(item)
 		if err != nil {
 			return nil, err
 		}
-		s := row.Sort{Column: column, Desc: words[1] == "desc"}
-		s.NullsLow = placesNulls && (words[2] == "nulls last") == s.Desc
+		s, err := parseSort(words, words[0], t)
+		if err != nil {
+			return nil, err
+		}
 		order = append(order, s)
 	}
 	return t.TotalOrder(order), nil
+}
+
+// sortWords checks the form of one part of an order.
+func sortWords(tree any) ([]any, error) {
+	words, _ := tree.([]any)
+	placesNulls := len(words) == 3 && (words[2] == "nulls first" || words[2] == "nulls last")
+	if len(words) != 2 && !placesNulls || words[1] != "asc" && words[1] != "desc" {
+		return nil, errors.New(`each part must be [COLUMN, "asc" or "desc"], and may add "nulls first" or "nulls last"`)
+	}
+	return words, nil
+}
+
+func parseSort(words []any, name any, t *row.Table) (s row.Sort, err error) {
+	s.Desc = words[1] == "desc"
+	s.NullsLow = len(words) == 3 && (words[2] == "nulls last") == s.Desc
+	s.Column, err = FindColumn(t, name, (*row.Type).CheckOrder)
+	if text, _ := name.(string); err != nil && t.Column(text) < 0 && strings.Contains(text, ".") {
+		err = fmt.Errorf("%w; to order by a relation's column, give the query that relation too", err)
+	}
+	return s, err
 }
 
 func parseLimit(tree any) (int, error) {

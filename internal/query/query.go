@@ -30,8 +30,8 @@ type Query struct {
 
 	// Assertion, if set, is what the client gets in the place of the evidence against the rows that are not listed.
 	Assertion *Assertion
-	// Rank is set in a junction that has been Ranked. It takes the place of the Order, and is in the columns of the far side.
-	Rank []row.Sort
+	// Ranking, if set, takes the place of the Order, which then only has the own columns that it reads.
+	Ranking *Ranking
 
 	// Select lists the columns that an answer shows, or is nil for all. Only a client uses it.
 	Select []int
@@ -94,6 +94,7 @@ const (
 	Compare // of two columns (expression.go)
 	Exists
 	NotExists
+	Lookup // is always true, and finds a row for a Ranking
 	And
 	Or
 	Mention    // the Column has one of the tokens that a common view is granted (compile/common.go)
@@ -128,12 +129,12 @@ type Cond struct {
 	Token      TokenKind // of a Mention or NotMention; a Deferred has only its Number
 	slot       int32     // in a generic form: which argument has the Values, or the number of the subquery
 
-	Column   int          // of a test
+	Column   int          // of a test; or the number of a Ranking's subquery
 	Operands traced.Value // of a test, as the compiler has them; see Values
 	Order    []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched or compared
 	Nested   *NestedTest  // of Nested, whose Values are of the column's ElementType
 	Parts    []*Cond      // of And and Or: two or more
-	Query    *Query       // of Exists and NotExists; only its Table, On, Where and Families matter
+	Query    *Query       // of Exists, NotExists and Lookup; only its Table, On, Where and Families matter
 	Claims   ClaimSet     // from which the Values came
 }
 
@@ -152,7 +153,7 @@ func (c *Cond) hasValues() bool {
 	if op == Nested {
 		op = c.Nested.Op
 	}
-	return !slices.Contains([]Op{True, False, IsNull, NotNull, Compare, Exists, NotExists, And, Or, Mention, NotMention, Deferred}, op)
+	return !slices.Contains([]Op{True, False, IsNull, NotNull, Compare, Exists, NotExists, Lookup, And, Or, Mention, NotMention, Deferred}, op)
 }
 
 // Values are the params of a query or the claims of a token, by name.

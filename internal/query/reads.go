@@ -24,7 +24,7 @@ func (c *Cond) reads(t *row.Table, column func(*row.Table, int) bool) bool {
 		return false
 	case And, Or:
 		return slices.ContainsFunc(c.Parts, func(part *Cond) bool { return part.reads(t, column) })
-	case Exists, NotExists:
+	case Exists, NotExists, Lookup:
 		return c.Query.reads(t, column)
 	case After, Search, NotSearch, Compare, Deferred:
 		return slices.ContainsFunc(c.Order, func(s row.Sort) bool { return column(t, s.Column) })

@@ -65,6 +65,7 @@ func (e *encoder) query(q *Query) {
 	e.order(q.Order)
 	e.aggregate(q.Aggregate)
 	e.assertion(q)
+	e.ranking(q.Ranking)
 	e.cond(q.Where)
 	for _, r := range q.Related {
 		e.query(r.Query)
@@ -107,6 +108,7 @@ func (n *numberer) query(q *Query) *Query {
 	out := *q
 	out.Aggregate = n.aggregate(q.Aggregate)
 	out.Assertion = n.assertion(q.Assertion)
+	out.Ranking = q.Ranking.withBounds(n.cond)
 	out.Where, out.Related = n.cond(q.Where), nil
 	for _, r := range q.Related {
 		out.Related = append(out.Related, Related{Query: n.query(r.Query)})

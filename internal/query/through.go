@@ -16,7 +16,7 @@ func ThroughCursors(tree any) []any {
 	return []any{tree}
 }
 
-func (p *parser) through(tree any, q *queryTemplate) (*condTemplate, error) {
+func (p *parser) through(tree any, q *Query) (*condTemplate, error) {
 	c, err := p.cursor(tree, q)
 	if err != nil {
 		return nil, err

@@ -33,6 +33,7 @@ const (
 	hasChild      = `{"exists": {"from": "c", "on": {"p": "id"}}}`
 	grandchildren = `{"from": "g", "on": {"c": "id"}, "via": {"from": "c", "on": {"p": "id"}}` // to be closed
 	hasOKChild    = `{"exists": {"from": "c", "on": {"p": "id"}, "where": ["ok", "=", true]}}`
+	byNext        = `"order": [["next.n", "asc"]], "related": {"next": {"from": "p", "on": {"id": "n"}}}`
 	hasLeaf       = `{"exists": {"from": "c", "on": {"p": "id"},
 		"where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
 )
@@ -95,6 +96,9 @@ var familyCases = []struct{ query, results, others string }{
 	{`"where": ` + hasLeaf + `, "limit": 2, "assert": true`, "1 3", "c(12) c(30)"},
 	{`"limit": 2, "related": {"g": ` + grandchildren + `, "order": [["id", "desc"]], "limit": 1, "assert": true}}`, "1 2", "c(11) g(111)"},
 	{`"limit": 1, "related": {"g": ` + grandchildren + `, "limit": 2, "assert": true}}`, "1", "c(10) c(11) g(100) g(110) g(111)"},
+	{byNext, "1 3 5 2 4", ""},
+	{byNext + `, "limit": 2, "assert": true`, "1 3", "p(5)"},
+	{byNext + `, "after": {"next.n": 1, "id": 3}, "assert": true`, "5 2 4", "p(1)"},
 	{`"where": ` + hasLeaf, "1 3", "c(12) c(30) g(500)"},
 	{`"where": {"not": ` + hasLeaf + `}`, "2 4 5", "c(12) c(30) g(500)"},
 	{`"where": {"and": [` + hasOKChild + `, {"not": ` + hasChild + `}]}`, "", "c(10) c(50)"},

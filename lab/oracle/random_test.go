@@ -121,6 +121,14 @@ func TestRandomComparisons(t *testing.T) {
 	}
 }
 
+// TestRandomRankings runs cases whose lists are ordered by their relations. It takes the same flags.
+func TestRandomRankings(t *testing.T) {
+	total := runSeeds(t, draw.FirstRankingSeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers with rows in the order of a relation"] < total["distinct answers with rows"]/3 {
+		t.Error("too few answers are ordered by a relation")
+	}
+}
+
 // TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
 func TestRandomFamilies(t *testing.T) {
 	total := runSeeds(t, draw.FirstFamilySeed+*firstSeed)

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/levada-sync/levada/internal/query"
 )
 
 // name is a mention of a table, or of one of its columns, for Check to look up.
@@ -128,7 +130,7 @@ func (v *validator) query(place, parent string, value any) {
 		case "where":
 			v.cond(at, table, q[field])
 		case "order":
-			v.order(at, table, q[field])
+			v.order(at, q, q[field])
 		case "limit":
 			limit, _ := q[field].(json.Number)
 			if n, err := limit.Int64(); err != nil || n < 0 {
@@ -140,7 +142,8 @@ func (v *validator) query(place, parent string, value any) {
 				v.column(at, parent, value)
 			})
 		case "after", "start":
-			v.each(at, q[field], func(at, column string, value any) {
+			v.each(at, q[field], func(at, name string, value any) {
+				table, column := sorted(q, name)
 				v.column(at, table, column)
 				v.noteRange(at, table, column)
 				v.value(at, value)
@@ -181,7 +184,17 @@ func (v *validator) column(place, table string, value any) {
 	}
 }
 
-func (v *validator) order(place, table string, value any) {
+// sorted returns the table and the column of a name in a query's order.
+func sorted(q map[string]any, name any) (table string, column any) {
+	if relation, far, ok := query.RelatedSort(q, name); ok {
+		q, _ = q["related"].(map[string]any)[relation].(map[string]any)
+		name = far
+	}
+	table, _ = q["from"].(string)
+	return table, name
+}
+
+func (v *validator) order(place string, q map[string]any, value any) {
 	sorts, ok := value.([]any)
 	if !ok {
 		v.fail(place, "must be a list")
@@ -189,7 +202,8 @@ func (v *validator) order(place, table string, value any) {
 	for i, sort := range sorts {
 		at := fmt.Sprintf("%s[%d]", place, i)
 		if pair, _ := sort.([]any); (len(pair) == 2 || len(pair) == 3) && (pair[1] == "asc" || pair[1] == "desc") {
-			v.column(at, table, pair[0])
+			table, column := sorted(q, pair[0])
+			v.column(at, table, column)
 		} else {
 			v.fail(at, `must be [COLUMN, "asc" or "desc"]`)
 		}

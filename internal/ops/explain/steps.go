@@ -112,7 +112,7 @@ func what(n *ivm.Node) string {
 		return fmt.Sprintf("%s, for the column family of %s in each row", name, familyColumns(n.Query))
 	case n.Hidden && n.Parent != nil && n.Parent.Query.Aggregate != nil:
 		return fmt.Sprintf("%s, to see if each %s counts", name, n.Parent.Query.Table.Name)
-	case n.Ranks:
+	case n.Ranks > 0:
 		return fmt.Sprintf("%s, to find the place of each %s", name, n.Parent.Query.Table.Name)
 	case n.Parent == nil && len(n.Query.On) > 0:
 		return name + ", related to the shared rows"
@@ -148,7 +148,7 @@ func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 		}
 	}
 	tested := slices.DeleteFunc(slices.Clone(q.Where.Conjuncts()), func(c *query.Cond) bool {
-		return !slices.ContainsFunc(path.Legs, func(leg access.Leg) bool {
+		return c.Op == query.Lookup || !slices.ContainsFunc(path.Legs, func(leg access.Leg) bool {
 			return !slices.ContainsFunc(leg.Prefix, func(t access.Term) bool { return t.Test == c })
 		})
 	})
@@ -156,16 +156,30 @@ func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 		lines = append(lines, "keep those where "+w.join(q.Table, tested, " and "))
 	}
 	switch order := sorts(q.Table, q.Order); {
+	case q.Ranking != nil:
+		return append(lines, ranking(n))
 	case q.Limit == query.NoLimit || n.Hidden || n.Parent != nil && slices.Contains(n.Parent.Subqueries, n):
 		return lines
-	case q.Rank != nil:
-		far := n.Subqueries[slices.IndexFunc(n.Subqueries, func(sub *ivm.Node) bool { return sub.Ranks })].Query.Table
-		return append(lines, fmt.Sprintf("sort them by %s of their %s, and keep those that lead to the first %d", sorts(far, q.Rank), far.Name, q.Limit))
 	case slices.ContainsFunc(path.Legs, func(leg access.Leg) bool { return leg.Sorts }):
 		return append(lines, fmt.Sprintf("sort them by %s, and keep the first %d", order, q.Limit))
 	default:
 		return append(lines, fmt.Sprintf("stop after %d, as they come in order of %s", q.Limit, order))
 	}
+}
+
+func ranking(n *ivm.Node) string {
+	by := n.Query.Ranking
+	text, kept := "sort them by "+sorts(by.Table, by.Order), ""
+	if i := slices.IndexFunc(n.Subqueries, func(sub *ivm.Node) bool { return sub.Ranks > 0 && sub.Hidden }); i >= 0 {
+		text, kept = text+" of their "+n.Subqueries[i].Query.Table.Name, "those that lead to "
+	}
+	if by.Bounds.Op != query.True {
+		text += ", within the cursors"
+	}
+	if n.Query.Limit != query.NoLimit {
+		text += fmt.Sprintf(", and keep %sthe first %d", kept, n.Query.Limit)
+	}
+	return text
 }
 
 func (w words) leg(t *row.Table, leg access.Leg) string {

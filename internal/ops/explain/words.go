@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +26,8 @@ func Shape(form compile.Form) string {
 		}
 		text := words{}.query(root)
 		if root.Limit != query.NoLimit && form.Kind != compile.AnyRow {
-			text += fmt.Sprintf(" order by %s limit %d", sorts(root.Table, root.Order), root.Limit)
+			by := cmp.Or(root.Ranking, &query.Ranking{Table: root.Table, Order: root.Order})
+			text += fmt.Sprintf(" order by %s limit %d", sorts(by.Table, by.Order), root.Limit)
 		}
 		texts = append(texts, text+related(root))
 	}
@@ -68,7 +70,7 @@ var operators = map[query.Op]string{
 	query.GreaterEqual: ">=", query.In: "in", query.NotIn: "not in", query.Like: "like", query.NotLike: "not like",
 	query.ILike: "ilike", query.NotILike: "not ilike", query.IsNull: "is null", query.NotNull: "is not null",
 	query.Contains: "contains", query.NotContains: "does not contain", query.Overlaps: "overlaps",
-	query.NotOverlaps: "does not overlap", query.Exists: "exists", query.NotExists: "not exists",
+	query.NotOverlaps: "does not overlap", query.Exists: "exists", query.NotExists: "not exists", query.Lookup: "with or without",
 	query.HasType: "has a type among", query.LacksType: "has no type among",
 }
 
@@ -80,7 +82,7 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		return w.join(t, c.Parts, " and ")
 	case query.Or:
 		return w.join(t, c.Parts, " or ")
-	case query.Exists, query.NotExists:
+	case query.Exists, query.NotExists, query.Lookup:
 		text := c.Query.Table.Name
 		if c.Query.Where.Op != query.True {
 			text += " where " + w.cond(c.Query.Table, c.Query.Where)

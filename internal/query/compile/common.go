@@ -151,7 +151,7 @@ type replacedTest struct {
 // query returns q with Mentions, or nil if that would be of no use. Relations for which it would be of no use, such as
 // "my read mark", are left as they are, and so become the personal part.
 func (a *anonymizer) query(q *query.Query, isRoot bool) *query.Query {
-	if q.Rank != nil { // a row that fails for want of a token has no rank, and so no place for its mention
+	if q.Ranking != nil { // a row that fails for want of a token has no rank, and so no place for its mention
 		return nil
 	}
 	before, where := len(a.tests), q.Where

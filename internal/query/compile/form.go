@@ -99,7 +99,10 @@ func essential(q *query.Query) *query.Query {
 	}
 	out := query.Query{
 		Table: q.Table, On: q.On, Where: q.Where, Order: q.Order, Limit: q.Limit, Families: q.Families,
-		Aggregate: q.Aggregate, Assertion: q.Assertion, Rank: q.Rank,
+		Aggregate: q.Aggregate, Assertion: q.Assertion,
+	}
+	if q.Ranking != nil && q.IsBounded() {
+		out.Ranking = q.Ranking
 	}
 	if q.Limit == query.NoLimit {
 		out.Order = q.Table.Indexes[0].Order
@@ -114,7 +117,7 @@ func essential(q *query.Query) *query.Query {
 
 // isEssential spares most queries a copy. Names may stay, since no form has them.
 func isEssential(q *query.Query) bool {
-	if q.Limit == query.NoLimit && !slices.Equal(q.Order, q.Table.Indexes[0].Order) {
+	if q.Limit == query.NoLimit && !slices.Equal(q.Order, q.Table.Indexes[0].Order) || q.Ranking != nil && !q.IsBounded() {
 		return false
 	}
 	return !slices.ContainsFunc(q.Related, func(r query.Related) bool {

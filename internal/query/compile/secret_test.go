@@ -27,6 +27,7 @@ func TestASecretColumnSteersNoQuery(t *testing.T) {
 		`{"from": "task", "where": {"not": {"or": [["id", "=", "1"], ["rank", "is", null]]}}}`,
 		`{"from": "task", "where": [["project", "rank"], "search", "1"]}`,
 		`{"from": "task", "order": [["rank", "asc"]], "after": {"rank": "1"}}`,
+		`{"from": "tag", "order": [["r.rank", "asc"]], "related": {"r": {"from": "task", "on": {"id": "task"}}}}`,
 		`{"from": "task", "related": {"r": {"from": "tag", "on": {"label": "rank"}}}}`,
 		`{"from": "tag", "where": {"exists": {"from": "task", "on": {"rank": "label"}}}}`,
 		`{"from": "tag", "related": {"r": {"from": "tag",

@@ -34,7 +34,7 @@ func (c *compilation) subtotals(q *query.Query) *openCommon {
 		if divided := s.query(q); s.divided {
 			shared, own = divided, s.personal
 		}
-	case q.Limit == query.NoLimit:
+	case q.Limit == query.NoLimit && !q.Where.Anywhere(func(c *query.Cond) bool { return c.Op == query.Lookup }):
 		kind = SharedRows
 		shared, own = divideUnderOwnList(q)
 	}

@@ -48,6 +48,16 @@ func (f *probeFinder) add(t *row.Table, column any, narrows bool) {
 	}
 }
 
+// addSort takes a name in a query's order, which may be that of a relation's column.
+func (f *probeFinder) addSort(t *row.Table, fields map[string]any, name any) {
+	if relation, column, ok := query.RelatedSort(fields, name); ok {
+		far, _ := fields["related"].(map[string]any)[relation].(map[string]any)
+		from, _ := far["from"].(string)
+		t, name = cmp.Or(f.schema.Table(from), t), column
+	}
+	f.add(t, name, true)
+}
+
 func (f *probeFinder) query(tree any) {
 	fields, _ := tree.(map[string]any)
 	name, _ := fields["from"].(string)
@@ -59,7 +69,7 @@ func (f *probeFinder) query(tree any) {
 	for _, cursor := range append([]any{fields["after"], fields["start"]}, query.ThroughCursors(fields["through"])...) {
 		for column, value := range readFields(cursor, hasParam) {
 			if value {
-				f.add(t, column, true)
+				f.addSort(t, fields, column)
 			}
 		}
 	}
@@ -69,7 +79,7 @@ func (f *probeFinder) query(tree any) {
 			sorts, _ := order.([]any)
 			for _, sort := range sorts {
 				if pair, _ := sort.([]any); len(pair) > 0 {
-					f.add(t, pair[0], true)
+					f.addSort(t, fields, pair[0])
 				}
 			}
 		}

@@ -26,8 +26,8 @@ type securer struct {
 
 // query applies the read rules to every table that q names.
 func (u *securer) query(q *query.Query, parent *scope) *query.Query {
-	if q.IsRanked() {
-		q = q.Ranked()
+	if q.IsRankedJunction() {
+		q = q.RankedJunction()
 	}
 	rule := u.bound[q.Table]
 	if rule == nil {

@@ -46,24 +46,29 @@ func (x *Translation) leads(junction *Query, link, parent Source) string {
 	first := func(of Source) (Source, string) {
 		far, s := x.Source(target.From, false), x.Source(target.From, false)
 		return s, fmt.Sprintf("(SELECT * FROM %s WHERE %s %s LIMIT 1) %s",
-			x.From(far), x.matching(target, far, of), orderBy(x.order(target.Order, far)), s.Alias)
+			x.From(far), x.matching(target, far, of), orderBy(x.order(target, far)), s.Alias)
 	}
 	other, listed := x.Source(junction.From, false), x.Source(target.From, false)
 	own, ownFrom := first(link)
 	others, othersFrom := first(other)
 	return fmt.Sprintf("(SELECT %s FROM %s) IN (SELECT %s FROM (SELECT DISTINCT ON (%s) %s.* FROM %s, LATERAL %s WHERE %s) %s %s LIMIT %d)",
 		own.Tag(), ownFrom, listed.Tag(), others.Tag(), others.Alias, x.From(other), othersFrom, x.joined(junction, other, parent),
-		listed.Alias, orderBy(x.order(target.Order, listed)), *target.Limit)
+		listed.Alias, orderBy(x.order(target, listed)), *target.Limit)
 }
 
-// Denials returns a statement for the tags of the replica's rows that pass a list's filter there, but not in Postgres. Only the
-// assertion keeps them out of the answer.
+// Denials returns a statement for the tags of the replica's rows that pass a list's filter there, but that fail it in Postgres or
+// have another place in its order. Only the assertion keeps them out of the answer.
 func (x *Translation) Denials(q *Query) string {
 	kept, real := x.Source(q.From, false), x.Source(q.From, false)
 	x.OnReplica = true
-	from, seems := x.From(kept), x.Condition(q.filter(), kept)
+	from, seems, place := x.From(kept), x.Condition(q.filter(), kept), x.order(q, kept)
 	x.OnReplica = false
 	var sameKey []string
+	for i, term := range x.order(q, real) {
+		if _, _, isRelated := q.relatedSort(term.Name); isRelated {
+			sameKey = append(sameKey, "num_nulls("+term.plain+", "+place[i].plain+") <> 1") // a row that the replica has is right
+		}
+	}
 	for _, name := range KeyColumns(real.Table) {
 		sameKey = append(sameKey, x.Operand(real, name).plain+" = "+x.Operand(kept, name).plain)
 	}

@@ -30,7 +30,7 @@ func (x *Translation) evidence(c *condition, s Source, truth bool) string {
 		witness := x.Source(c.query.From, false)
 		return fmt.Sprintf("(SELECT ARRAY[%s] || %s || %s FROM %s WHERE %s %s LIMIT 1)",
 			witness.Tag(), x.pieces(witness, x.uses(c.query)), x.evidence(c.query.filter(), witness, true), x.From(witness),
-			x.matching(c.query, witness, s), orderBy(x.order(nil, witness)))
+			x.matching(c.query, witness, s), orderBy(x.order(&Query{}, witness)))
 	case c.form == formExists:
 		row := x.Source(c.query.From, false)
 		return "ARRAY(" + x.failures(c.query, row, s, "true") + ")"
@@ -82,13 +82,13 @@ func (x *Translation) exclusions(q *Query, parent Source, window string) string 
 	notFull := fmt.Sprintf("(SELECT count(*) FROM %s) < %d", window, *q.Limit)
 	ranked, edge, row := x.Source(q.From, false), x.Source(q.From, false), x.Source(q.From, false)
 	var edgeValues []string
-	for _, t := range x.order(q.Order, edge) {
+	for _, t := range x.order(q, edge) {
 		edgeValues = append(edgeValues, t.ordered)
 	}
 	// OFFSET 0 keeps the scan inside the loop over the one edge, where the edge can bound it.
 	beforeEdge := fmt.Sprintf("SELECT e.* FROM (SELECT * FROM %s %s %s OFFSET %d) %s, LATERAL (%s OFFSET 0) e",
-		window, ranked.Alias, orderBy(x.order(q.Order, ranked)), *q.Limit-1, edge.Alias,
-		x.failures(q, row, parent, x.beyond(x.order(q.Order, row), edgeValues, true, false, true)))
+		window, ranked.Alias, orderBy(x.order(q, ranked)), *q.Limit-1, edge.Alias,
+		x.failures(q, row, parent, x.beyond(x.order(q, row), edgeValues, true, false, true)))
 	return fmt.Sprintf("ARRAY(%s UNION ALL %s)", x.failures(q, x.Source(q.From, false), parent, notFull), beforeEdge)
 }
 

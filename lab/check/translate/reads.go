@@ -52,7 +52,11 @@ func (q *Query) Columns(all []pgdata.ColumnName, parent string) []pgdata.ColumnN
 		all = append(all, pgdata.ColumnName{Table: q.From, Name: own}, pgdata.ColumnName{Table: parent, Name: parents})
 	}
 	for _, term := range q.Order {
-		all = append(all, pgdata.ColumnName{Table: q.From, Name: term[0]})
+		if relation, column, ok := q.relatedSort(term[0]); ok {
+			all = append(all, pgdata.ColumnName{Table: q.Related[relation].From, Name: column})
+		} else {
+			all = append(all, pgdata.ColumnName{Table: q.From, Name: term[0]})
+		}
 	}
 	for _, name := range slices.Concat(q.Select, q.Group, q.Aggregate[min(len(q.Aggregate), 1):]) {
 		all = append(all, pgdata.ColumnName{Table: q.From, Name: name})

@@ -367,10 +367,10 @@ type term struct {
 }
 
 // order returns the given order with the primary key to break its ties.
-func (x *Translation) order(order [][]string, s Source) []term {
+func (x *Translation) order(q *Query, s Source) []term {
 	var terms []term
-	for _, o := range order {
-		terms = append(terms, term{x.Operand(s, o[0]), o[1] == "desc", o[len(o)-1] == "desc" || o[len(o)-1] == "nulls first"})
+	for _, o := range q.Order {
+		terms = append(terms, term{x.sortOperand(q, s, o[0]), o[1] == "desc", o[len(o)-1] == "desc" || o[len(o)-1] == "nulls first"})
 	}
 	for _, position := range s.Table.Key {
 		c := s.Table.Columns[position]
@@ -418,7 +418,7 @@ func (x *Translation) beyond(terms []term, values []string, reversed, inclusive,
 }
 
 func (x *Translation) cursor(q *Query, s Source) string {
-	terms := x.order(q.Order, s)
+	terms := x.order(q, s)
 	var values []string
 	cursor, firstNotNull := q.After, true
 	if q.Start != nil {
@@ -456,7 +456,7 @@ func (x *Translation) Answer(q *Query, parent Source) string {
 		junction, _ := q.ByJunction()
 		held = x.Answer(junction, parent)
 	} else {
-		included = x.evidence(q.filter(), row, true) + " || " + x.pieces(row, x.uses(q)|shown)
+		included = x.evidence(q.filter(), row, true) + " || " + x.pieces(row, x.uses(q)|shown) + " || " + x.rankEvidence(q, row)
 		if q.Assert {
 			asserted = x.assertions(q, window)
 		} else {
@@ -468,8 +468,8 @@ func (x *Translation) Answer(q *Query, parent Source) string {
 	}
 	rows := fmt.Sprintf(
 		"SELECT json_agg(json_build_object('tag', %s, 'evidence', %s, 'related', ARRAY[%s]::json[]) %s) FROM %s %s",
-		row.Tag(), included, strings.Join(related, ", "), orderBy(x.order(q.Order, row)), window, row.Alias)
+		row.Tag(), included, strings.Join(related, ", "), orderBy(x.order(q, row)), window, row.Alias)
 	return fmt.Sprintf(
 		"(WITH %s AS (SELECT * FROM %s WHERE %s %s%s) SELECT json_build_object('rows', (%s), 'evidence', %s, 'held', %s, 'totals', %s))",
-		window, x.From(scan), matching, orderBy(x.order(q.Order, scan)), limit, rows, excluded, held, asserted)
+		window, x.From(scan), matching, orderBy(x.order(q, scan)), limit, rows, excluded, held, asserted)
 }

@@ -58,7 +58,9 @@ func (c *Case) UsedFamilies(q object) map[int]bool {
 	}
 	tests(q["where"])
 	for _, words := range Items(q["order"]) {
-		use(Items(words)[0])
+		if relation, column := RelatedSort(q, Items(words)[0]); relation == nil {
+			use(column)
+		}
 	}
 	for column := range Fields(q["on"]) {
 		use(column)
@@ -76,7 +78,7 @@ func (c *Case) UsedFamilies(q object) map[int]bool {
 func (c *Case) ChosenColumns(q object) (chosen []string) {
 	t := c.Table(q["from"])
 	for _, column := range t.Columns {
-		ordered := slices.ContainsFunc(t.Order(q), func(s Sorting) bool { return s.Column.Name == column.Name })
+		ordered := slices.ContainsFunc(c.Order(q), func(s Sorting) bool { return s.Column.Name == column.Name })
 		if q["select"] == nil || ordered || slices.Contains(Items(q["select"]), any(column.Name)) {
 			chosen = append(chosen, column.Name)
 		}

@@ -40,6 +40,8 @@ type generator struct {
 // Case returns the same case for the same seed.
 func Case(seed uint64) *cases.Case {
 	switch {
+	case seed >= FirstRankingSeed:
+		return themedCase(seed, seed-FirstRankingSeed, ranks)
 	case seed >= FirstComparisonSeed:
 		return themedCase(seed, seed-FirstComparisonSeed, compares)
 	case seed >= FirstAssertedSeed:
@@ -57,6 +59,7 @@ const (
 	plain    theme = iota
 	asserts        // assertion.go
 	compares       // comparison.go
+	ranks          // ranking.go
 )
 
 // themedCase is otherwise like the nth of one of the earlier kinds.
@@ -69,6 +72,9 @@ func themedCase(seed, n uint64, theme theme) *cases.Case {
 
 func shortCase(seed uint64, theme theme) *cases.Case {
 	g := newGenerator(seed, theme)
+	if theme == ranks {
+		defer g.rankings()
+	}
 	if g.knobs(); seed >= FirstLagSeed {
 		return g.lagging()
 	} else if g.hasSubtotals() && g.chance(30) {

@@ -117,12 +117,12 @@ func (t *Translator) answer(q object, parent scope) string {
 		text += fmt.Sprintf(" || %s || %s || ')'", quoteText("("+name+": "), related)
 	}
 	return fmt.Sprintf("(SELECT coalesce(string_agg(%s, ' ' ORDER BY %s), '') FROM (%s) %s)",
-		text, s.orderBy(q), rows, s.alias)
+		text, t.orderBy(q, s), rows, s.alias)
 }
 
-func (s scope) orderBy(q object) string {
-	return cases.JoinMapped(s.table.Order(q), func(by cases.Sorting) string {
-		return s.name(by.Column.Name) + map[bool]string{true: " DESC"}[by.Desc] +
+func (t *Translator) orderBy(q object, s scope) string {
+	return cases.JoinMapped(t.Order(q), func(by cases.Sorting) string {
+		return t.sorted(q, s, by.Column.Name) + map[bool]string{true: " DESC"}[by.Desc] +
 			map[bool]string{true: " NULLS FIRST", false: " NULLS LAST"}[by.NullsFirst]
 	})
 }
@@ -157,7 +157,7 @@ func (t *Translator) rows(q object, parent scope) (string, scope) {
 		terms = append(terms, t.cond(t.AsRule(rule), scope{s.table, s.alias, true}))
 	}
 	text := fmt.Sprintf("SELECT * FROM %s %s WHERE %s ORDER BY %s",
-		quoteName(s.table.Name), s.alias, strings.Join(terms, " AND "), s.orderBy(q))
+		quoteName(s.table.Name), s.alias, strings.Join(terms, " AND "), t.orderBy(q, s))
 	if cases.Limit(q) >= 0 {
 		text += fmt.Sprint(" LIMIT ", cases.Limit(q))
 	}
@@ -171,8 +171,8 @@ func (t *Translator) cursor(q object, s scope) string {
 		return "true"
 	}
 	text := fmt.Sprint(inclusive)
-	for _, by := range slices.Backward(s.table.Order(q)[:len(after)]) {
-		column, value := s.name(by.Column.Name), literalSQL(by.Column, t.Value(after[by.Column.Name]))
+	for _, by := range slices.Backward(t.Order(q)[:len(after)]) {
+		column, value := t.sorted(q, s, by.Column.Name), literalSQL(by.Column, t.Value(after[by.Column.Name]))
 		large, small := column, value
 		if by.Desc {
 			large, small = value, column
@@ -249,4 +249,15 @@ func compareColumns(s scope, name any, op, other string) string {
 		return s.name(name) + " " + op + " " + s.name(other) + ` COLLATE "C"`
 	}
 	return s.name(name) + " " + op + " " + s.name(other)
+}
+
+// sorted returns an expression for a name in a query's order.
+func (t *Translator) sorted(q object, s scope, name string) string {
+	relation, column := cases.RelatedSort(q, name)
+	if relation == nil {
+		return s.name(name)
+	}
+	field, _, _ := strings.Cut(name, ".")
+	rows, far := t.rows(cases.Lookups(q)[field], s)
+	return fmt.Sprintf("(SELECT %s FROM (%s) %s)", far.name(column), rows, far.alias)
 }

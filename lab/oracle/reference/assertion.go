@@ -13,6 +13,9 @@ func isAsserted(q object) bool {
 	if asked, given := q["assert"].(bool); given {
 		return asked
 	}
+	if len(cases.Lookups(q)) > 0 {
+		return q["limit"] != nil || q["after"] != nil || q["start"] != nil
+	}
 	return q["limit"] != nil && q["aggregate"] == nil && (q["via"] != nil || hasNegatedExists(q["where"], false))
 }
 
@@ -58,4 +61,10 @@ func (r *Evaluator) leadingRows(q object, parent *cases.Record) (rows []*cases.R
 		far := r.Results(target, link)
 		return len(far) == 0 || !slices.Contains(firsts, far[0])
 	})
+}
+
+// IsRanked reports whether a query or any of its relations is ordered by a relation.
+func IsRanked(q object) bool {
+	related := cases.Fields(q["related"])
+	return len(cases.Lookups(q)) > 0 || slices.ContainsFunc(cases.Names(related), func(name string) bool { return IsRanked(cases.Fields(related[name])) })
 }

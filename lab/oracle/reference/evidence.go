@@ -14,11 +14,11 @@ type Needs struct {
 	Assertions []Assertion
 }
 
-// Needs returns what a query needs. Without assertions, that is what it would need of a client that asks for none.
-func (r *Evaluator) Needs(q object, assertions bool) (all Needs) {
+// Needs returns what a query needs.
+func (r *Evaluator) Needs(q object) (all Needs) {
 	var visit func(q object, path string, parent *cases.Record)
 	visit = func(q object, path string, parent *cases.Record) {
-		asserted := assertions && isAsserted(q)
+		asserted := isAsserted(q)
 		if q["aggregate"] != nil {
 			return
 		} else if q["via"] != nil {
@@ -34,7 +34,7 @@ func (r *Evaluator) Needs(q object, assertions bool) (all Needs) {
 			return
 		}
 		found := 0
-		for _, candidate := range r.joined(q, parent, r.Table(q["from"]).Order(q)) {
+		for _, candidate := range r.inOrder(q, parent) {
 			if found == cases.Limit(q) {
 				break
 			}
@@ -49,6 +49,10 @@ func (r *Evaluator) Needs(q object, assertions bool) (all Needs) {
 				all.Assertions = append(all.Assertions, Assertion{path, candidate})
 			}
 			all.Rows = append(all.Rows, r.sentAsResult(q, candidate)...)
+			for _, lookup := range cases.Lookups(q) {
+				_, witness := r.judgeExists(lookup, candidate)
+				all.Rows = append(all.Rows, witness...)
+			}
 			for name, related := range cases.Fields(q["related"]) {
 				visit(cases.Fields(related), path+"\x00"+name, candidate)
 			}

@@ -3,6 +3,7 @@
 package reference
 
 import (
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -94,6 +95,30 @@ func (r *Evaluator) joined(q object, parent *cases.Record, order []cases.Sorting
 	return rows
 }
 
+// inOrder is joined in q's own order.
+func (r *Evaluator) inOrder(q object, parent *cases.Record) []*cases.Record {
+	rows, order, values := r.joined(q, parent, nil), r.Order(q), map[*cases.Record]object{}
+	for _, record := range rows {
+		values[record] = r.sortValues(q, record)
+	}
+	slices.SortFunc(rows, func(a, b *cases.Record) int { return compareBy(order, values[a], values[b]) })
+	return rows
+}
+
+// sortValues returns a row's values, with those of the relations in q's order.
+func (r *Evaluator) sortValues(q object, of *cases.Record) object {
+	values := of.Values
+	for name, lookup := range cases.Lookups(q) {
+		for _, far := range r.joined(lookup, of, nil) {
+			values = maps.Clone(values)
+			for column, value := range far.Values {
+				values[name+"."+column] = value
+			}
+		}
+	}
+	return values
+}
+
 func compareBy(order []cases.Sorting, a, b object) int {
 	for _, s := range order {
 		x, y := a[s.Column.Name], b[s.Column.Name]
@@ -116,7 +141,7 @@ func (r *Evaluator) pastCursor(q object, candidate *cases.Record) bool {
 	for name, v := range after {
 		cursor[name] = r.Value(v)
 	}
-	order := compareBy(candidate.Table.Order(q)[:len(cursor)], candidate.Values, cursor)
+	order := compareBy(r.Order(q)[:len(cursor)], r.sortValues(q, candidate), cursor)
 	return order > 0 || order == 0 && inclusive
 }
 
@@ -131,7 +156,7 @@ func (r *Evaluator) Results(q object, parent *cases.Record) []*cases.Record {
 	if ok {
 		return rows
 	}
-	for _, candidate := range r.joined(q, parent, r.Table(q["from"]).Order(q)) {
+	for _, candidate := range r.inOrder(q, parent) {
 		if len(rows) != cases.Limit(q) && r.matches(q, candidate) {
 			rows = append(rows, candidate)
 		}

@@ -100,7 +100,7 @@ func (h *History) expect(v *Version, o *Opening, who identity) *expectation {
 		b := cases.Binding{Params: o.Params, Claims: who.claims}
 		r := reference.New(v.Case, v.db, b)
 		h.known[key] = &expectation{
-			Question: pgsql.Question{Of: v.Case, Commits: v.Commits, Query: o.Query, Binding: b}, answer: r.Answer(o.Query, nil), needs: r.Needs(o.Query, true),
+			Question: pgsql.Question{Of: v.Case, Commits: v.Commits, Query: o.Query, Binding: b}, answer: r.Answer(o.Query, nil), needs: r.Needs(o.Query),
 		}
 	}
 	return h.known[key]
@@ -140,6 +140,9 @@ func (h *History) checkAnswer(v *Version, o *Opening, who identity, rows []repli
 	}
 	if want.answer != "" && strings.Contains(o.text, `"expr"`) {
 		h.Counts["distinct answers with rows that compare columns"]++
+	}
+	if want.answer != "" && reference.IsRanked(o.Query) {
+		h.Counts["distinct answers with rows in the order of a relation"]++
 	}
 	if want.answer != "" {
 		h.Counts["distinct answers with rows"]++
@@ -214,13 +217,16 @@ func (r *Report) Dump() []byte {
 				readable, whole = append(readable, naive.SentWhole(r)...), append(whole, r)
 			}
 		}
-		needed := naive.Needs(e.Query, false).Rows
+		needed, asserted := e.needs.Rows, []object{}
+		for _, a := range e.needs.Assertions {
+			asserted = append(asserted, object{"path": a.Path, "key": h.Engine.Table(a.Listed.Table.Name).AppendKey(nil, a.Listed.Cells)})
+		}
 		if reference.HasAggregate(e.Query) { // which an engine without a node can only work out from the rows
-			needed = readable
+			needed, asserted = readable, nil
 		}
 		checks = append(checks, object{
 			"query": e.Query, "params": e.Params, "claims": e.Claims, "answer": e.answer,
-			"needed": rows(needed), "readable": rows(readable), "whole": rows(whole),
+			"needed": rows(needed), "readable": rows(readable), "whole": rows(whole), "asserted": asserted,
 		})
 	}
 	for r := range h.born {

@@ -1,11 +1,28 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
 import * as words from "./view/words.ts";
 
-export { nullsFirst, otherColumn, own, reference, toLiteral, totalOrder } from "./query/ast.ts";
+export {
+  nullsFirst,
+  otherColumn,
+  own,
+  reference,
+  relatedSort,
+  sortedRelations,
+  toLiteral,
+  totalOrder,
+} from "./query/ast.ts";
 export { writtenFields } from "./write/guess.ts";
 export { bare, objectsIn, type Hints } from "./write/hints.ts";
 export { isRealId, MAX_IDS, serialColumn } from "./write/ids.ts";
-export { checkComparison, checkJoin, checkSearch, checkTest, checkUse, takesElements } from "./replica/equality.ts";
+export {
+  checkComparison,
+  checkJoin,
+  checkSearch,
+  checkSortedRelation,
+  checkTest,
+  checkUse,
+  takesElements,
+} from "./replica/equality.ts";
 export { literalText, longNumber, parseJson, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";
 export { claimLiterals, exactClaims, notValid, writtenLiteral } from "./replica/literal.ts";

@@ -37,6 +37,7 @@ test.each([
   [{ sort: "assigneeDown", statuses: [0, 1] }, "status IN (0, 1) ORDER BY assignee_id DESC"],
   [{ sort: "unassignedFirst" }, "true ORDER BY assignee_id NULLS FIRST"],
   [{ sort: "unassignedLast" }, "true ORDER BY assignee_id DESC NULLS LAST"],
+  [{ sort: "name" }, "true ORDER BY (SELECT name FROM person WHERE id = assignee_id) DESC"],
   [{ search: "%1%" }, "(title ILIKE '%1%' OR title = '%1%') ORDER BY updated_at DESC"],
 ] as const)("one declaration serves every page of %j", async (values, sql) => {
   const pages = client.pages(queries.issues({ project: 2n, ...values }));

@@ -5,7 +5,7 @@ interface Filters {
   project: bigint;
   statuses?: readonly number[];
   search?: string;
-  sort?: "recent" | "assignee" | "assigneeDown" | "unassignedFirst" | "unassignedLast";
+  sort?: "recent" | "assignee" | "assigneeDown" | "unassignedFirst" | "unassignedLast" | "name";
 }
 
 export const queries = defineQueries(schema, (q) => ({
@@ -26,6 +26,7 @@ export const queries = defineQueries(schema, (q) => ({
         assigneeDown: [["assignee_id", "desc"]],
         unassignedFirst: [["assignee_id", "asc", "nulls first"]],
         unassignedLast: [["assignee_id", "desc", "nulls last"]],
+        name: [["assignee.name", "desc"]],
       })
       .related("assignee")
       .paged(4),

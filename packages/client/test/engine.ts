@@ -7,6 +7,7 @@ import { Replica } from "../src/replica/replica.ts";
 import type { Json } from "../src/query/schema.ts";
 import { enableAggregates } from "../src/view/aggregate.ts";
 import { Plan } from "../src/view/plan.ts";
+import { nameOf } from "../src/view/statement.ts";
 import { View } from "../src/view/view.ts";
 import { spellAggregate } from "../../testing/aggregates.ts";
 import { spellColumns } from "../../testing/columns.ts";
@@ -82,8 +83,14 @@ export class Bench {
     return this.#texts.get(value)!;
   }
 
-  once(query: QueryAst, claims: Values): View {
-    return new View(new Plan(this.replica, query, claims));
+  /** The row by which a node says that the list at a path has the row with a key. */
+  assertion(query: QueryAst, path: string, key: Bytes): Labelled {
+    const cells = [nameOf(this.replica, query, path), key, null, null, null];
+    return { table: this.replica.table(0).layout.name, bytes: cells.map(cell).join("") };
+  }
+
+  once(query: QueryAst, claims: Values, complete = false): View {
+    return new View(new Plan(this.replica, query, claims, undefined, [query, "", complete]));
   }
 
   /** The view is kept up to date by `change`. */

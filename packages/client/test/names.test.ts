@@ -21,7 +21,7 @@ test.each(readdirSync(folder).filter((file) => file.endsWith(".txt") && file !==
         return [`$${table}`, { sqlName: table, key: [], columns: Object.fromEntries(columns) }];
       }),
     );
-    const rename = (name: string) => (names.has(name) ? `$${name}` : name);
+    const rename = (name: string) => name.replace(/[^.]+$/, (last) => (names.has(last) ? `$${last}` : last));
     /** Knows only where values and the app's own words stand, and takes every other text for a name. */
     function inApp(json: unknown, field = ""): unknown {
       if (typeof json === "string") return rename(json);

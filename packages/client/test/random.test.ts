@@ -25,6 +25,8 @@ interface Case {
     needed: string[];
     readable: string[];
     whole: string[];
+    /** It is null if the answer has to come from the rows alone. */
+    asserted: { path: string; key: string }[] | null;
   }[];
 }
 
@@ -41,13 +43,17 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
   checks.forEach((check, i) => {
     const [ast, view] = [asts[i]!, views[i]!];
     const context = `seed ${seed}: ${JSON.stringify(ast)}`;
+    const statements = check.asserted?.map(({ path, key }) => bench.assertion(ast, path, atob(key)));
+    const distinct = [...new Map(statements?.map((row) => [row.bytes, row])).values()];
+    bench.change([], distinct);
+    view.update(new Map(), !!statements);
     let before: unknown;
     for (const labels of [check.needed, check.readable]) {
       const only = (a: string[], b: string[]) =>
         a.filter((label) => !b.includes(label)).map((label) => rows.get(label)!);
       bench.change(only(held, labels), only(labels, held));
       held = labels;
-      const fresh = bench.once(ast, check.claims ?? {});
+      const fresh = bench.once(ast, check.claims ?? {}, !!statements);
       expect(bench.spell(ast, fresh.answer, check.whole), context).toBe(check.answer);
       expect(bench.spell(ast, view.answer, check.whole), `kept, ${context}`).toBe(check.answer);
       expect(listsIn(view.root.level), `lists left behind, ${context}`).toBe(listsIn(fresh.root.level));
@@ -55,12 +61,16 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
       if (!divided) expect(view.answer, `identity, ${context}`).toBe(before ?? view.answer);
       before = view.answer;
     }
+    // The rows alone give the same answer, once they are all there.
+    bench.change(distinct, []);
+    view.update(new Map(), false);
+    expect(bench.spell(ast, view.answer, check.whole), `without assertions, ${context}`).toBe(check.answer);
   });
 }
 
 const options = { timeout: 240_000 + seeds * 500 };
 
-test.for(["Cases", "Aggregates", "Families", "Searches"])(
+test.for(["Cases", "Aggregates", "Families", "Searches", "Assertions", "Rankings"])(
   "Random%s, answered afresh and incrementally",
   options,
   async (kind, { annotate }) => {

@@ -4,6 +4,7 @@ import {
   checkComparison,
   checkJoin,
   checkSearch,
+  checkSortedRelation,
   checkTest,
   checkUse,
   claimLiterals,
@@ -12,6 +13,8 @@ import {
   nullsFirst,
   otherColumn,
   reference,
+  relatedSort,
+  sortedRelations,
   takesElements,
   totalOrder,
   trimScale,
@@ -145,7 +148,10 @@ class Compiler {
       ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
     ];
-    for (const [column] of query.order ?? []) checkUse(column, rows.type(column), "order");
+    for (const [name] of query.order ?? []) {
+      this.#relate(query, rows, name);
+      checkUse(name, rows.type(name), "order");
+    }
     const order = totalOrder(query.order, rows.table.key).map(
       (sort) =>
         `${rows.ordered(sort[0])} ${sort[1] === "desc" ? "DESC" : "ASC"} NULLS ${nullsFirst(sort) ? "FIRST" : "LAST"}`,
@@ -153,6 +159,17 @@ class Compiler {
     const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
     const lock = this.#locks?.has(query.from) ? " FOR NO KEY UPDATE" : "";
     return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}${lock}))`;
+  }
+
+  /** Gives the rows a relation's column, if a name in the order is that of one. */
+  #relate(query: QueryAst, rows: Source, name: string): void {
+    const [field, relation, column] = relatedSort(query, name) ?? [];
+    if (!relation) return;
+    if (query.via) throw new TypeError("a many-to-many relation cannot be ordered by a further relation");
+    const far = this.#source(relation);
+    checkSortedRelation(field!, relation, far.table.key);
+    const sql = `(SELECT ${far.column(column!)} FROM ${far} WHERE ${this.#joins(relation, far, rows).join(" AND ")})`;
+    rows.related.set(name, { type: far.type(column!), sql });
   }
 
   #aggregate(query: QueryAst, rows: Source, parent?: Source): string {
@@ -242,6 +259,7 @@ class Compiler {
     if ("not" in condition) return `(NOT ${this.#condition(condition.not, rows)})`;
     if ("exists" in condition) {
       const child = condition.exists;
+      if (sortedRelations(child)[0]) throw new TypeError("an exists cannot be ordered by a relation");
       if (child.aggregate) throw new TypeError("an exists cannot be an aggregate");
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }

@@ -149,6 +149,21 @@ export function totalOrder(order: Order | undefined, key: readonly string[]): Or
   return all.filter(([column], i) => all.findIndex(([other]) => other === column) === i);
 }
 
+/** Splits a name in a query's order, if that is `relation.column`. */
+export function relatedSort(
+  query: QueryAst,
+  name: string,
+): [field: string, relation: QueryAst, column: string] | undefined {
+  const field = name.slice(0, Math.max(name.indexOf("."), 0));
+  const relation = field ? own(query.related, field) : undefined;
+  return relation && [field, relation, name.slice(field.length + 1)];
+}
+
+/** The fields of the relations that a query is ordered by. */
+export const sortedRelations = (query: QueryAst): string[] => [
+  ...new Set(query.order?.flatMap(([name]) => relatedSort(query, name)?.[0] ?? [])),
+];
+
 export function conjuncts(condition: ConditionAst): ConditionAst[] {
   return typeof condition === "object" && "and" in condition ? condition.and.flatMap(conjuncts) : [condition];
 }
@@ -169,8 +184,12 @@ function hasNegatedExists(condition: ConditionAst = true, negated = false): bool
 }
 
 /** Whether the node is to say which rows a list has. The proof that it has no others could cost far more than the list. */
-export const isAsserted = ({ assert, limit, through, aggregate, via, where }: QueryAst): boolean =>
-  assert ?? ((limit ?? through?.[0]) !== undefined && !aggregate && (!!via || hasNegatedExists(where)));
+export function isAsserted(query: QueryAst): boolean {
+  const { assert, limit, after, start, through, aggregate, via, where } = query;
+  const ends = (limit ?? through?.[0]) !== undefined;
+  const isRanked = (ends || !!(after ?? start)) && sortedRelations(query).length > 0;
+  return assert ?? (!aggregate && (isRanked || (ends && (!!via || hasNegatedExists(where)))));
+}
 
 /** Whether the query or any of its relations `isAsserted`. */
 export const hasAssertion = (query: QueryAst): boolean =>

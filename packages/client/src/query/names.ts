@@ -9,6 +9,7 @@ import {
   otherColumn,
   own,
   reference,
+  relatedSort,
   type DeclarationAst,
   type Operand,
   type Order,
@@ -38,8 +39,12 @@ const unchanged: MapOperand = (operand) => operand;
 export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, parent = ""): DeclarationAst {
   const { from, via, on, where, order, orders, after, start, limit, paged, related, aggregate, group } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
-  const sorts = (order: Order) => order.map(([name, ...rest]) => [column(name), ...rest] as const);
-  const cursor = (values: Readonly<Record<string, Operand>>) => mapValues(mapKeys(values, column), f);
+  const sorted = (name: string) => {
+    const [field, relation, far] = relatedSort(query, name) ?? [];
+    return relation ? `${field}.${sqlColumn(schema, relation.from, far!)}` : column(name);
+  };
+  const sorts = (order: Order) => order.map(([name, ...rest]) => [sorted(name), ...rest] as const);
+  const cursor = (values: Readonly<Record<string, Operand>>) => mapValues(mapKeys(values, sorted), f);
   return {
     from: sqlTable(schema, from),
     via: via && sqlQuery(schema, via, f, parent),

@@ -1,6 +1,5 @@
 /** The typed query builder. A query is an immutable value: build it anywhere, as often as you like. */
 import {
-  fieldOf,
   mapValues,
   own,
   toLiteral,
@@ -19,6 +18,7 @@ import { Expression } from "./expression.ts";
 import { relatedFields } from "./names.ts";
 import { Param } from "./param.ts";
 import type { ColumnName, Flat, Input, Row, Schema, TableName } from "./schema.ts";
+import { sortValue } from "./sort.ts";
 
 /** A claim of the user's token, in the place of a value. A dot in its name leads into an object. */
 export interface Claim {
@@ -147,10 +147,17 @@ type Searched<S extends Schema, T extends keyof S> =
 /** The tests other than a search, which is alone in taking several columns. */
 type Comparison = Exclude<Test, "search">;
 
-type Sorts<S extends Schema, T extends keyof S> = readonly Sort<Ordered<S, T>>[];
+/** The columns of a table's to-one relations, as `relation.column`. */
+type RelatedColumn<S extends Schema, T extends keyof S> = {
+  [N in RelationName<S, T>]: Relations<S, T>[N] extends { one: true; table: infer U extends keyof S }
+    ? `${N}.${Ordered<S, U>}`
+    : never;
+}[RelationName<S, T>];
+
+type Sorts<S extends Schema, T extends keyof S> = readonly Sort<Ordered<S, T> | RelatedColumn<S, T>>[];
 type Cursor<S extends Schema, T extends keyof S> = {
   readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> | Param<Input<S[T]["columns"][C]>>;
-};
+} & { readonly [C in RelatedColumn<S, T>]?: unknown };
 type Relations<S extends Schema, T extends keyof S> = S[T] extends { relations: infer R } ? R : {};
 type RelationName<S extends Schema, T extends keyof S> = keyof Relations<S, T> & string;
 
@@ -316,8 +323,11 @@ export class QueryBuilder<
     return this.where((c) => c.exists(relation, narrow));
   }
 
-  /** Adds a column to the order. The primary key breaks ties, and by default NULL is the largest value. */
-  orderBy(column: Ordered<S, T>, direction: Direction = "asc", nulls?: Nulls): this {
+  /**
+   * Adds a column to the order. The primary key breaks ties, and by default NULL is the largest value. `"customer.name"` is a
+   * column of a to-one relation, which the query must also have: `related("customer").orderBy("customer.name")`.
+   */
+  orderBy(column: Ordered<S, T> | RelatedColumn<S, T>, direction: Direction = "asc", nulls?: Nulls): this {
     return this.#thenBy([[nulls ? [column, direction, nulls] : [column, direction]]]);
   }
 
@@ -413,7 +423,7 @@ export class QueryBuilder<
 
   #cursor(cursor: object) {
     const order: Order = totalOrder(this.ast.order, this.#schema[this.ast.from]!.key);
-    const values = order.map(([column]) => fieldOf(cursor, column));
+    const values = order.map(([name]) => sortValue(this.#schema, this.ast, name, cursor));
     const given = values.includes(undefined) ? values.indexOf(undefined) : values.length;
     if (given === 0 || values.slice(given).some((value) => value !== undefined)) {
       const place = given === 0 ? "the first column" : "a column";

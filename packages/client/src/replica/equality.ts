@@ -1,5 +1,5 @@
 /** Which comparisons of a type give Postgres's answer here. A node refuses the others, and so does a client. */
-import type { Subject, Test } from "../query/ast.ts";
+import type { QueryAst, Subject, Test } from "../query/ast.ts";
 import type { ColumnType } from "../query/schema.ts";
 
 /** The places of capitals from after Unicode 15, which one browser knows and another does not. */
@@ -121,4 +121,14 @@ export function checkComparison(
   if ((byName && left.name !== right.name) || (/<|>/.test(test) && !left.collated !== !right.collated))
     throw new TypeError(`${subject} cannot be compared with ${other}, which has another type`);
   return subject;
+}
+
+/** Throws unless a query may be ordered by the columns of a relation, whose table has that key. */
+export function checkSortedRelation(field: string, relation: QueryAst, key: readonly string[]): void {
+  const { via, on = {}, where, after, start, through, limit, aggregate } = relation;
+  if (
+    (via ?? where ?? after ?? start ?? through ?? limit ?? aggregate) !== undefined ||
+    !key.every((name) => Object.hasOwn(on, name))
+  )
+    throw new TypeError(`an order can use ${field} only if that is a to-one relation with no filter, cursor or limit`);
 }

@@ -1,6 +1,7 @@
 /** Chooses where a page ends. Any place in the order will do, so a value that is too long for a query need not be sent. */
-import { own, toLiteral, type Order } from "../query/ast.ts";
-import type { TableSchema } from "../query/schema.ts";
+import { toLiteral, totalOrder, type QueryAst } from "../query/ast.ts";
+import type { Schema } from "../query/schema.ts";
+import { sortColumn, sortValue } from "../query/sort.ts";
 import { fromText } from "../replica/bytes.ts";
 
 // What a node takes as JSON: of a text or a bytea, and of any type.
@@ -21,12 +22,12 @@ function rounded(number: string, up: boolean): string {
 }
 
 /** A cursor at a row, or soon after it. There is none if the row lacks a column of the order, or the first cannot be cut. */
-export function cursorAt(table: TableSchema, order: Order, row: object): object | undefined {
+export function cursorAt(schema: Schema, query: QueryAst, row: object): object | undefined {
   const cursor: [string, unknown][] = [];
-  for (const [column, direction] of order) {
-    if (!Object.hasOwn(row, column)) return undefined;
-    const value: unknown = row[column as never];
-    const kind = own(table.columns, column)?.kind;
+  for (const [column, direction] of totalOrder(query.order, schema[query.from]!.key)) {
+    const value = sortValue(schema, query, column, row);
+    if (value === undefined) return undefined;
+    const kind = sortColumn(schema, query, column)?.kind;
     const cuts = kind === "text" || kind === "bytes";
     if (fromText(JSON.stringify(toLiteral(value))).length <= (cuts ? MAX_VALUE_BYTES : MAX_SCALAR_BYTES)) {
       cursor.push([column, value]);

@@ -3,7 +3,7 @@
  * each kept a limit would, as rows move, push rows into a gap between them or show one twice.
  */
 import type { PagedResult, Pages, Result } from "../api.ts";
-import { totalOrder, type QueryAst } from "../query/ast.ts";
+import type { QueryAst } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import { QueryBuilder } from "../query/query.ts";
 import type { Schema } from "../query/schema.ts";
@@ -113,9 +113,8 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
         if (list.current.hasMore) lastParts = []; // a delete that was pending may have been of the last row
         return announce();
       }
-      const order = totalOrder(lastQuery.order, schema[lastQuery.from]!.key);
       const lastCursor = (rows: readonly object[]) =>
-        rows.map((row) => cursorAt(schema[ast.from]!, order, row)).findLast(Boolean);
+        rows.map((row) => cursorAt(schema, lastQuery, row)).findLast(Boolean);
       const last = (confirmed.length < size && lastCursor(data)) || lastCursor(confirmed);
       moreWanted = !last; // all its rows are pending, and Postgres has yet to give them their places
       if (!last) return;

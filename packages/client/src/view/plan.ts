@@ -7,13 +7,16 @@ import {
   nullsFirst,
   otherColumn,
   own,
+  relatedSort,
+  sortedRelations,
   totalOrder,
   type ConditionAst,
   type QueryAst,
 } from "../query/ast.ts";
+import type { ColumnType } from "../query/schema.ts";
 import type { Bytes } from "../replica/bytes.ts";
 import { compare, type Sortable } from "../replica/decode.ts";
-import { checkJoin, checkTest, checkUse } from "../replica/equality.ts";
+import { checkJoin, checkSortedRelation, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { combine, knownCells, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
@@ -70,7 +73,12 @@ export class Plan {
   readonly sieve: Sieve = (run) => run;
   /** That part of the condition which reads no other row. */
   readonly mayMatch: Predicate;
-  readonly #order: readonly { column: number; sign: number; nullSign: number }[];
+  /** A relation's column is numbered as if it followed the table's own. */
+  readonly #order: readonly { name: string; column: number; type: ColumnType; sign: number; nullSign: number }[];
+  /** Those columns, each with the subquery that finds its row. */
+  readonly #far: (readonly [lookup: Plan, column: number])[] = [];
+  /** It is such a subquery, so a change of its rows may move a row of its parent's list either way. */
+  isLookup = false;
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly subqueries: Plan[] = [];
   /** Those, and the plans of its relations. */
@@ -108,7 +116,12 @@ export class Plan {
     this.assertion = assertion;
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
-    if ((via && !parent) || (query.after && query.start) || this.limit < 0 || this.limit !== Math.floor(this.limit))
+    if (
+      (via && (!parent || sortedRelations(target)[0])) ||
+      (query.after && query.start) ||
+      this.limit < 0 ||
+      this.limit !== Math.floor(this.limit)
+    )
       throw malformed();
     // A node keys an aggregate's row by the join's values, in the order of the child's columns in its table.
     const joins = Object.entries(query.on ?? {}).sort(([a], [b]) => table.column(a) - table.column(b));
@@ -119,19 +132,28 @@ export class Plan {
       this.parentColumns.push(parentColumn);
     }
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
-    for (const [name] of query.order ?? []) checkUse(name, table.types[table.column(name)]!, "order"); // a key of any type can break ties
-    const order = totalOrder(query.order, key);
-    this.#order = order.map((sort) => ({
-      column: this.#use(sort[0]),
-      sign: sort[1] === "desc" ? -1 : 1,
-      nullSign: nullsFirst(sort) ? -1 : 1,
-    }));
-    const local = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
+    const lookups = new Map(sortedRelations(query).map((field) => [field, this.#lookup(field)]));
+    this.#order = totalOrder(query.order, key).map((sort) => {
+      const [field, , name = sort[0]] = relatedSort(query, sort[0]) ?? [];
+      const plan = lookups.get(field!) ?? this;
+      const [at, sign, nullSign] = [plan.#use(name), sort[1] === "desc" ? -1 : 1, nullsFirst(sort) ? -1 : 1];
+      const type = plan.table.types[at]!;
+      if (query.order?.includes(sort)) checkUse(name, type, "order"); // a key of any type can break ties
+      const column = plan === this ? at : table.types.length + this.#far.push([plan, at]) - 1;
+      return { name: sort[0], column, type, sign, nullSign };
+    });
+    const sorted = this.#order.map(({ column }) => column);
+    const cursors = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
     for (const isAfter of query.through?.flatMap((end) => this.#cursor(end, 1)) ?? [])
-      local.push((row) => !isAfter(row));
-    for (const test of local) this.#tests.push([test, this.#order.map(({ column }) => column)]);
+      cursors.push((row) => !isAfter(row));
+    const [local, joined]: [Predicate[], Predicate[]] = this.#far[0] ? [[], cursors] : [cursors, []];
+    if (this.#far[0])
+      this.#asks.push(
+        ...sorted.filter((at) => at < table.types.length),
+        ...this.subqueries.flatMap((sub) => sub.parentColumns),
+      );
+    for (const test of local) this.#tests.push([test, sorted]);
     if (table.families) local.push((row) => this.sees(row));
-    const joined: Predicate[] = [];
     for (const part of conjuncts(query.where ?? { and: [] })) {
       const [subqueries, uses] = [this.subqueries.length, this.#uses.length];
       const predicate = this.#condition(part, false);
@@ -155,7 +177,7 @@ export class Plan {
       new Plan(replica, q, claims, table, [root, via ? path : `${path}\0${name}`, complete, [...above, this]]),
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
-    this.select = query.select?.map((name) => table.column(name)).concat(this.#order.map(({ column }) => column));
+    this.select = query.select?.map((name) => table.column(name)).concat(sorted);
     this.#below = [...this.subqueries, ...this.related.map(([, plan]) => plan)];
     const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
     table.layout.columns.forEach(({ name, guarded }, column) => {
@@ -259,16 +281,47 @@ export class Plan {
     }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw malformed();
-    const child = new Plan(
-      this.replica,
-      { ...(via ? { ...via, where: { exists: target } } : target), select: [], assert: false },
-      this.#claims,
-      this.table,
-      [this.isTotal || this.assertion ? { ...target, aggregate: ["count"] } : target, ""],
-    );
+    const child = this.#subquery(via ? { ...via, where: { exists: target } } : target);
     child.negated = negated;
-    this.subqueries.push(child);
     return (row) => child.#existsFor(row) !== negated;
+  }
+
+  #subquery(query: QueryAst): Plan {
+    if (sortedRelations(query)[0]) throw malformed();
+    const root: QueryAst = this.isTotal || this.assertion ? { ...query, aggregate: ["count"] } : query;
+    const child = new Plan(this.replica, { ...query, select: [], assert: false }, this.#claims, this.table, [root, ""]);
+    this.subqueries.push(child);
+    return child;
+  }
+
+  /** Makes the subquery through which the order reads a relation. */
+  #lookup(field: string): Plan {
+    const relation = this.ast.related![field]!;
+    const lookup = this.#subquery({ from: relation.from, on: relation.on });
+    const { key, columns } = lookup.table.layout;
+    checkSortedRelation(
+      field,
+      relation,
+      key.map((at) => columns[at]!.name),
+    );
+    lookup.isLookup = true;
+    return lookup;
+  }
+
+  /** A row's values in the order. Those of its relations are as the replica has them now. */
+  placeOf(row: Row): Cells {
+    if (!this.#far[0]) return row;
+    const own = this.table.types.length;
+    const far = this.#far.map(([lookup, column]) => {
+      const [found] = [...lookup.candidates(row)].filter((other) => lookup.joins(other, row) && lookup.sees(other));
+      return found ? found.at(column) : null;
+    });
+    return { at: (column) => (column < own ? row.at(column) : far[column - own]) };
+  }
+
+  /** Whether the moves may have put rows in other places although those did not move. */
+  isReorderedBy(moves: Moves): boolean {
+    return this.#far.some(([{ table }]) => moves.has(table));
   }
 
   #existsFor(parent: Row): boolean {
@@ -283,26 +336,32 @@ export class Plan {
     if (length === 0) return [];
     const cursor: Sortable[] = [];
     for (let i = 0; i < length; i++) {
-      const column = this.#order[i]?.column ?? -1;
-      const operand = column < 0 ? undefined : own(after, this.table.layout.columns[column]!.name);
+      const sort = this.#order[i];
+      const operand = sort && own(after, sort.name);
       if (operand === undefined) throw malformed();
-      cursor[column] = operandValue(this.table.types[column]!, operand, this.#claims);
+      cursor[sort!.column] = operandValue(sort!.type, operand, this.#claims);
     }
-    return [(row) => this.#compareCells(row, cursor, length) >= least];
+    return [(row) => this.#compareCells(this.placeOf(row), cursor, length) >= least];
   }
 
   #compareCells(a: Cells, b: Cells, length: number): number {
     for (let i = 0; i < length; i++) {
-      const { column, sign, nullSign } = this.#order[i]!;
+      const { column, type, sign, nullSign } = this.#order[i]!;
       const left = a.at(column)!;
       const right = b.at(column)!;
-      const order = compare(this.table.types[column]!, left, right);
+      const order = compare(type, left, right);
       if (order !== 0) return order * (left === null || right === null ? nullSign : sign);
     }
     return 0;
   }
 
-  readonly compare = (a: Row, b: Row): number => this.#compareCells(a, b, this.#order.length);
+  readonly compare = (a: Row, b: Row): number =>
+    this.#compareCells(this.placeOf(a), this.placeOf(b), this.#order.length);
+
+  /** Whether a row does not come after a place, such as the end of a list. A list has no end unless it is full. */
+  isWithin(row: Row, end: Cells | undefined): boolean {
+    return !end || this.#compareCells(this.placeOf(row), end, this.#order.length) <= 0;
+  }
 
   /** Whether a row is listed under a parent. Unlike a filter, a relation would tell the app what a placeholder is. */
   joins(row: Row, parent: Row | undefined): boolean {
@@ -332,7 +391,9 @@ export class Plan {
     const asserted = parent ? undefined : this.assertion?.candidates;
     if (asserted) return [asserted];
     const rows = this.candidates(parent);
-    return this.limit < Infinity ? this.table.inOrder(rows, JSON.stringify(this.#order), this.compare) : [rows];
+    if (this.limit === Infinity || this.#far[0]) return [rows];
+    const name = this.#order.map(({ column, sign, nullSign }) => [column, sign, nullSign]).join();
+    return this.table.inOrder(rows, name, this.compare);
   }
 
   /** Whether a glance shows that the moves leave its answer as it is. Most do, where many lists are open. */
@@ -367,6 +428,8 @@ export class Plan {
   }
 }
 
-/** The plan of a complete query, without its relations. */
-export const ownRowsOf = (replica: Replica, query: QueryAst, claims: ClaimValues): Plan =>
-  new Plan(replica, { ...query, related: undefined }, claims, undefined, [query, "", true]);
+/** The plan of a complete query, with no relations but those that it is ordered by. */
+export function ownRowsOf(replica: Replica, query: QueryAst, claims: ClaimValues): Plan {
+  const related = sortedRelations(query).map((field) => [field, { ...query.related![field], related: undefined }]);
+  return new Plan(replica, { ...query, related: Object.fromEntries(related) }, claims, undefined, [query, "", true]);
+}

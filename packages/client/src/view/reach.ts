@@ -3,10 +3,10 @@
  * list, the relations of a row that has come in, or a row on either side of an `exists`.
  */
 import type { Move } from "../replica/replica.ts";
-import { combine, knownCells, type Row } from "../replica/table.ts";
+import { combine, knownCells, type Cells, type Row } from "../replica/table.ts";
 import { certainty, holding, holdsEveryRow, joinedRows } from "./evidence.ts";
 import type { Plan } from "./plan.ts";
-import { isWithin, onConfirmed, sentFor } from "./sent.ts";
+import { onConfirmed, sentFor } from "./sent.ts";
 import { beyondJunction, type Level, type List } from "./view.ts";
 
 /** The guesses that have changed something which a plan turns on: the rows that they replaced, and those that they made. */
@@ -48,7 +48,7 @@ function turnedRows(plan: Plan): Row[] | undefined {
     const children = [...deeper, ...before, ...after];
     if (children.length === 0) continue;
     const back = plan.joinedTo(sub);
-    const gains = plan.isTotal ? children : [...deeper, ...(sub.negated ? before : after)];
+    const gains = plan.isTotal || sub.isLookup ? children : [...deeper, ...(sub.negated ? before : after)];
     if (gains.length > 0 && !gains.every(holdingOf(back, sub))) return undefined;
     for (const child of new Map(children.map((child) => [combine(child, sub.columns), child])).values())
       for (const row of back.candidates(child)) if (back.joins(row, child) && plan.mayMatch(row)) rows.add(row);
@@ -67,15 +67,15 @@ function mayBeLinked(
   { level: { plan }, window }: List,
   row: Row,
   last: Row | undefined,
-  end: Row | undefined,
+  end: Cells | undefined,
 ): boolean {
   const far = plan.rankedBy!;
   const back = plan.joinedTo(far);
-  if (!far.mayMatch(row) || !isWithin(far, row, last)) return false;
+  if (!far.mayMatch(row) || !far.isWithin(row, last)) return false;
   if (joinedRows(back, row).some((link) => plan.joins(link, window.parent))) return false;
   const was = far.replica.confirmedIn(far.table)(far.table.idOf(row));
   const passed = was && (far.subqueries[0] ? far.assertion!.has(was) : far.mayMatch(was));
-  if (passed && isWithin(far, was, end) && combine(was, far.columns) === combine(row, far.columns)) return false;
+  if (passed && far.isWithin(was, end) && combine(was, far.columns) === combine(row, far.columns)) return false;
   return !holdingOf(back, far)(row);
 }
 
@@ -86,7 +86,7 @@ function holdsLists(root: Plan, { plan, lists }: Level, above: Plan | undefined,
   for (const [join, list] of lists) {
     const [end, { parent, rows }] = [ends.get(join), list.window];
     const last = far ? beyondJunction(list)[far.limit - 1]?.[0] : rows[plan.limit - 1];
-    const wasSent = ends.has(join) && (!end || (last && isWithin(far ?? plan, last, end)));
+    const wasSent = ends.has(join) && (!end || (last && (far ?? plan).isWithin(last, end)));
     if (wasSent && !gains.some((row) => mayBeLinked(list, row, last, end))) continue;
     if (!(above ? (holds ??= holdingOf(plan, above))(parent!) : holdsEveryRow(plan))) return false;
     for (const row of plan.subqueries[0] ? plan.candidates(parent) : [])

@@ -1,7 +1,7 @@
 /** Works out which lists a node has sent for a query, from the rows without the pending writes. */
 import type { QueryAst } from "../query/ast.ts";
 import type { Sortable } from "../replica/decode.ts";
-import { combine, knownCells, type Row } from "../replica/table.ts";
+import { combine, knownCells, type Cells, type Row } from "../replica/table.ts";
 import { joinedRows } from "./evidence.ts";
 import type { Plan } from "./plan.ts";
 import { Window } from "./window.ts";
@@ -22,12 +22,9 @@ export function onConfirmed<T>(compute: (plan: Plan, above: Plan) => T): (plan: 
   };
 }
 
-/** Whether a row does not come after the end of a list, which has none unless it is full. */
-export const isWithin = (plan: Plan, row: Row, end: Row | undefined) => !end || plan.compare(row, end) <= 0;
-
 interface Sent {
-  /** Its lists by their joins, each with its last row if it is full. The list of a ranked junction is that of the rows beyond it. */
-  readonly ends: Map<Sortable, Row | undefined>;
+  /** Its lists by their joins, each with the place of its last row if it is full. The list of a ranked junction is that of the rows beyond it. */
+  readonly ends: Map<Sortable, Cells | undefined>;
   /** If it is asserted: by their ids, the rows that seem to pass and to be within one of those lists, but are not asserted. */
   readonly denied: Map<Sortable, Row>;
 }
@@ -37,9 +34,9 @@ export const sentFor = onConfirmed((root) => {
   const all = new Map<Plan, Sent>();
   const of = (plan: Plan) => all.get(plan) ?? all.set(plan, { ends: new Map(), denied: new Map() }).get(plan)!;
   const rowsOf = (plan: Plan, parent: Row | undefined) => new Window(plan, parent).rows.slice(0, plan.limit);
-  const deny = (plan: Plan, parent: Row | undefined, end: Row | undefined) => {
+  const deny = (plan: Plan, parent: Row | undefined, end: Cells | undefined) => {
     for (const row of plan.assertion?.given && plan.subqueries[0] ? joinedRows(plan, parent) : [])
-      if (isWithin(plan, row, end) && plan.seemsToMatch(row) && !plan.assertion!.has(row))
+      if (plan.isWithin(row, end) && plan.seemsToMatch(row) && !plan.assertion!.has(row))
         of(plan).denied.set(plan.table.idOf(row), row);
   };
   const visit = (plan: Plan, parent: Row | undefined) => {
@@ -47,7 +44,8 @@ export const sentFor = onConfirmed((root) => {
     if (ends.has(join)) return;
     const [rows, far] = [rowsOf(plan, parent), plan.rankedBy];
     if (!far) {
-      ends.set(join, plan.isSingle ? undefined : rows[plan.limit - 1]);
+      const last = plan.isSingle ? undefined : rows[plan.limit - 1];
+      ends.set(join, last && plan.placeOf(last));
       deny(plan, parent, ends.get(join));
       for (const [, child] of plan.related) for (const row of rows) visit(child, row);
       return;
@@ -57,7 +55,7 @@ export const sentFor = onConfirmed((root) => {
     ends.set(join, end);
     rows.forEach((row, i) => {
       deny(far, row, end);
-      if (beyond[i]![0] && isWithin(far, beyond[i]![0]!, end)) visit(far, row);
+      if (beyond[i]![0] && far.isWithin(beyond[i]![0]!, end)) visit(far, row);
     });
   };
   visit(root, undefined);

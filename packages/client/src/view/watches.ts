@@ -229,7 +229,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       return shown.replica;
     },
 
-    /** A list's rows without the pending writes, and without their related rows. */
+    /** A list's rows without the pending writes, and with only the related rows that it is ordered by. */
     confirmed(ast: QueryAst): readonly object[] {
       const { replica, claims } = shown;
       const view = replica.confirmed(() => new View(ownRowsOf(replica, ast, claims)));

@@ -1,0 +1,18 @@
+/** What a name in a query's order stands for: one of its own columns, or `relation.column`. */
+import { fieldOf, own, relatedSort, type QueryAst } from "./ast.ts";
+import type { ColumnSchema, Schema } from "./schema.ts";
+
+export function sortColumn(schema: Schema, query: QueryAst, name: string): ColumnSchema | undefined {
+  const [, { from } = query, column = name] = relatedSort(query, name) ?? [];
+  return own(own(schema, from)?.columns, column);
+}
+
+/** Reads it from a cursor, or from a row of the answer. It is `undefined` if that lacks the value. */
+export function sortValue(schema: Schema, query: QueryAst, name: string, row: object): unknown {
+  const [given, [field, , column] = []] = [fieldOf(row, name), relatedSort(query, name)];
+  if (given !== undefined || field === undefined || !(field in row)) return given;
+  // The order has NULL for a row or a column that the user cannot see.
+  const related = fieldOf(row, field) as object | undefined;
+  const value = related ? fieldOf(related, column!) : null;
+  return value === undefined && sortColumn(schema, query, name)?.guarded ? null : value;
+}
