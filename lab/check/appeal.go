@@ -258,12 +258,14 @@ func (as *appeals) close() {
 		switch {
 		case a.dismissed.Load():
 		case w.rejected:
-			as.findings.Add(verdict.Violation{Promise: verdict.NoNeedlessNo, Client: w.client, Version: w.version, Row: w.firstRow(), Detail: fmt.Sprintf(
-				"write %d was rejected as %s, though nothing called for that since version %d",
-				w.number, w.code, a.from)})
+			as.findings.Add(verdict.Violation{Promise: verdict.NoNeedlessNo, Client: w.client, Version: w.version,
+				Row: w.firstRow(), Detail: fmt.Sprintf(
+					"write %d was rejected as %s, though nothing called for that since version %d",
+					w.number, w.code, a.from)})
 		case uncleared >= 0:
-			as.findings.Add(verdict.Violation{Promise: verdict.WriteRulesHold, Client: w.client, Version: w.version, Row: w.firstRow(), Detail: fmt.Sprintf(
-				"write %d was saved, though op %d was not allowed since version %d", w.number, uncleared+1, a.from)})
+			as.findings.Add(verdict.Violation{Promise: verdict.WriteRulesHold, Client: w.client, Version: w.version,
+				Row: w.firstRow(), Detail: fmt.Sprintf(
+					"write %d was saved, though op %d was not allowed since version %d", w.number, uncleared+1, a.from)})
 		}
 		as.findings.Count(func(r *verdict.Result) {
 			if !a.doubted.Load() && w.rejected {

@@ -144,7 +144,8 @@ func TestEachWriteOfASharedCommitIsJudgedInItsTurn(t *testing.T) {
 				f.recorder.Reported(id, history.Saved, "", nil)
 			}
 			r := f.finish()
-			if r.ViolationCount != c.forbidden+c.lost || r.ByPromise[verdict.WriteRulesHold] != c.forbidden || r.ByPromise[verdict.NoneLost] != c.lost ||
+			if r.ViolationCount != c.forbidden+c.lost ||
+				r.ByPromise[verdict.WriteRulesHold] != c.forbidden || r.ByPromise[verdict.NoneLost] != c.lost ||
 				r.CheckedSaves != len(c.steps) {
 				t.Error(r)
 			}

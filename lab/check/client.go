@@ -75,7 +75,8 @@ type opening struct {
 }
 
 func (c *client) violate(promise verdict.Promise, row, format string, args ...any) {
-	c.findings.Add(verdict.Violation{Promise: promise, Client: c.name, Version: c.current.position.Version, Row: row, Detail: fmt.Sprintf(format, args...)})
+	c.findings.Add(verdict.Violation{Promise: promise, Client: c.name, Version: c.current.position.Version,
+		Row: row, Detail: fmt.Sprintf(format, args...)})
 }
 
 func (k *checker) readClient(path string) (*client, error) {

@@ -213,8 +213,9 @@ func (e *effect) sameRow(other *effect) bool {
 
 func (e *effect) lost() verdict.Violation {
 	if e.write.usesIDs {
-		return verdict.Violation{Promise: verdict.RealIDs, Client: e.write.client, Version: e.write.version, Row: e.table.Describe(e.key), Detail: fmt.Sprintf(
-			"the ledger has write %d as saved, but that commit lacks its %s with the real ids", e.write.number, e.verb)}
+		return verdict.Violation{Promise: verdict.RealIDs, Client: e.write.client, Version: e.write.version,
+			Row: e.table.Describe(e.key), Detail: fmt.Sprintf(
+				"the ledger has write %d as saved, but that commit lacks its %s with the real ids", e.write.number, e.verb)}
 	}
 	return verdict.Violation{Promise: verdict.NoneLost, Client: e.write.client, Version: e.write.version, Row: e.table.Describe(e.key),
 		Detail: fmt.Sprintf("the ledger has write %d as saved, but that commit lacks its %s", e.write.number, e.verb)}

@@ -15,7 +15,8 @@ func TestALaggingClientsClosedQueryIsRemembered(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for _, after := range []time.Duration{10 * time.Second, 40 * time.Second} {
 		q := &opening{Asked: &translate.Asked{Query: new(translate.Query)}, closed: closing{sent: closed, heard: closed}}
-		c := &client{checker: &checker{eras: []*era{{}}, findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}},
+		c := &client{checker: &checker{eras: []*era{{}},
+			findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}},
 			current: &state{complete: map[uint32]*translate.Asked{1: q.Asked}},
 			socket:  &socket{grace: 30 * time.Second, patched: true, queries: map[uint32]*opening{1: q}}}
 		for c.now = closed; c.now.Before(closed.Add(after)); c.now = c.now.Add(time.Second) {
@@ -39,7 +40,8 @@ func TestANodeThatKeepsALaggingClientsClosedQueryIsBlamed(t *testing.T) {
 	closed := time.Unix(1000, 0)
 	for kept, want := range map[time.Duration]int{34 * time.Second: 0, 40 * time.Second: 1} {
 		q := &opening{Asked: &translate.Asked{Query: new(translate.Query)}, closed: closing{sent: closed, heard: closed}}
-		c := &client{checker: &checker{eras: []*era{{}}, findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}},
+		c := &client{checker: &checker{eras: []*era{{}},
+			findings: verdict.Findings{Result: verdict.Result{ByPromise: map[verdict.Promise]int{}}}},
 			current: &state{complete: map[uint32]*translate.Asked{1: q.Asked}},
 			socket:  &socket{grace: 30 * time.Second, patched: true, queries: map[uint32]*opening{1: q}}}
 		for c.now = closed; c.now.Before(closed.Add(time.Minute + kept)); c.now = c.now.Add(time.Second) {

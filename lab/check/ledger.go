@@ -87,9 +87,11 @@ func (k *checker) readLedger(tx *capture.Transaction) error {
 	switch {
 	case group == "" || appRow == "" || applied > 0:
 	case rejected > 0:
-		k.findings.Add(verdict.Violation{Promise: verdict.RejectedIsNothing, Client: group, Version: tx.End, Row: appRow, Detail: "a rejection's commit changed it"})
+		k.findings.Add(verdict.Violation{Promise: verdict.RejectedIsNothing, Client: group, Version: tx.End,
+			Row: appRow, Detail: "a rejection's commit changed it"})
 	default:
-		k.findings.Add(verdict.Violation{Promise: verdict.AtMostOnce, Client: group, Version: tx.End, Row: appRow, Detail: "a commit that claimed no new write id changed it"})
+		k.findings.Add(verdict.Violation{Promise: verdict.AtMostOnce, Client: group, Version: tx.End,
+			Row: appRow, Detail: "a commit that claimed no new write id changed it"})
 	}
 	return nil
 }

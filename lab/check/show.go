@@ -94,7 +94,8 @@ func (s *state) completeAs(a *translate.Asked) *translate.Asked {
 }
 
 func (s *state) violation(promise verdict.Promise, row, format string, args ...any) verdict.Violation {
-	return verdict.Violation{Promise: promise, Client: s.client.name, Version: s.position.Version, Row: row, Detail: fmt.Sprintf(format, args...)}
+	return verdict.Violation{Promise: promise, Client: s.client.name, Version: s.position.Version,
+		Row: row, Detail: fmt.Sprintf(format, args...)}
 }
 
 func (s *state) checkShown(sh *show, q *translate.Query, rows []history.Row) ([]shownRow, bool) {

@@ -108,7 +108,8 @@ func runOnNode(t *testing.T, batch []*cases.Case, total sim.Counts) {
 		}
 		maps.Copy(all.Families, c.Families)
 	}
-	url := pgtest.DatabaseWith(t, localpg.ByteOrder, pgsql.CitextSQL, strings.Join(slices.Concat(pgsql.CreateSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
+	url := pgtest.DatabaseWith(t, localpg.ByteOrder, pgsql.CitextSQL,
+		strings.Join(slices.Concat(pgsql.CreateSQL(all.Tables, ""), indexSQL(all.Tables)), ";"))
 	runs := make([]*liveRun, len(batch))
 	for i, c := range batch {
 		runs[i] = &liveRun{t: t, History: sim.NewHistory(c), conn: pgtest.Connect(t, url)}

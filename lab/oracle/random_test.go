@@ -97,7 +97,8 @@ func TestRandomAggregates(t *testing.T) {
 // TestRandomSubtotals runs cases whose users share the subtotals of aggregates, and a tenth as many long ones. It takes the same flags.
 func TestRandomSubtotals(t *testing.T) {
 	total := runSeeds(t, draw.FirstSubtotalSeed+*firstSeed)
-	for _, name := range []string{"subtotals of a query", "subtotals of a relation", "subtotals for lists of users' own", "repairs of subtotals"} {
+	for _, name := range []string{"subtotals of a query", "subtotals of a relation",
+		"subtotals for lists of users' own", "repairs of subtotals"} {
 		if *seedCount >= 100 && total[name] < total["seeds"]/10 {
 			t.Errorf("%d cases had only %d %s", total["seeds"], total[name], name)
 		}

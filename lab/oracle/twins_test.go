@@ -141,8 +141,9 @@ func runTwins(c *cases.Case, dir string) (sim.Counts, *cases.Failure) {
 		// A hidden row that mentions the user takes that user off a common view.
 		split := first.Counts["common views"] > 0 && (differs("shared parts") || differs("personal parts") || differs("common views"))
 		for name, had := range map[string]bool{
-			"twins that did other work":          differs("work of hydrations") || differs("work of repairs"),
-			"twins that split a query otherwise": split, "twins that split a query otherwise, and had a refusal": split && first.Counts["queries refused"] > 0,
+			"twins that did other work":                             differs("work of hydrations") || differs("work of repairs"),
+			"twins that split a query otherwise":                    split,
+			"twins that split a query otherwise, and had a refusal": split && first.Counts["queries refused"] > 0,
 		} {
 			if had {
 				first.Counts[name]++

@@ -32,7 +32,8 @@ func (g *generator) aggregate(q object) {
 	manySpellings := func(name string) bool {
 		return slices.Contains([]string{"float8", "numeric", "citext", "interval"}, t.Column(name).Palette().Types[0])
 	}
-	if q["via"] != nil || slices.ContainsFunc(cases.Names(cases.Fields(q["on"])), manySpellings) || g.chance(25) || related != nil && g.chance(80) {
+	if q["via"] != nil || slices.ContainsFunc(cases.Names(cases.Fields(q["on"])), manySpellings) ||
+		g.chance(25) || related != nil && g.chance(80) {
 		for _, name := range cases.Names(related) {
 			g.aggregate(cases.Fields(related[name]))
 		}

@@ -298,7 +298,8 @@ func (g *generator) action() string {
 	if g.chance(55) {
 		return cases.DoCommit
 	}
-	return Pick(g, cases.DoOpen, cases.DoOpen, cases.DoOpen, cases.DoOpen, cases.DoClose, cases.DoClose, cases.DoClaims, cases.DoWait, cases.DoWait, cases.DoReconnect, cases.DoReconnect,
+	return Pick(g, cases.DoOpen, cases.DoOpen, cases.DoOpen, cases.DoOpen, cases.DoClose, cases.DoClose,
+		cases.DoClaims, cases.DoWait, cases.DoWait, cases.DoReconnect, cases.DoReconnect,
 		cases.DoReconnect, cases.DoReload, cases.DoCrash, cases.DoWrite, cases.DoReject)
 }
 

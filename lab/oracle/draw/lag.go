@@ -67,5 +67,6 @@ func (g *generator) churn(gone []cases.Op) (ops, stillGone []cases.Op) {
 // mine draws a relation to the user's own rows, which runs as a personal part.
 func (g *generator) mine(parent *cases.Table) object {
 	on := Pick(g, object{"id": "id"}, object{"p": "p"}, object{"p": "p", "id": "id"})
-	return object{"from": Pick(g, parent, Pick(g, g.c.Tables...)).Name, "on": on, "where": Pick(g, isMine, isMine, []any{"u", "!=", object{"auth": "sub"}})}
+	return object{"from": Pick(g, parent, Pick(g, g.c.Tables...)).Name, "on": on,
+		"where": Pick(g, isMine, isMine, []any{"u", "!=", object{"auth": "sub"}})}
 }

@@ -99,7 +99,8 @@ func (g *biographer) listed() *cases.Table { return g.c.Tables[len(g.c.Tables)-1
 // trackerRules shows that table's private rows only to their owners.
 func (g *biographer) trackerRules() {
 	t, a := g.listed(), &author{generator: g.generator, subqueries: 2}
-	*t.Column("a"), *t.Column("c"), t.Column("u").Nullable = cases.Column{Name: "a", Type: "bool"}, cases.Column{Name: "c", Type: "mood", Labels: cases.Moods.Labels}, false
+	*t.Column("a"), *t.Column("c"), t.Column("u").Nullable = cases.Column{Name: "a", Type: "bool"},
+		cases.Column{Name: "c", Type: "mood", Labels: cases.Moods.Labels}, false
 	t.Indexes, g.c.Rules = nil, object{}
 	for _, other := range g.c.Tables {
 		g.c.Rules[other.Name] = true

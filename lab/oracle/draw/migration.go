@@ -21,7 +21,8 @@ func (g *generator) migrations() {
 	}
 	for range Pick(g, 1, 2, 4, 8) {
 		m := &cases.Migration{Table: Pick(g, g.c.Tables...).Name, After: Pick(g, 0, 0, 1, 3)}
-		m.Does = Pick(g, cases.AddColumn, cases.DropColumn, cases.DropColumn, cases.RenameColumn, cases.SetRule, cases.SetRule, cases.TieRule, cases.RetireIndex, cases.HideTable)
+		m.Does = Pick(g, cases.AddColumn, cases.DropColumn, cases.DropColumn, cases.RenameColumn,
+			cases.SetRule, cases.SetRule, cases.TieRule, cases.RetireIndex, cases.HideTable)
 		g.rules()
 		if m.Does == cases.SetRule {
 			m.Rule = g.c.Rules[m.Table]

@@ -25,7 +25,8 @@ func (t *Translator) testInside(name string, column *cases.Column, path []any, o
 		return t.hasOtherType(name, operand)
 	case cases.TakesElements(op):
 		return fmt.Sprintf("CASE WHEN jsonb_typeof(%s) = 'array' THEN coalesce(%[1]s @> %s (%s), false) END", name,
-			map[string]string{"contains": "ALL", "overlaps": "ANY"}[op], literalSQL(&cases.Column{Type: "jsonb[]"}, append([]any{}, t.List(operand)...)))
+			map[string]string{"contains": "ALL", "overlaps": "ANY"}[op],
+			literalSQL(&cases.Column{Type: "jsonb[]"}, append([]any{}, t.List(operand)...)))
 	case strings.HasSuffix(op, "like"):
 		text := fmt.Sprintf("(CASE WHEN jsonb_typeof(%s) = 'string' THEN %[1]s #>> '{}' END)", name)
 		return t.Test(text, &cases.Column{Type: "text"}, op, operand)

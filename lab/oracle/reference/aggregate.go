@@ -15,7 +15,8 @@ import (
 
 func HasAggregate(q object) bool {
 	related := cases.Fields(q["related"])
-	return q["aggregate"] != nil || slices.ContainsFunc(cases.Names(related), func(name string) bool { return HasAggregate(cases.Fields(related[name])) })
+	return q["aggregate"] != nil ||
+		slices.ContainsFunc(cases.Names(related), func(name string) bool { return HasAggregate(cases.Fields(related[name])) })
 }
 
 // spell writes a large float with all its digits, since Go and Postgres may shorten one differently.
