@@ -52,8 +52,7 @@ func (e *evaluation) aggregate(q *query.Query, parent row.Row) []Row {
 func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 	ts, sent := e.sentTotals(q, parent)
 	answered := e.query.Complete || sent > 0 // the node sends nothing for an aggregate of no rows
-	capped := q.Limit != query.NoLimit && sent >= q.Limit
-	if answered && (len(e.replica.undo) == 0 || capped) { // nobody knows how far beyond its cap a count is
+	if answered && len(e.replica.undo) == 0 {
 		return ts
 	}
 	added, removed := e.replica.matching(q, parent), map[string]bool{}
@@ -68,6 +67,10 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 			inDoubt := func(data string, _ bool) bool { return e.isInDoubt(q, row.Row(data)) }
 			maps.DeleteFunc(before, inDoubt)
 			maps.DeleteFunc(added, inDoubt)
+		}
+		if q.Limit != query.NoLimit && sent >= q.Limit { // nobody knows how far beyond its cap a count is, so it stays there
+			e.query.totalInDoubt = e.query.totalInDoubt || len(before) > len(added)
+			return ts
 		}
 		if len(before) == sent && !maps.Equal(before, added) {
 			clear(ts) // every row is held, so even a min whose row has gone is known

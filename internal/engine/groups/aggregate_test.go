@@ -190,3 +190,25 @@ func TestACountForEachRowOfAListKeepsNoMoreThanAWindow(t *testing.T) {
 	atMost(t, "bytes for counts, beside those for one row each", memory(`, "aggregate": ["count"]`), rows+10*tasks)
 	atMost(t, "and for sums", memory(`, "aggregate": ["sum", "label"]`), rows+10*tasks)
 }
+
+func TestACountAtItsCapIsInDoubtWhilePendingWritesTakeMoreRowsThanTheyAdd(t *testing.T) {
+	n := newNode(t)
+	n.project(1, 5)
+	d := n.connect(0)
+	d.open(board, 1)
+	text, err := json.Marshal(json.RawMessage(ofProject(`"aggregate": ["count"], "limit": 5`)))
+	n.must(err)
+	opened := d.queries[d.open(string(text), 1)]
+	n.wait(time.Minute)
+	capped, err := d.replica.Compile(opened.Query, opened.Params, d.claims)
+	n.must(err)
+	isInDoubtAfter := func(write string) bool {
+		var op protocol.Op
+		n.must(json.Unmarshal([]byte(write), &op))
+		n.must(d.replica.Try(nil, func(tx *client.Tx) error { return tx.Apply(op) }))
+		return d.replica.InDoubt(capped, d.replica.Answer(capped, nil))
+	}
+	n.expect("after an update", isInDoubtAfter(`{"update": "task", "row": {"id": 1, "rank": 9}}`), false)
+	n.expect("after a delete", isInDoubtAfter(`{"delete": "task", "row": {"id": 0}}`), true)
+	n.expect("and an insert", isInDoubtAfter(`{"insert": "task", "row": {"id": 7, "project": 1, "rank": 1}}`), false)
+}

@@ -136,12 +136,14 @@ test(
           return draw(5) ? writer.upsert(table, { id, ...row }) : writer.delete(table, { id });
         });
         const pending = shown(writer); // nothing has been sent yet
+        const statuses = queries.map((ast) => writer.watch({ ast }).current.status);
         for (const write of writes) expect(await write.outcome).toEqual({ status: "saved" });
         await reader.catchUp();
         const answers = await rig.saved(`SET jit = off; SELECT unnest(ARRAY[${queries.map((ast) => inSQL(ast))}])`);
         for (const [when, all] of Object.entries({ reader: shown(reader), saved: shown(writer), pending })) {
           queries.forEach((ast, i) => {
-            if (all === pending && atCap[i]) return; // nobody knows how far beyond its cap a count is
+            // Nobody knows how far beyond its cap a count is.
+            if (all === pending && atCap[i] && statuses[i] === "partial") return;
             expect(all[i], `${when}, seed ${seed}: ${JSON.stringify(ast)}`).toBe(answers[i]);
           });
         }
@@ -158,6 +160,25 @@ const lanes = `
   INSERT INTO card VALUES (1, 'doing'), (2, 'done');
   INSERT INTO reply VALUES (1, 1), (2, 1), (3, 1), (4, 2);
   INSERT INTO seen VALUES (4);`;
+
+test("a count at its cap is partial while the pending writes take more rows than they add", async () => {
+  const { q, connect } = await startWorld(lanes, ["card", "reply", "seen"]);
+  const client = connect();
+  const capped = count(q.reply.limit(4));
+  for (const query of [capped, q.reply]) {
+    client.watch(query).subscribe(() => {});
+    await client.fetch(query);
+  }
+  client.setOffline(true);
+  client.delete("reply", { id: 1 });
+  expect(client.watch(capped).current).toEqual({ status: "partial", data: 4 });
+  client.insert("reply", { id: 5, card_id: 1 });
+  expect(client.watch(capped).current).toEqual({ status: "complete", data: 4 });
+  const last = client.delete("reply", { id: 2 });
+  client.setOffline(false);
+  await last.outcome;
+  expect(client.watch(capped).current).toEqual({ status: "complete", data: 3 });
+});
 
 test("a parent that a pending write brings in is counted on the device, and the others keep the node's zero", async () => {
   const { q, connect } = await startWorld(lanes, ["card", "reply", "seen"]);

@@ -171,13 +171,17 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     const sent = place[0].local ? [] : replica.table(0).find(0, ownName + joinCells.join(""));
     const sentRows = sent.reduce((sum, row) => sum + Number(row.at(2)), 0);
     const answered = place[2] || sentRows > 0; // the node sends nothing for an aggregate of no rows
-    // Nobody knows how far beyond its cap a count is, so pending writes do not move one that has reached it.
-    const pending = answered && replica.mark > 0 && sentRows < limit ? tallies.pending() : undefined;
+    const pending = answered && replica.mark > 0 ? tallies.pending() : undefined;
     const [added, removed] = [pending?.added, pending?.removed].map((tally) => tally?.of(join) ?? new Map()) as [
       Totals,
       Totals,
     ];
     if (pending && (pending.uncertain.has(join) || (sentRows === 0 && isUnasked(parent)))) doubts.add(join);
+    // Nobody knows how far beyond its cap a count is. So it stays there, and is in doubt if it may have fallen below.
+    if (sentRows >= limit) {
+      if (rowsIn(removed) > rowsIn(added)) doubts.add(join);
+      return limit;
+    }
     const heldConfirmed = () => rowsIn(held()) - rowsIn(added) + rowsIn(removed);
     if (
       !answered ||
