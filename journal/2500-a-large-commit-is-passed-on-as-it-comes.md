@@ -34,6 +34,30 @@ We considered naming each part by a hash of those before it, so that a node coul
 Postgres queues every row before it asks whether that is published, and spills to its disk beyond 64 MB. It does not say how much memory its machine has.
 So the stream gets a quarter of `shared_buffers`, up to 2 GB, unless the operator has chosen a value. Aurora's buffers are most of its memory, which shows in `effective_cache_size`, so that bounds it too.
 
+## A packet for each row
+
+Two readers of one job could differ threefold, and we first took that for noise. Postgres flushes each row by itself. Over loopback each then is a packet, and the sender spent 1.1 to 2.5 s of a million rows in the kernel, beside 1 s of its own work.
+When the reader's window happens to be full, the kernel joins the rows, and that falls to 0.5 s. We expect a real network to join them by itself, and have not measured one.
+
+| tried, for a million short rows | result |
+|---|---|
+| pauses of 5 ms, with the kernel's own window | no sure gain, since the window grows |
+| `SO_RCVLOWAT` during the pause, to spare wake-ups | half again as slow, since it enlarges the window |
+| a window of 64 KiB, and pauses of 10 ms | 1.0 to 1.5 s in place of 2.9 to 4.4 s. But 14,000 rows of 1 KB took 220 to 470 ms in place of 80. |
+| a window of 400 KiB, and those pauses only for short rows | chosen |
+
+A fixed window would cap a distant link, so this is done only over loopback. The bare reader has the same socket, or the floor would flatter us again.
+
 ## What each change gains
 
-Behind an insert of five million rows that are not synced, others waited 3.4 s with 64 MB, and 0.8 s with 1 GB. The bare reader waited as long.
+The longest wait of a reader of the log, which has no node's work in it. Three alternating runs of `lab/ceilings bulk` for each row, with Postgres 15, on eight cores of a busy machine.
+
+| change | job | before | after | bare reader, after |
+|---|---|--:|--:|--:|
+| pieces passed on | 14,000 rows of 1 KB | 147 to 162 ms | 102 to 113 ms | 98 to 133 ms |
+| pieces passed on, and 1 GB | a million updates | 6.2 to 6.5 s | 3.6 to 4.2 s | 1.3 to 3.4 s |
+| 1 GB in place of 64 MB | five million rows that are not synced | 3.0 to 3.8 s | 0.57 to 0.73 s | 0.60 to 0.74 s |
+| the window, at another time | a million updates | 1.4 to 2.1 s | 1.2 to 1.8 s | 1.3 to 1.4 s |
+| the same | 14,000 rows of 1 KB | 110 to 181 ms | 79 to 136 ms | 74 to 75 ms |
+
+We did not separate the second row's two changes. The bare reader shows about a second of it for the memory. One further pair for the last row, on a still busier machine, went the other way: 114 and 222 ms.

@@ -40,6 +40,9 @@ type WatchedConn struct {
 	closed, silent atomic.Bool  // silent says that watchConn has closed it
 }
 
+// NetConn is as for a tls.Conn.
+func (c *WatchedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *WatchedConn) Close() error {
 	c.closed.Store(true)
 	return c.Conn.Close()

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bufio"
 	"io"
 	"math"
 	"sync/atomic"
@@ -11,42 +10,28 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/pg/stream"
 )
 
-// bareReader reads a slot of its own with the tailer's publication and options, and does nothing with the rows. It times the
+// bareReader reads a slot of its own with the tailer's publication, options and socket, and does nothing with the rows. It times the
 // probe's commits, which no reader of a slot can get sooner. The function that it returns waits for all commits so far.
 func (s *stack) bareReader(memory string) (finish func() *waits) {
 	config := must(pgconn.ParseConfig(pgURL(0) + "&replication=database&wal_sender_timeout=0&logical_decoding_work_mem=" + memory))
-	socket := new(gatheringReader)
-	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
-		socket.from = r
-		return pgproto3.NewFrontend(bufio.NewReaderSize(socket, 1<<20), w)
-	}
-	conn := must(pgconn.ConnectConfig(ctx, config))
-	must(pglogrepl.CreateReplicationSlot(ctx, conn, "bare", "pgoutput", pglogrepl.CreateReplicationSlotOptions{Temporary: true}))
-	check(pglogrepl.StartReplication(ctx, conn, "bare", 0, pglogrepl.StartReplicationOptions{
-		PluginArgs: []string{"proto_version '1'", "publication_names 'levada'", "binary 'true'", "messages 'true'"}}))
+	conn := must(stream.Connect(ctx, config, stream.Options{Silence: time.Hour}, func(r io.Reader, _ io.Writer) io.Reader { return r }))
+	must(pglogrepl.CreateReplicationSlot(ctx, conn.Postgres, "bare", "pgoutput", pglogrepl.CreateReplicationSlotOptions{Temporary: true}))
+	check(conn.Start(ctx, "bare"))
 
-	const lastPrefix, header = "ceilings.last", 1 + 3*8
+	const lastPrefix = "ceilings.last"
 	probe, w, done := scalar[uint32](s, "select 'probe'::regclass::oid"), new(waits), make(chan struct{})
 	go func() {
 		defer close(done)
 		for committed := (time.Time{}); ; {
-			data, ok := must(conn.Frontend().Receive()).(*pgproto3.CopyData)
-			if !ok || data.Data[0] != pglogrepl.XLogDataByteID {
-				continue
-			}
-			socket.messages++
-			switch message := (stream.Reader{Rest: data.Data[header:]}); message.Byte() {
+			switch message := (stream.Reader{Rest: must(conn.Next())}); message.Byte() {
 			case 'B':
 				message.Take(8)
-				committed, socket.messages = stream.Epoch.Add(time.Duration(message.Uint64())*time.Microsecond), 0
-			case 'C':
-				socket.messages = 0
+				committed = message.Time()
 			case 'U':
 				if message.Uint32() == probe {
 					w.add(time.Since(committed))
@@ -61,25 +46,13 @@ func (s *stack) bareReader(memory string) (finish func() *waits) {
 	return func() *waits {
 		s.sql("select pg_logical_emit_message(true, '" + lastPrefix + "', '')")
 		<-done
-		conn.Close(ctx)
+		conn.Release()
+		conn.Close()
 		until(func() bool {
 			return scalar[bool](s, "select count(*) = 0 from pg_replication_slots where slot_name = 'bare'")
 		})
 		return w
 	}
-}
-
-// gatheringReader lets the rows of a large transaction gather, since a reader that wakes for each one slows Postgres.
-type gatheringReader struct {
-	from     io.Reader
-	messages int // of the transaction so far
-}
-
-func (r *gatheringReader) Read(p []byte) (int, error) {
-	if r.messages > 1000 {
-		time.Sleep(500 * time.Microsecond)
-	}
-	return r.from.Read(p)
 }
 
 // logReader reads the log as a node does, and does nothing with the rows. It times every commit, so its waits are Postgres's, the

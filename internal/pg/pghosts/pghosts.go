@@ -119,6 +119,9 @@ func (a dialed) String() string  { return a.text }
 
 func (a *attempt) RemoteAddr() net.Addr { return a.address }
 
+// NetConn is as for a tls.Conn.
+func (a *attempt) NetConn() net.Conn { return a.Conn }
+
 func (a *attempt) Close() error {
 	d, address := a.dialer, a.address.text
 	d.mu.Lock()

@@ -22,7 +22,18 @@ const (
 
 	// Postgres sends each row by itself, and is slowed by a reader that takes each by itself. Inside a large
 	// transaction rows are passed on only a piece at a time, so we let them gather.
+	bulkBytes = 256 << 10
 	bulkPause = 500 * time.Microsecond
+
+	// A network joins small packets while others are under way. Loopback never has any under way, so Postgres spends most of its
+	// time on a packet for each row, unless our window is full. These keep it so for most of each pause. See journal/2500.
+	// Long rows gain little, and would fill the buffers within a pause.
+	loopbackWindow = 400 << 10
+	shortRowBytes  = 300
+	loopbackPause  = 10 * time.Millisecond
+
+	// A read of less has caught up with Postgres. One of more may only have emptied the window.
+	caughtUpBytes = 2 << 10
 )
 
 // Options are the choices for a Conn. Its reader may change Silence and Pause between two messages.
@@ -45,11 +56,13 @@ type Conn struct {
 	// These are set by Start.
 	PID      uint32
 	Socket   net.Conn
+	Narrowed bool // it is over loopback, and has loopbackWindow
 	frontend *pgproto3.Frontend
 
 	source  io.Reader // the socket, by way of pgconn
-	drained bool      // the last read emptied the socket
-	bulk    bool
+	drained bool      // the last read caught up with Postgres
+
+	messages, bytes int // of the transaction so far
 
 	relations   map[uint32]*Relation // by OID; the decoder has its own, since it may be behind
 	backfilling bool                 // the transaction has changed levada.fill, which no forger can
@@ -66,9 +79,10 @@ func (s *Conn) trim(t *trimmer) {
 
 // follow keeps the fields above true to a message of pgoutput.
 func (s *Conn) follow(message []byte) {
+	s.messages, s.bytes = s.messages+1, s.bytes+len(message)
 	switch w := (Reader{Rest: message}); w.Byte() {
 	case 'B', 'C':
-		s.backfilling = false
+		s.backfilling, s.messages, s.bytes = false, 0, 0
 	case 'R':
 		oid := w.Uint32()
 		s.relations[oid] = ReadRelation(&w)
@@ -102,33 +116,54 @@ func (s *Conn) Start(ctx context.Context, slot string) error {
 		"proto_version '1'", "publication_names 'levada'", fmt.Sprintf("binary '%t'", !s.Text), "messages 'true'"}})
 	if err == nil {
 		s.PID, s.Socket, s.frontend = s.Postgres.PID(), s.Postgres.Conn(), s.Postgres.Frontend()
+		s.Narrowed = narrowLoopback(s.Socket)
 	}
 	return err
 }
 
+// narrowLoopback reports whether a connection is over loopback, and now has its window.
+func narrowLoopback(conn net.Conn) bool {
+	switch conn := conn.(type) {
+	case *net.TCPConn:
+		return conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() && conn.SetReadBuffer(loopbackWindow) == nil
+	case interface{ NetConn() net.Conn }:
+		return narrowLoopback(conn.NetConn())
+	}
+	return false
+}
+
+// pause returns how long messages may gather now.
+func (s *Conn) pause() time.Duration {
+	switch {
+	case s.bytes < bulkBytes:
+		return s.Pause
+	case s.Narrowed && s.bytes/s.messages < shortRowBytes:
+		return loopbackPause
+	}
+	return bulkPause
+}
+
 // Read feeds the frontend. Until the stream has started, the deadlines are pgconn's.
 func (s *Conn) Read(p []byte) (int, error) {
-	if s.bulk && s.drained {
-		time.Sleep(bulkPause)
-	} else if s.Pause > 0 && s.drained && s.Socket != nil {
-		time.Sleep(s.Pause)
+	if s.drained && s.Socket != nil {
+		time.Sleep(s.pause())
 	}
 	for {
 		if s.Socket != nil {
 			_ = s.Socket.SetReadDeadline(time.Now().Add(s.Silence))
 		}
 		n, err := s.source.Read(p)
-		s.drained = n < len(p)
+		s.drained = n < min(len(p), caughtUpBytes)
 		if n > 0 || s.Socket == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !s.AtWork(s.PID) {
 			return n, err
 		}
 	}
 }
 
-// Next returns a message of pgoutput, which is valid until the next call. Bulk says that it can wait a moment.
-func (s *Conn) Next(bulk bool) ([]byte, error) {
+// Next returns a message of pgoutput, which is valid until the next call.
+func (s *Conn) Next() ([]byte, error) {
 	const walData, header = 'w', 1 + 3*8
-	for s.bulk = bulk; ; {
+	for {
 		received, err := s.frontend.Receive()
 		switch message := received.(type) {
 		case nil:

@@ -49,7 +49,7 @@ type trimmer struct {
 }
 
 func newTrimmer(from io.Reader, rewrite func(*trimmer)) *trimmer {
-	return &trimmer{from: bufio.NewReaderSize(from, 8<<10), rewrite: rewrite}
+	return &trimmer{from: bufio.NewReaderSize(from, 64<<10), rewrite: rewrite}
 }
 
 func (t *trimmer) Read(p []byte) (int, error) {

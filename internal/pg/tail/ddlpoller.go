@@ -46,9 +46,9 @@ type segment struct {
 	position uint64   // at which the last of those commits
 }
 
-func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte, error)) error {
-	for sinceBegin := 0; ; {
-		message, err := receive(sinceBegin > pieceBytes)
+func (p *ddlPoller) gather(ctx context.Context, receive func() ([]byte, error)) error {
+	for {
+		message, err := receive()
 		if err != nil {
 			return err
 		}
@@ -62,9 +62,9 @@ func (p *ddlPoller) gather(ctx context.Context, receive func(bulk bool) ([]byte,
 		default:
 			s = new(segment)
 		}
-		s.messages, sinceBegin = s.messages.Append(message), sinceBegin+len(message)
+		s.messages = s.messages.Append(message)
 		if xid, position, ok := stream.ReadBegin(message); ok {
-			s.position, s.xids, sinceBegin = position, append(s.xids, xid), 0
+			s.position, s.xids = position, append(s.xids, xid)
 		}
 		select {
 		case p.gathered <- s:

@@ -35,7 +35,7 @@ func TestAForgedBackfillThatNamesTheEpochIsNotReadWhole(t *testing.T) {
 	for _, whole := range []bool{true, false} {
 		var message []byte
 		for !bytes.Contains(message, []byte(prefix)) {
-			message, err = s.Next(false)
+			message, err = s.Next()
 			f.Must(err)
 		}
 		if len(message) > cell.MaxValueBytes != whole {

@@ -17,7 +17,6 @@ type piece struct {
 
 	cells row.Row // three for each op: its numbers, its key and its row
 	ops   int     // in cells; 0 only if the commit has none so far
-	later bool    // it is not the commit's first
 }
 
 // add copies the op.
@@ -26,7 +25,6 @@ func (p *piece) add(op row.Op) error {
 		if err := p.pass(p.take()); err != nil {
 			return err
 		}
-		p.later = true
 	}
 	numbers := binary.AppendUvarint(append(make([]byte, 0, 16), byte(op.Kind)), uint64(op.Table))
 	for _, column := range op.Kept {
@@ -40,7 +38,7 @@ func (p *piece) add(op row.Op) error {
 // take empties the piece, and returns its ops for the caller to keep.
 func (p *piece) take() []row.Op {
 	ops := splitOps(bytes.Clone(p.cells), p.ops)
-	p.cells, p.ops, p.later = p.cells[:0], 0, false
+	p.cells, p.ops = p.cells[:0], 0
 	return ops
 }
 

@@ -26,7 +26,7 @@ type slotReader struct {
 	fence    *fence
 	progress *progress
 
-	receive    func(bulk bool) ([]byte, error)
+	receive    func() ([]byte, error)
 	enqueue    func(row.Transaction) error
 	giveUpSlot func(_ context.Context, reason string, cause error) error
 
@@ -70,7 +70,7 @@ func (r *slotReader) next() ([]byte, error) {
 	if r.poller != nil {
 		return r.poller.next(r.running, r.decoder)
 	}
-	return r.receive(r.decoder.piece.later)
+	return r.receive()
 }
 
 // decode takes the next message, and delivers the commit that it ends, if any.

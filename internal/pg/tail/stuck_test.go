@@ -111,7 +111,7 @@ func TestAStreamIsKeptWhilePostgresIsAtWorkOnIt(t *testing.T) {
 	}
 	for message := []byte{0}; message[0] != 'I' || !bytes.HasSuffix(message, []byte("fine")); {
 		var err error
-		message, err = tail.TailReceive(opened, false)
+		message, err = tail.TailReceive(opened)
 		f.Must(err)
 	}
 	f.Await("Postgres says that it has nothing to do", func() bool { return !atWork(opened.Stream().PID) })

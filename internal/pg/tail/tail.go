@@ -205,7 +205,7 @@ func (t *Tail) takeSlot(ctx context.Context, conn *pgx.Conn) error {
 func (t *Tail) whyNotOwner(ctx context.Context) error {
 	t.stream.Release()
 	for {
-		if _, err := t.stream.Next(false); pg.SQLState(err) != "" {
+		if _, err := t.stream.Next(); pg.SQLState(err) != "" {
 			return t.streamFailed(ctx, err)
 		} else if err != nil {
 			return pg.ErrSlotBusy
@@ -289,8 +289,8 @@ func (t *Tail) recordLast() {
 	}
 }
 
-func (t *Tail) receive(bulk bool) ([]byte, error) {
-	message, err := t.stream.Next(bulk)
+func (t *Tail) receive() ([]byte, error) {
+	message, err := t.stream.Next()
 	if err != nil {
 		return nil, t.streamFailed(t.running, err)
 	}

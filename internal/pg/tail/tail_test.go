@@ -202,6 +202,9 @@ func cutMillionRows(t *testing.T, migrates bool) {
 		}
 		return tx
 	}
+	if !f.Tail.Stream().Narrowed {
+		t.Error("a stream over loopback has the usual window")
+	}
 	cut := firstPiece()
 	if s := f.Tail.Status(); s.Decoded >= cut.Version || s.Fenced >= cut.Version || cut.Line != "" { // the queue cannot take all its rows
 		t.Fatalf("the first piece came only after the commit's end, with the line %q", cut.Line)

@@ -89,10 +89,10 @@ func TestPatienceKeepsGrowingWhileStreamsFallSilentAtOnePlace(t *testing.T) {
 		var err error
 		opened.Stream().Silence = harness.Patience
 		for message := []byte{0}; err == nil && (message[0] != 'C' || f.Source.Furthest().Load() < last); {
-			message, err = tail.TailReceive(opened, false)
+			message, err = tail.TailReceive(opened)
 		}
 		for opened.Stream().Silence = -time.Second; err == nil; {
-			_, err = tail.TailReceive(opened, false)
+			_, err = tail.TailReceive(opened)
 		}
 		_ = opened.Stream().Socket.Close()
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
