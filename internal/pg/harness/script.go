@@ -44,6 +44,7 @@ type scriptedConn struct {
 	arriving bytes.Buffer // the start of a message, which a deadline may have interrupted
 	passing  []byte       // what is left of the last whole one
 	silent   bool
+	cut      bool
 }
 
 func (c *scriptedConn) Write(data []byte) (int, error) {
@@ -63,6 +64,9 @@ func (c *scriptedConn) Read(into []byte) (int, error) {
 		}
 	}
 	for len(c.passing) == 0 {
+		if c.cut { // only reads fail, so that the stream ends with one error
+			return 0, io.ErrUnexpectedEOF
+		}
 		if err := c.gather(frameHeader); err != nil {
 			return 0, err
 		}
@@ -75,8 +79,8 @@ func (c *scriptedConn) Read(into []byte) (int, error) {
 		}
 		switch cue {
 		case Cut:
-			_ = c.Close()
-			return 0, io.ErrUnexpectedEOF
+			c.cut = true
+			continue
 		case FallSilent:
 			c.silent = true
 		case Garble:
