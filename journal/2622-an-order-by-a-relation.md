@@ -35,4 +35,4 @@ A list of 20 jobs with 20 customers puts 60 rows on the device, at any size. 900
 
 ## How it is checked
 
-`TestRandomRankings` compares answers with Postgres's left join, and replicas with the reference, under rules and guarded families. The TypeScript engine now replays the random cases with their assertions. It had replayed them with the evidence, which for this order does not exist.
+`TestRandomRankings` compares answers with Postgres's left join, and replicas with the reference, under rules and guarded families. `TestHiddenValuesChangeNoOrder` compares what a user hears beside other hidden rows and cells. The TypeScript engine now replays the random cases with their assertions. It had replayed them with the evidence, which for this order does not exist.

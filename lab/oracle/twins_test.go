@@ -37,16 +37,27 @@ func TestHiddenRowsChangeNothingForAClientThatReturns(t *testing.T) {
 // TestHiddenCellsChangeNothing has the same cases, but their rules hide only the private columns. The twin has other values
 // in the cells that the user may never read.
 func TestHiddenCellsChangeNothing(t *testing.T) {
-	hidingCells := func(seed uint64) *cases.Case {
-		c := draw.Spy(seed)
-		c.Families = map[string][]cases.Family{}
-		for name, rule := range c.Rules {
-			c.Families[name], c.Rules[name] = []cases.Family{{Columns: draw.PrivateColumns, Read: rule}}, true
-		}
-		return c
-	}
-	runTwinSeeds(t, hidingCells, "rows that differ", "queries refused", "common views", "personal parts",
+	runTwinSeeds(t, func(seed uint64) *cases.Case { return hidingCells(draw.Spy(seed)) },
+		"rows that differ", "queries refused", "common views", "personal parts",
 		"gates that find a row", "gates that gather", "twins that did other work", "distinct answers that lack columns")
+}
+
+func hidingCells(c *cases.Case) *cases.Case {
+	c.Families = map[string][]cases.Family{}
+	for name, rule := range c.Rules {
+		c.Families[name], c.Rules[name] = []cases.Family{{Columns: draw.PrivateColumns, Read: rule}}, true
+	}
+	return c
+}
+
+// TestHiddenValuesChangeNoOrder has lists in the order of their relations. Half of its cases hide rows, and half hide cells.
+func TestHiddenValuesChangeNoOrder(t *testing.T) {
+	runTwinSeeds(t, func(seed uint64) *cases.Case {
+		if seed%2 == 0 {
+			return hidingCells(draw.SpyOnOrders(seed))
+		}
+		return draw.SpyOnOrders(seed)
+	}, "rows that differ", "rows that are absent", "queries refused", "distinct answers with rows in the order of a relation")
 }
 
 // TestHiddenRowsChangeNoTotal has the same cases, but with aggregates. Subtotals count rows that their users may not read.

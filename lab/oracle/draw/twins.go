@@ -24,6 +24,13 @@ func SpyOnTotals(seed uint64) *cases.Case {
 	return g.tame()
 }
 
+// SpyOnOrders is Spy with orders by relations.
+func SpyOnOrders(seed uint64) *cases.Case {
+	g := spy(seed, false)
+	g.rankings()
+	return g.tame()
+}
+
 // ReturningSpy often comes back with another query, which the node may leave loading, and with the rows of the last.
 func ReturningSpy(seed uint64) *cases.Case {
 	c := spy(seed, true).tame()
