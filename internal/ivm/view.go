@@ -404,7 +404,7 @@ func (p *pass) checkBudget(count, bytes int) {
 // reached first depends on the access path, and so on hidden rows.
 func (e *Env) OverBudget() error {
 	return fmt.Errorf("%w: the query needs over %d rows or %d bytes; give it and each of its relations a smaller "+
-		"limit, or raise budget.query_rows and budget.query_mib", ErrTooManyRows, e.MaxRows, e.MaxBytes)
+		"limit, put no exists inside a negated one, or raise budget.query_rows and budget.query_mib", ErrTooManyRows, e.MaxRows, e.MaxBytes)
 }
 
 func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {

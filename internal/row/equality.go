@@ -205,7 +205,7 @@ func (t *Type) CheckComparison(other *Type, ordered bool) error {
 	case t.CheckJoin(other) != nil, t.Kind == Enum && t.Name != other.Name:
 		return fmt.Errorf("their types are %s and %s: give both one type", t.Name, other.Name)
 	case ordered && t.Collated != other.Collated:
-		return errors.New(`only one of them is in the order of its bytes: list both under their table's "byte_order", or neither`)
+		return errors.New(`only one of them is in the order of its bytes: give both one collation, and list both or neither under "byte_order"`)
 	}
 	return nil
 }
