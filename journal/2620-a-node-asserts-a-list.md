@@ -51,6 +51,8 @@ The node's work for the same changes, in rows read, at 2,000 and at 20,000 rows 
 
 We had expected the first case to need nothing. But a window drops its last rows when new ones arrive, and then has to find them again across the gaps.
 
+**What it costs.** A list that passed over few rows now pays for a key with each row that enters or leaves. Roarstand's feeds are such lists. With 2,000 clients at scale 0.15, in two alternating runs of 20 s, a node served 5,277 and 5,277 clients for each core, against 5,525 and 5,602 without assertions. It sent 3% more bytes.
+
 ## What it does not do
 
 - **Opening still reads** every row that the list passes over, or all of a parent's junction rows. The node keeps nothing for them.
