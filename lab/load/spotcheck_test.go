@@ -1,12 +1,14 @@
 package load
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
 
+	"github.com/levada-sync/levada/internal/dev/workload"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -47,5 +49,18 @@ func TestSubscriptionsFollowThePatches(t *testing.T) {
 		if !slices.Equal(kept, step.kept) || !slices.Equal(done, step.complete) {
 			t.Errorf("after patch %d: %v are kept, and %v complete", i+1, kept, done)
 		}
+	}
+}
+
+// realClient stands for a device that asks for assertions by itself.
+type realClient struct{ device }
+
+func (realClient) open([]json.RawMessage, workload.Values) []uint32 { return []uint32{1} }
+
+func TestASpotCheckHasAQueryAsARealClientSendsIt(t *testing.T) {
+	u := &user{device: realClient{}, subscriptions: subscriptions{}}
+	u.open([]json.RawMessage{[]byte(`{"from": "a", "limit": 1, "where": {"not": {"exists": {"from": "b"}}}}`)}, nil)
+	if text := u.subscriptions[1].Query.Query; !bytes.Contains(text, []byte(`"assert":true`)) {
+		t.Errorf("the checker would be given %s", text)
 	}
 }

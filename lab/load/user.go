@@ -10,6 +10,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/levada-sync/levada/internal/dev/workload"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/network"
@@ -149,6 +150,12 @@ func (u *user) openPane(p *pane, due measure.Time) {
 
 func (u *user) open(queries []json.RawMessage, params workload.Values) []uint32 {
 	ids := u.device.open(queries, params)
+	if _, isThin := u.device.(*thin); !isThin { // a spot check needs each query as the node has it
+		queries = slices.Clone(queries)
+		for i, text := range queries {
+			queries[i] = query.WithAssertions(text)
+		}
+	}
 	u.subscriptions.opened(ids, queries, params)
 	return ids
 }
