@@ -13,6 +13,8 @@ const PART = 3,
   OF_TEXT = 2,
   ROWS = 4,
   TAKE = 5,
+  REUSE = 6,
+  EARLY_LEDGER = 7,
   KEEP = 1,
   SLICES = 2 ** 32 - 1;
 const COMPLETE = 1,
@@ -106,8 +108,22 @@ function joinSlices(items) {
 class Frames {
   parts = [];
   waiting = [];
+  taken = new Set();
+  /** The bundles that the hello has described, by their places. One that has joined the list is emptied. */
+  described = [];
 
-  /** Takes the rows that the socket's hello describes from among those that earlier sockets have brought. */
+  /** The bundles of the rows that no patch has taken, which the next hello describes. */
+  bundles() {
+    const bundles = [[]];
+    for (const row of [...this.described.flat(), ...this.waiting.filter((_, place) => !this.taken.has(place))]) {
+      const bytes = itemBytes(row);
+      bundles.at(-1).push(row);
+      if (itemHash({ table: 0, bytes }) % 512 < Math.max(bytes.length, 32)) bundles.push([]);
+    }
+    return bundles;
+  }
+
+  /** Finds the bundles that the socket's hello describes among those of earlier sockets. */
   hello(text, earlier) {
     const content = Buffer.from(JSON.parse(text).ahead ?? "", "base64");
     if (!content.length) return;
@@ -115,12 +131,13 @@ class Frames {
       n = r.varint(),
       buckets = r.take(Math.ceil(n / 4)),
       known = new Map();
-    for (const row of earlier) {
-      const [check, spread] = halfSipHash(content.subarray(-8), Buffer.concat([Buffer.of(0), itemBytes(row)]));
-      known.set(`${spread % n} ${check}`, row);
+    for (const rows of earlier.flatMap((frames) => frames.bundles())) {
+      const [check, spread] = halfSipHash(content.subarray(-8), Buffer.concat([Buffer.of(0), ...rows.map(itemBytes)]));
+      known.set(`${spread % n} ${check}`, rows);
     }
-    for (let bit = 0; this.waiting.length < n; bit++)
-      if (isSet(buckets, bit)) this.waiting.push(known.get(`${bit - this.waiting.length} ${r.take(4).readUInt32LE()}`));
+    for (let bit = 0; this.described.length < n; bit++)
+      if (isSet(buckets, bit))
+        this.described.push([...(known.get(`${bit - this.described.length} ${r.take(4).readUInt32LE()}`) ?? [])]);
   }
 
   /** Gives the message, the decoded patch or the rows that are whole with this frame, if any are. */
@@ -133,6 +150,12 @@ class Frames {
     }
     const r = new Reader(inflate(frame)),
       [kind] = r.take(2);
+    if (kind === EARLY_LEDGER) return {};
+    if (kind === REUSE) {
+      for (const [place, rows] of this.described.entries())
+        if (isSet(r.bytes.subarray(1), place)) this.waiting.push(...rows.splice(0));
+      return {};
+    }
     this.compressed ||= frame[0] === 2;
     if (kind === TAKE) return ((this.take = r.bytes), {});
     if (kind === ROWS) {
@@ -144,8 +167,9 @@ class Frames {
     const { take = Buffer.of(TAKE, 0), compressed } = this,
       patch = decode(r.bytes),
       places = take.subarray(2);
-    const puts = patch.puts.concat(joinSlices(this.waiting.filter((row, place) => row && isSet(places, place))));
-    if (!(take[1] & KEEP)) this.waiting = [];
+    const puts = patch.puts.concat(joinSlices(this.waiting.filter((_, place) => isSet(places, place))));
+    this.waiting.forEach((_, place) => isSet(places, place) && this.taken.add(place));
+    if (!(take[1] & KEEP)) [this.waiting, this.described, this.taken] = [[], [], new Set()];
     [this.take, this.compressed] = [undefined, false];
     return { patch: { ...patch, puts, compressed } };
   }
