@@ -585,3 +585,8 @@ The nine scenes that restore dumps held. So did `writes`, `shared`, `tabs`, `pen
 
 Seeds 243009 to 243011 broke **`convergence`** and **`within-a-second`** before any fault. They shared the four cores with a run of mutants, and the clients' own loop had a p99 of 1.3 to 2.1 s. No answer was wrong.
 The same three held with one or two runs at a time. They still count as broken. The other runs were not made.
+
+## Seeds 26 and 27 at `37342658`, in part: 3 runs held, after 2 could not start
+
+The check's own reader of frames took an early ledger for a patch, and did not know bundles. Once it did, 30 s of the bank held, with 603,161 answers, and so did the scenes `shapes` and `pending`.
+We did not count whether a socket reused a bundle. The other runs were not made.
