@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -175,7 +176,7 @@ type Asked struct {
 	Query  *Query
 	Err    error // why it cannot be parsed
 	Params map[string]json.RawMessage
-	Text   string // of both, in one spelling
+	Text   string // of the query and the params that it uses, in one spelling
 }
 
 // Queries parses each text once. Any goroutine may use it.
@@ -190,8 +191,11 @@ func (qs *Queries) Ask(text json.RawMessage, params map[string]json.RawMessage) 
 	}
 	a := *cached.(*Asked)
 	a.Params = params
+	spelled := a.Text
 	for _, name := range slices.Sorted(maps.Keys(params)) {
-		a.Text += " " + name + "=" + string(params[name])
+		if quoted, _ := json.Marshal(name); strings.Contains(spelled, `"param":`+string(quoted)) {
+			a.Text += " " + name + "=" + string(params[name])
+		}
 	}
 	return &a
 }
