@@ -59,6 +59,9 @@ Tollgarth at scale 0.5, with 6,667 clients on three node cores and TLS, for 45 s
 | busy cores | 2.63 | 0.66 | 2.85 |
 | misses | 2,917 | 0 | 3,254 |
 
+Three later runs of 60 s had all the changes below, and also [the longer delays under load](2563-longer-delays-under-load.md). They took 83 to 85 KB a client. The commits' p99 was 125 to 131 ms, a large
+change reached its last client in 330 to 462 ms, and the opens' p99 was 15 to 17 ms. The longest wait beside a large change was 239, 298 and 406 ms, against a bound of 250. We have not traced that.
+
 ## Counts that rest
 
 A list with a count for each row kept over 300 bytes of Go's heap for each, frozen or not. But the row that a count or a sum of integers shows is all its state. So such a total now keeps nothing,
