@@ -438,6 +438,10 @@ func TestEachPieceReachesAReaderLiveBeforeTheNextIsDecoded(t *testing.T) {
 		r, s, large := newReader(t, l, 1), startScript(t, l, "e", 1, 0), pieces(20, 30, maxBody/2)
 		s.send(commit(10, 1))
 		wantRead(t, r, commit(10, 1))
+		// A reader's first commit may be fetched, and it then asks for more. It has ended that once one has come live.
+		s.send(commit(15, 1))
+		await(t, "a live batch", func() bool { return r.announced.Load() == 15 })
+		wantRead(t, r, commit(15, 1))
 		before := l.fetches.Load()
 		for i, piece := range large[:len(large)-1] {
 			s.send(piece)
