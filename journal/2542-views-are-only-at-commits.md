@@ -9,7 +9,8 @@
 **The design.**
 
 1. A view is hydrated at the latest *whole* tick, which is always kept. It then looks through the later ticks, as one does whose hydration was slow. No view has a result from inside a transaction, so the three guards are gone.
-2. Once a commit's ticks have 32 MiB of changes, each further one is still matched on all cores, but only to learn which views it concerns. Its rows and its snapshot are then dropped. Those views are hydrated again at the commit, and all others do nothing.
+2. Once a commit's ticks have 32 MiB of changes, each further one is still matched on all cores, but only to learn which views it concerns. Its rows are then dropped. Those views are hydrated again at the commit, and all others do nothing.
+   No tick inside a commit keeps its snapshot once it is matched. We first kept those of the first ticks, and the tick that crossed the bound. A commit that grew one row to 248 MiB then took 2,630 MiB, which is over the ten times that a test allows.
 3. Whether to match a table at all, or to hydrate all its views, was judged for each tick alone. A table that has been given up now stays so for the commit. And when matching falls four ticks behind, its cost for the whole commit counts.
 
 | option | why not |

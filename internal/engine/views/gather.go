@@ -44,7 +44,7 @@ func (g gathering) add(v *View, changes route.Changes, t *tick) (work int) {
 	switch isFirst := e.view == nil; {
 	case !isFirst && e.view != v: // one has ended since the tick came, so the other is younger
 		return 1
-	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges(), t.unlisted != nil:
+	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges(), t.unlisted:
 		e.changes, work = nil, 1
 	default:
 		for work = 0; work < len(changes); work++ {

@@ -58,7 +58,7 @@ type openCommit struct {
 }
 
 var (
-	// mostOpenBytes bounds the changes that are kept of a commit that has yet to end, but for one tick.
+	// mostOpenBytes bounds the changes that are kept of a commit that has yet to end.
 	mostOpenBytes = threshold.New("bytes in an open commit", 32<<20, 0, 300)
 	givenUpTables = threshold.NewPath("changes of a table that a commit has given up")
 )
@@ -67,19 +67,18 @@ var (
 // others count as truncated, since hydrating all their views costs less.
 func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 	many, open := cmp.Or(r.config.LargeTick, manyChanges), &r.open
-	unlists := !t.isWhole() && mostOpenBytes.ExceededBy(open.bytes)
 	if open.bytes += t.bytes + len(t.Changes)*changeSize; t.isWhole() {
 		defer func() { *open = openCommit{} }()
 	}
-	if len(t.Changes) < many && !unlists {
+	if t.unlisted = t.isPiece && mostOpenBytes.ExceededBy(open.bytes); len(t.Changes) < many && !t.isPiece {
 		return nil
 	}
 	if t.findOrdinary(); open.matching == nil {
 		open.matching = map[*row.Table]time.Duration{}
 	}
 	for _, n := range countByTable(t.Changes) {
-		if unlists {
-			t.unlisted = append(t.unlisted, n.table)
+		if t.isPiece {
+			t.tables = append(t.tables, n.table)
 		}
 		cost := r.meter.Correct(time.Duration(n.changes*(1+t.Templates(n.table))) * matchPrice)
 		// While the helpers keep up, matching delays nobody, and spares the views that the commit misses.

@@ -47,10 +47,10 @@ func (s *step) recheck(t *tick, templates []*route.Template) {
 	plan, routes := s.view.plan.build(), &s.out.Routes
 	if s.view.takesAll.Load() == hasEnded {
 		return
-	} else if slices.ContainsFunc(t.unlisted, plan.Reads) || t.unlisted == nil && slices.ContainsFunc(t.Apart, plan.Reads) {
+	} else if slices.ContainsFunc(t.tables, plan.Reads) || slices.ContainsFunc(t.Apart, plan.Reads) {
 		s.missed = append(s.missed, hit{tick: t, change: allChanges})
 		return
-	} else if t.unlisted != nil {
+	} else if t.isPiece {
 		return
 	}
 	s.view.plan.registry.index.Missed(&t.Batch, templates, routes.Recheck, routes.Range, func(change int) {

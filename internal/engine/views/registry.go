@@ -348,7 +348,7 @@ type agingResult struct {
 // forget drops the ticks and results that no view or subscriber can need any more.
 func (r *Registry) forget() {
 	r.ticks.trim()
-	r.ticks.dropChanges(r.large.isMatching)
+	r.ticks.trimPieces(r.large.isMatching)
 	reached, whole := r.ticks.kept[0].whole.Tick, r.ticks.latest().whole.Tick
 	if r.merged != 0 && r.queue.Now-r.merged < keepResults {
 		reached = 0 // views may then meet only at an earlier tick than all have reached

@@ -129,8 +129,8 @@ func (s *step) listChanges(h hit) bool {
 	plan := s.view.plan
 	if h.tick.truncates(plan) || h.tick != s.tick && !s.polls && plan.endsMerge(h) {
 		return false
-	} else if h.tick.unlisted != nil {
-		return !slices.ContainsFunc(h.tick.unlisted, plan.build().Reads)
+	} else if h.tick.unlisted {
+		return !slices.ContainsFunc(h.tick.tables, plan.build().Reads)
 	}
 	if h.change == allChanges {
 		s.listed = h.tick

@@ -79,7 +79,7 @@ func (r *router) hit(v *View, t *tick, change int32) {
 		r.blocked = append(r.blocked, v)
 	}
 	// A view that much of a tick hits looks at all of that tick, so that its hits take little memory.
-	if most := max(64, min(len(t.Changes)/8, v.mostChanges())); v.gather(t, most) || t.unlisted != nil {
+	if most := max(64, min(len(t.Changes)/8, v.mostChanges())); v.gather(t, most) || t.unlisted {
 		v.takesAll.Store(t.mark())
 		change = allChanges
 	}

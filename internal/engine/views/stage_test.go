@@ -174,7 +174,7 @@ func TestACommitOfManyTicksKeepsFewOfThem(t *testing.T) {
 	}
 	whole := f.commit()
 	f.work()
-	if most := mostOpenBytes.Value()/changeSize + 3*rowsInATick; mostChanges > most || mostSnapshots > 2+most/rowsInATick {
+	if most := mostOpenBytes.Value()/changeSize + 3*rowsInATick; mostChanges > most || mostSnapshots > 3 {
 		t.Errorf("it kept %d of %d changes, and %d snapshots", mostChanges, ticks*rowsInATick, mostSnapshots)
 	}
 	f.expect("the cut, the rows, and the views that were hydrated again",

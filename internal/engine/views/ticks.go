@@ -33,9 +33,11 @@ type tick struct {
 	round     int64 // counts the whole ticks up to its end
 	migrated  int64 // the last tick up to this one that began a schema
 	truncated []*row.Table
-	// unlisted has the tables that it changes, if its commit is so large that the changes are dropped once they are matched.
-	// A view that one of them concerns is then hydrated again. It never changes, and no step reads the Batch if it is set.
-	unlisted []*row.Table
+	// A piece is a tick inside a transaction. Once it is matched, its snapshot and its keys are dropped, so a step knows only which
+	// tables it changes. If the commit is very large the piece is unlisted, and its changes are dropped too: a view that one of them
+	// concerns is then hydrated again. These three never change.
+	isPiece, unlisted bool
+	tables            []*row.Table
 	// Of a large tick: for each change, whether it is of an ordinary commit; and whether most are, as after an outage.
 	ordinary  []bool
 	isBacklog bool
@@ -64,13 +66,7 @@ func (t *tick) retain() bool {
 }
 
 func (t *tick) letGo() {
-	if t.refs.Add(-1) == 0 {
-		t.dropBatch()
-	}
-}
-
-func (t *tick) dropBatch() {
-	if t.Snapshot != nil {
+	if t.refs.Add(-1) == 0 && t.Snapshot != nil {
 		t.Snapshot.Release()
 		t.Recycle()
 	}
@@ -93,7 +89,7 @@ type ticks struct {
 	published      *tick   // the latest, or the one before it
 	before         Stamp   // the last whole tick before those
 	changes, bytes int     // in all that are kept
-	unlisted       []*tick // those whose changes have yet to be dropped
+	pieces         []*tick // that still have their snapshots
 	// meetings has the latest whole tick whose round has so many trailing zeros. Views that are behind meet at those: see stop.
 	meetings [64]Stamp
 }
@@ -101,7 +97,7 @@ type ticks struct {
 func newTick(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
 	made := &tick{
 		Batch:     route.Batch{Changes: t.Changes, Snapshot: t.Snapshot, Hasher: hasher},
-		truncated: t.Truncated, arrived: now, migrates: t.Schema != nil,
+		truncated: t.Truncated, arrived: now, migrates: t.Schema != nil, isPiece: t.More,
 	}
 	if made.refs.Store(1); !t.More {
 		made.whole, made.end = Stamp{Version: t.Version}, made
@@ -131,8 +127,8 @@ func (ts *ticks) add(t *tick) {
 		ts.kept[i].end = t
 	}
 	ts.kept, ts.changes, ts.bytes = append(ts.kept, t), ts.changes+len(t.Changes), ts.bytes+t.bytes
-	if last.next.Store(t); t.unlisted != nil {
-		ts.unlisted = append(ts.unlisted, t)
+	if last.next.Store(t); t.isPiece {
+		ts.pieces = append(ts.pieces, t)
 	}
 }
 
@@ -198,22 +194,29 @@ func (ts *ticks) trim() {
 		first = min(first, ts.wholeAt(pinned.number-1).Tick)
 	}
 	for ts.kept[0].number < first {
-		ts.unlisted = slices.DeleteFunc(ts.unlisted, func(t *tick) bool { return t == ts.kept[0] })
+		ts.pieces = slices.DeleteFunc(ts.pieces, func(t *tick) bool { return t == ts.kept[0] })
 		ts.kept[0].release()
 		ts.before, ts.changes, ts.bytes = ts.kept[0].whole, ts.changes-len(ts.kept[0].Changes), ts.bytes-ts.kept[0].bytes
 		ts.kept[0], ts.kept = nil, ts.kept[1:]
 	}
 }
 
-// dropChanges lets go of the rows and snapshots of the unlisted ticks that have been matched. The latest keeps its snapshot.
-func (ts *ticks) dropChanges(isMatching func(*tick) bool) {
-	ts.unlisted = slices.DeleteFunc(ts.unlisted, func(t *tick) bool {
-		if t == ts.latest() || isMatching(t) {
+// trimPieces lets go of what is not needed of the pieces that have been matched. The latest keeps its snapshot for the next Stage.
+func (ts *ticks) trimPieces(isMatching func(*tick) bool) {
+	ts.pieces = slices.DeleteFunc(ts.pieces, func(t *tick) bool {
+		if isMatching(t) {
 			return false
 		}
-		t.dropBatch()
-		ts.changes, ts.bytes = ts.changes-len(t.Changes), ts.bytes-t.bytes
-		t.Batch, t.bytes, t.bulk, t.ordinary = route.Batch{}, 0, nil, nil
+		if t.unlisted {
+			ts.changes, ts.bytes = ts.changes-len(t.Changes), ts.bytes-t.bytes
+			t.Changes, t.bytes, t.bulk, t.ordinary = nil, 0, nil, nil
+		}
+		if t == ts.latest() {
+			return false
+		}
+		t.Snapshot.Release()
+		t.Snapshot = nil
+		t.Recycle()
 		return true
 	})
 }
@@ -229,7 +232,7 @@ func (t *tick) truncates(p *plan) bool {
 	return len(t.truncated) > 0 && slices.ContainsFunc(t.truncated, p.build().Reads)
 }
 
-func (t *tick) isEmpty() bool { return len(t.Changes)+len(t.truncated)+len(t.unlisted) == 0 }
+func (t *tick) isEmpty() bool { return len(t.Changes)+len(t.truncated)+len(t.tables) == 0 }
 
 // appendChanges adds the tick's changes that are in the tables of a plan to a list, until that has so many. It also returns
 // how many it has looked at.

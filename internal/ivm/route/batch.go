@@ -73,13 +73,13 @@ func (b *Batch) sieves(k *changeKey) bool {
 
 var spareKeys = sync.Pool{New: func() any { return new([]changeKey) }}
 
-// Recycle takes the memory of a batch that is no longer needed, for the next.
+// Recycle takes the memory of keys that are no longer needed, for the next.
 func (b *Batch) Recycle() {
 	const largest = 1 << 14
 	if keys := b.keys[:0]; cap(keys) > 0 && cap(keys) <= largest {
-		b.keys = nil
 		spareKeys.Put(&keys)
 	}
+	b.keys = nil
 }
 
 // makeKeys is done by whoever needs them first.
