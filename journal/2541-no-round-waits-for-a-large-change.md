@@ -50,7 +50,7 @@ A client that waits for bulk repairs also takes all of them out of the backlog a
 
 ## What it gained
 
-These are single runs of Hawserline with 6,667 clients, each of about 40 s and two jobs. The lab had eight cores of a shared machine, of which the node had three. Waits are in ms, and no answer was wrong among the few that were compared with SQL.
+These are runs of Hawserline with 6,667 clients, each of about 40 s and two jobs. The lab had eight cores of a shared machine, of which the node had three. Waits are in ms, and no answer was wrong among the few that were compared with SQL.
 The log and the copy became faster in the same hours ([2500](2500-a-large-commit-is-passed-on-as-it-comes.md)), so the rows do not part this work from theirs. Only the tests above show each change by itself.
 
 | build | commit, p99 | the job's last client | a bystander |
@@ -59,10 +59,11 @@ The log and the copy became faster in the same hours ([2500](2500-a-large-commit
 | … with the commit in one tick, and our logging | 1,024 | 1,511 | 1,196 |
 | with the four causes mended, the faster copy, and our logging | 773 | 1,132 | 770 |
 | … without the logging | 622 | 697 | 509 |
-| with all of this entry, and the job applied while it arrives | 523 | 669 | 445 |
-| … again, while other tests filled the machine | 880 | 1,229 | 988 |
+| with all of this entry, and the job applied while it arrives: three runs | 523; 596; 571 | 669; 702; 676 | 445; 517; 572 |
+| … a fourth, while other tests filled the machine | 880 | 1,229 | 988 |
 
-**The bound of 250 ms for the p99 is missed,** here and in Bulkhaven, which had 501 and 609. The job's own deliveries are over a hundredth of all, and its last tick reaches the engine some 290 ms after the commit.
+A bystander may wait for 250 ms beyond Postgres's decoding, which is about 160. That is missed by 35 to 160 ms.
+**The bound of 250 ms for the p99 is missed too,** here and in Bulkhaven, which had 501 and 609. The job's own deliveries are over a hundredth of all, and its last tick reaches the engine some 290 ms after the commit.
 The engine then needs about 300 ms of all three cores, for 10,000 repairs and as many patches. Roarstand had a p99 of 173 and a bystander of 214, and Grantham 75 and 33.
 At three times one core's load, the p99 was 939 ms with no miss, where 1210 had 2 s.
 
@@ -71,6 +72,6 @@ At three times one core's load, the p99 was 939 ms with no miss, where 1210 had 
 **N35.** Views that lag stop at round ticks, and a rounder one can come just before the last of a client's views has reached the one before. We tried having a view also stop where others had, if that took it a third or a quarter of its way.
 With 20 costly views, a patch then came after every pass through them, where one pass in three had had none. But the first wait grew from 5.1 s to 5.8, and over 3 to 60 views the longest wait was longer in five of 13 cases. It is not kept.
 
-**N41.** Its 3,000 clients on one core had the job within 1.2 s, in one run on a core that others shared. The bound is 1 s.
+**N41.** Its 3,000 clients on one core had the job within 1.2 s, in two runs on a core that others shared. The bound is 1 s.
 
 **K5.** A new read rule is still 2.9 s of work for 100,000 private views on one core ([1042](1042-what-a-migration-reads.md)). What has changed is that such a backlog no longer stalls other clients once it is 3 s old.
