@@ -810,6 +810,26 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2420](2420-trying-pending-answers-stores-and-providers.md) Trying pending answers, stores and providers
 - [2430](2430-the-checkers-on-trial.md) The checkers on trial
 - [2440](2440-slow-links-on-trial.md) Slow links on trial
+- [2500](2500-a-large-commit-is-passed-on-as-it-comes.md) A large commit is passed on as it comes
+- [2520](2520-applying-a-large-commit.md) Applying a large commit on all cores, while it arrives
 - [2540](2540-a-step-has-one-retainer.md) A step has one retainer, and a block has a generation
+- [2541](2541-no-round-waits-for-a-large-change.md) No round waits for a large change
+- [2542](2542-views-are-only-at-commits.md) Views are only at commits, and a large one is not kept
+- [2543](2543-rejected-writes-dissolved-the-groups.md) A few rejected writes dissolved the shared transactions
+- [2560](2560-a-link-on-one-machine.md) A link on one machine
+- [2561](2561-crowd-mode.md) Crowd mode
+- [2562](2562-a-burst-goes-first.md) A burst goes first
+- [2563](2563-longer-delays-under-load.md) Longer delays and ticks, under load
+- [2564](2564-the-two-stragglers.md) The two stragglers
+- [2580](2580-what-a-mutator-costs.md) What a mutator costs
 - [2600](2600-a-lost-id-is-asked-about-again.md) A lost id is asked about again
 - [2601](2601-nothing-shows-how-a-query-is-split.md) Nothing shows how a query is split
+- [2602](2602-short-rows-early-writes-and-silence.md) Short rows, early writes, and silence amid a long frame
+- [2603](2603-comparing-the-tables-that-a-device-lacks.md) Comparing the tables that a device lacks
+- [2620](2620-a-node-asserts-a-list.md) A node asserts a list
+- [2621](2621-comparing-two-columns.md) Comparing two columns
+- [2622](2622-an-order-by-a-relation.md) An order by a relation
+- [2640](2640-subtotals.md) Totals that differ for each user share their subtotals
+- [2641](2641-what-else-is-kept-for-each-user.md) What else a node kept for each user
+- [2660](2660-large-commits-on-trial.md) Large commits on trial
+- [2661](2661-an-outside-check-of-assertions-comparisons-and-subtotals.md) An outside check of assertions, comparisons and subtotals
