@@ -285,6 +285,34 @@ Fixing bugs one at a time kept making new ones ([850](0850-a-third-round-of-test
 - **Problem.** Hooks followed whichever client was current, so a cleanup could write as the next user. A logout searched for the user's databases by name and address.
 - **Choice.** A provider makes one client and closes it after its children. A user's data is one database, and a logout is one deletion. ([2110](2110-one-store-for-each-user.md), [2111](2111-a-provider-owns-one-client.md))
 
+## Crowds, bulk jobs and totals
+
+### 38. Only committed transactions are read, and they are passed on as they come
+
+- **Problem.** Every later commit waits behind a large one. We once streamed open transactions to hide that, but Postgres itself can lose rows that way ([1300](1300-reading-only-committed-transactions.md)).
+- **Choice.** The tailer passes on each part of a committed transaction at once, and nodes apply the parts on all cores. Clients see nothing before the last part. If that never comes, a node goes back to what it had saved.
+- **Numbers.** Behind one update of a million rows, other clients waited 6 to 7 s in place of 16 to 18. More memory for decoding took five million unsynced rows from 8 s to 0.7.
+- **Wrong guess.** We undid a commit after 2 s without a part. Postgres is silent for that long while it passes over rows that are not synced. ([2500](2500-a-large-commit-is-passed-on-as-it-comes.md), [2520](2520-applying-a-large-commit.md), [2541](2541-no-round-waits-for-a-large-change.md))
+
+### 39. A crowd gets the cores
+
+- **Problem.** A dead node's clients come back as fast as the survivor has cores to spare, and its own clients used most of them.
+- **Choice.** While a crowd waits, connected clients get their changes up to 500 ms late, and garbage is collected later. A client keeps its place in the queue, and does not dial again.
+- **Numbers.** Recovery went from 9 to 11 s to about 6.5, against a bound of 3. The other clients' p99 doubled meanwhile.
+- **Wrong guess.** The first version gained nothing on a slower machine. The collection that it had put off fell on the crowd's last clients. ([2561](2561-crowd-mode.md), [2570](2570-the-crowd-and-bulk-jobs-on-an-idle-machine.md))
+
+### 40. Totals that differ for each user share their subtotals
+
+- **Problem.** Under a rule such as "its project is open, or I am a member", each user had a private count, which kept the key of every row.
+- **Options.** Give each user a list of readable projects; or keep one shared subtotal for each kind of access, and add up those that a user has. We ran both, and chose the second.
+- **Numbers.** On an app of dashboards, a client took 84 KB in place of 1,853. The list of projects took 434, and was no quicker than before. ([2640](2640-subtotals.md))
+
+### 41. A node may assert a list
+
+- **Problem.** A device works out each answer from its own rows. To prove "the 20 newest jobs without an invoice", it was sent an invoice for each job passed over: 48,040 rows.
+- **Choice.** The node sends the listed rows' keys in the place of that proof. The device can still judge those rows under its pending writes, and says `partial` where it cannot tell. That list now takes 40 rows.
+- **The price.** A list that passes over few rows costs about 5% more. ([2620](2620-a-node-asserts-a-list.md), [2622](2622-an-order-by-a-relation.md))
+
 ## Glossary
 
 The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
@@ -821,6 +849,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2562](2562-a-burst-goes-first.md) A burst goes first
 - [2563](2563-longer-delays-under-load.md) Longer delays and ticks, under load
 - [2564](2564-the-two-stragglers.md) The two stragglers
+- [2570](2570-the-crowd-and-bulk-jobs-on-an-idle-machine.md) Crowds and bulk jobs, on an idle machine
 - [2580](2580-what-a-mutator-costs.md) What a mutator costs
 - [2600](2600-a-lost-id-is-asked-about-again.md) A lost id is asked about again
 - [2601](2601-nothing-shows-how-a-query-is-split.md) Nothing shows how a query is split

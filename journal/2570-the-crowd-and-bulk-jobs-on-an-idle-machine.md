@@ -1,0 +1,52 @@
+# 2570. Crowds and bulk jobs, on an idle machine
+
+The changes of entries 2500 to 2640 were each steered by runs on a shared machine. These are the runs that judge them together: old and new in turn, three times each, on an idle virtual machine with 32 cores of an AMD EPYC.
+That machine is about a third slower than the one that we develop on, so a node there is much nearer to full. Every client checked its digest, and a few states of each run were compared with SQL. None had a wrong answer.
+
+## The slice and the crash
+
+`scripts/measure.sh slice` and `crash`, with TLS, and one lab for both builds. Waits are in ms.
+
+| | `cfea3f0c` | `ebdee6df` |
+|---|--:|--:|
+| slice: clients a core | 9,214; 9,324; 9,782 | 11,102; 10,902; 10,701 |
+| … commit, median | 36; 32; 32 | 83; 83; 85 |
+| … commit, p99 | 181; 131; 117 | 156; 140; 143 |
+| … the hot row's worst try | 587; 212; 191 | 231; 173; 165 |
+| … KB a client | 91; 91; 90 | 107; 107; 108 |
+| crash: until the last is current, s | 9.3; 9.4; 10.8 | 5.7; 6.6; 6.8 |
+| … the others' p99 | 292; 235; 370 | 546; 546; 546 |
+
+The medians of clients a core differ by 1.17 times, and the worst pair by 1.09. That was bought with 50 ms at the median and 16 KB a client ([2563](2563-longer-delays-under-load.md)).
+
+**Our first version of crowd mode gained nothing here:** 4.8, 8.7 and 9.8 s at `173dc7d7`, against 10.8, 9.0 and 7.1. We had tuned it where the survivor had twice the spare time.
+The collection that it put off then fell on the crowd's last loads, and on the patches that had waited ([2561](2561-crowd-mode.md)). The table is from after that was mended.
+
+**The crash still takes twice its bound of 3 s.** The two nodes use 2.4 cores before the death, and the survivor has four fifths of the clients. So about one of its three cores is left for the crowd.
+We found no further part of a resume that could be removed and was over 3% of it. What remains is to have the views warm, and the handshakes done, before the death ([1054](1054-affinity-and-spare-sockets.md)).
+
+## Bulk jobs
+
+`lab/ceilings bulk -rows 1000000`, with six cores for Postgres and six for Levada. Each figure is a bystander's longest wait in seconds, and in brackets that of a bare reader of a slot with the same decoding memory.
+
+| | `ac0e5b5a` | `f28feb8e` |
+|---|--:|--:|
+| one update of a million rows | 18.1 (10.3); 16.2 (10.3); 18.3 (10.0) | 6.2 (3.5); 6.4 (3.2); 7.0 (3.1) |
+| five million rows that are not synced | 9.9 (11.3); 7.8 (8.0); 8.5 (8.8) | 0.68 (0.69); 0.65 (0.71); 0.68 (1.11) |
+| batches of 1,000 | 0.60 (0.11); 0.22 (0.19); 0.28 (0.22) | 0.53 (0.36); 0.21 (0.20); 0.38 (0.30) |
+| batches of 10,000 | 0.24 (0.15); 0.23 (0.39); 0.23 (0.15) | 0.19 (0.10); 0.19 (0.23); 0.21 (0.39) |
+
+In the first row, a reader of the log waited as long as the bystander, so the node no longer adds anything. All the excess over the floor lay before it, which led to [the packet for each row](2500-a-large-commit-is-passed-on-as-it-comes.md#a-packet-for-each-row).
+
+## Three apps side by side
+
+Each had ten cores, with three for the node, and 6,667 clients. In the first two rounds the host kept the machine's cores waiting for 94 to 558 core-seconds a run, and in the third for under one.
+
+| | `cfea3f0c` | `99cd36ca` |
+|---|--:|--:|
+| Roarstand: commit p99, ms | 304; 156; 131 | 225; 724; 197 |
+| … clients a core | 2,934; 2,962; 3,292 | 3,657; 3,639; 4,002 |
+| Tollgarth: commit p99, ms | no report; no report; 11,337 | 137; 773; 131 |
+| … KB a client | no report; no report; 1,872 | 86; 89; 87 |
+
+A run without a report was cut off after 230 s. So were all six of Hawserline, whose checker needs minutes.
