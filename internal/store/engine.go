@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -344,12 +344,13 @@ func (e *engine) lookUp(transactions []row.Transaction) error {
 // shedCopies follows a tick with a very long row. An op of a few bytes makes several copies of such a row, so the next
 // waits until those of the flush and the garbage are gone. The collector's own pace would let them double the heap.
 func (e *engine) shedCopies() {
+	e.coalescer.begin(nil) // forgets the last tick's old rows
 	for e.flusher.underWay != nil && e.failed() == nil {
 		e.changed.Wait()
 	}
 	e.mu.Unlock()
 	defer e.mu.Lock()
-	runtime.GC()
+	debug.FreeOSMemory() // a longer row cannot use the room of the last
 }
 
 // makeRoom returns once the active arena has room for the tick, and starts a flush if one is due. It waits only if
