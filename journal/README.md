@@ -862,3 +862,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2641](2641-what-else-is-kept-for-each-user.md) What else a node kept for each user
 - [2660](2660-large-commits-on-trial.md) Large commits on trial
 - [2661](2661-an-outside-check-of-assertions-comparisons-and-subtotals.md) An outside check of assertions, comparisons and subtotals
+- [2662](2662-an-outside-check-of-orders-restores-and-shared-writes.md) An outside check of orders by a relation, restores and shared transactions
