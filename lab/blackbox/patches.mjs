@@ -111,6 +111,8 @@ class Frames {
   taken = new Set();
   /** The bundles that the hello has described, by their places. One that has joined the list is emptied. */
   described = [];
+  /** The bundles as they were before each patch. A socket can end before its client has read a patch that the tap has. */
+  former = [];
 
   /** The bundles of the rows that no patch has taken, which the next hello describes. */
   bundles() {
@@ -131,7 +133,7 @@ class Frames {
       n = r.varint(),
       buckets = r.take(Math.ceil(n / 4)),
       known = new Map();
-    for (const rows of earlier.flatMap((frames) => frames.bundles())) {
+    for (const rows of earlier.flatMap((frames) => [...frames.former, ...frames.bundles()])) {
       const [check, spread] = halfSipHash(content.subarray(-8), Buffer.concat([Buffer.of(0), ...rows.map(itemBytes)]));
       known.set(`${spread % n} ${check}`, rows);
     }
@@ -168,6 +170,7 @@ class Frames {
       patch = decode(r.bytes),
       places = take.subarray(2);
     const puts = patch.puts.concat(joinSlices(this.waiting.filter((_, place) => isSet(places, place))));
+    if (this.waiting.length || this.described.length) this.former = this.former.concat(this.bundles());
     this.waiting.forEach((_, place) => isSet(places, place) && this.taken.add(place));
     if (!(take[1] & KEEP)) [this.waiting, this.described, this.taken] = [[], [], new Set()];
     [this.take, this.compressed] = [undefined, false];
