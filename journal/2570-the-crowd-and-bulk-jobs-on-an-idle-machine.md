@@ -37,6 +37,25 @@ We found no further part of a resume that could be removed and was over 3% of it
 | batches of 10,000 | 0.24 (0.15); 0.23 (0.39); 0.23 (0.15) | 0.19 (0.10); 0.19 (0.23); 0.21 (0.39) |
 
 In the first row, a reader of the log waited as long as the bystander, so the node no longer adds anything. All the excess over the floor lay before it, which led to [the packet for each row](2500-a-large-commit-is-passed-on-as-it-comes.md#a-packet-for-each-row).
+With that mended, at `2bde1413`, the update took 4.5, 5.1 and 4.7 s beside a floor of 5.3, 6.1 and 5.7. Those runs shared the machine with the two apps below, and the floor itself was slower than before, which we have not explained.
+
+## Two apps that no change was tuned on
+
+Chalkmere and Sunreach were written apart from this work, and first timed here. Each had ten cores, with three for the node, and 6,667 clients.
+
+| | `cfea3f0c` | `2bde1413` |
+|---|--:|--:|
+| Chalkmere: commit p99, ms | 354; 378; 412 | 215; 339; 311 |
+| … the longest wait beside a large change | 264; 295; 336 | 134; 295; 247 |
+| … clients a core | 15,256; 15,221; 16,261 | 17,227; 17,545; 16,381 |
+| Sunreach: commit p99, ms | 105; 110; 87 | 128; 123; 152 |
+| … the longest wait beside a large change | 294; 212; 262 | 177; 131; 156 |
+| … clients a core | 12,415; 12,100; 13,281 | 13,254; 13,634; 12,971 |
+
+Chalkmere still misses the p99 of 250 ms in two runs of three. Neither gains the 1.15 times in clients a core. Both use only half a core.
+
+**Row writes have become slower.** In the same runs, `lab/ceilings writes -rows 1000000 -unlimited` made 12,846, 19,145 and 19,814 a second at `cfea3f0c`, and 10,732, 10,775 and 10,630 now. That is 0.78 of pgbench's rate, from over 1.
+We have not traced it. Its writers wait for each outcome, so the longer ticks under load may be a cause, and so may the fence.
 
 ## Three apps side by side
 
