@@ -590,3 +590,10 @@ The same three held with one or two runs at a time. They still count as broken. 
 
 The check's own reader of frames took an early ledger for a patch, and did not know bundles. Once it did, 30 s of the bank held, with 603,161 answers, and so did the scenes `shapes` and `pending`.
 We did not count whether a socket reused a bundle. The other runs were not made.
+
+## Seed 2662 at `73e4d43b`: 45 of 51 runs held
+
+Three runs each had one device whose rows, as the tap reads them from the frames, lacked the start of a large load. The client's own digest and answers were right.
+The tap had read a patch that the client had not when the socket ended, and so had dropped the rows that the next hello described. It now keeps those. The three then held, and in one the tap needed 101 such rows.
+
+One of them had also missed the second at p99, with 1.8 s, while the check's own loop lagged by 291 ms. Three more could not run, because we had started other runs on their Postgres's port. The one with equal nodes held afterwards.
