@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/tail"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 const (
@@ -241,7 +242,8 @@ func (t *tailer) readAsFirst(ctx context.Context) error {
 		}
 	}
 	options := t.options()
-	tail, err := t.source.Tail(ctx, options)
+	watch := phases.Start()
+	tail, err := t.source.Tail(phases.With(ctx, watch), options)
 	if busy, ok := errors.AsType[*epochs.BusyError](err); ok {
 		t.monitor.expect(busy.Epoch)
 	}
@@ -267,7 +269,7 @@ func (t *tailer) readAsFirst(ctx context.Context) error {
 		}
 		return next, err
 	}
-	t.Log.logger.Info("this process now holds the slot", "epoch", r.epoch, "from", r.start)
+	t.Log.logger.Info("this process now holds the slot", "epoch", r.epoch, "from", r.start, "took", watch)
 	return t.Log.publish(ctx, r, t.BatchGap)
 }
 

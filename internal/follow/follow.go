@@ -30,6 +30,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 // Config is what a Follower needs.
@@ -184,6 +185,7 @@ func (f *Follower) Stats() map[string]int64 {
 // failure, and returns an error only if the folder, the log and the database do not belong together.
 func (f *Follower) Run(ctx context.Context, sink Sink) error {
 	var defect error // what is wrong with the copy, though the store takes it for whole
+	root := ctx
 	for pause := (retry.Backoff{Most: retry.MostPause}); ; {
 		current, err := f.awaitPostgres(ctx)
 		if ctx.Err() != nil {
@@ -191,6 +193,7 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 		} else if err != nil {
 			return err
 		}
+		phases.End(ctx, "epoch")
 		served, err := f.follow(ctx, current, &defect, sink)
 		switch {
 		case ctx.Err() != nil:
@@ -201,6 +204,7 @@ func (f *Follower) Run(ctx context.Context, sink Sink) error {
 		case errors.Is(err, store.ErrDamaged):
 			defect = err
 		}
+		ctx = phases.With(root, phases.Start())
 		f.logger.Warn("stopped following the log; starting again", "reason", err)
 		if served > retry.MostPause || errors.Is(err, ErrNewEpoch) {
 			pause.Reset()
@@ -228,6 +232,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 			return 0, err
 		}
 		*defect = nil
+		phases.End(ctx, "new_copy")
 	}
 	defer releaseCopyLock()
 

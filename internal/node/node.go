@@ -35,6 +35,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/phases"
 	"github.com/levada-sync/levada/internal/write"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -89,6 +90,7 @@ type Node struct {
 	options   Options
 	identity  atomic.Pointer[install.Identity] // nil until Postgres has been reached
 	installed chan struct{}                    // closed once the database has proved to be this node's
+	starting  *phases.Watch
 	draining  atomic.Bool
 	lockedOut atomic.Bool // see watchLogin
 
@@ -118,7 +120,7 @@ func Open(options Options) (*Node, error) {
 	if options.Log == "" && options.NoTailer {
 		return nil, errors.New("--no-tailer needs --log: nothing else would fill the embedded log")
 	}
-	n := &Node{options: options, lag: admin.NewLag(), installed: make(chan struct{})}
+	n := &Node{options: options, lag: admin.NewLag(), installed: make(chan struct{}), starting: phases.Start()}
 	n.health = &health{id: rand.Text(), client: &http.Client{
 		Timeout:   askTimeout,
 		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
@@ -130,6 +132,7 @@ func Open(options Options) (*Node, error) {
 			return nil, err
 		}
 	}
+	n.starting.End("open")
 	return n, nil
 }
 
@@ -330,7 +333,9 @@ func (n *Node) Addr() string { return n.listener.Addr().String() }
 func (n *Node) Drain(ctx context.Context) {
 	n.draining.Store(true)
 	n.options.Logger.Info("draining", "clients", n.gateway.Stats()["sockets"])
+	began := time.Now()
 	n.gateway.Drain(ctx)
+	n.options.Logger.Info("drained", "clients_left", n.gateway.Stats()["sockets"], "took", time.Since(began).Round(time.Millisecond))
 }
 
 // Stats returns the counters of all the parts.

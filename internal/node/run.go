@@ -25,6 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/sys/checked"
+	"github.com/levada-sync/levada/internal/sys/phases"
 	"github.com/levada-sync/levada/internal/write"
 )
 
@@ -38,7 +39,6 @@ const (
 // Run serves until the context ends or something fails that only the operator can mend, and then closes the node.
 // Clients leave first, and the engine outlasts the ticks that feed it.
 func (n *Node) Run(ctx context.Context) error {
-	defer n.close()
 	failure := make(chan error, 1)
 	feed := newWorkerGroup(failure)
 	n.outageUntil.Store(new(time.Now().Add(checkpointTime)))
@@ -60,8 +60,14 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-ctx.Done():
 	case err = <-failure:
 	}
+	watch := phases.Start()
 	n.gateway.Close()
+	watch.End("sockets")
 	feed.stop()
+	watch.End("engine")
+	n.close()
+	watch.End("save")
+	n.options.Logger.Info("stopped", "took", watch)
 	return err
 }
 
@@ -78,6 +84,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	if err := tryLog(ctx, n.log, feed); err != nil {
 		return err
 	}
+	n.starting.End("log")
 	note := filepath.Join(o.Data, "upstream") // "ADDRESS DATABASE"
 	text := checked.ReadFile(note)            // a new folder has none
 	database, sameAddress := strings.CutPrefix(string(text), n.db.Address()+" ")
@@ -115,7 +122,8 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	feed.start(n.watchHealth)
 	feed.start(n.watchLogin)
 	feed.start(func(ctx context.Context) error { n.writer.Run(ctx); return nil })
-	return n.follower.Run(ctx, n.engine)
+	n.starting.End("install")
+	return n.follower.Run(phases.With(ctx, n.starting), n.engine)
 }
 
 // RunTailer stands by for the slot, or holds it, until the context ends.

@@ -27,6 +27,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 const (
@@ -259,8 +260,8 @@ func (t *Ticker) CatchUp(ctx context.Context) (store.Tick, error) {
 			continue
 		}
 		took := time.Since(began)
-		if took < caughtUp || took > before {
-			t.config.Logger.Info("the copy is current", "epoch", t.feed.Epoch, "version", tick.Version)
+		if phases.End(ctx, "catch_up"); took < caughtUp || took > before {
+			t.config.Logger.Info("the copy is current", "epoch", t.feed.Epoch, "version", tick.Version, "took", phases.Of(ctx))
 			t.config.Mender.CaughtUp()
 			return store.Tick{Version: tick.Version, Time: tick.Time, Snapshot: t.copy.Snapshot()}, nil
 		}
@@ -296,6 +297,7 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 	watching.Go(func() { stall.run(ctx) })
 	defer watching.Wait()
 	defer stop()
+	var crossed uint64 // the end of the last gap after which the copy has caught up
 	for t.mayBeEarly = true; ; {
 		before := t.copy.Version()
 		tick, began, err := t.next(ctx)
@@ -304,7 +306,12 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 		}
 		t.mayBeEarly = t.mayBeEarly || !tick.More && tick.Version > before
 		sink.Tick(tick)
-		if t.progress.reached(tick) > skewSuspectAge && began.Sub(t.compared) > compareEvery {
+		age := t.progress.reached(tick)
+		if end := t.config.Mender.GapEnd(); end != crossed && !tick.More && age < caughtUp {
+			crossed = end
+			t.config.Logger.Info("caught up after the repair", "version", tick.Version)
+		}
+		if age > skewSuspectAge && began.Sub(t.compared) > compareEvery {
 			t.compared = began
 			go t.walEnd(ctx)
 		}

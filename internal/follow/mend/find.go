@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 const (
@@ -91,6 +92,7 @@ func (f *finder) run(ctx context.Context) error {
 	}
 	if err == nil {
 		err = f.findDeleted(ctx, slices.DeleteFunc(f.heirs, func(t *table) bool { return t == nil }))
+		phases.End(ctx, "read_copy")
 	}
 	if err == nil && len(f.holes.open) > 0 {
 		err = f.holes.outlast(ctx, f.Log(f.difference.Version), f.difference)

@@ -27,6 +27,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 const lockPause = 150 * time.Millisecond // between tries for the copy lock
@@ -84,6 +85,7 @@ type crossing struct {
 	difference *Difference
 	pieces     io.Reader         // nil once all have been given
 	following  []row.Transaction // the first of the log after them
+	watch      *phases.Watch
 }
 
 // Mending reports whether the copy has met a gap in the log, and has yet to cross it.
@@ -96,10 +98,12 @@ func (m *Mender) GapEnd() uint64 { return m.gapEnd.Load() }
 // is of another kind, or the copy cannot be mended, the error includes the gap. Known is a history of Postgres that had the
 // copy's version, or 0. Next then gives the transactions.
 func (m *Mender) Cross(ctx context.Context, gap error, known uint64) error {
-	began := time.Now()
+	watch := phases.Start()
+	ctx = phases.With(ctx, watch)
 	m.mending.Store(true)
 	for pause := (retry.Backoff{Most: retry.MostPause}); ; {
 		base, err := m.findBase(ctx, known)
+		watch.End("base")
 		if err == nil {
 			if m.arrival != nil {
 				m.config.Logger.Info("reading what has changed in Postgres since the copy was read")
@@ -113,7 +117,8 @@ func (m *Mender) Cross(ctx context.Context, gap error, known uint64) error {
 			if m.mended.Add(1); m.arrival == nil {
 				m.gapEnd.Store(m.crossing.difference.Version)
 			}
-			m.config.Logger.Info("found what the copy lacks", "changes", m.crossing.difference.Ops, "took", time.Since(began).Round(time.Millisecond))
+			m.config.Logger.Info("found what the copy lacks", "changes", m.crossing.difference.Ops, "took", watch)
+			m.crossing.watch = phases.Start()
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -125,6 +130,7 @@ func (m *Mender) Cross(ctx context.Context, gap error, known uint64) error {
 		if !pause.Wait(ctx) {
 			return context.Cause(ctx)
 		}
+		watch.End("failed")
 	}
 }
 
@@ -233,7 +239,8 @@ func (m *Mender) beginCrossing(ctx context.Context, base *snapshot.Base) error {
 		m.spent = difference.Version
 		return err
 	}
-	m.crossing = &crossing{difference, difference.Open(), following}
+	phases.End(ctx, "next_commit")
+	m.crossing = &crossing{difference: difference, pieces: difference.Open(), following: following}
 	return nil
 }
 
@@ -257,7 +264,9 @@ func (m *Mender) obtainDifference(ctx context.Context, base *snapshot.Base, name
 		if obstacle == nil {
 			defer unlock()
 		}
-		if difference := m.fetchDifference(ctx, name); difference != nil {
+		phases.End(ctx, "await_other")
+		difference := m.fetchDifference(ctx, name)
+		if phases.End(ctx, "fetch"); difference != nil {
 			return difference, nil
 		} else if obstacle == nil {
 			break
@@ -298,6 +307,8 @@ func (m *Mender) Next(whole bool) ([]row.Transaction, error) {
 		return c.following, nil
 	}
 	if whole {
+		c.watch.End("apply")
+		m.config.Logger.Info("repaired the copy", "version", m.config.Copy.Version(), "took", c.watch)
 		m.endCrossing()
 		m.feed.AfterCopy()
 	}

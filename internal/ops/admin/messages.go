@@ -52,7 +52,7 @@ func (h messageHandler) WithGroup(string) slog.Handler      { return h }
 func (h messageHandler) Handle(_ context.Context, r slog.Record) error {
 	text := r.Message
 	for attr := range r.Attrs {
-		text += fmt.Sprintf(" · %s: %v", attr.Key, attr.Value)
+		text += fmt.Sprintf(" · %s: %v", attr.Key, attr.Value.Resolve())
 	}
 	text = fmt.Sprintf("%.*s", longestMessage, strings.Join(strings.Fields(text), " "))
 	h.mu.Lock()

@@ -21,6 +21,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 // CopyOptions are the choices for a Copy.
@@ -99,9 +100,11 @@ func Copy(ctx context.Context, db *pg.DB, epoch string, options CopyOptions) (ve
 			return 0, err
 		}
 	}
+	phases.End(ctx, "plan")
 	if err := c.run(ctx); err != nil {
 		return 0, err
 	}
+	phases.End(ctx, "read_postgres")
 	return version, epochs.CheckCopy(ctx, db, epoch, "", version)
 }
 
@@ -155,6 +158,7 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, pg.ExplainSlot(err)
 	}
+	phases.End(ctx, "snapshot")
 	position, err := pglogrepl.ParseLSN(slot.ConsistentPoint)
 	if err != nil {
 		return 0, err

@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/schema"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 // An epoch outlives its slot. The next Tail makes another, and so leaves a gap in the commits that it gives. A copy from
@@ -60,6 +61,7 @@ func (c *slotClaim) renewSlot(ctx context.Context, e *epochs.Row, id string, bra
 	if err != nil {
 		return "", err
 	}
+	phases.End(ctx, "epoch")
 	// As in a mint, the state is settled before the slot is made, and checked afterwards.
 	var next *schema.State
 	was, err := epochs.LatestState(ctx, c.conn, e.ID)
@@ -67,7 +69,9 @@ func (c *slotClaim) renewSlot(ctx context.Context, e *epochs.Row, id string, bra
 		next, err = c.stateAfterGap(ctx, was)
 	}
 	if err == nil {
+		phases.End(ctx, "schema")
 		err = epochs.CreateSlot(ctx, c.conn)
+		phases.End(ctx, "new_slot")
 	}
 	if err == nil {
 		err = next.Check(ctx, c.conn)

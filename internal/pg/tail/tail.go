@@ -18,6 +18,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/pg/stream"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
 // These bound the pieces that wait for Next. Beyond them the stream is not read, and the WAL waits in Postgres. One fence
@@ -129,14 +130,17 @@ func (s *Source) Tail(ctx context.Context, options Options) (*Tail, error) {
 	} else if len(doubts) > 0 {
 		return nil, errors.New(doubts[0].String())
 	}
+	phases.End(ctx, "checks")
 	t := &Tail{source: s, db: s.db, options: options}
 	if t.epoch, err = (&slotClaim{s.db, conn, options}).epoch(ctx); err != nil {
 		return nil, err
 	}
+	phases.End(ctx, "epoch")
 	s.publication.Store(t.epoch.Publication)
 	if err := t.takeSlot(ctx, conn); err != nil {
 		return nil, err
 	}
+	phases.End(ctx, "stream")
 	return t.begin(ctx), nil
 }
 
