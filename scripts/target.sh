@@ -8,14 +8,14 @@
 #   DB STANDBY RECORDS OBSERVER     a machine each
 #   LOGS NODES                      machines, separated by spaces
 #   KEYS WORK REPORTS               folders: one that all machines get a copy of, one for data, and one for logs
-# It may also set BIN, SCALE, LISTEN, NODES_EACH and LOAD_PROCESSES.
+# It may also set BIN, SCALE, LISTEN, NODES_EACH, NODE_FLAGS and LOAD_PROCESSES.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 # shellcheck disable=SC1090
 . "$1"
 step=$2
 shift 2
-: "${BIN:=bin}" "${SCALE:=1}" "${LISTEN:=0.0.0.0}" "${NODES_EACH:=3}" "${LOAD_PROCESSES:=14}"
+: "${BIN:=bin}" "${SCALE:=1}" "${LISTEN:=0.0.0.0}" "${NODES_EACH:=3}" "${NODE_FLAGS:=}" "${LOAD_PROCESSES:=14}"
 mkdir -p "$KEYS" "$WORK" "$REPORTS"
 workload=examples/tallyboard/workload
 writers=28 # each has eight connections, since a direct write takes several round trips
@@ -57,7 +57,8 @@ follow() {
 }
 
 node() {
-	follow "sync$1" serve --no-tailer --records "postgres://postgres@$RECORDS/postgres" --data "$WORK/sync$1" \
+	# shellcheck disable=SC2086
+	follow "sync$1" serve $NODE_FLAGS --no-tailer --records "postgres://postgres@$RECORDS/postgres" --data "$WORK/sync$1" \
 		--listen-cert "$KEYS/cert.pem" --listen-key "$KEYS/key.pem" --listen "$LISTEN:77${1}0" --advertise "$HOST:77${1}0" \
 		--admin "$LISTEN:77${1}1" --peer-listen "$LISTEN:77${1}2" --peer-advertise "$HOST:77${1}2"
 }
@@ -88,6 +89,16 @@ log)
 	follow tailer tailer
 	;;
 nodes) for n in $slots; do node "$n"; done ;;
+shared-nodes) # for more nodes than the disk has room for copies: all start from the first one's runs, which never change
+	node 0 && await is_ready 0 && stop sync0 TERM
+	for n in $slots; do
+		if [ "$n" != 0 ]; then
+			rm -rf "$WORK/sync$n" && mkdir "$WORK/sync$n" && cp -al "$WORK/sync0/copy" "$WORK/sync$n"
+			(cd "$WORK/sync0" && find copy -type f ! -name '*.run' -exec cp --remove-destination {} "$WORK/sync$n/{}" ';')
+		fi
+	done
+	for n in $slots; do node "$n"; done
+	;;
 ready) for n in $slots; do await is_ready "$n"; done ;;
 kill) for n in $slots; do stop "sync$n" KILL; done ;;
 restart)

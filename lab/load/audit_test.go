@@ -42,7 +42,7 @@ func serve(t *testing.T, patches []sent) *replica {
 		}
 		text, _ := json.Marshal(map[string]any{"tables": []any{
 			map[string]any{"id": 1, "name": "t", "key": []int{0}, "revision": s.revision, "columns": columns}}})
-		n, err := new(crowd).welcomed(&protocol.Welcome{Epoch: "e", SchemaID: string(text), Schema: text})
+		n, err := (&crowd{clock: measure.NewClock()}).welcomed(&protocol.Welcome{Epoch: "e", SchemaID: string(text), Schema: text})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -51,7 +51,7 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 		u.crowd.timeline.deliver(delivery{
 			from: p.FromVersion, to: p.Version, at: at, arrived: u.arrival.due, changes: changes,
 			wait: u.commitWait(p), claims: u.who.Claims, sub: u.claims["sub"], queries: u.queries,
-			client: u.name, seat: u.seat,
+			client: u.name, node: u.addr, seat: u.seat,
 			continues: continues, onlyCommits: continues && len(p.Queries) == 0 && !p.Claims,
 			reloaded: had != nil && had.id != from.schema.id && p.PutCount > len(changes),
 		})
@@ -67,7 +67,7 @@ func (u *user) patched(p *protocol.Patch, from *node, at measure.Time) error {
 	u.answered(p, at)
 	u.forgetEnded(p)
 	if p.First {
-		u.connected(at)
+		u.connected(from, at)
 	}
 	if u.arrival.loaded != nil && len(u.opening) == 0 {
 		u.loaded(at)
@@ -131,7 +131,7 @@ func (u *user) forgetEnded(p *protocol.Patch) {
 	}
 }
 
-func (u *user) connected(at measure.Time) {
+func (u *user) connected(to *node, at measure.Time) {
 	if u.live {
 		u.crowd.countLive(u, -1)
 		u.crowd.tally.Event("%s", HandedOver)
@@ -142,6 +142,7 @@ func (u *user) connected(at measure.Time) {
 	if u.outage == nil {
 		return
 	}
+	u.outage.Welcomed, u.outage.Node = to.welcomed, u.addr
 	u.outage.Back, u.outage.ResumeBytes = at, u.uplink.Received.Load()-u.outage.ResumeBytes
 	u.outage.ResumeUpBytes = u.uplink.Sent.Load() - u.outage.ResumeUpBytes
 	u.outage.HandshakeBytes = u.uplink.Handshakes.Load() - u.outage.HandshakeBytes

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -57,12 +58,13 @@ func (s *schema) named(ref rowRef) name {
 // node is what a socket's welcome said.
 type node struct {
 	protocol.Welcome // without its schema
+	welcomed         measure.Time
 	schema           *schema
 }
 
 // welcomed parses each schema once for the whole crowd.
 func (c *crowd) welcomed(w *protocol.Welcome) (*node, error) {
-	n := &node{Welcome: *w}
+	n := &node{Welcome: *w, welcomed: c.clock.Now()}
 	n.Schema = nil
 	if known, ok := c.schemas.Load(w.SchemaID); ok {
 		n.schema = known.(*schema)

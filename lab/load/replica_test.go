@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -26,7 +27,7 @@ type source struct {
 }
 
 func newSource(t *testing.T) *source {
-	n, err := new(crowd).welcomed(&protocol.Welcome{Epoch: "e", SchemaID: "s", Schema: []byte(testSchema)})
+	n, err := (&crowd{clock: measure.NewClock()}).welcomed(&protocol.Welcome{Epoch: "e", SchemaID: "s", Schema: []byte(testSchema)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -85,7 +86,7 @@ func TestRowsKeptByContentFollowTheirTableToAnotherID(t *testing.T) {
 		t.Fatal(err)
 	}
 	renumbered := regexp.MustCompile(`"id": ?1`).ReplaceAllString(testSchema, `"id": 3`)
-	next, err := new(crowd).welcomed(&protocol.Welcome{Epoch: "f", SchemaID: "t", Schema: []byte(renumbered)})
+	next, err := (&crowd{clock: measure.NewClock()}).welcomed(&protocol.Welcome{Epoch: "f", SchemaID: "t", Schema: []byte(renumbered)})
 	if err != nil {
 		t.Fatal(err)
 	}

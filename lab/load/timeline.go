@@ -89,6 +89,7 @@ type delivery struct {
 	reloaded    bool // a migration had it send a table again
 	continues   bool // it follows another patch on the same socket, under the same schema
 	client      string
+	node        string // its address
 	seat        int32
 	sub         []byte // of its user
 	claims      json.RawMessage
@@ -247,6 +248,9 @@ func (t *timeline) sample(d delivery) {
 			continue
 		}
 		t.tally.Waited(wait, c.time, d.at)
+		if wait == measure.HotCommit {
+			t.tally.HotDelivered(measure.HotAt{Version: c.version, Node: d.node}, d.at.MS(c.time))
+		}
 		if wait == measure.Commit || wait == measure.HotCommit {
 			t.attack.waited(t.tally, d.sub, c.time, d.at)
 		}

@@ -64,9 +64,11 @@ var Misses = map[Count]Wait{
 
 // Outage is a time in which a healthy client had no node.
 type Outage struct {
-	Lost, Back     Time  // Back is 0 if it never came back
-	ResumeBytes    int64 // received from Lost to Back
-	HandshakeBytes int64 // the part of those that TLS's handshakes took
+	Lost, Back     Time   // Back is 0 if it never came back
+	Welcomed       Time   // when the node that took it back had read its hello
+	Node           string // that node's address
+	ResumeBytes    int64  // received from Lost to Back
+	HandshakeBytes int64  // the part of those that TLS's handshakes took
 	FirstLoadBytes int64
 	ResumeUpBytes  int64 // sent from Lost to Back, in all tries
 	FirstUpBytes   int64 // sent for the first load
@@ -88,16 +90,23 @@ type Reach struct {
 	LastMS  float64
 }
 
+// HotAt is a hot commit, and the address of a node that delivered it.
+type HotAt struct {
+	Version uint64
+	Node    string
+}
+
 const maxRemarks = 200
 
 // Tally is all that one part of a run has measured, or several parts together.
 type Tally struct {
-	Waits   map[Wait]map[Second]*Histogram
-	Counts  map[Count]map[Second]int64
-	Outages []Outage
-	Stalls  map[Stall]bool
-	Hot     map[uint64]Reach // by version
-	Doubts  []Doubt          // the longest first
+	Waits     map[Wait]map[Second]*Histogram
+	Counts    map[Count]map[Second]int64
+	Outages   []Outage
+	Stalls    map[Stall]bool
+	Hot       map[uint64]Reach  // by version
+	HotLastMS map[HotAt]float64 // each node's last delivery, but for those in doubt
+	Doubts    []Doubt           // the longest first
 
 	Events     map[string]int64 // how often each remarkable thing happened
 	Violations map[string]int64 // how often each promise was seen broken
@@ -110,7 +119,8 @@ type Tally struct {
 func NewTally() *Tally {
 	return &Tally{
 		Waits: map[Wait]map[Second]*Histogram{}, Counts: map[Count]map[Second]int64{}, Hot: map[uint64]Reach{},
-		Stalls: map[Stall]bool{}, Events: map[string]int64{}, Violations: map[string]int64{},
+		HotLastMS: map[HotAt]float64{},
+		Stalls:    map[Stall]bool{}, Events: map[string]int64{}, Violations: map[string]int64{},
 	}
 }
 
@@ -134,6 +144,13 @@ func (t *Tally) Waited(wait Wait, from, until Time) {
 	if wait == Commit || wait == HotCommit || wait == ResumeCommit {
 		t.recent.Add(until.MS(from), 1)
 	}
+}
+
+// HotDelivered records which node made a delivery that Waited has had.
+func (t *Tally) HotDelivered(at HotAt, ms float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.HotLastMS[at] = max(t.HotLastMS[at], ms)
 }
 
 // NoteStall takes any wait of a healthy client, and records it if it is a Stall.
@@ -240,6 +257,9 @@ func (t *Tally) Merge(other *Tally) {
 	for version, reach := range other.Hot {
 		had := t.Hot[version]
 		t.Hot[version] = Reach{reach.Time, had.Clients + reach.Clients, max(had.LastMS, reach.LastMS)}
+	}
+	for at, ms := range other.HotLastMS {
+		t.HotLastMS[at] = max(t.HotLastMS[at], ms)
 	}
 	for text, n := range other.Events {
 		t.Events[text] += n

@@ -77,6 +77,7 @@ func (o *observer) take(m *member, news *part.News) bool {
 	case news.Status != nil:
 		m.status, o.lastMiss = *news.Status, cmp.Or(news.Status.LastMiss, o.lastMiss)
 		o.seen.Usage = append(o.seen.Usage, m.status.Usage...)
+		o.seen.Machines = append(o.seen.Machines, m.status.Machine...)
 		if m.kind == part.Clients && m.loaded {
 			o.seen.ClockDoubt = max(o.seen.ClockDoubt, m.status.ClockDoubt)
 		}

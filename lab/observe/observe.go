@@ -69,6 +69,7 @@ type Observation struct {
 	Schedule   part.Schedule
 	Tally      *measure.Tally
 	Usage      []measure.Usage
+	Machines   []measure.MachineUsage
 	Faults     []part.Fault
 	Hindrances []check.Hindrance
 	ByteOrder  map[string][]string // as in check.Config

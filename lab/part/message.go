@@ -70,6 +70,7 @@ type Schedule struct{ Start, From, To measure.Second }
 // Status is sent every second.
 type Status struct {
 	Usage      []measure.Usage
+	Machine    []measure.MachineUsage // of a monitor
 	ClockDoubt time.Duration
 	Live       int            // clients that have a socket and its first patch
 	Healthy    map[string]int // those of them that have no scenario, by the address that they dialed

@@ -14,12 +14,14 @@ import (
 
 var roleOfCommand = map[string]measure.Role{"serve": measure.Node, "tailer": measure.Tailer, "log": measure.Log}
 
-// Watch tells each run's observer what Levada's processes on this machine use, until ctx ends. Any Postgres here is
+// Watch tells each run's observer what this machine and Levada's processes on it use, until ctx ends. Any Postgres here is
 // counted under the given role.
 func Watch(ctx context.Context, observer, machine string, postgres measure.Role) {
 	for measure.Sleep(ctx, 100*time.Millisecond) {
 		if ctx, link, err := Join(ctx, observer, Monitor); err == nil {
-			link.Report(ctx, func() []measure.Process { return discover(machine, postgres) }, nil)
+			var meter measure.MachineMeter
+			link.Report(ctx, func() []measure.Process { return discover(machine, postgres) },
+				func(status *Status) { status.Machine = meter.Read(machine, link.Clock.Now()) })
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/lab/load"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/observe"
+	"github.com/levada-sync/levada/lab/where"
 )
 
 const (
@@ -50,6 +51,7 @@ func New(observed *observe.Observation) *Report {
 	b.failure()
 	b.cost()
 	b.counters()
+	b.where()
 	b.generators()
 	b.timeline()
 	b.bounds()
@@ -159,6 +161,14 @@ func (b *builder) hotRow(wanted func(measure.Second) bool) Waits {
 		}
 	}
 	return summarize(&last)
+}
+
+func (b *builder) where() {
+	var faults []where.Fault
+	for _, w := range b.windows {
+		faults = append(faults, where.Fault{From: w.From, Outages: w.outages})
+	}
+	b.report.Where = where.Of(b.Observation, b.calm, faults)
 }
 
 func (b *builder) generators() {

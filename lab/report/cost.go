@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/observe"
@@ -104,8 +105,10 @@ func (b *builder) counters() {
 			views += stats.Counters["views"]
 		}
 		r.DistinctViews += int64(views / float64(len(readings)))
-		r.NodeCounters = append(r.NodeCounters, last.Counters)
-		for name, value := range last.Counters {
+		counters := maps.Clone(last.Counters)
+		maps.DeleteFunc(counters, func(name string, _ float64) bool { return strings.HasPrefix(name, "took_") }) // see Where
+		r.NodeCounters = append(r.NodeCounters, counters)
+		for name, value := range counters {
 			if value != first.Counters[name] {
 				perS := (value - first.Counters[name]) / last.Time.MS(first.Time) * 1000
 				r.NodeRates[name] = round(r.NodeRates[name] + perS)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
+	"github.com/levada-sync/levada/lab/where"
 )
 
 // Report is one run. Waits leave out the failure windows, which Failure has.
@@ -79,6 +80,8 @@ type Report struct {
 
 	Recovery *Recovery `json:"recovery,omitempty"`
 	Failure  *Failure  `json:"failure,omitempty"`
+
+	Where where.Time `json:"where"`
 
 	Generators   Generators           `json:"generators"`
 	ClockErrorMS float64              `json:"clock_error_ms"`
