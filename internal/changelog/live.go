@@ -38,11 +38,12 @@ func address(second bool, tenure uint64, n *serverConn) string {
 type live struct {
 	batch
 	address string
+	arrived time.Time
 }
 
 func parseLive(message *nats.Msg) (*live, error) {
 	b, _, err := parseBatch(message.Data)
-	return &live{b, message.Reply}, err
+	return &live{b, message.Reply, time.Now()}, err
 }
 
 func (b *live) keepalive() bool { return b.whole() && b.after == b.last }

@@ -35,6 +35,8 @@ var (
 type Reader struct {
 	// Lost, if set, reports that no tailer can restore a gap after the last commit that Next gave, so that is not awaited.
 	Lost func(context.Context) bool
+	// Taken, if set, is told of each whole commit that came live: when it was made, and how long it has waited for the reader.
+	Taken func(committed time.Time, waited time.Duration)
 
 	log     *Log
 	epoch   string
@@ -228,9 +230,13 @@ func (r *Reader) receivePart(b *live, latest bool) {
 }
 
 func (r *Reader) offer(b *live) fit {
+	before := len(r.chain.ready)
 	f, err := r.chain.offer(&b.batch)
 	if err != nil {
 		r.log.logger.Warn("dropped a live batch", "error", err)
+	}
+	for i, waited := before, time.Since(b.arrived); r.Taken != nil && i < len(r.chain.ready); i++ {
+		r.Taken(r.chain.ready[i].Time, waited)
 	}
 	return f
 }

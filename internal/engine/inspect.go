@@ -52,6 +52,7 @@ func (in *instance) stats(h *groups.Hub) map[string]int64 {
 		"rows_held": views.Rows, "view_bytes": int64(h.Memory()),
 		"slab_bytes": slab.Taken(), "slab_used_bytes": int64(in.env.Rows.Heap().Usage().Bytes),
 	}
+	h.Times.Report(stats)
 	for class, work := range queue.Done {
 		stats["work_"+sched.Class(class).String()+"_us"] = work.Microseconds()
 	}

@@ -79,6 +79,7 @@ func (l Limits) userMemory() int {
 // Hub is every group and view of one node.
 type Hub struct {
 	Stats Stats
+	Times waits.Patches
 	// Pacer says when news is due. The owner replaces it as the load changes.
 	Pacer pace.Pacer
 

@@ -50,6 +50,7 @@ func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
 	switch at := max(p.hub.Pacer.Change(arrived, bulk, &t.rhythm), p.hub.now(), t.restsUntil); {
 	case t.due == 0:
 		t.burst = bulk && !p.awaitsPromptNews()
+		p.hub.Times.News(t.burst, p.hub.now()-arrived, at-p.hub.now())
 		p.sendAt(at)
 	case t.due > at, t.burst && !bulk:
 		t.burst = t.burst && bulk

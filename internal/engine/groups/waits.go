@@ -44,6 +44,9 @@ func patchWait(g *Group) (since time.Duration, what string) {
 
 // endPatchWait is called when the group's patch has its turn.
 func (g *Group) endPatchWait() {
+	if t, now := &g.patcher.timer, g.hub.now(); g.state == live && t.oldest != 0 {
+		g.hub.Times.Begun(t.burst, now-t.due, now-t.oldest)
+	}
 	if since, what := patchWait(g); since != 0 {
 		g.endWait(since, what, false)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/took"
 )
 
 // History says when the versions in a copy can be compared with a version that came from elsewhere.
@@ -28,6 +29,9 @@ type Progress struct {
 	history        atomic.Pointer[History]
 	outdated       atomic.Pointer[finding]
 	version, ticks atomic.Int64
+
+	toNode, toTick     took.Histogram // of each commit
+	applying, matching took.Histogram // of each tick
 }
 
 // NewProgress returns that of a node which has just started.
@@ -44,7 +48,17 @@ func (p *Progress) Age(commit time.Time) time.Duration { return p.clock.age(comm
 
 // Stats returns counters for the operator.
 func (p *Progress) Stats() map[string]int64 {
-	return map[string]int64{"copy_version": p.version.Load(), "copy_ticks": p.ticks.Load(), "behind_ms": p.Behind().Milliseconds()}
+	stats := map[string]int64{"copy_version": p.version.Load(), "copy_ticks": p.ticks.Load(), "behind_ms": p.Behind().Milliseconds()}
+	p.toNode.Report(stats, "commit_to_node")
+	p.toTick.Report(stats, "node_to_tick")
+	p.applying.Report(stats, "tick_apply")
+	p.matching.Report(stats, "tick_match")
+	return stats
+}
+
+func (p *Progress) taken(committed time.Time, waited time.Duration) {
+	p.toNode.Add(p.Age(committed) - waited)
+	p.toTick.Add(waited)
 }
 
 // reached returns the age of the tick's commit, if it has ended.

@@ -91,6 +91,7 @@ func Start(config Config) *Ticker {
 	if origin.History == config.History { // Postgres has not restarted since the copy was loaded
 		t.known = origin.History
 	}
+	t.feed.Taken = t.progress.taken
 	t.feed.AfterCopy()
 	return t
 }
@@ -305,7 +306,10 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 			return err
 		}
 		t.mayBeEarly = t.mayBeEarly || !tick.More && tick.Version > before
+		applied := time.Now()
 		sink.Tick(tick)
+		t.progress.applying.Add(applied.Sub(began))
+		t.progress.matching.Add(time.Since(applied))
 		age := t.progress.reached(tick)
 		if end := t.config.Mender.GapEnd(); end != crossed && !tick.More && age < caughtUp {
 			crossed = end

@@ -27,6 +27,8 @@ type Feed struct {
 	Copy     *store.Store
 	Epoch    string
 	Dir      string // for large commits
+	// Taken is as in a changelog.Reader.
+	Taken func(committed time.Time, waited time.Duration)
 
 	reader *changelog.Reader // nil until the first move
 }
@@ -40,6 +42,7 @@ func (f *Feed) After(version uint64) { f.move(version, time.Time{}, func() uint6
 func (f *Feed) move(version uint64, committed time.Time, reached func() uint64) {
 	f.Close()
 	f.reader = f.Log.Read(f.Epoch, version, committed, f.Dir)
+	f.reader.Taken = f.Taken
 	f.reader.Lost = func(ctx context.Context) bool {
 		ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 		defer cancel()

@@ -37,6 +37,7 @@ type Socket struct {
 	queued   *wire.Frames
 	flushed  chan struct{} // nil while it is open; then closed when the last frame has been written or given up
 	priority priority      // of the most urgent that is queued
+	queuedAt time.Duration // of the first that somebody waits for
 	writing  bool
 	blocked  bool
 	// A load is among the queued, or is nearly all that is being written. It may keep a link full for minutes.
@@ -193,6 +194,9 @@ func (s *Socket) queue(op ws.OpCode, payload []byte, u priority) {
 	if s.queued == nil {
 		s.priority, s.compress, s.parts.queued, s.since = u, false, false, 0
 	}
+	if s.queued == nil || s.priority == idle {
+		s.queuedAt = clock.Uptime()
+	}
 	s.queued = s.queued.WithRoom(len(payload))
 	s.queued.Add(op, payload)
 	if len(payload) > protocol.PartBytes {
@@ -230,6 +234,7 @@ func (s *Socket) take(now time.Duration) (f *wire.Frames, compress bool) {
 	if f = s.queued; f == nil || s.writing {
 		return nil, false
 	}
+	s.outbox.counters.waits[s.priority].Add(now - s.queuedAt)
 	s.queuedLoad, s.writingLoad = false, s.queuedLoad && f.Len()-int(s.aside) < BusyBytes
 	s.queued, s.writing, s.aside, s.parts.cutting = nil, true, 0, s.parts.queued
 	s.unsent.queued, s.unsent.writing = 0, s.unsent.queued

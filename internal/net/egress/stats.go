@@ -6,12 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/sys/took"
 	"github.com/levada-sync/levada/protocol"
 )
 
 type counters struct {
 	sentFrames, sentBytes, savedBytes atomic.Int64
 	sentWrites, blockedWrites         atomic.Int64
+
+	waits [priorities]took.Histogram // of each write, by its most urgent frame
 
 	mu     sync.Mutex
 	closed map[string]int64 // by code
@@ -40,6 +43,9 @@ func (o *Outbox) Stats() map[string]int64 {
 		"sent_bytes":     c.sentBytes.Load(),
 		"saved_bytes":    c.savedBytes.Load(),
 		"blocked_writes": c.blockedWrites.Load(),
+	}
+	for u, name := range [...]string{vital: "vital", prompt: "answer", change: "change", inBurst: "burst", idle: "idle"} {
+		c.waits[u].Report(stats, name+"_egress")
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

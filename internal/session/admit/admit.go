@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/sys/took"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -92,6 +93,9 @@ const (
 type Controller struct {
 	cfg    Config
 	shaken atomic.Uint32 // counts the handshakes that have had company in the queue
+
+	lines   [stages]took.Histogram // the waits for turns
+	loading took.Histogram         // the turns to load
 
 	mu      sync.Mutex
 	out     [stages]int       // turns
@@ -236,6 +240,7 @@ func (c *Controller) answer(w *waiter, hasTurn bool) {
 	}
 	if w.hasTurn = hasTurn; hasTurn {
 		c.out[w.stage]++
+		c.lines[w.stage].Add(time.Since(w.since))
 	}
 	close(w.answered)
 }
@@ -269,6 +274,14 @@ func (c *Controller) Counts() Counts {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return Counts{Handshakes: c.handshakes(), Waiting: c.entered, Loading: c.out[load]}
+}
+
+// Report adds to a node's counters how long arrivals have waited for each turn, and have taken to load.
+func (c *Controller) Report(stats map[string]int64) {
+	for s, name := range [...]string{load: "load", hello: "hello", handshake: "handshake"} {
+		c.lines[s].Report(stats, "line_"+name)
+	}
+	c.loading.Report(stats, "loading")
 }
 
 // competing returns how many arrivals wait for the node. A few users with many sockets cannot make that look like a crowd.

@@ -158,6 +158,7 @@ func (p *Place) Loaded() {
 
 func (p *Place) finish() {
 	if !p.began.IsZero() {
+		p.c.loading.Add(time.Since(p.began))
 		p.c.loadTime += (time.Since(p.began) - p.c.loadTime) / 16
 	}
 	p.endTurn()

@@ -47,6 +47,7 @@ func (s *Server) Stats() map[string]int64 {
 		"resumed_by_hello":        c.fromHello.Load(),
 		"resumed_by_asking":       c.fromAsking.Load(),
 	}
+	s.admission.Report(stats)
 	maps.Copy(stats, s.outbox.Stats())
 	return stats
 }

@@ -75,6 +75,7 @@ func (f *Fetched) Record(ctx context.Context) (*patch.Record, Fence) {
 }
 
 func (s *Store) fetch(ctx context.Context, client string) storedValue {
+	defer func(began time.Time) { s.fetching.Add(time.Since(began)) }(time.Now())
 	r := &read{client: client, answer: make(chan storedValue, 1)}
 	select {
 	case s.reads <- r:

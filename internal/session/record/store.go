@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/levada-sync/levada/internal/sys/took"
 )
 
 // Config says where records are kept. Only URL is required.
@@ -57,6 +59,8 @@ type Store struct {
 	once    sync.Once
 
 	written, writtenBytes, fenced, dropped, found, missing, damaged, failures, collected atomic.Int64
+
+	fetching took.Histogram
 }
 
 // Open returns a Store without waiting for its database, in which it makes its table whenever that is missing.
@@ -107,7 +111,7 @@ func (s *Store) Close(ctx context.Context) {
 
 // Stats returns the Store's counters.
 func (s *Store) Stats() map[string]int64 {
-	return map[string]int64{
+	stats := map[string]int64{
 		"records_queued":        int64(s.queue.length()),
 		"records_written":       s.written.Load(),
 		"records_written_bytes": s.writtenBytes.Load(),
@@ -119,4 +123,6 @@ func (s *Store) Stats() map[string]int64 {
 		"records_collected":     s.collected.Load(),
 		"record_failures":       s.failures.Load(),
 	}
+	s.fetching.Report(stats, "record_fetch")
+	return stats
 }
