@@ -61,6 +61,8 @@ type Hello struct {
 	Settled  uint64   `json:"settled,omitempty"`
 	Former   []string `json:"former,omitempty"`  // ids that it has given up, and whose inserts it relies on; newest first
 	Movable  bool     `json:"movable,omitempty"` // it knows other nodes, and none has just sent it here
+	Places   bool     `json:"places,omitempty"`  // it takes a Place
+	Placed   bool     `json:"placed,omitempty"`  // it has had one, and has dialed by it
 	Deflate  bool     `json:"deflate,omitempty"` // it can read compressed patches
 	Subset   bool     `json:"subset,omitempty"`  // of a large schema, it needs only the tables of its queries
 	Tables   []string `json:"tables,omitempty"`  // and these
@@ -350,6 +352,8 @@ func newMessage(name string) Message {
 		return new(Prepared)
 	case "move":
 		return new(Move)
+	case "place":
+		return new(Place)
 	case "whole":
 		return new(Whole)
 	case "compare":

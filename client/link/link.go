@@ -246,6 +246,8 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 		if m.Idle {
 			l.spare.suspectAt = time.Time{}
 		}
+	case *protocol.Place:
+		l.nodes.place.take(*m)
 	case *protocol.Move:
 		l.move(now, m.Try)
 	case *protocol.Error:
@@ -257,7 +259,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 func (l *Link) MarkLive(now time.Time) {
 	l.present.phase, l.nodes.directed, l.handedOver, l.dialFailed = Live, false, false, false
 	l.present.worksSince = Earliest(l.present.worksSince, now)
-	l.outage, l.mistaken = false, false
+	l.outage, l.mistaken, l.nodes.place.left = false, false, [2]bool{}
 	l.trust(now)
 }
 
@@ -279,6 +281,7 @@ func (l *Link) refused(now time.Time, e *protocol.Error) {
 	case l.spare.phase != Waiting:
 		l.Leave(now, e)
 	default:
+		l.nodes.leave(l.present.at)
 		l.hangUp(now, e, l.nodes.suggested(l.present.at, e.Try, 1), after)
 	}
 }
@@ -289,6 +292,7 @@ func (l *Link) Reconnect(now time.Time, reason error) { l.hangUp(now, reason, l.
 // Leave ends the present socket, and goes to another node: at once, if a spare socket is on its way there.
 func (l *Link) Leave(now time.Time, reason error) {
 	spare := l.spare.socket
+	l.nodes.leave(l.present.at)
 	l.hangUp(now, reason, l.nodes.after(l.present.at, 1), 0)
 	if spare.phase != Waiting {
 		l.promote(now, spare)

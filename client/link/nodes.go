@@ -7,6 +7,7 @@ type nodes struct {
 	addrs    []string // in Order
 	dialed   uint64   // the sockets so far
 	directed bool     // a node has named another since the client was last live
+	place    place
 
 	shunned      string // the first host that was silent since the client last heard from its node
 	shunnedUntil uint64 // the value of dialed from which that host is tried again
@@ -36,9 +37,12 @@ func (n *nodes) shun(present int) {
 
 func (n *nodes) isShunning() bool { return n.dialed < n.shunnedUntil }
 
-// after returns the index so many places along the list. For a few dials it passes over a host that has been silent,
-// since each of a dead machine's nodes would cost a dial's timeout.
+// after returns the index so many places along the list, in which the client's own two nodes come next. For a few dials it
+// passes over a host that has been silent, since each of a dead machine's nodes would cost a dial's timeout.
 func (n *nodes) after(present, along int) int {
+	if at := n.placed(present); at >= 0 && along == 1 {
+		return at
+	}
 	at := (present + along) % len(n.addrs)
 	if n.isShunning() {
 		return n.offHost(at, n.shunned)

@@ -95,6 +95,7 @@ func (l *Link) HeardOnSpare(now time.Time, number uint64, frame []byte) {
 	switch message, _ := protocol.Unmarshal(frame); message.(type) {
 	case *protocol.Prepared:
 		l.handedOver = true
+		l.nodes.leave(l.present.at)
 		l.promote(now, l.spare.socket)
 	case *protocol.Error, nil:
 		l.spareFailed(now)

@@ -19,8 +19,8 @@ func runCommand() *cobra.Command {
 		options run.Options
 		config  string
 
-		firstShare float64
-		mutators   bool
+		firstShare            float64
+		mutators, noPlacement bool
 	)
 	command := &cobra.Command{
 		Use:   "run",
@@ -44,6 +44,9 @@ func runCommand() *cobra.Command {
 			if firstShare > 0 {
 				options.NodeArgs = append(options.NodeArgs, "--no-balance")
 			}
+			if noPlacement {
+				options.NodeArgs = append(options.NodeArgs, "--no-placement")
+			}
 			options.Shape.Mutators = mutators
 			if config != "" {
 				options.Config = []byte(config)
@@ -66,6 +69,8 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&options.Fault, "fault", "",
 		"one, or several with , (in turn) or + (at once), of "+strings.Join(fault.Names(), ", "))
 	flags.Float64Var(&firstShare, "first-share", 0, "give the first node this share of the clients, and every fault")
+	flags.IntVar(&options.Machines, "machines", 0, "have the nodes say that they are on so many machines, in turn")
+	flags.BoolVar(&noPlacement, "no-placement", false, "pass that flag on to the nodes")
 	flags.StringVar(&options.Guests, "guests", "", guestsUsage)
 	// This checks that a mutator commits at most once, and has no measured gain. It is off because the backend loses a
 	// fifth of its answers, which delays writes. Turn it on after a change to writes. See

@@ -120,6 +120,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&options.Listen, "listen", ":7700", "the `address` for clients: /sync, /ready and /live")
 	flags.StringVar(&options.Advertise, "advertise", "",
 		"this node's `host:port` as clients list it, for other nodes to send them here (default: --listen, if it has a host)")
+	flags.StringVar(&options.Machine, "machine", "", "a `name` that nodes share if they may die together (default: the host's name)")
 	flags.StringSliceVar(&f.carriers, "cluster", nil, "the `hosts` of three nodes that carry the log themselves, in place of --log")
 	flags.StringVar(&f.name, "name", "", "which `host` of --cluster this node is")
 	flags.StringVar(&f.cert, "listen-cert", "", "a certificate `file`, to take clients over TLS")
@@ -153,6 +154,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	// others 900 to 4,000. Turn it on if you place clients yourself, or for a spare that should stay idle. See
 	// journal/0122-telling-clients-where-to-go.md and journal/0341-steering-arrivals.md.
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
+	flags.BoolVar(&options.NoPlacement, "no-placement", false, "do not gather the clients that share rows on the same nodes")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
 		"the `address` at which other nodes fetch checkpoints (default: in a cluster, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")

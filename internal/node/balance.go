@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"time"
 
@@ -53,6 +55,11 @@ func (n *Node) advertised() string {
 	}
 	host, _, _ := net.SplitHostPort(n.options.Listen) // as it was written, since clients compare names
 	return net.JoinHostPort(host, strconv.Itoa(addr.Port))
+}
+
+func (n *Node) machine() string {
+	host, _ := os.Hostname() // without one, all nodes count as one machine
+	return cmp.Or(n.options.Machine, host)
 }
 
 // balance tells the other nodes this one's load, and sends clients away as theirs suggests.
@@ -127,7 +134,7 @@ func (b *balancer) look(now time.Time, round bool) {
 	}
 	mine := balance.Load{
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
-		Host: b.advertised(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
+		Host: b.advertised(), Machine: b.machine(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
 		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready,
 	}

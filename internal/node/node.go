@@ -69,6 +69,7 @@ type Options struct {
 	Data      string // its folder
 	Listen    string
 	Advertise string // the address by which clients know the node; by default Listen, if that has a host
+	Machine   string // nodes that have the same one may die together; by default the host's name
 	ListenTLS *tls.Config
 	Records   string // the URL of their database; by default Upstream
 
@@ -81,6 +82,7 @@ type Options struct {
 	Hold, Beat       time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
+	NoPlacement               bool
 	NoCompression             bool
 	PeerListen, PeerAdvertise string
 }

@@ -115,7 +115,7 @@ func (t *thin) followLink() {
 		hello.Held, hello.Content = t.user.replica.offer(t.leansOnRecord(), r.Brief(false))
 	}
 	if e.Dial != "" {
-		r.present = t.dial(e.Socket, e.Dial, "", hello)
+		r.present = t.dial(e.Socket, e.Dial, r.Query(false), hello)
 	} else if e.SendHello {
 		r.present.greeted = true
 		r.present.socket.Send(hello)
@@ -124,7 +124,7 @@ func (t *thin) followLink() {
 		t.socket = r.present.socket
 	}
 	if e.DialSpare != "" {
-		r.spare = t.dial(e.Spare, e.DialSpare, protocol.SpareQuery, nil)
+		r.spare = t.dial(e.Spare, e.DialSpare, r.Query(true), nil)
 	}
 	if e.Prepare {
 		r.spare.socket.Send((*protocol.Prepare)(t.hello()))

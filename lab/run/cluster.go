@@ -89,6 +89,9 @@ func (r *runner) tune(p *devcluster.Process) {
 		return
 	}
 	p.Args = append(p.Args, r.NodeArgs...)
+	if r.Machines > 0 {
+		p.Args = append(p.Args, fmt.Sprintf("--machine=m%d", p.Index%r.Machines))
+	}
 	if r.nodeCPUs != nil {
 		p.CPUs = r.nodeCPUs[p.Index%len(r.nodeCPUs)]
 	}

@@ -43,6 +43,7 @@ type Options struct {
 	Levada, Lab  string // the paths of the two programs
 	Nodes        int
 	NodeCores    int
+	Machines     int // that the nodes say they are on
 	LogServers   int
 	Embedded     bool     // the one node holds the log and tails, and records go in the app's database
 	TLS          bool     // between clients and nodes

@@ -35,6 +35,7 @@ type Load struct {
 	PeerURL  string `json:"peer_url,omitempty"` // where other nodes can ask for its Health
 	Leaving  bool   `json:"leaving,omitempty"`  // it is draining
 	Host     string `json:"host,omitempty"`     // its advertised address
+	Machine  string `json:"machine,omitempty"`  // nodes that have the same one may die together
 	Clients  int    `json:"clients"`
 	Limit    int    `json:"limit,omitempty"`    // the most that it may have
 	Pace     int    `json:"pace,omitempty"`     // the writes a second that it has made in bursts lately, if it has had any

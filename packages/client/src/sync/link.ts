@@ -8,6 +8,7 @@
  * client to move, and the spare takes over once the next node has opened the client's views.
  */
 import type { Problem } from "../api.ts";
+import { newPlace, type Place } from "./place.ts";
 import { newWire, type Wire } from "./wire.ts";
 import {
   DEFAULT_BEAT_MS,
@@ -80,8 +81,9 @@ interface Connection {
 
 export type Link = ReturnType<typeof newLink>;
 
-export function newLink(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
+export function newLink(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener, kept?: Place) {
   const urls = dialingOrder(addresses.map(baseUrl));
+  const place = newPlace(urls, kept);
   let present: Connection | undefined;
   let spare: Connection | undefined;
   let racing = false;
@@ -114,9 +116,9 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
   /** Each socket that falls silent while loading doubles the patience of the next, since the link may be that slow. */
   let stretch = 1;
 
-  function connect(at: number, query: string, hello?: string): Connection {
+  function connect(at: number, isSpare: boolean, hello?: string): Connection {
     if (shunned?.dials) shunned.dials--;
-    const wire = newWire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${query}`, hello, {
+    const wire = newWire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${place.query(isSpare)}`, hello, {
       opened: () => opened(connection),
       received: (frame) => (connection === spare ? heardOnSpare(frame) : heard(frame)),
       receiving: () => connection === present && heard(),
@@ -192,8 +194,13 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     shunned ??= { host: hostOf(urls[link.at]), dials: SHUNNED_DIALS };
   }
 
-  /** The index so many places along the list, but past a silent host, each of whose nodes would cost a dial's timeout. */
+  /**
+   * The index so many places along the list, in which the client's own two nodes come next. It passes over a silent host,
+   * each of whose nodes would cost a dial's timeout.
+   */
   function after(along: number): number {
+    const placed = along === 1 ? place.other(link.at) : undefined;
+    if (placed !== undefined) return placed;
     const at = (link.at + along) % urls.length;
     return shunned?.dials ? offHost(at, shunned.host) : at;
   }
@@ -209,7 +216,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     const at = suggested(host) ?? after(along);
     try {
       // Two dials must not wait for one dead machine.
-      spare = connect(present?.open || shunned?.dials ? at : offHost(at, hostOf(urls[link.at])), "?spare");
+      spare = connect(present?.open || shunned?.dials ? at : offHost(at, hostOf(urls[link.at])), true);
     } catch {
       spareFailed();
     }
@@ -240,6 +247,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     spare = undefined;
     link.stop();
     handedOver = true;
+    place.leave(link.at);
     promote(connection);
   }
 
@@ -292,13 +300,19 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
   const link = {
     urls,
+    place,
     /** The index of the present socket's address, or of the next dial's. */
-    at: 0,
+    at: place.other(-1) ?? 0,
     beatMs: DEFAULT_BEAT_MS,
     /** The longest silence after any frame but an idle heartbeat. With 0, the node promises none. */
     quickBeatMs: 0,
     /** When it last gave up a dial with a hello in it, which may yet reach a node and replace the next socket. */
     strayAt: -Infinity,
+
+    /** The index of the node to go to if the present one is lost. */
+    get fallback(): number {
+      return after(1);
+    },
 
     /** The present socket has had its first patch. */
     get live(): boolean {
@@ -341,7 +355,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       backoffEnds = Infinity;
       try {
         const early = listener.earlyHello && !dialFailed;
-        present = connect(link.at, "", early ? listener.hello() : undefined);
+        present = connect(link.at, false, early ? listener.hello() : undefined);
       } catch (error) {
         return link.hangUp({ code: "unavailable", message: String(error) }, true);
       }
@@ -371,6 +385,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       live = true;
       worksSince ??= performance.now();
       stretch = 1;
+      place.markLive();
       directed = handedOver = dialFailed = outage = mistaken = false;
     },
 
@@ -392,7 +407,10 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       const successor = elsewhere ? spare : undefined;
       if (successor) spare = undefined;
       link.stop();
-      if (elsewhere) link.at = suggested(host) ?? after(1);
+      if (elsewhere) {
+        place.leave(link.at);
+        link.at = suggested(host) ?? after(1);
+      }
       backoffEnds = performance.now() + afterMs + between(0, Math.max(backoff, afterMs / 2));
       setTimer();
       listener.ended(reason);

@@ -1,5 +1,6 @@
 /** The text messages that a node sends. */
 import type { Problem } from "../api.ts";
+import type { Place } from "./place.ts";
 
 export interface Welcome {
   readonly client: string;
@@ -40,5 +41,6 @@ export type NodeMessage =
   | { type: "verify"; kept: string; sum?: string; digest?: number }
   | { type: "stored"; step: number }
   | { type: "beat"; behind_ms: number; idle?: boolean }
+  | ({ type: "place" } & Place)
   | { type: "move"; try?: string }
   | ({ type: "error" } & NodeError);

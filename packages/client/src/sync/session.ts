@@ -199,6 +199,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       settled: outbox.acknowledged(stored),
       former: formerClients(state),
       movable: link.movable || undefined,
+      places: !config.once || undefined,
+      placed: link.place.placed || undefined,
       deflate: canDeflate() || undefined,
     });
     return `${text.slice(0, -1)},"queries":${list}}`;
@@ -281,6 +283,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "beat":
         beat = { behindMs: message.behind_ms, at: performance.now() };
         return message.idle ? link.markIdle() : undefined;
+      case "place":
+        return link.place.take(message);
       case "move":
         return link.move(message.try);
       case "error":

@@ -1,0 +1,52 @@
+/** Where a node has said that the client belongs: the two nodes on which those who share its rows gather. It is only a hint. */
+
+export interface Place {
+  /** Behind a load balancer it leads to one of the two nodes, and the same text backwards leads to the other. */
+  readonly piece?: string | undefined;
+  readonly home?: string | undefined;
+  readonly second?: string | undefined;
+}
+
+const backwards = (piece: string) => [...piece].reverse().join("");
+
+/** Takes the app's addresses, and the place of an earlier run. Nodes are given by their index among those addresses. */
+export function newPlace(urls: readonly string[], told?: Place) {
+  let piece = told?.piece ?? "";
+  /** The nodes that the client has left since it was last live. */
+  let left: number[] = [];
+
+  return {
+    /** The client has been told its place, so no node should send it there. */
+    get placed(): boolean {
+      return !!told;
+    },
+
+    take(place: Place): void {
+      told = place;
+      if (place.piece !== backwards(piece)) piece = place.piece ?? "";
+    },
+
+    /** The first of the client's two nodes that is not the present one, and has not just failed it. */
+    other(present: number): number | undefined {
+      return [told?.home, told?.second]
+        .map((host) => urls.findIndex((url) => url.split("/")[2] === host))
+        .find((at) => at >= 0 && at !== present && !left.includes(at));
+    },
+
+    /** The client gives up a node for another. */
+    leave(present: number): void {
+      if (!left.includes(present)) left.push(present);
+      piece = backwards(piece);
+    },
+
+    markLive(): void {
+      left = [];
+    },
+
+    /** The query of the URL for a dial of the present socket, or of the spare. */
+    query(spare: boolean): string {
+      const param = piece && `piece=${encodeURIComponent(spare ? backwards(piece) : piece)}`;
+      return spare ? `?spare${param && "&"}${param}` : param && `?${param}`;
+    },
+  };
+}
