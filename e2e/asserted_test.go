@@ -64,20 +64,17 @@ func (c *assertedCases) begin(rows string, others []string) *user {
 }
 
 // whilePending makes a write, and calls look before Postgres can save it. It returns once that has happened.
-func (c *assertedCases) whilePending(u *user, ops []client.Op, look func()) {
-	lock, err := c.db.Begin(c.ctx())
-	c.must(err)
-	_, err = lock.Exec(c.ctx(), "LOCK "+strings.Join(c.tables, ", ")+" IN SHARE MODE")
-	c.must(err)
+func (u *user) whilePending(tables []string, ops []client.Op, look func()) {
+	lockAll := "LOCK " + strings.Join(tables, ", ") + " IN SHARE MODE"
+	lock, err := u.world.db.Begin(u.world.ctx())
+	u.world.must(err)
+	_, err = lock.Exec(u.world.ctx(), lockAll)
+	u.world.must(err)
 	write := u.write(ops...)
 	look()
-	c.must(lock.Rollback(c.ctx()))
-	c.must(write.Wait(c.ctx()))
-	c.untilWritesAreVisible()
-}
-
-func (c *assertedCases) untilWritesAreVisible() {
-	c.exec("BEGIN; LOCK " + strings.Join(c.tables, ", ") + " IN SHARE MODE; COMMIT")
+	u.world.must(lock.Rollback(u.world.ctx()))
+	u.world.must(write.Wait(u.world.ctx()))
+	u.world.exec("BEGIN; " + lockAll + "; COMMIT") // so the write is visible
 }
 
 func (c *assertedCases) inPostgres(name string) string {
@@ -107,7 +104,7 @@ func TestAPendingWriteShowsInAnAssertedListAndItsStateSaysWhetherThatIsKnown(t *
 	for _, one := range c.Cases {
 		u := c.begin(c.Rows, one.Others)
 		q := u.complete(string(c.Queries[one.Query].Query), nil)
-		c.whilePending(u, []client.Op{client.RawOp(one.Write)}, func() {
+		u.whilePending(c.tables, []client.Op{client.RawOp(one.Write)}, func() {
 			if got, want := spellAsserted(q), one.Status+": "+one.Shows; got != want {
 				t.Errorf("%s is %q, want %q", one.Name, got, want)
 			}
@@ -123,15 +120,29 @@ func TestAPendingWriteShowsInAnAssertedListAndItsStateSaysWhetherThatIsKnown(t *
 type assertedWriter struct {
 	*assertedCases
 	*rand.Rand
-	ids   map[string][]int
-	newID int
+	ids    map[string][]int
+	made   map[string]int // by table, how many rows it has inserted
+	billed map[int]bool   // the jobs that a foreign key may keep from being deleted
 }
 
+func (w *assertedWriter) nextID(table string) int { return 100 + w.made[table] }
+
 func (w *assertedWriter) value(table, column string) int {
-	if ids := w.ids[column]; len(ids) > 0 && w.IntN(8) == 0 {
+	ids, kind := w.ids[column], w.IntN(8)
+	switch {
+	case table == "bill" && column == "job":
+		job := ids[len(ids)-1]
+		if kind > 0 {
+			job = ids[w.IntN(len(ids))]
+		}
+		w.billed[job] = true
+		return job
+	case len(ids) == 0 || kind > 1:
+		return w.IntN(w.Tables[table][column])
+	case kind == 0:
 		return ids[len(ids)-1]
 	}
-	return w.IntN(w.Tables[table][column])
+	return w.nextID(column)
 }
 
 func (w *assertedWriter) row(table string, id int) client.Values {
@@ -144,12 +155,16 @@ func (w *assertedWriter) row(table string, id int) client.Values {
 }
 
 func (w *assertedWriter) rows() (sql string) {
-	w.ids = map[string][]int{}
+	w.ids, w.billed = map[string][]int{}, map[int]bool{}
 	for _, table := range w.tables {
 		for id := range w.Tables[table]["id"] {
+			w.ids[table] = append(w.ids[table], id)
+		}
+	}
+	for _, table := range w.tables {
+		for _, id := range w.ids[table] {
 			text, _ := json.Marshal(w.row(table, id))
 			sql += fmt.Sprintf("INSERT INTO %s SELECT * FROM json_populate_record(NULL::%[1]s, '%s');", table, text)
-			w.ids[table] = append(w.ids[table], id)
 		}
 	}
 	return sql
@@ -159,13 +174,14 @@ func (w *assertedWriter) op() client.Op {
 	table, verb := w.tables[w.IntN(len(w.tables))], w.IntN(4)
 	ids := w.ids[table]
 	if verb == 0 || len(ids) == 0 {
-		w.newID++
-		w.ids[table] = append(ids, w.newID)
-		return client.Insert(table, w.row(table, w.newID))
+		id := w.nextID(table)
+		w.made[table]++
+		w.ids[table] = append(ids, id)
+		return client.Insert(table, w.row(table, id))
 	}
 	at := w.IntN(len(ids))
 	values := client.Values{"id": ids[at]}
-	if verb == 1 {
+	if verb == 1 && (table != "job" || !w.billed[ids[at]]) {
 		w.ids[table] = slices.Delete(ids, at, at+1)
 		return client.Delete(table, values)
 	}
@@ -181,7 +197,8 @@ func (w *assertedWriter) some(names []string, inFive int) []string {
 
 func TestWhateverADeviceHasAndWritesACompleteAssertedListIsPostgress(t *testing.T) {
 	t.Parallel()
-	w, known := &assertedWriter{assertedCases: startAssertedCases(t), Rand: rand.New(rand.NewPCG(*assertedSeed, 0)), newID: 100}, 0
+	w := &assertedWriter{assertedCases: startAssertedCases(t), Rand: rand.New(rand.NewPCG(*assertedSeed, 0)), made: map[string]int{}}
+	known := 0
 	for round := range *assertedRounds {
 		others, names := w.some(slices.Sorted(maps.Keys(w.Others)), 1+w.IntN(4)), w.some(slices.Sorted(maps.Keys(w.Queries)), 3)
 		u, open := w.begin(w.rows(), others), map[string]*client.Query{}
@@ -194,7 +211,7 @@ func TestWhateverADeviceHasAndWritesACompleteAssertedListIsPostgress(t *testing.
 				ops = append(ops, w.op())
 			}
 			guessed := map[string]string{}
-			w.whilePending(u, ops, func() {
+			u.whilePending(w.tables, ops, func() {
 				for name, q := range open {
 					guessed[name] = spellAsserted(q)
 				}

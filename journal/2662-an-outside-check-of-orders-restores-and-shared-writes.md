@@ -14,7 +14,7 @@ Writes to both tables were pending, offline or behind a socket that kept them ba
 
 No order told of a hidden row or column, and no frame had a hidden customer's name.
 
-**The find is [NR1](../docs/known-issues.md).** Both clients take it that nothing in Postgres refers to a row that only a pending insert has (`isNew`). Only a foreign key makes that true.
+**The find is [NR1](2840-what-can-refer-to-a-new-row.md).** Both clients take it that nothing in Postgres refers to a row that only a pending insert has (`isNew`). Only a foreign key makes that true.
 It is not peculiar to the order: `related` and `exists` are wrong in the same way, in Go too, until the insert is saved.
 
 | mend | why it is not made yet |

@@ -124,16 +124,12 @@ func (t *total) reaches(q *query.Query, whole *total) bool {
 
 func isFinite(numeric row.Cell) bool { return numeric[len(numeric)-1] <= '9' }
 
-// isUnasked reports whether a pending write has brought in a parent that may have rows in Postgres. Nothing refers to a new row yet.
+// isUnasked reports whether a pending write has brought in a parent that may have rows in Postgres.
 func (e *evaluation) isUnasked(q *query.Query, parent row.Row) bool {
 	if parent == nil || slices.ContainsFunc(q.On, func(join query.Join) bool { return parent.Cell(join.Parent) == nil }) {
 		return false
 	}
-	parents := parentOf(e.query.root, q).Table
-	byKey := !slices.ContainsFunc(parents.Key, func(column int) bool {
-		return !slices.ContainsFunc(q.On, func(join query.Join) bool { return join.Parent == column })
-	})
-	return !(byKey && e.replica.isNew(parents, parent)) && !e.isConfirmed(q, parent)
+	return !e.replica.hasOnlyPendingChildren(parentOf(e.query.root, q).Table, q, parent) && !e.isConfirmed(q, parent)
 }
 
 // parentOf returns the part of root that has q as a relation.

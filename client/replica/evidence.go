@@ -97,13 +97,10 @@ func (e *evaluation) isCertain(r *Replica, q *query.Query, data row.Row) bool {
 }
 
 func (e *evaluation) holdsAllChildren(t *row.Table, sub *query.Query, parent row.Row) bool {
-	var own, theirs int // so many columns of each key are in the join
+	theirs := 0 // so many columns of the children's key are in the join
 	for _, join := range sub.On {
 		if parent.Cell(join.Parent) == nil {
 			return true
-		}
-		if slices.Contains(t.Key, join.Parent) {
-			own++
 		}
 		if slices.Contains(sub.Table.Key, join.Child) {
 			theirs++
@@ -115,7 +112,7 @@ func (e *evaluation) holdsAllChildren(t *row.Table, sub *query.Query, parent row
 	c := e.coverageOf(t, sub)
 	return c.all || c.joins[string(sub.AppendOf(nil, nil, parent))] ||
 		theirs == len(sub.Table.Key) && (isSeen(e.replica) || isSeen(e.replica.withoutPending())) ||
-		own == len(t.Key) && e.replica.isNew(t, parent)
+		e.replica.hasOnlyPendingChildren(t, sub, parent)
 }
 
 // isInDoubt reports whether the device cannot tell if the row with some key matches, before the pending writes or after.

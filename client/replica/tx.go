@@ -79,6 +79,8 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	knownBefore := known(old)
 	if op.Insert == "" {
 		r.noteUnseen(t, op, given, old)
+	} else {
+		r.unknowns.noteInsert(t, op, next)
 	}
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):

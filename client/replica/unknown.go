@@ -29,12 +29,13 @@ type unknown struct {
 
 // unknowns is in the order of the pending writes.
 type unknowns struct {
-	all     []unknown
-	guesses []guessed
-	reads   []read // they outlast a guess that fails, which may be for want of rows
-	rewinds int
-	deleted map[Item]bool // the rows that are not shown, and yet are not unknown
-	unheld  map[Item]bool // those written without an insert, though they were not held: Postgres may have them
+	all       []unknown
+	guesses   []guessed
+	reads     []read // they outlast a guess that fails, which may be for want of rows
+	rewinds   int
+	deleted   map[Item]bool // the rows that are not shown, and yet are not unknown
+	unheld    map[Item]bool // those written without an insert, though they were not held: Postgres may have them
+	temporary map[Item]int  // the inserted rows that have a temporary id, each with that column
 }
 
 // guessed is what one operation has done to a row. columns are those that it changed, or nil if the row came or went.
@@ -55,9 +56,26 @@ func (u *unknowns) noteGuess(t *row.Table, s shift, knownBefore, knownAfter row.
 	u.guesses = append(u.guesses, g)
 }
 
-// isNew reports whether only a pending insert has this row, so that nothing in Postgres refers to it.
-func (r *Replica) isNew(t *row.Table, data row.Row) bool {
-	return r.withoutPending().find(t, data) == nil && !r.unknowns.unheld[itemOf(t, data)]
+// hasOnlyPendingChildren reports whether no row in Postgres can join a parent of q. That takes a parent which only a pending
+// insert has, and a join by its temporary id or along a reference.
+func (r *Replica) hasOnlyPendingChildren(t *row.Table, q *query.Query, parent row.Row) bool {
+	item := itemOf(t, parent)
+	if r.unknowns.unheld[item] || r.withoutPending().find(t, parent) != nil {
+		return false
+	}
+	serial, isTemporary := r.unknowns.temporary[item]
+	return isTemporary && slices.ContainsFunc(q.On, func(join query.Join) bool { return join.Parent == serial }) ||
+		q.Table.RefersBy(t, func(child, key int) bool { return slices.Contains(q.On, query.Join{Child: child, Parent: key}) })
+}
+
+// noteInsert takes a row that a pending insert makes.
+func (u *unknowns) noteInsert(t *row.Table, op protocol.Op, data row.Row) {
+	if serial := t.Column(op.Serial); serial >= 0 {
+		if u.temporary == nil {
+			u.temporary = map[Item]int{}
+		}
+		u.temporary[itemOf(t, data)] = serial
+	}
 }
 
 func addItem(set *map[Item]bool, item Item) {

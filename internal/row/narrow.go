@@ -92,7 +92,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 		return nil
 	}
 	left := *t
-	left.Columns = slices.Clone(t.Columns)
+	left.Columns, left.References = slices.Clone(t.Columns), t.referencesKeptBy(now)
 	for i := range left.Columns {
 		c := &left.Columns[i]
 		place := now.Column(c.Name)

@@ -13,7 +13,7 @@ type Write = Record<string, any>;
 
 interface Shared {
   readonly sql: string;
-  /** For each column, the number of its values in the random cases. One that is named as a table refers to that. */
+  /** For each column, the number of its values in the random cases. One that is named as a table refers to that. Only `bill.job` has a foreign key. */
   readonly tables: Record<string, Record<string, number>>;
   readonly queries: Record<string, { query: QueryAst; sql: string }>;
   /** Further queries that a device may have open. */
@@ -69,14 +69,22 @@ test("whatever a device has and writes, a complete answer of an asserted list is
   const pick = <T>(list: readonly T[]) => list[draw(list.length)]!;
   const queries = Object.entries(shared.queries);
   const allAnswers = queries.map(([, { sql }], i) => `SELECT ${i}, array_to_string(ARRAY(${sql}), ' ')`);
-  let [newId, known] = [100, 0];
+  const nextIds = new Map(tables.map((table) => [table, 100]));
+  let known = 0;
 
   for (let round = 0; round < Number(process.env.ROUNDS ?? 40); round++) {
     const ids = new Map(tables.map((table) => [table, [...Array(shared.tables[table]!.id).keys()]]));
-    const valueOf = (table: string, column: string) =>
-      draw(8) === 0 && ids.get(column)?.[0] !== undefined
-        ? ids.get(column)!.at(-1)!
-        : draw(shared.tables[table]![column]!);
+    const billed = new Set<number>();
+    const valueOf = (table: string, column: string) => {
+      const [referred, kind] = [ids.get(column), draw(8)];
+      if (table === "bill" && column === "job") {
+        const job = kind === 0 ? referred!.at(-1)! : pick(referred!);
+        billed.add(job);
+        return job;
+      }
+      if (referred?.[0] === undefined || kind > 1) return draw(shared.tables[table]![column]!);
+      return kind === 0 ? referred.at(-1)! : nextIds.get(column)!; // which only a later insert takes
+    };
     const columnsOf = (table: string) => Object.keys(shared.tables[table]!).slice(1);
     const rowOf = (table: string, id: number) => ({
       id,
@@ -85,9 +93,15 @@ test("whatever a device has and writes, a complete answer of an asserted list is
     const drawWrite = (): Write => {
       const [table, verb] = [pick(tables), pick(["insert", "update", "update", "delete"])];
       const list = ids.get(table)!;
-      if (verb === "insert" || list.length === 0)
-        return { insert: table, row: rowOf(table, list[list.push(newId++) - 1]!) };
-      if (verb === "delete") return { delete: table, row: { id: list.splice(draw(list.length), 1)[0] } };
+      if (verb === "insert" || list.length === 0) {
+        const id = nextIds.get(table)!;
+        nextIds.set(table, id + 1);
+        list.push(id);
+        return { insert: table, row: rowOf(table, id) };
+      }
+      const at = draw(list.length);
+      if (verb === "delete" && !(table === "job" && billed.has(list[at]!)))
+        return { delete: table, row: { id: list.splice(at, 1)[0] } };
       const column = pick(columnsOf(table));
       return { update: table, row: { id: pick(list), [column]: valueOf(table, column) } };
     };

@@ -217,6 +217,7 @@ export class Replica {
     for (const table of this.allTables) {
       table.beneath.clear();
       table.unheld.clear();
+      table.temporary.clear();
       table.reads = [];
     }
   }
@@ -262,12 +263,6 @@ export class Replica {
   /** Looks up a table's rows without the guesses. Unlike `confirmed`, it moves no row in any index. */
   confirmedIn(table: Table): (id: Sortable) => Row | undefined {
     return (id) => (table.beneath.has(id) ? table.beneath : table.rows).get(id);
-  }
-
-  /** Whether only a pending insert has this row, so that nothing in Postgres refers to it. */
-  isNew(table: Table, row: Row): boolean {
-    const id = table.idOf(row);
-    return !this.confirmedIn(table)(id) && !table.unheld.has(id);
   }
 
   /** Visits the confirmed rows as they are at its first step. */

@@ -143,6 +143,8 @@ export class Table {
   guesses: (readonly [before: Row | undefined, after: Row | undefined])[] = [];
   /** The ids that a guess has written without an insert, though no row was held. Postgres may have one. */
   readonly unheld = new Set<Sortable>();
+  /** The ids that a guess has inserted with a temporary id, each with the column that has it. */
+  readonly temporary = new Map<Sortable, number>();
 
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;

@@ -10,7 +10,7 @@ import { checkUse } from "../replica/equality.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
-import { rowsFor } from "./evidence.ts";
+import { hasOnlyPendingChildren, rowsFor } from "./evidence.ts";
 import { extensions, type Place, type Plan } from "./plan.ts";
 import { nameOf } from "./statement.ts";
 import { Tallies } from "./tallies.ts";
@@ -142,12 +142,9 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const ownName = nameOf(replica, place[0], place[1]);
   const isConfirmed = confirmedParents(plan, place);
 
-  /** Whether a pending write has brought in a parent that may have rows in Postgres. Nothing refers to a new row yet. */
+  /** Whether a pending write has brought in a parent that may have rows in Postgres. */
   const isUnasked = (parent: Row | undefined): boolean => {
-    if (!parent) return false;
-    const { table: parents } = place[3]!.at(-1)!;
-    const byKey = parents.layout.key.every((at) => plan.parentColumns.includes(at));
-    if (byKey && replica.isNew(parents, parent)) return false;
+    if (!parent || hasOnlyPendingChildren(place[3]!.at(-1)!.table, plan, parent)) return false;
     return plan.parentColumns.every((at) => knownCells(parent).at(at) !== null) && !isConfirmed(parent);
   };
 

@@ -4,7 +4,7 @@
  */
 import { conjuncts, type QueryAst } from "../query/ast.ts";
 import type { Sortable } from "../replica/decode.ts";
-import { combine, knownCells, type Row } from "../replica/table.ts";
+import { combine, knownCells, type Row, type Table } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
 export const joinedRows = (plan: Plan, parent: Row | undefined): Row[] =>
@@ -44,11 +44,24 @@ function coveredJoins(parent: Plan, { ast: sub, parentColumns }: Plan): Readonly
   return joins;
 }
 
+/**
+ * Whether no row in Postgres can join a parent of a plan. That takes a parent which only a pending insert has, and a join by
+ * its temporary id or along a validated foreign key.
+ */
+export function hasOnlyPendingChildren(parents: Table, plan: Plan, parent: Row): boolean {
+  const [{ columns, parentColumns }, { key }, id] = [plan, parents.layout, parents.idOf(parent)];
+  if (parents.unheld.has(id) || plan.replica.confirmedIn(parents)(id)) return false;
+  const isJoined = (column: number, i: number) => parentColumns[columns.indexOf(column)] === key[i];
+  return (
+    parentColumns.includes(parents.temporary.get(id)!) ||
+    !!plan.table.layout.references?.some((by) => by.table === parents.layout.id && by.columns.every(isJoined))
+  );
+}
+
 /** To be called on the confirmed rows. Returns a test of whether the device has all of a subquery's rows for a row of the plan. */
 export function holding(plan: Plan, sub: Plan): (row: Row) => boolean {
   const covered = coveredJoins(plan, sub);
   const toOne = sub.table.layout.key.every((at) => sub.columns.includes(at));
-  const byOwnKey = plan.table.layout.key.every((at) => sub.parentColumns.includes(at));
   const isOrWasHeld = (row: Row) => {
     const [child] = joinedRows(sub, row);
     return child ? sub.sees(child) : [...sub.table.beneath.values()].some((child) => child && sub.joins(child, row));
@@ -58,7 +71,7 @@ export function holding(plan: Plan, sub: Plan): (row: Row) => boolean {
     covered.has(combine(knownCells(row), sub.parentColumns)) ||
     sub.parentColumns.some((at) => row.at(at) === null) ||
     (toOne && isOrWasHeld(row)) ||
-    (byOwnKey && plan.replica.isNew(plan.table, row));
+    hasOnlyPendingChildren(plan.table, sub, row);
 }
 
 /**

@@ -16,7 +16,7 @@ import { storedIn, type Sortable } from "../replica/decode.ts";
 import { longNumber, parseJson, plainLiteral } from "../replica/json.ts";
 import type { Replica } from "../replica/replica.ts";
 import { parseLiteral, writtenLiteral } from "../replica/literal.ts";
-import type { Row, Table } from "../replica/table.ts";
+import type { Row, Table, Unknown } from "../replica/table.ts";
 import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
@@ -155,8 +155,13 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   const table = replica.find(name);
   if (!table) return; // a tab with a later version of the app may have made the write
   const shown = inserted.get(op);
-  if (shown?.[0] === table && !table.forGuess(shown[1])) return replica.guess(table, shown[1], shown[2]);
   const { key, columns } = table.layout;
+  const show = (id: Sortable, row: Row, unseen?: Unknown[]) => {
+    const serial = key.find((at) => columns[at]!.name === op.serial);
+    if (serial !== undefined) table.temporary.set(id, serial);
+    replica.guess(table, id, row, unseen);
+  };
+  if (shown?.[0] === table && !table.forGuess(shown[1])) return show(shown[1], shown[2]);
   const literalOf = (column: string, type: ColumnType) => converted(type, own(types, column), op.row[column]!);
   const zoneless = columns.map((column) => lacksZone(column.type, own(op.row, column.name)));
   const given = new Map(
@@ -215,7 +220,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   });
   if (asGiven.length > 0) unconverted.set(row, asGiven);
   if (op.insert) inserted.set(op, [table, id, row]);
-  replica.guess(table, id, row, unseen);
+  show(id, row, unseen);
 }
 
 /** The replica shares its values with all queries. A mutator gets its own, which it may change, as on the backend. */
