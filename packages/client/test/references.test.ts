@@ -45,7 +45,7 @@ test("a new row's relations are known only along a validated foreign key", async
     const writes = write.map((op: any) => client[Object.keys(op)[0]!](parent, op.row));
     expect.soft(shown("status"), name).toEqual(Array(4).fill(status));
     const guessed = shown("data");
-    await Promise.all(writes.map(({ outcome }: any) => outcome));
+    for (const { outcome } of writes) await outcome;
     if (status === "complete") expect.soft(shown("data"), name).toEqual(guessed);
     await client.close();
   }
