@@ -75,7 +75,9 @@ func TestSecondCarriesOnAndTheNextFirstRepeatsNothing(t *testing.T) {
 func TestReaderTakesAllPartsFromOneTailer(t *testing.T) {
 	r := &Reader{epoch: "e", chain: chain{dir: t.TempDir(), version: 1}}
 	defer r.chain.dropSpool()
-	show := func(tenure uint64, address string) { r.receive(&live{batch: *keepalive("e", tenure, 20), address: address}) }
+	show := func(tenure uint64, address string) {
+		r.receive(&live{batch: *keepalive("e", tenure, 20), address: address})
+	}
 	show(1, "one")
 	if _, err := r.join(pack(1, 1, pieces(20, 3, maxBody), never)[0].encoded); err != nil {
 		t.Fatal(err)

@@ -67,8 +67,8 @@ func (e *Engine) Tick(t store.Tick) {
 
 // Pace returns when the next tick is wanted. It takes when the last one, which must have been whole, was begun.
 func (e *Engine) Pace(began time.Time) {
-	time.Sleep(e.config.Load().TickGap() - time.Since(began))
 	if in := e.instance.Load(); in != nil {
+		time.Sleep(time.Duration(in.tickGap.Load()) - time.Since(began))
 		in.awaitRound()
 	}
 }

@@ -39,6 +39,7 @@ type instance struct {
 	tickWaits  atomic.Bool  // for the end of a round
 	tickWaited atomic.Int64 // how long the last tick did
 	worked     atomic.Int64 // when a worker last finished a batch
+	tickGap    atomic.Int64 // as the pacer wants it after the last tick
 	stopped    atomic.Bool  // set under the lock
 
 	mu        spinLock
@@ -52,6 +53,7 @@ type instance struct {
 	busy      time.Duration // all the time that workers have been awake
 	ticks     int64
 	patches   pace.Rate
+	settling  pace.Rate // of the patches that settle a write
 
 	abandoned bool // a panic has stopped it
 }
@@ -316,7 +318,9 @@ func (in *instance) tick(t store.Tick) {
 	// A logical subscriber's commits have the times of their origin, which the follower's clock allows for.
 	load.Covered = min(max(t.Time.Sub(t.Oldest), 0), in.config.Behind())
 	if !in.do(func(h *groups.Hub) {
-		h.Pacer = pace.New(in.config.Delay, load, in.patches.Note(h.Queue().Now, h.Stats.Patches))
+		patches, settling := in.patches.Note(h.Queue().Now, h.Stats.Patches), in.settling.Note(h.Queue().Now, h.Stats.Settling)
+		h.Pacer = pace.New(in.config.Delay, load, patches)
+		in.tickGap.Store(int64(load.TickGap(settling / max(patches, 1))))
 		h.Stage(t)
 	}) {
 		t.Snapshot.Release()

@@ -10,6 +10,7 @@ type Stats struct {
 	Patches, PatchBytes int64
 	PatchesInPlace      int64 // of the patches: those that only ended queries, because the group could not advance
 	LastNews            int64 // of those: the ones that also brought the commits from before a migration
+	Settling            int64 // of the patches: later ones that settled a write
 	Puts, Deletes       int64
 	Edits               int64 // of the puts
 	Resumes, Resets     int64
@@ -27,6 +28,7 @@ func (s *Stats) countPatch(p *protocol.Patch, bytes int) {
 	s.Edits += int64(p.EditCount)
 	s.Puts, s.Deletes = s.Puts+int64(p.PutCount+p.EditCount), s.Deletes+int64(p.DeleteCount)
 	s.Resets += bit(p.First && p.Reset && p.FromStep > 0)
+	s.Settling += bit(!p.First && p.Ledger != nil)
 	s.Resumes += bit(p.First && !p.Reset)
 }
 

@@ -27,6 +27,8 @@ const (
 	roomyLink, fullLink = 0.45, 0.85
 	// Between these uses of the cores, ticks come to be longestGap apart. Each has a cost of its own, and repairs a view once.
 	lightCores, busyCores, longestGap = 0.1, 0.3, 5 * Beat
+	// Between these shares of the patches that settle a write, ticks come to be a Beat apart again.
+	fewSettling, mostSettling = 0.2, 0.6
 
 	// A crowd of arrivals gets only what the connected clients leave of the cores and the link, and most of what those take
 	// is for frames. So beside a crowd they are all delayed for crowdDelay.
@@ -49,12 +51,13 @@ type Load struct {
 	Covered time.Duration
 }
 
-// TickGap returns the least time from the start of one whole tick to that of the next.
-func (l Load) TickGap() time.Duration {
+// TickGap returns the least time from the start of one whole tick to that of the next. It takes the share of the patches that
+// settle a write. Their users wait for them, and may only then write again, so for those a longer tick loses more than it saves.
+func (l Load) TickGap(settling float64) time.Duration {
 	if l.Crowd {
 		return longestGap
 	}
-	return Beat + times(longestGap-Beat, ramp(l.Cores, lightCores, busyCores))
+	return Beat + times(longestGap-Beat, ramp(l.Cores, lightCores, busyCores)*(1-ramp(settling, fewSettling, mostSettling)))
 }
 
 func ramp(x, from, to float64) float64               { return min(max((x-from)/(to-from), 0), 1) }

@@ -15,8 +15,11 @@ func TestTheDelayGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 			t.Errorf("at %+v it is %v", load, got)
 		}
 	}
-	if quick, slow := (Load{Cores: 0.1, Link: 1}).TickGap(), (Load{Cores: 1}).TickGap(); quick != Beat || slow != longestGap {
+	if quick, slow := (Load{Cores: 0.1, Link: 1}).TickGap(0), (Load{Cores: 1}).TickGap(0.1); quick != Beat || slow != longestGap {
 		t.Errorf("ticks are from %v to %v apart", quick, slow)
+	}
+	if gap := (Load{Cores: 1}).TickGap(0.9); gap != Beat {
+		t.Errorf("a node that is busy with writes has their users wait %v for a tick", gap)
 	}
 }
 
