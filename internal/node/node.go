@@ -321,7 +321,8 @@ func (n *Node) strain() follow.Strain {
 }
 
 func (n *Node) load() pace.Load {
-	return pace.Load{Cores: n.gateway.Load().Busy(), Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
+	used := pace.CoresUsed(n.gateway.Load().Busy(), cores.Most())
+	return pace.Load{Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
 }
 
 type writeQueue struct{ *write.Queue }

@@ -26,7 +26,7 @@ const (
 	// Between these uses of the link, the delay comes to apply to every client. A link that overflows costs far more.
 	roomyLink, fullLink = 0.45, 0.85
 	// Between these uses of the cores, ticks come to be longestGap apart. Each has a cost of its own, and repairs a view once.
-	lightCores, busyCores, longestGap = 0.1, 0.3, 5 * Beat
+	lightCores, busyCores, longestGap = 0.07, atWork, 5 * Beat
 	// Between these shares of the patches that settle a write, ticks come to be a Beat apart again.
 	fewSettling, mostSettling = 0.2, 0.6
 
@@ -44,11 +44,18 @@ const (
 
 // Load is how short of time a node is.
 type Load struct {
-	Cores, Link float64       // how much of each it has used lately, from 0 to 1
+	Cores, Link float64       // how much of each it has used lately, from 0 to 1; see CoresUsed
 	Crowd       bool          // many arrivals wait, and get all that the connected clients leave of both
 	FirstWait   time.Duration // how long the first of them has waited to load
 	// Covered is the time from the first commit of the present tick to its last. Those have been merged by waiting for it.
 	Covered time.Duration
+}
+
+// CoresUsed returns a Load's Cores, for a process that has used a share of so many. Further cores than a few do not count as to spare:
+// they are mostly those of the machine's other nodes, and the same work costs the same on any machine.
+func CoresUsed(share float64, cores int) float64 {
+	const few = 3
+	return min(share*max(float64(cores)/few, 1), 1)
 }
 
 // TickGap returns the least time from the start of one whole tick to that of the next. It takes the share of the patches that

@@ -15,11 +15,20 @@ func TestTheDelayGrowsWithTheLoadAndStaysWithinItsBudget(t *testing.T) {
 			t.Errorf("at %+v it is %v", load, got)
 		}
 	}
-	if quick, slow := (Load{Cores: 0.1, Link: 1}).TickGap(0), (Load{Cores: 1}).TickGap(0.1); quick != Beat || slow != longestGap {
+	if quick, slow := (Load{Cores: 0.05, Link: 1}).TickGap(0), (Load{Cores: 1}).TickGap(0.1); quick != Beat || slow != longestGap {
 		t.Errorf("ticks are from %v to %v apart", quick, slow)
 	}
 	if gap := (Load{Cores: 1}).TickGap(0.9); gap != Beat {
 		t.Errorf("a node that is busy with writes has their users wait %v for a tick", gap)
+	}
+}
+
+func TestNodesThatShareAMachineArePacedAsIfEachHadAFewCores(t *testing.T) {
+	const used = 0.75
+	for cores, want := range map[int]float64{1: 0.75, 3: 0.25, 12: 0.25, 96: 0.25} {
+		if got := CoresUsed(used/float64(cores), cores); got != want {
+			t.Errorf("%v of %d cores count as %v, not %v", used, cores, got, want)
+		}
 	}
 }
 
