@@ -5,15 +5,15 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/ivm/tally"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
 // aggregate is the operator for a count, sum, avg, min or max. It takes the place of the list operator, and has the same
-// windows, one for each parent row. But a window has a total (total.go) in the place of entries, and what it shows is
+// windows, one for each parent row. But a window has a total (package tally) in the place of entries, and what it shows is
 // a row of row.Aggregates for each group.
 //
 // As a rule, nothing is kept for a row: a change takes its old version out of the total, and puts its new one in. That relies
@@ -53,8 +53,8 @@ type counter struct {
 	totals *totals
 
 	now, before classifier
-	recounted   keySet // the rows whose class has been found in this pass, if a subquery has changed
-	passedOver  int    // subtotals, which have yet to be counted as work
+	recounted   tally.Keys // the rows whose class has been found in this pass, if a subquery has changed
+	passedOver  int        // subtotals, which have yet to be counted as work
 }
 
 func (aggregate) apply(s *stage, changes []*store.Change) {
@@ -85,7 +85,7 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 }
 
 // totalOf returns the total that a row belongs in, and notes that it may change. It is nil if the row has no parent.
-func (k *counter) totalOf(cells row.Row) *total {
+func (k *counter) totalOf(cells row.Row) *tally.Total {
 	w := k.stage.windowOf(cells)
 	if w == nil {
 		return nil
@@ -131,7 +131,7 @@ func (k *counter) isFirstLook(cells row.Row) bool {
 	}
 	k.stage.Spend(1)
 	k.stage.key = k.node.Query.Table.Indexes[0].AppendSortKey(k.stage.key[:0], cells)
-	return k.recounted.set(k.stage.key, true)
+	return k.recounted.Set(k.stage.key, true)
 }
 
 // takeOut takes a row as it was before the pass, when it passed the node's own tests.
@@ -140,7 +140,7 @@ func (k *counter) takeOut(cells row.Row) {
 	if t == nil || k.stage.reread {
 		return
 	}
-	of, counted := class(nil), true
+	of, counted := tally.Class(nil), true
 	if past := k.before.past; past != nil {
 		of, counted = k.before.classOf(cells)
 		k.stage.reread = past.tooCostly
@@ -157,7 +157,7 @@ func (k *counter) putIn(cells row.Row) {
 	}
 }
 
-func (k *counter) countIfPasses(t *total, cells row.Row) bool {
+func (k *counter) countIfPasses(t *tally.Total, cells row.Row) bool {
 	if !k.node.hasSubtotals() {
 		return k.counts(cells) && k.count(t, cells, nil, 1)
 	}
@@ -167,40 +167,37 @@ func (k *counter) countIfPasses(t *total, cells row.Row) bool {
 
 // count puts a row in a total, or takes it out if sign is -1, and reports whether that changed the total. Only a total that
 // has keys may be told what is so already.
-func (k *counter) count(t *total, cells row.Row, of class, sign int) bool {
+func (k *counter) count(t *tally.Total, cells row.Row, of tally.Class, sign int) bool {
 	s, q := k.stage, k.node.Query
-	if t.keys != nil {
+	if t.Keys != nil {
 		s.key = q.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
-		if sign > 0 && t.whole.rows >= k.enough() {
-			t.atLeast = t.atLeast || !t.keys.has(s.key)
+		if sign > 0 && t.Whole.Rows >= k.enough() {
+			t.AtLeast = t.AtLeast || !t.Keys.Has(s.key)
 			return false
-		} else if !t.keys.set(s.key, sign > 0) {
+		} else if !t.Keys.Set(s.key, sign > 0) {
 			return false
 		}
 	}
-	g, more := &t.whole, terms{rows: 1, values: 1}
+	g, more := &t.Whole, tally.Terms{Rows: 1, Values: 1}
 	if k.node.hasSubtotals() {
 		s.key = q.Aggregate.AppendGroup(row.Row(s.key[:0]).Append(row.Cell(of)), cells)
 		g = k.groupIn(t, s.key)
-		s.checkSubtotals(k.totals.groups, t.groupBytes)
+		s.checkSubtotals(k.totals.Groups, t.GroupBytes())
 	} else if q.Aggregate.Group != nil {
 		s.key = q.Aggregate.AppendGroup(s.key[:0], cells)
 		g = k.groupIn(t, s.key)
-		s.checkBudget(t.filling, t.fillingBytes)
+		s.checkBudget(t.Filling, t.FillingBytes)
 	}
 	if q.Aggregate.Function != query.Count {
-		more.value, more.kind = cells.Cell(q.Aggregate.Column), q.Table.Type(q.Aggregate.Column).Kind
+		more.Value, more.Kind = cells.Cell(q.Aggregate.Column), q.Table.Type(q.Aggregate.Column).Kind
 	}
 	k.add(t, g, more, sign)
 	return true
 }
 
-func (k *counter) add(t *total, g *group, more terms, sign int) {
-	t.touch(g)
-	before := g.size()
-	k.stage.Work += g.add(k.node.Query, more, sign, t.extremes)
-	t.groupBytes += g.size() - before
-	k.totals.resize(t)
+func (k *counter) add(t *tally.Total, g *tally.Group, more tally.Terms, sign int) {
+	k.stage.Work += t.Add(k.node.Query, g, more, sign)
+	k.totals.Resize(t)
 }
 
 // enough returns how many rows a total needs to know of. A capped count takes twice its cap, so that it has to be read
@@ -218,74 +215,64 @@ func (k *counter) settleTotal(place int) {
 	t := k.totalIn(w)
 	if w.dirty = false; w.parents == 0 {
 		k.empty(t)
-	} else if !w.complete || t.isShort(k.node.Query) {
+	} else if !w.complete || t.IsShort(k.node.Query) {
 		k.readTotal(w, t)
 	}
 	k.showTotal(w, t)
-	k.totals.resize(t)
+	k.totals.Resize(t)
 	if w.parents == 0 {
-		k.totals.bytes, k.totals.groups = k.totals.bytes-t.bytes, k.totals.groups-t.counted
+		k.totals.Drop(t)
 		delete(k.totals.byWindow, w.id)
 		k.stage.windows = closeGap(k.stage.windows, place, place+1)
 	}
 }
 
 // readTotal computes a window's total from the snapshot.
-func (k *counter) readTotal(w *window, t *total) {
+func (k *counter) readTotal(w *window, t *tally.Total) {
 	n, enough := k.node, k.enough()
-	t.extremes = max(or(k.stage.env.Tuning.Spare, fewestExtremes), t.rows()/rowsPerExtreme)
+	t.Extremes = max(or(k.stage.env.Tuning.Spare, tally.FewestExtremes), t.Rows()/tally.RowsPerExtreme)
 	k.empty(t)
-	t.filling, t.fillingBytes = k.stage.rows, k.stage.bytes
+	t.Filling, t.FillingBytes = k.stage.rows, k.stage.bytes
 	// A lookup that takes another path begins again, and one that reads a union can give a row twice. The keys tell a
 	// repeat, and where they are not needed later, they are kept only while a union is read.
-	if t.keys = nil; n.keepsKeys {
-		t.keys = new(keySet)
+	if t.Keys = nil; n.keepsKeys {
+		t.Keys = new(tally.Keys)
 	}
 	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough, Tally: &k.stage.tally}
 	if !n.keepsKeys && n.Source.Order == nil {
 		request.Begins = func(repeats bool) {
-			if t.empty(); repeats {
-				t.keys = new(keySet)
+			if t.Empty(); repeats {
+				t.Keys = new(tally.Keys)
 			}
 		}
 	}
 	outcome := k.stage.Each(request, func(found store.Stored) bool { return k.countIfPasses(t, found.Row) })
 	if !n.keepsKeys {
-		t.keys = nil
+		t.Keys = nil
 	}
 	if !n.hasSubtotals() {
-		k.stage.rows, k.stage.bytes = t.filling, t.fillingBytes
+		k.stage.rows, k.stage.bytes = t.Filling, t.FillingBytes
 	}
-	t.atLeast, w.complete = outcome != access.Exhausted, true
+	t.AtLeast, w.complete = outcome != access.Exhausted, true
 }
 
 // showTotal replaces the rows of the groups that have been touched, in the order in which they were.
 //
 // A group without rows shows nothing, not even a count of 0. A query that a gate has ruled out has no view at all, so such
 // a row would tell the user what the gate has found among hidden rows.
-func (k *counter) showTotal(w *window, t *total) {
+func (k *counter) showTotal(w *window, t *tally.Total) {
 	q := k.node.Query
 	var ofRoom, cellsRoom [96]byte
 	of := k.appendOf(ofRoom[:0], w)
-	for _, g := range t.touched {
-		g.touched = false
+	t.Settle(func(g *tally.Group, work int) {
 		var cells row.Row
-		if g.sum != nil {
-			k.stage.Work += g.sum.Digits() / digitsPerWork
+		if g.Rows > 0 {
+			cells = g.AppendValues(k.appendKeyCells(cellsRoom[:0], of, raw.Bytes(g.Key)), q)
 		}
-		if g.rows > 0 {
-			cells = g.appendValues(k.appendKeyCells(cellsRoom[:0], of, raw.Bytes(g.key)), q)
-		} else if invariants.Enabled && g.rows < 0 {
-			panic("ivm: a row has been taken out of a group that it was not in")
-		} else if g != &t.whole {
-			delete(t.groups, g.key)
-			t.groupBytes -= g.size()
-		}
-		if k.stage.Spend(1); !slices.Equal(cells, g.shown.Cells()) {
+		if k.stage.Spend(1 + work); !slices.Equal(cells, g.Shown.Cells()) {
 			k.show(g, cells)
 		}
-	}
-	t.touched, t.filling, t.fillingBytes = nil, 0, 0
+	})
 }
 
 func (k *counter) appendOf(dst row.Row, w *window) row.Row {
@@ -303,24 +290,24 @@ func (k *counter) appendKeyCells(dst, of, key row.Row) row.Row {
 }
 
 // show gives a group another row, or none.
-func (k *counter) show(g *group, cells row.Row) {
+func (k *counter) show(g *tally.Group, cells row.Row) {
 	s, deltas := k.stage, &k.stage.deltas
 	if k.node.hasSubtotals() {
 		deltas = &s.exports[k.node.export]
 	}
-	if !g.shown.IsZero() {
-		*deltas = append(*deltas, rows.Member{Row: g.shown, Count: -1})
+	if !g.Shown.IsZero() {
+		*deltas = append(*deltas, rows.Member{Row: g.Shown, Count: -1})
 	}
 	switch {
 	case cells == nil:
-		g.shown = rows.Row{}
+		g.Shown = rows.Row{}
 		return
 	case k.node.hasSubtotals():
-		g.shown = s.subtotal(cells)
+		g.Shown = s.subtotal(cells)
 	default:
-		g.shown = s.retained.take(s.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
+		g.Shown = s.retained.take(s.env.Rows.Intern(row.Aggregates, cells, unknownVersion))
 	}
-	*deltas = append(*deltas, rows.Member{Row: g.shown, Count: 1})
+	*deltas = append(*deltas, rows.Member{Row: g.Shown, Count: 1})
 }
 
 // unknownVersion is the version of an aggregate's row. A node cannot tell when a total that it has just read last

@@ -110,17 +110,14 @@ func (p *pass) checkTotals(n *Node, shows func(rows.Row)) {
 	}
 	for _, w := range l.windows {
 		t := l.totals.byWindow[w.id]
-		if w.dirty || w.parents <= 0 || !w.complete || t.keys != nil && t.keys.count != t.rows() {
+		if w.dirty || w.parents <= 0 || !w.complete {
 			panic(fmt.Sprintf("ivm: an aggregate's window is not settled: %+v", w))
 		}
-		groupBytes := 0
-		for _, g := range t.all() {
-			if groupBytes += g.size(); g.rows > 0 {
-				shows(g.shown)
+		t.Check()
+		for _, g := range t.All() {
+			if g.Rows > 0 {
+				shows(g.Shown)
 			}
-		}
-		if groupBytes != t.groupBytes {
-			panic(fmt.Sprintf("ivm: an aggregate's groups take %d bytes, but are counted as %d", groupBytes, t.groupBytes))
 		}
 	}
 	if len(l.windows) != len(l.totals.byWindow) {

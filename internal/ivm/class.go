@@ -5,26 +5,10 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/tally"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
-)
-
-// A row's class is what is left of an aggregate's condition once all is decided that is the same for every user, such as
-// "a member of project 7, or user 42". Only the Deferred tests of subtotals (compile/subtotals.go) can be left. The class of
-// a row that counts for everybody is empty, and any other is one term:
-//
-//	termAll term... termEnd       termAny term... termEnd       termNot term       termTest number cell
-//
-// The cell is a row that has the columns which the test of that number reads, and NULL in those before them.
-type class []byte
-
-const (
-	termAll byte = iota
-	termAny
-	termEnd
-	termNot
-	termTest
 )
 
 // truth is what a condition comes to for a row. If it depends on the user, a term says how.
@@ -36,14 +20,14 @@ const (
 	depends
 )
 
-// classifier finds the classes of an aggregate's rows, either in the snapshot or as they were before the pass's changes.
+// classifier finds the classes (tally.Class) of an aggregate's rows, either in the snapshot or as they were before the pass's changes.
 //
 // For the latter it undoes the changes that the view has been given. That is not quite the earlier state, since the view
 // does not hear of all changes. But it hears of each that could alter the class of a row, so the classes are the same.
 type classifier struct {
 	stage *stage
-	past  *past // nil for the snapshot
-	text  class // a stack, for the conditions that are being decided
+	past  *past       // nil for the snapshot
+	text  tally.Class // a stack, for the conditions that are being decided
 	known map[string]knownTerm
 }
 
@@ -90,7 +74,7 @@ func (p *pass) keyFor(n *Node) []byte {
 
 // classOf takes a row that passes the aggregate's own tests, and reports whether it counts for anybody. The class is valid
 // until the next call.
-func (f *classifier) classOf(cells row.Row) (_ class, counts bool) {
+func (f *classifier) classOf(cells row.Row) (_ tally.Class, counts bool) {
 	f.text = slices.Grow(f.text[:0], 1) // as a cell, nil would be NULL
 	counts = f.decideParts(f.stage.node, f.stage.node.Source.Rest, no, cells) != no
 	return f.text, counts
@@ -106,12 +90,12 @@ func (f *classifier) decide(n *Node, c *query.Cond, cells row.Row) truth {
 	case query.Exists:
 		return f.lookUp(f.stage.plan.subqueries[c.Subquery()], cells)
 	case query.NotExists:
-		f.text = append(f.text, termNot)
+		start := len(f.text)
 		found := f.lookUp(f.stage.plan.subqueries[c.Subquery()], cells)
 		if found == depends {
+			f.text = f.text.Negated(start)
 			return depends
 		}
-		f.text = f.text[:len(f.text)-1]
 		return truthOf(found == no)
 	case query.Deferred:
 		f.pushTest(c, cells)
@@ -144,7 +128,7 @@ func (f *classifier) decideParts(n *Node, parts []*query.Cond, enough truth, cel
 	if terms == 0 {
 		return truthOf(enough == no)
 	} else if terms > 1 {
-		f.text = append(slices.Insert(f.text, start, [...]byte{no: termAll, yes: termAny}[enough]), termEnd)
+		f.text = f.text.Joined(start, enough == yes)
 	}
 	return depends
 }
@@ -157,7 +141,7 @@ func (f *classifier) pushTest(c *query.Cond, cells row.Row) {
 		}
 		read, next = read.Append(cells.Cell(s.Column)), next+1
 	}
-	f.text, f.stage.piece = class(row.Row(append(f.text, termTest, c.Token.Number)).Append(row.Cell(read))), read
+	f.text, f.stage.piece = f.text.AppendTest(c.Token.Number, read), read
 }
 
 func (f *classifier) lookUp(n *Node, parent row.Row) truth {
@@ -201,28 +185,8 @@ func (f *classifier) search(n *Node, parent row.Row, joinValue string) (found tr
 }
 
 // admits reports whether the rows of a class count for the view's user. The tests are those of a node of sums.
-func (j *judge) admits(tests []*Node, c class) bool {
-	if len(c) == 0 {
-		return true
-	}
-	passes, _ := j.decideTerm(tests, c, true)
-	return passes
-}
-
-// decideTerm also returns what follows the term. Unless the term matters, that is all it does.
-func (j *judge) decideTerm(tests []*Node, c class, matters bool) (passes bool, rest class) {
-	switch c[0] {
-	case termTest:
-		cells, rest := row.Row(c[2:]).Next()
-		return matters && j.decide(tests[c[1]], tests[c[1]].Query.Where, row.Row(cells)), class(rest)
-	case termNot:
-		passes, rest = j.decideTerm(tests, c[1:], matters)
-		return !passes, rest
-	}
-	enough, decided := c[0] == termAny, false
-	for rest = c[1:]; rest[0] != termEnd; {
-		passes, rest = j.decideTerm(tests, rest, matters && !decided)
-		decided = decided || passes == enough
-	}
-	return decided == enough, rest[1:]
+func (j *judge) admits(tests []*Node, c tally.Class) bool {
+	return c.Counts(func(number uint8, cells row.Row) bool {
+		return j.decide(tests[number], tests[number].Query.Where, cells)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/ivm/tally"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -26,69 +27,67 @@ func (n *Node) hasGroups() bool {
 }
 
 // totalIn returns the total of a window, which is empty if the window is new.
-func (k *counter) totalIn(w *window) *total {
+func (k *counter) totalIn(w *window) *tally.Total {
 	t := k.totals.byWindow[w.id]
 	if t != nil {
 		return t
 	} else if k.totals.byWindow == nil {
-		k.totals.byWindow = map[uint32]*total{}
+		k.totals.byWindow = map[uint32]*tally.Total{}
 	}
-	t = new(total)
+	t = new(tally.Total)
 	if k.totals.byWindow[w.id] = t; k.node.rests {
-		t.of = k.appendOf(nil, w)
+		t.Of = k.appendOf(nil, w)
 		if !k.node.hasGroups() {
-			k.wake(t, &t.whole, k.shownFor(t, nil))
+			k.wake(t, &t.Whole, k.shownFor(t, nil))
 		}
 	}
 	return t
 }
 
 // groupIn returns one of a total's groups, which is empty if it is new.
-func (k *counter) groupIn(t *total, key []byte) *group {
-	if g := t.groups[string(key)]; g != nil {
+func (k *counter) groupIn(t *tally.Total, key []byte) *tally.Group {
+	if g := t.Group(key); g != nil {
 		return g
 	}
-	g := t.addGroup(key)
+	g := t.AddGroup(key)
 	if k.node.rests {
 		k.wake(t, g, k.shownFor(t, key))
 	}
-	if g.shown.IsZero() {
-		t.filling, t.fillingBytes = t.filling+1, t.fillingBytes+len(key)
+	if g.Shown.IsZero() {
+		t.Filling, t.FillingBytes = t.Filling+1, t.FillingBytes+len(key)
 	}
 	return g
 }
 
 // shownFor returns the row that the last pass has left for a group, or the zero Row.
-func (k *counter) shownFor(t *total, key row.Row) rows.Row {
+func (k *counter) shownFor(t *tally.Total, key row.Row) rows.Row {
 	var cellsRoom, keyRoom [96]byte
-	cells := k.appendKeyCells(cellsRoom[:0], t.of, key)
+	cells := k.appendKeyCells(cellsRoom[:0], t.Of, key)
 	return k.stage.result.Rows.Find(row.AggregateTable, row.Aggregates.AppendKey(keyRoom[:0], cells))
 }
 
-func (k *counter) wake(t *total, g *group, shown rows.Row) {
-	if g.shown = shown; !shown.IsZero() {
-		t.groupBytes -= g.size()
-		g.add(k.node.Query, k.termsIn(shown), 1, 0)
-		t.groupBytes += g.size()
+func (k *counter) wake(t *tally.Total, g *tally.Group, shown rows.Row) {
+	if g.Shown = shown; !shown.IsZero() {
+		t.Restore(k.node.Query, g, k.termsIn(shown), 1)
 	}
 }
 
 // empty takes every row out of a total, so that the groups which stay empty will show nothing.
-func (k *counter) empty(t *total) {
+func (k *counter) empty(t *tally.Total) {
 	if k.node.rests && k.node.hasGroups() {
 		k.wakeAll(t)
 	}
-	t.empty()
+	t.Empty()
 }
 
 // wakeAll is for a node's only total.
-func (k *counter) wakeAll(t *total) {
+func (k *counter) wakeAll(t *tally.Total) {
 	k.stage.Spend(k.stage.result.Rows.Len() / passedOverPerWork)
 	for m := range k.stage.result.Rows.All() {
 		if m.Row.Table() != row.AggregateTable {
 			continue
 		}
-		joinValues, isOwn := bytes.CutPrefix(m.Row.Cells().Cell(row.AggregateOf), t.of)
+		joinValues, isOwn := bytes.CutPrefix(m.Row.Cells().Cell(row.AggregateOf), t.Of)
 		key := row.Row(m.Row.Cells().Cell(row.AggregateGroup))
 		if isOwn && k.node.isSums() {
 			k.groupIn(t, append(row.Row(nil).Append(joinValues), key...))
@@ -101,6 +100,6 @@ func (k *counter) wakeAll(t *total) {
 // rest follows each stage.
 func (k *counter) rest() {
 	if k.node.rests {
-		k.totals.byWindow, k.totals.bytes, k.totals.groups = nil, 0, 0
+		k.totals.byWindow, k.totals.Sizes = nil, tally.Sizes{}
 	}
 }

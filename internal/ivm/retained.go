@@ -94,7 +94,7 @@ func (v *View) Places() (n int) {
 	for i := range v.lists {
 		l := &v.lists[i]
 		if n += len(l.entries) + len(l.windows); l.totals != nil {
-			n += l.totals.groups
+			n += l.totals.Groups
 		}
 	}
 	return n

@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/ivm/tally"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -65,7 +66,7 @@ func (sums) apply(s *stage, changes []*store.Change) {
 	}
 	s.counter = counter{stage: s, node: s.node, totals: s.totals}
 	k, t, feed := &s.counter, s.counter.totalIn(&s.windows[0]), s.node.Query.Feed
-	t.extremes = or(s.env.Tuning.Spare, extremesOfSums)
+	t.Extremes = or(s.env.Tuning.Spare, extremesOfSums)
 	subtotals := s.feeds[feed]
 	if s.in.Feeds != nil {
 		subtotals = s.in.Feeds[feed]
@@ -74,7 +75,7 @@ func (sums) apply(s *stage, changes []*store.Change) {
 	if !anew {
 		rows.Diff(s.feeds[feed], subtotals, func(old, new rows.Row) { k.replaceSubtotal(t, old, new) })
 	}
-	if anew || t.isShort(s.node.Query) {
+	if anew || t.IsShort(s.node.Query) {
 		began := s.Work
 		k.empty(t)
 		k.totals.admitted = admitted{}
@@ -84,7 +85,7 @@ func (sums) apply(s *stage, changes []*store.Change) {
 		s.fillWork = int32(min(s.Work-began, access.All))
 	}
 	k.showTotal(&s.windows[0], t)
-	k.totals.resize(t)
+	k.totals.Resize(t)
 	k.rest()
 }
 
@@ -99,7 +100,7 @@ func (s *stage) altersAccess(c *store.Change) bool {
 const passedOverPerWork = 8
 
 // replaceSubtotal takes two versions of one subtotal, of which either may be zero.
-func (k *counter) replaceSubtotal(t *total, old, new rows.Row) {
+func (k *counter) replaceSubtotal(t *tally.Total, old, new rows.Row) {
 	s, either := k.stage, old
 	if old.IsZero() {
 		either = new
@@ -114,7 +115,7 @@ func (k *counter) replaceSubtotal(t *total, old, new rows.Row) {
 	s.Spend(1)
 	of, rest := either.Cells().Next()
 	classCell, groupKey := row.Row(rest.Cell(0)).Next()
-	if !s.judge.admits(k.node.tests, class(classCell)) {
+	if !s.judge.admits(k.node.tests, tally.Class(classCell)) {
 		return
 	}
 	k.totals.admitted.add(print)
@@ -129,16 +130,16 @@ func (k *counter) replaceSubtotal(t *total, old, new rows.Row) {
 }
 
 // termsIn returns what a subtotal or an aggregate's row stands for. It is valid until the next call.
-func (k *counter) termsIn(r rows.Row) terms {
+func (k *counter) termsIn(r rows.Row) tally.Terms {
 	cells, function := r.Cells(), k.node.Query.Aggregate.Function
-	more := terms{
-		rows: int(cells.Cell(row.AggregateRows).Int()), values: int(cells.Cell(row.AggregateValues).Int()),
-		value: cells.Cell(row.AggregateValue), kind: row.Numeric,
+	more := tally.Terms{
+		Rows: int(cells.Cell(row.AggregateRows).Int()), Values: int(cells.Cell(row.AggregateValues).Int()),
+		Value: cells.Cell(row.AggregateValue), Kind: row.Numeric,
 	}
-	if more.value != nil && (function == query.Sum || function == query.Avg) {
-		if whole, err := strconv.ParseInt(string(more.value), 10, 64); err == nil { // which needs no big number
+	if more.Value != nil && (function == query.Sum || function == query.Avg) {
+		if whole, err := strconv.ParseInt(string(more.Value), 10, 64); err == nil { // which needs no big number
 			k.stage.piece = row.Row(row.AppendInt(row.Cell(k.stage.piece[:0]), whole))
-			more.value, more.kind = row.Cell(k.stage.piece), row.Int
+			more.Value, more.Kind = row.Cell(k.stage.piece), row.Int
 		}
 	}
 	return more

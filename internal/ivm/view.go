@@ -141,7 +141,7 @@ func (v *View) Size() int {
 		l := &v.lists[i]
 		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows)
 		if l.totals != nil {
-			size += l.totals.bytes + bytesOf(l.totals.admitted.prints)
+			size += l.totals.Bytes + bytesOf(l.totals.admitted.prints)
 		}
 	}
 	return size

@@ -1,13 +1,13 @@
-package ivm
+package tally
 
 import (
 	"bytes"
 	"sort"
 )
 
-// keySet is a set of the sort keys of rows. Every index ends with the primary key, so a scan mostly gives keys in order.
+// Keys is a set of the sort keys of rows. Every index ends with the primary key, so a scan mostly gives keys in order.
 // Those are appended to a sorted array, which is several times faster and smaller than a map. Only the others go in a map.
-type keySet struct {
+type Keys struct {
 	count int
 
 	text    []byte // the keys of sorted, one after another
@@ -24,7 +24,7 @@ type sortedKey struct {
 	removed bool
 }
 
-func (s *keySet) at(i int) []byte {
+func (s *Keys) at(i int) []byte {
 	if i == 0 {
 		return s.text[:s.sorted[0].end]
 	}
@@ -32,19 +32,20 @@ func (s *keySet) at(i int) []byte {
 }
 
 // isPast reports whether a key is greater than all that the set has.
-func (s *keySet) isPast(key []byte) bool {
+func (s *Keys) isPast(key []byte) bool {
 	return len(s.sorted) == 0 || bytes.Compare(key, s.at(len(s.sorted)-1)) > 0
 }
 
 // find returns a key's entry in sorted, or nil.
-func (s *keySet) find(key []byte) *sortedKey {
+func (s *Keys) find(key []byte) *sortedKey {
 	if i, found := sort.Find(len(s.sorted), func(i int) int { return bytes.Compare(key, s.at(i)) }); found {
 		return &s.sorted[i]
 	}
 	return nil
 }
 
-func (s *keySet) has(key []byte) bool {
+// Has reports whether a key is in the set.
+func (s *Keys) Has(key []byte) bool {
 	if s.isPast(key) {
 		return false
 	} else if entry := s.find(key); entry != nil {
@@ -54,10 +55,10 @@ func (s *keySet) has(key []byte) bool {
 	return has
 }
 
-// set puts a key in the set or takes it out, and reports whether that changed the set.
-func (s *keySet) set(key []byte, in bool) bool {
+// Set puts a key in the set or takes it out, and reports whether that changed the set.
+func (s *Keys) Set(key []byte, in bool) bool {
 	switch {
-	case s.has(key) == in:
+	case s.Has(key) == in:
 		return false
 	case in:
 		s.add(key)
@@ -68,7 +69,7 @@ func (s *keySet) set(key []byte, in bool) bool {
 }
 
 // add takes a key that is not in the set.
-func (s *keySet) add(key []byte) {
+func (s *Keys) add(key []byte) {
 	if s.count++; s.isPast(key) {
 		s.text = append(s.text, key...)
 		s.sorted = append(s.sorted, sortedKey{end: len(s.text)})
@@ -85,7 +86,7 @@ func (s *keySet) add(key []byte) {
 }
 
 // remove takes a key that is in the set.
-func (s *keySet) remove(key []byte) {
+func (s *Keys) remove(key []byte) {
 	s.count--
 	entry := s.find(key)
 	if entry == nil {
@@ -100,7 +101,7 @@ func (s *keySet) remove(key []byte) {
 }
 
 // compact drops the removed keys, but for the last, which the invariant needs.
-func (s *keySet) compact() {
+func (s *Keys) compact() {
 	var text []byte
 	var sorted []sortedKey
 	s.removed = 0
@@ -117,7 +118,7 @@ func (s *keySet) compact() {
 }
 
 // size returns about how many bytes the set takes.
-func (s *keySet) size() int {
+func (s *Keys) size() int {
 	const perSorted, perOther = 16, 40
 	return len(s.text) + perSorted*len(s.sorted) + s.otherBytes + perOther*len(s.others)
 }
