@@ -14,7 +14,7 @@ const module = "github.com/levada-sync/levada/"
 var layers = strings.Fields(`
 	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row
 	internal/query internal/query/permit internal/query/compile internal/query/declare
-	internal/pg internal/pg/cell internal/pg/schema internal/pg/epochs internal/pg/snapshot internal/pg/tail
+	internal/pg internal/pg/wal internal/pg/cell internal/pg/schema internal/pg/epochs internal/pg/snapshot internal/pg/tail
 	internal/pg/install internal/pg/restore internal/pg/inspect
 	internal/changelog internal/store internal/follow internal/ivm
 	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover

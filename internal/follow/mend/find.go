@@ -32,11 +32,12 @@ type Options struct {
 	Log      func(after uint64) Commits // is called only if a table is emptied during the scan
 	Progress func(snapshot.Progress)    // may be nil
 
-	rangeKeys int // about how many rows of the copy one task reads
+	scansAll  bool // whatever the WAL says
+	rangeKeys int  // about how many rows of the copy one task reads
 }
 
 // finder is one comparison. Postgres gives the rows that have changed, and the keys of all others. The rows of the copy that
-// neither accounts for have been deleted.
+// neither accounts for have been deleted. If the WAL says which keys may have gone, only those are compared.
 type finder struct {
 	Options
 	seed       maphash.Seed
@@ -57,9 +58,11 @@ type table struct {
 
 	mu    sync.Mutex
 	found tally // the keys of the copy's rows that are in the set
+	// suspects, unless it is nil, takes the place of the set. It has the keys that may have gone, and that nothing has accounted for.
+	suspects map[string]bool
 }
 
-// Find scans each table in Postgres once. A snapshot.ErrCannotMend is final; after another error it may be called again.
+// Find reads each table in Postgres at most once. A snapshot.ErrCannotMend is final; after another error it may be called again.
 func Find(ctx context.Context, options Options) (_ *Difference, err error) {
 	options.rangeKeys = cmp.Or(options.rangeKeys, 256<<10)
 	f := &finder{Options: options, seed: maphash.MakeSeed()}
@@ -80,12 +83,16 @@ func (f *finder) run(ctx context.Context) error {
 	if err := f.dropForked(ctx); err != nil {
 		return err
 	}
-	_, err := snapshot.Copy(ctx, f.Upstream, f.Epoch, snapshot.CopyOptions{
+	options := snapshot.CopyOptions{
 		Workers: f.Workers, Base: f.Base, Begin: f.begin, Progress: f.Progress,
 		Vanished:  func(v snapshot.Vanished) { f.holes.open = append(f.holes.open, v) },
 		Sink:      func(w int, t *row.Table, r row.Row) error { return f.workers[w].changed(t, r) },
 		Unchanged: func(w int, t *row.Table, key row.Row) error { return f.workers[w].unchanged(f.heirs[t.ID], key) },
-	})
+	}
+	if !f.scansAll {
+		options.Suspects = f.suspect
+	}
+	_, err := snapshot.Copy(ctx, f.Upstream, f.Epoch, options)
 	for _, w := range f.workers {
 		w.flushKeys()
 		err = cmp.Or(err, w.flushOps())
@@ -129,10 +136,26 @@ func (f *finder) dropForked(ctx context.Context) error {
 	}))
 }
 
-// findDeleted reads the copy. The tallies then show that its keys will be exactly Postgres's.
+func (f *finder) suspect(t *row.Table, keys []row.Row) {
+	heir := f.heirs[t.ID]
+	heir.suspects = make(map[string]bool, len(keys))
+	for _, key := range keys {
+		heir.suspects[string(key)] = true
+	}
+}
+
+// findDeleted reads the copy's tables that have no suspects. The tallies then show that their keys will be exactly Postgres's.
 func (f *finder) findDeleted(ctx context.Context, tables []*table) error {
-	err := f.scanCopy(ctx, tables, (*worker).deleteUnaccounted)
+	var scanned []*table
 	for _, t := range tables {
+		if t.suspects == nil {
+			scanned = append(scanned, t)
+		} else if err := (&worker{finder: f, table: t}).deleteSuspects(); err != nil {
+			return err
+		}
+	}
+	err := f.scanCopy(ctx, scanned, (*worker).deleteUnaccounted)
+	for _, t := range scanned {
 		if err == nil && t.found != t.keys.tally {
 			err = fmt.Errorf("%w: it lacks a row of %s that Postgres has not changed", snapshot.ErrCannotMend, t.had.Name)
 		}
@@ -214,6 +237,12 @@ func (w *worker) unchanged(t *table, key row.Row) error {
 
 // keep accounts for a key that is not to be deleted.
 func (w *worker) keep(t *table, key row.Row) {
+	if t.suspects != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.suspects, string(key))
+		return
+	}
 	if t != w.table || len(w.hashes) == keysAtOnce {
 		w.flushKeys()
 	}
@@ -240,6 +269,18 @@ func (w *worker) deleteUnaccounted(rows, _ []row.Row) (err error) {
 	defer t.mu.Unlock()
 	t.found = tally{t.found.count + all.count - deleted.count, t.found.sum + all.sum - deleted.sum}
 	return err
+}
+
+// deleteSuspects goes by a key's bytes. The copy's row may have an equal key with others, which a changed row has accounted for.
+func (w *worker) deleteSuspects() (err error) {
+	t, reader := w.table.had, w.Copy.Reader()
+	for key := range w.table.suspects {
+		w.sortKey = t.AppendKeySortKey(w.sortKey[:0], row.Row(key))
+		if old, found := reader.Get(t, w.sortKey); found && string(t.AppendKey(w.key[:0], old.Row)) == key {
+			err = cmp.Or(err, w.delete(old.Row))
+		}
+	}
+	return cmp.Or(reader.Close(), err, w.flushOps())
 }
 
 func (w *worker) delete(r row.Row) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/changelog"
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/dev/logtest"
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/snapshot"
@@ -54,6 +54,8 @@ type rig struct {
 	from   uint64 // the commits up to here are in the copy, though its version may be earlier
 
 	rangeKeys int
+	scansAll  bool
+	read      snapshot.Progress // by the last find
 }
 
 func newRig(t testing.TB, ddl string, names ...string) *rig {
@@ -69,7 +71,7 @@ func newRigAt(t testing.TB, url, ddl string, names ...string) *rig {
 		tables = append(tables, pg.Table{Name: name, SyncNewColumns: true, LevadaOrder: true})
 	}
 	var err error
-	r.db, err = pg.New(r.url, tables, slog.New(slog.DiscardHandler))
+	r.db, err = pg.New(r.url, tables, logtest.New(t))
 	r.must(err)
 	r.db.FailoverMayLoseWrites = true
 	r.source = tail.NewSource(r.db)
@@ -128,7 +130,11 @@ func (r *rig) await(condition string) {
 func (r *rig) retail() {
 	r.Helper()
 	var err error
-	r.tail, err = r.source.Tail(r.Context(), tail.Options{})
+	var options tail.Options
+	if r.copy != nil {
+		options = tail.Options{SeenEpoch: r.tail.Epoch().ID, SeenVersion: r.copy.Version()}
+	}
+	r.tail, err = r.source.Tail(r.Context(), options)
 	r.must(err)
 	r.Cleanup(r.tail.Close)
 }
@@ -167,6 +173,14 @@ func (r *rig) mark() {
 	r.catchUp()
 }
 
+// markThrice leaves enough marks to say where the WAL of a later gap starts.
+func (r *rig) markThrice() {
+	r.Helper()
+	for range 3 {
+		r.mark()
+	}
+}
+
 func (r *rig) loseSlot() {
 	r.Helper()
 	r.tail.Close()
@@ -185,7 +199,10 @@ func (r *rig) find() (*Difference, error) {
 		base.Fork = r.copy.Version()
 	}
 	r.must(err)
-	return Find(r.Context(), Options{Upstream: r.db, Epoch: epoch.ID, Base: base, Copy: copied, Dir: r.TempDir(), Workers: 4, rangeKeys: r.rangeKeys})
+	return Find(r.Context(), Options{
+		Upstream: r.db, Epoch: epoch.ID, Base: base, Copy: copied, Dir: r.TempDir(), Workers: 4,
+		Progress: func(p snapshot.Progress) { r.read = p }, rangeKeys: r.rangeKeys, scansAll: r.scansAll,
+	})
 }
 
 // pastMigrations tries again while the tailer is behind a migration, or a backfill is under way.
@@ -311,9 +328,10 @@ func TestRandomGapsAreRepairedExactly(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, random := newRig(t, tablesSQL, "a", "b", "p"), &randomSQL{Rand: rand.New(rand.NewPCG(seed, 0))}
-			r.rangeKeys = int(seed%6) * 20
+			r.rangeKeys, r.scansAll = int(seed%6)*20, seed%2 == 1
 			do := func(from []string, times int) { random.run(r, from, times) }
 			slow := pgtest.Connect(t, r.url)
+			r.markThrice()
 			for round := range 4 {
 				do(changes, 10)
 				_, err := slow.Exec(t.Context(), fmt.Sprintf("begin; insert into p values (%d, 1)", 1000+round))
@@ -405,9 +423,10 @@ func TestATableWithoutAPlanIsRepairedButForItsGeneratedColumn(t *testing.T) {
 	}
 }
 
-func TestACopyThatLacksAnOldRowIsNotRepaired(t *testing.T) {
+func TestAScanFindsThatACopyLacksAnOldRow(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, tablesSQL, "p")
+	r.scansAll = true
 	r.mark()
 	r.loseSlot()
 	r.exec("delete from p where id = 7") // so that the counts agree
@@ -448,19 +467,22 @@ func TestADifferenceIsReceivedOnlyWhole(t *testing.T) {
 	}
 }
 
-// BenchmarkFind scans 3 million rows, of which one in a hundred has changed and one in a thousand has gone.
+// BenchmarkFind repairs 3 million rows, of which one in a thousand has changed and as many have gone.
 func BenchmarkFind(b *testing.B) {
 	const rows = 3_000_000
 	r := newRig(b, fmt.Sprintf(`create table a (id int8 primary key, owner int8, at timestamptz, title text, body text);
 		insert into a select i, i %% 1000, now(), md5(i::text), repeat('x', 80) from generate_series(1, %d) i`, rows), "a")
-	r.mark()
+	r.markThrice()
 	r.loseSlot()
-	r.exec("update a set owner = 0 where id % 100 = 1; delete from a where id % 1000 = 0")
+	r.exec("update a set owner = 0 where id % 1000 = 1; delete from a where id % 1000 = 0")
 	r.retail()
-	for b.Loop() {
-		d, err := r.find()
-		r.must(err)
-		d.Release()
+	for _, r.scansAll = range []bool{true, false} {
+		b.Run(fmt.Sprint("scan=", r.scansAll), func(b *testing.B) {
+			for b.Loop() {
+				d, err := r.find()
+				r.must(err)
+				d.Release()
+			}
+		})
 	}
-	b.ReportMetric(float64(rows*b.N)/b.Elapsed().Seconds(), "rows/s")
 }

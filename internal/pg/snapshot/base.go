@@ -25,7 +25,8 @@ type Base struct {
 	Schema  *row.Schema
 	History uint64 // the lifetime of Postgres in which that was found
 
-	horizon uint64 // the copy has the work of every transaction before this one
+	horizon uint64        // the copy has the work of every transaction before this one
+	state   *schema.State // as recorded for its version; nil unless FindBase has found it
 }
 
 // FindBase takes a copy's version and schema, and a lifetime of Postgres that had that version, or 0. The copy must have passed
@@ -57,8 +58,8 @@ func FindBase(ctx context.Context, db *pg.DB, epoch string, version, history uin
 	case !shared && history != e.History || b.horizon == 0 || len(revisions) == 0:
 		return nil, fmt.Errorf("%w: it shares no mark with Postgres", ErrCannotMend)
 	}
-	recorded, err := schema.ParseState(revisions...)
-	if err == nil && recorded.Number != synced.Number { // the state after the gap may give that number to another
+	b.state, err = schema.ParseState(revisions...)
+	if err == nil && b.state.Number != synced.Number { // the state after the gap may give that number to another
 		const reason = "the slot is lost, and only the second tailer had delivered the last schema"
 		err = errors.Join(pg.Ended(reason), epochs.End(ctx, conn, epoch, reason))
 	}

@@ -36,6 +36,9 @@ type CopyOptions struct {
 	// base is forked, Unchanged may return ErrRowWanted, and Sink then gets that row after all.
 	Base      *Base
 	Unchanged func(worker int, t *row.Table, key row.Row) error
+	// Suspects, if set, spares Unchanged most keys too, where the WAL allows. It is told, after Begin and before any row, which
+	// of the base's keys in a table may have gone. Of that table, Unchanged then takes only such keys. It may keep them.
+	Suspects func(t *row.Table, keys []row.Row)
 	// Draft, if set, lets the copy leave its snapshot.
 	Draft *Draft
 	// Vanished, if set, is told of rows that the snapshot no longer shows, which would otherwise fail the copy.
@@ -90,7 +93,7 @@ var copySettings = pg.Settings{
 //
 // Copy first waits for the transactions then open in Postgres. After an error the rows are good only for a Draft.
 func Copy(ctx context.Context, db *pg.DB, epoch string, options CopyOptions) (version uint64, err error) {
-	c := &copier{db: db, epoch: epoch, options: options}
+	c := &copier{db: db, epoch: epoch, options: options, suspects: map[*row.Table][]row.Row{}}
 	defer c.close()
 	if version, err = c.takeSnapshot(ctx); err != nil {
 		return 0, err
@@ -100,7 +103,10 @@ func Copy(ctx context.Context, db *pg.DB, epoch string, options CopyOptions) (ve
 			return 0, err
 		}
 	}
-	phases.End(ctx, "plan")
+	for t, keys := range c.suspects {
+		options.Suspects(t, keys)
+	}
+	phases.End(ctx, "connect")
 	if err := c.run(ctx); err != nil {
 		return 0, err
 	}
@@ -110,13 +116,15 @@ func Copy(ctx context.Context, db *pg.DB, epoch string, options CopyOptions) (ve
 
 // copier shares the parts of a Copy among its workers.
 type copier struct {
-	db      *pg.DB
-	epoch   string
-	state   *schema.State
-	options CopyOptions
-	workers []*copyWorker
-	adrift  atomic.Bool // each further part gets a snapshot of its own
-	flusher flusher
+	db       *pg.DB
+	epoch    string
+	state    *schema.State
+	options  CopyOptions
+	sources  []*source
+	suspects map[*row.Table][]row.Row // of the tables that have been narrowed
+	workers  []*copyWorker
+	adrift   atomic.Bool // each further part gets a snapshot of its own
+	flusher  flusher
 
 	mu       sync.Mutex
 	parts    []part // still to do
@@ -198,10 +206,17 @@ func (c *copier) takeSnapshot(ctx context.Context) (uint64, error) {
 	if err == nil {
 		err = c.plan(ctx, control.Conn)
 	}
-	for err == nil && len(c.workers) < min(c.options.Workers, allowed.ForCopy(), len(c.parts)) {
-		err = c.addWorker(ctx, slot.SnapshotName)
+	if phases.End(ctx, "plan"); err == nil {
+		err = c.narrow(ctx, e.NowTimeline, uint64(position))
 	}
-	return uint64(position), err
+	if err != nil {
+		return 0, err
+	}
+	var connecting errgroup.Group
+	for range min(c.options.Workers, allowed.ForCopy(), len(c.parts)) - 1 {
+		connecting.Go(func() error { return c.addWorker(ctx, slot.SnapshotName) })
+	}
+	return uint64(position), connecting.Wait()
 }
 
 // findState reads the state at the snapshot's position, and makes sure that the tailer has not yet to change its schema.
@@ -250,7 +265,9 @@ func (c *copier) addWorker(ctx context.Context, snapshot string) error {
 	if err != nil {
 		return err
 	}
+	c.mu.Lock()
 	c.workers = append(c.workers, &copyWorker{copier: c, number: len(c.workers), conn: conn, inSnapshot: true})
+	c.mu.Unlock()
 	// It gives up a wait before Postgres looks for a deadlock, or a migration could be the one that is cancelled.
 	_, err = conn.Exec(ctx, `select set_config('lock_timeout', greatest(1, least(setting::int / 2, 3000))::text, false)
 		from pg_settings where name = 'deadlock_timeout'`)

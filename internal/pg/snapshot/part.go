@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/planless"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/stream"
+	"github.com/levada-sync/levada/internal/pg/wal"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -23,10 +24,10 @@ const pastLastPage = 1<<32 - 1
 
 // source is one leaf of a table, as a copy's snapshot has it.
 type source struct {
-	table *row.Table
-	leaf  schema.LeafShape
-	file  uint32
-	size  int64
+	table           *row.Table
+	leaf            schema.LeafShape
+	file            uint32
+	size, pageBytes int64
 	// sameColumns is SQL for whether the table's columns are still the snapshot's. COPY names them by the latest catalog.
 	sameColumns string
 	// awaited says that the table's backfill is waiting at a row that is too long as a whole, and will then begin again.
@@ -35,17 +36,21 @@ type source struct {
 	needsPath, planless bool
 	// horizon, unless it is 0, is that of a Base which has the table.
 	horizon uint64
-	forked  bool // as that base is
+	forked  bool         // as that base is
+	key     []wal.Column // if its parts are narrow
 
 	replaced atomic.Bool // a worker has found that it has another file
 }
 
-// part is a range of pages of a source.
+// part is a range of pages of a source. A narrow one has only some of those, or else keys to look up.
 type part struct {
 	*source
 	from, to int64
 	bytes    int64
 	anew     bool // it is all of whichever file the leaf has now
+
+	pages    []uint32 // in order
+	suspects []wal.Key
 }
 
 // rows returns the SQL that follows FROM.
@@ -125,18 +130,17 @@ func (c *copier) plan(ctx context.Context, outside *pgx.Conn) error {
 
 // cut makes the parts of a source, given its row of sourceSQL.
 func (c *copier) cut(s *source, r pgx.Row) error {
-	var pageBytes int64
 	var sameFile bool
-	if err := r.Scan(&s.file, &s.size, &s.sameColumns, &sameFile, &pageBytes); err != nil {
+	if err := r.Scan(&s.file, &s.size, &s.sameColumns, &sameFile, &s.pageBytes); err != nil {
 		return err
 	} else if !sameFile { // it has been replaced just now, so it may only seem empty
 		s.size = max(s.size, 1)
 	}
-	c.progress.TotalBytes += s.size
+	c.sources, c.progress.TotalBytes = append(c.sources, s), c.progress.TotalBytes+s.size
 	for start := int64(0); start < s.size; {
-		p := part{source: s, from: start / pageBytes, to: pastLastPage, bytes: s.size - start}
+		p := part{source: s, from: start / s.pageBytes, to: pastLastPage, bytes: s.size - start}
 		if p.bytes > partBytes && !s.planless {
-			p.to, p.bytes = (start+partBytes)/pageBytes, partBytes
+			p.to, p.bytes = (start+partBytes)/s.pageBytes, partBytes
 		}
 		c.parts, start = append(c.parts, p), start+p.bytes
 	}
@@ -145,8 +149,14 @@ func (c *copier) cut(s *source, r pgx.Row) error {
 
 // copy gives the part's rows to a sink.
 func (p part) copy(ctx context.Context, conn *pgx.Conn, sink, unchanged rowSink) error {
-	if p.planless {
+	switch {
+	case p.planless:
 		return p.copyPlanless(ctx, conn, sink)
+	case p.suspects != nil:
+		return p.lookUp(ctx, conn, unchanged)
+	case p.pages != nil:
+		_, err := conn.PgConn().CopyTo(ctx, &rowWriter{table: p.table, sink: sink}, p.pagesSQL())
+		return err
 	}
 	rows := p.rows()
 	if p.horizon != 0 {
@@ -160,20 +170,29 @@ func (p part) copy(ctx context.Context, conn *pgx.Conn, sink, unchanged rowSink)
 	return err
 }
 
-// changesSQL gives each row as a record, or as NULL if it is older than the horizon, and then its key. A frozen row keeps
-// its xmin, whose age may have wrapped around to any number. At worst the row is then sent for nothing.
+// changesSQL gives each row as a record, or as NULL if it is older than the horizon, and then its key.
 func (p part) changesSQL() string {
-	key := new(row.Table)
-	for _, column := range p.table.Key {
-		key.Columns = append(key.Columns, p.table.Columns[column])
-	}
-	list := cell.SelectList(key)
+	list := cell.SelectList(keyOf(p.table))
 	if p.forked {
 		list += ", t.ctid"
 	}
-	return fmt.Sprintf(`copy (select case when age(t.xmin) <= (select age('%d'::xid)) and age(t.xmin) >= 0
-		then record_send(row(%s)) end, %s from %s) to stdout (format binary)`,
-		uint32(p.horizon), cell.SelectList(p.table), list, p.rows())
+	return fmt.Sprintf("copy (select case when %s then record_send(row(%s)) end, %s from %s) to stdout (format binary)",
+		recentSQL("t", p.horizon), cell.SelectList(p.table), list, p.rows())
+}
+
+// recentSQL is true of a row that is not older than a horizon. A frozen row keeps its xmin, whose age may have wrapped around
+// to any number. At worst the row is then sent for nothing.
+func recentSQL(alias string, horizon uint64) string {
+	return fmt.Sprintf("age(%s.xmin) <= (select age('%d'::xid)) and age(%[1]s.xmin) >= 0", alias, uint32(horizon))
+}
+
+// keyOf returns a table that has only the columns of another's key.
+func keyOf(t *row.Table) *row.Table {
+	key := new(row.Table)
+	for _, column := range t.Key {
+		key.Columns = append(key.Columns, t.Columns[column])
+	}
+	return key
 }
 
 // copySQL leaves out the rows of a hidden table that have a value which is too long. No backfill can have passed them, so

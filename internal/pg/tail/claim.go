@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pglogrepl"
@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/failover"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/pg/wal"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -136,36 +137,19 @@ func (c *slotClaim) crossFailover(ctx context.Context, e *epochs.Row) (whyNot st
 
 // findBranch returns where the new timeline left the epoch's, if that was after everything known to be delivered.
 func (c *slotClaim) findBranch(ctx context.Context, e *epochs.Row) (branch uint64, whyNot string, err error) {
-	var history pglogrepl.TimelineHistoryResult
-	err = epochs.KeepingLock(ctx, c.conn, func() error {
-		replication, err := c.db.ConnectReplication(ctx, "control", nil)
-		if err != nil {
-			return err
-		}
-		defer pg.HangUp(replication)
-		history, err = pglogrepl.TimelineHistory(ctx, replication, e.NowTimeline)
+	var branches []wal.Branch
+	err = epochs.KeepingLock(ctx, c.conn, func() (err error) {
+		branches, err = wal.Branches(ctx, c.db, e.NowTimeline)
 		return err
 	})
 	if err != nil {
 		return 0, "", err
 	}
-	branch, found := branchPoint(string(history.Content), e.Timeline)
-	if !found || branch < c.options.seen(e.ID) {
+	i := slices.IndexFunc(branches, func(b wal.Branch) bool { return b.Timeline == e.Timeline })
+	if i < 0 || branches[i].Position < c.options.seen(e.ID) {
 		return 0, epochs.ReasonForked, nil
 	}
-	return branch, "", nil
-}
-
-// branchPoint finds where a timeline history left an earlier timeline.
-func branchPoint(history string, timeline int32) (position uint64, found bool) {
-	for line := range strings.Lines(history) {
-		var left int32
-		var high, low uint64
-		if _, err := fmt.Sscanf(line, "%d %X/%X", &left, &high, &low); err == nil && left == timeline {
-			return high<<32 | low, true
-		}
-	}
-	return 0, false
+	return branches[i].Position, "", nil
 }
 
 // mint gives each epoch a new slot, made after its publication and its state are committed. Making a slot waits for
