@@ -27,7 +27,16 @@ addresses() { list %s "$(for host in $NODES; do for n in $slots; do echo "$host:
 upstream() { echo "postgres://$1@$DB,$STANDBY/app?target_session_attrs=read-write"; }
 await() { until "$@" >/dev/null 2>&1; do sleep 0.2; done; }
 gone() { ! grep -q '^State:.[^Z]' "/proc/$1"/task/*/status; }
-is_ready() { curl -fsk "https://$HOST:77${1}0/ready"; }
+
+ready() {
+	until curl -fsk "https://$HOST:77${1}0/ready" >/dev/null; do
+		if gone "$(cat "$WORK/sync$1.pid")" 2>/dev/null; then
+			tail -n 3 "$REPORTS/sync$1.log" >&2
+			exit 1
+		fi
+		sleep 0.2
+	done
+}
 
 start() {
 	"${@:2}" >>"$REPORTS/$1.log" 2>&1 </dev/null &
@@ -53,7 +62,7 @@ pg() {
 
 follow() {
 	[ -s "$WORK/levada.json" ] || "$BIN/levada-lab" config --workload $workload --secret "$secret" --upstream "$(upstream postgres)" >"$WORK/levada.json"
-	start "$1" "$BIN/levada" "${@:2}" --config "$WORK/levada.json" --upstream "$(upstream levada_engine)" --log "$(list nats://%s "$LOGS")"
+	start "$1" "$BIN/levada" "${@:2}" --all-columns --config "$WORK/levada.json" --upstream "$(upstream levada_engine)" --log "$(list nats://%s "$LOGS")"
 }
 
 node() {
@@ -90,7 +99,7 @@ log)
 	;;
 nodes) for n in $slots; do node "$n"; done ;;
 shared-nodes) # for more nodes than the disk has room for copies: all start from the first one's runs, which never change
-	node 0 && await is_ready 0 && stop sync0 TERM
+	node 0 && ready 0 && stop sync0 TERM
 	for n in $slots; do
 		if [ "$n" != 0 ]; then
 			rm -rf "$WORK/sync$n" && mkdir "$WORK/sync$n" && cp -al "$WORK/sync0/copy" "$WORK/sync$n"
@@ -99,13 +108,13 @@ shared-nodes) # for more nodes than the disk has room for copies: all start from
 	done
 	for n in $slots; do node "$n"; done
 	;;
-ready) for n in $slots; do await is_ready "$n"; done ;;
+ready) for n in $slots; do ready "$n"; done ;;
 kill) for n in $slots; do stop "sync$n" KILL; done ;;
 restart)
 	for n in $slots; do
 		stop "sync$n" TERM
 		node "$n"
-		await is_ready "$n"
+		ready "$n"
 	done
 	;;
 monitor) start monitor "$BIN/levada-lab" monitor --observer "$OBSERVER:7800" --name "$HOST" "$@" ;;
@@ -117,7 +126,7 @@ observe)
 		--upstream "$(upstream postgres)" --standby "postgres://postgres@$STANDBY/app" --replay "postgres://postgres@$OBSERVER/app" \
 		--addrs "$(addresses 0)" --admins "$(addresses 1)" "${@:2}"
 	;;
-report) await gone "$(cat "$WORK/$1.pid")" && tail -n 60 "$REPORTS/$1.log" ;;
+report) await gone "$(cat "$WORK/$1.pid")" && tail -n 40 "$REPORTS/$1.log" ;;
 mark) "$BIN/levada-lab" mark --observer "$OBSERVER:7800" "$@" ;;
 stop-primary) # prints the checker's slot, which promote reads
 	pg pg_ctl stop -m immediate -D "$WORK/pg/data" >&2
