@@ -223,13 +223,14 @@ func (s *sample) all() []*state {
 type hearing struct {
 	version uint64
 	decide  func(*judge) ([]verdict.Violation, error)
+	moot    func() bool // if set, reports that earlier answers have made this one of no use
 }
 
 func (k *checker) hearings(ctx context.Context, states []*state) ([]hearing, error) {
 	all, err := k.spotChecks(ctx)
 	all = append(all, k.probes(ctx)...)
 	for _, s := range states {
-		all = append(all, hearing{s.checkAt, func(j *judge) ([]verdict.Violation, error) { return j.state(ctx, s) }})
+		all = append(all, hearing{version: s.checkAt, decide: func(j *judge) ([]verdict.Violation, error) { return j.state(ctx, s) }})
 	}
 	slices.SortFunc(all, func(a, b hearing) int { return cmp.Compare(a.version, b.version) })
 	return all, err
@@ -255,7 +256,9 @@ func (k *checker) compare(ctx context.Context, states []*state, writes []*write)
 	total, told := len(left), time.Now()
 	hearUpTo := func(version uint64) error {
 		for ; len(left) > 0 && left[0].version <= version; left = left[1:] {
-			if err := court.hear(ctx, left[0].decide); err != nil {
+			if moot := left[0].moot; moot != nil && moot() {
+				continue
+			} else if err := court.hear(ctx, left[0].decide); err != nil {
 				return err
 			}
 			if time.Since(told) > 10*time.Second {

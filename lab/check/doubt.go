@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/lab/check/capture"
@@ -47,6 +48,9 @@ type inquiry struct {
 	changes []capture.Change // of the Rows
 	probes  []probe          // in order; the last is at the patch's version
 	letIn   *int64           // in the Result
+	// inSight is one more than the place of a probe that has not found the rows unneeded, or 0. Only the probes before that count,
+	// and the last if there are any.
+	inSight atomic.Int32
 
 	needs [2]map[string]*translate.Asked // for Access: the rows before the commit, and after it; nil if SQL could not say
 }
@@ -125,12 +129,15 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 		for i, place := range places {
 			p := &q.probes[i]
 			p.next = k.micros[min(place+1, last)]
-			all = append(all, hearing{k.commits[place], func(j *judge) ([]verdict.Violation, error) {
+			moot := func() bool { at := int(q.inSight.Load()); return at == 1 || at > 0 && at <= i && i < len(places)-1 }
+			all = append(all, hearing{version: k.commits[place], moot: moot, decide: func(j *judge) ([]verdict.Violation, error) {
 				needed, err := q.isNeeded(ctx, j)
 				if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 					return nil, err
 				}
-				p.needed, p.unneeded = needed, !needed && err == nil
+				if p.needed, p.unneeded = needed, !needed && err == nil; !p.unneeded {
+					q.inSight.CompareAndSwap(0, int32(i+1))
+				}
 				return nil, nil
 			}})
 		}
@@ -140,8 +147,8 @@ func (k *checker) probes(ctx context.Context) (all []hearing) {
 
 func (q *inquiry) accessProbes(ctx context.Context) (both []hearing) {
 	for i, version := range []uint64{q.Commit - 1, q.Commit} {
-		both = append(both, hearing{version, func(j *judge) (_ []verdict.Violation, err error) {
-			q.needs[i], err = q.needed(ctx, j, func(string) bool { return true })
+		both = append(both, hearing{version: version, decide: func(j *judge) (_ []verdict.Violation, err error) {
+			q.needs[i], err = q.needed(ctx, j, func(string) bool { return true }, nil)
 			if err != nil && (ctx.Err() != nil || j.conn.IsClosed()) {
 				return nil, err
 			}
@@ -171,12 +178,17 @@ func (q *inquiry) isNeeded(ctx context.Context, j *judge) (bool, error) {
 	if err != nil || len(tags) == 0 || q.RuleOnly {
 		return len(tags) > 0, err
 	}
-	needed, err := q.needed(ctx, j, func(table string) bool { return slices.Contains(tables, table) })
-	return slices.ContainsFunc(tags, func(tag string) bool { return needed[tag] != nil }), err
+	needed, err := q.needed(ctx, j, func(table string) bool { return slices.Contains(tables, table) }, tags)
+	return hasAny(needed, tags), err
 }
 
-// needed returns the rows, by their tags, that are needed by those of the client's queries that read a wanted table.
-func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string) bool) (map[string]*translate.Asked, error) {
+func hasAny(needed map[string]*translate.Asked, tags []string) bool {
+	return slices.ContainsFunc(tags, func(tag string) bool { return needed[tag] != nil })
+}
+
+// needed returns the rows, by their tags, that are needed by those of the client's queries that read a wanted table. It asks no
+// further query once one of some rows is among them.
+func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string) bool, sought []string) (map[string]*translate.Asked, error) {
 	t := &trial{judge: j}
 	if err := json.Unmarshal(q.Claims, &t.claims); err != nil {
 		return nil, err
@@ -191,7 +203,9 @@ func (q *inquiry) needed(ctx context.Context, j *judge, wanted func(table string
 		if err != nil {
 			return nil, err
 		}
-		answer.Needs(needed, a)
+		if answer.Needs(needed, a); hasAny(needed, sought) {
+			break
+		}
 	}
 	return needed, nil
 }

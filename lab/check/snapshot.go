@@ -39,7 +39,7 @@ func (k *checker) spotChecks(ctx context.Context) (all []hearing, err error) {
 			if s.Final {
 				version = k.manifest.End
 			}
-			all = append(all, hearing{version, func(j *judge) ([]verdict.Violation, error) { return j.spotCheck(ctx, s) }})
+			all = append(all, hearing{version: version, decide: func(j *judge) ([]verdict.Violation, error) { return j.spotCheck(ctx, s) }})
 		}
 	}
 	return all, nil
