@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 const (
@@ -126,8 +128,8 @@ func (c *compactor) release(work *compaction) {
 // prepare checks that the disk has room for a run with the live rows of some inputs. It returns the function that paces
 // the writing of that run, and whether the run will have most of its table's rows.
 //
-// The pace keeps a long compaction to about a third of a core, in slices too short for a tick to notice, unless runs pile
-// up or the disk is short. It gives up before the disk is full, as other nodes may be merging on it too.
+// The pace keeps a long compaction to about a third of a core, in slices too short for a tick to notice, and out of
+// bursts, unless runs pile up or the disk is short. It gives up before the disk is full, as other nodes may be merging on it too.
 func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func() error, largest bool, err error) {
 	const slice = 2 * time.Millisecond
 	e := c.engine
@@ -142,17 +144,23 @@ func (c *compactor) prepare(ctx context.Context, inputs []*runFile) (pace func()
 		largest = !slices.ContainsFunc(full, func(r *runFile) bool { return !slices.Contains(inputs, r) })
 	}
 	e.mu.Unlock()
+	urgent := func() bool {
+		s := e.snapshot()
+		t := s.layout.having(inputs[0].Run)
+		s.Release()
+		return t != nil && growing(t.runs, limit) >= manyRuns || c.roomLeft.Load() != 0 || ctx.Err() != nil
+	}
+	var chore cores.Chore
+	chore.Pause(urgent)
 	rested := time.Now()
 	pace = func() error {
 		runtime.Gosched()
 		if time.Since(rested) < slice {
 			return ctx.Err()
 		}
-		s := e.snapshot()
-		t := s.layout.having(inputs[0].Run)
-		s.Release()
-		if (t == nil || growing(t.runs, limit) < manyRuns) && c.roomLeft.Load() == 0 {
+		if !urgent() {
 			time.Sleep(2 * slice)
+			chore.Pause(urgent)
 		}
 		rested = time.Now()
 		return cmp.Or(ctx.Err(), e.folder.CheckRoom(size, 0))

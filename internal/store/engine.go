@@ -345,7 +345,7 @@ func (e *engine) lookUp(transactions []row.Transaction) error {
 // waits until those of the flush and the garbage are gone. The collector's own pace would let them double the heap.
 func (e *engine) shedCopies() {
 	e.coalescer.begin(nil) // forgets the last tick's old rows
-	for e.flusher.underWay != nil && e.failed() == nil {
+	for e.flusher.hurry(); e.flusher.underWay != nil && e.failed() == nil; {
 		e.changed.Wait()
 	}
 	e.mu.Unlock()
@@ -368,6 +368,9 @@ func (e *engine) makeRoom(more bool) error {
 			l, need = e.current.layout, e.roomNeeded()
 		}
 		fits := need <= l.active.Room() && l.active.Used() < limit
+		if !fits || l.active.Used() >= e.flushBytes {
+			e.flusher.hurry()
+		}
 		switch {
 		case e.compactor.delaysTicks():
 		case e.flusher.underWay == nil && (!fits || entering || l.memtableBytes() >= e.flushBytes):

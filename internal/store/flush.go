@@ -10,6 +10,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/store/folder"
 	"github.com/levada-sync/levada/internal/store/run"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 // flush is the writing of the frozen memtables to new runs, one for each that has rows. It is also how
@@ -21,6 +22,7 @@ type flush struct {
 	line    string         // likewise
 	whole   bool           // inside a transaction the runs are written but not named, so a crash forgets them
 	retired []folder.RunID // before the snapshot, so its manifest names none of them
+	urgent  atomic.Bool    // something waits for its end, or soon will, so it gives way to no burst
 }
 
 // runs returns all the runs of the flush's version: those of its snapshot, and those that it has made.
@@ -132,7 +134,14 @@ func (e *engine) awaitWholeTick() bool {
 	return !e.midTransaction
 }
 
+func (fl *flusher) hurry() {
+	if fl.underWay != nil {
+		fl.underWay.urgent.Store(true)
+	}
+}
+
 func (fl *flusher) await() {
+	fl.hurry()
 	for f := fl.underWay; fl.underWay == f; {
 		fl.engine.changed.Wait()
 	}
@@ -180,7 +189,13 @@ func (fl *flusher) loop(ctx context.Context) {
 
 // run returns the retired runs that must stay on disk for now.
 func (fl *flusher) run(ctx context.Context, f *flush) (kept []folder.RunID, err error) {
-	pace := func() error { runtime.Gosched(); return ctx.Err() }
+	var chore cores.Chore
+	pace := func() error {
+		runtime.Gosched()
+		chore.Pause(func() bool { return f.urgent.Load() || ctx.Err() != nil })
+		return ctx.Err()
+	}
+	_ = pace() // a tiny run never calls it
 	var made []*replacement
 	defer func() {
 		for _, r := range made {

@@ -25,6 +25,7 @@ func (e *engine) handsFor(work int) []hand {
 	const mostHands = 16
 	n := 1
 	if work > e.spreadOver {
+		cores.LargeCommit()
 		n = min(cores.Most(), mostHands)
 	}
 	if len(e.hands) < n {

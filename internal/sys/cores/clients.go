@@ -15,6 +15,7 @@ var (
 	clients      atomic.Int64
 	crowdedUntil atomic.Int64  // an uptime
 	lent         atomic.Uint64 // bytes, as of the last setPace, without a crowd's
+	lentToCommit atomic.Uint64 // likewise, beyond those
 )
 
 // Serving says how many clients the node has.

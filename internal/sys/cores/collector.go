@@ -60,7 +60,12 @@ func setPace() {
 	heap := max(live[0].Value.Uint64(), leastHeap)
 	served, spare := uint64(clients.Load()), sync.OnceValue(mapped.Room)
 	lent.Store(loan(heap, served, false, spare))
-	debug.SetGCPercent(int(100 * (runtimeRoom(heap, governed.Load()) + loan(heap, served, isCrowded(), spare)) / heap))
+	var toCommit uint64
+	if inLargeCommit() && !isCrowded() {
+		toCommit = commitLoan(served, spare)
+	}
+	debug.SetGCPercent(int(100 * (runtimeRoom(heap, governed.Load()) + loan(heap, served, isCrowded(), spare) + toCommit) / heap))
+	lentToCommit.Store(toCommit)
 }
 
 // collector starts the collections.
