@@ -131,11 +131,14 @@ func parseBatch(message []byte) (b batch, rest []byte, err error) {
 }
 
 // contents returns the body as it was before compression.
-func (b *batch) contents() ([]byte, error) {
+func (b *batch) contents() ([]byte, error) { return b.contentsIn(nil) }
+
+// contentsIn may overwrite some room.
+func (b *batch) contentsIn(room []byte) ([]byte, error) {
 	if _, err := b.contentsSize(); err != nil || !b.compressed {
 		return b.body, err
 	}
-	return s2.Decode(nil, b.body)
+	return s2.Decode(room, b.body)
 }
 
 func (b *batch) contentsSize() (int, error) {

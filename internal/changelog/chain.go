@@ -17,6 +17,7 @@ const maxTake = 512 << 10
 // names it as the one before.
 type chain struct {
 	dir     string // for the spool
+	memory  int    // likewise: the bytes of parts that it may keep off the disk
 	version uint64 // every commit up to here is ready, or has been taken
 	time    int64  // of the commit at version, in microseconds since 1970; 0 if version is a snapshot's
 	history uint64 // of the latest batch that was joined
@@ -85,12 +86,10 @@ func (c *chain) offer(b *batch) (fit, error) {
 	return joined, nil
 }
 
-func (c *chain) offerPart(b *batch) (_ fit, err error) {
+func (c *chain) offerPart(b *batch) (fit, error) {
 	if b.part == 0 && !c.spool.holds(b) {
 		c.dropSpool()
-		if c.spool, err = newSpool(c.dir, b); err != nil {
-			return afterGap, err
-		}
+		c.spool = &spool{dir: c.dir, memory: c.memory, tenure: b.tenure, after: b.after}
 	}
 	if !c.spool.holds(b) || b.part != c.spool.parts {
 		if b.more { // another tailer may yet start this commit again

@@ -95,6 +95,7 @@ func TestChainGivesAPrefixOfWholeCommitsWhateverComes(t *testing.T) {
 		coin := func() bool { return random.IntN(3) == 0 }
 		runs := [][]batch{pack(1, 1, history, coin), pack(2, 1, history, coin)}
 		c := &chain{dir: t.TempDir(), version: 1 + random.Uint64N(50)} // a snapshot's version need not be a commit's
+		c.memory = int(seed%4) * maxBody
 		history = slices.DeleteFunc(history, func(t row.Transaction) bool { return t.Version <= c.version })
 
 		var got []row.Transaction

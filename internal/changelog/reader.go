@@ -69,7 +69,7 @@ type Reader struct {
 func (l *Log) Read(epoch string, version uint64, committed time.Time, dir string) *Reader {
 	r := &Reader{
 		log: l, epoch: epoch, live: make(chan *live, maxLive), timer: time.NewTimer(0),
-		chain: chain{dir: dir, version: version},
+		chain: chain{dir: dir, memory: spoolMemory, version: version},
 	}
 	if !committed.IsZero() {
 		r.chain.time = committed.UnixMicro()

@@ -12,9 +12,16 @@ import (
 	"github.com/levada-sync/levada/internal/sys/scratch"
 )
 
-// spool keeps the parts of one large commit on disk, and gives its pieces.
+// spoolMemory bounds the bytes of the parts that a spool keeps in memory. Most large commits never need its file.
+const spoolMemory = 8 << 20
+
+// spool keeps the parts of one large commit, and gives its pieces.
 type spool struct {
-	file          *os.File
+	dir           string
+	memory        int
+	first         []batch  // the next parts to be read
+	firstSize     int      // as they are encoded
+	file          *os.File // has the later ones; nil until the first of those
 	tenure, after uint64
 	parts         uint32
 	ended         bool
@@ -23,16 +30,9 @@ type spool struct {
 
 	reading *io.SectionReader // of the file
 	unread  []byte            // of the part being read
+	room    []byte            // for that, if it is compressed
 	waiting int               // bytes of the parts' contents that have not been read
 	size    int               // of the next piece, once that has been read; otherwise 0
-}
-
-func newSpool(dir string, first *batch) (*spool, error) {
-	file, err := scratch.File(dir)
-	if err != nil {
-		return nil, fmt.Errorf("making room for a large transaction: %w", err)
-	}
-	return &spool{file: file, tenure: first.tenure, after: first.after, reading: io.NewSectionReader(file, 0, math.MaxInt64)}, nil
 }
 
 // holds reports whether b is a part of the same commit, cut by the same tailer.
@@ -45,11 +45,24 @@ func (s *spool) add(b *batch) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.file.Write(b.encoded); err != nil {
+	if s.file == nil && s.firstSize+len(b.encoded) <= s.memory {
+		s.first, s.firstSize = append(s.first, *b), s.firstSize+len(b.encoded)
+	} else if err := s.write(b); err != nil {
 		return fmt.Errorf("keeping a large transaction: %w", err)
 	}
 	s.parts, s.waiting, s.ended = s.parts+1, s.waiting+size, !b.more
 	return nil
+}
+
+func (s *spool) write(b *batch) (err error) {
+	if s.file == nil {
+		if s.file, err = scratch.File(s.dir); err != nil {
+			return err
+		}
+		s.reading = io.NewSectionReader(s.file, 0, math.MaxInt64)
+	}
+	_, err = s.file.Write(b.encoded)
+	return err
 }
 
 // hasPiece reports whether next would return without a further part, if only with an error.
@@ -87,26 +100,41 @@ func (s *spool) next() (row.Transaction, int, error) {
 	return t, len(encoded), err
 }
 
-// Read gives the joined contents of the parts, verifying each again.
+// Read gives the joined contents of the parts.
 func (s *spool) Read(p []byte) (int, error) {
 	if len(s.unread) == 0 {
-		var size [4]byte
-		if _, err := io.ReadFull(s.reading, size[:]); err != nil {
-			return 0, err
-		}
-		encoded := make([]byte, min(max(binary.BigEndian.Uint32(size[:]), headerSize), maxMessage))
-		if _, err := io.ReadFull(s.reading, encoded[copy(encoded, size[:]):]); err != nil {
-			return 0, err
-		}
-		b, _, err := parseBatch(encoded)
+		b, err := s.nextPart()
 		if err == nil {
-			s.unread, err = b.contents()
+			s.unread, err = b.contentsIn(s.room)
 		}
 		if err != nil {
 			return 0, err
+		} else if b.compressed {
+			s.room = s.unread[:cap(s.unread)]
 		}
 	}
 	n := copy(p, s.unread)
 	s.unread, s.waiting = s.unread[n:], s.waiting-n
 	return n, nil
+}
+
+// nextPart verifies a part from the file again.
+func (s *spool) nextPart() (b batch, err error) {
+	if len(s.first) > 0 {
+		b, s.first[0] = s.first[0], batch{}
+		s.first, s.firstSize = s.first[1:], s.firstSize-len(b.encoded)
+		return b, nil
+	} else if s.file == nil {
+		return b, io.EOF
+	}
+	var size [4]byte
+	if _, err := io.ReadFull(s.reading, size[:]); err != nil {
+		return b, err
+	}
+	encoded := make([]byte, min(max(binary.BigEndian.Uint32(size[:]), headerSize), maxMessage))
+	if _, err := io.ReadFull(s.reading, encoded[copy(encoded, size[:]):]); err != nil {
+		return b, err
+	}
+	b, _, err = parseBatch(encoded)
+	return b, err
 }
