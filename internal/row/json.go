@@ -3,6 +3,7 @@ package row
 import (
 	"bytes"
 	"encoding/json"
+	"unsafe"
 
 	"github.com/tidwall/gjson"
 )
@@ -63,9 +64,9 @@ func scalarJSON(scalar Cell) []byte {
 // Part is a value inside a JSON cell. The zero Part is a missing one.
 type Part struct{ value gjson.Result }
 
-// At returns the part of a JSON cell that some keys lead to, through objects alone.
+// At returns the part of a JSON cell that some keys lead to, through objects alone. It is valid for as long as the cell is.
 func (c Cell) At(path []string) Part {
-	p := Part{gjson.ParseBytes(c)}
+	p := Part{gjson.Parse(unsafe.String(unsafe.SliceData(c), len(c)))}
 	for _, wanted := range path {
 		var found Part
 		for key, field := range p.Fields {

@@ -3,6 +3,8 @@ package row
 import (
 	"encoding/binary"
 	"math"
+
+	"github.com/tidwall/gjson"
 )
 
 // Arrays and jsonb values are indexed and routed by their tokens, much as Postgres's GIN indexes do it. A token stands for
@@ -71,6 +73,12 @@ func (t *Type) EachToken(c Cell, visitStart, visitEnd func(part []byte)) {
 	var path []byte
 	var walk func(p Part, depth int)
 	walk = func(p Part, depth int) {
+		if text := p.value; text.Type == gjson.String { // most are, and this makes no garbage
+			visitStart(path)
+			end = append(append(end[:0], 0, '"'), text.Str...)
+			visitEnd(end)
+			return
+		}
 		visitAll(path, p.members(math.MaxInt))
 		length := len(path)
 		for key, field := range p.Fields {
