@@ -17,7 +17,7 @@ func (t *Task) isBulk(class Class) bool {
 // chargeBulk follows each slice.
 func (q *Queue) chargeBulk(f *Fiber) {
 	if f.wasDue && f.task.isBulk(f.class) {
-		q.bulk.Borrow(q.Now, 2*(f.cost+TaskPrice)/time.Duration(max(q.Cores, 1)))
+		q.bulk.Borrow(q.Now, 2*(max(f.cost, min(f.took, longestSlice))+TaskPrice)/time.Duration(max(q.Cores, 1)))
 	}
 }
 
