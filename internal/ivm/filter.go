@@ -1,7 +1,9 @@
 package ivm
 
 import (
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -106,12 +108,19 @@ func (n *Node) sieve() func(*store.Change) bool {
 		return nil
 	}
 	passes := func(cells row.Row) bool {
-		return cells != nil && !slices.ContainsFunc(tests, func(test *query.Cond) bool { return !test.Test(n.Query.Table, cells) })
+		f := sieveFilters.Get().(*Filter)
+		defer sieveFilters.Put(f)
+		defer f.row.Reset(nil)
+		f.row.Reset(cells)
+		f.steps.Left = math.MaxInt
+		return cells != nil && !slices.ContainsFunc(tests, func(test *query.Cond) bool { return !test.TestWith(n.Query.Table, &f.row, nil, &f.steps) })
 	}
 	return func(c *store.Change) bool {
-		return !n.ignores(c) && (passes(c.Old.Row) || passes(c.New.Row))
+		return !n.ignores(c) && (len(tests) == 0 || passes(c.New.Row) || c.Alters(n.reads) && passes(c.Old.Row))
 	}
 }
+
+var sieveFilters = sync.Pool{New: func() any { return new(Filter) }}
 
 func isConstant(c *query.Cond) bool {
 	if c.Op == query.And || c.Op == query.Or {

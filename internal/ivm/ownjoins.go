@@ -95,23 +95,38 @@ type FeedChange struct {
 	prints  []uint16 // of the join values that came or went, and of the subtotals that changed
 	gained  uint64   // like feeds, for the exports that have a new key
 	tooMany bool     // to be worth looking for
+	diffs   []subtotalDiff
 }
+
+// IsLarge reports whether taking the change in may be much work for each personal part.
+func (c *FeedChange) IsLarge() bool { return c != nil && c.tooMany }
 
 var mostPrints = threshold.New("parents that come or go", 64, 1, 2)
 
 // DiffFeeds compares two results of one shared part.
 func (p *Plan) DiffFeeds(h rows.Hasher, before, after []rows.Set) *FeedChange {
 	c := &FeedChange{after: after, tooMany: len(before) != len(after)}
-	for feed := 0; feed < len(after) && !c.tooMany; feed++ {
+	for feed := 0; feed < len(after) && len(before) == len(after); feed++ {
 		hasSubtotals := slices.ContainsFunc(p.Lists, func(n *Node) bool { return n.hasSubtotals() && n.export == feed })
-		rows.Diff(before[feed], after[feed], func(old, new rows.Row) {
-			if c.tooMany = mostPrints.ExceededBy(len(c.prints) + 1); (old.IsZero() || new.IsZero() || hasSubtotals) && !c.tooMany {
-				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, fingerprint(feed, h.Key(0, cmp.Or(old, new).KeyCells())))
+		diff := subtotalDiff{feed: feed, before: before[feed], after: after[feed]}
+		rows.Diff(diff.before, diff.after, func(old, new rows.Row) {
+			if !hasSubtotals && (c.tooMany || !old.IsZero() && !new.IsZero()) {
+				return
+			}
+			print := fingerprint(feed, h.Key(0, cmp.Or(old, new).KeyCells()))
+			if c.tooMany = c.tooMany || mostPrints.ExceededBy(len(c.prints)+1); !c.tooMany {
+				c.feeds, c.prints = c.feeds|1<<(feed%64), append(c.prints, print)
 			}
 			if old.IsZero() {
 				c.gained |= 1 << (feed % 64)
 			}
+			if hasSubtotals {
+				diff.add(subtotalChange{old, new, print})
+			}
 		})
+		if diff.sort(); hasSubtotals {
+			c.diffs = append(c.diffs, diff)
+		}
 	}
 	return c
 }

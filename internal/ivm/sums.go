@@ -1,6 +1,7 @@
 package ivm
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -73,7 +74,7 @@ func (sums) apply(s *stage, changes []*store.Change) {
 	}
 	anew := s.fresh || slices.ContainsFunc(changes, s.altersAccess)
 	if !anew {
-		rows.Diff(s.feeds[feed], subtotals, func(old, new rows.Row) { k.replaceSubtotal(t, old, new) })
+		rows.Diff(k.takeSteps(t), subtotals, func(old, new rows.Row) { k.replaceSubtotal(t, old, new) })
 	}
 	if anew || t.IsShort(s.node.Query) {
 		began := s.Work
@@ -101,17 +102,22 @@ const passedOverPerWork = 8
 
 // replaceSubtotal takes two versions of one subtotal, of which either may be zero.
 func (k *counter) replaceSubtotal(t *tally.Total, old, new rows.Row) {
-	s, either := k.stage, old
-	if old.IsZero() {
-		either = new
-	}
-	print := fingerprint(k.node.Query.Feed, s.hashOf(either))
+	print := fingerprint(k.node.Query.Feed, k.stage.hashOf(cmp.Or(old, new)))
 	if !old.IsZero() && !k.totals.admitted.mayHave(print) {
-		k.passedOver++
-		s.Spend(k.passedOver / passedOverPerWork)
-		k.passedOver %= passedOverPerWork
+		k.passOver()
 		return
 	}
+	k.takeSubtotal(t, subtotalChange{old, new, print})
+}
+
+func (k *counter) passOver() {
+	k.passedOver++
+	k.stage.Spend(k.passedOver / passedOverPerWork)
+	k.passedOver %= passedOverPerWork
+}
+
+func (k *counter) takeSubtotal(t *tally.Total, c subtotalChange) {
+	s, old, new, print, either := k.stage, c.old, c.new, c.print, cmp.Or(c.old, c.new)
 	s.Spend(1)
 	of, rest := either.Cells().Next()
 	classCell, groupKey := row.Row(rest.Cell(0)).Next()

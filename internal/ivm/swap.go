@@ -127,6 +127,43 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	return out, grown, true
 }
 
+// isOutdatedBy reports whether a change that moves no row alters this piece, and a view has it among its sent or other rows.
+func (piece *keptPiece) isOutdatedBy(c *store.Change, table *rows.Table, sent rows.Set, unsent []rows.Row) bool {
+	if piece.families != 0 && !c.Alters(piece.columns) {
+		return false
+	}
+	var room [64]byte
+	key := row.Row(c.Table.AppendKey(room[:0], c.New.Row))
+	if piece.families != 0 {
+		key = key.Append(row.Cell{byte(piece.families)})
+	}
+	return !sent.Find(c.Table.ID, key).IsZero() || table.IsAmong(unsent, c.Table.ID, key)
+}
+
+// mostUnsent bounds the rows that MayKeep passes over, which takes about as long as the Filter.
+var mostUnsent = threshold.New("rows that a view keeps unsent", 512, 2)
+
+// MayKeep is the Filter for a change that moves no row. It goes by the row's key alone, and so reads little of a wide one. The view
+// may be at any earlier tick, if its next repair has all its other changes: it then gets the latest version of each row that it gains.
+func (v *View) MayKeep(c *store.Change) bool {
+	return v.lists == nil || v.plan.mayKeep(c, v.retained.table, v.result.Rows, v.retained.rows)
+}
+
+// MayKeep is View.MayKeep, without a thaw.
+func (f *Frozen) MayKeep(plan *Plan, c *store.Change) bool {
+	if f.bundle == (rows.Bundle{}) {
+		return true
+	}
+	sets, unsent, _ := f.bundle.Contents()
+	return plan.mayKeep(c, f.bundle.Table(), sets[0], unsent)
+}
+
+func (p *Plan) mayKeep(c *store.Change, table *rows.Table, sent rows.Set, unsent []rows.Row) bool {
+	s := p.swappingOf(c.Table)
+	return s != nil && (mostUnsent.ExceededBy(len(unsent)) ||
+		slices.ContainsFunc(s.kept, func(piece keptPiece) bool { return piece.isOutdatedBy(c, table, sent, unsent) }))
+}
+
 func byKey(a, b rows.Row) int { return cmp.Compare(a.Key, b.Key) }
 
 // newVersions makes what the changes put in the place of the view's rows. They are sorted by key, and then the latest first.
@@ -139,15 +176,7 @@ func (f *Frozen) newVersions(fresh []rows.Row, table *rows.Table, plan *Plan, ch
 		work++
 		for i := 0; s != nil && i < len(s.kept); i++ {
 			piece, of, cells := &s.kept[i], c.Table, c.New.Row
-			if piece.families != 0 && !c.Alters(piece.columns) {
-				continue
-			}
-			var room [64]byte
-			key := row.Row(of.AppendKey(room[:0], cells))
-			if piece.families != 0 {
-				key = key.Append(row.Cell{byte(piece.families)})
-			}
-			if sets[0].Find(of.ID, key).IsZero() && !table.IsAmong(unsent, of.ID, key) {
+			if !piece.isOutdatedBy(c, table, sets[0], unsent) {
 				continue
 			} else if piece.families != 0 {
 				cells = of.AppendPiece(scratch.out[:0], cells, piece.families)

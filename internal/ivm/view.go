@@ -79,6 +79,7 @@ type Input struct {
 	Changes  []*store.Change // in the order of their ticks, and each once; only for Repair
 	Earlier  int             // how many of them are of earlier ticks than the snapshot (merge.go)
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
+	Steps    []*FeedChange   // optional: how those came about, in order; their sets must be retained
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
 	Pause func(work int) bool
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
@@ -68,6 +69,15 @@ func (c *Change) Alters(columns Columns) bool {
 		}
 	}
 	return false
+}
+
+// Prefetch starts to fetch the first cache lines of the change's rows.
+func (c *Change) Prefetch(mostLines int) {
+	for _, r := range [...]row.Row{c.New.Row, c.Old.Row} {
+		if len(r) > 0 {
+			mapped.Prefetch(&r[0], min(1+len(r)/mapped.CacheLine, mostLines))
+		}
+	}
 }
 
 // noteDetour comes before New is replaced by a later version of the same tick. A client may resume from a commit in between, so

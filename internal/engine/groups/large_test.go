@@ -228,6 +228,20 @@ func TestAClientThatALargeChangeBarelyReachesDoesNotWaitForThoseThatItOverwhelms
 	atMost(t, "patches before its own", n.Stats.Patches-patches, users/10)
 }
 
+// The list has the route of 50 rows whose titles the job changes, and keeps one of those. An insert comes with them.
+func TestALargeChangeThatMovesNoRowCostsAListOnlyTheRowsThatItKeeps(t *testing.T) {
+	n := newNodeOf(t, `{"task": {"read": true}}`, []*row.Table{storetest.IntTable("task", 1, []string{"id", "project", "title"})})
+	task := func(title int) func(int) []int { return func(i int) []int { return []int{i, 1 + i%60, title} } }
+	n.insert("task", 3000, task(0))
+	d := n.connect(1)
+	answer := d.openAsSent(`{"from": "task", "where": {"or": [["project", "<", {"param": "p"}], ["id", "<", 0]]}, "order": [["project", "desc"]], "limit": 1}`, 2)
+	n.wait(0)
+	before := n.stats.RepairWork
+	n.commit(append(n.ops(row.Update, "task", 3000, task(7)), n.op(row.Insert, "task", 3000, 1, 0))...)
+	atMost(t, "work of the repair", n.stats.RepairWork-before, 10)
+	n.expect("the answer", answer(), `[{"id":0,"project":1,"title":7}]`)
+}
+
 // Each of the commit's rows has the route of every view, and is turned away by all their tests.
 func TestACommitOfFewRowsThatReachManyViewsIsNotMatchedWhileAllWait(t *testing.T) {
 	const users, tasks = 1000, 500

@@ -98,6 +98,21 @@ func TestASubtotalsChangeReachesOnlyThoseWhoMayReadIt(t *testing.T) {
 	n.expect("the answers after that", both(), `[{"count":51}][{"count":61}]`)
 }
 
+// Each of 400 users may read 5 of the 2,000 subtotals that one commit changes.
+func TestTheSubtotalsThatACommitChangesAreFoundOnceForAllUsers(t *testing.T) {
+	const people, each = 400, 5
+	n := firm(t, byParent, 0, 0)
+	n.insert("project", people*each, func(i int) []int { return []int{10 + i, 1, 0} })
+	n.insert("member", people*each, func(i int) []int { return []int{10 + i, i / each} })
+	task := func(first int) func(int) []int { return func(i int) []int { return []int{first + i, 1, 10 + i, 0, 2} } }
+	n.insert("task", people*each, task(0))
+	answers := n.allOpen(people, countTasks)
+	before := n.stats.RepairWork
+	n.insert("task", people*each, task(people*each))
+	n.expect("an answer", answers[7](), `[{"count":10}]`)
+	atMost(t, "work of the repairs", n.stats.RepairWork-before, 10*people*each)
+}
+
 func TestUsersCountForThemselvesOnceSubtotalsAreTooMany(t *testing.T) {
 	n := firm(t, `{"or": [`+byParent+`, `+isOwner+`]}`, 2, 100)
 	answers := n.allOpen(2, countTasks)

@@ -3,6 +3,7 @@ package views
 import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
@@ -60,6 +61,14 @@ func (b *body) cool(before body, at *tick, swaps bool) (places int) {
 		b.frozen.Mark = uint32(at.number) + uint32(busyTicks.Value())
 	}
 	return places
+}
+
+// mayKeep is ivm.View.MayKeep.
+func (b *body) mayKeep(plan *ivm.Plan, c *store.Change) bool {
+	if b.running != nil {
+		return b.running.MayKeep(c)
+	}
+	return b.frozen.MayKeep(plan, c)
 }
 
 // skipTo is ivm.View.SkipTo.

@@ -101,7 +101,7 @@ func areBulkWork(hits []hit, w way) bool {
 		case h.tick.end != hits[0].tick.end:
 			return !ordinary
 		case h.tick.isBacklog:
-		case bulkHits.ExceededBy(i + 2), h.change == allChanges && w != polled,
+		case bulkHits.ExceededBy(i + 2), h.change == allChanges && w != polled, h.feeds != nil && h.feeds.change.IsLarge(),
 			h.change == listedChanges && (!h.ordinary || bulkHits.ExceededBy(len(*h.list)+1)):
 			return true
 		}
@@ -129,6 +129,8 @@ func (v *View) sizeOfRepair() sched.Size {
 			changes += len(*h.list)
 		} else if h.change == allChanges {
 			changes += v.mostChanges() / 2
+		} else if h.feeds != nil && h.feeds.change.IsLarge() {
+			changes += large
 		}
 	}
 	changes /= len(v.subscribers())

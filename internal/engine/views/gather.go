@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
+	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/mapped"
 )
 
 // gathering has, by their IDs, the changes of one large tick that reach each view. There can be a million such pairs. So
@@ -81,23 +84,49 @@ func (s *step) unpackLists() {
 	if !slices.ContainsFunc(s.hits, func(h hit) bool { return h.change == listedChanges }) {
 		return
 	}
-	v, plan := s.view, s.view.plan.build()
+	plan := s.view.plan.build()
 	for _, h := range s.hits {
 		if h.change != listedChanges {
 			continue
 		}
 		slices.Sort(*h.list)
-		for _, change := range slices.Compact(*h.list) {
-			c := &h.tick.Changes[change]
-			swaps := v.body.running == nil && !plan.MovesRows(c) // which is quicker than the filter
+		list := slices.Compact(*h.list)
+		for i, change := range list {
+			fetchAhead(plan, h.tick.Changes, list[i:])
 			if !s.fiber.Spend(matchPrice) {
 				s.hits = nil
 				return
-			} else if swaps || v.plan.registry.config.Unfiltered || s.filter.MayConcern(plan, v.Key().ArgsRow(), nil, c) {
+			} else if s.mayConcern(plan, &h.tick.Changes[change]) {
 				s.hits = append(s.hits, hit{tick: h.tick, change: change})
 			}
 		}
 	}
 	s.hits = slices.DeleteFunc(s.hits, func(h hit) bool { return h.change == listedChanges })
 	s.hits = sortHits(s.hits) // the view may also have found some of those changes as it registered
+}
+
+func (s *step) mayConcern(plan *ivm.Plan, c *store.Change) bool {
+	switch v := s.view; {
+	case v.plan.registry.config.Unfiltered:
+		return true
+	case plan.MovesRows(c):
+		return s.filter.MayConcern(plan, v.Key().ArgsRow(), nil, c)
+	}
+	return s.view.body.mayKeep(plan, c)
+}
+
+// fetchAhead starts to fetch what the later changes of a list will need. A large tick's rows are in no cache, and to find a cell
+// is a chain of misses.
+func fetchAhead(plan *ivm.Plan, changes []store.Change, list []int32) {
+	const ahead, mostLines = 3, 16
+	if len(list) > 2*ahead {
+		mapped.Prefetch(&changes[list[2*ahead]], 2)
+	}
+	if len(list) <= ahead {
+		return
+	} else if c := &changes[list[ahead]]; plan.MovesRows(c) {
+		c.Prefetch(mostLines)
+	} else {
+		c.Prefetch(1)
+	}
 }

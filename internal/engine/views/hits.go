@@ -6,17 +6,16 @@ import (
 	"sort"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
-	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // hit is something in a tick that a view has to take in.
 type hit struct {
 	tick     *tick
-	change   int32       // the place of a change in the tick, or one of the values below
-	ordinary bool        // it stands for several changes, and an ordinary commit is known to be among those
-	feeds    *ivm.Result // with newFeeds
-	list     *[]int32    // with listedChanges
+	change   int32    // the place of a change in the tick, or one of the values below
+	ordinary bool     // it stands for several changes, and an ordinary commit is known to be among those
+	feeds    *feeding // with newFeeds
+	list     *[]int32 // with listedChanges
 }
 
 const (

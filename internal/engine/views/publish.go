@@ -1,6 +1,7 @@
 package views
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (s *step) publish() {
 		news = OwnNews
 	}
 	if !first {
-		v.tellRowsChanged(v.id, news, at.arrived)
+		v.tellRowsChanged(v.id, news, cmp.Or(s.from, at).arrived)
 	}
 	if first || factChanged {
 		v.tellStateChanged()
@@ -54,12 +55,12 @@ func feedDependents(v *View, at *tick, change *ivm.FeedChange, class sched.Class
 	if len(v.extra().dependents) == 0 {
 		return
 	}
-	feeds, woken := at.keepFeeds(&v.newest.Result), 0
+	feeds, woken := at.keepFeeds(&v.newest.Result, change), 0
 	for _, d := range v.extras.dependents {
 		switch {
 		case change != nil && d.state == current && d.horizon() >= at.number && d.warmth != freezing && d.body.skipTo(d.plan.build(), change):
 		case d.isHydrated() || d.task.Begun():
-			d.hitAndSchedule(hit{tick: at, change: newFeeds, feeds: feeds}, max(class, classOf(woken)))
+			d.hitAndSchedule(hit{tick: at, change: newFeeds, feeds: feeds, ordinary: change.IsLarge() && class != sched.Bulk}, max(class, classOf(woken)))
 			woken++
 		}
 	}
@@ -72,7 +73,7 @@ func feedAfter(v *View, at *tick) {
 	for _, later := range append(slices.Clip(base.older()), pastResult{result: base.newest}) {
 		if later.from > at.number {
 			t := v.plan.registry.ticks.at(later.from)
-			v.addHit(hit{tick: t, change: newFeeds, feeds: t.keepFeeds(&later.Result)})
+			v.addHit(hit{tick: t, change: newFeeds, feeds: t.keepFeeds(&later.Result, nil)})
 		}
 	}
 }

@@ -46,9 +46,11 @@ func (s *step) takeHits() {
 		}
 	}
 	s.hits = v.take(s.hits, stop)
-	for i := len(s.hits) - 1; v.base != nil && i >= 0 && s.in.Feeds == nil; i-- {
-		if s.hits[i].change == newFeeds {
-			s.in.Feeds = s.hits[i].feeds.Exports
+	for i := 0; v.base != nil && i < len(s.hits); i++ {
+		if feeds := s.hits[i].feeds; feeds != nil {
+			if s.in.Feeds = feeds.exports; feeds.change != nil {
+				s.in.Steps = append(s.in.Steps, feeds.change)
+			}
 		}
 	}
 	s.tick, s.most, s.turnedAway = s.hits[len(s.hits)-1].tick.end, v.mostChanges(), int(v.turnedAway)*hitLot/2

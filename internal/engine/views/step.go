@@ -101,8 +101,9 @@ func (r *Registry) newStep() *step {
 func (s *step) recycle(r *Registry) {
 	const mostSpare, largest = 256, 1024
 	clear(s.in.Changes)
+	clear(s.in.Steps)
 	clear(s.hits)
-	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
+	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0], Steps: s.in.Steps[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
 	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.hits)) <= largest {
 		r.steps = append(r.steps, s)
 	}

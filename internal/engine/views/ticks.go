@@ -49,10 +49,16 @@ type tick struct {
 	pins      int           // views for which this is the first tick that they have yet to finish
 }
 
+// feeding is the exports of a shared part from some tick on, and how they differ from those before, if that is known.
+type feeding struct {
+	exports []rows.Set
+	change  *ivm.FeedChange
+}
+
 // keepFeeds returns the exports of a result, which are valid for as long as the tick is kept.
-func (t *tick) keepFeeds(of *ivm.Result) *ivm.Result {
+func (t *tick) keepFeeds(of *ivm.Result, change *ivm.FeedChange) *feeding {
 	t.feeds.Retain(of.Exports...)
-	return &ivm.Result{Exports: of.Exports}
+	return &feeding{of.Exports, change}
 }
 
 // retain reports false if the tick has been released.

@@ -105,6 +105,7 @@ var spareKeyed = sync.Pool{New: func() any { return new(keyedRows) }}
 
 // appendKeys computes keys. If isRegistered is nil, no children are read.
 func (b *Batch) appendKeys(keys []changeKey, of selection, isRegistered func(Key) bool) []changeKey {
+	const ahead, mostLines = 2, 24
 	k := keyer{batch: b, keyed: spareKeyed.Get().(*keyedRows), isRegistered: isRegistered}
 	var table *row.Table
 	var templates []*templateUse
@@ -114,6 +115,9 @@ func (b *Batch) appendKeys(keys []changeKey, of selection, isRegistered func(Key
 			if table, templates = c.Table, of.templates[c.Table]; !of.has(b, i) {
 				templates = nil
 			}
+		}
+		if of.apart != nil && len(templates) > 0 && i+ahead < of.to {
+			b.Changes[i+ahead].Prefetch(mostLines)
 		}
 		for place, t := range templates {
 			if of.apart != nil && t.sieves(c) { // these keys are not kept, so no later plan can miss them
