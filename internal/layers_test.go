@@ -20,7 +20,7 @@ var layers = strings.Fields(`
 	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover
 	internal/engine/rooms internal/engine/waits internal/session/resume
 	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress
-	internal/session/presence
+	internal/session/presence internal/engine/circles internal/session/place
 	internal/session/record internal/write internal/session/auth internal/session/admit internal/session/gateway internal/engine
 	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)
 

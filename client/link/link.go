@@ -247,6 +247,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 			l.spare.suspectAt = time.Time{}
 		}
 	case *protocol.Place:
+		l.nodes.place.sent = !l.Placed() && l.present.phase == Handshaking
 		l.nodes.place.take(*m)
 	case *protocol.Move:
 		l.move(now, m.Try)
@@ -276,6 +277,8 @@ func (l *Link) refused(now time.Time, e *protocol.Error) {
 	nodeIsFine := e.Action != protocol.Retry && !e.TokenMayPass() ||
 		e.Code == protocol.Slow || e.Code == protocol.WriteGap || e.Code == protocol.TokenExpired
 	switch {
+	case l.nodes.place.sent:
+		l.goHome(now, e)
 	case nodeIsFine:
 		l.hangUp(now, e, l.present.at, after)
 	case l.spare.phase != Waiting:
@@ -309,7 +312,7 @@ func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration
 			l.strayUntil = now.Add(strayFor)
 		}
 	}
-	l.outage = l.outage || l.present.phase != Live
+	l.outage, l.nodes.place.sent = l.outage || l.present.phase != Live, false
 	backoff := time.Duration(min(float64(firstBackoff)*math.Exp2(l.failures), float64(maxBackoff)))
 	if l.present.phase == Dialing && reason != ErrSilent {
 		l.failures += refusedDial

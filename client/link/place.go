@@ -3,6 +3,7 @@ package link
 import (
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -11,6 +12,7 @@ import (
 type place struct {
 	protocol.Place
 	told bool
+	sent bool    // its first place has come before a welcome, so the node is about to send it there
 	left [2]bool // the client has left Home, or Second, since it was last live
 }
 
@@ -44,6 +46,13 @@ func (n *nodes) leave(present int) {
 		n.place.left[i] = n.place.left[i] || Named(n.addrs, name) == present
 	}
 	n.place.Piece = backwards(n.place.Piece)
+}
+
+// goHome follows a node that sends a new client to its place. Nothing has failed, so the client dials at once.
+func (l *Link) goHome(now time.Time, e *protocol.Error) {
+	failures, outage := l.failures, l.outage
+	l.hangUp(now, e, l.nodes.suggested(l.present.at, e.Try, 1), 0)
+	l.failures, l.outage, l.present.deadline = failures, outage, now
 }
 
 // Fallback returns the node to go to if the present one is lost. With only one address, it is that.

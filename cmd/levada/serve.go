@@ -155,6 +155,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	// journal/0122-telling-clients-where-to-go.md and journal/0341-steering-arrivals.md.
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.BoolVar(&options.NoPlacement, "no-placement", false, "do not gather the clients that share rows on the same nodes")
+	flags.IntVar(&options.PlaceFrom, "place-from", 200, "how many `users` a node must have, on average, before they are gathered")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
 		"the `address` at which other nodes fetch checkpoints (default: in a cluster, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/levada-sync/levada/internal/engine/circles"
 	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/follow"
 	"github.com/levada-sync/levada/internal/row"
@@ -26,6 +27,7 @@ type Engine struct {
 	config   Config
 	indexes  *indexes
 	instance atomic.Pointer[instance]
+	circles  atomic.Pointer[circles.Finder] // of the latest schema that was asked
 
 	epochEnded atomic.Pointer[time.Time] // nil unless that is why the last instance ended
 }

@@ -154,6 +154,7 @@ func (b *balancer) look(now time.Time, round bool) {
 		b.gateway.Steer(plan.Steer)
 		b.gateway.Shed(plan.Shed)
 	}
+	b.updatePlaces(now, round)
 	overflow := 0
 	if mine.HasCopy && !b.options.NoBalance { // without a copy it has a line on purpose
 		overflow = b.peers.Overflow(past, now)

@@ -32,6 +32,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
+	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/sys/cores"
@@ -78,6 +79,7 @@ type Options struct {
 	AnyQuery bool // serve queries that are not declared
 
 	WriteConnections int
+	PlaceFrom        int           // as place.Config.LeastUsers
 	CopyMiB          int64         // how much of the copy may be in memory; zero for what the machine has to spare
 	Hold, Beat       time.Duration // zero for the defaults
 
@@ -100,6 +102,7 @@ type Node struct {
 	outageUntil atomic.Pointer[time.Time] // how long inOutage holds without another report; nil if it does not
 	copyAwaited atomic.Bool               // more clients wait at nodes without a copy than this one serves
 	closers     []func()
+	placer      *place.Placer // nil if it places no clients
 	lag         *admin.Lag
 	messages    admin.Messages
 	health      *health
@@ -293,6 +296,8 @@ func (n *Node) openGateway() error {
 		Load:    n.load,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
+	secret := func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret }
+	n.placer = n.newPlacer(secret)
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Keeper.Admit, AdmitEvery: n.writer.Keeper.AdmitEvery(),
 		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts, Rooms: n.rooms, IssueTime: n.writer.IssueTime,
@@ -309,8 +314,8 @@ func (n *Node) openGateway() error {
 		History: n.follower.History, Expiry: n.writer.Expiry,
 		ConfirmEpoch:   func(ctx context.Context, id string) (uint64, error) { return epochs.Confirm(ctx, n.db, id) },
 		ConfirmPrimary: func(ctx context.Context, id string) (uint64, error) { return epochs.ConfirmPrimary(ctx, n.db, id) },
-		Secret:         func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret },
-		Writes:         func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
+		Secret:         secret, Placer: n.placer,
+		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
 	return nil
 }

@@ -118,6 +118,7 @@ func (n *Node) follow(ctx context.Context, feed *workerGroup) error {
 	}
 	if o.Log != "" {
 		feed.start(n.balance)
+		feed.start(n.place)
 	}
 	feed.start(n.watchHealth)
 	feed.start(n.watchLogin)

@@ -64,6 +64,7 @@ var metrics = []metric{
 		"Clients that kept their replica, by how the node learned what that holds."),
 	one("clients_steered_total", "clients_steered", "Arrivals that were sent on to a node with less than its share."),
 	one("clients_sent_on_total", "clients_sent_on", "Waiting clients that were sent on to a node that could serve them sooner."),
+	one("clients_sent_home_total", "clients_sent_home", "New clients that were sent to a node with others who share their rows."),
 	by("sockets_closed_total", "code", "closed_", socketCodes(), "Sockets that the node closed, by the error's code."),
 	by("unusable_claims_total", "reason", "claims_", "missing mistyped",
 		"Tokens that lack a claim which the rules read, or have it in another type. It grants them nothing."),

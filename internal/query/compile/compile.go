@@ -26,6 +26,7 @@ type Request struct {
 type template struct {
 	*query.Template
 	compiler *Compiler
+	gather   *int // see Circles
 }
 
 func (r Request) parsed() bool { return r.template != nil && r.template.compiler != nil }
@@ -81,7 +82,7 @@ func (c *Compiler) Request(text []byte, params query.Values) (Request, error) {
 		if err != nil {
 			return unparsed(text, params, err)
 		}
-		t = &template{parsed, c}
+		t = &template{Template: parsed, compiler: c}
 		c.templates.put(text, t, len(text), cacheBytes)
 	}
 	cells, used := make(row.Row, 0, 128), 0 // a param is read again at each use
@@ -134,6 +135,9 @@ func (c *compilation) run(t *template) (*outcome, error) {
 	s := c.secure(q)
 	if err := c.CheckValues(s.query); err != nil {
 		return nil, err
+	}
+	if t.gather != nil {
+		return c.gathered(s.query, *t.gather), nil
 	}
 	if len(s.gates) > 0 && traced.Is(traced.Empty{}, c.Read(anyFacts{})) {
 		return c.gates(s), nil

@@ -122,3 +122,6 @@ func (x *ruleTexts) readAlike(other *ruleTexts, table string) bool {
 	b, _ := json.Marshal(other.forReading(table))
 	return bytes.Equal(a, b)
 }
+
+// ReadRule returns the rule for reading a table, or nil.
+func (b *Book) ReadRule(t *row.Table) *query.Rule { return b.on(t).read[t.ID] }

@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
@@ -29,6 +30,7 @@ type Config struct {
 	Grace    time.Duration           // the engine's
 	TLS      *tls.Config             // optional
 	Rooms    *presence.Rooms         // without them, no presence is offered
+	Placer   *place.Placer           // without one, no client is told a place
 	Limits   Limits
 	Log      *slog.Logger
 

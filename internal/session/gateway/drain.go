@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -100,8 +101,11 @@ func (s *Server) evacuate(ctx context.Context, span time.Duration) {
 // evacuation, such a client is asked as it joins.
 func (s *Server) askToMove(c *session) {
 	if c.joined.Load() {
-		c.askedAt.Store(int64(uptime()))
-		c.socket.Send(&protocol.Move{Try: s.redirect(errDraining).Try})
+		first := "" // a client that is asked again has failed to reach its fallback
+		if c.askedAt.Swap(int64(uptime())) == 0 {
+			first = c.seat.Fallback()
+		}
+		c.socket.Send(&protocol.Move{Try: cmp.Or(first, s.redirect(errDraining).Try)})
 		s.counters.movesAsked.Add(1)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/patch"
 	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -27,6 +28,7 @@ type arrival struct {
 	announced    string        // the id of the welcome's schema
 	verification *verification // nil unless the client has given a brief content
 	group        Group         // once it has joined
+	seat         *place.Seat   // likewise, if it takes a place
 	visit        bool          // see isVisit
 }
 
@@ -44,6 +46,11 @@ func (c *arrival) run(h *handshake) (early []message, err error) {
 	}
 	if err := c.server.steer(hello); err != nil {
 		return nil, err
+	}
+	if !preparing {
+		if err := c.sendHome(hello); err != nil {
+			return nil, err
+		}
 	}
 	defer func() {
 		if c.prepared != nil && c.group == nil {
@@ -63,6 +70,9 @@ func (c *arrival) run(h *handshake) (early []message, err error) {
 		return nil, errGone
 	}
 	r, err := c.load(hello)
+	if err == nil {
+		c.seat = c.takeSeat(hello)
+	}
 	return r.early, err
 }
 
@@ -127,11 +137,11 @@ func (c *arrival) load(hello *protocol.Hello) (r resumption, err error) {
 
 // enter takes a place among those who wait.
 func (c *arrival) enter() error {
-	place, refusal := c.server.admission.Enter(c.socket.ctx.Done())
+	turn, refusal := c.server.admission.Enter(c.socket.ctx.Done())
 	if refusal != nil {
 		return c.server.redirect(refusal)
 	}
-	c.place = place
+	c.place = turn
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -28,6 +29,7 @@ type session struct {
 	group        Group
 	joined       atomic.Bool // from then on any goroutine may read group
 	signedOut    bool        // a copy, which any goroutine may read from then on too
+	seat         *place.Seat // likewise; may be nil
 	writes       WriteQueue
 	visitor      *presence.Visitor
 	verification *verification // as in the arrival
@@ -56,6 +58,7 @@ func (c *session) arrive(serial uint64, hello protocol.EarlyHello) error {
 		return err
 	}
 	c.group, c.verification, c.signedOut = a.group, a.verification, c.credentials.who.SignedOut
+	c.seat = a.seat
 	if c.joined.Store(true); c.server.evacuations.Load() > 0 {
 		c.server.askToMove(c)
 	}
@@ -256,7 +259,7 @@ func (c *session) end(cause error) {
 	if c.visitor != nil {
 		c.visitor.Close()
 	}
-	if c.group != nil {
+	if c.seat.Leave(); c.group != nil {
 		c.group.Leave()
 	}
 	if c.socket.courier != nil {

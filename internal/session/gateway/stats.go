@@ -9,7 +9,7 @@ type counters struct {
 	receivedMessages, receivedBytes            atomic.Int64
 	withheld                                   atomic.Int64
 	beats, movesAsked, prepared, sparesRefused atomic.Int64
-	steered, sentOn, earlyHellos               atomic.Int64
+	steered, sentOn, sentHome, earlyHellos     atomic.Int64
 	handshakesSkipped                          atomic.Int64
 	resets, fromRecord, fromHello, fromAsking  atomic.Int64 // how the node learned what each arrival has
 }
@@ -29,6 +29,7 @@ func (s *Server) Stats() map[string]int64 {
 		"handshakes_skipped":      c.handshakesSkipped.Load(),
 		"clients_loading":         int64(arrivals.Loading),
 		"clients_steered":         c.steered.Load(),
+		"clients_sent_home":       c.sentHome.Load(),
 		"clients_sent_on":         c.sentOn.Load(),
 		"large_message_bytes":     s.unauthenticatedBytes.used.Load() + s.clientBytes.used.Load(),
 		"received_messages":       c.receivedMessages.Load(),

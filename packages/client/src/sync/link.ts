@@ -389,6 +389,13 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       directed = handedOver = dialFailed = outage = mistaken = false;
     },
 
+    /** A node sends a new client to its place. Nothing has failed, so the client dials at once. */
+    goHome(host: string | undefined): void {
+      link.stop();
+      link.at = suggested(host) ?? after(1);
+      listener.ended(undefined);
+    },
+
     /** Starts a hand-over, unless one is under way. If it fails, the client stays until it is asked again. */
     move(host: string | undefined): void {
       if (link.live && !spare) dialSpare(host);

@@ -119,6 +119,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let offered = { token: "", latest: "", answered: false };
   let offline = start.offline;
   let stopped = false;
+  /** Its first place has come before a welcome, so the node is about to send it there. */
+  let sentHome = false;
   let replacedAt = -Infinity;
   let problem: Problem | undefined;
   /** How often a token was refused since the client was last live. */
@@ -219,6 +221,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   function ended(reason: Problem | undefined): void {
+    sentHome = false;
     welcome = beat = undefined;
     // An app may be asking its user to sign in, and a node that is out of reach or busy says nothing about that.
     if (problem?.code !== "unauthorized" || stopped || offline || reason?.code === "unauthorized") problem = reason;
@@ -284,6 +287,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         beat = { behindMs: message.behind_ms, at: performance.now() };
         return message.idle ? link.markIdle() : undefined;
       case "place":
+        sentHome = !welcome && !link.place.placed;
         return link.place.take(message);
       case "move":
         return link.move(message.try);
@@ -315,6 +319,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     const { code, message, action, retry_ms, try: suggested, lost_from } = received;
     const error = { code, message };
     if (welcome && earlyWrites) earlyWrites = "refused";
+    if (sentHome) return link.goHome(suggested);
     let elsewhere = false;
     const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
     if (code === "replaced" && (!recent(replacedAt) || recent(link.strayAt))) {
