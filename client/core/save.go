@@ -39,6 +39,7 @@ type saved struct {
 	Line    string         `json:"line,omitempty"`
 	User    string         `json:"user,omitempty"`
 	Untold  []untold       `json:"untold,omitempty"`
+	Place   protocol.Place `json:"place,omitzero"`
 	Check   uint32         `json:"check,omitempty"` // zero in the state of an older client
 }
 
@@ -81,7 +82,7 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.synced.schema.id, Schema: c.synced.schema.text,
 		Claims: c.synced.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
-		Kept: c.writes.kept.writes, Line: c.writes.line, Former: c.writes.former,
+		Kept: c.writes.kept.writes, Line: c.writes.line, Former: c.writes.former, Place: c.driver.link.Place(),
 	}
 	s.Check = s.checksum()
 	for _, o := range outcomes {
@@ -141,6 +142,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	for _, u := range s.Untold {
 		c.driver.out.Settled = append(c.driver.out.Settled, u.outcome())
 	}
+	c.driver.link.StartIn(s.Place)
 	c.client, c.position, c.synced.claims, c.synced.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)

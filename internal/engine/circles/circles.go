@@ -66,34 +66,44 @@ func (f *Finder) Find(claims query.Values, snapshot store.Snapshot, env ivm.Env)
 			}
 		}
 	}
-	for _, use := range f.claims {
-		add(use.Name, use.Type, slices.Collect(use.Of(claims)))
-	}
 	reader, user := snapshot.Reader(), f.Compiler.For(claims)
 	defer reader.Close() // which reports any damage to the copy
 	store.ReadFor(reader, pager.Query, nil)
 	defer env.Rows.Begin().End()
 	env.Advisor, env.Tuning.Gathered = nil, mostOfKind
+	if f.Compiler.HasSessionRule(claims) {
+		gate, err := user.SessionGate()
+		if fact, ok := f.run(gate.Form, reader, &env); err != nil || !ok || fact != gate.Want {
+			return nil
+		}
+	}
+	for _, use := range f.claims {
+		add(use.Name, use.Type, slices.Collect(use.Of(claims)))
+	}
 	for _, m := range f.memberships {
 		if !slices.ContainsFunc(reader.Indexes(m.Table), func(x *row.Index) bool { return x.Order[0].Column == m.User }) {
 			continue
 		}
 		if views, err := user.Views(m.request, nil); err == nil && len(views.Own) > 0 {
-			add(m.kind, m.Table.Type(m.Circle), f.gather(views.Own[0], reader, &env))
+			if fact, ok := f.run(&views.Own[0], reader, &env); ok && fact != compile.Something {
+				add(m.kind, m.Table.Type(m.Circle), slices.Collect(row.Row(fact).All()))
+			}
 		}
 	}
 	return found
 }
 
-func (f *Finder) gather(form compile.Form, reader store.Reader, env *ivm.Env) []row.Cell {
+// run returns the fact of a gate, which is Nothing for nil.
+func (f *Finder) run(form *compile.Form, reader store.Reader, env *ivm.Env) (_ compile.Fact, ok bool) {
+	if form == nil {
+		return compile.Nothing, true
+	}
 	plan, ok := f.plans.Load(form.Key.Shape)
 	if !ok {
-		plan, _ = f.plans.LoadOrStore(form.Key.Shape, ivm.NewPlan(form))
+		plan, _ = f.plans.LoadOrStore(form.Key.Shape, ivm.NewPlan(*form))
 	}
 	view := plan.(*ivm.Plan).Open(form.Key.ArgsRow())
 	defer view.Close()
-	if out := view.Hydrate(env, ivm.Input{Snapshot: reader}); out.Err == nil && out.Fact != compile.Something {
-		return slices.Collect(row.Row(out.Fact).All())
-	}
-	return nil
+	out := view.Hydrate(env, ivm.Input{Snapshot: reader})
+	return out.Fact, out.Err == nil
 }

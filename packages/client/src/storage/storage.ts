@@ -65,6 +65,8 @@ export interface GroupState {
   bases?: readonly (readonly [last: number, basis: string])[];
   /** The types that the stored schema had when writes without any were found, which an earlier release had queued. */
   formerTypes?: TableTypes | undefined;
+  /** The last that a node has told, if it had a piece. */
+  place?: Place | undefined;
 }
 
 /** A write's `basis` in the protocol. */

@@ -21,6 +21,11 @@ export function newPlace(urls: readonly string[], told?: Place) {
       return !!told;
     },
 
+    /** What the next run should start from. */
+    get toKeep(): Place | undefined {
+      return piece ? { piece, home: told!.home, second: told!.second } : undefined;
+    },
+
     take(place: Place): void {
       told = place;
       if (place.piece !== backwards(piece)) piece = place.piece ?? "";

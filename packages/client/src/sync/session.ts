@@ -288,7 +288,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         return message.idle ? link.markIdle() : undefined;
       case "place":
         sentHome = !welcome && !link.place.placed;
-        return link.place.take(message);
+        link.place.take(message);
+        state.place = link.place.toKeep;
+        return touch();
       case "move":
         return link.move(message.try);
       case "error":
