@@ -1,7 +1,7 @@
 package link
 
 import (
-	"net/url"
+	"regexp"
 	"slices"
 	"time"
 
@@ -16,9 +16,14 @@ type place struct {
 	left [2]bool // the client has left Home, or Second, since it was last live
 }
 
+// A piece goes into every URL, so one that storage has damaged must not.
+var soundPiece = regexp.MustCompile(`^[\w-]{1,32}$`)
+
 // take keeps a piece that leads to the present node, which may be the told one backwards.
 func (p *place) take(m protocol.Place) {
-	if m.Piece == backwards(p.Piece) {
+	if !soundPiece.MatchString(m.Piece) {
+		m.Piece = ""
+	} else if m.Piece == backwards(p.Piece) {
 		m.Piece = p.Piece
 	}
 	p.Place, p.told = m, true
@@ -69,7 +74,7 @@ func (l *Link) Query(spare bool) string {
 	} else if spare {
 		query += "&"
 	}
-	return query + protocol.PieceQuery + "=" + url.QueryEscape(piece)
+	return query + protocol.PieceQuery + "=" + piece
 }
 
 // Placed reports whether the client has been told its place, so that no node should send it there.

@@ -84,7 +84,7 @@ type Options struct {
 	Hold, Beat       time.Duration // zero for the defaults
 
 	NoTailer, NoBalance       bool
-	NoPlacement               bool
+	NoPlacement, PlaceByURL   bool
 	NoCompression             bool
 	PeerListen, PeerAdvertise string
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -18,7 +19,10 @@ func (n *Node) newPlacer(secret func() []byte) *place.Placer {
 	if n.options.NoPlacement || n.options.NoBalance || !n.log.Shared() {
 		return nil
 	}
-	return place.New(place.Config{Circles: n.engine.Circles, Secret: secret, LeastUsers: n.options.PlaceFrom})
+	return place.New(place.Config{
+		Circles: n.engine.Circles, Secret: secret, LeastUsers: n.options.PlaceFrom, ByURL: n.options.PlaceByURL,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
 }
 
 // place hears the sizes of other nodes' circles, and tells clients their places. A crowd goes first.

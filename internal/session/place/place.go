@@ -34,6 +34,9 @@ type Config struct {
 	// LeastUsers is how many a node must have, on average, before any is placed. Below that, cores are to spare, and a second
 	// dial would only cost the user time.
 	LeastUsers int
+	// ByURL says that clients come through a load balancer which chooses the node by the piece in their URL.
+	ByURL  bool
+	Random *rand.Rand // is used under the lock
 }
 
 // Placer places the clients of one node.
@@ -83,9 +86,9 @@ func (p *Placer) Hear(node string, text []byte, now time.Time) {
 }
 
 // Steer returns the place to which a client that has had none should go, or nil if it may as well stay.
-func (p *Placer) Steer(user string, claims query.Values) *protocol.Place {
+func (p *Placer) Steer(user string, claims query.Values, knowsNodes bool) *protocol.Place {
 	p.mu.Lock()
-	placing := p.placing()
+	placing := p.placing() && (knowsNodes || p.cfg.ByURL)
 	p.mu.Unlock()
 	if !placing {
 		return nil
@@ -96,19 +99,21 @@ func (p *Placer) Steer(user string, claims query.Values) *protocol.Place {
 	piece := p.pieceOf(user, circles, p.sizes.pieceSize())
 	if piece == 0 {
 		return nil
+	} else if !knowsNodes {
+		return &protocol.Place{Piece: p.name(piece, p.cfg.Random.Uint64())}
 	}
 	here := &p.cluster[0]
 	home, second := p.cluster.pair(piece)
 	if home == nil || home.Appetite+second.Appetite == 0 {
 		return nil
 	}
-	if rand.Float64()*(home.Appetite+second.Appetite) >= home.Appetite {
+	if p.cfg.Random.Float64()*(home.Appetite+second.Appetite) >= home.Appetite {
 		home, second = second, home
 	}
 	if home == here || second == here && here.Appetite > 0 {
 		return nil
 	}
-	return &protocol.Place{Piece: p.name(piece), Home: home.Host, Second: second.Host}
+	return &protocol.Place{Piece: p.name(piece, p.cfg.Random.Uint64()), Home: home.Host, Second: second.Host}
 }
 
 // placing is false with two nodes, which both have every piece.
@@ -138,11 +143,16 @@ func (p *Placer) circlesOf(claims query.Values) (hashed []circle) {
 }
 
 // name returns the text that a client has of a piece, which does not show whether that is a part of its circle or all of it.
-func (p *Placer) name(piece piece) string {
+// By their lots, half of its clients get it backwards, which a load balancer takes for another.
+func (p *Placer) name(piece piece, lot uint64) string {
 	if piece == 0 {
 		return ""
 	}
 	mac := hmac.New(sha256.New, p.cfg.Secret())
 	mac.Write(binary.BigEndian.AppendUint64([]byte("piece "), uint64(piece)))
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:6])
+	text := base64.RawURLEncoding.AppendEncode(nil, mac.Sum(nil)[:6])
+	if lot%2 == 1 {
+		slices.Reverse(text)
+	}
+	return string(text)
 }

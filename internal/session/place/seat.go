@@ -2,7 +2,6 @@ package place
 
 import (
 	"container/list"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -42,7 +41,7 @@ type Seat struct {
 func (p *Placer) Seat(user string, claims query.Values, tell func(*protocol.Place) bool) *Seat {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := &Seat{placer: p, name: user, claims: claims, tell: tell, lot: piece(rand.Uint64())}
+	s := &Seat{placer: p, name: user, claims: claims, tell: tell, lot: piece(p.cfg.Random.Uint64())}
 	s.in = p.arrived.PushBack(s)
 	return s
 }
@@ -95,7 +94,7 @@ func (p *Placer) Review() {
 	if p.hurry > 0 {
 		within = hurryWithin
 	}
-	due := int(float64(p.seated.Len())*float64(ReviewGap)/float64(within) + rand.Float64())
+	due := int(float64(p.seated.Len())*float64(ReviewGap)/float64(within) + p.cfg.Random.Float64())
 	for p.hurry -= min(due, p.hurry); due > 0; due-- {
 		p.review(p.seated.Front().Value.(*Seat))
 		p.seated.MoveToBack(p.seated.Front())
@@ -135,7 +134,7 @@ func (p *Placer) review(s *Seat) {
 	if piece == s.piece && fallback == s.fallback && (atHome == s.atHome || fallback == "") {
 		return
 	}
-	place := &protocol.Place{Piece: p.name(piece), Home: here.Host, Second: fallback}
+	place := &protocol.Place{Piece: p.name(piece, uint64(s.lot)), Home: here.Host, Second: fallback}
 	if !atHome {
 		place.Home, place.Second = place.Second, place.Home
 	}

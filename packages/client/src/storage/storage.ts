@@ -8,6 +8,7 @@ import type { TableTypes } from "../write/types.ts";
 import type { Change } from "../replica/layout.ts";
 import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
+import type { Place } from "../sync/place.ts";
 import type { Comparison } from "../sync/compare.ts";
 import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 

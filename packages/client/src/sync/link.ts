@@ -81,9 +81,9 @@ interface Connection {
 
 export type Link = ReturnType<typeof newLink>;
 
-export function newLink(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener, kept?: Place) {
+export function newLink(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
   const urls = dialingOrder(addresses.map(baseUrl));
-  const place = newPlace(urls, kept);
+  const place = newPlace(urls);
   let present: Connection | undefined;
   let spare: Connection | undefined;
   let racing = false;
@@ -302,7 +302,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
     urls,
     place,
     /** The index of the present socket's address, or of the next dial's. */
-    at: place.other(-1) ?? 0,
+    at: 0,
     beatMs: DEFAULT_BEAT_MS,
     /** The longest silence after any frame but an idle heartbeat. With 0, the node promises none. */
     quickBeatMs: 0,
@@ -387,6 +387,12 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
       stretch = 1;
       place.markLive();
       directed = handedOver = dialFailed = outage = mistaken = false;
+    },
+
+    /** Makes the first dial go to the place of an earlier run. */
+    startIn(kept: Place | undefined): void {
+      if (kept) place.take(kept);
+      link.at = place.other(-1) ?? link.at;
     },
 
     /** A node sends a new client to its place. Nothing has failed, so the client dials at once. */

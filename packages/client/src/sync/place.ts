@@ -9,9 +9,10 @@ export interface Place {
 
 const backwards = (piece: string) => [...piece].reverse().join("");
 
-/** Takes the app's addresses, and the place of an earlier run. Nodes are given by their index among those addresses. */
-export function newPlace(urls: readonly string[], told?: Place) {
-  let piece = told?.piece ?? "";
+/** Nodes are given by their index among the app's addresses. */
+export function newPlace(urls: readonly string[]) {
+  let told: Place | undefined;
+  let piece = "";
   /** The nodes that the client has left since it was last live. */
   let left: number[] = [];
 
@@ -28,7 +29,9 @@ export function newPlace(urls: readonly string[], told?: Place) {
 
     take(place: Place): void {
       told = place;
-      if (place.piece !== backwards(piece)) piece = place.piece ?? "";
+      // It goes into every URL, so one that storage has damaged must not.
+      const sound = /^[\w-]{1,32}$/.exec(`${place.piece ?? ""}`)?.[0] ?? "";
+      if (sound !== backwards(piece)) piece = sound;
     },
 
     /** The first of the client's two nodes that is not the present one, and has not just failed it. */
@@ -50,7 +53,7 @@ export function newPlace(urls: readonly string[], told?: Place) {
 
     /** The query of the URL for a dial of the present socket, or of the spare. */
     query(spare: boolean): string {
-      const param = piece && `piece=${encodeURIComponent(spare ? backwards(piece) : piece)}`;
+      const param = piece && `piece=${spare ? backwards(piece) : piece}`;
       return spare ? `?spare${param && "&"}${param}` : param && `?${param}`;
     },
   };

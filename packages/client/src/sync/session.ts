@@ -83,6 +83,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       ended(reason);
     },
   });
+  link.startIn(state.place);
   const tokens = newTokens(config.token, tokenChanged);
   const queries = newSyncedQueries(start.queries, flush);
   const outbox = newOutbox(state, start.writes, config.schema);
@@ -289,6 +290,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       case "place":
         sentHome = !welcome && !link.place.placed;
         link.place.take(message);
+        if (!state.place && !link.place.toKeep) return;
         state.place = link.place.toKeep;
         return touch();
       case "move":
