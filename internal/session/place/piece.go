@@ -4,7 +4,7 @@ import "github.com/cespare/xxhash/v2"
 
 const (
 	// piecesInNode is how many whole pieces would fill a node. Larger pieces share more, and leave nodes less even.
-	piecesInNode = 32
+	piecesInNode, leastPiece = 32, 16
 	// A circle is gathered only if its pieces would be on at most half of the nodes.
 	nodesForPart = 4
 )
@@ -19,7 +19,7 @@ type sizes struct {
 	users, nodes int
 }
 
-func (s *sizes) pieceSize() int { return max(1, s.users/max(1, s.nodes)/piecesInNode) }
+func (s *sizes) pieceSize() int { return max(leastPiece, s.users/max(1, s.nodes)/piecesInNode) }
 
 func (s *sizes) fits(k circle, size int) bool {
 	return int(s.of[k]) <= size*max(1, s.nodes/nodesForPart)

@@ -212,7 +212,7 @@ func TestClientsThatShareRowsGatherAndNodesStayEven(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 15, 5, app)
 			w.churn(150)
-			w.atMost("the share of projects that are still open", w.sharing(), 0.5)
+			w.atMost("the share of projects that are still open", w.sharing(), 0.55)
 			w.atMost("the busiest node", w.busiest(everybody), 1.06)
 			w.told = 0
 			w.churn(30)

@@ -148,7 +148,7 @@ func (p *Placer) review(s *Seat) {
 // steadyPiece keeps a client's piece while the sizes of its circles only waver about a bound.
 func (p *Placer) steadyPiece(s *Seat) piece {
 	size := p.sizes.pieceSize()
-	for _, near := range [...]int{size * 3 / 2, max(1, size*2/3)} {
+	for _, near := range [...]int{size * 3 / 2, size * 2 / 3} {
 		if s.piece != 0 && p.pieceOf(s.name, s.user.circles, near) == s.piece {
 			return s.piece
 		}
