@@ -138,7 +138,7 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("client: Options needs Addrs and Token")
 	}
 	for _, addr := range options.Addrs {
-		if _, err := endpoint(addr, false); err != nil {
+		if _, err := endpoint(addr, ""); err != nil {
 			return nil, err
 		}
 	}

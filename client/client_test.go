@@ -225,7 +225,7 @@ func TestEndpoint(t *testing.T) {
 		"https://host/sync?k=v": "https://host/sync?k=v&spare",
 		"ftp://host":            "",
 	} {
-		if got, _ := endpoint(addr, true); got != want {
+		if got, _ := endpoint(addr, "spare"); got != want {
 			t.Errorf("%s gives %q, want %q", addr, got, want)
 		}
 	}

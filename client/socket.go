@@ -39,7 +39,7 @@ var (
 type socket struct {
 	number uint64
 	addr   string
-	spare  bool // it was dialed as one
+	query  string // of its URL
 	cancel context.CancelCauseFunc
 	queue  [][]byte
 	wake   chan struct{}
@@ -73,7 +73,7 @@ func (s withoutEOF) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func endpoint(addr string, spare bool) (string, error) {
+func endpoint(addr, query string) (string, error) {
 	if !strings.Contains(addr, "://") {
 		addr = "http://" + addr
 	}
@@ -83,9 +83,7 @@ func endpoint(addr string, spare bool) (string, error) {
 	}
 	u.Scheme = strings.Replace(u.Scheme, "ws", "http", 1)
 	u.Path = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/"), syncPath) + syncPath
-	if spare {
-		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+protocol.SpareQuery, "&")
-	}
+	u.RawQuery = strings.Trim(u.RawQuery+"&"+query, "&")
 	return u.String(), nil
 }
 
@@ -102,10 +100,10 @@ func (c *Client) communicate(effects core.Effects) {
 		}
 	}
 	if effects.Dial != "" {
-		c.dial(&socket{number: effects.Socket, addr: effects.Dial})
+		c.dial(&socket{number: effects.Socket, addr: effects.Dial, query: effects.Query})
 	}
 	if effects.DialSpare != "" {
-		c.dial(&socket{number: effects.Spare, addr: effects.DialSpare, spare: true})
+		c.dial(&socket{number: effects.Spare, addr: effects.DialSpare, query: effects.SpareQuery})
 	}
 	c.present = cmp.Or(c.sockets[effects.Socket], c.present)
 	for _, message := range effects.Send {
@@ -159,7 +157,7 @@ func (s *socket) enqueue(frame []byte) {
 
 // serve dials, and reads until the socket ends. The core keeps all timeouts, and enforces them by hanging up.
 func (c *Client) serve(ctx context.Context, s *socket) error {
-	address, _ := endpoint(s.addr, s.spare) // checked by New
+	address, _ := endpoint(s.addr, s.query) // checked by New
 	options := &websocket.DialOptions{HTTPClient: c.http}
 	c.mu.Lock()
 	queued := s.queue // until the socket has connected, that is the hello or nothing

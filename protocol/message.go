@@ -29,10 +29,6 @@ const (
 	MaxFormer = 16
 )
 
-// SpareQuery is the query parameter with which a client dials /sync while it still has another socket. A node that could
-// not serve the client then refuses the upgrade, so that the client keeps the socket that it has.
-const SpareQuery = "spare"
-
 // DialTime is how long a client waits for the answer to a dial, which may have to wait its turn in a crowd.
 const DialTime = 12 * time.Second
 
@@ -70,6 +66,7 @@ type Hello struct {
 	Once     bool     `json:"once,omitempty"`    // it reads its answers and leaves, so it needs no record
 	Holds    bool     `json:"holds,omitempty"`   // it keeps a write that is settled as WriteHeld
 	Parts    bool     `json:"parts,omitempty"`   // it takes long frames in parts, and rows ahead of their patch
+	Spare    bool     `json:"spare,omitempty"`   // it answers an Invite
 	Ahead    Content  `json:"ahead,omitempty"`   // the bundles that came ahead on earlier sockets, and whose patch did not
 }
 
@@ -198,6 +195,8 @@ type Welcome struct {
 	GraceMS  int64           `json:"grace_ms"`
 	// QuickBeatMS is the longest silence after any frame but an idle Beat, and after a message of the client's.
 	QuickBeatMS int64 `json:"quick_beat_ms,omitempty"`
+	// Node names this run of the node to others, if they watch it.
+	Node string `json:"node,omitempty"`
 	// TimeMS is the node's time, in milliseconds since 1970. Only clients that name their runs by the time use it.
 	TimeMS int64 `json:"time_ms,omitempty"`
 	// Former has the ledger's last write under each of the hello's former ids. It leaves out an id that the ledger lacks.
@@ -258,6 +257,9 @@ type Stored struct {
 type Beat struct {
 	BehindMS int64 `json:"behind_ms"`
 	Idle     bool  `json:"idle,omitempty"` // the next frame may take Welcome.BeatMS, unless the client sends something
+	// RestMS is for a client whose spare watches the node. Until it sends something or has another Beat, the socket may be
+	// silent for so long after any frame.
+	RestMS int64 `json:"rest_ms,omitempty"`
 }
 
 // Got tells a node that its frames are arriving, however slowly.
@@ -273,7 +275,8 @@ type Large struct {
 
 // Move asks a client to go to another node. This node goes on serving it meanwhile.
 type Move struct {
-	Try string `json:"try,omitempty"` // as in Error
+	Try   string `json:"try,omitempty"`   // as in Error
+	Spare bool   `json:"spare,omitempty"` // the node of a spare that watches will do as well
 }
 
 // Prepared answers Prepare: the views are open, so a Hello will be answered at once.
@@ -367,7 +370,7 @@ func newMessage(name string) Message {
 	case "error":
 		return new(Error)
 	}
-	return newPresenceMessage(name)
+	return newSpareMessage(name)
 }
 
 // Marshal returns the text frame for m. It fails only if a json.RawMessage in m is not JSON.

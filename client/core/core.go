@@ -49,11 +49,13 @@ type Effects struct {
 	// The caller keeps its connections by number, and closes each one that is neither Socket nor Spare.
 	Socket uint64             // the present socket, or 0; it may be the former Spare
 	Dial   string             // if set, open Socket to this address
+	Query  string             // and give its URL this query
 	Send   []protocol.Message // on Socket
 
-	Spare     uint64           // a second socket that may take the place of the present one, or 0
-	DialSpare string           // if set, open Spare to this address
-	SendSpare protocol.Message // if set, on Spare
+	Spare      uint64           // a second socket that may take the place of the present one, or 0
+	DialSpare  string           // if set, open Spare to this address
+	SpareQuery string           // likewise
+	SendSpare  protocol.Message // if set, on Spare
 
 	NeedToken bool // answer with SetToken or TokenFailed
 

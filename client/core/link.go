@@ -28,17 +28,18 @@ func (c *Core) followLink() {
 	if e.Socket != c.socket { // what was meant for the former socket goes with it
 		c.socket, c.welcome, out.Dial, out.Send = e.Socket, nil, "", nil
 		if e.Socket == c.spare {
-			out.Dial = out.DialSpare
+			out.Dial, out.Query = out.DialSpare, out.SpareQuery
 		}
 	}
 	if e.Spare != c.spare {
 		c.spare, out.DialSpare, out.SendSpare = e.Spare, e.DialSpare, nil
+		out.SpareQuery = c.driver.link.Query(true)
 	}
 	if e.Hangup != nil {
 		out.Hangup = e.Hangup
 	}
 	if e.Dial != "" {
-		out.Dial = e.Dial
+		out.Dial, out.Query = e.Dial, c.driver.link.Query(false)
 	}
 	if e.SendHello {
 		hello, rest := c.hello()
@@ -49,7 +50,15 @@ func (c *Core) followLink() {
 	}
 	if e.Prepare {
 		hello, _ := c.hello()
-		out.SendSpare = (*protocol.Prepare)(hello)
+		e.SendSpare = (*protocol.Prepare)(hello)
+	} else if e.SendToken {
+		e.SendSpare = &protocol.Token{Token: c.token.text}
+	}
+	if e.SendSpare != nil {
+		out.SendSpare = e.SendSpare
+	}
+	if e.Send != nil {
+		out.Send = append(out.Send, e.Send)
 	}
 }
 
@@ -61,7 +70,7 @@ func (c *Core) hello() (_ *protocol.Hello, rest []uint32) {
 		Schema: c.synced.schema.id, Position: c.position, Settled: c.writes.settled, Movable: c.driver.link.Movable(),
 		Places: true, Placed: c.driver.link.Placed(),
 		Line: c.writes.line, Former: c.writes.former.clients(), Deflate: true, Subset: true, Tables: c.config.Tables,
-		Edits: true, Holds: true, Parts: true,
+		Edits: true, Holds: true, Parts: true, Spare: true,
 	}, rest
 }
 

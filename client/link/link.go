@@ -2,7 +2,7 @@
 // that the node is dead, and how to move to another node without a gap. It knows nothing of queries or rows.
 //
 // A Link has one present socket, which carries the protocol, and at times a spare one that may take its place
-// (spare.go). It has no clock, connection or goroutine: events and the time go in, and Effects come out. One goroutine
+// (spare.go, watch.go). It has no clock, connection or goroutine: events and the time go in, and Effects come out. One goroutine
 // at a time may use it.
 package link
 
@@ -58,6 +58,9 @@ type Effects struct {
 	Spare     uint64 // the number of the spare socket, or 0
 	DialSpare string // if set, open Spare to this address
 	Prepare   bool   // send a prepare message on Spare
+	SendToken bool   // send a token message on Spare
+
+	Send, SendSpare protocol.Message // if set, on Socket and on Spare
 }
 
 // socket is one connection, or the lack of one.
@@ -83,6 +86,7 @@ type Link struct {
 
 	present socket
 	spare   spare
+	watch   watch
 
 	failures   float64   // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
 	handedOver bool      // the present socket took over from a live one, and has yet to have its first patch
@@ -151,7 +155,7 @@ func (l *Link) Deadline(mayDial bool) time.Time {
 	if l.present.phase == Waiting && !mayDial {
 		return time.Time{}
 	}
-	return Earliest(l.present.deadline, l.spare.deadline, l.spare.suspectAt)
+	return Earliest(l.present.deadline, l.spare.deadline, l.spare.suspectAt, l.watch.tellAt)
 }
 
 // Earliest returns the first of the times that are not zero.
@@ -187,6 +191,9 @@ func (l *Link) Tick(now time.Time, mayDial bool) {
 	if due(l.spare.suspectAt, now) {
 		l.suspect(now)
 	}
+	if due(l.watch.tellAt, now) {
+		l.tellWatcher(now, "")
+	}
 }
 
 // Connected reports that a dial succeeded.
@@ -212,7 +219,7 @@ func (l *Link) Disconnected(now time.Time, number uint64, reason error) {
 	case number == l.spare.number:
 		l.spareFailed(now)
 	case number != l.present.number:
-	case l.present.phase == Live && l.spare.phase == Waiting:
+	case l.present.phase == Live && !l.spare.mayTakeOver():
 		l.Reconnect(now, reason) // the node may still have the group's views open
 	default:
 		l.Leave(now, reason)
@@ -225,7 +232,7 @@ func (l *Link) Heard(now time.Time, number uint64) bool {
 	if number != l.present.number || l.present.phase <= Dialing {
 		return false
 	}
-	l.present.deadline = now.Add(l.patience())
+	l.present.deadline = now.Add(max(l.patience(), l.watch.rest*16/10))
 	l.trust(now)
 	return true
 }
@@ -241,16 +248,24 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 			l.beat = millis(m.BeatMS, 10*time.Millisecond, time.Hour)
 		}
 		l.quickBeat = millis(m.QuickBeatMS, 0, l.beat)
+		l.watch.node = m.Node
 		l.present.phase, l.present.deadline = Loading, now.Add(l.patience())
 	case *protocol.Beat:
-		if m.Idle {
+		l.watch.rest = millis(m.RestMS, 0, time.Hour)
+		if l.Heard(now, l.present.number); m.Idle {
 			l.spare.suspectAt = time.Time{}
 		}
+	case *protocol.Invite:
+		l.invited(now)
 	case *protocol.Place:
 		l.nodes.place.sent = !l.Placed() && l.present.phase == Handshaking
 		l.nodes.place.take(*m)
+		if at := l.nodes.placed(l.present.at); l.spare.isKept() && at >= 0 && at != l.spare.at {
+			l.unwatch(now)
+			l.dropSpare()
+		}
 	case *protocol.Move:
-		l.move(now, m.Try)
+		l.move(now, m)
 	case *protocol.Error:
 		l.refused(now, m)
 	}
@@ -281,7 +296,7 @@ func (l *Link) refused(now time.Time, e *protocol.Error) {
 		l.goHome(now, e)
 	case nodeIsFine:
 		l.hangUp(now, e, l.present.at, after)
-	case l.spare.phase != Waiting:
+	case l.spare.mayTakeOver() && (!l.spare.isKept() || e.Code == protocol.Draining):
 		l.Leave(now, e)
 	default:
 		l.nodes.leave(l.present.at)
@@ -294,11 +309,11 @@ func (l *Link) Reconnect(now time.Time, reason error) { l.hangUp(now, reason, l.
 
 // Leave ends the present socket, and goes to another node: at once, if a spare socket is on its way there.
 func (l *Link) Leave(now time.Time, reason error) {
-	spare := l.spare.socket
+	spare := l.spare
 	l.nodes.leave(l.present.at)
 	l.hangUp(now, reason, l.nodes.after(l.present.at, 1), 0)
-	if spare.phase != Waiting {
-		l.promote(now, spare)
+	if spare.mayTakeOver() {
+		l.promote(now, spare.socket)
 	}
 }
 
@@ -320,7 +335,7 @@ func (l *Link) hangUp(now time.Time, reason error, next int, after time.Duration
 		l.failures++
 	}
 	l.present = socket{at: next, deadline: now.Add(after + l.upTo(max(backoff, after/2)))}
-	l.spare, l.handedOver, l.out = spare{}, false, Effects{Hangup: reason}
+	l.spare, l.watch, l.handedOver, l.out = spare{}, watch{}, false, Effects{Hangup: reason}
 }
 
 // upTo draws a duration from 0 to most.

@@ -67,7 +67,10 @@ func (l *Link) Fallback() string { return l.nodes.addrs[l.nodes.after(l.present.
 func (l *Link) Query(spare bool) string {
 	piece, query := l.nodes.place.Piece, ""
 	if spare {
-		piece, query = backwards(piece), protocol.SpareQuery
+		piece, query = backwards(piece), l.spareQuery()
+	}
+	if spare && l.spare.watches && l.spare.failures > 0 { // the piece would lead to the same node again
+		piece = ""
 	}
 	if piece == "" {
 		return query

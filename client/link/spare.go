@@ -14,33 +14,54 @@ const (
 	spareRetry = 400 * time.Millisecond
 )
 
-// spare is a second socket, to another node. It is dialed for one of two reasons.
+// spare is a second socket, to another node. It is dialed for one of three reasons.
 //
 // In a race, the present socket has been silent for suspiciously long. If the spare connects before the present socket
 // speaks, it takes over. So a dead node is left early, while a client whose own network has stalled stays where it is.
 //
 // In a hand-over, the node has asked the client to move. The spare has the next node open the client's views, and takes
 // over only when that is done. If it fails, the client stays until it is asked again.
+//
+// To watch, the node has invited the client to keep a spare. That one is idle, and Live, until a race or a hand-over needs it.
 type spare struct {
 	socket
 	racing    bool
-	suspectAt time.Time // when to start a race; zero if nothing is expected that soon
-	failures  int       // of spares since the present socket was dialed, so that each tries another address
+	watches   bool          // it was dialed for that, and no hand-over has taken it
+	patience  time.Duration // of one that is kept
+	suspectAt time.Time     // when to start a race; zero if nothing is expected that soon
+	failures  int           // of spares since the present socket was dialed, so that each tries another address
 }
+
+// isKept reports whether the spare is ready, and watching.
+func (s *spare) isKept() bool { return s.phase == Live }
+
+// mayTakeOver is false for a spare that its node still expects to stay idle.
+func (s *spare) mayTakeOver() bool { return s.isKept() || s.phase != Waiting && !s.watches }
 
 // trust notes that the present socket has spoken, which ends any race.
 func (l *Link) trust(now time.Time) {
-	if l.spare.racing {
+	if l.spare.racing && l.spare.isKept() {
+		l.spare.racing, l.spare.deadline = false, now.Add(l.spare.patience)
+	} else if l.spare.racing {
 		l.dropSpare()
 	}
 	if l.spare.suspectAt = (time.Time{}); l.present.phase == Live {
 		l.nodes.shunned, l.nodes.shunnedUntil = "", 0
 	}
-	l.Sent(now)
+	if l.watch.rest == 0 {
+		l.expectFrame(now)
+	}
 }
 
 // Sent reports that the client has sent a message. The node then owes it a frame soon, even if it was idle.
 func (l *Link) Sent(now time.Time) {
+	if l.watch.rest > 0 {
+		l.watch.rest, l.present.deadline = 0, Earliest(l.present.deadline, now.Add(l.patience()))
+	}
+	l.expectFrame(now)
+}
+
+func (l *Link) expectFrame(now time.Time) {
 	if l.present.phase == Live && l.quickBeat > 0 && l.spare.suspectAt.IsZero() && !l.spare.racing {
 		l.spare.suspectAt = now.Add(l.beat * 2 / 3) // a quick heartbeat takes under half of the long interval
 	}
@@ -49,21 +70,32 @@ func (l *Link) Sent(now time.Time) {
 // suspect starts a race. The spare of a hand-over joins it, and has won already if it is connected.
 func (l *Link) suspect(now time.Time) {
 	l.nodes.shun(l.present.at)
-	l.spare.suspectAt, l.spare.racing = time.Time{}, true
-	if l.spare.phase == Waiting {
+	if !l.spare.mayTakeOver() {
+		l.dropSpare()
 		l.dialSpare(now, "")
 	}
-	if l.spare.phase == Dialing {
+	switch l.spare.suspectAt, l.spare.racing = (time.Time{}), true; l.spare.phase {
+	case Dialing:
 		l.spare.deadline = l.spare.dialedAt.Add(protocol.DialTime)
-	} else {
+	case Live: // it may be as dead as the present socket, if the client's own network has stalled
+		l.spare.deadline, l.out.SendSpare = now.Add(slowDial), &protocol.Ping{}
+		l.send(now, &protocol.Ping{})
+	default:
 		l.Leave(now, ErrSilent)
 	}
 }
 
 // move starts a hand-over, unless one is under way.
-func (l *Link) move(now time.Time, try string) {
-	if l.present.phase == Live && l.spare.phase == Waiting {
-		l.dialSpare(now, try)
+func (l *Link) move(now time.Time, m *protocol.Move) {
+	if l.present.phase != Live || l.spare.phase != Waiting && !l.spare.watches {
+		return
+	}
+	if l.unwatch(now); l.spare.isKept() && (m.Spare || Named(l.nodes.addrs, m.Try) == l.spare.at) {
+		l.spare.watches, l.nodes.directed = false, true
+		l.spareConnected(now)
+	} else {
+		l.dropSpare()
+		l.dialSpare(now, m.Try)
 	}
 }
 
@@ -71,7 +103,8 @@ func (l *Link) move(now time.Time, try string) {
 // client is still served, so a slow dial is given up, and the node's next request tries another address.
 func (l *Link) dialSpare(now time.Time, try string) {
 	at := l.nodes.suggested(l.present.at, try, 1+l.spare.failures%max(len(l.nodes.addrs)-1, 1))
-	if l.present.phase == Dialing && !l.nodes.isShunning() { // both would otherwise wait for one dead machine
+	if l.present.phase == Dialing && !l.nodes.isShunning() || l.spare.watches && at != l.nodes.placed(l.present.at) {
+		// One dead machine must not end both.
 		at = l.nodes.offHost(at, host(l.Addr()))
 	}
 	l.spare.socket, l.out.DialSpare = l.nodes.newSocket(now, slowDial, at), l.nodes.addrs[at]
@@ -82,38 +115,47 @@ func (l *Link) spareConnected(now time.Time) {
 	if l.spare.racing {
 		l.Leave(now, ErrSilent)
 	} else {
-		l.out.Prepare = true
+		l.out.Prepare, l.out.SendToken = !l.spare.watches, l.spare.watches
 	}
 }
 
 // HeardOnSpare takes a text frame that Heard did not accept.
 func (l *Link) HeardOnSpare(now time.Time, number uint64, frame []byte) {
-	if number != l.spare.number || l.spare.phase != Handshaking {
+	if number != l.spare.number || l.spare.phase <= Dialing {
 		return
 	}
-	l.spare.deadline = now.Add(l.patience())
-	switch message, _ := protocol.Unmarshal(frame); message.(type) {
-	case *protocol.Prepared:
+	message, _ := protocol.Unmarshal(frame)
+	if _, refused := message.(*protocol.Error); refused || message == nil {
+		l.spareFailed(now)
+	} else if l.spare.watches {
+		l.heardWatcher(now, message)
+	} else if _, prepared := message.(*protocol.Prepared); !prepared {
+		l.spare.deadline = now.Add(l.patience())
+	} else {
 		l.handedOver = true
 		l.nodes.leave(l.present.at)
 		l.promote(now, l.spare.socket)
-	case *protocol.Error, nil:
-		l.spareFailed(now)
 	}
 }
 
 // promote puts the spare in the place of the present socket.
 func (l *Link) promote(now time.Time, s socket) {
-	l.present, l.spare, l.out.Prepare = s, spare{}, false
-	if s.phase == Handshaking {
+	l.dropSpare()
+	l.present, l.spare, l.watch, l.out.Send = s, spare{}, watch{}, nil
+	switch s.phase {
+	case Live: // it may have broken unnoticed, so its node answers a hello at once
+		l.spare.suspectAt, l.nodes.directed = now.Add(l.beat*2/3), true
+		fallthrough
+	case Handshaking:
 		l.beginHandshake(now)
-	} else {
+	default:
 		l.present.deadline, l.spare.suspectAt = s.dialedAt.Add(protocol.DialTime), s.dialedAt.Add(slowDial)
 	}
 }
 
 func (l *Link) spareFailed(now time.Time) {
 	racing := l.spare.racing
+	l.unwatch(now)
 	l.dropSpare()
 	l.spare.failures++
 	if racing {
@@ -125,6 +167,6 @@ func (l *Link) dropSpare() {
 	if l.spare.racing || l.present.phase == Dialing {
 		l.spare.suspectAt = time.Time{}
 	}
-	l.spare.socket, l.spare.racing = socket{}, false
-	l.out.DialSpare, l.out.Prepare = "", false
+	l.spare.socket, l.spare.racing, l.spare.watches = socket{}, false, false
+	l.out.DialSpare, l.out.Prepare, l.out.SendToken, l.out.SendSpare = "", false, false, nil
 }

@@ -19,8 +19,8 @@ func runCommand() *cobra.Command {
 		options run.Options
 		config  string
 
-		firstShare            float64
-		mutators, noPlacement bool
+		firstShare                      float64
+		mutators, noPlacement, noSpares bool
 	)
 	command := &cobra.Command{
 		Use:   "run",
@@ -46,6 +46,9 @@ func runCommand() *cobra.Command {
 			}
 			if noPlacement {
 				options.NodeArgs = append(options.NodeArgs, "--no-placement")
+			}
+			if noSpares {
+				options.NodeArgs = append(options.NodeArgs, "--no-spares")
 			}
 			options.Shape.Mutators = mutators
 			if config != "" {
@@ -93,6 +96,7 @@ func runCommand() *cobra.Command {
 		"keep the nodes' default of refusing undeclared queries, even beside a scenario that makes some up")
 	flags.IntVar(&options.LogServers, "log-servers", 1, "1 or 3")
 	flags.StringVar(&options.Levada, "levada", "", "the levada `binary`; by default the one beside this")
+	flags.BoolVar(&noSpares, "no-spares", false, "pass that flag to each node")
 	flags.StringArrayVar(&options.NodeArgs, "node-arg", nil,
 		"one more `argument` for each node, such as --node-arg=--x=1")
 	flags.StringArrayVar(&options.Env, "env", nil, "`NAME=VALUE` for the nodes, the tailer and the log")

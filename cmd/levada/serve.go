@@ -159,6 +159,10 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	// This gives clients behind a load balancer the gain of placement. It is off because each new client then dials twice, in
 	// vain unless the balancer hashes the URL's piece. Turn it on with examples/haproxy. See journal/2700-placement.md.
 	flags.BoolVar(&options.PlaceByURL, "place-by-url", false, "the load balancer chooses a node by the URL's piece, so have new clients dial again with it")
+	// Without spares a node needs half the files, and saves a handshake for each client. It is off because a crash then takes
+	// longer, and heartbeats are a quarter of all frames. Turn it on if a proxy charges for each connection. See
+	// journal/2720-a-spare-socket-that-watches.md.
+	flags.BoolVar(&options.NoSpares, "no-spares", false, "have no client keep an idle socket to a second node")
 	flags.StringVar(&options.PeerListen, "peer-listen", "",
 		"the `address` at which other nodes fetch checkpoints (default: in a cluster, a free port beside --listen)")
 	flags.StringVar(&options.PeerAdvertise, "peer-advertise", "", "that `address` as they reach it, if it differs")

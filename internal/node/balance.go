@@ -101,6 +101,7 @@ func (b *balancer) hear(load balance.Load) {
 	}
 	if load.Node != b.health.id {
 		b.peers.Hear(load, time.Now())
+		b.watch(load)
 	}
 	b.noteCopies(load.Node == b.health.id)
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
+	"github.com/levada-sync/levada/internal/session/watch"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/phases"
 	"github.com/levada-sync/levada/internal/write"
@@ -85,7 +86,7 @@ type Options struct {
 
 	NoTailer, NoBalance       bool
 	NoPlacement, PlaceByURL   bool
-	NoCompression             bool
+	NoCompression, NoSpares   bool
 	PeerListen, PeerAdvertise string
 }
 
@@ -106,6 +107,7 @@ type Node struct {
 	lag         *admin.Lag
 	messages    admin.Messages
 	health      *health
+	watcher     atomic.Pointer[watch.Watcher] // the gateway's, if it has one
 
 	listener, admin net.Listener
 	db              *pg.DB
@@ -199,7 +201,7 @@ func (n *Node) openCopy() (err error) {
 	n.follower, err = follow.Open(follow.Config{
 		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Installation: n.installation, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
-		PeerRoutes: map[string]http.Handler{healthPath: n.health},
+		PeerRoutes: map[string]http.Handler{healthPath: n.health, watch.Path: http.HandlerFunc(n.servePulses)},
 		Identified: func(id install.Identity) { n.identity.Store(&id) },
 		CaughtUp:   n.noteCaughtUp,
 		Pace:       func(began time.Time) { n.engine.Pace(began) },
@@ -308,6 +310,7 @@ func (n *Node) openGateway() error {
 			return n.writer.JudgeSession(ctx, write.Socket(w), claims)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
+		Node: n.watchedAs(), Peers: &http.Client{Transport: n.health.client.Transport},
 		Alone: !n.log.Shared(), Outage: n.inOutage, LockedOut: n.lockedOut.Load,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),
@@ -317,6 +320,7 @@ func (n *Node) openGateway() error {
 		Secret:         secret, Placer: n.placer,
 		Writes: func(w gateway.Writer) gateway.WriteQueue { return writeQueue{n.writer.Open(write.Socket(w))} },
 	})
+	n.watcher.Store(n.gateway.Watcher())
 	return nil
 }
 

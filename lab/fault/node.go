@@ -41,6 +41,20 @@ func pauseNode(ctx context.Context, s *Stage) error {
 	})
 }
 
+// stallNode freezes a node for a second, as a busy host does: once before its clients have spares, and twice after.
+func stallNode(ctx context.Context, s *Stage) (err error) {
+	for _, at := range []float64{0, 0.4, 0.8} {
+		node := s.PickNode(ctx)
+		err = errors.Join(err, s.Injure(ctx, at, "stall "+node.Name, s.handedOver(), func() error {
+			node.Pause()
+			s.Hold(ctx, 0, 1)
+			node.Resume()
+			return nil
+		}))
+	}
+	return err
+}
+
 // cutNode parts a node from its clients, then from the log, and then from both, in each direction alone.
 func cutNode(ctx context.Context, s *Stage) error {
 	const both = toServer | toCaller

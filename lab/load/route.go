@@ -88,7 +88,7 @@ func (t *thin) noteUnheard(now time.Time) {
 	if readAt := t.socket.LastRead(); readAt.After(r.heardAt) { // a long frame is still arriving
 		r.Heard(readAt, r.present.number)
 	}
-	if (r.spare != nil || !r.Deadline(true).After(now)) && t.socket.Unread() {
+	if (r.Racing() || !r.Deadline(true).After(now)) && t.socket.Unread() {
 		r.Heard(now, r.present.number)
 	}
 }
@@ -128,6 +128,15 @@ func (t *thin) followLink() {
 	}
 	if e.Prepare {
 		r.spare.socket.Send((*protocol.Prepare)(t.hello()))
+	}
+	if e.SendToken {
+		e.SendSpare = &protocol.Token{Token: t.user.token()}
+	}
+	if e.SendSpare != nil {
+		r.spare.socket.Send(e.SendSpare)
+	}
+	if e.Send != nil {
+		t.socket.Send(e.Send)
 	}
 	r.setTimer()
 }
@@ -202,6 +211,7 @@ func (t *thin) serve(ctx context.Context, c *connection, addr, query string, hel
 func (t *thin) take(now time.Time, number uint64, frame []byte, binary bool) {
 	r := &t.route
 	if !r.Heard(now, number) {
+		t.noteUnheard(now)
 		r.HeardOnSpare(now, number, frame)
 		return
 	}

@@ -109,7 +109,7 @@ func (t *thin) hello() *protocol.Hello {
 	hello := &protocol.Hello{
 		Protocol: protocol.Version, Token: t.user.token(), Client: t.client, Position: r.position,
 		Settled: t.settled, Movable: t.route.Movable(), Deflate: true, Edits: true, Line: t.line, Holds: true,
-		Places: true, Placed: t.route.Placed(),
+		Spare: true, Places: true, Placed: t.route.Placed(),
 	}
 	if r.schema != nil {
 		hello.Schema = r.schema.id

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	clientsForProcess = 15_000
+	clientsForProcess = 8_500     // each has two files, with its spare
 	startPatience     = time.Hour // for the first copy of a large database
 )
 

@@ -26,14 +26,23 @@ type heartbeat struct {
 	quickLeft uint8         // heartbeats before the socket counts as idle
 	turn      uint8         // its place among the sockets of a burst, when their heartbeats are spread out
 	patched   bool          // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
+	// The client of a watched socket has a spare that would tell it of this node's death. So the socket rests from its first
+	// heartbeat until the client next sends something, whatever patches it gets.
+	watched, resting bool
 }
 
 // promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
 // frame, since until then the client is still waiting. The caller owns the socket's lock.
 func (s *Socket) promise(idle bool) {
-	s.heartbeat.silence = s.outbox.cfg.Quick
-	if idle || !s.heartbeat.patched {
-		s.heartbeat.silence = s.outbox.cfg.Idle
+	switch h, cfg := &s.heartbeat, &s.outbox.cfg; {
+	case h.resting:
+		h.silence = cfg.Rest
+	case idle || !h.patched:
+		h.silence = cfg.Idle
+	case h.watched: // there is only one such heartbeat, so it can leave more time for a standstill
+		h.silence = cfg.Quick / 2
+	default:
+		h.silence = cfg.Quick
 	}
 }
 
@@ -41,9 +50,9 @@ func (s *Socket) promise(idle bool) {
 func (s *Socket) Heard() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heartbeat.quickLeft = QuickHeartbeats
-	if now, quick := clock.Uptime(), s.outbox.cfg.Quick; s.heartbeat.patched && s.HeartbeatDue() > now+quick {
-		s.heartbeat.silence = quick
+	s.heartbeat.quickLeft, s.heartbeat.resting = QuickHeartbeats, false
+	if now := clock.Uptime(); s.heartbeat.patched && s.HeartbeatDue() > now+s.outbox.cfg.Quick {
+		s.promise(false)
 		s.heartbeat.startSilence(now)
 	}
 }
@@ -53,21 +62,25 @@ func (s *Socket) Heard() {
 //
 // The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
 // the burst itself, it serves as the heartbeat. So it does, however far behind the node is, if the socket is busy.
-func (s *Socket) SendHeartbeat(behind time.Duration, listening bool) bool {
+func (s *Socket) SendHeartbeat(behind time.Duration, listening, watched bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	urgency := idle
 	if s.heartbeat.silence < s.outbox.cfg.Idle {
 		urgency = vital
 	}
-	if s.Busy() || s.queued != nil && behind <= FarBehind {
+	s.heartbeat.watched = watched
+	if mustRouse := s.heartbeat.resting && !watched; s.Busy() || s.queued != nil && behind <= FarBehind && !mustRouse {
 		s.priority = min(s.priority, urgency)
 		s.settle()
 		return false
 	}
 	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
 	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
-	var buffer [64]byte
+	if s.heartbeat.resting = watched && listening; s.heartbeat.resting {
+		beat.Idle, beat.RestMS = true, s.outbox.cfg.Rest.Milliseconds()
+	}
+	var buffer [80]byte
 	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)
 	s.promise(beat.Idle)
 	s.heartbeat.startSilence(clock.Uptime())
@@ -79,6 +92,13 @@ func (h *heartbeat) startSilence(now time.Duration) { h.due.Store(int64(now + h.
 // leaveBurst follows startSilence for a frame that thousands of others get too, and takes up to half off that silence.
 // Their heartbeats would otherwise fall due together, as further bursts that pass every patch.
 func (h *heartbeat) leaveBurst() { h.due.Add(-int64(h.silence / 2 * time.Duration(h.turn) >> 8)) }
+
+// Patched reports whether the first patch has been queued.
+func (s *Socket) Patched() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heartbeat.patched
+}
 
 // HeartbeatDue returns the uptime by which the client has been promised a frame.
 func (s *Socket) HeartbeatDue() time.Duration { return time.Duration(s.heartbeat.due.Load()) }

@@ -13,6 +13,9 @@ func appendHeartbeat(dst []byte, beat *protocol.Beat) []byte {
 	if beat.Idle {
 		dst = append(dst, `,"idle":true`...)
 	}
+	if beat.RestMS > 0 {
+		dst = strconv.AppendInt(append(dst, `,"rest_ms":`...), beat.RestMS, 10)
+	}
 	return append(dst, '}')
 }
 

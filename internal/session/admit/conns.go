@@ -18,6 +18,9 @@ const MaxUnauthenticated = 4096
 // has shown a good token. When there is no room, the oldest unauthenticated connection is closed, so connections that
 // stay silent cannot keep clients out.
 type Conns struct {
+	// Yield, if set, closes a connection that can be spared, and reports whether there was one. It is set before the first comes.
+	Yield func() bool
+
 	limit    int
 	patience time.Duration
 	freed    chan struct{} // signalled when there may be room
@@ -36,6 +39,9 @@ func NewConns(limit int, patience time.Duration) *Conns {
 
 // makeRoom returns 0 if there is room for one more connection, and otherwise how long to wait before asking again.
 func (l *Conns) makeRoom() time.Duration {
+	if open, _, _ := l.Counts(); int(open) >= l.limit && l.Yield != nil {
+		l.Yield()
+	}
 	l.mu.Lock()
 	if len(l.open) < l.limit && l.unauthenticated.Len() < MaxUnauthenticated {
 		l.mu.Unlock()

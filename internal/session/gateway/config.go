@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net/http"
 	"runtime"
 	"time"
 
@@ -66,6 +67,10 @@ type Config struct {
 	SampleParts func(*permit.Rules) query.PartSample
 	// Alone says that there can be no other node. Its clients get no quick heartbeats, as they have nowhere to go.
 	Alone bool
+	// Node, if set, names this run of the node to the others, with whose peer ports Peers speaks. They then watch each other, and
+	// clients keep spares.
+	Node  string
+	Peers *http.Client
 	// HasPeers, if set, reports whether another node could take this one's clients.
 	HasPeers func() bool
 	// Outage, if set, reports that all nodes lost their copies together. One that has none keeps returning clients waiting.

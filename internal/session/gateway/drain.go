@@ -34,6 +34,7 @@ var errDraining = protocol.Errorf(protocol.Draining, "this node is handing its c
 // closed when nine tenths of the time have passed, or the node is alone.
 func (s *Server) Drain(ctx context.Context) {
 	span := min(s.cfg.patience.drain, time.Duration(len(s.sessions.startDraining()))*longestDrainGap)
+	s.spares.table.Close()
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 	if deadline, ok := ctx.Deadline(); ok {
@@ -105,9 +106,14 @@ func (s *Server) askToMove(c *session) {
 		if c.askedAt.Swap(int64(uptime())) == 0 {
 			first = c.seat.Fallback()
 		}
-		c.socket.Send(&protocol.Move{Try: cmp.Or(first, s.redirect(errDraining).Try)})
+		c.socket.Send(&protocol.Move{Try: cmp.Or(first, s.redirect(errDraining).Try), Spare: s.evacuations.Load() > 0})
 		s.counters.movesAsked.Add(1)
 	}
+}
+
+func (c *session) isAskedToMove() bool {
+	asked := time.Duration(c.askedAt.Load())
+	return asked != 0 && uptime()-asked <= slowestReminder
 }
 
 // SetUnfit says why other nodes would serve clients better than this one, or with "" that they would not. An unfit node

@@ -37,6 +37,7 @@ type handshake struct {
 	*credentials
 	reader     *reader
 	earlyHello protocol.EarlyHello // from the upgrade request, until it has been read
+	text       []byte              // the hello of a spare that has been idle, likewise
 	// register is called once the token is good. It gives the reader's meter its user, or turns the socket away.
 	register func() *protocol.Error
 
@@ -129,7 +130,10 @@ func (head *helloHead) check(isHello bool, err error) error {
 // helloText takes the hello from the upgrade request if that had one, and otherwise waits for the next message.
 func (h *handshake) helloText() ([]byte, error) {
 	h.reader.input.deadline = time.Now().Add(h.server.cfg.patience.hello)
-	if h.earlyHello == "" {
+	if text := h.text; text != nil {
+		h.text = nil
+		return text, nil
+	} else if h.earlyHello == "" {
 		return h.reader.nextText(protocol.MaxHelloBytes)
 	}
 	text, err := h.earlyHello.Text()

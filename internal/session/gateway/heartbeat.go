@@ -175,8 +175,16 @@ func (l *heartbeatLoop) behindFor(c *session) time.Duration {
 }
 
 func (l *heartbeatLoop) beat(c *session) {
-	if !c.isUnserved() && c.socket.SendHeartbeat(l.behindFor(c), c.reader.input.doing.Load() == listening) {
-		l.counters.beats.Add(1)
+	if !c.isUnserved() {
+		c.sendHeartbeat(l.behind)
+	}
+}
+
+// sendHeartbeat takes how far behind the node is. A starved node lets no socket rest, since its pulses may well go on.
+func (c *session) sendHeartbeat(behind time.Duration) {
+	behind += time.Duration(c.socket.Lag().Load())
+	if c.socket.SendHeartbeat(behind, c.reader.input.doing.Load() == listening, c.cover.Watched() && !c.server.cpu.starved.Load()) {
+		c.server.counters.beats.Add(1)
 	}
 }
 

@@ -276,6 +276,10 @@ func (c *arrival) welcome(hello *protocol.Hello) (*standing, error) {
 	if w.Schema, w.SchemaID = state.schemaFor(hello); hello.Schema == w.SchemaID {
 		w.Schema = nil
 	}
+	if hello.Spare {
+		w.Node = cfg.Node
+		c.socket.session.cover.Begin()
+	}
 	if c.announced = w.SchemaID; hello.Parts {
 		c.socket.SendInParts()
 	}

@@ -189,7 +189,7 @@ func TestAFullNodeSaysSo(t *testing.T) {
 		fill(2, 16) // three quarters of the node's 60
 		fill(3, 8)
 		fill(4, 6)
-		if !r.readiness().Ready || r.takesSpares() {
+		if !r.readiness().Ready || r.replaces(nil) {
 			t.Error("a full node must stay ready, but take no client that has another node")
 		}
 	}, func(cfg *Config) { cfg.Limits.Connections, cfg.Limits.SocketsPerUser = 80, 30 })

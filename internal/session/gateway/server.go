@@ -13,6 +13,8 @@
 //   - Its reader makes messages of its frames, and charges its user for them (message.go, quota.go, memory.go).
 //   - The heartbeat loop visits it five times a second (heartbeat.go).
 //
+// A spare that watches another node stops after its token, and goes on from there if it is ever needed (spare.go).
+//
 // The package promises that nothing a client does or fails to do blocks the engine, or retains memory or files without
 // bound. Any goroutine may call a Server, or queue a frame on a socket. One goroutine at a time runs a session.
 package gateway
@@ -59,6 +61,7 @@ type Server struct {
 	counters    counters
 	digests     latestDigests
 	claims      claimMonitor
+	spares      spares
 	accepted    atomic.Uint64
 	toSteer     atomic.Int64
 	toShed      atomic.Int64
@@ -106,7 +109,7 @@ func New(cfg Config) *Server {
 	s.outbox = egress.New(egress.Config{
 		MostWrites: cfg.Limits.FramesPerSecond, PaceLoopback: paceLoopback, BehindProxies: cfg.Limits.Proxies > 0,
 		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(longestPassing, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
-		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle,
+		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle, Rest: restBeats * cfg.Beat,
 		Starved: &s.cpu.starved, MostDelayed: cfg.patience.delayed, ErrStarved: errStarved,
 	})
 	s.admission = admit.New(admit.Config{
@@ -131,6 +134,7 @@ func New(cfg Config) *Server {
 	}
 	s.http.SetKeepAlivesEnabled(false)
 	go s.load.Run(s.ctx, cores.Most(), cores.TimeUsed)
+	s.startSpares()
 	go s.shedSlowly()
 	go s.runHeartbeats()
 	if cfg.AdmitEvery > 0 {
@@ -203,6 +207,7 @@ func (s *Server) Close() {
 	s.mu.Unlock()
 	_ = s.http.Close()
 	s.connLimiter.CloseAll()
+	s.spares.table.Close()
 	for _, c := range s.sessions.startDraining() {
 		c.socket.Close(nil)
 	}
@@ -215,9 +220,8 @@ func (s *Server) Close() {
 
 // upgrade checks no origin: a socket gets only public rows without a token, which no browser sends by itself.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Query().Has(protocol.SpareQuery) && !s.takesSpares() {
-		s.counters.sparesRefused.Add(1)
-		http.Error(w, "this node would serve the client no better", http.StatusServiceUnavailable)
+	watched, refused := s.refuseSpare(w, r)
+	if refused {
 		return
 	}
 	upgrader := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}
@@ -241,13 +245,11 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	if agreed.Protocol == "" {
 		early = ""
 	}
-	go c.start(s.accepted.Add(1), early)
-}
-
-// takesSpares reports whether a client that still has a socket, here or elsewhere, should give that up for a new one.
-func (s *Server) takesSpares() bool {
-	state := s.cfg.Engine.State()
-	return !state.Overloaded && s.sessions.hasRoom() && s.whyNotReady(state) == "" && !s.punctuality.late(uptime())
+	if serial := s.accepted.Add(1); watched == nil {
+		go c.start(func() error { return c.arrive(serial, c.newHandshake(early)) })
+	} else {
+		go c.start(func() error { return c.keep(watched) })
+	}
 }
 
 // whyNotReady returns "" if the node should be sent clients. A full node stays ready and refuses arrivals itself, since some

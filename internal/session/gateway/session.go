@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
+	"github.com/levada-sync/levada/internal/session/spare"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -36,6 +37,9 @@ type session struct {
 	askedAt      atomic.Int64  // when it was last asked to move, as an uptime; 0 if never
 	servedAt     atomic.Int64  // when lateness last found that it was owed nothing, likewise
 
+	cover spare.Cover
+	kept  *kept // nil unless the socket is a spare that watches another node
+
 	compared *row.Public // the last schema with which the client has compared its own
 }
 
@@ -46,14 +50,18 @@ func newSession(s *Server, conn net.Conn, source netip.Addr) *session {
 	return c
 }
 
-// arrive takes the client as far as the engine. The serial rises with each socket that the node accepts.
-func (c *session) arrive(serial uint64, hello protocol.EarlyHello) error {
+func (c *session) newHandshake(hello protocol.EarlyHello) *handshake {
 	c.reader.handshake = &handshake{
 		credentials: &c.credentials, reader: &c.reader, earlyHello: hello,
 		register: func() *protocol.Error { return c.server.sessions.add(c, c.credentials.account()) },
 	}
+	return c.reader.handshake
+}
+
+// arrive takes the client as far as the engine. The serial rises with each socket that the node accepts.
+func (c *session) arrive(serial uint64, h *handshake) error {
 	a := &arrival{credentials: &c.credentials, socket: &c.socket, reader: &c.reader, serial: serial}
-	early, err := a.run(c.reader.handshake)
+	early, err := a.run(h)
 	if err != nil {
 		return err
 	}
@@ -70,8 +78,9 @@ func (c *session) arrive(serial uint64, hello protocol.EarlyHello) error {
 	return nil
 }
 
-func (c *session) start(serial uint64, hello protocol.EarlyHello) {
-	if err := c.guard(func() error { return c.arrive(serial, hello) }); err != nil {
+// start takes what the socket does before it first waits for its client.
+func (c *session) start(open func() error) {
+	if err := c.guard(open); err != nil {
 		c.end(err)
 		return
 	}
@@ -125,6 +134,9 @@ func (c *session) serve() error {
 
 // receive handles the message or control frame whose first byte has come.
 func (c *session) receive() error {
+	if c.kept != nil {
+		return c.receiveOnSpare()
+	}
 	c.reader.input.deadline = time.Now().Add(c.server.cfg.patience.message)
 	text, err := c.reader.readText(protocol.MaxMessageBytes)
 	if err != nil || text == nil {
@@ -205,12 +217,18 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		if c.socket.Got(m.Parts); c.socket.courier != nil {
 			c.socket.courier.got(m.Rows)
 		}
+	case *protocol.Watched:
+		c.cover.Answer(c.server.spares.watcher.Peer(m.By))
+	case *protocol.Ping:
+		if !c.server.cpu.starved.Load() {
+			c.sendHeartbeat(c.server.cfg.Engine.State().Behind)
+		}
 	case *protocol.Compare:
 		c.compare(m)
 	case *protocol.Verified:
 		return c.verification.takeAnswer()
 	default:
-		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, compare, enter, here and leave")
+		return protocol.Errorf(protocol.BadMessage, "after the hello, a client sends only open, close, write, token, got, compare, watched, ping, enter, here and leave")
 	}
 	return nil
 }
@@ -252,6 +270,7 @@ func unavailable(format string, args ...any) *protocol.Error {
 func (c *session) end(cause error) {
 	reason, _ := errors.AsType[*protocol.Error](cause)
 	c.socket.Close(reason)
+	c.leaveSpares()
 	c.reader.share.release()
 	if c.writes != nil {
 		c.writes.Close()

@@ -150,8 +150,7 @@ func (t *sessionTable) anyOne() *session {
 	start := rand.IntN(len(t.sessions) + 1)
 	for i := range t.sessions {
 		c := t.sessions[(start+i)%len(t.sessions)]
-		asked := time.Duration(c.askedAt.Load())
-		if c.joined.Load() && !c.socket.isClosed() && (asked == 0 || uptime()-asked > slowestReminder) {
+		if c.joined.Load() && !c.socket.isClosed() && !c.isAskedToMove() {
 			return c
 		}
 	}

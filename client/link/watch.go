@@ -1,0 +1,87 @@
+package link
+
+import (
+	"net/url"
+	"time"
+
+	"github.com/levada-sync/levada/protocol"
+)
+
+// watch is the present socket's side of a spare that watches its node.
+//
+// The spare's node raises an alarm when that one falls silent. So the present socket needs no frequent heartbeats, and rests until
+// the client next sends something. An alarm only starts a race, which a node that is still there wins.
+type watch struct {
+	node   string        // as the welcome named it
+	rest   time.Duration // the longest silence while the socket rests; otherwise 0
+	tellAt time.Time     // when to tell the node that nobody watches it
+}
+
+func (l *Link) send(now time.Time, m protocol.Message) {
+	l.out.Send = m
+	l.Sent(now)
+}
+
+// Racing reports whether a spare may take over unless the present socket speaks.
+func (l *Link) Racing() bool { return l.spare.racing }
+
+// Check has a socket that rests show that it still works. It is for when the user comes back to the app.
+func (l *Link) Check(now time.Time) {
+	if l.watch.rest > 0 {
+		l.send(now, &protocol.Ping{})
+	}
+}
+
+func (l *Link) spareQuery() string {
+	name := protocol.SpareQuery
+	if l.spare.watches {
+		name = protocol.WatchQuery
+	}
+	if l.watch.node == "" {
+		return name
+	}
+	return name + "=" + url.QueryEscape(l.watch.node)
+}
+
+func (l *Link) invited(now time.Time) {
+	if l.present.phase == Live && (l.spare.phase == Waiting || l.spare.watches) {
+		l.dropSpare()
+		l.spare.watches, l.watch.tellAt = true, time.Time{}
+		l.dialSpare(now, "")
+	}
+}
+
+func (l *Link) heardWatcher(now time.Time, message protocol.Message) {
+	switch m := message.(type) {
+	case *protocol.Watching:
+		l.spare.phase, l.spare.failures = Live, 0
+		l.spare.patience = millis(m.BeatMS, l.beat, time.Hour) * 16 / 10
+		l.tellWatcher(now, m.Node)
+	case *protocol.Alarm:
+		if l.spare.isKept() && !l.spare.racing {
+			l.suspect(now)
+		}
+	case *protocol.Ready:
+		if l.spare.racing {
+			l.Leave(now, ErrSilent)
+		}
+	}
+	if l.spare.isKept() && !l.spare.racing {
+		l.spare.deadline = now.Add(l.spare.patience)
+	}
+}
+
+// unwatch comes before a spare ceases to watch. One that was kept may have died with thousands of others, so the node is told
+// only after a while, but soon enough for the client to notice a silence within the usual time.
+func (l *Link) unwatch(now time.Time) {
+	if l.spare.isKept() {
+		l.watch.tellAt = now.Add(l.beat/2 + l.upTo(l.beat*2/5))
+	} else if l.spare.watches {
+		l.watch.tellAt = now
+	}
+}
+
+func (l *Link) tellWatcher(now time.Time, by string) {
+	l.watch.tellAt = time.Time{}
+	l.send(now, &protocol.Watched{By: by})
+}

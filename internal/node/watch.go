@@ -1,0 +1,33 @@
+package node
+
+import (
+	"net/http"
+
+	"github.com/levada-sync/levada/internal/session/balance"
+)
+
+// watchedAs returns the name by which other nodes and clients know this run of the node, or "" if nobody is to watch it.
+func (n *Node) watchedAs() string {
+	if n.options.NoSpares || !n.log.Shared() {
+		return ""
+	}
+	return shortID(n.health.id)
+}
+
+// shortID keeps 40 random bits, since each welcome has one id and each pulse many.
+func shortID(id string) string { return id[:min(len(id), 8)] }
+
+func (n *Node) watch(load balance.Load) {
+	if watcher := n.watcher.Load(); watcher != nil {
+		watcher.Know(shortID(load.Node), load.PeerURL, load.Machine == n.machine())
+	}
+}
+
+// servePulses may be asked by a node that knew this port's last process, before there is a gateway.
+func (n *Node) servePulses(w http.ResponseWriter, r *http.Request) {
+	if watcher := n.watcher.Load(); watcher != nil {
+		watcher.ServeHTTP(w, r)
+	} else {
+		http.NotFound(w, r)
+	}
+}

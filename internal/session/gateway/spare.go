@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/session/spare"
+	"github.com/levada-sync/levada/internal/session/watch"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// A socket that rests has a frame every restBeats, and a spare every spareBeats. Proxies commonly wait for 30 or 60 s.
+	restBeats, spareBeats = 3, 8
+	// A client has a tenth of a beat to hear from a node that is said to be silent. A spare may speak no more often.
+	headStartsInBeat = 10
+)
+
+var errNoSpare = admit.Overloaded(fullRetry, "this node would serve the client no better")
+
+// spares is the gateway's part in packages watch and spare.
+type spares struct {
+	watcher *watch.Watcher // nil if the node has nothing to do with spares that watch
+	table   *spare.Table
+	inviter spare.Inviter[*session]
+
+	taken, invited, alarms, used atomic.Int64
+}
+
+func (s *Server) startSpares() {
+	sp, cfg := &s.spares, &s.cfg
+	sp.table = spare.NewTable(s.ctx, spareBeats*cfg.Beat, cfg.Limits.SocketsPerUser)
+	s.connLimiter.Yield = sp.table.EvictOne
+	if cfg.Node == "" {
+		return
+	}
+	sp.watcher = watch.New(s.ctx, watch.Config{
+		Self: cfg.Node, Beat: cfg.Beat, Client: cfg.Peers,
+		Status: func() watch.Status {
+			return watch.Status{Room: s.keepsSpares(), Crowd: s.HasCrowd(), Late: s.punctuality.late(uptime())}
+		},
+		Fresh: func() bool { state := cfg.Engine.State(); return state.Ready && state.Behind < cfg.Beat*2/5 },
+		Silenced: func(p *watch.Peer) {
+			told := sp.table.Alarm(p)
+			if sp.alarms.Add(int64(told)); told > 0 {
+				cfg.Log.Warn("another node has fallen silent, and its clients are told", "node", p.ID, "clients", told)
+			}
+		},
+	})
+	sp.inviter.Beat, sp.inviter.Clients = cfg.Beat, s.sessions.appendAll
+	sp.inviter.HasRoom = func() bool { return s.evacuations.Load() == 0 && !s.HasCrowd() && sp.watcher.HasRoom() }
+	go sp.inviter.Run(s.ctx)
+}
+
+// Watcher returns the node's view of the others, or nil if Config.Node is empty.
+func (s *Server) Watcher() *watch.Watcher { return s.spares.watcher }
+
+// refuseSpare answers the request for a spare that this node should not have. Otherwise it returns the node that the socket is
+// to watch, if any.
+func (s *Server) refuseSpare(w http.ResponseWriter, r *http.Request) (watched *watch.Peer, refused bool) {
+	switch query, watcher := r.URL.Query(), s.spares.watcher; {
+	case query.Has(protocol.WatchQuery):
+		watched = watcher.Peer(query.Get(protocol.WatchQuery))
+		refused = watched == nil || !watcher.Outlives(watched) || !s.keepsSpares()
+	case query.Has(protocol.SpareQuery):
+		left := watcher.Peer(query.Get(protocol.SpareQuery))
+		watcher.AwaitGrace(r.Context(), left)
+		refused = !s.replaces(left)
+	}
+	if refused {
+		s.counters.sparesRefused.Add(1)
+		http.Error(w, errNoSpare.Message, http.StatusServiceUnavailable)
+	}
+	return watched, refused
+}
+
+// replaces reports whether a client should give up its socket to a node, which may be nil, for one to this.
+func (s *Server) replaces(left *watch.Peer) bool {
+	state := s.cfg.Engine.State()
+	return !state.Overloaded && s.sessions.hasRoom() && s.whyNotReady(state) == "" &&
+		(left.Silent() || !s.punctuality.late(uptime()))
+}
+
+// keepsSpares leaves some files over, so that the coming and going of clients evicts none.
+func (s *Server) keepsSpares() bool {
+	connections, _, _ := s.connLimiter.Counts()
+	return int(connections) < s.sessions.limit-s.sessions.limit/64 && !s.HasCrowd() && s.replaces(nil)
+}
+
+// kept is a session's state for as long as it is a spare that watches.
+type kept struct {
+	entry     *spare.Entry
+	spokeAt   time.Time
+	answering atomic.Bool // a ping
+}
+
+// keep reads the token of a spare that watches.
+func (c *session) keep(watched *watch.Peer) error {
+	sp, k := &c.server.spares, new(kept)
+	h := c.newHandshake("")
+	h.register = func() *protocol.Error {
+		if k.entry = sp.table.Add(&c.socket, c.credentials.account(), watched); k.entry == nil {
+			return errNoSpare
+		}
+		c.kept, c.reader.meter.user = k, new(userQuota)
+		return nil
+	}
+	c.reader.input.deadline = time.Now().Add(c.server.cfg.patience.hello)
+	text, err := c.reader.nextText(earlyBytes)
+	if err == nil && !h.authenticated() {
+		token, _ := earlyToken(text)
+		err = h.authenticate(token, len(text))
+	}
+	if err != nil {
+		return err
+	}
+	sp.taken.Add(1)
+	c.credentials = credentials{server: c.server, source: c.credentials.source} // the hello brings its own token
+	c.socket.Send(&protocol.Watching{Node: sp.watcher.ID(), BeatMS: spareBeats * c.server.cfg.Beat.Milliseconds()})
+	return nil
+}
+
+// receiveOnSpare handles a ping, or begins the conversation that any other socket has.
+func (c *session) receiveOnSpare() error {
+	s, k := c.server, c.kept
+	c.reader.share.release()
+	c.reader.init(s, &c.socket)
+	h := c.newHandshake("")
+	c.reader.input.deadline = time.Now().Add(s.cfg.patience.hello)
+	text, err := c.reader.readText(protocol.MaxHelloBytes)
+	if err != nil {
+		return err
+	}
+	if isPing := bytes.Equal(text, pingText); isPing || text == nil {
+		c.reader.handshake = nil
+		pause(c.socket.ctx, s.cfg.Beat/headStartsInBeat-time.Since(k.spokeAt))
+		if k.spokeAt = time.Now(); isPing && !k.answering.Swap(true) {
+			go c.answerPing(k)
+		}
+		return nil
+	}
+	s.spares.used.Add(1)
+	c.leaveSpares()
+	c.socket.SendHeartbeat(0, false, false) // the client cannot know that the socket still works, and a welcome may take seconds
+	h.text = text
+	defer c.reader.share.release()
+	return c.arrive(s.accepted.Add(1), h)
+}
+
+var pingText, _ = protocol.Marshal(&protocol.Ping{})
+
+func (c *session) answerPing(k *kept) {
+	defer k.answering.Store(false)
+	s, watched := c.server, k.entry.Watches
+	if watched.Silent() {
+		pause(c.socket.ctx, s.cfg.Beat/headStartsInBeat)
+	}
+	s.spares.watcher.AwaitGrace(c.socket.ctx, watched)
+	if s.replaces(watched) {
+		s.spares.table.Send(k.entry, &protocol.Ready{})
+	} else {
+		s.spares.table.Send(k.entry, errNoSpare)
+	}
+}
+
+func (c *session) leaveSpares() {
+	if c.kept != nil {
+		c.server.spares.table.Remove(c.kept.entry)
+		c.kept = nil
+	}
+}
+
+// Evict is that of a spare.Socket.
+func (s *socket) Evict() {
+	_ = s.Conn.TCP().Close()
+	s.Close(nil)
+}
+
+// Cover is that of a spare.Client, like the next two.
+func (c *session) Cover() *spare.Cover { return &c.cover }
+
+func (c *session) Invite() bool {
+	if !c.socket.Patched() || c.isAskedToMove() || c.server.cpu.starved.Load() {
+		return false
+	}
+	c.server.spares.invited.Add(1)
+	c.socket.Send(&protocol.Invite{})
+	return true
+}
+
+func (c *session) Rouse() { c.sendHeartbeat(c.server.cfg.Engine.State().Behind) }

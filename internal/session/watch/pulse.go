@@ -1,0 +1,87 @@
+package watch
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"time"
+
+	"github.com/levada-sync/levada/internal/sys/unread"
+)
+
+// Path is where on its peer port a node serves its pulses.
+const Path = "/pulse"
+
+// mostStreams is far more than a cluster has nodes.
+const mostStreams = 512
+
+// pulse is one line of the stream.
+type pulse struct {
+	Status
+	Hears []string `json:"hears,omitempty"` // the nodes that have not missed a pulse
+}
+
+// ServeHTTP sends pulses to a node that knows this one's id, for as long as that listens.
+func (w *Watcher) ServeHTTP(out http.ResponseWriter, r *http.Request) {
+	defer w.streams.Add(-1)
+	if w.streams.Add(1) > mostStreams || r.URL.Query().Get("node") != w.cfg.Self {
+		http.NotFound(out, r)
+		return
+	}
+	control := http.NewResponseController(out)
+	for w.ctx.Err() == nil {
+		_ = control.SetWriteDeadline(time.Now().Add(w.pulses(redialPulses))) // without one, the write fails later
+		if _, err := out.Write(*w.pulse.Load()); err != nil || control.Flush() != nil || !sleep(r.Context(), w.gap) {
+			return
+		}
+	}
+}
+
+// redialPulses is how long a connection may be silent. TCP's own retries grow ever rarer, and outlast a partition by far.
+const redialPulses = 25
+
+// listen takes a node's pulses until the context ends. It dials ever more rarely while there are none.
+func (w *Watcher) listen(ctx context.Context, p *Peer, url string) {
+	for pause := w.gap / 4; ; pause = min(2*pause, w.pulses(redialPulses)) {
+		if w.stream(ctx, p, url+Path+"?node="+p.ID) {
+			pause = w.gap / 4
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// stream reports whether any pulse came.
+func (w *Watcher) stream(ctx context.Context, p *Peer, url string) (heard bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	patience := time.AfterFunc(w.pulses(redialPulses), cancel)
+	defer patience.Stop()
+	var conn net.Conn
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }}
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, trace), http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	response, err := w.cfg.Client.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); response.StatusCode == http.StatusOK && lines.Scan(); heard = true {
+		var said pulse
+		if json.Unmarshal(lines.Bytes(), &said) != nil {
+			break
+		}
+		patience.Reset(w.pulses(redialPulses))
+		w.take(p, said, conn)
+	}
+	return heard
+}
+
+// waits reports whether a pulse lies unread in the kernel. A busy runtime looks at its timers long before its sockets.
+func (p *Peer) waits() bool { return p.conn != nil && unread.Waits(p.conn) }

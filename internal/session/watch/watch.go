@@ -1,0 +1,257 @@
+// Package watch tells a node within a second and a half that another has fallen silent.
+//
+// Each node sends each other one a pulse five times a second, over a connection of its own to that node's peer port
+// (pulse.go). The log is not involved, since its servers may be on the very machine that has died.
+//
+// A node counts as silent only if the watcher can rule out its own fault:
+//
+//   - Time in which the watcher stood still is not counted.
+//   - A pulse names the nodes that its sender hears, so a broken link between two nodes silences neither.
+//   - A watcher that hears no other machine, and has no news from Postgres either, is itself cut off.
+//
+// Any goroutine may use a Watcher or a Peer.
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Times are in pulses, of which a heartbeat's interval has fifteen.
+const (
+	pulsesInBeat = 15
+	// A node that has missed a pulse is stalled. It is silent after silentPulses, which a standstill of a second stays short of.
+	stalledPulses, silentPulses = 2.5, 7.5
+	// The clients of a stalled node wait for it until gracePulses after it was last heard, which is what they have been promised.
+	gracePulses = 10
+	// One that was silent and is back has catchUpPulses to reach its clients.
+	catchUpPulses = 5
+	// forgetPulses is ten minutes. A node that comes back later reports itself again.
+	forgetPulses = 3000
+)
+
+// Status is what a node says of itself in each pulse.
+type Status struct {
+	Room  bool `json:"room,omitempty"`  // it takes further spare sockets
+	Crowd bool `json:"crowd,omitempty"` // many clients are waiting for it
+	Late  bool `json:"late,omitempty"`  // it has not kept its promise of heartbeats lately
+}
+
+// Config is what a Watcher is made of. Its functions must be quick, and not call the Watcher.
+type Config struct {
+	Self   string        // the id of this run of the node
+	Beat   time.Duration // the interval of clients' heartbeats
+	Client *http.Client  // without a timeout
+	Status func() Status
+	Fresh  func() bool // this node has just had news from Postgres
+	// Silenced is called each time that a node falls silent.
+	Silenced func(*Peer)
+}
+
+// Peer is one run of another node.
+type Peer struct {
+	ID string
+
+	alive, silent atomic.Bool // neither, while the watcher cannot tell
+
+	// The Watcher's lock guards these. Times are on its clock.
+	near          bool // it is on the watcher's machine
+	status        Status
+	heard         time.Duration // its own last pulse; 0 if there has been none
+	known         time.Duration // when it is last known to have run, by that or by another node's word
+	stalled, late bool          // when it was last judged
+	graceEnds     time.Duration
+	conn          net.Conn // that brought its last pulse
+	stopListen    context.CancelFunc
+}
+
+// Alive reports whether the node has been heard of lately. The receiver may be nil.
+func (p *Peer) Alive() bool { return p != nil && p.alive.Load() }
+
+// Silent reports whether it has not, through no fault of the watcher's. The receiver may be nil.
+func (p *Peer) Silent() bool { return p != nil && p.silent.Load() }
+
+// Watcher is one node's view of the others.
+type Watcher struct {
+	cfg     Config
+	gap     time.Duration // between pulses
+	ctx     context.Context
+	streams atomic.Int32 // of pulses that it sends
+	pulse   atomic.Pointer[[]byte]
+
+	mu    sync.Mutex
+	clock time.Duration // stands still while the process does
+	peers map[string]*Peer
+}
+
+// New returns a Watcher that works until the context ends.
+func New(ctx context.Context, cfg Config) *Watcher {
+	w := &Watcher{cfg: cfg, gap: cfg.Beat / pulsesInBeat, ctx: ctx, clock: cfg.Beat, peers: map[string]*Peer{}}
+	w.pulse.Store(new([]byte("{}\n")))
+	go w.run()
+	return w
+}
+
+// ID returns that of the watcher's own node.
+func (w *Watcher) ID() string { return w.cfg.Self }
+
+func (w *Watcher) pulses(n float64) time.Duration { return time.Duration(n * float64(w.gap)) }
+
+// Know starts watching a node, given the URL of its peer port and whether it is on this machine.
+func (w *Watcher) Know(id, url string, near bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if id != w.cfg.Self && url != "" && w.peers[id] == nil {
+		ctx, stop := context.WithCancel(w.ctx)
+		p := &Peer{ID: id, near: near, known: w.clock, stopListen: stop}
+		w.peers[id] = p
+		go w.listen(ctx, p, url)
+	}
+}
+
+// Peer returns nil for a node that is not known. The receiver may be nil.
+func (w *Watcher) Peer(id string) *Peer {
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.peers[id]
+}
+
+// Outlives reports whether this node can watch another, and would be spared by what is likeliest to end that one. A node
+// on the same machine will do only if there is no other machine.
+func (w *Watcher) Outlives(p *Peer) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return p.Alive() && (!p.near || !w.anyAlive(isFar))
+}
+
+// HasRoom reports whether a node that outlives this one takes spare sockets, and no node has a crowd.
+func (w *Watcher) HasRoom() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	anyFar := w.anyAlive(isFar)
+	return w.anyAlive(func(p *Peer) bool { return p.status.Room && p.near != anyFar }) &&
+		!w.anyAlive(func(p *Peer) bool { return p.status.Crowd })
+}
+
+func isFar(p *Peer) bool { return !p.near }
+
+func (w *Watcher) anyAlive(test func(*Peer) bool) bool {
+	for _, p := range w.peers {
+		if p.Alive() && test(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitGrace is for a client that would leave a node. It waits while that node may only have stood still for a moment, and
+// so lets its heartbeats win. It returns at once for a node that is well, silent or nil.
+func (w *Watcher) AwaitGrace(ctx context.Context, p *Peer) {
+	if p == nil {
+		return
+	}
+	w.mu.Lock()
+	ends := time.Now().Add(p.graceEnds - w.clock) // not by a later grace, or a node that keeps stalling would never be left
+	w.mu.Unlock()
+	for !p.Silent() && time.Until(ends) > 0 && sleep(ctx, min(time.Until(ends), w.gap/4)) {
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (w *Watcher) run() {
+	for last := time.Now(); sleep(w.ctx, w.gap/4); {
+		passed := time.Since(last)
+		last = last.Add(passed)
+		for _, p := range w.judge(passed, w.cfg.Fresh()) {
+			w.cfg.Silenced(p)
+		}
+		w.say()
+	}
+}
+
+// judge advances the clock, and returns the nodes that have just fallen silent.
+func (w *Watcher) judge(passed time.Duration, fresh bool) (silenced []*Peer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.clock += min(passed, w.gap)
+	hasFar, hearsFar, hearsAny := false, false, false
+	for _, p := range w.peers {
+		if p.Alive() && !w.hears(p) && p.waits() {
+			p.heard, p.known = w.clock, w.clock
+		}
+		hasFar, hearsFar, hearsAny = hasFar || !p.near, hearsFar || !p.near && w.hears(p), hearsAny || w.hears(p)
+	}
+	trusted := fresh || hearsFar || hearsAny && !hasFar
+	for id, p := range w.peers {
+		quiet := w.clock - p.known
+		if quiet > w.pulses(forgetPulses) {
+			p.stopListen()
+			delete(w.peers, id)
+		}
+		if p.heard > 0 && w.judgeOne(p, quiet, trusted) {
+			silenced = append(silenced, p)
+		}
+	}
+	return silenced
+}
+
+// judgeOne gives a grace when a node stalls or becomes late. It is late after each stall, which earns it no second grace.
+func (w *Watcher) judgeOne(p *Peer, quiet time.Duration, trusted bool) (silenced bool) {
+	stalled := !w.hears(p)
+	if stalled && !p.stalled || p.status.Late && !p.late && w.clock > p.graceEnds {
+		p.graceEnds = p.heard + w.pulses(gracePulses)
+	}
+	p.stalled, p.late = stalled, p.status.Late
+	alive := quiet < w.pulses(silentPulses)
+	p.alive.Store(alive)
+	if alive && p.silent.Swap(false) {
+		p.graceEnds = w.clock + w.pulses(catchUpPulses)
+	}
+	return !alive && trusted && !p.silent.Swap(true)
+}
+
+func (w *Watcher) hears(p *Peer) bool {
+	return p.heard > 0 && w.clock-p.heard < w.pulses(stalledPulses)
+}
+
+// take notes a node's pulse.
+func (w *Watcher) take(from *Peer, said pulse, conn net.Conn) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	from.status, from.heard, from.known, from.conn = said.Status, w.clock, w.clock, conn
+	for _, id := range said.Hears {
+		if p := w.peers[id]; p != nil {
+			p.known = max(p.known, w.clock-w.pulses(stalledPulses+1)) // the oldest that this word can be
+		}
+	}
+}
+
+// say makes the pulse that all streams send next.
+func (w *Watcher) say() {
+	said := pulse{Status: w.cfg.Status()}
+	w.mu.Lock()
+	for id, p := range w.peers {
+		if w.hears(p) {
+			said.Hears = append(said.Hears, id)
+		}
+	}
+	w.mu.Unlock()
+	text, _ := json.Marshal(said) // cannot fail
+	w.pulse.Store(new(append(text, '\n')))
+}
