@@ -15,7 +15,7 @@ var layers = strings.Fields(`
 	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row
 	internal/query internal/query/permit internal/query/compile internal/query/declare
 	internal/pg internal/pg/wal internal/pg/cell internal/pg/schema internal/pg/epochs internal/pg/snapshot internal/pg/tail
-	internal/pg/install internal/pg/restore internal/pg/inspect
+	internal/pg/install internal/pg/restore internal/pg/inspect internal/pg/zones
 	internal/changelog internal/store internal/follow internal/ivm
 	internal/engine/pace internal/engine/sched internal/engine/views internal/engine/rollover
 	internal/engine/rooms internal/engine/waits internal/session/resume

@@ -211,7 +211,7 @@ func (qs *queries) recompile() {
 func (qs *queries) complete() (all []*replica.Query) {
 	for _, q := range qs.open {
 		compiled := q.compiled
-		if q.stale {
+		if q.stale || qs.synced.replica.Outdated(compiled) {
 			compiled, _ = qs.synced.replica.Compile(q.Query.Query, q.Params, qs.synced.claims)
 		}
 		if compiled != nil && q.result.State == Complete {
@@ -347,7 +347,7 @@ func (qs *queries) refreshAnswers() {
 
 func (qs *queries) refreshAnswer(q *openQuery) {
 	before := q.result.Rows
-	if q.stale {
+	if q.stale || qs.synced.replica.Outdated(q.compiled) {
 		before = nil
 		q.compiled, _ = qs.synced.replica.Compile(q.Query.Query, q.Params, qs.synced.claims)
 	} else if q.compiled == nil || !qs.synced.replica.Affects(q.compiled) {

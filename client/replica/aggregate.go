@@ -100,7 +100,7 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 func (ts totals) addRows(q *query.Query, rows map[string]bool, sign int) totals {
 	for data, counts := range rows {
 		if counts {
-			ts.of(q.Aggregate.AppendGroup(nil, row.Row(data))).add(q, row.Row(data), sign)
+			ts.of(q.AppendGroup(nil, row.Row(data))).add(q, row.Row(data), sign)
 		}
 	}
 	return ts
@@ -204,7 +204,7 @@ func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 	rows := map[string]bool{}
 	for _, candidate := range r.joined(q, parent) {
 		unknown := func(column int) bool { return r.absent.isUnknown(q.Table, candidate, column) }
-		if r.isListed(q, candidate) && !slices.ContainsFunc(q.Aggregate.Group, unknown) {
+		if r.isListed(q, candidate) && !slices.ContainsFunc(q.Table.Stored(q.Aggregate.Group...), unknown) {
 			rows[string(r.absent.known(q.Table, candidate))] = true
 		}
 	}
@@ -229,9 +229,11 @@ func (r *Replica) withoutPending() *Replica {
 
 func (t *total) add(q *query.Query, data row.Row, sign int) {
 	t.rows += int64(sign)
-	if a := q.Aggregate; a.Function != query.Count && data.Cell(a.Column) != nil {
+	if a := q.Aggregate; a.Function == query.Count {
+		return
+	} else if value := q.Table.Cell(data, a.Column); value != nil {
 		t.values += int64(sign)
-		t.take(q, q.Table.Type(a.Column).Kind, data.Cell(a.Column), sign)
+		t.take(q, q.Table.Type(a.Column).Kind, value, sign)
 	}
 }
 
@@ -275,7 +277,7 @@ func isWide(t *row.Type) bool { return t.Kind == row.Numeric || t.Name == "int8"
 func answerQuery(q *query.Query) *query.Query {
 	a, answer := q.Aggregate, &query.Query{Table: new(row.Table)}
 	for i, column := range a.Group {
-		answer.Table.Columns = append(answer.Table.Columns, q.Table.Columns[column])
+		answer.Table.Columns = append(answer.Table.Columns, *q.Table.ColumnAt(column))
 		answer.Order = append(answer.Order, row.Sort{Column: i})
 	}
 	value := row.Column{Name: a.Function.String(), Type: *q.Table.Type(a.Column)}

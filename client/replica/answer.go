@@ -14,7 +14,8 @@ type Values = map[string]json.RawMessage
 
 // Query is a query bound to its values and to one replica's schema. It has no rules: all rows held are readable.
 type Query struct {
-	root *query.Query
+	root  *query.Query
+	zones *zonesUsed
 	// HasStatements says that its answer depends on Complete.
 	HasStatements bool
 	// Complete says that the node has answered it, so that an aggregate or an assertion for which the node has sent
@@ -36,11 +37,12 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	root, err := template.Bind(paramsAsSent(params), claims)
+	zones := &zonesUsed{replica: r}
+	root, err := template.BindIn(zones, paramsAsSent(params), claims)
 	if err != nil {
 		return nil, err
 	}
-	return &Query{root: root, HasStatements: template.HasStatements()}, nil
+	return &Query{root: root, zones: zones, HasStatements: template.HasStatements()}, nil
 }
 
 // Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row

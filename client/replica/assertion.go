@@ -122,9 +122,9 @@ func asksOtherwise(q *query.Query, a, b row.Row) bool {
 	joinsBy := func(sub *query.Query) bool {
 		return slices.ContainsFunc(sub.On, func(join query.Join) bool { return slices.Contains(changed, join.Parent) })
 	}
-	sortsBy := func(s row.Sort) bool { return slices.Contains(changed, s.Column) }
+	sortsBy := func(s row.Sort) bool { return !q.Table.Cell(a, s.Column).Same(q.Table.Cell(b, s.Column)) }
 	return q.Ranking != nil && slices.ContainsFunc(q.Order, sortsBy) || slices.ContainsFunc(filtersOf(q.Where), func(c *query.Cond) bool {
-		return !c.Local() && (tests(c, changed) || slices.ContainsFunc(subqueriesOf(c), joinsBy))
+		return !c.Local() && (tests(q.Table, c, changed) || slices.ContainsFunc(subqueriesOf(c), joinsBy))
 	})
 }
 

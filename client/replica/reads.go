@@ -21,7 +21,7 @@ type read struct {
 
 // noteRead is called at the read, since what is unknown depends on the writes that come before it.
 func (r *Replica) noteRead(q *Query, rows []Row) {
-	d := read{query: q}
+	d := read{query: q, unknown: q.zones.guessed()}
 	d.visit(r, q.root, nil)
 	if d.unknown = d.unknown || len(d.needs) > 0 && r.InDoubt(q, rows); d.unknown || len(d.needs) > 0 {
 		r.unknowns.reads = append(r.unknowns.reads, d)
@@ -42,7 +42,9 @@ func (d *read) visit(r *Replica, q *query.Query, parent row.Row) {
 	}
 	for _, listed := range rows {
 		lacks := r.absent.unknown(q.Table, listed.data)
-		isShown := func(column int) bool { return q.Select == nil || slices.Contains(q.Select, column) }
+		isShown := func(column int) bool {
+			return q.Select == nil || slices.Contains(q.Select, column) || slices.Contains(q.Table.Stored(q.Computed...), column)
+		}
 		d.unknown = d.unknown || slices.ContainsFunc(lacks, isShown) || dependsOn(q, lacks)
 		for _, child := range q.Related {
 			d.visit(r, child.Query, listed.data)

@@ -43,11 +43,26 @@ func (r Row) Bytes() []byte {
 
 // Has reports whether the row has a value for the column, be that NULL.
 func (r Row) Has(column string) bool {
-	i := r.query.Table.Column(column)
+	i := r.find(column)
 	return i >= 0 && r.has(i)
 }
 
-func (r Row) has(column int) bool { return r.shows(column) && !slices.Contains(r.absent, column) }
+// find returns the number of a stored or a computed column, or -1.
+func (r Row) find(name string) int {
+	for _, column := range r.query.Computed {
+		if r.query.Table.ColumnAt(column).Name == name {
+			return column
+		}
+	}
+	return r.query.Table.Column(name)
+}
+
+func (r Row) has(column int) bool {
+	if c := r.query.Table.Computed(column); c != nil {
+		return !slices.ContainsFunc(c.From, func(from int) bool { return slices.Contains(r.absent, from) })
+	}
+	return r.shows(column) && !slices.Contains(r.absent, column)
+}
 
 // shows is false for a column that is gone, that the query did not choose, or that is hidden.
 func (r Row) shows(column int) bool {
@@ -58,11 +73,17 @@ func (r Row) shows(column int) bool {
 
 // Columns returns the names of the row's columns, in the table's order. If the query has a "select", those are the chosen
 // ones, with the key and the columns of the order. A column that a rule hides in this row, or that is Absent, is not among them.
+// The computed columns come last.
 func (r Row) Columns() []string {
 	names := make([]string, 0, len(r.query.Table.Columns))
 	for i, c := range r.query.Table.Columns {
 		if r.has(i) {
 			names = append(names, c.Name)
+		}
+	}
+	for _, column := range r.query.Computed {
+		if r.has(column) {
+			names = append(names, r.query.Table.ColumnAt(column).Name)
 		}
 	}
 	return names
@@ -110,11 +131,11 @@ func (r Row) Related(name string) []Row {
 //	bytes                      []byte
 //	array                      []any, nested once for each further dimension
 func (r Row) Get(column string) any {
-	i := r.query.Table.Column(column)
+	i := r.find(column)
 	if i < 0 || !r.has(i) {
 		return Absent{}
 	}
-	return value(r.query.Table.Type(i), r.data.Cell(i))
+	return value(r.query.Table.Type(i), r.query.Table.Cell(r.data, i))
 }
 
 // unix2000 is where Postgres starts counting time.
@@ -226,6 +247,11 @@ func (r Row) appendJSON(dst []byte) []byte {
 		dst = r.query.Table.Type(i).AppendJSON(appendName(append(dst, separator), column.Name), c)
 		separator = ','
 	}
+	for _, column := range r.query.Computed {
+		if c := r.query.Table.Computed(column); r.has(column) {
+			dst = c.Type.AppendJSON(appendName(append(dst, ','), c.Name), c.Value(r.data))
+		}
+	}
 	for i, child := range r.query.Related {
 		dst = append(appendName(append(dst, ','), child.Name), '[')
 		for j, related := range r.related[i] {
@@ -253,6 +279,9 @@ func Equal(a, b []Row) bool {
 
 // sameColumns trusts equal data only within one schema. Under another, the same bytes may have other names, or other families.
 func (r Row) sameColumns(other Row) bool {
-	return r.query.Table == other.query.Table && bytes.Equal(r.data, other.data) && slices.Equal(r.absent, other.absent) ||
-		bytes.Equal(r.Bytes(), other.Bytes()) && slices.Equal(r.Columns(), other.Columns())
+	sameValue := func(a, b int) bool { return r.query.Table.Cell(r.data, a).Same(other.query.Table.Cell(other.data, b)) }
+	return r.query.Table == other.query.Table && bytes.Equal(r.data, other.data) && slices.Equal(r.absent, other.absent) &&
+		slices.Equal(r.query.Computed, other.query.Computed) ||
+		bytes.Equal(r.Bytes(), other.Bytes()) && slices.Equal(r.Columns(), other.Columns()) &&
+			slices.EqualFunc(r.query.Computed, other.query.Computed, sameValue)
 }

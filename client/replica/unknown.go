@@ -228,18 +228,18 @@ func dependsOn(q *query.Query, columns []int) bool {
 			used = append(used, a.Column)
 		}
 	}
-	return tests(q.Where, columns) || slices.ContainsFunc(used, func(column int) bool { return slices.Contains(columns, column) })
+	return tests(q.Table, q.Where, columns) || slices.ContainsFunc(q.Table.Stored(used...), func(column int) bool { return slices.Contains(columns, column) })
 }
 
 // tests reports whether a condition reads any of these columns of its own row.
-func tests(c *query.Cond, columns []int) bool {
+func tests(t *row.Table, c *query.Cond, columns []int) bool {
 	switch c.Op {
 	case query.True, query.False, query.Exists, query.NotExists, query.Lookup:
 		return false
 	case query.And, query.Or:
-		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return tests(part, columns) })
+		return slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return tests(t, part, columns) })
 	}
-	return slices.ContainsFunc(c.AppendColumns(nil), func(column int) bool { return slices.Contains(columns, column) })
+	return slices.ContainsFunc(t.Stored(c.AppendColumns(nil)...), func(column int) bool { return slices.Contains(columns, column) })
 }
 
 // mayPass is possible for a row of which only some values are known.
@@ -247,5 +247,5 @@ func mayPass(c *query.Cond, u unknown) bool {
 	if c.Op == query.And {
 		return !slices.ContainsFunc(c.Parts, func(part *query.Cond) bool { return !mayPass(part, u) })
 	}
-	return tests(c, u.lacks) || possible(c, u.table, u.data)
+	return tests(u.table, c, u.lacks) || possible(c, u.table, u.data)
 }

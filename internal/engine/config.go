@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/mapped"
 )
@@ -31,6 +32,7 @@ type Config struct {
 	Applied func(commit time.Time)  // is told of each whole tick's oldest commit, once it has been routed
 	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy
 	Restart func(error)             // is told when the engine needs its instance ended, and another begun
+	Zones   zone.Finder             // nil for this machine's own
 	Log     *slog.Logger
 
 	recovers bool // from its own bugs; builds with the tag invariants let those end the process

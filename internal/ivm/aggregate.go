@@ -180,16 +180,16 @@ func (k *counter) count(t *tally.Total, cells row.Row, of tally.Class, sign int)
 	}
 	g, more := &t.Whole, tally.Terms{Rows: 1, Values: 1}
 	if k.node.hasSubtotals() {
-		s.key = q.Aggregate.AppendGroup(row.Row(s.key[:0]).Append(row.Cell(of)), cells)
+		s.key = q.AppendGroup(row.Row(s.key[:0]).Append(row.Cell(of)), cells)
 		g = k.groupIn(t, s.key)
 		s.checkSubtotals(k.totals.Groups, t.GroupBytes())
 	} else if q.Aggregate.Group != nil {
-		s.key = q.Aggregate.AppendGroup(s.key[:0], cells)
+		s.key = q.AppendGroup(s.key[:0], cells)
 		g = k.groupIn(t, s.key)
 		s.checkBudget(t.Filling, t.FillingBytes)
 	}
 	if q.Aggregate.Function != query.Count {
-		more.Value, more.Kind = cells.Cell(q.Aggregate.Column), q.Table.Type(q.Aggregate.Column).Kind
+		more.Value, more.Kind = q.Table.Cell(cells, q.Aggregate.Column), q.Table.Type(q.Aggregate.Column).Kind
 	}
 	k.add(t, g, more, sign)
 	return true

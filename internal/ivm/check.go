@@ -25,6 +25,9 @@ func (p *pass) check() {
 		}
 		return rowVersion{of.Table(), of.Version(), string(of.Cells())}
 	}
+	for i := 0; p.lists != nil && i < len(p.plan.zones); i++ {
+		counts[rowVersion{row.AggregateTable, unknownVersion, string(p.plan.zones[i].Row())}]++
+	}
 	for i := range p.lists {
 		p.checkJoinValues(p.plan.Lists[i])
 		if totals := p.lists[i].totals; totals != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -35,10 +36,11 @@ type Plan struct {
 	// Templates are those of every route that a view of this plan may register.
 	Templates []*route.Template
 
-	gather      int     // the column whose values a ValueSet gathers
-	subqueries  []*Node // by query.Cond.Subquery
-	nodes       []*Node // Lists and subqueries together
-	tables      uint64  // the rows.TableBit of each node's table
+	zones       []*zone.Rules // whose rows each view shows
+	gather      int           // the column whose values a ValueSet gathers
+	subqueries  []*Node       // by query.Cond.Subquery
+	nodes       []*Node       // Lists and subqueries together
+	tables      uint64        // the rows.TableBit of each node's table
 	exports     int
 	speculative bool                    // see query.Aggregate
 	sites       map[*access.Cover]*site // for the covers of the root, and of every driver
@@ -93,7 +95,7 @@ type Node struct {
 
 // NewPlan plans a form, and so every form with the same shape.
 func NewPlan(form compile.Form) *Plan {
-	p := &Plan{Kind: form.Kind, gather: form.Gather, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
+	p := &Plan{Kind: form.Kind, gather: form.Gather, zones: form.Zones, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
 	p.childSites = map[*access.Cover]*site{}
 	for _, root := range form.Generic() {
 		if root.Is(query.Sums) {

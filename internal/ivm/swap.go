@@ -65,7 +65,10 @@ func (p *Plan) MovesRows(c *store.Change) bool {
 // movesBetween is MovesRows for two versions of a row, or of a piece, that a view keeps.
 func (p *Plan) movesBetween(old, now rows.Row) bool {
 	c := store.Change{Old: store.Stored{Row: old.Cells()}, New: store.Stored{Row: now.Cells()}}
-	return slices.ContainsFunc(p.swappings, func(s swapping) bool { return s.table.ID == old.Table() && c.Alters(s.moves) })
+	return slices.ContainsFunc(p.swappings, func(s swapping) bool {
+		c.Table = s.table
+		return s.table.ID == old.Table() && c.Alters(s.moves)
+	})
 }
 
 var (

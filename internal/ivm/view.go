@@ -285,6 +285,9 @@ func (p *pass) hydrate() {
 	p.lists, p.feeds, p.routes = slices.Grow(p.lists, len(p.plan.Lists))[:len(p.plan.Lists)], feeds, routes
 	p.active, p.fresh, p.in.Feeds, p.in.Changes = p, true, nil, nil
 	p.out.Routes.Replace, p.out.RowsChanged, p.out.ExportsChanged = true, true, true
+	for _, z := range p.plan.zones {
+		p.deltas = append(p.deltas, rows.Member{Row: p.copyOf(row.Aggregates, store.Stored{Row: z.Row(), Version: unknownVersion}), Count: 1})
+	}
 	p.runLists()
 }
 

@@ -29,7 +29,9 @@ import (
 	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/pg/zones"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/internal/session/place"
@@ -296,6 +298,7 @@ func (n *Node) openGateway() error {
 		Delay: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want:    n.follower.Want,
 		Load:    n.load,
+		Zones:   zone.NewBook(zones.Source{Context: ctx, DB: n.db}),
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	secret := func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret }

@@ -91,9 +91,9 @@ func (q *Query) AppendOf(dst row.Row, name []byte, parent row.Row) row.Row {
 }
 
 // AppendGroup adds to dst the cell row.AggregateGroup for a row.
-func (a *Aggregate) AppendGroup(dst, cells row.Row) row.Row {
-	for _, column := range a.Group {
-		dst = dst.Append(cells.Cell(column))
+func (q *Query) AppendGroup(dst, cells row.Row) row.Row {
+	for _, column := range q.Aggregate.Group {
+		dst = dst.Append(q.Table.Cell(cells, column))
 	}
 	return dst
 }
@@ -123,6 +123,9 @@ func parseAggregate(fields map[string]any, q *Query, parent *row.Table) (*Aggreg
 	}
 	for _, name := range names {
 		column, err := FindColumn(q.Table, name, func(t *row.Type) error {
+			if text, _ := name.(string); t.Kind == row.Numeric && row.IsComputed(q.Table.Column(text)) {
+				return nil // it has no trailing zeros
+			}
 			return cmp.Or(t.CheckEquality(), t.CheckGroup(), checkOneSpelling(t))
 		})
 		if err != nil {

@@ -6,15 +6,21 @@ import (
 
 	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 )
 
 // Bind fills in the params and claims of a query. A claim that is missing, or not of its column's type, is NULL.
 func (t *Template) Bind(params, claims Values) (*Query, error) {
+	return t.BindIn(nil, params, claims)
+}
+
+// BindIn is Bind with a source of time zones.
+func (t *Template) BindIn(zones zone.Finder, params, claims Values) (*Query, error) {
 	in := InputsOf(claims)
 	for _, name := range t.Params {
 		in.Params = in.Params.Append(row.Cell(params[name]))
 	}
-	return (&Binding{Source: &in}).Query(t)
+	return (&Binding{Source: &in, Zones: zones}).Query(t)
 }
 
 // Binding fills in one query and its rules, on one goroutine.
@@ -22,6 +28,9 @@ type Binding struct {
 	Source   traced.Source // Inputs, or something that passes on to them the names that it does not know
 	Trace    *traced.Trace // nil if what it binds is never reused
 	Examples bool          // every param and claim has some value of its type
+	Zones    zone.Finder   // nil for this machine's own data
+	// NamedZones are those that the queries which it has filled in have named.
+	NamedZones []*zone.Rules
 
 	types []*row.Type // as which claims have been parsed
 }
@@ -41,7 +50,11 @@ func (b *Binding) HasClaim(name string) bool {
 func (b *Binding) Query(t *Template) (*Query, error) {
 	binder := b.binder()
 	binder.params = t.Params
-	q := binder.query(t.root)
+	root, err := binder.numbered(t)
+	if err != nil {
+		return nil, err
+	}
+	q := binder.query(root)
 	if binder.err != nil {
 		return nil, binder.err
 	}
@@ -109,7 +122,7 @@ func (b *binder) bindCond(t *condTemplate) *Cond {
 			parts = append(parts, b.cond(p))
 		}
 		if t.op == Or && !b.rule && isBoundOrNull(parts) && t.parts[0].table != nil &&
-			!t.parts[0].table.Columns[parts[0].Column].Nullable {
+			!t.parts[0].table.ColumnAt(parts[0].Column).Nullable {
 			return parts[0] // which is one range of an index
 		}
 		return Combine(t.op, parts...)

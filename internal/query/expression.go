@@ -8,7 +8,7 @@ import (
 )
 
 // An expression stands where a test's value would, as {"expr": [NAME, ARGUMENT...]}. It is part of a query's text, and never the
-// value of a param or a claim. The only one is ["col", COLUMN], which is another column of the same row.
+// value of a param or a claim. There it is ["col", COLUMN], which is another column of the same row. That may be a computed one.
 
 // IsExpression reports whether the JSON of a test's value is an expression.
 func IsExpression(tree any) bool {
@@ -20,7 +20,7 @@ func IsExpression(tree any) bool {
 func (p *parser) compareColumns(c *condTemplate, triple []any) (*condTemplate, error) {
 	words, _ := triple[2].(map[string]any)["expr"].([]any)
 	if len(words) != 2 || words[0] != "col" {
-		return nil, errors.New(`the only expression is a column, as in {"expr": ["col", "total"]}`)
+		return nil, errors.New(`a test's expression is a column, as in {"expr": ["col", "total"]}; give any other a name under "computed"`)
 	} else if _, isColumn := triple[0].(string); !isColumn || c.op < Equal || c.op > GreaterEqual {
 		return nil, errors.New("a column can be compared only with a whole column, by =, !=, <, <=, >, >=, is or is not")
 	}
@@ -50,7 +50,7 @@ func (p *parser) compareColumns(c *condTemplate, triple []any) (*condTemplate, e
 // testColumns decides a Compare.
 func (c *Cond) testColumns(t *row.Table, r *row.Split, steps *Steps) bool {
 	left, right := c.Order[0].Column, c.Order[1].Column
-	of, a, b := t.Type(left), r.Cell(left), r.Cell(right)
+	of, a, b := t.Type(left), cellOf(t, r, left, steps), cellOf(t, r, right, steps)
 	if a == nil || b == nil {
 		return false
 	}

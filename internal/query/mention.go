@@ -15,7 +15,7 @@ type TokenRoom [2][64]byte
 
 // TestMention decides a Mention or a NotMention for a row. It calls note with each token that would change the answer.
 func (c *Cond) TestMention(t *row.Table, r row.Row, args *row.Split, room *TokenRoom, note func(token []byte)) bool {
-	cell, of := r.Cell(c.Column), t.Type(c.Column)
+	cell, of := t.Cell(r, c.Column), t.Type(c.Column)
 	if cell == nil {
 		return false
 	}

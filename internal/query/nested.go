@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query/traced"
@@ -32,15 +31,10 @@ func (c *condTemplate) subject(tree any, check func(*row.Type) error) (err error
 		c.column, err = FindColumn(c.table, tree, (*row.Type).CheckElements)
 		return err
 	}
-	if len(path) == 0 || len(path) > 1+row.MaxPath {
-		return fmt.Errorf("a path is a column and then up to %d keys", row.MaxPath)
-	}
-	for _, item := range path[1:] {
-		key, isText := item.(string)
-		if !isText || len(key) > row.MaxKeyBytes || slices.Contains([]byte(key), 0) {
-			return fmt.Errorf("each key of a path must be a text of up to %d bytes", row.MaxKeyBytes)
-		}
-		c.path = append(c.path, key)
+	if len(path) == 0 {
+		return errors.New("a path starts with a column")
+	} else if c.path, err = row.ParseKeys(path[1:]); err != nil {
+		return err
 	}
 	c.column, err = FindColumn(c.table, path[0], func(t *row.Type) error {
 		if t.Name != "jsonb" {

@@ -40,7 +40,8 @@ type Template struct {
 	Weight int          // about its bytes while it is open, apart from its params and its rows
 
 	root   *queryTemplate
-	stated bool // see HasStatements
+	stated bool        // see HasStatements
+	schema *row.Schema // only if it has computed columns
 }
 
 type queryTemplate struct {
@@ -48,6 +49,8 @@ type queryTemplate struct {
 	where   *condTemplate
 	bounds  *condTemplate // of its Ranking; an And
 	related []relatedTemplate
+
+	computedFrom []int // the columns that its computed ones read
 }
 
 type relatedTemplate struct {
@@ -69,6 +72,8 @@ type parser struct {
 	inExists   int // how deeply
 	stated     bool
 	literals   operandReader
+	computed   int
+	binder     *binder // nil unless the computed columns are to get their real numbers
 }
 
 // HasStatements reports whether the query has an Aggregate or an Assertion, so that the node states a part of its answer.
@@ -79,20 +84,31 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	if len(text) > MaxBytes {
 		return nil, fmt.Errorf("%w: over %d bytes", ErrShape, MaxBytes)
 	}
+	p := parser{schema: schema}
+	root, err := p.root(text)
+	if err != nil {
+		return nil, err
+	}
+	if p.computed == 0 {
+		schema = nil
+	}
+	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
+	return &Template{
+		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Tables: p.tables, Weight: weight, root: root, stated: p.stated,
+		schema: schema,
+	}, nil
+}
+
+func (p *parser) root(text []byte) (*queryTemplate, error) {
 	tree, err := Decode(text)
 	if err != nil {
 		return nil, err
 	}
-	p := parser{schema: schema}
 	root, err := p.query(tree, nil, 0)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		root.findFamilies(true)
 	}
-	root.findFamilies(true)
-	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
-	return &Template{
-		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Tables: p.tables, Weight: weight, root: root, stated: p.stated,
-	}, nil
+	return root, err
 }
 
 // Unparsed returns a Template that cannot be bound, for a query that does not fit the schema yet. Its params are all those given.
@@ -132,7 +148,7 @@ func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Key
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
 	fields, err := Object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "through", "limit",
-		"related", "aggregate", "group", "select", "assert")
+		"related", "aggregate", "group", "select", "assert", "computed")
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +167,12 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	p.tables = append(p.tables, q.Table)
 	if q.On, err = parseOn(fields["on"], q.Table, parent); err != nil {
 		return nil, fmt.Errorf("on: %w", err)
+	}
+	if table := q.Table; fields["computed"] != nil {
+		defer func() { q.Table = table }()
+		if q.Table, err = p.parseComputed(fields["computed"], q); err != nil {
+			return nil, fmt.Errorf("computed: %w", err)
+		}
 	}
 	var lookups []*condTemplate
 	if ordersByRelation(fields) {
@@ -188,6 +210,9 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	}
 	for _, name := range sortedNames(related) {
 		child, err := p.query(related[name], q.Table, depth+1)
+		if row.IsComputed(q.Table.Column(name)) {
+			err = errors.New("a computed column has that name too")
+		}
 		if err != nil {
 			return nil, fmt.Errorf("related %.60q: %w", name, err)
 		}
@@ -270,14 +295,14 @@ func (p *parser) cursor(tree any, q *Query) (*condTemplate, error) {
 	}
 	c := &condTemplate{op: After, table: q.Table, order: q.Order[:min(len(fields), len(q.Order))]}
 	for i, s := range c.order {
-		if value, ok := fields[q.Table.Columns[s.Column].Name]; ok {
+		if value, ok := fields[q.Table.ColumnAt(s.Column).Name]; ok {
 			// A key of any type breaks ties, but the SQL of a write rule could not follow that order.
 			if err := q.Table.Type(s.Column).CheckRangeInRule(); err != nil && p.rule {
-				return nil, fmt.Errorf("%s %w", q.Table.Columns[s.Column].Name, err)
+				return nil, fmt.Errorf("%s %w", q.Table.ColumnAt(s.Column).Name, err)
 			}
 			// A key that comes first breaks no ties: the cursor is a range of it.
 			if t := q.Table.Type(s.Column); i == 0 && t.Unmatched != "" {
-				return nil, fmt.Errorf("%s.%s %w", q.Table.Name, q.Table.Columns[s.Column].Name, t.CheckOrder())
+				return nil, fmt.Errorf("%s.%s %w", q.Table.Name, q.Table.ColumnAt(s.Column).Name, t.CheckOrder())
 			}
 			v, err := p.operand(value, q.Table.Type(s.Column))
 			if err != nil {
@@ -324,7 +349,7 @@ func parseOn(tree any, child, parent *row.Table) ([]Join, error) {
 		if j.Child, err = FindColumn(child, name, (*row.Type).CheckEquality); err != nil {
 			return nil, err
 		}
-		if j.Parent, err = FindColumn(parent, fields[name], (*row.Type).CheckEquality); err != nil {
+		if j.Parent, err = findStored(parent, fields[name], (*row.Type).CheckEquality); err != nil {
 			return nil, err
 		}
 		if err := child.Type(j.Child).CheckJoin(parent.Type(j.Parent)); err != nil {

@@ -138,7 +138,7 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		return nil, err
 	}
 	if err := t.Type(c.column).CheckIgnoringCase(); err != nil && c.op.IgnoresCase() {
-		return nil, fmt.Errorf("%s.%s %w", t.Name, t.Columns[c.column].Name, err)
+		return nil, fmt.Errorf("%s.%s %w", t.Name, t.ColumnAt(c.column).Name, err)
 	}
 	values, takesList := triple[2:], name == "in" || c.op.TakesElements()
 	if list, ok := triple[2].([]any); ok && takesList {

@@ -33,6 +33,8 @@ type Query struct {
 	// Ranking, if set, takes the place of the Order, which then only has the own columns that it reads.
 	Ranking *Ranking
 
+	// Computed lists its computed columns (computed.go), which an answer shows after the others. Only a client uses it.
+	Computed []int
 	// Select lists the columns that an answer shows, or is nil for all. Only a client uses it.
 	Select []int
 	// Families and Chosen are none unless the table is divided into column families (permit/family.go) and the query is no rule's.

@@ -20,15 +20,18 @@ type Ranking struct {
 }
 
 // RankSource is a column of the row that a subquery finds. The subqueries count from 1, and 0 is the ranked row itself.
-type RankSource struct{ Subquery, Column int }
+type RankSource struct {
+	Subquery, Column int
+	of               *row.Table
+}
 
 func (r *Ranking) add(name string, of *row.Table, subquery int, by row.Sort) {
 	if r.Table.Column(name) >= 0 {
 		return
 	}
-	column := of.Columns[by.Column]
+	column := *of.ColumnAt(by.Column)
 	column.Name, column.Nullable = name, column.Nullable || subquery > 0
-	r.Table.Columns, r.Sources = append(r.Table.Columns, column), append(r.Sources, RankSource{subquery, by.Column})
+	r.Table.Columns, r.Sources = append(r.Table.Columns, column), append(r.Sources, RankSource{subquery, by.Column, of})
 	by.Column = len(r.Order)
 	r.Order = append(r.Order, by)
 }
@@ -38,7 +41,7 @@ func (r *Ranking) AppendRank(dst row.Row, found func(subquery int) row.Row) row.
 	for _, source := range r.Sources {
 		var value row.Cell
 		if cells := found(source.Subquery); cells != nil {
-			value = cells.Cell(source.Column)
+			value = source.of.Cell(cells, source.Column)
 		}
 		dst = dst.Append(value)
 	}
@@ -70,7 +73,7 @@ func (q *Query) RankedJunction() *Query {
 	out.Where, out.Limit = ranking(Exists, 1, beyond, beyond.Where), beyond.Limit
 	out.Ranking = &Ranking{Table: new(row.Table), Bounds: Always}
 	for _, by := range beyond.Order {
-		out.Ranking.add(beyond.Table.Columns[by.Column].Name, beyond.Table, 1, by)
+		out.Ranking.add(beyond.Table.ColumnAt(by.Column).Name, beyond.Table, 1, by)
 	}
 	return &out
 }

@@ -7,7 +7,11 @@ import (
 )
 
 // Reads reports whether a query tests, joins, orders by or aggregates a column for which the function reports true.
-func (q *Query) Reads(column func(*row.Table, int) bool) bool { return q.reads(nil, column) }
+func (q *Query) Reads(column func(*row.Table, int) bool) bool {
+	return q.reads(nil, func(t *row.Table, read int) bool {
+		return slices.ContainsFunc(t.Stored(read), func(stored int) bool { return column(t, stored) })
+	})
+}
 
 func (q *Query) reads(parent *row.Table, column func(*row.Table, int) bool) bool {
 	own := func(c int) bool { return column(q.Table, c) }

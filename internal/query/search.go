@@ -24,7 +24,7 @@ func (c *condTemplate) searched(tree any) error {
 		return fmt.Errorf("a search takes from 1 to %d columns", MaxSearched)
 	}
 	for _, name := range names {
-		column, err := FindColumn(c.table, name, func(t *row.Type) error {
+		column, err := findStored(c.table, name, func(t *row.Type) error {
 			if t.Kind != row.Text {
 				return errors.New("is of type " + t.Name + ", and a search needs text columns")
 			}

@@ -29,6 +29,7 @@ func parseSelect(tree any, q *Query) (columns []int, _ error) {
 	for _, s := range q.Order {
 		columns = append(columns, s.Column)
 	}
+	columns = slices.DeleteFunc(columns, row.IsComputed)
 	slices.Sort(columns)
 	return slices.Compact(columns), nil
 }
@@ -61,7 +62,7 @@ func (q *Query) Needs() row.Families { return q.Families | q.Chosen&^q.Table.Gua
 func (t *Template) Unshown(visit func(t *row.Table, column int)) { t.root.unshown(visit) }
 
 func (q *queryTemplate) unshown(visit func(t *row.Table, column int)) {
-	needed := slices.Clone(q.Select)
+	needed := slices.Concat(q.Select, q.computedFrom)
 	q.where.ownColumns(func(column int) { needed = append(needed, column) })
 	for column, c := range q.Table.Columns {
 		if q.Select != nil && c.Family == 0 && !slices.Contains(needed, column) {

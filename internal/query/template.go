@@ -37,8 +37,16 @@ func (q *queryTemplate) steering(visit func(t *row.Table, column int)) {
 	}
 }
 
-// ownColumns visits the columns of a query's own table that steer it.
-func (q *queryTemplate) ownColumns(visit func(column int)) {
+// ownColumns visits the stored columns of a query's own table that steer it. So do all that it computes a column from.
+func (q *queryTemplate) ownColumns(visitStored func(column int)) {
+	visit := func(column int) {
+		if !row.IsComputed(column) {
+			visitStored(column)
+		}
+	}
+	for _, column := range q.computedFrom {
+		visit(column)
+	}
 	q.where.ownColumns(visit)
 	for _, j := range q.On {
 		visit(j.Child)

@@ -56,13 +56,13 @@ func (c *Cond) TestWith(t *row.Table, r, args *row.Split, steps *Steps) bool {
 		}
 		return c.Op == And
 	case After:
-		return c.follows(t, r.Row, c.Args(args), steps)
+		return c.follows(t, r, c.Args(args), steps)
 	case Compare:
 		return c.testColumns(t, r, steps)
 	case Search, NotSearch:
 		return c.hasWords(r, c.Args(args), steps) == (c.Op == Search)
 	}
-	return c.testCell(t.Type(c.Column), r.Cell(c.Column), args, steps)
+	return c.testCell(t.Type(c.Column), cellOf(t, r, c.Column, steps), args, steps)
 }
 
 // Args returns the values of a test, as a list of cells.
@@ -156,11 +156,11 @@ func contains(t *row.Type, list row.Row, cell row.Cell, steps *Steps) bool {
 	return false
 }
 
-func (c *Cond) follows(t *row.Table, r, cursor row.Row, steps *Steps) bool {
+func (c *Cond) follows(t *row.Table, r *row.Split, cursor row.Row, steps *Steps) bool {
 	for _, s := range c.Order {
 		var value row.Cell
 		value, cursor = cursor.Next()
-		cell := r.Cell(s.Column)
+		cell := cellOf(t, r, s.Column, steps)
 		steps.Left -= t.Type(s.Column).CompareCost(cell, value)
 		if order := s.Compare(t, cell, value); order != 0 {
 			return order > 0

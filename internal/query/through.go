@@ -39,7 +39,7 @@ func upToAndIncluding(t *row.Table, order []row.Sort, values []traced.Value) *Co
 		if value := values[i]; !traced.Is(traced.HasNull{}, value) {
 			upTo = &Cond{Op: Choose(by.Desc, LessEqual, GreaterEqual), Column: by.Column, Operands: value}
 			differs = Combine(Or, &Cond{Op: NotEqual, Column: by.Column, Operands: value}, isNull)
-			if nullsFirst && t.Columns[by.Column].Nullable {
+			if nullsFirst && t.ColumnAt(by.Column).Nullable {
 				upTo = Combine(Or, upTo, isNull)
 			}
 		} else if nullsFirst {

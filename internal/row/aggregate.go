@@ -5,8 +5,8 @@ import (
 	"math/big"
 	"math/bits"
 	"slices"
-	"strconv"
-	"strings"
+
+	"github.com/levada-sync/levada/internal/row/decimal"
 )
 
 // The results of aggregates reach a client as the rows of a table that Postgres does not have, so patches, digests and
@@ -110,17 +110,7 @@ func (s *Sum) Digits() (digits int) {
 }
 
 // Numeric returns the sum as a numeric's cell, with no trailing zeros after its point.
-func (s *Sum) Numeric() Cell { return trimScale(string(s.Scaled())) }
-
-func trimScale(number string) Cell {
-	if strings.Contains(number, ".") {
-		number = strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
-	}
-	if number == "-0" {
-		return Cell("0")
-	}
-	return Cell(number)
-}
+func (s *Sum) Numeric() Cell { return decimal.Trim(s.Scaled()) }
 
 // Scaled returns the sum as Postgres spells it, with as many decimals as the longest of its terms. An average depends on those.
 func (s *Sum) Scaled() Cell {
@@ -139,42 +129,11 @@ func (s *Sum) Scaled() Cell {
 		shiftDigits(total, p.scale-scale)
 		total, scale = total.Add(total, p.digits), p.scale
 	}
-	digits, negative := strings.CutPrefix(total.String(), "-")
-	digits = strings.Repeat("0", max(scale+1-len(digits), 0)) + digits
-	point := len(digits) - scale
-	text := strings.TrimSuffix(digits[:point]+"."+digits[point:], ".")
-	if negative {
-		text = "-" + text
-	}
-	return Cell(text)
+	return decimal.Scaled(total, scale).Append(nil)
 }
 
 // Average divides the sum by a positive count, and rounds as Postgres divides numerics: to at least 16 significant digits,
 // and to no fewer decimals than the sum has. The result has no trailing zeros.
 func (s *Sum) Average(count int64) Cell {
-	sum := s.Scaled()
-	quotient, finite := new(big.Rat).SetString(string(sum))
-	if !finite {
-		return sum
-	}
-	whole, fraction, _ := strings.Cut(strings.TrimPrefix(string(sum), "-"), ".")
-	weight, first := leadingGroup(whole, fraction)
-	countWeight, countFirst := leadingGroup(strconv.FormatInt(count, 10), "")
-	if weight -= countWeight; first <= countFirst {
-		weight--
-	}
-	const mostDecimals = 1000
-	return trimScale(quotient.Quo(quotient, big.NewRat(count, 1)).FloatString(min(max(16-4*weight, len(fraction)), mostDecimals)))
-}
-
-// leadingGroup returns the place and the value of a number's first digit in base 10,000, in which Postgres keeps numerics.
-func leadingGroup(whole, fraction string) (weight int, group string) {
-	padding := -len(whole) & 3
-	digits := "000"[:padding] + whole + fraction + "000"
-	for weight = (padding+len(whole))/4 - 1; len(digits) >= 4; weight, digits = weight-1, digits[4:] {
-		if digits[:4] != "0000" {
-			return weight, digits[:4]
-		}
-	}
-	return 0, "0000"
+	return decimal.Trim(decimal.Parse(s.Scaled()).Div(decimal.OfInt(count)).Append(nil))
 }

@@ -43,7 +43,7 @@ func (x *Index) EntryRange(low, high []byte) (from, to []byte) {
 // Compare orders two rows as their sort keys do.
 func (x *Index) Compare(a, b Row) (order int) {
 	for _, s := range x.Order {
-		if a, b := a.Cell(s.Column), b.Cell(s.Column); s.Path == "" {
+		if a, b := x.Table.Cell(a, s.Column), x.Table.Cell(b, s.Column); s.Path == "" {
 			order = s.Compare(x.Table, a, b)
 		} else {
 			order = bytes.Compare(s.AppendKey(nil, x.Table, a), s.AppendKey(nil, x.Table, b))

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/levada-sync/levada/internal/row/decimal"
 )
 
 // Scalar is the type of a string, a number or a boolean inside a jsonb value. Equal scalars have equal cells: a string
@@ -32,14 +34,7 @@ func parseScalar(raw []byte) (Cell, error) {
 	if err != nil || !json.Valid(raw) {
 		return nil, errLiteral
 	}
-	return withoutZeros(digits), nil
-}
-
-func withoutZeros(digits Cell) Cell {
-	if bytes.Contains(digits, []byte(".")) {
-		return bytes.TrimSuffix(bytes.TrimRight(digits, "0"), []byte("."))
-	}
-	return digits
+	return decimal.Trim(digits), nil
 }
 
 // Unwrap returns a Scalar as a cell of text or of numeric, with that type. It returns no type for anything else.
@@ -99,7 +94,7 @@ func (p Part) Scalar() Cell {
 	case gjson.Number:
 		digits := Cell(raw)
 		if !bytes.ContainsAny(digits, "eE") {
-			return withoutZeros(digits)
+			return decimal.Trim(digits)
 		} else if digits, err := parseScalar(digits); err == nil { // Postgres prints no exponent, but a pending write may
 			return digits
 		}

@@ -131,7 +131,7 @@ func parseInt(s string) (Cell, error) {
 func isNotFinite(s string) bool { return s == "NaN" || s == "Infinity" || s == "-Infinity" }
 
 func parseFloat(s string, bits int) (Cell, error) {
-	if !isNotFinite(s) && !decimal.MatchString(s) {
+	if !isNotFinite(s) && !decimalText.MatchString(s) {
 		return nil, errLiteral
 	}
 	v, err := strconv.ParseFloat(s, bits)
@@ -139,14 +139,14 @@ func parseFloat(s string, bits int) (Cell, error) {
 }
 
 // The exponent has at most three digits, so that a short literal cannot make a huge cell.
-var decimal = regexp.MustCompile(`^([+-]?)(?:(\d+)\.?(\d*)|\.(\d+))(?:[eE]([+-]?\d{1,3}))?$`)
+var decimalText = regexp.MustCompile(`^([+-]?)(?:(\d+)\.?(\d*)|\.(\d+))(?:[eE]([+-]?\d{1,3}))?$`)
 
 // plainDecimal rewrites a number as Postgres would print it.
 func plainDecimal(s string) (string, error) {
 	if isNotFinite(s) {
 		return s, nil
 	}
-	m := decimal.FindStringSubmatch(s)
+	m := decimalText.FindStringSubmatch(s)
 	if m == nil {
 		return "", errLiteral
 	}

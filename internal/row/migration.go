@@ -76,7 +76,11 @@ func (x *Index) Usable() bool { return !x.Retired && !x.Unbuilt }
 
 // Same reports whether an index of another revision of the table has the same entries under the same keys.
 func (x *Index) Same(y *Index) bool {
-	sameColumn := func(a, b int) bool {
+	var sameColumn func(a, b int) bool
+	sameColumn = func(a, b int) bool {
+		if p, q := x.Table.Computed(a), y.Table.Computed(b); p != nil || q != nil {
+			return p != nil && q != nil && p.Key == q.Key && slices.EqualFunc(p.From, q.From, sameColumn)
+		}
 		p, q := &x.Table.Columns[a], &y.Table.Columns[b]
 		shared := min(len(p.Type.Labels), len(q.Type.Labels)) // a label sorts by its place
 		return p.ID == q.ID && slices.Equal(p.Type.Labels[:shared], q.Type.Labels[:shared])

@@ -58,7 +58,7 @@ func (c Cell) Same(other Cell) bool { return bytes.Equal(c, other) && (c == nil)
 // Compare orders two rows of the table.
 func (t *Table) Compare(order []Sort, a, b Row) int {
 	for _, s := range order {
-		if c := s.Compare(t, a.Cell(s.Column), b.Cell(s.Column)); c != 0 {
+		if c := s.Compare(t, t.Cell(a, s.Column), t.Cell(b, s.Column)); c != 0 {
 			return c
 		}
 	}
@@ -90,7 +90,7 @@ func (s Sort) AppendKey(dst []byte, t *Table, c Cell) []byte {
 func (t *Table) AppendKeyStart(dst []byte, order []Sort, r Row, enough int) []byte {
 	end := len(dst) + enough
 	for _, s := range order {
-		if c, of := r.Cell(s.Column), t.Type(s.Column); of.Collated && c != nil {
+		if c, of := t.Cell(r, s.Column), t.Type(s.Column); of.Collated && c != nil {
 			start := len(dst)
 			if dst = of.appendCollatedKey(dst, c, end-start); s.Desc {
 				invert(dst[start:])
@@ -113,7 +113,7 @@ func (t *Type) appendCollatedKey(dst []byte, c Cell, enough int) []byte {
 // AppendSortKey adds the place of r in the index to dst.
 func (x *Index) AppendSortKey(dst []byte, r Row) []byte {
 	for _, s := range x.Order {
-		dst = s.AppendKey(dst, x.Table, r.Cell(s.Column))
+		dst = s.AppendKey(dst, x.Table, x.Table.Cell(r, s.Column))
 	}
 	return dst
 }

@@ -1,6 +1,7 @@
 package row
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -57,4 +58,19 @@ func PartBounds(scalar Cell, atMost bool) (low, high []byte) {
 	default:
 		return key, key[:1:1]
 	}
+}
+
+// ParseKeys checks the decoded keys of a path.
+func ParseKeys(trees []any) (keys []string, _ error) {
+	if len(trees) > MaxPath {
+		return nil, fmt.Errorf("a path is a column and then up to %d keys", MaxPath)
+	}
+	for _, tree := range trees {
+		key, isText := tree.(string)
+		if !isText || len(key) > MaxKeyBytes || strings.Contains(key, "\x00") {
+			return nil, fmt.Errorf("each key of a path must be a text of up to %d bytes", MaxKeyBytes)
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
 }

@@ -3,6 +3,7 @@ package row
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 )
@@ -81,6 +82,9 @@ type Type struct {
 // Ordered reports whether values of the type have sort keys, and so can be in a key or an index. Whether a query may
 // compare them is for the checks in equality.go to say.
 func (t *Type) Ordered() bool { return t.Kind != JSON && t.Kind != Array }
+
+// Same reports whether two types differ in nothing.
+func (t *Type) Same(other *Type) bool { return reflect.DeepEqual(t, other) }
 
 // Column is a synced column.
 type Column struct {
@@ -180,6 +184,8 @@ type Table struct {
 	Generation int `json:"-"`
 
 	casts             *sync.Map // by source
+	computed          *computedColumns
+	named             []int // see Naming
 	families, guarded Families
 	pieces            *Table // as clients are told of it, if it has families
 }
@@ -246,7 +252,7 @@ func (t *Table) Complete() {
 	}
 	t.completeFamilies()
 	given := append([]*Index{{}}, t.Indexes...)
-	t.Indexes, t.casts = nil, new(sync.Map)
+	t.Indexes, t.casts, t.computed = nil, new(sync.Map), new(computedColumns)
 	for _, index := range given {
 		x := &Index{Order: t.TotalOrder(index.Order), Only: index.Only, Retired: index.Retired, Table: t}
 		covers := func(had *Index) bool {
@@ -333,11 +339,16 @@ func (s *Schema) Table(name string) *Table { return s.byName[name] }
 
 // Column returns the place of the column of that name, or -1.
 func (t *Table) Column(name string) int {
+	for _, column := range t.named {
+		if t.Computed(column).Name == name {
+			return column
+		}
+	}
 	return slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name && name != "" })
 }
 
 // Type returns the type of a column.
-func (t *Table) Type(column int) *Type { return &t.Columns[column].Type }
+func (t *Table) Type(column int) *Type { return &t.ColumnAt(column).Type }
 
 // TotalOrder returns order with its ties broken by the key, and without repeated columns.
 func (t *Table) TotalOrder(order []Sort) []Sort {

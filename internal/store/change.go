@@ -11,8 +11,9 @@ import (
 
 // Columns is a set of one table's columns. The zero Columns is empty.
 type Columns struct {
-	bits  uint64 // one for each column; those from sharedBit on have that together
-	later []int  // those columns, sorted
+	bits     uint64 // one for each column; those from sharedBit on have that together
+	later    []int  // those columns, sorted
+	computed []int  // which are in neither
 }
 
 const comparedBit = 63
@@ -24,7 +25,9 @@ func bitOf(column int) uint64 { return 1 << min(column, sharedBit.Value()) }
 // With returns a set that has some more columns.
 func (s Columns) With(columns ...int) Columns {
 	for _, column := range columns {
-		if s.bits |= bitOf(column); sharedBit.ExceededBy(column + 1) {
+		if row.IsComputed(column) {
+			s.computed = append(slices.Clip(s.computed), column)
+		} else if s.bits |= bitOf(column); sharedBit.ExceededBy(column + 1) {
 			at, _ := slices.BinarySearch(s.later, column)
 			s.later = slices.Insert(slices.Clip(s.later), at, column)
 		}
@@ -35,7 +38,7 @@ func (s Columns) With(columns ...int) Columns {
 // Union returns the columns of both sets.
 func (s Columns) Union(other Columns) Columns {
 	s.bits |= other.bits
-	return s.With(other.later...)
+	return s.With(other.later...).With(other.computed...)
 }
 
 // WithOrder is With for the columns of an order.
@@ -49,6 +52,9 @@ func (s Columns) WithOrder(order []row.Sort) Columns {
 // Alters reports whether the change adds or removes its row, or alters one of some columns. Thousands of views may ask
 // that, so the rows are compared only once. Any goroutine may call it.
 func (c *Change) Alters(columns Columns) bool {
+	for _, column := range columns.computed {
+		columns = columns.With(c.Table.Computed(column).From...)
+	}
 	if c.Old.Row == nil || c.New.Row == nil || c.detoured&columns.bits != 0 {
 		return true
 	}

@@ -134,7 +134,9 @@ func (t *oldTable) hasWithdrawnColumn(later *row.Schema) bool {
 func (t *oldTable) losesLocalIndex(before Snapshot, later *row.Schema) bool {
 	r := before.Reader()
 	defer r.Close() // nothing is read, so nothing fails
-	lost := func(s row.Sort) bool { return t.left.Columns[s.Column].Name == "" }
+	lost := func(s row.Sort) bool {
+		return slices.ContainsFunc(t.table.Stored(s.Column), func(column int) bool { return t.left.Columns[column].Name == "" })
+	}
 	return slices.ContainsFunc(r.Indexes(t.table), func(x *row.Index) bool {
 		if x.Number < localindex.FirstNumber || lost(x.Order[0]) && x.Only == nil {
 			return false

@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -74,7 +75,7 @@ func (step *compileStep) Run(fiber *sched.Fiber) {
 	user := step.compiler.For(step.claims)
 	for step.done < len(step.queries) {
 		c := &step.queries[step.done]
-		c.err = c.run(user)
+		c.err = zone.Patiently(func() error { return c.run(user) }, fiber.StepAside)
 		weight := c.request.Weight()
 		if step.done++; c.text != nil {
 			weight += textWeight(c.text)

@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -69,7 +70,7 @@ func (g *Group) refuse(id uint32, err error) {
 	state := protocol.QueryState{ID: id, State: protocol.Refused, Code: protocol.BadQuery, Message: err.Error()}
 	var crash *sched.Panic
 	switch {
-	case errors.Is(err, errOverloaded), errors.Is(err, ivm.ErrFull):
+	case errors.Is(err, errOverloaded), errors.Is(err, ivm.ErrFull), errors.As(err, new(*zone.Pending)):
 		state.Code = protocol.Overloaded
 	case errors.Is(err, ivm.ErrOverBudget), errors.Is(err, query.ErrShape):
 		state.Code = protocol.OverBudget

@@ -52,7 +52,10 @@ const (
 func specName(s store.IndexSpec) string {
 	name := fmt.Sprint(s.Table.Name, s.Trigram, s.Words)
 	for _, column := range s.Order {
-		name += fmt.Sprintf(" %d %t %t %q", s.Table.Columns[column.Column].ID, column.Desc, column.NullsLow, string(column.Path))
+		name += fmt.Sprintf(" %d %t %t %q", s.Table.ColumnAt(column.Column).ID, column.Desc, column.NullsLow, string(column.Path))
+		if c := s.Table.Computed(column.Column); c != nil {
+			name += c.Key
+		}
 	}
 	return name
 }
@@ -146,8 +149,7 @@ func carryOver(spec store.IndexSpec, schema *row.Schema) (_ store.IndexSpec, fit
 	}
 	order := slices.Clone(spec.Order)
 	for i := range order {
-		id := spec.Table.Columns[order[i].Column].ID
-		if order[i].Column = slices.IndexFunc(t.Columns, func(c row.Column) bool { return c.ID == id }); order[i].Column < 0 {
+		if order[i].Column = spec.Table.Follow(order[i].Column, t); order[i].Column < 0 {
 			return spec, false
 		}
 	}

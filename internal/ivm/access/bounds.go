@@ -80,7 +80,7 @@ func (a *analysis) begin(c *Cover, tests []*query.Cond, args *row.Split, parent 
 func (a *analysis) startAfter(order []row.Sort, cells row.Row) {
 	a.order, a.cursor = order, a.cursor[:0]
 	for _, s := range order {
-		a.cursor = a.cursor.Append(cells.Cell(s.Column))
+		a.cursor = a.cursor.Append(a.table.Cell(cells, s.Column))
 	}
 }
 

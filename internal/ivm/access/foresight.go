@@ -110,7 +110,9 @@ func (f *Foresight) seeksWell(r *Reader, s, ideal *scan, optional bool) bool {
 		cursor := f.Store.Scan(s.index, low, high, i < len(samples)/2) // from the other end, where the sample's neighbours are not
 		read, matching := 0, 0
 		for found, ok := cursor.Next(); ok && read < rowsTried; found, ok = cursor.Next() {
-			differs := func(term Term) bool { return string(found.Row.Cell(term.Column)) != string(sample.Cell(term.Column)) }
+			differs := func(term Term) bool {
+				return string(t.Cell(found.Row, term.Column)) != string(t.Cell(sample, term.Column))
+			}
 			read, matching = read+1, matching+count(!slices.ContainsFunc(lacking, differs))
 		}
 		cursor.Close()
@@ -123,7 +125,7 @@ func (f *Foresight) seeksWell(r *Reader, s, ideal *scan, optional bool) bool {
 // have the query's own values, as "deleted = false" has.
 func (s *scan) rangeLike(cells row.Row, args *row.Split) (low, high []byte) {
 	for i, term := range s.prefix {
-		value := cells.Cell(term.Column)
+		value := s.index.Table.Cell(cells, term.Column)
 		if term.From == FromTest && !term.selective(s.index.Table) {
 			value = term.Value(args, nil)
 		}
@@ -171,7 +173,7 @@ func (f *Foresight) rowsRead(r *Reader, c *Cover) int {
 // samplesFor returns the sampled rows whose values some terms could have. No equality is with NULL.
 func (f *Foresight) samplesFor(t *row.Table, terms []Term) []row.Row {
 	return slices.DeleteFunc(slices.Clone(f.sample(t)), func(sample row.Row) bool {
-		return slices.ContainsFunc(terms, func(term Term) bool { return term.selective(t) && sample.Cell(term.Column) == nil })
+		return slices.ContainsFunc(terms, func(term Term) bool { return term.selective(t) && t.Cell(sample, term.Column) == nil })
 	})
 }
 

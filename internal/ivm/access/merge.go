@@ -173,7 +173,7 @@ func (m *merger) advance() bool {
 
 func (m *merger) noteHead(s *stream) {
 	if len(m.streams) > 1 && m.source.Order != nil {
-		s.head = s.rows[s.at].Row.Cell(m.source.Order[0].Column)
+		s.head = m.source.Table.Cell(s.rows[s.at].Row, m.source.Order[0].Column)
 	}
 }
 

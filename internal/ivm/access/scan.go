@@ -205,7 +205,7 @@ func (s *scan) matchOrder(rest []row.Sort) {
 		case len(rest) == 0:
 		case s.follows(rest[0], wanted):
 			// Rows that fail for being NULL may be at the wrong end.
-			s.ordersAll = s.ordersAll && (rest[0].NullsLow == wanted.NullsLow || !s.index.Table.Columns[wanted.Column].Nullable)
+			s.ordersAll = s.ordersAll && (rest[0].NullsLow == wanted.NullsLow || !s.index.Table.ColumnAt(wanted.Column).Nullable)
 			s.gives, s.reverse, rest = append(s.gives, wanted), rest[0].Desc != wanted.Desc, rest[1:]
 		case inPrefix || s.cover.fixes(wanted.Column):
 			s.ordersAll = s.ordersAll && inPrefix
@@ -219,7 +219,7 @@ func (s *scan) matchOrder(rest []row.Sort) {
 // follows reports whether the index's next column has the cover's rows in a wanted order, in the direction of the scan.
 func (s *scan) follows(next, wanted row.Sort) bool {
 	return sameKeys(next, wanted) && (s.gives == nil || s.reverse == (next.Desc != wanted.Desc)) &&
-		(next.NullsLow == wanted.NullsLow || !s.index.Table.Columns[next.Column].Nullable || s.cover.yieldsNoNull(next.Column))
+		(next.NullsLow == wanted.NullsLow || !s.index.Table.ColumnAt(next.Column).Nullable || s.cover.yieldsNoNull(next.Column))
 }
 
 // checkDecided panics if a row of the scan fails what its prefix is to decide.

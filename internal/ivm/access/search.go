@@ -182,7 +182,7 @@ func indexFor(t *row.Table, test *query.Cond) store.IndexSpec {
 // maySearch reports whether that index would be right, and allowed.
 func (s *Source) maySearch(test *query.Cond) bool {
 	t := s.Table.Type(test.Column)
-	return (test.Op == query.Search || t.PlainText() || t.HasTokens()) &&
+	return (test.Op == query.Search || t.PlainText() || t.HasTokens()) && !row.IsComputed(test.Column) &&
 		!s.secret(&row.Index{Table: s.Table, Order: indexFor(s.Table, test).Order})
 }
 

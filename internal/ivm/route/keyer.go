@@ -54,6 +54,10 @@ func (ks *keyedRows) appendValues(dst []byte, t *Template, r row.Row) []byte {
 		k.keys, k.room = append(k.keys[:0], make([][]byte, len(t.Table.Columns))...), k.room[:0]
 	}
 	for _, column := range t.Columns {
+		if row.IsComputed(column) {
+			dst = t.Table.Type(column).AppendJoinKey(dst, t.Table.Cell(r, column))
+			continue
+		}
 		k := &ks.rows[i]
 		if start := len(k.room); k.keys[column] == nil {
 			k.room = t.Table.Type(column).AppendJoinKey(k.room, k.cells.Cell(column))

@@ -105,7 +105,7 @@ func (t *Template) MemberKey(h rows.Hasher, member row.Cell, columns Key) Key {
 // AppendValues adds the values that a row has in the template's columns to dst, as Key takes them.
 func (t *Template) AppendValues(dst []byte, r row.Row) []byte {
 	for _, column := range t.Columns {
-		dst = t.Table.Type(column).AppendJoinKey(dst, r.Cell(column))
+		dst = t.Table.Type(column).AppendJoinKey(dst, t.Table.Cell(r, column))
 	}
 	return dst
 }

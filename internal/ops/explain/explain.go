@@ -15,6 +15,7 @@ import (
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/store"
 )
 
@@ -82,7 +83,11 @@ func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Que
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := compiler.For(q.Claims).Compile(request)
+	var compiled *compile.Compiled
+	err = zone.Patiently(func() (err error) {
+		compiled, err = compiler.For(q.Claims).Compile(request)
+		return err
+	}, func() {})
 	if err != nil {
 		return nil, err
 	}

@@ -190,7 +190,7 @@ func (w words) leg(t *row.Table, leg access.Leg) string {
 	}
 	var tests []string
 	for _, term := range leg.Prefix {
-		switch name := t.Columns[term.Column].Name; term.From {
+		switch name := nameOf(t, term.Column); term.From {
 		case access.FromParent:
 			tests = append(tests, name+" = that of its parent")
 		case access.FromDriver:

@@ -89,19 +89,19 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 		}
 		return fmt.Sprintf("%s (%s)", operators[c.Op], text)
 	case query.Mention:
-		return t.Columns[c.Column].Name + " is one of the user's"
+		return nameOf(t, c.Column) + " is one of the user's"
 	case query.NotMention:
-		return t.Columns[c.Column].Name + " is none of the user's"
+		return nameOf(t, c.Column) + " is none of the user's"
 	case query.Deferred:
 		return "the user's access by " + sorts(t, c.Order)
 	case query.Search, query.NotSearch:
 		return w.search(t, c)
 	case query.Compare:
-		return t.Columns[c.Order[0].Column].Name + " " + operators[c.Compares] + " " + t.Columns[c.Order[1].Column].Name
+		return nameOf(t, c.Order[0].Column) + " " + operators[c.Compares] + " " + nameOf(t, c.Order[1].Column)
 	case query.After:
 		return map[bool]string{false: "after", true: "from"}[c.Inclusive] + " the cursor"
 	}
-	op, test := c.Op, t.Columns[c.Column].Name
+	op, test := c.Op, nameOf(t, c.Column)
 	if op == query.Nested {
 		op, test = c.Nested.Op, strings.Join(append([]string{test}, c.Nested.Path...), ".")
 	}
@@ -119,7 +119,7 @@ func (w words) cond(t *row.Table, c *query.Cond) string {
 func (w words) search(t *row.Table, c *query.Cond) string {
 	var columns []string
 	for _, s := range c.Order {
-		columns = append(columns, t.Columns[s.Column].Name)
+		columns = append(columns, nameOf(t, s.Column))
 	}
 	verb := map[query.Op]string{query.Search: " has the words ", query.NotSearch: " lacks one of the words "}[c.Op]
 	return "(" + strings.Join(columns, ", ") + ")" + verb + w.values(t, c)
@@ -154,7 +154,7 @@ func sorts(t *row.Table, order []row.Sort) string {
 	}
 	var names []string
 	for _, s := range order {
-		names = append(names, t.Columns[s.Column].Name+s.Path.String())
+		names = append(names, nameOf(t, s.Column)+s.Path.String())
 		if s.Desc {
 			names[len(names)-1] += " desc"
 		}
@@ -163,4 +163,12 @@ func sorts(t *row.Table, order []row.Sort) string {
 		}
 	}
 	return strings.Join(names, ", ")
+}
+
+// nameOf writes a computed column as its expression.
+func nameOf(t *row.Table, column int) string {
+	if c := t.Computed(column); c != nil {
+		return c.Text
+	}
+	return t.Columns[column].Name
 }

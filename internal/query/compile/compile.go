@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
@@ -45,6 +46,8 @@ func (r Request) ExplainSize(err error) error {
 type Compiler struct {
 	// Policy, if set, says why a client may not open a query. It is set only before any use.
 	Policy func(text []byte, params query.Values) error
+	// Zones, if set, takes the place of this machine's own time zones. It is set only before any use.
+	Zones zone.Finder
 
 	schema    *row.Schema
 	rules     *permit.Book
@@ -159,12 +162,20 @@ func (c *compilation) gates(s *secured) *outcome {
 
 func (c *compilation) given(s *secured, facts []traced.Value) *outcome {
 	o, q := new(outcome), s.given(facts)
-	if q.Where.Op == query.False {
+	if q.Where.Op == query.False && c.NamedZones == nil {
+		return o
+	} else if q.Where.Op == query.False { // it needs the zones' rules, or their absence would tell what a gate has found
+		o.own = c.parts(SharedRows, noRows(q.Table))
 		return o
 	}
 	q = essential(q)
 	o.own, o.common = c.ownParts(q), c.common(q)
 	return o
+}
+
+// noRows returns a query that the table's key rules out at once, and that no change is routed to.
+func noRows(t *row.Table) *query.Query {
+	return &query.Query{Table: t, Where: &query.Cond{Op: query.IsNull, Column: t.Key[0]}, Order: t.Indexes[0].Order, Limit: query.NoLimit}
 }
 
 func (c *compilation) parts(kind Kind, q *query.Query, granted ...traced.Value) []openForm {

@@ -13,7 +13,7 @@ import (
 // the query's own constants mean anything. It returns none for a query that no user may read.
 func (c *Compiler) Examples(t *query.Template) []Form {
 	in := &query.Inputs{Params: make(row.Row, len(t.Params))}
-	example := compilation{Binding: query.Binding{Source: in, Trace: traced.New(), Examples: true}, rules: c.rules}
+	example := compilation{Binding: query.Binding{Source: in, Trace: traced.New(), Examples: true, Zones: c.Zones}, rules: c.rules}
 	q, err := example.Query(t)
 	if err != nil {
 		return nil

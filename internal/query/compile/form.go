@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/query/traced"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
@@ -39,7 +40,8 @@ func (k Key) ArgsRow() row.Row { return raw.Bytes(k.Args) }
 type Form struct {
 	Key    Key
 	Kind   Kind
-	Gather int // the column whose values a ValueSet gathers
+	Gather int           // the column whose values a ValueSet gathers
+	Zones  []*zone.Rules // that its clients are sent with its rows
 
 	roots  []*query.Query // generic, and shared by many forms
 	secret permit.Secrets
@@ -54,8 +56,14 @@ type openForm struct {
 // form takes, for a common view, its granted tokens.
 func (c *compilation) form(kind Kind, roots []*query.Query, gather int, granted ...traced.Value) openForm {
 	shape, args, tables := query.Dissect(binary.AppendVarint([]byte{byte(kind)}, int64(gather)), granted, roots)
-	f := Form{Key: Key{Shape: unique.Make(string(shape))}, Kind: kind, Gather: gather, roots: roots, secret: c.rules.Secrets(tables)}
-	f.roots = f.Generic()
+	f := Form{Kind: kind, Gather: gather, roots: roots, secret: c.rules.Secrets(tables)}
+	if kind == SharedRows || kind == CommonRows {
+		f.Zones = c.NamedZones
+	}
+	for _, z := range f.Zones {
+		shape = append(shape, z.Hash...)
+	}
+	f.Key.Shape, f.roots = unique.Make(string(shape)), f.Generic()
 	c.size += bytesForShapeByte * len(shape)
 	return openForm{f, c.Trace.Keep(traced.Cells(args...))}
 }

@@ -115,7 +115,7 @@ func (u *User) Views(r Request, facts []Fact) (Views, error) {
 }
 
 func (u *User) newCompilation() *compilation {
-	return &compilation{Binding: query.Binding{Source: &u.in, Trace: traced.New()}, rules: u.rules}
+	return &compilation{Binding: query.Binding{Source: &u.in, Trace: traced.New(), Zones: u.Zones}, rules: u.rules}
 }
 
 func (o *outcome) close(values *traced.Frame) Views {

@@ -216,7 +216,7 @@ func needOf(test *query.Cond) need {
 
 func (d *deferrer) deferred(test *query.Cond, t *row.Table) *query.Cond {
 	c := &query.Cond{Op: query.Deferred, Token: query.TokenKind{Number: uint8(len(d.tests))}}
-	for _, column := range slices.Sorted(slices.Values(test.AppendColumns(nil))) {
+	for _, column := range slices.Compact(slices.Sorted(slices.Values(t.Stored(test.AppendColumns(nil)...)))) {
 		c.Order = append(c.Order, row.Sort{Column: column})
 	}
 	// A change of a subquery's rows has the user add up all the subtotals again. That suits grants, but not what a client asks for.

@@ -36,7 +36,7 @@ func (m *matcher) query(want, got *queryNode) bool {
 		return false
 	}
 	sameCursor := want.paged || sameFields(want.after, got.after, m.operand) && sameFields(want.start, got.start, m.operand)
-	return sameCursor && sameFields(want.related, got.related, m.query)
+	return sameCursor && sameFields(want.zones, got.zones, m.operand) && sameFields(want.related, got.related, m.query)
 }
 
 func sameFields[T any](want, got map[string]*T, match func(want, got *T) bool) bool {

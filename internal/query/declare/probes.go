@@ -33,18 +33,33 @@ func (s *Set) Probes(schema *row.Schema) (all []Probe) {
 }
 
 type probeFinder struct {
-	schema *row.Schema
-	name   string
-	found  []Probe
+	schema   *row.Schema
+	name     string
+	found    []Probe
+	computed any // the field of the query that it is in
 }
 
 func (f *probeFinder) add(t *row.Table, column any, narrows bool) {
 	name, _ := column.(string)
+	if tree := fieldOf(fieldOf(f.computed, name), "expr"); tree != nil && t.Column(name) < 0 {
+		f.addColumnsOf(t, tree)
+	}
 	probe := Probe{f.name, t, t.Column(name), narrows}
 	if i := slices.IndexFunc(f.found, func(p Probe) bool { return p.Table == t && p.Column == probe.Column }); i >= 0 {
 		f.found[i].Narrows = f.found[i].Narrows || narrows
 	} else if probe.Column >= 0 {
 		f.found = append(f.found, probe)
+	}
+}
+
+// addColumnsOf takes an expression. Even its equality can narrow a value, as that of a month does.
+func (f *probeFinder) addColumnsOf(t *row.Table, tree any) {
+	words, _ := tree.([]any)
+	for _, word := range words {
+		if name, _ := word.(string); words[0] == "col" && t.Column(name) >= 0 {
+			f.add(t, name, true)
+		}
+		f.addColumnsOf(t, word)
 	}
 }
 
@@ -65,6 +80,8 @@ func (f *probeFinder) query(tree any) {
 	if t == nil {
 		return
 	}
+	defer func(outer any) { f.computed = outer }(f.computed)
+	f.computed = fields["computed"]
 	f.cond(t, fields["where"])
 	for _, cursor := range append([]any{fields["after"], fields["start"]}, query.ThroughCursors(fields["through"])...) {
 		for column, value := range readFields(cursor, hasParam) {

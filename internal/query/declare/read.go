@@ -27,6 +27,7 @@ type queryNode struct {
 	after   map[string]*operand
 	start   map[string]*operand
 	related map[string]*queryNode
+	zones   map[string]*operand // of the computed columns, whose expressions are among the fixed fields
 	paged   bool
 	through []map[string]*operand
 }
@@ -101,6 +102,10 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		r.fail(`"through" needs one "order"`)
 	}
 	q.after, q.start = readFields(take("after"), r.operand), readFields(take("start"), r.operand)
+	q.zones = readFields(fields["computed"], func(column any) *operand { return r.operand(fieldOf(column, "zone")) })
+	if len(q.zones) > 0 {
+		fields["computed"] = readFields(fields["computed"], func(column any) any { return fieldOf(column, "expr") })
+	}
 	q.related = readFields(take("related"), func(child any) *queryNode { return r.query(child, shown) })
 	if limit, ok := fields["limit"].(json.Number); ok && shown { // in an "exists", a lower limit could change the filter
 		q.limit, _ = limit.Int64()
@@ -117,6 +122,11 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 	}
 	q.fixed = canonical(fields)
 	return q
+}
+
+func fieldOf(tree any, name string) any {
+	fields, _ := tree.(map[string]any)
+	return fields[name]
 }
 
 func readFields[T any](tree any, read func(any) T) map[string]T {

@@ -16,7 +16,7 @@ import (
 // hundred times that, under a collation or as citext.
 const mostCheapValues, mostCheapBytes = 16, 256
 
-// isCostlyTest reports whether a condition is one test, whose cost grows with the values that it was given.
+// isCostlyTest reports whether a condition is one test, whose cost grows with the values or the expression that it was given.
 func isCostlyTest(c *query.Cond) bool {
 	op, most := c.Op, overCheap{mostCheapValues}
 	if op == query.Nested {
@@ -24,7 +24,8 @@ func isCostlyTest(c *query.Cond) bool {
 	} else if op == query.After {
 		most.values = len(c.Order)
 	}
-	return op >= query.Like && op <= query.NotILike || op.IsSearch() || traced.Is(most, c.Operands)
+	return op >= query.Like && op <= query.NotILike || op.IsSearch() || traced.Is(most, c.Operands) ||
+		row.IsCostly(c.Column) || slices.ContainsFunc(c.Order, func(s row.Sort) bool { return row.IsCostly(s.Column) })
 }
 
 // overCheap asks whether a list has more than so many values, or more than mostCheapBytes.

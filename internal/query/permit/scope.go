@@ -165,7 +165,7 @@ func (s *scope) isWitness(q *query.Query, asker *scope, joined func(query.Join) 
 }
 
 func (s *scope) notNull(column int) bool {
-	return !s.table.Columns[column].Nullable || slices.ContainsFunc(s.on, func(j query.Join) bool { return j.Child == column })
+	return !s.table.ColumnAt(column).Nullable || slices.ContainsFunc(s.on, func(j query.Join) bool { return j.Child == column })
 }
 
 // equalAs asks whether two single values are equal.

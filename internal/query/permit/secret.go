@@ -45,7 +45,7 @@ func (s Secrets) parse(t *row.Table, tree any) error {
 // Reveals reports whether the place of a row in an index, or its being there, depends on a secret.
 func (s Secrets) Reveals(index *row.Index) bool {
 	return slices.ContainsFunc(s[index.Table.ID], func(column int) bool {
-		return slices.ContainsFunc(index.Order, func(s row.Sort) bool { return s.Column == column }) ||
+		return slices.ContainsFunc(index.Order, func(s row.Sort) bool { return slices.Contains(index.Table.Stored(s.Column), column) }) ||
 			slices.ContainsFunc(index.Only, func(r row.Restriction) bool { return r.Column == column })
 	})
 }

@@ -36,7 +36,7 @@ type Spec struct {
 func (s Spec) String() string {
 	var order, only []string
 	for _, sort := range s.Order {
-		if order = append(order, s.Table.Columns[sort.Column].Name+sort.Path.String()); sort.Desc {
+		if order = append(order, s.Table.ColumnAt(sort.Column).Name+sort.Path.String()); sort.Desc {
 			order[len(order)-1] += " desc"
 		}
 		if sort.NullsLow {
@@ -98,8 +98,7 @@ func Define(spec Spec, schema *row.Schema) (Index, bool) {
 func Move(x *row.Index, to *row.Table) *row.Index {
 	moved := &row.Index{Table: to, Order: slices.Clone(x.Order), Only: slices.Clone(x.Only), Number: x.Number}
 	move := func(place *int) bool {
-		was := &x.Table.Columns[*place]
-		*place = slices.IndexFunc(to.Columns, func(c row.Column) bool { return c.ID == was.ID && c.Type.Kind == was.Type.Kind })
+		*place = x.Table.Follow(*place, to)
 		return *place >= 0
 	}
 	for i := range moved.Order {
@@ -122,8 +121,13 @@ func localID(l run.Local) uint64 {
 	describe := func(values ...any) { _ = json.NewEncoder(hash).Encode(values) } // none of these can fail
 	describe(formatVersion, l.Trigram, l.Words, x.Table.Name, x.Table.Birth)
 	describeUse := func(place int, use any) {
-		c := &x.Table.Columns[place]
-		describe(c.ID, c.Type, c.Missing, use)
+		for _, stored := range x.Table.Stored(place) {
+			c := &x.Table.Columns[stored]
+			describe(c.ID, c.Type, c.Missing, use)
+		}
+		if c := x.Table.Computed(place); c != nil {
+			describe(c.Key)
+		}
 	}
 	for _, s := range x.Order {
 		describeUse(s.Column, [...]any{s.Desc, s.NullsLow, s.Path})

@@ -113,8 +113,8 @@ func nodeNeed(x *row.Index, cells row.Row) int {
 		need += 2 * len(cells) // enough for all its columns, unless they are in human order
 	}
 	for _, s := range x.Order {
-		if t := x.Table.Type(s.Column); !short || t.Collated && cells != nil {
-			need += t.MaxSortKeyLen(cells.Cell(s.Column))
+		if t := x.Table.Type(s.Column); !short || (t.Collated || row.IsComputed(s.Column)) && cells != nil {
+			need += t.MaxSortKeyLen(x.Table.Cell(cells, s.Column))
 		}
 	}
 	if x.Number != 0 && need >= row.CutKeyLen {
