@@ -130,6 +130,14 @@ func TestRandomRankings(t *testing.T) {
 	}
 }
 
+// TestRandomExpressions runs cases whose queries test, order by, group by and add up computed columns. It takes the same flags.
+func TestRandomExpressions(t *testing.T) {
+	total := runSeeds(t, draw.FirstComputedSeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers with rows and computed columns"] < total["distinct answers with rows"]/2 {
+		t.Error("too few answers have computed columns")
+	}
+}
+
 // TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
 func TestRandomFamilies(t *testing.T) {
 	total := runSeeds(t, draw.FirstFamilySeed+*firstSeed)

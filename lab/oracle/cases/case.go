@@ -105,6 +105,7 @@ type Column struct {
 	Type     string   `json:"type"`
 	Labels   []string `json:"labels,omitempty"`
 	Nullable bool     `json:"nullable,omitempty"`
+	Computed bool     `json:"-"` // by a query
 }
 
 // Step is one thing that a user or a backend does.

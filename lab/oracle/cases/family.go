@@ -26,7 +26,7 @@ func (c *Case) FamilyRule(table any, family int) any {
 	return c.Families[table.(string)][family-1].Read
 }
 
-// UsedFamilies returns the families of the columns that a query tests, orders by, joins on or aggregates.
+// UsedFamilies returns the families of the columns that a query tests, orders by, joins on, aggregates or computes from.
 func (c *Case) UsedFamilies(q object) map[int]bool {
 	used := map[int]bool{0: true}
 	use := func(column any) { used[c.FamilyOf(q["from"], column)] = true }
@@ -57,6 +57,9 @@ func (c *Case) UsedFamilies(q object) map[int]bool {
 		}
 	}
 	tests(q["where"])
+	for _, column := range ComputedFrom(q) {
+		use(column)
+	}
 	for _, words := range Items(q["order"]) {
 		if relation, column := RelatedSort(q, Items(words)[0]); relation == nil {
 			use(column)

@@ -104,7 +104,12 @@ func (c *Column) Palette() *Palette { return paletteOfType[c.Type] }
 func (c *Column) Ordered() bool { return c.Palette().ranks != nil }
 
 // Compare orders two of the column's values, with NULL last.
-func (c *Column) Compare(a, b any) int { return cmp.Compare(c.rank(a), c.rank(b)) }
+func (c *Column) Compare(a, b any) int {
+	if order, ok := c.compareComputed(a, b); ok {
+		return order
+	}
+	return cmp.Compare(c.rank(a), c.rank(b))
+}
 
 func (c *Column) rank(v any) int {
 	p := c.Palette()

@@ -16,7 +16,7 @@ func RelatedSort(q object, name any) (relation object, column string) {
 
 // Order is Table.Order for a query that may be ordered by its relations. Each of their columns has its name in the order.
 func (c *Case) Order(q object) []Sorting {
-	wide := *c.Table(q["from"])
+	wide := *c.TableOf(q)
 	for _, words := range Items(q["order"]) {
 		if relation, name := RelatedSort(q, Items(words)[0]); relation != nil {
 			column := *c.Table(relation["from"]).Column(name)

@@ -40,6 +40,8 @@ type generator struct {
 // Case returns the same case for the same seed.
 func Case(seed uint64) *cases.Case {
 	switch {
+	case seed >= FirstComputedSeed:
+		return themedCase(seed, seed-FirstComputedSeed, computes)
 	case seed >= FirstRankingSeed:
 		return themedCase(seed, seed-FirstRankingSeed, ranks)
 	case seed >= FirstComparisonSeed:
@@ -60,6 +62,7 @@ const (
 	asserts        // assertion.go
 	compares       // comparison.go
 	ranks          // ranking.go
+	computes       // computed.go
 )
 
 // themedCase is otherwise like the nth of one of the earlier kinds.
@@ -72,7 +75,10 @@ func themedCase(seed, n uint64, theme theme) *cases.Case {
 
 func shortCase(seed uint64, theme theme) *cases.Case {
 	g := newGenerator(seed, theme)
-	if theme == ranks {
+	if theme == computes {
+		defer g.computations()
+	}
+	if theme == ranks || theme == computes && seed%5 == 0 {
 		defer g.rankings()
 	}
 	if g.knobs(); seed >= FirstLagSeed {
@@ -117,6 +123,8 @@ func newGenerator(seed uint64, theme theme) *generator {
 	}
 	if g.tables(); theme == compares {
 		g.addPeers()
+	} else if theme == computes {
+		g.addOperands()
 	}
 	g.rules()
 	g.populate()

@@ -21,8 +21,9 @@ func (t *Translator) shownColumns(q object, s scope) string {
 	if q["select"] == nil && t.Families[s.table.Name] == nil {
 		return "''"
 	}
-	all := make([]string, len(s.table.Columns))
-	for i, column := range s.table.Columns {
+	stored := t.Table(s.table.Name).Columns
+	all := make([]string, len(stored))
+	for i, column := range stored {
 		all[i] = column.Name
 	}
 	shown := cases.JoinMapped(t.ChosenColumns(q), func(column string) string {

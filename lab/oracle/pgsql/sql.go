@@ -129,7 +129,7 @@ func (t *Translator) orderBy(q object, s scope) string {
 
 func (t *Translator) rows(q object, parent scope) (string, scope) {
 	t.aliases++
-	s := scope{t.Table(q["from"]), fmt.Sprint("r", t.aliases), parent.rule}
+	s := scope{t.TableOf(q), fmt.Sprint("r", t.aliases), parent.rule}
 	terms := []string{t.cond(cases.Where(q), s), t.cursor(q, s)}
 	var junction string
 	if q["via"] != nil {
@@ -157,7 +157,7 @@ func (t *Translator) rows(q object, parent scope) (string, scope) {
 		terms = append(terms, t.cond(t.AsRule(rule), scope{s.table, s.alias, true}))
 	}
 	text := fmt.Sprintf("SELECT * FROM %s %s WHERE %s ORDER BY %s",
-		quoteName(s.table.Name), s.alias, strings.Join(terms, " AND "), t.orderBy(q, s))
+		t.from(q), s.alias, strings.Join(terms, " AND "), t.orderBy(q, s))
 	if cases.Limit(q) >= 0 {
 		text += fmt.Sprint(" LIMIT ", cases.Limit(q))
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/lab/oracle/cases"
@@ -25,6 +26,9 @@ func spell(v any) string {
 		return strconv.FormatFloat(f, 'f', 0, 64)
 	} else if ok {
 		return strconv.FormatFloat(f, 'f', -1, 64)
+	}
+	if day, ok := v.(time.Time); ok {
+		return day.Format(time.DateOnly)
 	}
 	return fmt.Sprint(cmp.Or[any](v, "null"))
 }
@@ -46,7 +50,10 @@ func RenderAggregate(r replica.Row) string {
 }
 
 func (r *Evaluator) aggregate(q object, parent *cases.Record) string {
-	t, rows := r.Table(q["from"]), slices.Clone(r.Results(q, parent))
+	t, rows := r.TableOf(q), slices.Clone(r.Results(q, parent))
+	for i := range rows {
+		rows[i] = r.Widened(q, rows[i])
+	}
 	if q["group"] == nil {
 		return fold(t, cases.Items(q["aggregate"]), rows)
 	}
@@ -92,8 +99,10 @@ func fold(t *cases.Table, aggregate []any, rows []*cases.Record) string {
 	for _, v := range values {
 		if term, ok := new(big.Rat).SetString(spell(v)); ok {
 			sum.Add(sum, term)
+		} else if special == "" || special == v {
+			special = spell(v)
 		} else {
-			special = max(special, spell(v)) // the palette has "-Infinity" and "NaN"
+			special = "NaN"
 		}
 	}
 	if total, _ := sum.Float64(); aggregate[0] == "avg" && column.Type != "int8" {

@@ -48,14 +48,14 @@ type Assertion struct {
 func (r *Evaluator) leadingRows(q object, parent *cases.Record) (rows []*cases.Record) {
 	junction := JunctionOf(q)
 	target := cases.Fields(cases.Fields(junction["related"])[""])
-	order, all := r.Table(q["from"]).Order(q), r.joined(junction, parent, nil)
+	order, all := r.Order(q), r.joined(junction, parent, nil)
 	var firsts []*cases.Record
 	for _, link := range all {
 		if far := r.Results(target, link); len(far) > 0 && !slices.Contains(firsts, far[0]) {
 			firsts = append(firsts, far[0])
 		}
 	}
-	slices.SortFunc(firsts, func(a, b *cases.Record) int { return compareBy(order, a.Values, b.Values) })
+	slices.SortFunc(firsts, func(a, b *cases.Record) int { return compareBy(order, r.sortValues(q, a), r.sortValues(q, b)) })
 	firsts = firsts[:min(len(firsts), cases.Limit(q))]
 	return slices.DeleteFunc(all, func(link *cases.Record) bool {
 		far := r.Results(target, link)

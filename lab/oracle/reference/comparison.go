@@ -17,6 +17,8 @@ func compareColumns(on *cases.Record, name, op, other string) truth {
 		return truthOf(a == nil && b == nil)
 	case a == nil || b == nil:
 		return unknown
+	case right.Computed:
+		return meets(op, right.Compare(a, b))
 	case left.Palette() == right.Palette():
 		return meets(op, left.Compare(a, b))
 	}

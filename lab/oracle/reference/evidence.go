@@ -74,7 +74,7 @@ func (r *Evaluator) judgeRow(q object, candidate *cases.Record) (bool, []*cases.
 	if !r.pastCursor(q, candidate) {
 		return false, nil
 	}
-	return r.judge(cases.Where(q), candidate, false)
+	return r.judge(cases.Where(q), r.Widened(q, candidate), false)
 }
 
 // judge returns whether a condition, or its negation, is true, and the evidence of that.

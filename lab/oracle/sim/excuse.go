@@ -109,7 +109,7 @@ func mostGrowth(user string, all []holding) (most int) {
 // mostBytes returns the most that a query's rows count for, by the reference, at any version that the socket's next patch
 // can lead to.
 func (s *socket) mostBytes(o *Opening) (most int) {
-	const rowOverhead, extraColumn, aggregateRow = 64, 16, 128
+	const rowOverhead, extraColumn, aggregateRow, zoneRow = 64, 16, 128, 4096
 	for _, v := range s.Versions {
 		if v.number < s.sentVersion {
 			continue
@@ -120,7 +120,7 @@ func (s *socket) mostBytes(o *Opening) (most int) {
 				bytes += extraColumn
 			}
 		}
-		bytes += aggregateRow * len(s.expect(v, o, s.who).needs.Assertions)
+		bytes += aggregateRow*len(s.expect(v, o, s.who).needs.Assertions) + zoneRow*len(s.expect(v, o, s.who).ZonesOf(o.Query))
 		if reference.HasAggregate(o.Query) { // the reference has no such rows, but there is at most one for each row, or for none
 			for _, records := range v.db {
 				bytes += aggregateRow * (1 + len(records))

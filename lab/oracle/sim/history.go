@@ -138,6 +138,9 @@ func (h *History) checkAnswer(v *Version, o *Opening, who identity, rows []repli
 	if strings.Contains(want.answer, "]{") {
 		h.Counts["distinct answers that lack columns"]++
 	}
+	if want.answer != "" && strings.Contains(o.text, `"computed"`) {
+		h.Counts["distinct answers with rows and computed columns"]++
+	}
 	if want.answer != "" && strings.Contains(o.text, `"expr"`) {
 		h.Counts["distinct answers with rows that compare columns"]++
 	}

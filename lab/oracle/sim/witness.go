@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/client/core"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/lab/oracle/cases"
 	"github.com/levada-sync/levada/lab/oracle/reference"
 	"github.com/levada-sync/levada/protocol"
@@ -113,6 +115,9 @@ func (w *Witness) CheckAnswers(v *Version, open []uint32) {
 func (w *Witness) checkStatements(v *Version, statements []row.Row) {
 	asserted, aggregates := map[string]bool{}, false
 	for _, o := range w.synced {
+		for _, name := range w.history.expect(v, o, w.Who).ZonesOf(o.Query) {
+			asserted[zone.Prefix+name] = false
+		}
 		aggregates = aggregates || reference.HasAggregate(o.Query)
 		for _, a := range w.history.expect(v, o, w.Who).needs.Assertions {
 			asserted[string(w.history.Engine.Table(a.Listed.Table.Name).AppendKey(nil, a.Listed.Cells))] = false
@@ -120,14 +125,18 @@ func (w *Witness) checkStatements(v *Version, statements []row.Row) {
 	}
 	for _, cells := range statements {
 		key := string(cells.Cell(row.AggregateGroup))
-		if _, ok := asserted[key]; !ok && !aggregates {
+		isZone := bytes.HasPrefix(cells.Cell(row.AggregateOf), []byte(zone.Prefix))
+		if isZone {
+			key = string(cells.Cell(row.AggregateOf))
+		}
+		if _, ok := asserted[key]; !ok && (isZone || !aggregates) {
 			cases.Fail("extra rows", "at version %d the replica of %s has the statement %q, which no query needs", v.number, w.Who.Text, cells)
 		}
 		asserted[key] = true
 	}
 	for key, has := range asserted {
 		if !has {
-			cases.Fail("missing rows", "at version %d the replica of %s lacks an assertion of the key %q", v.number, w.Who.Text, key)
+			cases.Fail("missing rows", "at version %d the replica of %s lacks the time zone, or an assertion of the key, %q", v.number, w.Who.Text, key)
 		}
 	}
 }
