@@ -34,6 +34,11 @@ func literalSQL(column *cases.Column, v any) string {
 		return "ARRAY[" + strings.Join(elements, ",") + "]::" + column.Type
 	case slices.Contains([]string{"int2", "int4", "int8"}, column.Type):
 		return quoteText(fmt.Sprint(v)) + "::numeric::int8"
+	case column.Type == "date" || strings.HasPrefix(column.Type, "timestamp"): // Postgres has neither signed years nor a year 0
+		if rest, ok := strings.CutPrefix(v.(string), "0000-"); ok {
+			v = "0001-" + rest + " BC"
+		}
+		v = strings.TrimPrefix(v.(string), "+")
 	}
 	return quoteText(fmt.Sprint(v)) + "::" + column.Type
 }

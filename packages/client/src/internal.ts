@@ -27,7 +27,8 @@ export { literalText, longNumber, parseJson, spelledArray } from "./replica/json
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";
 export { claimLiterals, exactClaims, notValid, writtenLiteral } from "./replica/literal.ts";
 export { formatTime, parseTime } from "./replica/time.ts";
-export { trimScale } from "./view/tally.ts";
+export { checkComputedName, checkFormula, checkZone, MAX_DIGITS, textType, type Part } from "./query/formula.ts";
+export { trimScale } from "./view/decimal.ts";
 export { words }; // React Native 0.74 cannot compile "export * as"
 export { average } from "./view/aggregate.ts";
 export { brief, guessedKey, guessedTable, keysOf, labelText, repeatedLabel, valueText } from "./write/labels.ts";

@@ -6,6 +6,7 @@ import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
 import { Replica } from "../src/replica/replica.ts";
 import type { Json } from "../src/query/schema.ts";
 import { enableAggregates } from "../src/view/aggregate.ts";
+import { enableComputed } from "../src/view/computed.ts";
 import { Plan } from "../src/view/plan.ts";
 import { nameOf } from "../src/view/statement.ts";
 import { View } from "../src/view/view.ts";
@@ -13,6 +14,7 @@ import { spellAggregate } from "../../testing/aggregates.ts";
 import { spellColumns } from "../../testing/columns.ts";
 
 enableAggregates();
+enableComputed();
 
 export type Values = Record<string, Json>;
 

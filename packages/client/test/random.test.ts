@@ -70,7 +70,7 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
 
 const options = { timeout: 240_000 + seeds * 500 };
 
-test.for(["Cases", "Aggregates", "Families", "Searches", "Assertions", "Rankings"])(
+test.for(["Cases", "Aggregates", "Families", "Searches", "Assertions", "Rankings", "Expressions"])(
   "Random%s, answered afresh and incrementally",
   options,
   async (kind, { annotate }) => {

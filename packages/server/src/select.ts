@@ -22,6 +22,7 @@ import {
 } from "@levada/client/internal";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { checkAggregate } from "@levada/client/aggregates";
+import { addComputed, computedTypes } from "./computed.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
@@ -44,17 +45,19 @@ function shownColumns(schema: Schema, { from, select, order }: QueryAst): string
   return Object.keys(columns).filter((name) => !select || select.includes(name) || ordered.includes(name));
 }
 
-/** Each row is a list: its columns in the schema's order, and then the answer of each relation. */
+/** Each row is a list: its columns in the schema's order, the answer of each relation, and its computed columns. */
 export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unknown {
   if (query.aggregate) return readAggregate(schema, query, answer as Json[][]);
   const columns = shownColumns(schema, query);
   const related = Object.entries(query.related ?? {});
+  const computed = Object.entries(computedTypes(schema, query));
   const rows = (answer as Json[][]).map((cells) =>
     Object.fromEntries([
       ...columns.flatMap((name, i) => {
         const type = schema[query.from]!.columns[name]!;
         return fieldsOf(name, type, ...readCell(type, cells[i]!));
       }),
+      ...computed.map(([name, type], i) => [name, fromJson(type, cells[columns.length + related.length + i]!)]),
       ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
     ]),
   );
@@ -74,8 +77,9 @@ export function rowsIn(schema: Schema, query: QueryAst, answer: Json): ShownRow[
 }
 
 /** Each group is a list: its columns, the aggregate, and how many values that is of. */
-function readAggregate(schema: Schema, { from, aggregate, group }: QueryAst, answer: Json[][]): unknown {
-  const { columns } = schema[from]!;
+function readAggregate(schema: Schema, query: QueryAst, answer: Json[][]): unknown {
+  const { from, aggregate, group } = query;
+  const columns = { ...schema[from]!.columns, ...computedTypes(schema, query) };
   const [name, column] = aggregate!;
   const valueOf = ([value, count]: Json[]) => {
     if (value === null || name === "count") return value;
@@ -147,6 +151,7 @@ class Compiler {
     const cells = [
       ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
+      ...Object.keys(query.computed ?? {}).map((name) => readable(rows, name)),
     ];
     for (const [name] of query.order ?? []) {
       this.#relate(query, rows, name);
@@ -166,10 +171,10 @@ class Compiler {
     const [field, relation, column] = relatedSort(query, name) ?? [];
     if (!relation) return;
     if (query.via) throw new TypeError("a many-to-many relation cannot be ordered by a further relation");
-    const far = this.#source(relation);
+    const far = this.#source({ ...relation, computed: undefined });
     checkSortedRelation(field!, relation, far.table.key);
     const sql = `(SELECT ${far.column(column!)} FROM ${far} WHERE ${this.#joins(relation, far, rows).join(" AND ")})`;
-    rows.related.set(name, { type: far.type(column!), sql });
+    rows.derived.set(name, { type: far.type(column!), sql });
   }
 
   #aggregate(query: QueryAst, rows: Source, parent?: Source): string {
@@ -194,6 +199,7 @@ class Compiler {
   #source(query: QueryAst): Source {
     const source = new Source(this.#schema, query.from, `t${this.sources.length}`);
     this.sources.push(source);
+    addComputed(source, query, this.#claims, this.parameters);
     return source;
   }
 
@@ -223,6 +229,7 @@ class Compiler {
       return [`EXISTS (SELECT FROM ${junction} WHERE ${joins.join(" AND ") || "true"})`];
     }
     return Object.entries(query.on ?? {}).map(([column, other]) => {
+      if (rows.type(column).computed ?? parent!.type(other).computed) throw new TypeError("a computed column cannot be joined by");
       checkJoin(column, rows.type(column), other, parent!.type(other));
       return equalColumns(rows, column, parent!, other);
     });

@@ -32,8 +32,8 @@ export class Source {
   styled = false;
   /** The columns that have been named. */
   readonly used = new Set<string>();
-  /** The columns of relations that its rows are ordered by, under their names in the order. */
-  readonly related = new Map<string, { readonly type: ColumnSchema; readonly sql: string }>();
+  /** Its computed columns, and those of relations that its rows are ordered by, under their names in the query. */
+  readonly derived = new Map<string, { readonly type: ColumnSchema; readonly sql: string }>();
 
   constructor(schema: Schema, name: string, alias = "t") {
     if (!Object.hasOwn(schema, name)) throw new TypeError(`the schema has no table ${name}`);
@@ -53,7 +53,7 @@ export class Source {
   }
 
   type(column: string): ColumnSchema {
-    if (this.related.has(column)) return this.related.get(column)!.type;
+    if (this.derived.has(column)) return this.derived.get(column)!.type;
     if (!Object.hasOwn(this.table.columns, column)) throw new TypeError(`${this.name} has no column ${column}`);
     const type = this.table.columns[column]!;
     this.styled ||= (type.elem ?? type).kind === "other";
@@ -72,7 +72,7 @@ export class Source {
   }
 
   column(column: string): string {
-    return this.related.get(column)?.sql ?? `${this.alias}.${this.bare(column)}`;
+    return this.derived.get(column)?.sql ?? `${this.alias}.${this.bare(column)}`;
   }
 
   /** A column as Levada tests it for equality: text by its bytes, whatever its collation, and citext by those of its lower case. */

@@ -49,7 +49,7 @@ const sqlType = ({ name, namespace, width }: ColumnSchema) =>
 /** The tables of one file. Each has one more column, with the row's label. */
 class Script {
   readonly schema: Record<string, TableSchema> = Object.create(null);
-  readonly enums = new Set<string>();
+  readonly enums = new Map<string, string[]>();
   table = "";
   params: Record<string, Json> = {};
   claims = { sub: 0 };
@@ -69,11 +69,12 @@ class Script {
     if (name === "prose") return { kind: "text", name: "text", collated: true, lower: "full" };
     if (name === "citext") return { kind: "text", name, fold: "ascii", namespace: "extensions" };
     if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)) };
-    return { kind: this.enums.has(name) ? "enum" : (kinds.find(([is]) => is.test(name))?.[1] ?? (name as Kind)), name };
+    if (this.enums.has(name)) return { kind: "enum", name, labels: this.enums.get(name) };
+    return { kind: kinds.find(([is]) => is.test(name))?.[1] ?? (name as Kind), name };
   }
 
   async declareEnum([name, ...labels]: string[]) {
-    this.enums.add(name!);
+    this.enums.set(name!, labels);
     await db.query(`CREATE TYPE ${name} AS ENUM ('${labels.join("', '")}')`);
   }
 

@@ -29,11 +29,19 @@ export const nullsFirst = ([, direction, nulls]: Sort) => (nulls ? nulls === "nu
 
 export type AggregateName = "count" | "sum" | "avg" | "min" | "max";
 
+/** A computed column: an expression such as `["*", ["col", "price"], 2]`, and the time zone of its days. */
+export interface ComputedAst {
+  readonly expr: Json;
+  readonly zone?: Operand;
+}
+
 export interface QueryAst {
   readonly from: string;
   /** The junction of a many-to-many relation. Its own `on` joins it to the parent, and the query's joins to it. */
   readonly via?: { readonly from: string; readonly on?: Readonly<Record<string, string>> };
   readonly on?: Readonly<Record<string, string>>;
+  /** Further columns, which the rest of this query can name and which its rows show. */
+  readonly computed?: Readonly<Record<string, ComputedAst>>;
   readonly where?: ConditionAst;
   readonly order?: Order;
   readonly after?: Readonly<Record<string, Operand>>;

@@ -43,12 +43,15 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, p
     const [field, relation, far] = relatedSort(query, name) ?? [];
     return relation ? `${field}.${sqlColumn(schema, relation.from, far!)}` : column(name);
   };
+  const formula = (tree: Operand): Operand =>
+    Array.isArray(tree) ? tree.map((word, i) => (i > 0 && tree[0] === "col" ? column(word) : formula(word))) : tree;
   const sorts = (order: Order) => order.map(([name, ...rest]) => [sorted(name), ...rest] as const);
   const cursor = (values: Readonly<Record<string, Operand>>) => mapValues(mapKeys(values, sorted), f);
   return {
     from: sqlTable(schema, from),
     via: via && sqlQuery(schema, via, f, parent),
     on: on && mapValues(mapKeys(on, column), (name) => sqlColumn(schema, via?.from ?? parent, name)),
+    computed: query.computed && mapValues(query.computed, ({ expr, zone }) => ({ expr: formula(expr), zone: zone === undefined ? zone : f(zone) })),
     where: sqlCondition(schema, from, where, f),
     order: order && sorts(order),
     orders: orders?.map(sorts),
@@ -140,5 +143,5 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
   });
 }
 
-/** The names of their own that queries have given to each table's relations. A row that is saved whole has such fields. */
+/** The names of their own that queries have given to each table's relations and computed columns. A row that is saved whole has such fields. */
 export const relatedFields = new WeakMap<object, Set<string>>();

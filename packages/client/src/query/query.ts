@@ -14,10 +14,10 @@ import {
   type Subject,
   type Test,
 } from "./ast.ts";
-import { Expression } from "./expression.ts";
+import { Expression, Formula, type ComputedType } from "./expression.ts";
 import { relatedFields } from "./names.ts";
 import { Param } from "./param.ts";
-import type { ColumnName, Flat, Input, Row, Schema, TableName } from "./schema.ts";
+import type { ColumnName, Flat, Input, Row, Schema, TableName, Value } from "./schema.ts";
 import { sortValue } from "./sort.ts";
 
 /** A claim of the user's token, in the place of a value. A dot in its name leads into an object. */
@@ -252,6 +252,14 @@ function follow(
   return (narrow ? narrow(child as never) : child).ast;
 }
 
+/** A schema with a further table: `T` with one more column. Relations still lead to `T` itself. */
+type Widened<S extends Schema, T extends TableName<S>, Name extends string, Type> = S & {
+  readonly [U in `${T}+${Name}`]: Omit<S[T], "columns"> & {
+    readonly key: S[T]["key"];
+    readonly columns: S[T]["columns"] & { readonly [N in Name]: Type };
+  };
+};
+
 /** A query on table `T` whose rows are `R`. Each method returns a new query. */
 export class QueryBuilder<
   S extends Schema,
@@ -270,6 +278,23 @@ export class QueryBuilder<
   constructor(schema: S, ast: DeclarationAst) {
     this.#schema = schema;
     this.ast = ast;
+  }
+
+  /**
+   * Gives each row a further column, by an expression from `@levada/client/expressions`. The rest of the query can test it, order
+   * by it, group by it or aggregate it: `compute("amount", times(col("quantity"), col("price"))).orderBy("amount")`.
+   */
+  compute<Name extends string, F extends Formula>(
+    name: Name,
+    expression: F & ([ComputedType<S[T]["columns"], F>] extends [never] ? "it does not fit the columns" : unknown),
+  ): QueryBuilder<
+    Widened<S, T, Name, ComputedType<S[T]["columns"], F>>,
+    `${T}+${Name}`,
+    Flat<R & { readonly [N in Name]?: Value<ComputedType<S[T]["columns"], F>> }>,
+    One
+  > {
+    this.#noteField(name);
+    return this.#with({ computed: { ...this.ast.computed, [name]: Formula.astOf(expression) } }) as never;
   }
 
   /** Keeps the rows that pass a test, or any condition. Several calls must all hold. */
@@ -412,9 +437,13 @@ export class QueryBuilder<
     field?: F,
   ): QueryBuilder<S, T, Flat<Omit<R, F> & { readonly [K in NoInfer<F>]: Answer<Q> }>, One> {
     const child = follow(this.#schema, this.ast.from, relation, refine, true);
-    const table = this.#schema[this.ast.from]!;
-    if (field) relatedFields.set(table, (relatedFields.get(table) ?? new Set<string>()).add(field));
+    if (field) this.#noteField(field);
     return this.#with({ related: { ...this.ast.related, [field ?? relation]: child } }) as never;
+  }
+
+  #noteField(name: string): void {
+    const table = this.#schema[this.ast.from]!;
+    relatedFields.set(table, (relatedFields.get(table) ?? new Set<string>()).add(name));
   }
 
   #with(change: Partial<DeclarationAst>): this {

@@ -41,6 +41,8 @@ export interface ColumnType {
   readonly compares?: "equality" | "order";
   /** The Postgres schema of a type that an extension defines. */
   readonly namespace?: string;
+  /** It is that of a column which a query computes. Such a `numeric` has no trailing zeros. */
+  readonly computed?: boolean;
 }
 
 export interface ColumnSchema extends ColumnType {

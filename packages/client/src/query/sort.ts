@@ -1,8 +1,11 @@
 /** What a name in a query's order stands for: one of its own columns, or `relation.column`. */
 import { fieldOf, own, relatedSort, type QueryAst } from "./ast.ts";
+import { computing } from "./expression.ts";
 import type { ColumnSchema, Schema } from "./schema.ts";
 
 export function sortColumn(schema: Schema, query: QueryAst, name: string): ColumnSchema | undefined {
+  const computed = own(query.computed, name);
+  if (computed) return computing.typeOf?.(computed, (column) => schema[query.from]!.columns[column]!);
   const [, { from } = query, column = name] = relatedSort(query, name) ?? [];
   return own(own(schema, from)?.columns, column);
 }

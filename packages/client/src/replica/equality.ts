@@ -87,8 +87,8 @@ export function checkTest(subject: Subject, type: ColumnType, test: Test, operan
 
 /** Throws unless the columns can be searched by words. Returns the type of the search's text. */
 export function checkSearch(columns: readonly string[], typeOf: (column: string) => ColumnType): ColumnType {
-  if (columns.length === 0 || columns.some((column) => typeOf(column).kind !== "text")) {
-    throw new TypeError(`a search needs text columns, and has [${columns}]`);
+  if (columns.length === 0 || columns.some((column) => typeOf(column).kind !== "text" || typeOf(column).computed)) {
+    throw new TypeError(`a search needs stored text columns, and has [${columns}]`);
   }
   return { kind: "text", name: "text" };
 }

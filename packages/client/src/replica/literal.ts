@@ -30,7 +30,7 @@ export function plainDecimal(text: string): string | undefined {
   return (m[1] === "-" && /[1-9]/.test(digits) ? "-" : "") + whole + (fraction && "." + fraction);
 }
 
-function intBytes(n: bigint | undefined): Bytes | undefined {
+export function intBytes(n: bigint | undefined): Bytes | undefined {
   if (n === undefined || n !== BigInt.asIntN(64, n)) return undefined;
   return (n < -128n || n > 127n ? intBytes(n >> 8n) : "") + String.fromCharCode(Number(n & 255n));
 }

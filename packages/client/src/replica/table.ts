@@ -21,6 +21,16 @@ export interface Cells {
   at(column: number): Sortable | undefined;
 }
 
+/** A column that a query computes from some stored ones. It has a negative number, under which a table's `types` have this. */
+export interface ComputedColumn extends ColumnType {
+  readonly from: readonly number[];
+  evaluate(row: Row): Bytes | null;
+}
+
+/** The stored columns on which a column depends. */
+export const storedOf = (types: readonly ColumnType[], column: number): readonly number[] =>
+  column < 0 ? (types[column] as ComputedColumn).from : [column];
+
 /** A row's cells never change; an update makes another. Most rows of a large replica are never compared, so none is read early. */
 export class Row {
   readonly bytes: Bytes;
@@ -64,13 +74,22 @@ export class Row {
 
   /** The same, for a pass over all rows that need not leave anything in them. */
   cell(column: number): Sortable {
-    return sortable(this.#types[column]!, new Reader(this.bytes).cell(column));
+    return sortable(this.#types[column]!, this.bytesAt(column));
+  }
+
+  bytesAt(column: number): Bytes | null {
+    return column < 0 ? (this.#types[column] as ComputedColumn).evaluate(this) : new Reader(this.bytes).cell(column);
+  }
+
+  /** Whether a column is absent, or one that it is computed from. */
+  lacks(column: number): boolean {
+    return !!this.absent && storedOf(this.#types, column).some((at) => this.absent!.includes(at));
   }
 }
 
 /** A row's cells with NULL for each absent value, so that the value joins no row. */
 export function knownCells(row: Row | undefined): Cells {
-  return row?.absent ? { at: (column) => (row.absent!.includes(column) ? null : row.at(column)) } : row!;
+  return row?.absent ? { at: (column) => (row.lacks(column) ? null : row.at(column)) } : row!;
 }
 
 /** One value that is equal for two rows just if these cells are. */
@@ -123,6 +142,7 @@ export class Table {
   readonly layout: TableLayout;
   readonly types: readonly ColumnType[];
   readonly rows = new Map<Sortable, Row>();
+  readonly #computed = new Map<string, number>();
   /** By column. */
   #indexes = new Map<number, Index>();
   /** By a list in an index, or by `rows`, and then by an order's name, with the latest used last. One that was used once has no index. */
@@ -187,6 +207,16 @@ export class Table {
     const column = this.layout.columns.findIndex((c) => c.name === name);
     if (column < 0) throw new TypeError(`${this.layout.name} has no synced column ${name}`);
     return column;
+  }
+
+  /** Numbers a computed column. `key` is the same just for the same values. No column is -1. */
+  computedColumn(key: string, make: () => ComputedColumn): number {
+    if (!this.#computed.has(key)) {
+      const column = -2 - this.#computed.size;
+      (this.types as ColumnType[])[column] = make();
+      this.#computed.set(key, column);
+    }
+    return this.#computed.get(key)!;
   }
 
   parse(bytes: Bytes, absent?: readonly number[], omitted?: readonly number[]): Row {

@@ -11,10 +11,11 @@ import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { hasOnlyPendingChildren, rowsFor } from "./evidence.ts";
+import { divide, trimScale } from "./decimal.ts";
 import { extensions, type Place, type Plan } from "./plan.ts";
 import { nameOf } from "./statement.ts";
 import { Tallies } from "./tallies.ts";
-import { Total, compareCells, decimal, isSum, knownBytes, trimScale } from "./tally.ts";
+import { Total, compareCells, isSum, knownBytes } from "./tally.ts";
 import { markStale, viewExtensions, type Level } from "./view.ts";
 
 export function enableAggregates(): void {
@@ -49,14 +50,6 @@ function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]
   }
 }
 
-/** The place and the value of a number's first digit in base 10,000, in which Postgres keeps numerics. */
-function leadingGroup(whole: string, fraction = ""): [weight: number, group: number] {
-  const padding = "0".repeat(-whole.length & 3);
-  const groups = `${padding}${whole}${fraction}000`.match(/..../g)!.map(Number);
-  const at = groups.findIndex(Boolean);
-  return at < 0 ? [0, 0] : [(padding.length + whole.length) / 4 - 1 - at, groups[at]!];
-}
-
 /**
  * Divides a sum. For a type that a number cannot hold, it gives a decimal that is rounded as Postgres divides numerics: to
  * at least 16 significant digits, and to no fewer decimals than the sum has.
@@ -64,16 +57,7 @@ function leadingGroup(whole: string, fraction = ""): [weight: number, group: num
 export function average(type: ColumnType, sum: string, count: number): number | string {
   // The sum may be more than a double holds, and the quotient must be rounded only once.
   if (type.kind === "int" && type.name !== "int8") return Number(`${(BigInt(sum) * 10n ** 80n) / BigInt(count)}e-80`);
-  if (!/\d/.test(sum)) return sum;
-  const [whole, fraction = ""] = sum.replace("-", "").split(".") as [string, string?];
-  const [[weight, first], [countWeight, countFirst]] = [leadingGroup(whole, fraction), leadingGroup(String(count))];
-  const scale = Math.min(
-    Math.max(16 - 4 * (weight - countWeight - Number(first <= countFirst)), fraction.length),
-    1000,
-  );
-  const divisor = BigInt(count) * 10n ** BigInt(fraction.length);
-  const rounded = (2n * BigInt(whole + fraction) * 10n ** BigInt(scale) + divisor) / (2n * divisor);
-  return trimScale(decimal(sum[0] === "-" ? -rounded : rounded, scale));
+  return trimScale(divide(sum, String(count))!);
 }
 
 /** Throws if the aggregate is none that a node would answer. */
@@ -81,8 +65,8 @@ export function checkAggregate(query: QueryAst, typeOf: (column: string) => Colu
   const { aggregate: [name, column] = [], group = [], on = {} } = query;
   if (query.via) throw new TypeError("a many-to-many relation cannot be an aggregate; aggregate its junction instead");
   for (const used of column ? [column, ...group] : group) checkUse(used, typeOf(used), "order");
-  const spelledManyWays = ({ kind, fold, compares }: ColumnType) =>
-    kind === "float" || kind === "numeric" || fold || compares === "order";
+  const spelledManyWays = ({ kind, fold, compares, computed }: ColumnType) =>
+    kind === "float" || (kind === "numeric" && !computed) || fold || compares === "order";
   if (
     (name === "count"
       ? column
@@ -129,11 +113,11 @@ const rowsIn = (totals: Totals) => [...totals.values()].reduce((sum, total) => s
 /** Returns the function that answers an aggregate for a parent row. An answer that is as before keeps its identity. */
 function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
   const { replica, table, limit } = plan;
-  checkAggregate(query, (name) => table.types[table.column(name)]!);
+  checkAggregate(query, (name) => table.types[plan.column(name)]!);
   const { aggregate: [name, columnName] = [], group } = query;
-  const column = columnName ? table.column(columnName) : -1;
+  const column = columnName ? plan.column(columnName) : -1;
   const type = table.types[column]!;
-  const by = group?.map((name) => table.column(name)) ?? [];
+  const by = group?.map((name) => plan.column(name)) ?? [];
   const measure = { name: name!, column, type, by, join: plan.columns };
   const tallies = new Tallies(plan, measure, hasExists(query.where ?? true));
   talliesOf.set(plan, tallies);
@@ -164,7 +148,7 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     doubts.delete(join);
     const held = () => tallies.held(parent, join).of(join);
 
-    const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!)[at]!));
+    const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!, at)));
     const sent = place[0].local ? [] : replica.table(0).find(0, ownName + joinCells.join(""));
     const sentRows = sent.reduce((sum, row) => sum + Number(row.at(2)), 0);
     const answered = place[2] || sentRows > 0; // the node sends nothing for an aggregate of no rows

@@ -21,7 +21,8 @@ export function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
   const { from, via, aggregate, limit, after, start, through, select } = query;
   const narrowed = via ?? aggregate ?? limit ?? after ?? start ?? through ?? select;
   const filters = filtersOf(sub);
-  return from === sub.from && narrowed === undefined && filtersOf(query).every((a) => filters.some((b) => same(a, b)));
+  const isAlike = from === sub.from && (!query.computed || same(query.computed, sub.computed));
+  return isAlike && narrowed === undefined && filtersOf(query).every((a) => filters.some((b) => same(a, b)));
 }
 
 /** Whether some complete query has every row of a plan, whatever its join and its limit. */

@@ -23,7 +23,7 @@ export function scalar(literal: Json): Sortable {
 }
 
 /** What a path leads to, with its numbers and strings tagged. */
-const partAt = (json: Bytes, path: readonly string[]): Json =>
+export const partAt = (json: Bytes, path: readonly string[]): Json =>
   path.reduce<Json>((part, key) => own(Object(part), `s${key}`) ?? null, parseTagged(toText(json)));
 
 /** A list or an object equals no scalar. */

@@ -10,6 +10,7 @@ import {
   relatedSort,
   sortedRelations,
   totalOrder,
+  type ComputedAst,
   type ConditionAst,
   type QueryAst,
 } from "../query/ast.ts";
@@ -19,7 +20,7 @@ import { compare, type Sortable } from "../replica/decode.ts";
 import { checkJoin, checkSortedRelation, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
-import { combine, knownCells, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
+import { combine, knownCells, storedOf, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
 import { Assertion } from "./assertion.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
 import { nameOf } from "./statement.ts";
@@ -45,8 +46,20 @@ export type Place = readonly [root: QueryAst, path: string, complete?: boolean, 
 /** Answers an aggregate for a parent row. It returns `before` if the answer is the same. */
 type Aggregate = (parent: Row | undefined, before?: unknown) => unknown;
 
-/** What only some apps load. Making an aggregate sets it. */
-export const extensions: { aggregate?: (plan: Plan, query: QueryAst, place: Place) => Aggregate } = {};
+/** One of a plan's computed columns. */
+export interface Computed {
+  readonly column: number;
+  /** It goes by the device's own rules for a time zone, since the node has not sent Postgres's. */
+  readonly isGuess: boolean;
+  /** Whether those rules have come, gone or changed. */
+  isStale(): boolean;
+}
+
+/** What only some apps load. Making an aggregate or an expression sets it. */
+export const extensions: {
+  aggregate?: (plan: Plan, query: QueryAst, place: Place) => Aggregate;
+  computed?: (plan: Plan, name: string, ast: ComputedAst, claims: ClaimValues) => Computed;
+} = {};
 
 export class Plan {
   readonly ast: QueryAst;
@@ -59,6 +72,7 @@ export class Plan {
   readonly related: readonly (readonly [name: string, plan: Plan])[];
   /** It is the junction of a many-to-many relation, and shows the rows of its one relation in the place of its own. */
   readonly junction: boolean;
+  readonly computed = new Map<string, Computed>();
   /** The columns that its rows show, unless that is all. */
   readonly select: readonly number[] | undefined;
   /** Set if its answer for a parent is an aggregate, and not a list. */
@@ -110,6 +124,10 @@ export class Plan {
     const table = (this.table = replica.table(query.from));
     this.replica = replica;
     this.#claims = claims;
+    for (const [name, ast] of Object.entries(query.computed ?? {})) {
+      this.computed.set(name, extensions.computed!(this, name, ast, claims));
+      this.#need(this.column(name));
+    }
     this.isTotal = Boolean(target.aggregate ?? place[0].aggregate);
     const [root, path, complete, above = []] = place;
     const assertion = isAsserted(query) ? new Assertion(this, nameOf(replica, root, path), complete) : undefined;
@@ -127,6 +145,7 @@ export class Plan {
     const joins = Object.entries(query.on ?? {}).sort(([a], [b]) => table.column(a) - table.column(b));
     for (const [name, parentName] of joins) {
       const [column, parentColumn] = [this.#use(name), parent!.column(parentName)];
+      if (column < 0) throw malformed();
       checkJoin(name, table.types[column]!, parentName, parent!.types[parentColumn]!);
       this.columns.push(column);
       this.parentColumns.push(parentColumn);
@@ -162,7 +181,7 @@ export class Plan {
       (this.subqueries.length === subqueries ? local : joined).push(predicate);
       const isByValue = Array.isArray(part) && otherColumn(part[2]) === undefined;
       if (isByValue && (part[1] === "=" || part[1] === "ilike") && typeof part[0] === "string") {
-        const column = table.column(part[0]);
+        const column = this.column(part[0]);
         const type = table.types[column]!;
         const value = operandValue(checkTest(part[0], type, part[1], part[2]), part[2], claims);
         if (part[1] === "=") this.#equalities.push([column, value]);
@@ -177,9 +196,10 @@ export class Plan {
       new Plan(replica, q, claims, table, [root, via ? path : `${path}\0${name}`, complete, [...above, this]]),
     ]);
     this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
-    this.select = query.select?.map((name) => table.column(name)).concat(sorted);
+    this.select = query.select?.map((name) => this.column(name)).concat(sorted);
     this.#below = [...this.subqueries, ...this.related.map(([, plan]) => plan)];
     const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
+    for (const name of this.computed.keys()) if (query.aggregate?.[1] === name || query.group?.includes(name)) this.#use(name);
     table.layout.columns.forEach(({ name, guarded }, column) => {
       const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
       const shown = !guarded && !this.aggregate && (this.select?.includes(column) ?? true);
@@ -188,8 +208,9 @@ export class Plan {
     });
   }
 
-  /** Whether it reads a table that only the app knew, and that the node has since described. */
+  /** Whether it reads a table that only the app knew, and that the node has since described, or goes by outdated rules of a time zone. */
   get stale(): boolean {
+    for (const { isStale } of this.computed.values()) if (isStale()) return true;
     return this.table !== this.replica.table(this.table.layout.name) || this.#below.some((plan) => plan.stale);
   }
 
@@ -207,10 +228,10 @@ export class Plan {
   /** The rows that may match this plan, whatever its subqueries find, as a relation of the rows of one of those. */
   joinedTo(sub: Plan): Plan {
     if (sub.#back) return sub.#back;
-    const { from, where = { and: [] }, select } = this.ast;
+    const { from, computed, where = { and: [] }, select } = this.ast;
     const on = Object.fromEntries(Object.entries(sub.ast.on ?? {}).map(([child, parent]) => [parent, child]));
     const and = conjuncts(where).filter((part) => !hasExists(part));
-    const back = new Plan(this.replica, { from, on, where: { and }, select }, this.#claims, sub.table);
+    const back = new Plan(this.replica, { from, on, computed, where: { and }, select }, this.#claims, sub.table);
     back.#needs = this.#needs;
     return (sub.#back = back);
   }
@@ -246,24 +267,36 @@ export class Plan {
   /** Notes that a pending write's guess depends on its answer. */
   forGuess(): Plan {
     this.table.reads.push(this.mayMatch);
-    if (this.aggregate ?? this.assertion) this.replica.table(0).reads.push(all([]));
+    if (this.aggregate ?? this.assertion ?? this.ast.computed) this.replica.table(0).reads.push(all([]));
+    for (const { isGuess } of this.computed.values()) this.replica.readUnknown ||= isGuess;
     for (const plan of this.#below) plan.forGuess();
     return this;
   }
 
   /** Finds a column that decides which rows the answer has, or their order. */
   #use(name: string): number {
-    const column = this.table.column(name);
-    this.#needs |= this.table.familyOf(column);
-    this.#uses.push(column);
+    const column = this.column(name);
+    this.#uses.push(...this.#need(column));
     return column;
+  }
+
+  /** Returns the stored columns on which a column depends. */
+  #need(column: number): readonly number[] {
+    const stored = storedOf(this.table.types, column);
+    for (const at of stored) this.#needs |= this.table.familyOf(at);
+    return stored;
+  }
+
+  /** Finds a stored or a computed column. */
+  column(name: string): number {
+    return this.computed.get(name)?.column ?? this.table.column(name);
   }
 
   /** Whether its answer can turn on what is unknown of a row, given the tests that the known values decide. */
   dependsOn({ row, columns, former, held }: Unknown): boolean {
     if ((former && !this.isTotal) || (held !== undefined && !(this.#needs & ~held))) return false;
     if (columns && !columns.some((at) => this.#uses.includes(at))) return false;
-    return this.#tests.every(([test, tested]) => tested.some((at) => row.absent!.includes(at)) || test(row));
+    return this.#tests.every(([test, tested]) => tested.some((at) => row.lacks(at)) || test(row));
   }
 
   #condition(condition: ConditionAst, negated: boolean): Predicate {
@@ -277,7 +310,7 @@ export class Plan {
       for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
       const other = otherColumn(condition[2]);
       if (other !== undefined) this.#use(other);
-      return compileTest(this.table, condition, negated, this.#claims);
+      return compileTest({ types: this.table.types, column: (name) => this.column(name) }, condition, negated, this.#claims);
     }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw malformed();
@@ -341,7 +374,8 @@ export class Plan {
       if (operand === undefined) throw malformed();
       cursor[sort!.column] = operandValue(sort!.type, operand, this.#claims);
     }
-    return [(row) => this.#compareCells(this.placeOf(row), cursor, length) >= least];
+    const cells: Cells = { at: (column) => cursor[column] }; // an array's own `at` counts negative columns from its end
+    return [(row) => this.#compareCells(this.placeOf(row), cells, length) >= least];
   }
 
   #compareCells(a: Cells, b: Cells, length: number): number {

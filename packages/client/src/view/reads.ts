@@ -12,7 +12,8 @@ const subqueriesOf = (plan: Plan): Plan[] => plan.subqueries.flatMap((sub) => [s
 const rowsKey = (query: QueryAst) => queryKey({ ...query, one: undefined, local: undefined } as never);
 
 function showsUnknown({ plan, lists }: Level): boolean {
-  const lacks = (row: Row) => row.absent?.some((at) => plan.select?.includes(at) ?? true);
+  const lacks = (row: Row) =>
+    row.absent?.some((at) => plan.select?.includes(at) ?? true) || [...plan.computed.values()].some(({ column }) => row.lacks(column));
   return [...lists.values()].some(({ window }) => window.rows.slice(0, plan.limit).some(lacks));
 }
 

@@ -66,8 +66,8 @@ export class Tallies {
   isMovedBy([before, after]: Move): boolean {
     if (!before || !after || before.absent || after.absent || this.#readsOthers) return true;
     if (this.#plan.matches(before) !== this.#plan.matches(after)) return true;
-    const [{ column, by, join }, was, now] = [this.#measure, knownBytes(before), knownBytes(after)];
-    return [column, ...by, ...join].some((at) => was[at] !== now[at]);
+    const { column, by, join } = this.#measure;
+    return [column, ...by, ...join].some((at) => knownBytes(before, at) !== knownBytes(after, at));
   }
 
   /** A plan hears of no moves while no parent shows it. */

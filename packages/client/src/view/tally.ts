@@ -1,8 +1,9 @@
 /** Running totals of a set of rows, so that an aggregate costs only the rows that enter or leave that set. */
 import type { ColumnType } from "../query/schema.ts";
-import { cell, splitCells, type Bytes } from "../replica/bytes.ts";
+import { cell, type Bytes } from "../replica/bytes.ts";
 import { appValue, compare, sortable, type Sortable } from "../replica/decode.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
+import { decimal } from "./decimal.ts";
 
 /** What an aggregate makes of each row. */
 export interface Measure {
@@ -20,19 +21,8 @@ export const isSum = (name: string | undefined) => name === "sum" || name === "a
 export const compareCells = (type: ColumnType, a: Bytes | null, b: Bytes | null) =>
   compare(type, sortable(type, a), sortable(type, b));
 
-/** An absent value counts for nothing, as NULL does. */
-export const knownBytes = ({ bytes, absent }: Row) =>
-  splitCells(bytes).map((c, at) => (absent?.includes(at) ? null : c));
-
-/** Spells a number that has so many decimals. */
-export function decimal(units: bigint, scale: number): string {
-  const digits = String(units < 0 ? -units : units).padStart(scale + 1, "0");
-  const point = digits.length - scale;
-  return `${units < 0 ? "-" : ""}${digits.slice(0, point)}.${digits.slice(point)}`.replace(/\.$/, "");
-}
-
-/** Leaves out the zeros that end a number's decimals. */
-export const trimScale = (number: string) => (number.includes(".") ? number.replace(/\.0*$|(?<!0)0+$/, "") : number);
+/** An absent value counts for nothing, as NULL does. So does the column -1. */
+export const knownBytes = (row: Row, at: number) => (at === -1 || row.lacks(at) ? null : row.bytesAt(at));
 
 /** One group's total. A value is a number's text for a sum, and otherwise a cell. */
 export class Total {
@@ -127,16 +117,15 @@ export class Tally {
   set(row: Row | undefined, member: boolean): void {
     if (!row || this.#members.has(row) === member) return;
     const { name, column, type, by, join } = this.#measure;
-    const cells = column < 0 && by.length + join.length === 0 ? [] : knownBytes(row);
-    if (join.some((at) => cells[at] === null)) return;
+    if (join.some((at) => knownBytes(row, at) === null)) return;
     if (member) this.#members.add(row);
     else this.#members.delete(row);
 
     const id = combine(knownCells(row), join);
-    const group = by.some((at) => row.absent?.includes(at)) ? undefined : by.map((at) => cell(cells[at]!)).join("");
+    const group = by.some((at) => row.lacks(at)) ? undefined : by.map((at) => cell(row.bytesAt(at))).join("");
     const totals = this.#totals.get(id) ?? new Map<Bytes | undefined, Total>();
     const total = totals.get(group) ?? new Total(this.#measure);
-    const [sign, value] = [member ? 1 : -1, cells[column] ?? null];
+    const [sign, value] = [member ? 1 : -1, knownBytes(row, column)];
     total.add(sign, sign, isSum(name) && value !== null ? String(appValue(type, value)) : value);
     this.#totals.set(id, totals.set(group, total));
     if (total.rows === 0) totals.delete(group);

@@ -11,6 +11,8 @@ import { elementsAt, scalar, scalarAt } from "./nested.ts";
 import { hasWords } from "./words.ts";
 
 export type Predicate = (row: Row) => boolean;
+/** Those of a table, or those and a query's computed ones. */
+type Columns = Pick<Table, "column" | "types">;
 export type ClaimValues = Readonly<Record<string, Json>>;
 
 function literalValue(type: ColumnType, literal: Json): Sortable {
@@ -68,7 +70,7 @@ function comparison(test: Test, value: Present, type: ColumnType): (cell: Presen
   };
 }
 
-function compareColumns(table: Table, subject: Subject, test: Test, other: string, negated: boolean): Predicate {
+function compareColumns(table: Columns, subject: Subject, test: Test, other: string, negated: boolean): Predicate {
   const name = checkComparison(subject, test, other, (name) => table.types[table.column(name)]!);
   const columns = [name, other].map((name) => table.column(name));
   // An integer that meets a numeric becomes one.
@@ -87,7 +89,7 @@ function compareColumns(table: Table, subject: Subject, test: Test, other: strin
 }
 
 function compileSearch(
-  table: Table,
+  table: Columns,
   names: string[],
   operand: Operand,
   negated: boolean,
@@ -104,7 +106,7 @@ function compileSearch(
 }
 
 export function compileTest(
-  table: Table,
+  table: Columns,
   [subject, test, operand]: readonly [Subject, Test, Operand],
   negated: boolean,
   claims: ClaimValues,

@@ -3,7 +3,7 @@
  * change keeps its identity, so that a UI can skip it.
  */
 import type { QueryAst } from "../query/ast.ts";
-import type { Sortable } from "../replica/decode.ts";
+import { appValue, type Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
@@ -58,7 +58,7 @@ function newLevel(plan: Plan): Level {
 export const levelsOf = (level: Level): Level[] => [level, ...level.below.flatMap(levelsOf)];
 
 function setFormer(level: Level, former: Level | undefined): void {
-  level.former = former?.lists;
+  level.former = level.plan.ast.computed ? undefined : former?.lists; // whose time zone may have had other rules
   level.below.forEach((child, i) => setFormer(child, former?.below[i]));
 }
 
@@ -153,8 +153,8 @@ function newEntry(list: List, row: Row): Entry {
 type Gone = [List, Entry][];
 
 function valueOf(list: List, row: Row, gone: Gone): object {
-  const { table, related, select } = list.level.plan;
-  if (related.length === 0 && !select) return table.valueOf(row);
+  const { table, related, select, computed } = list.level.plan;
+  if (related.length + computed.size === 0 && !select) return table.valueOf(row);
   const entry = list.entries.get(row) ?? newEntry(list, row);
   entry.round = list.round;
   if (entry.value && !list.staleBelow) return entry.value;
@@ -165,6 +165,9 @@ function valueOf(list: List, row: Row, gone: Gone): object {
   }
   return (entry.value ??= {
     ...(select ? table.pick(row, select) : table.valueOf(row)),
+    ...Object.fromEntries(
+      [...computed].flatMap(([name, { column }]) => row.lacks(column) ? [] : [[name, appValue(table.types[column]!, row.bytesAt(column))]]),
+    ),
     ...Object.fromEntries(related.map(([name], i) => [name, entry.answers[i]])),
   });
 }

@@ -79,6 +79,8 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
     refusal = { code: "too_large", message: "the query is over 1 MiB" };
   if (aggregates && !extensions.aggregate)
     refusal = { code: "bad_query", message: "make aggregates with @levada/client/aggregates" };
+  if (key.includes('{"expr":') && key.includes('"computed":{') && !extensions.computed)
+    refusal = { code: "bad_query", message: "make expressions with @levada/client/expressions" };
 
   const watch: Watch = {
     key,
@@ -287,13 +289,15 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       const { claims } = shown;
       const newVerdicts = next.verdicts !== shown.verdicts;
       const newLayout = next.replica.layout !== layout;
+      const newStatements = moves.has(next.replica.table(0));
       shown = next;
       next.replica.completeQueries = completeQueries;
       watches.uncertain = hasUncertainRead(next.replica);
       layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);
-        if (anew || usesChangedClaim(watch, claims, next.claims) || (newLayout && (watch.view?.plan.stale ?? true)))
+        const isStale = (newLayout || newStatements) && (watch.view?.plan.stale ?? newLayout);
+        if (anew || usesChangedClaim(watch, claims, next.claims) || isStale)
           return watch.update(shown);
         return (newVerdicts || !watch.view?.plan.misses(moves) || watch.doubtTurned) && watch.update(shown, moves);
       });
