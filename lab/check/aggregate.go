@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/lab/check/pgdata"
 	"github.com/levada-sync/levada/lab/check/translate"
@@ -21,6 +22,7 @@ const (
 	aggregateTable     = 0
 	aggregateTableName = "levada.aggregates"
 	aggregateNameBytes = 8
+	zonePrefix         = "time zone "
 )
 
 // aggregateKey returns the key of a row of the table of aggregates.
@@ -80,6 +82,9 @@ type neededTotal struct {
 
 // findTotals adds the rows that the aggregates and asserted lists in an answer need.
 func (t *trial) findTotals(q *translate.Query, a *translate.Answer, reason *translate.Asked) error {
+	if q == reason.Query {
+		t.zones = append(t.zones, t.translation(reason, t.claims, false).Zones(q)...)
+	}
 	if a.Held != nil {
 		q, _ = q.ByJunction()
 		a = a.Held
@@ -104,7 +109,7 @@ func (t *trial) findTotals(q *translate.Query, a *translate.Answer, reason *tran
 
 func (t *trial) encodeTotal(q *translate.Query, found translate.Total) (needed neededTotal, err error) {
 	table, _ := t.era.catalog.Table(q.From) // the query has been put to Postgres
-	typeOf := func(name string) *pgdata.Type { return table.Columns[table.Position(name)].Type }
+	typeOf := func(name string) *pgdata.Type { return q.TypeOf(table, name) }
 	add := func(dst []byte, of *pgdata.Type, text *string) []byte {
 		var value pgdata.Cell
 		if text != nil && err == nil {
@@ -139,6 +144,7 @@ func (t *trial) compareTotals(held []keyedHash) {
 		byKey[key] = append(byKey[key], i)
 	}
 	found := make([]bool, len(t.totals))
+	held = t.compareZones(held)
 	for _, row := range held {
 		of, group, right := row.key[0], row.key[1], false
 		for _, i := range byKey[[2]string{string(of[min(len(of), aggregateNameBytes):]), string(group)}] {
@@ -158,6 +164,24 @@ func (t *trial) compareTotals(held []keyedHash) {
 		}
 	}
 	t.findings.Count(func(r *verdict.Result) { r.CheckedAggregates += len(held) })
+}
+
+// compareZones checks which time zones have their rules among the held rows, and returns the other rows. The answers that were
+// shown check the rules themselves.
+func (t *trial) compareZones(held []keyedHash) (others []keyedHash) {
+	var names []string
+	for _, row := range held {
+		if name, isZone := strings.CutPrefix(string(row.key[0]), zonePrefix); isZone {
+			names = append(names, name)
+		} else {
+			others = append(others, row)
+		}
+	}
+	slices.Sort(names)
+	if needed := slices.Compact(slices.Sorted(slices.Values(t.zones))); !slices.Equal(names, needed) {
+		t.violate(verdict.RightAnswers, aggregateTableName, "the replica has the time zones %q, and its queries name %q", names, needed)
+	}
+	return others
 }
 
 func (s *state) heldTotals() (held []keyedHash) {
@@ -205,7 +229,7 @@ func showsTotal(q *translate.Query, t *pgdata.Table, row history.Row, want trans
 	for i, name := range names {
 		of := translate.ResultType(q, t)
 		if i < len(q.Group) {
-			of = t.Columns[t.Position(name)].Type
+			of = q.TypeOf(t, name)
 		}
 		var shown, wanted pgdata.Cell
 		if row.Cells != nil {

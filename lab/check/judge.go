@@ -92,6 +92,7 @@ type trial struct {
 	claims     map[string]json.RawMessage
 	violations []verdict.Violation
 	totals     []neededTotal
+	zones      []string           // that the complete queries name
 	denied     map[string]denials // by the Text of each complete query
 
 	loaded *replica.RowSet

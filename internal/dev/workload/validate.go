@@ -123,10 +123,11 @@ func (v *validator) query(place, parent string, value any) {
 		v.query(place+".via", parent, via)
 		parent, _ = via["from"].(string)
 	}
+	defer v.computed(place+".computed", table, q["computed"])()
 	for _, field := range slices.Sorted(maps.Keys(q)) {
 		at := place + "." + field
 		switch field {
-		case "from", "via":
+		case "from", "via", "computed":
 		case "where":
 			v.cond(at, table, q[field])
 		case "order":
@@ -163,6 +164,31 @@ func (v *validator) query(place, parent string, value any) {
 		default:
 			v.fail(at, "a query has no such field")
 		}
+	}
+}
+
+// computed checks the columns and zones of a query's computed columns; a node checks the functions. It returns a function that
+// forgets the uses of their names, which no table has, since it was called.
+func (v *validator) computed(place, table string, value any) func() {
+	columns, _ := value.(map[string]any)
+	var visit func(expression any)
+	visit = func(expression any) {
+		words, _ := expression.([]any)
+		for i, word := range words {
+			if visit(word); i == 1 && words[0] == "col" {
+				v.column(place, table, word)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(columns)) {
+		column, _ := columns[name].(map[string]any)
+		visit(column["expr"])
+		v.value(place, column["zone"])
+	}
+	before := len(v.names)
+	return func() {
+		uses := slices.DeleteFunc(v.names[before:], func(n name) bool { return n.table == table && columns[n.column] != nil })
+		v.names = v.names[:before+len(uses)]
 	}
 }
 

@@ -46,7 +46,7 @@ func (r *Row) SightOf(column int) pgdata.Sight {
 // IsSortedByUnknown reports whether only Postgres can tell a row's place in a query's order.
 func (r *Row) IsSortedByUnknown(q *translate.Query) bool {
 	for i, c := range r.Table.Sent {
-		if r.SightOf(i) == pgdata.Unknown && slices.ContainsFunc(q.Order, func(term []string) bool { return term[0] == c.Name }) {
+		if r.SightOf(i) == pgdata.Unknown && slices.ContainsFunc(q.Order, func(term []string) bool { return slices.Contains(q.Stored(term[0]), c.Name) }) {
 			return true
 		}
 	}

@@ -27,7 +27,7 @@ func (x *Translation) aggregate(q *Query, parent Source) string {
 	if x.OnReplica {
 		return "'{}'::json"
 	}
-	s, limit := x.Source(q.From, false), ""
+	s, limit := x.rows(q, false), ""
 	if q.Limit != nil {
 		limit = fmt.Sprintf(" LIMIT %d", *q.Limit)
 	}
@@ -71,10 +71,10 @@ func (x *Translation) aggregate(q *Query, parent Source) string {
 
 // ResultType returns the type in which the app is shown an aggregate's value.
 func ResultType(q *Query, t *pgdata.Table) *pgdata.Type {
-	if len(q.Aggregate) == 1 || t.Position(q.Aggregate[1]) < 0 {
+	if len(q.Aggregate) == 1 || q.TypeOf(t, q.Aggregate[1]) == nil {
 		return &pgdata.Type{Kind: "int", Name: "int8"}
 	}
-	switch of := t.Columns[t.Position(q.Aggregate[1])].Type; {
+	switch of := q.TypeOf(t, q.Aggregate[1]); {
 	case q.Aggregate[0] == "min" || q.Aggregate[0] == "max":
 		return of
 	case q.Aggregate[0] == "avg" && of.Kind == "int" && of.Name != "int8":

@@ -31,7 +31,7 @@ func KeyColumns(t *pgdata.Table) (names []string) {
 
 // assertions returns an array with a Total for each row of a window, whose group is that row's key.
 func (x *Translation) assertions(q *Query, window string) string {
-	s := x.Source(q.From, false)
+	s := x.rows(q, false)
 	var key []string
 	for _, name := range KeyColumns(s.Table) {
 		key = append(key, "format('%s', "+x.Operand(s, name).plain+")")
@@ -44,11 +44,11 @@ func (x *Translation) assertions(q *Query, window string) string {
 func (x *Translation) leads(junction *Query, link, parent Source) string {
 	target := junction.Related[""]
 	first := func(of Source) (Source, string) {
-		far, s := x.Source(target.From, false), x.Source(target.From, false)
+		far, s := x.rows(target, false), x.rows(target, false)
 		return s, fmt.Sprintf("(SELECT * FROM %s WHERE %s %s LIMIT 1) %s",
 			x.From(far), x.matching(target, far, of), orderBy(x.order(target, far)), s.Alias)
 	}
-	other, listed := x.Source(junction.From, false), x.Source(target.From, false)
+	other, listed := x.Source(junction.From, false), x.rows(target, false)
 	own, ownFrom := first(link)
 	others, othersFrom := first(other)
 	return fmt.Sprintf("(SELECT %s FROM %s) IN (SELECT %s FROM (SELECT DISTINCT ON (%s) %s.* FROM %s, LATERAL %s WHERE %s) %s %s LIMIT %d)",
@@ -59,7 +59,7 @@ func (x *Translation) leads(junction *Query, link, parent Source) string {
 // Denials returns a statement for the tags of the replica's rows that pass a list's filter there, but that fail it in Postgres or
 // have another place in its order. Only the assertion keeps them out of the answer.
 func (x *Translation) Denials(q *Query) string {
-	kept, real := x.Source(q.From, false), x.Source(q.From, false)
+	kept, real := x.rows(q, false), x.rows(q, false)
 	x.OnReplica = true
 	from, seems, place := x.From(kept), x.Condition(q.filter(), kept), x.order(q, kept)
 	x.OnReplica = false

@@ -27,12 +27,12 @@ func (x *Translation) evidence(c *condition, s Source, truth bool) string {
 	case !mayNeed(c, truth):
 		return noEvidence
 	case c.form == formExists && truth != c.negated:
-		witness := x.Source(c.query.From, false)
+		witness := x.rows(c.query, false)
 		return fmt.Sprintf("(SELECT ARRAY[%s] || %s || %s FROM %s WHERE %s %s LIMIT 1)",
 			witness.Tag(), x.pieces(witness, x.uses(c.query)), x.evidence(c.query.filter(), witness, true), x.From(witness),
 			x.matching(c.query, witness, s), orderBy(x.order(&Query{}, witness)))
 	case c.form == formExists:
-		row := x.Source(c.query.From, false)
+		row := x.rows(c.query, false)
 		return "ARRAY(" + x.failures(c.query, row, s, "true") + ")"
 	case len(c.branches) == 1:
 		return x.evidence(c.branches[0], s, truth)
@@ -77,10 +77,10 @@ func (x *Translation) exclusions(q *Query, parent Source, window string) string 
 		return noEvidence
 	}
 	if q.Limit == nil {
-		return "ARRAY(" + x.failures(q, x.Source(q.From, false), parent, "true") + ")"
+		return "ARRAY(" + x.failures(q, x.rows(q, false), parent, "true") + ")"
 	}
 	notFull := fmt.Sprintf("(SELECT count(*) FROM %s) < %d", window, *q.Limit)
-	ranked, edge, row := x.Source(q.From, false), x.Source(q.From, false), x.Source(q.From, false)
+	ranked, edge, row := x.rows(q, false), x.rows(q, false), x.rows(q, false)
 	var edgeValues []string
 	for _, t := range x.order(q, edge) {
 		edgeValues = append(edgeValues, t.ordered)
@@ -89,7 +89,7 @@ func (x *Translation) exclusions(q *Query, parent Source, window string) string 
 	beforeEdge := fmt.Sprintf("SELECT e.* FROM (SELECT * FROM %s %s %s OFFSET %d) %s, LATERAL (%s OFFSET 0) e",
 		window, ranked.Alias, orderBy(x.order(q, ranked)), *q.Limit-1, edge.Alias,
 		x.failures(q, row, parent, x.beyond(x.order(q, row), edgeValues, true, false, true)))
-	return fmt.Sprintf("ARRAY(%s UNION ALL %s)", x.failures(q, x.Source(q.From, false), parent, notFull), beforeEdge)
+	return fmt.Sprintf("ARRAY(%s UNION ALL %s)", x.failures(q, x.rows(q, false), parent, notFull), beforeEdge)
 }
 
 // Answer is a query's result in order, with the evidence that keeps other rows out of it.

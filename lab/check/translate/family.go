@@ -53,7 +53,7 @@ func (r Rule) Guarded() (guarded Families) {
 	return guarded
 }
 
-// uses returns the families of the columns that a query tests, orders by, joins on or aggregates.
+// uses returns the families of the columns that a query tests, orders by, joins on, aggregates or computes from.
 func (x *Translation) uses(q *Query) Families {
 	used, r := Families(1), x.Rules[q.From]
 	use := func(columns ...string) {
@@ -85,6 +85,7 @@ func (x *Translation) uses(q *Query) Families {
 		}
 	}
 	tests(q.filter())
+	use(q.computedFrom()...)
 	for _, term := range q.Order {
 		use(term[0])
 	}

@@ -12,16 +12,17 @@ import (
 
 // Query is a QUERY or a SUBQUERY of docs/workloads.md.
 type Query struct {
-	From    string
-	Via     *Query // the junction of a many-to-many relation, which On then joins to
-	On      map[string]string
-	Where   *condition
-	Order   [][]string
-	After   map[string]json.RawMessage
-	Start   map[string]json.RawMessage
-	Limit   *int
-	Select  []string
-	Related map[string]*Query
+	From     string
+	Via      *Query // the junction of a many-to-many relation, which On then joins to
+	On       map[string]string
+	Computed map[string]computed
+	Where    *condition
+	Order    [][]string
+	After    map[string]json.RawMessage
+	Start    map[string]json.RawMessage
+	Limit    *int
+	Select   []string
+	Related  map[string]*Query
 
 	Aggregate []string // the function, and its column if it has one
 	Group     []string

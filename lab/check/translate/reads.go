@@ -64,7 +64,13 @@ func (q *Query) Columns(all []pgdata.ColumnName, parent string) []pgdata.ColumnN
 	for _, related := range q.Related {
 		all = related.Columns(all, q.From)
 	}
-	return q.Where.Columns(all, q.From)
+	for _, name := range q.computedFrom() {
+		all = append(all, pgdata.ColumnName{Table: q.From, Name: name})
+	}
+	return slices.DeleteFunc(q.Where.Columns(all, q.From), func(c pgdata.ColumnName) bool {
+		_, isComputed := q.Computed[c.Name]
+		return isComputed && c.Table == q.From
+	})
 }
 
 func (c *condition) Columns(all []pgdata.ColumnName, table string) []pgdata.ColumnName {

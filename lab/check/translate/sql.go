@@ -38,7 +38,8 @@ type Source struct {
 	Alias string
 	raw   bool // it is read for a rule, and so sees every row
 	// denying says that an odd number of the rule's conditions around this place are negated.
-	denying bool
+	denying  bool
+	computed map[string]computed
 }
 
 func (x *Translation) Fail(err error) {
@@ -94,12 +95,8 @@ type operand struct {
 }
 
 func (x *Translation) Operand(s Source, name string) operand {
-	c, err := s.Table.Column(name)
-	if err != nil {
-		x.Fail(err)
-		c = &pgdata.Column{Type: &pgdata.Type{Kind: "text"}}
-	}
-	o := operand{Column: c, plain: s.Alias + "." + c.SQL()}
+	c, sql := x.column(s, name)
+	o := operand{Column: c, plain: sql}
 	if c.Type.Kind == "text" || c.Type.Kind == "enum" {
 		o.plain += "::" + castType(c.Type)
 	}
@@ -301,7 +298,7 @@ func (x *Translation) Condition(c *condition, s Source) string {
 	case formCursor:
 		sql = x.cursor(c.query, s)
 	case formExists:
-		child := x.Source(c.query.From, s.raw)
+		child := x.rows(c.query, s.raw)
 		child.denying = s.denying
 		sql = fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s)", x.From(child), x.matching(c.query, child, s))
 	case formAnd, formOr:
@@ -439,7 +436,7 @@ func (x *Translation) Answer(q *Query, parent Source) string {
 	if q.Aggregate != nil {
 		return x.aggregate(q, parent)
 	}
-	scan, row := x.Source(q.From, false), x.Source(q.From, false)
+	scan, row := x.rows(q, false), x.rows(q, false)
 	window, limit := scan.Alias+"_window", ""
 	if q.Limit != nil {
 		limit = fmt.Sprintf(" LIMIT %d", *q.Limit)
