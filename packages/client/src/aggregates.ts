@@ -39,7 +39,11 @@ type Summable<S extends Schema, T extends keyof S> = ColumnsOf<S, T, "int" | "nu
 type Ordered<S extends Schema, T extends keyof S> = Exclude<ColumnName<S, T>, ColumnsOf<S, T, "json" | "array">>;
 type Groupable<S extends Schema, T extends keyof S> =
   | Exclude<Ordered<S, T>, ColumnsOf<S, T, "float" | "numeric">>
-  | { [C in ColumnsOf<S, T, "numeric">]: S[T]["columns"][C] extends { computed: true } ? C : never }[ColumnsOf<S, T, "numeric">];
+  | { [C in ColumnsOf<S, T, "numeric">]: S[T]["columns"][C] extends { computed: true } ? C : never }[ColumnsOf<
+      S,
+      T,
+      "numeric"
+    >];
 
 /** The value itself, or with groups a list whose entries have the columns `G` and the value in the field `Name`. */
 type Result<S extends Schema, T extends TableName<S>, G extends string, Name extends string, V> = Aggregate<

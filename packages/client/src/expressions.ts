@@ -39,8 +39,13 @@ function astOf(arg: unknown): Partial<ComputedAst> {
 
 function call(name: string, args: readonly unknown[], words: readonly Json[] = [], ownZone?: Zone) {
   enableComputed();
+  if (words.some((word) => typeof word === "object") || Array.isArray(ownZone))
+    throw new TypeError("a list or an object cannot be a key, a number of decimals or a time zone");
   const parts = args.map(astOf);
-  const given: (Operand | undefined)[] = [ownZone === undefined ? ownZone : toLiteral(ownZone), ...parts.map((p) => p.zone)];
+  const given: (Operand | undefined)[] = [
+    ownZone === undefined ? ownZone : toLiteral(ownZone),
+    ...parts.map((p) => p.zone),
+  ];
   const [zone, ...others] = given.filter((zone) => zone !== undefined);
   if (others.some((other) => JSON.stringify(other) !== JSON.stringify(zone)))
     throw new TypeError("an expression can have only one time zone");
@@ -106,7 +111,10 @@ export function year<A extends Term>(time: A, zone?: Zone): Bucket<A> {
 }
 
 /** The number that some keys lead to in a `jsonb` column, as a `numeric`. It is null if there is anything else, or nothing. */
-export function jsonNumber<A extends Term>(json: A, ...keys: string[]): InJson<A, { kind: "numeric"; name: "numeric" }> {
+export function jsonNumber<A extends Term>(
+  json: A,
+  ...keys: string[]
+): InJson<A, { kind: "numeric"; name: "numeric" }> {
   return call("number", [json], keys);
 }
 

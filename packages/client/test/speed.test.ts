@@ -112,5 +112,7 @@ test("a bundle of the client and the React bindings has none of the optional par
   await annotate(`${length} bytes gzipped, ${outputFiles[0]!.contents.length} minified`);
   const modules = Object.keys(metafile.inputs);
   expect(modules).toContainEqual(expect.stringMatching(/dist\/client\.js$/));
-  expect(modules.filter((path) => /dist\/(aggregates|expressions|view\/computed|inspector|presence|sqlite)\.js$/.test(path))).toEqual([]);
+  expect(
+    modules.filter((path) => /dist\/(aggregates|expressions|view\/computed|inspector|presence|sqlite)\.js$/.test(path)),
+  ).toEqual([]);
 });

@@ -32,7 +32,10 @@ export function addComputed(rows: Source, query: QueryAst, claims: Claims, param
     checkComputedName(name, !!(own(rows.table.columns, name) ?? own(query.related, name)));
     const { root, type } = checkFormula(ast, stored);
     const claim = reference(ast.zone ?? null, "auth");
-    const zone = toText(textType, claim === undefined ? (ast.zone ?? null) : claimLiterals(textType, claims, claim, false)[0]!);
+    const zone = toText(
+      textType,
+      claim === undefined ? (ast.zone ?? null) : claimLiterals(textType, claims, claim, false)[0]!,
+    );
     if (zone !== null) checkZone(zone);
     let sql: string | undefined;
     rows.derived.set(name, {
@@ -63,7 +66,10 @@ function write(part: Part, rows: Source, zone: string | null, parameters: Parame
       return `(${number(part.args[0]!)} / nullif(${number(part.args[1]!)}, 0))`;
     case "bucket": {
       const time = sql(part.arg);
-      const local = part.arg.type.name === "timestamptz" ? `timezone(${parameters.add(zone)}::text, ${time})` : `${time}::timestamp`;
+      const local =
+        part.arg.type.name === "timestamptz"
+          ? `timezone(${parameters.add(zone)}::text, ${time})`
+          : `${time}::timestamp`;
       const inRange = `${time} >= '0001-01-01 00:00Z' AND ${time} < '10000-01-01 00:00Z' OR NOT isfinite(${time})`;
       return `(CASE WHEN ${inRange} THEN date_trunc('${part.unit}', ${local})::date END)`;
     }
@@ -71,7 +77,9 @@ function write(part: Part, rows: Source, zone: string | null, parameters: Parame
       const json = `(${[sql(part.arg), ...part.path.map((key) => `${parameters.add(key)}::text`)].join(" -> ")})`;
       const when = (kind: string, value: string) => `(CASE WHEN jsonb_typeof(${json}) = '${kind}' THEN ${value} END)`;
       if (part.type.kind === "text") return when("string", `${json} #>> '{}'`);
-      return part.type.kind === "bool" ? when("boolean", `${json}::boolean`) : when("number", short(`trim_scale(${json}::numeric)`));
+      return part.type.kind === "bool"
+        ? when("boolean", `${json}::boolean`)
+        : when("number", short(`trim_scale(${json}::numeric)`));
     }
     default:
       return `(${part.args.map(number).join(` ${part.op} `)})`;

@@ -229,7 +229,8 @@ class Compiler {
       return [`EXISTS (SELECT FROM ${junction} WHERE ${joins.join(" AND ") || "true"})`];
     }
     return Object.entries(query.on ?? {}).map(([column, other]) => {
-      if (rows.type(column).computed ?? parent!.type(other).computed) throw new TypeError("a computed column cannot be joined by");
+      if (rows.type(column).computed ?? parent!.type(other).computed)
+        throw new TypeError("a computed column cannot be joined by");
       checkJoin(column, rows.type(column), other, parent!.type(other));
       return equalColumns(rows, column, parent!, other);
     });

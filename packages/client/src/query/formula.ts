@@ -24,11 +24,16 @@ export type Part = { readonly type: ColumnType } & (
 
 const numeric: ColumnType = { kind: "numeric", name: "numeric" };
 export const textType: ColumnType = { kind: "text", name: "text" };
-const jsonTypes: Record<string, ColumnType> = { number: numeric, text: textType, boolean: { kind: "bool", name: "bool" } };
+const jsonTypes: Record<string, ColumnType> = {
+  number: numeric,
+  text: textType,
+  boolean: { kind: "bool", name: "bool" },
+};
 
 const isExact = ({ kind }: ColumnType) => kind === "int" || kind === "numeric";
 const width = ({ name }: ColumnType) => Number(name.at(-1));
-const isPlainText = (type: ColumnType) => type.kind === "text" && !type.fold && type.name !== "bpchar" && !type.collation;
+const isPlainText = (type: ColumnType) =>
+  type.kind === "text" && !type.fold && type.name !== "bpchar" && !type.collation;
 
 /** Whether `coalesce` can have a value of one type in the place of the other. */
 function fits(type: ColumnType, first: ColumnType): boolean {
@@ -38,7 +43,8 @@ function fits(type: ColumnType, first: ColumnType): boolean {
 }
 
 function constant(literal: Json, type: ColumnType | undefined): Part {
-  if (!type || typeof literal === "object") throw new TypeError(`${JSON.stringify(literal)} cannot be here in an expression`);
+  if (!type || typeof literal === "object")
+    throw new TypeError(`${JSON.stringify(literal)} cannot be here in an expression`);
   const bytes = parseLiteral(type, literal)!;
   const most = type.kind === "int" ? width(type) : type.kind === "numeric" ? MAX_DIGITS : Infinity;
   if (bytes.length > most || fromText(JSON.stringify(literal)).length > MAX_CONSTANT_BYTES)
@@ -53,12 +59,14 @@ export function checkFormula({ expr, zone }: ComputedAst, typeOf: (column: strin
 
   /** `as` is the type that a constant would have here. */
   function check(tree: Json, as?: ColumnType): Part {
-    if (++parts > MAX_PARTS) throw new TypeError(`an expression has over ${MAX_PARTS} functions, columns and constants`);
+    if (++parts > MAX_PARTS)
+      throw new TypeError(`an expression has over ${MAX_PARTS} functions, columns and constants`);
     if (!Array.isArray(tree)) return constant(tree, as);
     const [op, first, ...rest] = tree as [string, Json, ...Json[]];
     const argument = (tree: Json, suits: (type: ColumnType) => boolean, as?: ColumnType) => {
       const arg = check(tree, as);
-      if (!suits(arg.type)) throw new TypeError(`${op} does not take ${JSON.stringify(tree)}, of the type ${arg.type.name}`);
+      if (!suits(arg.type))
+        throw new TypeError(`${op} does not take ${JSON.stringify(tree)}, of the type ${arg.type.name}`);
       return arg;
     };
     if (op === "col" && typeof first === "string" && rest.length === 0) {
@@ -82,7 +90,12 @@ export function checkFormula({ expr, zone }: ComputedAst, typeOf: (column: strin
     }
     if (Object.hasOwn(jsonTypes, op) && rest.every((key) => typeof key === "string")) {
       const arg = argument(first, ({ name }) => name === "jsonb");
-      return { op: "json", type: op === "text" ? { ...textType, lower: arg.type.lower } : jsonTypes[op]!, arg, path: rest };
+      return {
+        op: "json",
+        type: op === "text" ? { ...textType, lower: arg.type.lower } : jsonTypes[op]!,
+        arg,
+        path: rest,
+      };
     }
     throw new TypeError(`there is no function ${op} with those arguments`);
   }
@@ -90,7 +103,9 @@ export function checkFormula({ expr, zone }: ComputedAst, typeOf: (column: strin
   const root = check(expr);
   if (root.op === "col" || from.size === 0) throw new TypeError("an expression needs a function and a column");
   if (needsZone !== (zone !== undefined))
-    throw new TypeError("the day, week, month, quarter or year of a timestamptz needs a time zone, and nothing else takes one");
+    throw new TypeError(
+      "the day, week, month, quarter or year of a timestamptz needs a time zone, and nothing else takes one",
+    );
   return { root, from: [...from], type: { ...root.type, computed: true } satisfies ColumnType };
 }
 

@@ -51,7 +51,12 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, p
     from: sqlTable(schema, from),
     via: via && sqlQuery(schema, via, f, parent),
     on: on && mapValues(mapKeys(on, column), (name) => sqlColumn(schema, via?.from ?? parent, name)),
-    computed: query.computed && mapValues(query.computed, ({ expr, zone }) => ({ expr: formula(expr), zone: zone === undefined ? zone : f(zone) })),
+    computed:
+      query.computed &&
+      mapValues(query.computed, ({ expr, zone }) => ({
+        expr: formula(expr),
+        zone: zone === undefined ? zone : f(zone),
+      })),
     where: sqlCondition(schema, from, where, f),
     order: order && sorts(order),
     orders: orders?.map(sorts),
@@ -143,5 +148,5 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
   });
 }
 
-/** The names of their own that queries have given to each table's relations and computed columns. A row that is saved whole has such fields. */
+/** The names that queries have given to each table's relations and computed columns. A row that is saved whole has such fields. */
 export const relatedFields = new WeakMap<object, Set<string>>();

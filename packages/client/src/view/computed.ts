@@ -1,7 +1,15 @@
 /** The values of computed columns, which docs/expressions.md gives as SQL. None can fail on a row. */
 import type { ComputedAst } from "../query/ast.ts";
 import { computing } from "../query/expression.ts";
-import { checkComputedName, checkFormula, checkZone, MAX_DIGITS, textType, type Part, type Unit } from "../query/formula.ts";
+import {
+  checkComputedName,
+  checkFormula,
+  checkZone,
+  MAX_DIGITS,
+  textType,
+  type Part,
+  type Unit,
+} from "../query/formula.ts";
 import { fromText, type Bytes } from "../replica/bytes.ts";
 import { readInt } from "../replica/decode.ts";
 import { intBytes, plainDecimal } from "../replica/literal.ts";
@@ -76,7 +84,9 @@ function evaluator(root: Part, table: Table, zone: Offsets | null): Evaluate {
       case "constant":
         return () => part.bytes;
       case "coalesce":
-        return part.args.map(part.type.kind === "numeric" ? numberOf : cellOf).reduce((a, b) => (row) => a(row) ?? b(row));
+        return part.args
+          .map(part.type.kind === "numeric" ? numberOf : cellOf)
+          .reduce((a, b) => (row) => a(row) ?? b(row));
       case "round":
         return then(numberOf(part.arg), (number) => round(number, part.decimals));
       case "bucket":
@@ -95,8 +105,16 @@ function evaluator(root: Part, table: Table, zone: Offsets | null): Evaluate {
   return root.type.kind === "numeric" ? then(numberOf(root), trimScale) : cellOf(root);
 }
 
-function compileComputed({ replica, table, ast }: Plan, name: string, computed: ComputedAst, claims: ClaimValues): Computed {
-  checkComputedName(name, table.layout.columns.some((column) => column.name === name) || Object.hasOwn(ast.related ?? {}, name));
+function compileComputed(
+  { replica, table, ast }: Plan,
+  name: string,
+  computed: ComputedAst,
+  claims: ClaimValues,
+): Computed {
+  checkComputedName(
+    name,
+    table.layout.columns.some((column) => column.name === name) || Object.hasOwn(ast.related ?? {}, name),
+  );
   const { root, from, type } = checkFormula(computed, (column) => table.types[table.column(column)]!);
   const given = operandValue(textType, computed.zone ?? null, claims) as string | null;
   const zone = given === null ? null : checkZone(given);

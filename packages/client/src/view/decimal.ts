@@ -54,4 +54,5 @@ export function divide(a: string, b: string): string | null {
   return quotient(a, b, Math.min(Math.max(wanted, scaleOf(a), scaleOf(b)), 1000));
 }
 
-export const round = (number: string, decimals: number) => (isFinite(number) ? quotient(number, "1", decimals) : number);
+export const round = (number: string, decimals: number) =>
+  isFinite(number) ? quotient(number, "1", decimals) : number;

@@ -199,7 +199,8 @@ export class Plan {
     this.select = query.select?.map((name) => this.column(name)).concat(sorted);
     this.#below = [...this.subqueries, ...this.related.map(([, plan]) => plan)];
     const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
-    for (const name of this.computed.keys()) if (query.aggregate?.[1] === name || query.group?.includes(name)) this.#use(name);
+    for (const name of this.computed.keys())
+      if (query.aggregate?.[1] === name || query.group?.includes(name)) this.#use(name);
     table.layout.columns.forEach(({ name, guarded }, column) => {
       const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
       const shown = !guarded && !this.aggregate && (this.select?.includes(column) ?? true);
@@ -310,7 +311,12 @@ export class Plan {
       for (const name of [condition[0]].flat().slice(0, condition[1] === "search" ? Infinity : 1)) this.#use(name);
       const other = otherColumn(condition[2]);
       if (other !== undefined) this.#use(other);
-      return compileTest({ types: this.table.types, column: (name) => this.column(name) }, condition, negated, this.#claims);
+      return compileTest(
+        { types: this.table.types, column: (name) => this.column(name) },
+        condition,
+        negated,
+        this.#claims,
+      );
     }
     const { via, ...target } = condition.exists;
     if (target.aggregate) throw malformed();

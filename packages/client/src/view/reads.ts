@@ -13,7 +13,8 @@ const rowsKey = (query: QueryAst) => queryKey({ ...query, one: undefined, local:
 
 function showsUnknown({ plan, lists }: Level): boolean {
   const lacks = (row: Row) =>
-    row.absent?.some((at) => plan.select?.includes(at) ?? true) || [...plan.computed.values()].some(({ column }) => row.lacks(column));
+    row.absent?.some((at) => plan.select?.includes(at) ?? true) ||
+    [...plan.computed.values()].some(({ column }) => row.lacks(column));
   return [...lists.values()].some(({ window }) => window.rows.slice(0, plan.limit).some(lacks));
 }
 

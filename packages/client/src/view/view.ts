@@ -166,7 +166,9 @@ function valueOf(list: List, row: Row, gone: Gone): object {
   return (entry.value ??= {
     ...(select ? table.pick(row, select) : table.valueOf(row)),
     ...Object.fromEntries(
-      [...computed].flatMap(([name, { column }]) => row.lacks(column) ? [] : [[name, appValue(table.types[column]!, row.bytesAt(column))]]),
+      [...computed].flatMap(([name, { column }]) =>
+        row.lacks(column) ? [] : [[name, appValue(table.types[column]!, row.bytesAt(column))]],
+      ),
     ),
     ...Object.fromEntries(related.map(([name], i) => [name, entry.answers[i]])),
   });

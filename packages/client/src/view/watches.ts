@@ -297,8 +297,7 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);
         const isStale = (newLayout || newStatements) && (watch.view?.plan.stale ?? newLayout);
-        if (anew || usesChangedClaim(watch, claims, next.claims) || isStale)
-          return watch.update(shown);
+        if (anew || usesChangedClaim(watch, claims, next.claims) || isStale) return watch.update(shown);
         return (newVerdicts || !watch.view?.plan.misses(moves) || watch.doubtTurned) && watch.update(shown, moves);
       });
       return () => changed.forEach((watch) => callEach(watch.listeners, () => watch.current));

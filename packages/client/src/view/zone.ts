@@ -31,7 +31,14 @@ export function offsetsBy(rules: Bytes): Offsets {
     let twin = Math.min(year, END_YEAR - 1);
     while ([0, 1].some((next) => twin !== year && (newYear(year + next) - newYear(twin + next)) % (7 * DAY))) twin--;
     const listed = twin === year ? at : at - newYear(year) + newYear(twin);
-    return numbers[2 * Math.max(placeIn(starts, listed + 1, (a, b) => a - b), 1) - 1]!;
+    return numbers[
+      2 *
+        Math.max(
+          placeIn(starts, listed + 1, (a, b) => a - b),
+          1,
+        ) -
+        1
+    ]!;
   };
 }
 

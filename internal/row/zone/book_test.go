@@ -1,0 +1,88 @@
+package zone_test
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/levada-sync/levada/internal/row/zone"
+)
+
+// source has one zone, and answers after a delay.
+type source struct {
+	delay     time.Duration
+	isDown    atomic.Bool
+	questions atomic.Int32
+}
+
+func (s *source) answer() error {
+	s.questions.Add(1)
+	time.Sleep(s.delay)
+	if s.isDown.Load() {
+		return errors.New("it is down")
+	}
+	return nil
+}
+
+func (s *source) Names() ([]string, error) { return []string{"Asia/Tokyo"}, s.answer() }
+func (s *source) Changes(string) ([]zone.Change, error) {
+	return []zone.Change{{At: zone.Start, Offset: 9 * 3600}}, s.answer()
+}
+
+func find(b *zone.Book, name string) (rules *zone.Rules, err error) {
+	err = zone.Patiently(func() error { rules, err = b.Find(name); return err }, func() {})
+	return rules, err
+}
+
+func TestACrowdAndItsMistakesCostTwoQuestions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &source{delay: 100 * time.Millisecond}
+		book := zone.NewBook(s)
+		var crowd sync.WaitGroup
+		for i := range 100 {
+			crowd.Go(func() {
+				if rules, err := find(book, []string{"Asia/Tokyo", "asia/tokyo"}[i%2]); err != nil || rules.Offset(0) != 9*3600 {
+					t.Error(rules, err)
+				}
+				if _, err := find(book, "Asia/"+strings.Repeat("x", i)); !errors.Is(err, zone.ErrUnknown) {
+					t.Error(err)
+				}
+			})
+		}
+		crowd.Wait()
+		if n := s.questions.Load(); n != 2 {
+			t.Errorf("%d questions", n)
+		}
+	})
+}
+
+func TestNobodyWaitsLongForASourceThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &source{delay: 10 * time.Second}
+		s.isDown.Store(true)
+		book := zone.NewBook(s)
+		for _, want := range []struct {
+			wait time.Duration
+			text string
+		}{{time.Second, "it has had no answer"}, {0, "it is down"}} {
+			start := time.Now()
+			_, err := find(book, "Asia/Tokyo")
+			if _, ok := errors.AsType[*zone.Pending](err); !ok || !strings.Contains(err.Error(), want.text) || time.Since(start) != want.wait {
+				t.Errorf("after %v: %v", time.Since(start), err)
+			}
+			time.Sleep(time.Minute)
+		}
+		s.isDown.Store(false)
+		for range 2 {
+			find(book, "Asia/Tokyo")
+			time.Sleep(time.Minute)
+		}
+		if _, err := find(book, "Asia/Tokyo"); err != nil {
+			t.Error(err)
+		}
+	})
+}
