@@ -292,13 +292,15 @@ func (n *Node) openGateway() error {
 	if err != nil {
 		return err
 	}
+	book := zone.NewBook(zones.Source{Context: ctx, DB: n.db})
+	go book.Watch(ctx, n.follower.Restart)
 	n.engine = engine.New(engine.Config{
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Delay: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want:    n.follower.Want,
 		Load:    n.load,
-		Zones:   zone.NewBook(zones.Source{Context: ctx, DB: n.db}),
+		Zones:   book,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	secret := func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret }

@@ -25,6 +25,7 @@ const examples = blocks("ts example")
 const module = `
   import { claim, col, defineQueries, type Params } from "@levada/client";
   import { avg, count, max, min, sum } from "@levada/client/aggregates";
+  import { coalesce, divide, jsonNumber, minus, month, round } from "@levada/client/expressions";
   import { schema } from "./related.ts";
   export { schema };
   export const queries = defineQueries(schema, (q) => ({

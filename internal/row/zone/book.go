@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ type Source interface {
 	Changes(name string) ([]Change, error)
 }
 
-// Book is a Finder that asks its Source once for each zone, and never waits for it.
+// Book is a Finder that asks its Source for each zone when that is first wanted, and never waits for it.
 type Book struct {
 	source Source
 	asking sync.Mutex
@@ -72,28 +73,76 @@ func (b *Book) Find(name string) (*Rules, error) {
 	case !exists:
 		return nil, unknown(name)
 	}
-	return nil, b.ask(key, func() error {
-		changes, err := b.source.Changes(key)
-		if err == nil {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			b.rules[key] = cmp.Or(b.rules[key], New(key, changes))
-		}
-		return err
-	})
+	return nil, b.ask(key, func() error { return b.readRules(key) })
+}
+
+func (b *Book) readRules(key string) error {
+	changes, err := b.source.Changes(key)
+	if err == nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.rules[key] = New(key, changes)
+	}
+	return err
 }
 
 func (b *Book) readNames() error {
 	names, err := b.source.Names()
+	if err != nil {
+		return err
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err == nil && b.rules == nil {
+	if b.rules == nil {
 		b.rules = make(map[string]*Rules, len(names))
-		for _, name := range names {
-			b.rules[strings.ToLower(name)] = nil
+	}
+	for _, name := range names {
+		if key := strings.ToLower(name); b.rules[key] == nil {
+			b.rules[key] = nil
 		}
 	}
-	return err
+	return nil
+}
+
+// ErrChanged says that whatever has used a Book's rules must start again.
+var ErrChanged = errors.New("the rules of a time zone have changed in Postgres")
+
+// Watch asks each hour for the names and the zones that have been read, until the context ends. The source's data changes with
+// its machine's, a few times a year. A question that fails waits for the next hour.
+func (b *Book) Watch(ctx context.Context, changed func(error)) {
+	for hours := time.Tick(time.Hour); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hours:
+		}
+		if names := b.reread(); names != nil {
+			changed(fmt.Errorf("%w: %s", ErrChanged, strings.Join(names, ", ")))
+		}
+	}
+}
+
+func (b *Book) reread() (changed []string) {
+	b.mu.RLock()
+	known := maps.Clone(b.rules)
+	b.mu.RUnlock()
+	if known == nil || b.inTurn(b.readNames) != nil {
+		return nil
+	}
+	for key, was := range known {
+		if was != nil && b.inTurn(func() error { return b.readRules(key) }) == nil {
+			if now, _ := b.Find(key); now != was {
+				changed = append(changed, key)
+			}
+		}
+	}
+	return changed
+}
+
+func (b *Book) inTurn(question func() error) error {
+	b.asking.Lock()
+	defer b.asking.Unlock()
+	return question()
 }
 
 // ask starts a question, unless that is under way.
@@ -105,9 +154,7 @@ func (b *Book) ask(key string, question func() error) *Pending {
 		b.pending[key] = &Pending{done, b.failure}
 		go func() {
 			defer end()
-			b.asking.Lock()
-			err := question()
-			b.asking.Unlock()
+			err := b.inTurn(question)
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			delete(b.pending, key)

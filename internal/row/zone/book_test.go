@@ -17,6 +17,7 @@ type source struct {
 	delay     time.Duration
 	isDown    atomic.Bool
 	questions atomic.Int32
+	shift     atomic.Int64
 }
 
 func (s *source) answer() error {
@@ -30,7 +31,7 @@ func (s *source) answer() error {
 
 func (s *source) Names() ([]string, error) { return []string{"Asia/Tokyo"}, s.answer() }
 func (s *source) Changes(string) ([]zone.Change, error) {
-	return []zone.Change{{At: zone.Start, Offset: 9 * 3600}}, s.answer()
+	return []zone.Change{{At: zone.Start, Offset: 9*3600 + s.shift.Load()}}, s.answer()
 }
 
 func find(b *zone.Book, name string) (rules *zone.Rules, err error) {
@@ -83,6 +84,25 @@ func TestNobodyWaitsLongForASourceThatIsDown(t *testing.T) {
 		}
 		if _, err := find(book, "Asia/Tokyo"); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestNewRulesAreNoticedWithinAnHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, reports := new(source), make(chan error, 10)
+		book := zone.NewBook(s)
+		go book.Watch(t.Context(), func(err error) { reports <- err })
+		time.Sleep(90 * time.Minute)
+		if s.questions.Load() != 0 {
+			t.Error("a book that nobody has used asked a question")
+		}
+		find(book, "Asia/Tokyo")
+		time.Sleep(2 * time.Hour)
+		s.shift.Store(3600)
+		time.Sleep(time.Hour)
+		if rules, _ := find(book, "Asia/Tokyo"); len(reports) != 1 || rules.Offset(0) != 10*3600 {
+			t.Errorf("%d reports, and the offset %d", len(reports), rules.Offset(0))
 		}
 	})
 }
