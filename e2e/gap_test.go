@@ -26,9 +26,10 @@ func (w *world) dropSlotDuring(gap func()) {
 }
 
 // untilMarked returns once the nodes are past a new mark, so that a repair takes the rows written so far for unchanged.
+// Three say where the gap's WAL starts.
 func (w *world) untilMarked() {
 	now := w.value("SELECT pg_current_wal_insert_lsn() - '0/0'")
-	w.until("the tailer has left two marks", func() bool { return w.value("SELECT count(*) > 1 FROM levada.mark WHERE position > "+now) == "true" })
+	w.until("the tailer has left three marks", func() bool { return w.value("SELECT count(*) > 2 FROM levada.mark WHERE position > "+now) == "true" })
 	w.settled()
 }
 

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,7 +104,7 @@ func Open(config Config) (_ *Follower, err error) {
 	if f.copy, err = store.OpenWithin(config.Dir, config.Memory); err != nil {
 		return nil, err
 	}
-	f.last = openLastSchema(filepath.Clean(config.Dir)+".schema", f.copy, f.logger)
+	f.last = openLastSchema(f.beside(".schema"), f.copy, f.logger)
 	f.peers, err = peer.Open(peer.Config{
 		Listen: config.PeerListen, Advertise: config.PeerAdvertise, Secret: config.Secret, TLS: config.TLS,
 		Bus: config.Log.Bus, Logger: f.logger,
@@ -244,6 +243,7 @@ func (f *Follower) follow(ctx context.Context, current *postgresState, defect *e
 	if err != nil {
 		return 0, err
 	}
+	f.dropEarlierFiles()
 	f.config.Installation.FollowedHere()
 	if f.config.CaughtUp != nil {
 		f.config.CaughtUp()
@@ -271,7 +271,7 @@ func (f *Follower) startTicker(current *postgresState) *apply.Ticker {
 	return apply.Start(apply.Config{
 		Feed:   &feed.Feed{Upstream: f.config.Upstream, Log: f.config.Log, Copy: f.copy, Epoch: current.origin.Epoch.ID, Dir: f.config.Dir},
 		Mender: f.mender, Progress: f.Progress, Pace: f.config.Pace, Logger: f.logger,
-		History: current.origin.History, Ledger: current.ledger, Secret: current.secret,
+		History: current.origin.History, Known: f.shownIn(), Ledger: current.ledger, Secret: current.secret,
 		Migrated: func(schema *row.Schema) {
 			if f.last.misleadsAbout(schema) {
 				f.last.note(f.copy.Origin())

@@ -13,6 +13,9 @@ import { at, dir, say, stop, stopAll, until } from "./processes.ts";
 /** The first version of the installation from which nodes can be upgraded one at a time. */
 const FIRST_ROLLING = 26;
 
+/** And the first from which the nodes keep their copies. */
+const FIRST_KEPT = 31;
+
 const OLD = new Build("old", process.argv[2]!);
 const NEW = new Build("new", process.cwd());
 const writes: Made[] = [];
@@ -232,16 +235,17 @@ async function upgradeStopped(): Promise<void> {
 }
 
 async function readInstallation() {
-  const { rows } = await pools.levada.query<{ version: number; identity: string }>(
-    "select version, (database, secret)::text as identity from levada.meta",
+  const { rows } = await pools.levada.query<{ version: number; identity: string; epoch: string }>(
+    "select version, (database, secret)::text as identity, (select id from levada.epoch) as epoch from levada.meta",
   );
   return rows[0]!;
 }
 
 say(`the logs are in ${dir}`);
-await startPostgres(!!process.env.UPGRADE_ICU);
+const restartPostgres = await startPostgres(!!process.env.UPGRADE_ICU);
 await startOldCluster();
 const before = await readInstallation();
+if (before.version >= FIRST_KEPT) await restartPostgres(); // so the copies are older than this run of it
 
 // The clients of an early build speak a protocol that nodes no longer do, so none stays awake.
 const awake = OLD.early ? [] : await newDevices();
@@ -259,6 +263,7 @@ const served = OLD.sendsBases ? awake : [];
 await checkRecorded();
 await dump();
 
+const logged = NODES.map((i) => readFileSync(`${dir}/node${i}.log`, "utf8").length);
 const load = [repeat(50, tick), repeat(1000, () => each(awake, write))];
 await NEW.configure();
 await NEW.run("doctor", NEW.nodeFlags(0));
@@ -284,6 +289,13 @@ await each(devices, async (device) => {
 await checkWrites(writes, told);
 const after = await readInstallation();
 wantSame("the installation has another identity", after.identity, before.identity);
+if (before.version >= FIRST_KEPT) {
+  wantSame("the upgrade has ended the epoch", after.epoch, before.epoch);
+  for (const i of NODES) {
+    const log = readFileSync(`${dir}/node${i}.log`, "utf8").slice(logged[i]);
+    wantSame(`node ${i} has not kept its copy`, /needs a new copy.*|repaired the copy/.exec(log)?.[0], "repaired the copy");
+  }
+}
 
 // The old build's dump is restored in place beside the running cluster, and later into an empty database.
 await NEW.run("pause", NEW.database);

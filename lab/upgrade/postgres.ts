@@ -2,7 +2,7 @@
 import { execFileSync } from "node:child_process";
 import { chmodSync, chownSync, mkdirSync, readFileSync } from "node:fs";
 import pg from "pg";
-import { at, dir, launch, ports, until } from "./processes.ts";
+import { at, dir, launch, ports, stop, until } from "./processes.ts";
 
 type Role = "postgres" | "levada" | "app";
 
@@ -17,7 +17,8 @@ export async function sql<Row extends pg.QueryResultRow>(text: string, ...values
   return (await pools.app.query<Row>(text, values)).rows;
 }
 
-export async function startPostgres(icu: boolean): Promise<void> {
+/** Returns a function that restarts it. */
+export async function startPostgres(icu: boolean): Promise<() => Promise<void>> {
   const bin = process.env.PG_BIN;
   const data = `${dir}/postgres`;
   const owner = process.getuid?.() === 0 ? { uid: 65534, gid: 65534 } : undefined; // Postgres refuses to run as root
@@ -37,7 +38,8 @@ export async function startPostgres(icu: boolean): Promise<void> {
     "fsync=off",
     "max_connections=200",
   ];
-  launch("postgres", `${bin}/postgres`, ["-D", data, ...settings.flatMap((setting) => ["-c", setting])], owner);
+  const args = ["-D", data, ...settings.flatMap((setting) => ["-c", setting])];
+  launch("postgres", `${bin}/postgres`, args, owner);
 
   const server = poolOf("postgres", "postgres");
   await until("Postgres", () => server.query("create role app login"));
@@ -45,4 +47,9 @@ export async function startPostgres(icu: boolean): Promise<void> {
   await server.query(`create role levada login replication in role app, pg_read_all_stats;
     grant create on database app to levada`);
   await pools.app.query(readFileSync("lab/upgrade/schema.sql", "utf8"));
+  return async () => {
+    await stop("postgres", "SIGINT");
+    launch("postgres", `${bin}/postgres`, args, owner);
+    await until("Postgres", () => sql("select"));
+  };
 }

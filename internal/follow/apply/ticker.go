@@ -50,6 +50,7 @@ type Config struct {
 	Progress *Progress
 
 	History uint64 // of Postgres, as it runs now
+	Known   uint64 // an earlier one that had the copy's version, or 0
 	Ledger  uint32 // as in a History
 	Secret  []byte // the installation's
 
@@ -86,7 +87,7 @@ func Start(config Config) *Ticker {
 	origin := config.Feed.Copy.Origin()
 	t := &Ticker{
 		config: config, feed: config.Feed, copy: config.Feed.Copy, progress: config.Progress,
-		loaded: origin.Loaded, stored: origin.Epoch.Schema.Stored, compared: time.Now(),
+		known: config.Known, loaded: origin.Loaded, stored: origin.Epoch.Schema.Stored, compared: time.Now(),
 	}
 	if origin.History == config.History { // Postgres has not restarted since the copy was loaded
 		t.known = origin.History

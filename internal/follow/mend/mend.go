@@ -206,12 +206,15 @@ func (m *Mender) forked() string {
 }
 
 func (m *Mender) findBase(ctx context.Context, known uint64) (*snapshot.Base, error) {
-	if err := m.feed.CheckCopy(ctx); err != nil { // or mending would keep what Postgres has lost
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
 	defer cancel()
 	db, version, schema := m.config.Upstream, m.config.Copy.Version(), m.config.Copy.Origin().Epoch.Schema
+	line := m.config.Copy.Line()
+	if now, err := epochs.HistoryOfCopy(ctx, db, m.feed.Epoch, line, version); err != nil { // or mending would keep what Postgres has lost
+		return nil, err
+	} else if line != "" { // its fence shows that Postgres has the copy's commits
+		known = now
+	}
 	if m.arrival != nil {
 		if slotLost, err := epochs.GapAfter(ctx, db, m.feed.Epoch, version); err != nil {
 			return nil, err

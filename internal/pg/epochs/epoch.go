@@ -142,23 +142,29 @@ func Check(ctx context.Context, db *pg.DB, conn *pgx.Conn, id string) (*Row, err
 // last. Without a line, as for a snapshot, Postgres need only have reached the version. If it has lost any, CheckCopy ends the epoch.
 // The error is pg.ErrEpochEnded, or ErrNoEpoch while the outcome of a failover is unknown.
 func CheckCopy(ctx context.Context, db *pg.DB, epoch, line string, version uint64) error {
+	_, err := HistoryOfCopy(ctx, db, epoch, line, version)
+	return err
+}
+
+// HistoryOfCopy is CheckCopy, and returns the lifetime of Postgres that has answered.
+func HistoryOfCopy(ctx context.Context, db *pg.DB, epoch, line string, version uint64) (uint64, error) {
 	conn, err := db.Connect(ctx, "control", nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer pg.HangUp(conn)
 	e, err := Check(ctx, db, conn, epoch)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	has := version <= e.WALEnd
 	if has && line != "" {
 		err = conn.QueryRow(ctx, "select levada.has($1, $2)", line, version).Scan(&has)
 	}
 	if err != nil || has {
-		return err
+		return e.History, err
 	}
-	return errors.Join(pg.Ended(ReasonForked), End(ctx, conn, epoch, ReasonForked))
+	return 0, errors.Join(pg.Ended(ReasonForked), End(ctx, conn, epoch, ReasonForked))
 }
 
 const ReasonForked = "Postgres has lost commits that were already delivered"

@@ -17,8 +17,8 @@ const (
 	jobReview    = 20 * time.Millisecond
 )
 
-// outwaitLongJobs puts off an upgrade for as long as the earlier release serves beside a long job. The upgrade ends the
-// epoch, and the next one's slot has to wait for every open transaction that has written, in any database.
+// outwaitLongJobs puts off an upgrade for as long as the earlier release serves beside a long job. The upgrade gives up
+// the slot, and the next one has to wait for every open transaction that has written, in any database.
 func (in *Installation) outwaitLongJobs(ctx context.Context, conn *pgx.Conn) error {
 	version, err := pg.InstalledVersion(ctx, conn)
 	if err != nil || version == 0 || version >= pg.InstallVersion {

@@ -376,10 +376,11 @@ func (s *State) mayLackATruncation(name string, now TableShape) bool {
 	return changed || err != nil
 }
 
-// CatchUp takes a note that may have had others before it.
+// CatchUp takes a note that may have had others before it. It takes the same note again, since an earlier release may have
+// made another table of that.
 func (s *State) CatchUp(name string, latest Note) {
 	if e := s.Entries[name]; e != nil && e.Note.Number == latest.Number && e.Shadow == nil && len(e.Doubted) == 0 {
-		return
+		latest = e.Note
 	}
 	e := s.Edit(name)
 	e.Shadow, e.Unnoted = nil, nil // the gap may have taken some of a backfill's rows

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg/cell"
+	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/wal"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/phases"
@@ -120,7 +121,7 @@ func (c *copier) narrowTable(t *row.Table, heaps map[uint32]*wal.Heap) error {
 	base := c.options.Base
 	if base.Ancestor(t) == nil {
 		return nil
-	} else if had := base.state.Entries[t.Name]; had == nil || had.Note.Number != c.state.Entries[t.Name].Note.Number {
+	} else if had := base.state.Entries[t.Name]; had == nil || !sameLeaves(&had.Note, &c.state.Entries[t.Name].Note) {
 		return errAltered
 	}
 	var parts []part
@@ -154,6 +155,11 @@ func (c *copier) narrowTable(t *row.Table, heaps map[uint32]*wal.Heap) error {
 	c.parts = append(slices.DeleteFunc(c.parts, func(p part) bool { return p.table == t }), parts...)
 	c.suspects[t] = suspects
 	return nil
+}
+
+// sameLeaves reports whether a table has had the same leaves all the time between two notes. A partition can come and go.
+func sameLeaves(was, now *schema.Note) bool {
+	return was.Number == now.Number || now.Shape.Kind == "r" && was.Shape.OID == now.Shape.OID
 }
 
 func appendKey(key row.Row, t *row.Table, values [][]byte) (_ row.Row, err error) {

@@ -17,6 +17,8 @@ import (
 const (
 	manifestFile  = "manifest"
 	manifestMagic = "levada copy 11\n"
+	// A manifest that begins so has no line, and is otherwise the same.
+	withoutLine = "levada copy 10\n"
 )
 
 // Manifest is a decoded one.
@@ -80,16 +82,18 @@ func decodeHead(b []byte, schema *row.Schema) (m Manifest, rest []byte, err erro
 
 // DecodeManifest parses the schema too, unless it is given.
 func DecodeManifest(b []byte, schema *row.Schema) (m Manifest, err error) {
-	b, ok := bytes.CutPrefix(b, []byte(manifestMagic))
-	if !ok {
+	hasLine := bytes.HasPrefix(b, []byte(manifestMagic))
+	if !hasLine && !bytes.HasPrefix(b, []byte(withoutLine)) {
 		return Manifest{}, run.Damaged("its manifest is not of this release's format")
 	}
-	if m, b, err = decodeHead(b, schema); err != nil {
+	if m, b, err = decodeHead(b[len(manifestMagic):], schema); err != nil {
 		return Manifest{}, err
 	}
-	line, b, ok := bytes.Cut(b, []byte("\n"))
-	if m.Line = string(line); !ok {
-		return Manifest{}, run.Damaged("its manifest is malformed")
+	if hasLine {
+		line, rest, ok := bytes.Cut(b, []byte("\n"))
+		if m.Line, b = string(line), rest; !ok {
+			return Manifest{}, run.Damaged("its manifest is malformed")
+		}
 	}
 	for len(b) > 0 {
 		var h RunHeader

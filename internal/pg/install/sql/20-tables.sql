@@ -8,7 +8,17 @@ begin
   end if;
 end $$;
 
--- An epoch was made by the functions that this file replaces.
+-- An epoch outlives an upgrade from version 31 on. Raise that if a release's copies or schemas would not be the next one's, as
+-- after a change of the cells, or a bug that left wrong rows. The rest of this script runs without an epoch.
+do $$
+declare
+  kept jsonb;
+begin
+  if exists (select from levada.meta where version >= 31) and to_regclass('levada.epoch') is not null then
+    select jsonb_agg(to_jsonb(e) || '{"began": "7FFFFFFF/0"}') into kept from levada.epoch e; -- noSlotYet
+  end if;
+  perform set_config('levada.kept_epoch', coalesce(kept, '[]')::text, true);
+end $$;
 drop table if exists levada.epoch cascade;
 drop function if exists levada.shape, levada.storage, levada.indexes, levada.fill_next, levada.note, levada.leaves,
   levada.mark, levada.by_key, levada.unseen, levada.contended, levada.stays_unseen, levada.set_vouched, levada.check_vouched;
