@@ -12,6 +12,7 @@ import (
 )
 
 // The formats are those of Postgres's xlog_internal.h and xlogrecord.h, on a little-endian machine of 64 bits.
+// Another machine's fail the first check of a page or a record.
 const (
 	pageBytes                  = 8192
 	shortHeader, longHeader    = 24, 40 // of a page, and of a segment's first

@@ -43,8 +43,8 @@ func Survey(ctx context.Context, db *pg.DB, span Span, heaps map[uint32]*Heap) e
 	if err != nil {
 		return err
 	}
-	err = conn.QueryRow(ctx, `select oid, bytes_per_wal_segment, (wal_block_size, max_data_alignment) = ($1, 8)
-		from pg_database, pg_control_init() where datname = current_database()`, pageBytes).Scan(&s.database, &r.segmentBytes, &usual)
+	err = conn.QueryRow(ctx, `select oid, pg_size_bytes(current_setting('wal_segment_size')), current_setting('wal_block_size')::int = $1
+		from pg_database where datname = current_database()`, pageBytes).Scan(&s.database, &r.segmentBytes, &usual)
 	r.magic = pageMagic[pg.MajorVersion(conn)]
 	if pg.HangUp(conn); err != nil {
 		return err
