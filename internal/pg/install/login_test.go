@@ -68,6 +68,7 @@ func TestAnUpgradeByAnotherLoginLeavesEverythingToTheOwner(t *testing.T) {
 		}
 		_, err = f.Installation.Install(f.Ctx)
 		f.Must(err)
+		f.Exec("insert into levada.ended (reason) values ('the owner must be able to mint')")
 		f.WantNewEpoch(tail.Options{})
 	}
 }
