@@ -29,6 +29,9 @@ const (
 	MaxFormer = 16
 )
 
+// TrialQuery is the one with which a client finds out whether its network passes WebSockets. The node sends a frame, and closes.
+const TrialQuery = "trial"
+
 // DialTime is how long a client waits for the answer to a dial, which may have to wait its turn in a crowd.
 const DialTime = 12 * time.Second
 

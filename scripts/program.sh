@@ -1,5 +1,5 @@
 #!/bin/sh
-# Prints the path of a program that the tests or the lint need: scripts/program.sh chromium | firefox | haproxy | shellcheck
+# Prints the path of a program that the tests or the lint need: scripts/program.sh chromium | firefox | haproxy | nginx | shellcheck
 #
 # It takes the one named in LEVADA_CHROMIUM and so on, or else the system's. Failing that, it unpacks Debian's package
 # into .tools, with the libraries that this machine lacks. That needs apt but not root, and changes nothing elsewhere.
@@ -21,11 +21,15 @@ haproxy)
 	named=${LEVADA_HAPROXY:-} package=haproxy path=usr/sbin/haproxy version=-v
 	set -- haproxy /usr/sbin/haproxy
 	;;
+nginx)
+	named=${LEVADA_NGINX:-} package=nginx path=usr/sbin/nginx version=-v
+	set -- nginx /usr/sbin/nginx
+	;;
 shellcheck)
 	named=${LEVADA_SHELLCHECK:-} package=shellcheck path=usr/bin/shellcheck
 	set -- shellcheck
 	;;
-*) echo "usage: $0 chromium | firefox | haproxy | shellcheck" >&2 && exit 2 ;;
+*) echo "usage: $0 chromium | firefox | haproxy | nginx | shellcheck" >&2 && exit 2 ;;
 esac
 
 use_if_it_runs() {

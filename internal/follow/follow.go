@@ -42,13 +42,12 @@ type Config struct {
 	Log    *changelog.Log
 	Memory int64 // as for store.OpenWithin
 
-	PeerListen    string                  // where other nodes fetch checkpoints; none if empty
-	PeerAdvertise string                  // how they reach that, if not by this machine's own address
-	PeerRoutes    map[string]http.Handler // what else is served there, by path
-	Secret        string                  // the cluster secret
-	TLS           *tls.Config             // for both ends of a transfer; nil for none
-	Strain        func() Strain           // if set, slows what is given to another node
-	Idle          func() bool             // if set, reports that slowing it would protect fewer clients than it delays
+	PeerListen    string        // where other nodes fetch checkpoints; none if empty
+	PeerAdvertise string        // how they reach that, if not by this machine's own address
+	Secret        string        // the cluster secret
+	TLS           *tls.Config   // for both ends of a transfer; nil for none
+	Strain        func() Strain // if set, slows what is given to another node
+	Idle          func() bool   // if set, reports that slowing it would protect fewer clients than it delays
 
 	// Pace, if set, takes when a whole tick was begun, and returns when the next is wanted.
 	Pace func(began time.Time)
@@ -113,9 +112,6 @@ func Open(config Config) (_ *Follower, err error) {
 		f.copy.Close()
 		return nil, err
 	}
-	for path, handler := range config.PeerRoutes {
-		f.peers.Routes.Handle(path, handler)
-	}
 	f.fetcher = fetch.New(fetch.Config{
 		Dir: config.Dir, Copy: f.copy, Upstream: config.Upstream, Log: config.Log, Peers: f.peers, Logger: f.logger,
 		Began: f.last.note, Took: func(history, horizon uint64) { f.mender.Fetched(history, horizon) },
@@ -148,6 +144,9 @@ func (f *Follower) Want(specs []store.IndexSpec) { f.copy.Want(specs) }
 
 // IndexStatus reports on those indexes, as store.Store.IndexStatus does.
 func (f *Follower) IndexStatus() []store.IndexStatus { return f.copy.IndexStatus() }
+
+// PeerRoutes takes what else is to be served at Config.PeerListen.
+func (f *Follower) PeerRoutes() *http.ServeMux { return f.peers.Routes }
 
 // PeerURL returns where other nodes reach Config.PeerListen, or "" if there is none.
 func (f *Follower) PeerURL() string { return f.peers.URL }

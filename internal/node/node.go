@@ -37,6 +37,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/record"
+	"github.com/levada-sync/levada/internal/session/tunnel"
 	"github.com/levada-sync/levada/internal/session/watch"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/phases"
@@ -121,6 +122,7 @@ type Node struct {
 	writer          *write.Writer
 	rooms           *presence.Rooms
 	gateway         *gateway.Server
+	tunnels         *tunnel.Server
 }
 
 // Open takes the node's ports and its folder. It waits neither for Postgres nor for the log. Run must follow.
@@ -135,7 +137,7 @@ func Open(options Options) (*Node, error) {
 		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
 	}}
 	n.options.Logger = n.messages.Tee(options.Logger)
-	for _, step := range []func() error{n.checkAddressSpace, n.listen, n.openCopy, n.openStores, n.openRooms, n.openGateway} {
+	for _, step := range []func() error{n.checkAddressSpace, n.listen, n.openCopy, n.openStores, n.openRooms, n.openGateway, n.openHTTP} {
 		if err := step(); err != nil {
 			n.close()
 			return nil, err
@@ -203,7 +205,6 @@ func (n *Node) openCopy() (err error) {
 	n.follower, err = follow.Open(follow.Config{
 		Dir: filepath.Join(o.Data, "copy"), Memory: o.CopyMiB << 20, Upstream: n.db, Installation: n.installation, Log: n.log, Logger: o.Logger,
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
-		PeerRoutes: map[string]http.Handler{healthPath: n.health, watch.Path: http.HandlerFunc(n.servePulses)},
 		Identified: func(id install.Identity) { n.identity.Store(&id) },
 		CaughtUp:   n.noteCaughtUp,
 		Pace:       func(began time.Time) { n.engine.Pace(began) },
@@ -359,7 +360,7 @@ func (n *Node) Drain(ctx context.Context) {
 func (n *Node) Stats() map[string]int64 {
 	stats := map[string]int64{}
 	for _, part := range []func() map[string]int64{
-		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats, n.rooms.Stats,
+		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats, n.rooms.Stats, n.tunnels.Stats,
 	} {
 		maps.Copy(stats, part())
 	}

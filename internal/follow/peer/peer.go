@@ -73,10 +73,17 @@ func Open(config Config) (*Endpoint, error) {
 	}
 	address := cmp.Or(config.Advertise, reachable(listener.Addr().(*net.TCPAddr), config.Bus()))
 	if e.URL = "http://" + address; config.TLS != nil {
-		listener, e.URL = tls.NewListener(listener, config.TLS), "https://"+address
+		secure := config.TLS.Clone()
+		secure.NextProtos = []string{"h2", "http/1.1"}
+		listener, e.URL = tls.NewListener(listener, secure), "https://"+address
 	}
+	var protocols http.Protocols // HTTP/2 carries the requests of thousands of clients on a few files
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
 	e.server = &http.Server{
-		Handler: e.Routes, ReadHeaderTimeout: StallTimeout, IdleTimeout: StallTimeout,
+		Protocols: &protocols,
+		Handler:   e.Routes, ReadHeaderTimeout: StallTimeout, IdleTimeout: StallTimeout,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	go e.server.Serve(listener)

@@ -16,7 +16,7 @@ const MaxUnauthenticated = 4096
 
 // Conns counts connections, so that the process never runs out of files. A connection is unauthenticated until it
 // has shown a good token. When there is no room, the oldest unauthenticated connection is closed, so connections that
-// stay silent cannot keep clients out.
+// stay silent cannot keep clients out. Before that, a connection that is idle between HTTP requests is closed.
 type Conns struct {
 	// Yield, if set, closes a connection that can be spared, and reports whether there was one. It is set before the first comes.
 	Yield func() bool
@@ -28,6 +28,8 @@ type Conns struct {
 	mu              sync.Mutex
 	open            map[*Conn]struct{}
 	unauthenticated list.List // of *Conn, oldest first
+	idle            list.List // likewise
+	inProcess       int       // of the open, which take no file
 	evicted         int64
 	pacedAt         time.Time // when the link last had no room for another
 }
@@ -43,9 +45,15 @@ func (l *Conns) makeRoom() time.Duration {
 		l.Yield()
 	}
 	l.mu.Lock()
-	if len(l.open) < l.limit && l.unauthenticated.Len() < MaxUnauthenticated {
+	full := len(l.open)-l.inProcess >= l.limit
+	if !full && l.unauthenticated.Len() < MaxUnauthenticated {
 		l.mu.Unlock()
 		return 0
+	}
+	if front := l.idle.Front(); full && front != nil {
+		l.mu.Unlock()
+		_ = front.Value.(*Conn).Close()
+		return l.makeRoom()
 	}
 	wait := l.patience
 	var oldest *Conn
@@ -63,13 +71,44 @@ func (l *Conns) makeRoom() time.Duration {
 	return 0
 }
 
-func (l *Conns) enter(conn stream) *Conn {
-	c := &Conn{stream: conn, limiter: l, accepted: time.Now()}
+func (l *Conns) enter(conn stream) *Conn { return l.add(&Conn{stream: conn}) }
+
+func (l *Conns) add(c *Conn) *Conn {
+	c.limiter, c.accepted = l, time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.open[c] = struct{}{}
+	if c.inProcess {
+		l.inProcess++
+	}
 	c.pending = l.unauthenticated.PushBack(c)
 	return c
+}
+
+// EnterInProcess counts a connection that takes no file. It returns nil if there is no room for one without a token.
+func (l *Conns) EnterInProcess(conn stream) *Conn {
+	if l.makeRoom() > 0 {
+		return nil
+	}
+	return l.add(&Conn{stream: conn, inProcess: true})
+}
+
+// MarkIdle has a connection that was authenticated closed first when files run short, until it is authenticated again.
+func (l *Conns) MarkIdle(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, open := l.open[c]; open && c.pending == nil {
+		c.pending = l.idle.PushBack(c)
+		l.signal()
+	}
+}
+
+// Authenticated reports whether a connection has shown a good token, and is still open.
+func (l *Conns) Authenticated(c *Conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, open := l.open[c]
+	return open && c.pending == nil
 }
 
 // MarkAuthenticated spares a connection from being closed to make room.
@@ -77,9 +116,14 @@ func (l *Conns) MarkAuthenticated(c *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c.pending != nil {
-		l.unauthenticated.Remove(c.pending)
+		l.unauthenticated.Remove(c.pending) // a list ignores another's element
+		l.idle.Remove(c.pending)
 		c.pending = nil
 	}
+	l.signal()
+}
+
+func (l *Conns) signal() {
 	select {
 	case l.freed <- struct{}{}:
 	default:
@@ -100,7 +144,7 @@ func (l *Conns) CloseAll() {
 func (l *Conns) Counts() (connections, unauthenticated, evicted int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return int64(len(l.open)), int64(l.unauthenticated.Len()), l.evicted
+	return int64(len(l.open) - l.inProcess), int64(l.unauthenticated.Len()), l.evicted
 }
 
 // HasCrowd reports whether far more connections have just come than do at ordinary times, or are waiting in the kernel.
@@ -133,15 +177,19 @@ type stream interface {
 // Conn is a connection that Conns counts.
 type Conn struct {
 	stream
-	limiter  *Conns
-	accepted time.Time
-	pending  *list.Element // its place in limiter.unauthenticated, or nil; guarded by limiter.mu
+	limiter   *Conns
+	accepted  time.Time
+	pending   *list.Element // its place in limiter.unauthenticated or limiter.idle, or nil; guarded by limiter.mu
+	inProcess bool
 }
 
 // Close also frees the connection's place.
 func (c *Conn) Close() error {
 	err := c.stream.Close()
 	c.limiter.mu.Lock()
+	if _, open := c.limiter.open[c]; open && c.inProcess {
+		c.limiter.inProcess--
+	}
 	delete(c.limiter.open, c)
 	c.limiter.mu.Unlock()
 	c.limiter.MarkAuthenticated(c)

@@ -28,16 +28,23 @@ func (d *Directory) Hear(load Load, own bool, now time.Time) (isNew bool) {
 	case own:
 		maps.DeleteFunc(d.nodes, func(_ string, r report) bool { return now.Sub(r.at) > missedFor })
 		return false
-	case load.Leaving:
-		delete(d.nodes, load.Node)
-		return false
 	}
 	d.nodes[load.Node] = report{load, now}
-	return !known
+	return !known && !load.Leaving
 }
 
-// Len returns how many other nodes are known.
-func (d *Directory) Len() int { return len(d.nodes) }
+// PeerURL returns where a node can be asked, even while it is leaving, or "".
+func (d *Directory) PeerURL(node string) string { return d.nodes[node].PeerURL }
+
+// Len returns how many other nodes are known, and are not leaving.
+func (d *Directory) Len() (n int) {
+	for _, r := range d.nodes {
+		if !r.Leaving {
+			n++
+		}
+	}
+	return n
+}
 
 // Present returns, in a random order, the nodes that were still reporting when the log last delivered. It takes the
 // time between a node's reports.
@@ -48,7 +55,7 @@ func (d *Directory) Missing(gap time.Duration) []Load { return d.list(gap, false
 
 func (d *Directory) list(gap time.Duration, present bool) (loads []Load) {
 	for _, r := range d.nodes {
-		if d.lastHeard.Sub(r.at) <= forgetAfter*gap == present {
+		if !r.Leaving && d.lastHeard.Sub(r.at) <= forgetAfter*gap == present {
 			loads = append(loads, r.Load)
 		}
 	}

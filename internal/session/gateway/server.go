@@ -46,6 +46,7 @@ import (
 type Server struct {
 	cfg         Config
 	http        *http.Server
+	routes      *http.ServeMux
 	connLimiter *admit.Conns
 	sessions    *sessionTable
 	admission   *admit.Controller
@@ -123,16 +124,11 @@ func New(cfg Config) *Server {
 			cfg.Log.Warn("cannot make an epoll instance, so each idle socket takes more memory", "error", err)
 		}
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /sync", s.upgrade)
-	mux.HandleFunc("GET /ready", s.answerReady)
-	mux.HandleFunc("GET /live", s.answerLive)
-	s.http = &http.Server{
-		Handler: mux, MaxHeaderBytes: maxHeaderBytes,
-		ReadTimeout: cfg.patience.hello, WriteTimeout: cfg.patience.hello,
-		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
-	}
-	s.http.SetKeepAlivesEnabled(false)
+	s.routes = http.NewServeMux()
+	s.routes.HandleFunc("GET /sync", s.upgrade)
+	s.routes.HandleFunc("GET /ready", s.answerReady)
+	s.routes.HandleFunc("GET /live", s.answerLive)
+	s.http = s.newHTTPServer()
 	go s.load.Run(s.ctx, cores.Most(), cores.TimeUsed)
 	s.startSpares()
 	go s.shedSlowly()
@@ -220,6 +216,10 @@ func (s *Server) Close() {
 
 // upgrade checks no origin: a socket gets only public rows without a token, which no browser sends by itself.
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has(protocol.TrialQuery) {
+		s.answerTrial(w, r)
+		return
+	}
 	watched, refused := s.refuseSpare(w, r)
 	if refused {
 		return

@@ -36,6 +36,11 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly connectOnServer?: boolean;
   /** For Node before 22, which has none of its own: the class that the `ws` package exports. */
   readonly WebSocket?: new (url: string) => unknown;
+  /**
+   * With this the client connects where a proxy refuses WebSockets, and with `false` it does not. The default is the
+   * global one, unless you pass a `WebSocket`, which may take another way to the node.
+   */
+  readonly fetch?: typeof fetch | false;
 }
 
 /** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `late_operation`. */

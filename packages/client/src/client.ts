@@ -60,6 +60,7 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>> & Pick<Grou
   const config = {
     urls,
     Socket,
+    fetch: options.fetch || (options.fetch === false || options.WebSocket ? undefined : globalThis.fetch),
     database,
     // A tab of format 1 may still hold the lock that has the database's bare name.
     name: `${database} 2`,

@@ -26,7 +26,7 @@ function dial(addresses = ["a:1", "b:1"]) {
     }
   }
   const ends: unknown[] = [];
-  const link: Link = newLink(addresses, Socket as never, {
+  const link: Link = newLink(addresses, { Socket } as never, {
     wanted: () => true,
     earlyHello: false,
     hello: () => "hello",

@@ -59,6 +59,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
       token?: TokenSource;
       project?: number;
       serial?: boolean;
+      fallback?: boolean;
     }) {
       const { url, user, app, name, token = () => new Promise<string>(() => {}), project } = options;
       tab.client = createClient({
@@ -71,6 +72,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
         mutators,
         storage,
         WebSocket: Counted,
+        fetch: options.fallback ? fetch : false,
         connectOnServer: true,
       });
       tab.client.onFailedWrite((write) => tab.failed.push(write));

@@ -32,6 +32,30 @@ export const MAX_EARLY_HELLO_BYTES = 32_768;
 // Proxies commonly refuse a header of 8 KB.
 export const MAX_OFFER_LENGTH = 7500;
 
+// Falling back to HTTP (fallback.ts, tunnel.ts)
+
+// A client that has had a socket suspects its network only after so long without one. That is longer than a crowd lasts.
+export const SOCKETLESS_MS = 15_000;
+// So many trial sockets must fail, each between two requests that a calm node has answered. Each gets at least TRIAL_MS.
+export const TRIALS = 2;
+export const TRIAL_MS = 2000;
+// A client examines its network again after a pause that doubles: up to the second without a tunnel, and the third with one.
+export const FIRST_TRIAL_GAP_MS = 4000;
+export const LONGEST_PROBE_GAP_MS = 16_000;
+export const LONGEST_TRIAL_GAP_MS = 300_000;
+// A node answers each request within 20 s.
+export const REQUEST_MS = 30_000;
+// A tunnel is given up after so many requests in a row have failed.
+export const FAILED_REQUESTS = 4;
+// A response is known to stream once its first byte has come so long before its second.
+export const STREAMING_GAP_MS = 200;
+// A request that is to stream is given up if its first byte takes this much longer than the tunnel took to open.
+export const BUFFERED_MS = 700;
+// A proxy shows the node nothing of a request until it has all of it. So each is sized to take about SEND_MS.
+export const LEAST_SENT_BYTES = 4096;
+export const MOST_SENT_BYTES = 131_072;
+export const SEND_MS = 1000;
+
 // Tokens (token.ts)
 
 // A token that looks expired may only show that this device's clock is wrong. The node is the judge of that.

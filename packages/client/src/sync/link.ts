@@ -9,7 +9,8 @@
  */
 import type { Problem } from "../api.ts";
 import { newPlace, type Place } from "./place.ts";
-import { newWire, type Wire } from "./wire.ts";
+import { newTransport, type Means } from "./fallback.ts";
+import type { Wire } from "./wire.ts";
 import {
   DEFAULT_BEAT_MS,
   DIAL_MS,
@@ -81,8 +82,9 @@ interface Connection {
 
 export type Link = ReturnType<typeof newLink>;
 
-export function newLink(addresses: readonly string[], Socket: typeof WebSocket, listener: LinkListener) {
+export function newLink(addresses: readonly string[], means: Means, listener: LinkListener) {
   const urls = dialingOrder(addresses.map(baseUrl));
+  const transport = newTransport(means, () => link.move(undefined));
   const place = newPlace(urls);
   let present: Connection | undefined;
   let spare: Connection | undefined;
@@ -118,7 +120,7 @@ export function newLink(addresses: readonly string[], Socket: typeof WebSocket, 
 
   function connect(at: number, isSpare: boolean, hello?: string): Connection {
     if (shunned?.dials) shunned.dials--;
-    const wire = newWire(Socket, `${urls[at]!.replace(/^http/, "ws")}/sync${place.query(isSpare)}`, hello, {
+    const wire = transport.wire(`${urls[at]!.replace(/^http/, "ws")}/sync${place.query(isSpare)}`, hello, {
       opened: () => opened(connection),
       received: (frame) => (connection === spare ? heardOnSpare(frame) : heard(frame)),
       receiving: () => connection === present && heard(),

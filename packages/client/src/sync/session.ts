@@ -12,6 +12,7 @@ import { inSlices } from "../slices.ts";
 import { Ahead } from "./ahead.ts";
 import { applyRows } from "./apply.ts";
 import { comparisonOf, digestsOf, isOf } from "./compare.ts";
+import type { Means } from "./fallback.ts";
 import { newLink } from "./link.ts";
 import type { NodeError, NodeMessage, Welcome } from "./messages.ts";
 import { newOutbox, type StoredWrites } from "./outbox.ts";
@@ -33,9 +34,8 @@ import {
 
 export type Connection = Pick<Status, "connection" | "error" | "behindMs" | "progress">;
 
-export interface SessionConfig {
+export interface SessionConfig extends Means {
   readonly urls: readonly string[];
-  readonly Socket: typeof WebSocket;
   readonly user: string;
   readonly token: TokenSource;
   readonly schema: Schema;
@@ -71,7 +71,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   const state = { ...start.state };
   // The session outlives the replica that it started from, and must not keep that alive.
   const host = { ...start, replica: undefined };
-  const link = newLink(config.urls, config.Socket, {
+  const link = newLink(config.urls, config, {
     wanted: () => !loading && !offline && !stopped && !!tokens.current && unstoredBytes <= MAX_UNSTORED_BYTES,
     earlyHello: canDeflate(),
     hello,

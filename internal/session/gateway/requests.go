@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/levada-sync/levada/internal/session/admit"
+)
+
+// idleBetweenRequests is longer than common proxies keep a connection, so that they are the ones to close it.
+const idleBetweenRequests = 75 * time.Second
+
+type connKey struct{}
+
+// newHTTPServer keeps a connection open after an answer only if the handler asks for that.
+func (s *Server) newHTTPServer() *http.Server {
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Connection", "close")
+			s.routes.ServeHTTP(w, r)
+		}),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, tcpOf(conn))
+		},
+		MaxHeaderBytes: maxHeaderBytes, IdleTimeout: idleBetweenRequests,
+		ReadTimeout: s.cfg.patience.hello, WriteTimeout: s.cfg.patience.hello,
+		ErrorLog: slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+// Handle serves further requests on the clients' port.
+func (s *Server) Handle(pattern string, handler http.Handler) { s.routes.Handle(pattern, handler) }
+
+// Vouch treats a request's connection as one that has shown a good token, until done is called.
+func (s *Server) Vouch(r *http.Request) (done func()) {
+	conn, ours := r.Context().Value(connKey{}).(*admit.Conn)
+	if !ours {
+		return func() {}
+	}
+	s.connLimiter.MarkAuthenticated(conn)
+	return func() { s.connLimiter.MarkIdle(conn) }
+}
+
+// Calm reports whether the node would answer a socket's upgrade at once, and then serve it.
+func (s *Server) Calm() bool { return s.replaces(nil) && !s.HasCrowd() }
+
+// answerTrial shows a client that a socket can reach it. That needs a frame, since some proxies pass only the upgrade.
+func (s *Server) answerTrial(w http.ResponseWriter, r *http.Request) {
+	conn, _, _, err := ws.HTTPUpgrader{Timeout: s.cfg.patience.hello}.Upgrade(r, w)
+	if conn == nil {
+		return
+	}
+	defer tcpOf(conn).Close()
+	if err == nil && ws.WriteFrame(conn, ws.NewTextFrame([]byte(`{"type":"beat"}`))) == nil {
+		_ = ws.WriteFrame(conn, ws.NewCloseFrame(ws.NewCloseFrameBody(ws.StatusNormalClosure, "")))
+	}
+}
+
+// Pipe is the client's end of a connection within this process. It carries WebSocket frames, as a socket does after
+// its upgrade, and has no buffer: each write waits until the other end has read it.
+type Pipe interface {
+	net.Conn
+	// Authenticated reports whether a good token has come through it, and it is still open.
+	Authenticated() bool
+}
+
+var errNoRoom = errors.New("this node takes no further connection now")
+
+// RefuseSpare answers a request that asks for a spare, as an upgrade may, if it is not to have a Pipe. No Pipe only watches.
+func (s *Server) RefuseSpare(w http.ResponseWriter, r *http.Request) (refused bool) {
+	watched, refused := s.refuseSpare(w, r)
+	if watched != nil && !refused {
+		http.Error(w, errNoSpare.Message, http.StatusServiceUnavailable)
+	}
+	return refused || watched != nil
+}
+
+// Connect starts a session for the client that has made a request.
+func (s *Server) Connect(r *http.Request) (Pipe, error) {
+	theirs, ours := net.Pipe()
+	remote, _ := net.ResolveTCPAddr("tcp", r.RemoteAddr) // a literal, by which the outbox knows whether frames cross the link
+	conn := s.connLimiter.EnterInProcess(sessionEnd{ours, remote})
+	if conn == nil {
+		return nil, errNoRoom
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		_ = conn.Close()
+		return nil, errNoRoom
+	}
+	s.running.Add(1)
+	c, serial := newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies)), s.accepted.Add(1)
+	go c.start(func() error { return c.arrive(serial, c.newHandshake("")) })
+	return clientEnd{theirs, s.connLimiter, conn}, nil
+}
+
+type clientEnd struct {
+	net.Conn
+	limiter *admit.Conns
+	other   *admit.Conn
+}
+
+func (p clientEnd) Authenticated() bool { return p.limiter.Authenticated(p.other) }
+
+// sessionEnd is the session's end of a Pipe. The other end learns of a close from the last frame.
+type sessionEnd struct {
+	net.Conn
+	remote *net.TCPAddr
+}
+
+func (p sessionEnd) RemoteAddr() net.Addr                { return p.remote }
+func (sessionEnd) SyscallConn() (syscall.RawConn, error) { return nil, errors.ErrUnsupported }
+func (sessionEnd) CloseWrite() error                     { return nil }
+func (sessionEnd) SetLinger(int) error                   { return nil }

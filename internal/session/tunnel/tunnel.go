@@ -1,0 +1,131 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/levada-sync/levada/internal/session/gateway"
+)
+
+const (
+	// mostUnconfirmed bounds the bytes that a tunnel keeps for its client. A response ends there, or once it has
+	// enoughForResponse and nothing more is waiting, so that the next request confirms them.
+	mostUnconfirmed, enoughForResponse = 256 << 10, 32 << 10
+	// gatherTime lets frames that follow each other closely share a response.
+	gatherTime = 2 * time.Millisecond
+	// A waiting tunnel has room for a heartbeat or a small patch, and reads in larger steps once bytes come.
+	waitingRoom, readingRoom = 512, 32 << 10
+)
+
+// tunnel is one connection to the gateway, with a count of the bytes that have passed each way. It has no goroutine: the
+// client's requests move the bytes. While none does, the gateway sees a socket that is busy, and merges its patches.
+type tunnel struct {
+	pipe     gateway.Pipe
+	expiry   *time.Timer
+	requests atomic.Int32 // that are being answered
+
+	sending turn
+	taken   uint64 // bytes that the gateway has read; belongs to the request with that turn
+
+	receiving   turn
+	confirmed   atomic.Uint64 // bytes that the client is known to have; written with that turn
+	unconfirmed []byte        // those that follow; belongs to the request with that turn
+}
+
+var errOutOfStep = errors.New("the request's offset is not one that the client can be at")
+
+// send gives the gateway those bytes that it has not had, for as long as it reads them within the deadline. They begin at
+// an offset. It returns how many the gateway has had in all.
+func (t *tunnel) send(ctx context.Context, at uint64, bytes []byte, deadline time.Time) (taken uint64, err error) {
+	err = t.sending.run(ctx, func() { _ = t.pipe.SetWriteDeadline(past) }, func(ctx context.Context) (err error) {
+		_ = t.pipe.SetWriteDeadline(deadline)
+		if at <= t.taken && t.taken-at < uint64(len(bytes)) && ctx.Err() == nil {
+			var n int
+			n, err = t.pipe.Write(bytes[t.taken-at:])
+			t.taken += uint64(n)
+		}
+		taken = t.taken
+		return unlessTimeout(err)
+	})
+	return taken, err
+}
+
+// response is where a tunnel's bytes go.
+type response interface {
+	// write sends the bytes at once, unless they are the last.
+	write(bytes []byte, last bool) error
+	// interrupt ends a write that is blocked. Another goroutine calls it.
+	interrupt()
+}
+
+// receive writes the bytes from an offset on, until the deadline. Unless it is streaming, it ends once it has written any.
+func (t *tunnel) receive(ctx context.Context, from uint64, streaming bool, deadline time.Time, w response) error {
+	if from < t.confirmed.Load() { // a late copy of an earlier request must not take the turn
+		return errOutOfStep
+	}
+	interrupt := func() {
+		_ = t.pipe.SetReadDeadline(past)
+		w.interrupt()
+	}
+	return t.receiving.run(ctx, interrupt, func(ctx context.Context) error {
+		had := from - t.confirmed.Load()
+		if had > uint64(len(t.unconfirmed)) {
+			return errOutOfStep
+		}
+		t.confirmed.Store(from)
+		t.unconfirmed = append([]byte(nil), t.unconfirmed[had:]...)
+		for written, err := 0, t.gather(ctx); ; {
+			n := len(t.unconfirmed)
+			if n == 0 && err != nil {
+				return err
+			}
+			last := err != nil || n >= enoughForResponse || n > 0 && !streaming || ctx.Err() != nil || !time.Now().Before(deadline)
+			if w.write(t.unconfirmed[written:], last) != nil || last {
+				return nil
+			}
+			written = n
+			if err = t.read(ctx, waitingRoom, deadline); err == nil && (!streaming || len(t.unconfirmed) == cap(t.unconfirmed)) {
+				err = t.gather(ctx)
+			}
+		}
+	})
+}
+
+// gather reads for as long as the gateway has something more at once.
+func (t *tunnel) gather(ctx context.Context) error {
+	for n, room, end := -1, waitingRoom, time.Now().Add(8*gatherTime); n < len(t.unconfirmed) && time.Now().Before(end); {
+		if n = len(t.unconfirmed); n > 0 && n == cap(t.unconfirmed) {
+			room = readingRoom
+		}
+		if err := t.read(ctx, room, time.Now().Add(gatherTime)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read adds what the gateway writes next, unless the tunnel is full. To add nothing by the deadline is no error.
+func (t *tunnel) read(ctx context.Context, room int, deadline time.Time) error {
+	n := len(t.unconfirmed)
+	if _ = t.pipe.SetReadDeadline(deadline); ctx.Err() != nil || n >= mostUnconfirmed {
+		return nil
+	}
+	t.unconfirmed = slices.Grow(t.unconfirmed, room)
+	more, err := t.pipe.Read(t.unconfirmed[n:min(cap(t.unconfirmed), mostUnconfirmed)])
+	t.unconfirmed = t.unconfirmed[:n+more]
+	return unlessTimeout(err)
+}
+
+var past = time.Unix(1, 0)
+
+func unlessTimeout(err error) error {
+	if err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return net.ErrClosed
+}
