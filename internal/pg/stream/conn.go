@@ -27,10 +27,13 @@ const (
 
 	// A network joins small packets while others are under way. Loopback never has any under way, so Postgres spends most of its
 	// time on a packet for each row, unless our window is full. These keep it so for most of each pause. See journal/2500.
-	// Long rows gain little, and would fill the buffers within a pause.
+	// Long rows gain little, and would fill the buffers within a pause. Postgres must first fill the window, so a longer pause
+	// gains more. It is a share of how late the rows are already, and ends before Postgres has filled its own buffer too.
 	loopbackWindow = 400 << 10
 	shortRowBytes  = 300
 	loopbackPause  = 10 * time.Millisecond
+	longestPause   = 25 * time.Millisecond
+	pauseShare     = 5
 
 	// A read of less has caught up with Postgres. One of more may only have emptied the window.
 	caughtUpBytes = 2 << 10
@@ -62,7 +65,8 @@ type Conn struct {
 	source  io.Reader // the socket, by way of pgconn
 	drained bool      // the last read caught up with Postgres
 
-	messages, bytes int // of the transaction so far
+	messages, bytes int       // of the transaction so far, and of all before it that came late
+	committed, sent time.Time // that transaction, and the last message, by Postgres's clock
 
 	relations   map[uint32]*Relation // by OID; the decoder has its own, since it may be behind
 	backfilling bool                 // the transaction has changed levada.fill, which no forger can
@@ -81,8 +85,14 @@ func (s *Conn) trim(t *trimmer) {
 func (s *Conn) follow(message []byte) {
 	s.messages, s.bytes = s.messages+1, s.bytes+len(message)
 	switch w := (Reader{Rest: message}); w.Byte() {
-	case 'B', 'C':
-		s.backfilling, s.messages, s.bytes = false, 0, 0
+	case 'B':
+		w.Take(8)
+		s.committed = w.Time()
+		fallthrough
+	case 'C':
+		if s.backfilling = false; s.shareOfLateness() < loopbackPause { // a backlog of batches is paced as one transaction
+			s.messages, s.bytes = 0, 0
+		}
 	case 'R':
 		oid := w.Uint32()
 		s.relations[oid] = ReadRelation(&w)
@@ -132,13 +142,15 @@ func narrowLoopback(conn net.Conn) bool {
 	return false
 }
 
+func (s *Conn) shareOfLateness() time.Duration { return s.sent.Sub(s.committed) / pauseShare }
+
 // pause returns how long messages may gather now.
 func (s *Conn) pause() time.Duration {
 	switch {
 	case s.bytes < bulkBytes:
 		return s.Pause
 	case s.Narrowed && s.bytes/s.messages < shortRowBytes:
-		return loopbackPause
+		return min(max(s.shareOfLateness(), loopbackPause), longestPause)
 	}
 	return bulkPause
 }
@@ -170,6 +182,7 @@ func (s *Conn) Next() ([]byte, error) {
 			return nil, fmt.Errorf("reading the slot: %w", err)
 		case *pgproto3.CopyData:
 			if len(message.Data) > header && message.Data[0] == walData {
+				s.sent = (&Reader{Rest: message.Data[header-8:]}).Time()
 				s.follow(message.Data[header:])
 				return message.Data[header:], nil
 			}
