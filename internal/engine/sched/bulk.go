@@ -4,10 +4,16 @@ import "time"
 
 // A backlog is spread out by what its class's slices have lately cost, and over at most MostSpread. So one that is dearer or longer
 // than that falls due faster than the cores do it, and all later work would wait for its end. Instead, bulk work that is due may take
-// half of the cores, by what it has really cost. The rest of it is spread out again, and so runs whenever a core is idle.
+// half of the cores, by the time that it really takes. The rest of it is spread out again, and so runs whenever a core is idle.
 
 // bulkBurst is for how long bulk work that is due may take all the cores.
 const bulkBurst = 4 * time.Millisecond
+
+// The commits that have waited behind a large one all come with it. So at first its work takes only one part in earlyBulkShare.
+const (
+	bulkShare, earlyBulkShare = 2, 8
+	earlyBulk                 = 250 * time.Millisecond
+)
 
 // isBulk leaves out a burst's patches. Their price is known, and each client has only one.
 func (t *Task) isBulk(class Class) bool {
@@ -16,9 +22,17 @@ func (t *Task) isBulk(class Class) bool {
 
 // chargeBulk follows each slice.
 func (q *Queue) chargeBulk(f *Fiber) {
-	if f.wasDue && f.task.isBulk(f.class) {
-		q.bulk.Borrow(q.Now, 2*(max(f.cost, min(f.took, longestSlice))+TaskPrice)/time.Duration(max(q.Cores, 1)))
+	if !f.wasDue || !f.task.isBulk(f.class) {
+		return
 	}
+	share := time.Duration(bulkShare)
+	if q.Now-q.bulk.fullAt > earlyBulk {
+		q.bulkBegan = q.Now
+	}
+	if q.Now-q.bulkBegan < earlyBulk {
+		share = earlyBulkShare
+	}
+	q.bulk.Borrow(q.Now, share*(max(f.cost, min(f.took, longestSlice))+TaskPrice)/time.Duration(max(q.Cores, 1)))
 }
 
 // putsOff reports whether a task that is due has been given a later time instead of its turn.

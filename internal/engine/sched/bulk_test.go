@@ -29,6 +29,21 @@ func TestOrdinaryWorkDoesNotWaitForABacklogThatIsOverdue(t *testing.T) {
 	}
 }
 
+func TestTheCommitsThatWaitedBehindALargeOneGetNearlyAllOfTheCoreAtFirst(t *testing.T) {
+	const cost, ordinary = 100 * time.Microsecond, 1000
+	c := newCore(t)
+	for range 5000 {
+		c.add(newUser(), Awaited, cost)
+	}
+	c.Now += time.Second
+	for range ordinary - 1 {
+		c.add(newUser(), Upkeep, cost)
+	}
+	if wait := c.until(c.add(newUser(), Upkeep, cost)); wait > ordinary*cost*5/4 {
+		t.Errorf("%v of ordinary work took %v", ordinary*cost, wait)
+	}
+}
+
 func TestABacklogThatIsPutOffKeepsItsShareOfAFullCore(t *testing.T) {
 	const cost = 400 * time.Microsecond
 	c := newCore(t)

@@ -142,6 +142,7 @@ type Queue struct {
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
 	bulk       Bucket        // limits the bulk work that goes ahead of other work (bulk.go)
+	bulkBegan  time.Duration // when that last began after a rest
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
 	starting   *Fiber        // while its job's Start runs, and for good if that panics
 	spare      []*Fiber

@@ -58,7 +58,7 @@ type openCommit struct {
 }
 
 var (
-	// mostOpenBytes bounds the changes that are kept of a commit that has yet to end.
+	// mostOpenBytes bounds the changes that are kept of a commit that has yet to end, beyond the views' share.
 	mostOpenBytes = threshold.New("bytes in an open commit", 32<<20, 0, 300)
 	givenUpTables = threshold.NewPath("changes of a table that a commit has given up")
 )
@@ -70,7 +70,7 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 	if open.bytes += t.bytes + len(t.Changes)*changeSize; t.isWhole() {
 		defer func() { *open = openCommit{} }()
 	}
-	if t.unlisted = t.isPiece && mostOpenBytes.ExceededBy(open.bytes); len(t.Changes) < many && !t.isPiece {
+	if t.unlisted = t.isPiece && mostOpenBytes.ExceededBy(open.bytes-viewsShare(r.Stats.Views)); len(t.Changes) < many && !t.isPiece {
 		return nil
 	}
 	if t.findOrdinary(); open.matching == nil {
@@ -99,6 +99,10 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 	}
 	return routed
 }
+
+// viewsShare is how many more bytes of an open commit are kept for the sake of so many views, which would else be hydrated again.
+// It is about a tenth of what they take themselves.
+func viewsShare(views int64) int { return int(views>>10) << 19 }
 
 const changeSize = int(unsafe.Sizeof(store.Change{}))
 
