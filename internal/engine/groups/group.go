@@ -254,6 +254,11 @@ func (g *Group) PausedAt() (tick int64, paused bool) {
 	return g.patcher.since, t.pausedSince != 0 || t.due != 0 && !t.socketWasBusy
 }
 
+// Meeting implements views.Subscriber.
+func (g *Group) Meeting() (tick *int64, awaited bool) {
+	return &g.patcher.meeting, g.patcher.timer.pausedSince != 0 && g.patcher.since < g.patcher.meeting
+}
+
 // StateChanged implements views.Subscriber.
 func (g *Group) StateChanged() {
 	g.unreviewed = true

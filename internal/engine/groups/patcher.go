@@ -28,6 +28,7 @@ type patcher struct {
 	news    news
 	last    *lastNews // only from a migration to the next patch
 	since   int64     // no patch may be made at an earlier tick
+	meeting int64     // as in a views.Subscriber
 
 	// It has asked the registry to wake it when this view has moved on, or at the next whole tick.
 	awaited    *views.View

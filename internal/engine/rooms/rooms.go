@@ -254,3 +254,6 @@ func (s *roomStep) Finish(err error) {
 
 // PausedAt implements views.Subscriber.
 func (g *Gate) PausedAt() (tick int64, paused bool) { return 0, false }
+
+// Meeting implements views.Subscriber.
+func (g *Gate) Meeting() (tick *int64, awaited bool) { return nil, false }

@@ -105,6 +105,8 @@ type viewKey struct {
 type Subscriber interface {
 	// PausedAt returns the tick that the subscriber has reached, and whether it waits for a view that is behind.
 	PausedAt() (tick int64, paused bool)
+	// Meeting returns where its own views keep the tick at which they are to meet, if it cares, and whether it waits for that.
+	Meeting() (tick *int64, awaited bool)
 	// Payer pays for the subscriber's views, in turn with their other subscribers.
 	Payer(sched.Class) *sched.Client
 	// RowsChanged says that one of its views has another result as of some tick, or has long been behind and so may have.

@@ -76,6 +76,8 @@ type reader struct {
 
 func (r *reader) PausedAt() (int64, bool) { return 0, r.paused }
 
+func (r *reader) Meeting() (*int64, bool) { return nil, false }
+
 func (r *reader) Payer(sched.Class) *sched.Client {
 	r.payer.Account = &r.account
 	return &r.payer

@@ -33,7 +33,7 @@ func (s *step) takeHits() {
 	if base := v.base; base != nil {
 		last = min(last, base.known())
 	}
-	stop := ticks.stop(v.pinned.end, ticks.at(ticks.wholeAt(last).Tick))
+	stop := v.meet(ticks.stop(v.pinned.end, ticks.at(ticks.wholeAt(last).Tick)))
 	if v.way == polled {
 		for _, t := range ticks.between(v.pinned, stop) {
 			if !t.isEmpty() {
@@ -57,6 +57,23 @@ func (s *step) takeHits() {
 	if s.polls = v.way == polled; s.class == sched.Bulk && haveOrdinaryWork(s.hits, v.way) {
 		s.class = sched.Upkeep
 	}
+}
+
+// meet takes the tick at which a view would stop, and returns an earlier one if its only subscriber waits there for it. Round ticks
+// alone would let a client's first views stop at one and its last at a rounder one, so that a whole pass brought it no patch.
+func (v *View) meet(stop *tick) *tick {
+	if len(v.subscribers()) != 1 {
+		return stop
+	}
+	meeting, paused := v.subscribers()[0].Meeting()
+	switch {
+	case meeting == nil, paused && *meeting < v.pinned.end.number: // it has been there
+	case v.Lags() && v.pinned.end.number <= *meeting && *meeting < stop.number:
+		return v.plan.registry.ticks.at(*meeting)
+	default:
+		*meeting = max(*meeting, stop.number)
+	}
+	return stop
 }
 
 func (p *plan) endsMerge(h hit) bool {
