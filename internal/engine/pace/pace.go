@@ -76,6 +76,8 @@ type Pacer struct {
 	within  time.Duration // the mean time between a client's changes, up to which they are delayed
 	crowd   bool
 	covered time.Duration // as in a Load
+	// Changes that arrived before this have had most of their delay in the log, as behind a large commit.
+	waitedOut time.Duration
 }
 
 // New returns the pacer for a load, and for so many patches a second.
@@ -91,6 +93,14 @@ func New(budget time.Duration, l Load, patches float64) Pacer {
 		delay = max(delay, times(crowdDelay, work))
 	}
 	return Pacer{delay: delay, within: worthDelaying*delay + times(quiet, link), crowd: l.Crowd && delay > budget, covered: l.Covered}
+}
+
+// Following returns the pacer for a tick that arrives now. The repairs of an earlier one may be still to come.
+func (p Pacer) Following(last Pacer, now time.Duration) Pacer {
+	if p.waitedOut = last.waitedOut; p.covered-longestGap > p.delay/2 {
+		p.waitedOut = now + 1
+	}
+	return p
 }
 
 // Delay returns for how long a change is now delayed at most.
@@ -116,6 +126,9 @@ func (p Pacer) Change(arrived time.Duration, burst bool, r *Rhythm) time.Duratio
 
 // Unhurried returns when news is due for which no user waits, such as the drop of a closed query.
 func (p Pacer) Unhurried(since time.Duration) time.Duration {
+	if since < p.waitedOut {
+		return since
+	}
 	waited := max(p.covered-longestGap, 0) // beyond any gap between ticks
 	return max((since+p.delay-waited)/Beat*Beat, since)
 }
