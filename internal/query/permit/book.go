@@ -76,6 +76,7 @@ type ruleTexts struct {
 	byTable func() map[string]json.RawMessage
 	next    atomic.Pointer[ruleTexts] // the latest that has followed it
 
+	readTexts    sync.Map      // a string for each table's name
 	sessionTable func() string // the one that has the session rule, or ""
 }
 
@@ -115,12 +116,17 @@ func (x *ruleTexts) forReading(table string) map[string]json.RawMessage {
 
 // readAlike reports whether a table is read under the same rules by two texts.
 func (x *ruleTexts) readAlike(other *ruleTexts, table string) bool {
-	if x == other {
-		return true
+	return x == other || x.readText(table) == other.readText(table)
+}
+
+// readText is asked for each table of each query that a node has open, after a change of the rules.
+func (x *ruleTexts) readText(table string) string {
+	text, ok := x.readTexts.Load(table)
+	if !ok {
+		made, _ := json.Marshal(x.forReading(table)) // which came out of JSON, and loses its spaces
+		text, _ = x.readTexts.LoadOrStore(table, string(made))
 	}
-	a, _ := json.Marshal(x.forReading(table)) // which came out of JSON, and loses its spaces
-	b, _ := json.Marshal(other.forReading(table))
-	return bytes.Equal(a, b)
+	return text.(string)
 }
 
 // ReadRule returns the rule for reading a table, or nil.
