@@ -260,7 +260,7 @@ type Stored struct {
 type Beat struct {
 	BehindMS int64 `json:"behind_ms"`
 	Idle     bool  `json:"idle,omitempty"` // the next frame may take Welcome.BeatMS, unless the client sends something
-	// RestMS is for a client whose spare watches the node. Until it sends something or has another Beat, the socket may be
+	// RestMS is for a client whose spare watches the node, or that has no other node to go to. Until it sends something or has another Beat, the socket may be
 	// silent for so long after any frame.
 	RestMS int64 `json:"rest_ms,omitempty"`
 }

@@ -26,9 +26,9 @@ type heartbeat struct {
 	quickLeft uint8         // heartbeats before the socket counts as idle
 	turn      uint8         // its place among the sockets of a burst, when their heartbeats are spread out
 	patched   bool          // until its first patch a client is patient, so a long queue of arrivals needs few heartbeats
-	// The client of a watched socket has a spare that would tell it of this node's death. So the socket rests from its first
-	// heartbeat until the client next sends something, whatever patches it gets.
-	watched, resting bool
+	// A socket that may rest does so from its next heartbeat until the client sends something, whatever patches it gets.
+	resting bool
+	restMS  uint32 // its longest silence meanwhile; 0 if it may not
 }
 
 // promise notes how long the silence after a frame that has been queued may be. That counts from when a sender takes the
@@ -36,10 +36,10 @@ type heartbeat struct {
 func (s *Socket) promise(idle bool) {
 	switch h, cfg := &s.heartbeat, &s.outbox.cfg; {
 	case h.resting:
-		h.silence = cfg.Rest
+		h.silence = time.Duration(h.restMS) * time.Millisecond
 	case idle || !h.patched:
 		h.silence = cfg.Idle
-	case h.watched: // there is only one such heartbeat, so it can leave more time for a standstill
+	case h.restMS > 0: // there is only one such heartbeat, so it can leave more time for a standstill
 		h.silence = cfg.Quick / 2
 	default:
 		h.silence = cfg.Quick
@@ -58,27 +58,27 @@ func (s *Socket) Heard() {
 }
 
 // SendHeartbeat takes whether the socket's input is being read. If it is not, the client may have sent something that
-// has not been heard, and so must not be taken for idle. It reports whether a heartbeat was needed.
+// has not been heard, and so must not be taken for idle. It also takes how long the socket may rest, if at all, and reports whether a heartbeat was needed.
 //
 // The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
 // the burst itself, it serves as the heartbeat. So it does, however far behind the node is, if the socket is busy.
-func (s *Socket) SendHeartbeat(behind time.Duration, listening, watched bool) bool {
+func (s *Socket) SendHeartbeat(behind time.Duration, listening bool, rest time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	urgency := idle
 	if s.heartbeat.silence < s.outbox.cfg.Idle {
 		urgency = vital
 	}
-	s.heartbeat.watched = watched
-	if mustRouse := s.heartbeat.resting && !watched; s.Busy() || s.queued != nil && behind <= FarBehind && !mustRouse {
+	restMS := uint32(rest.Milliseconds())
+	if mustRouse := s.heartbeat.resting && restMS < s.heartbeat.restMS; s.Busy() || s.queued != nil && behind <= FarBehind && !mustRouse {
 		s.priority = min(s.priority, urgency)
 		s.settle()
 		return false
 	}
 	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
 	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
-	if s.heartbeat.resting = watched && listening; s.heartbeat.resting {
-		beat.Idle, beat.RestMS = true, s.outbox.cfg.Rest.Milliseconds()
+	if s.heartbeat.restMS, s.heartbeat.resting = restMS, restMS > 0 && listening && s.heartbeat.patched; s.heartbeat.resting {
+		beat.Idle, beat.RestMS = true, int64(restMS)
 	}
 	var buffer [80]byte
 	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)

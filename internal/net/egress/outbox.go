@@ -44,8 +44,8 @@ type Config struct {
 	Passing    time.Duration
 	MostUnsent int64 // bytes of patches that may wait for all sockets together; 0 is no bound
 
-	// The longest silence of an active socket, of an idle one, and of one that rests.
-	Quick, Idle, Rest time.Duration
+	// The longest silence of an active socket, and of an idle one.
+	Quick, Idle time.Duration
 
 	// While Starved is set, an unserved socket's frames are delayed. After MostDelayed, it is closed with ErrStarved.
 	Starved     *atomic.Bool

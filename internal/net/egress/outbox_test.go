@@ -98,7 +98,7 @@ func TestALargePatchThatIsDueAsAHeartbeatPassesItsBurst(t *testing.T) {
 		for !s.Busy() {
 			s.SendPatch(make([]byte, BusyBytes/2), true)
 		}
-		added := s.SendHeartbeat(behind, true, false)
+		added := s.SendHeartbeat(behind, true, 0)
 		if batch, _ := o.next(nil); batch[0] != s || added {
 			t.Errorf("%v behind: its socket is first: %v; a frame was added: %v", behind, batch[0] == s, added)
 		}

@@ -180,10 +180,10 @@ func (l *heartbeatLoop) beat(c *session) {
 	}
 }
 
-// sendHeartbeat takes how far behind the node is. A starved node lets no socket rest, since its pulses may well go on.
+// sendHeartbeat takes how far behind the node is.
 func (c *session) sendHeartbeat(behind time.Duration) {
 	behind += time.Duration(c.socket.Lag().Load())
-	if c.socket.SendHeartbeat(behind, c.reader.input.doing.Load() == listening, c.cover.Watched() && !c.server.cpu.starved.Load()) {
+	if c.socket.SendHeartbeat(behind, c.reader.input.doing.Load() == listening, c.mayRest()) {
 		c.server.counters.beats.Add(1)
 	}
 }

@@ -110,7 +110,7 @@ func New(cfg Config) *Server {
 	s.outbox = egress.New(egress.Config{
 		MostWrites: cfg.Limits.FramesPerSecond, PaceLoopback: paceLoopback, BehindProxies: cfg.Limits.Proxies > 0,
 		Portable: cfg.portable, Patience: cfg.patience.write, Passing: min(longestPassing, cfg.Beat/4), MostUnsent: cfg.MostUnsent,
-		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle, Rest: restBeats * cfg.Beat,
+		Quick: s.heartbeats.quick, Idle: s.heartbeats.idle,
 		Starved: &s.cpu.starved, MostDelayed: cfg.patience.delayed, ErrStarved: errStarved,
 	})
 	s.admission = admit.New(admit.Config{

@@ -144,7 +144,7 @@ func (c *session) receiveOnSpare() error {
 	}
 	s.spares.used.Add(1)
 	c.leaveSpares()
-	c.socket.SendHeartbeat(0, false, false) // the client cannot know that the socket still works, and a welcome may take seconds
+	c.socket.SendHeartbeat(0, false, 0) // the client cannot know that the socket still works, and a welcome may take seconds
 	h.text = text
 	defer c.reader.share.release()
 	return c.arrive(s.accepted.Add(1), h)
@@ -177,6 +177,19 @@ func (c *session) leaveSpares() {
 func (s *socket) Evict() {
 	_ = s.Conn.TCP().Close()
 	s.Close(nil)
+}
+
+// mayRest returns how long the socket may be silent while its client is not in use, or 0 if it needs quick heartbeats. Those
+// serve only to go elsewhere sooner. A starved node sends them anyway, since its pulses may well go on.
+func (c *session) mayRest() time.Duration {
+	switch s := c.server; {
+	case s.spares.watcher == nil || !c.cover.Begun() || s.cpu.starved.Load():
+	case c.cover.Watched():
+		return restBeats * s.cfg.Beat
+	case s.spares.watcher.Alone():
+		return s.cfg.Beat
+	}
+	return 0
 }
 
 // Cover is that of a spare.Client, like the next two.

@@ -165,7 +165,7 @@ func TestAWatchedClientRestsUntilItSpeaksOrItsWatcherDies(t *testing.T) {
 		p.send(&protocol.Close{IDs: []uint32{1}})
 		want(9000, 700*time.Millisecond)
 		kill()
-		want(0, 1800*time.Millisecond)
+		want(3000, 1800*time.Millisecond) // with no other node, it needs no quick heartbeats either
 		if time.Sleep(time.Minute); r.Stats()["spares_invited"] != 1 {
 			t.Errorf("with no node to go to: %v", r.Stats())
 		}

@@ -31,9 +31,12 @@ type Cover struct {
 // Begin lets the client be invited.
 func (c *Cover) Begin() { c.since.Store(int64(clock.Uptime())) }
 
+// Begun reports whether Begin has been called.
+func (c *Cover) Begun() bool { return c.since.Load() != 0 }
+
 // Answer takes the node that the client says is watching, or nil.
 func (c *Cover) Answer(by *watch.Peer) {
-	if c.since.Load() != 0 {
+	if c.Begun() {
 		c.Begin()
 		c.by.Store(by)
 		c.unanswered.Store(false)

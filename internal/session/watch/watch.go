@@ -81,6 +81,7 @@ type Watcher struct {
 	cfg     Config
 	gap     time.Duration // between pulses
 	ctx     context.Context
+	alone   atomic.Bool
 	streams atomic.Int32 // of pulses that it sends
 	pulse   atomic.Pointer[[]byte]
 
@@ -141,6 +142,9 @@ func (w *Watcher) HasRoom() bool {
 		!w.anyAlive(func(p *Peer) bool { return p.status.Crowd })
 }
 
+// Alone reports whether all other nodes are silent, if there are any.
+func (w *Watcher) Alone() bool { return w.alone.Load() }
+
 func isFar(p *Peer) bool { return !p.near }
 
 func (w *Watcher) anyAlive(test func(*Peer) bool) bool {
@@ -198,6 +202,7 @@ func (w *Watcher) judge(passed time.Duration, fresh bool) (silenced []*Peer) {
 		hasFar, hearsFar, hearsAny = hasFar || !p.near, hearsFar || !p.near && w.hears(p), hearsAny || w.hears(p)
 	}
 	trusted := fresh || hearsFar || hearsAny && !hasFar
+	alone := true
 	for id, p := range w.peers {
 		quiet := w.clock - p.known
 		if quiet > w.pulses(forgetPulses) {
@@ -207,7 +212,9 @@ func (w *Watcher) judge(passed time.Duration, fresh bool) (silenced []*Peer) {
 		if p.heard > 0 && w.judgeOne(p, quiet, trusted) {
 			silenced = append(silenced, p)
 		}
+		alone = alone && p.Silent()
 	}
+	w.alone.Store(alone)
 	return silenced
 }
 

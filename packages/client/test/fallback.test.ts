@@ -40,6 +40,7 @@ function start(network: { dial: (url: string) => Dial; answer: () => Answer }) {
     earlyHello: false,
     hello: () => "hello",
     prepare: () => "prepare",
+    token: () => "",
     received: () => link.markLive(),
     ended() {},
   });

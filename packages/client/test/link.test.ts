@@ -31,7 +31,9 @@ function dial(addresses = ["a:1", "b:1"]) {
     earlyHello: false,
     hello: () => "hello",
     prepare: () => "prepare",
-    received: (frame) => (frame === "idle" ? link.markIdle() : undefined),
+    token: () => "t",
+    received: (frame) =>
+      frame === "idle" ? link.markBeat(true) : frame === "rest" ? link.markBeat(true, 9000) : undefined,
     ended: (reason) => ends.push(reason?.message),
   });
   link.dial();
@@ -136,9 +138,9 @@ test("a live socket that breaks is tried again on the same node, and after that 
 
 test("a node can suggest only an address that the app has listed", () => {
   const { link } = dial(["wss://a/sync", "b:1", "https://c:2/levada"]);
-  const sendTo = (host: string) => (link.hangUp(undefined, true, 0, host), link.urls[link.at]);
-  expect(link.urls).toContain(sendTo("elsewhere"));
-  link.at = link.urls.indexOf("http://b:1");
+  const sendTo = (host: string) => (link.hangUp(undefined, true, 0, host), link.nodes.urls[link.nodes.at]);
+  expect(link.nodes.urls).toContain(sendTo("elsewhere"));
+  link.nodes.at = link.nodes.urls.indexOf("http://b:1");
   expect([sendTo("a"), sendTo("c:2")]).toEqual(["https://a", "https://c:2/levada"]);
   expect(sendTo("c:2")).not.toBe("https://c:2/levada");
 });
@@ -231,4 +233,78 @@ test("a dial is never raced to its own host", () => {
     expect(new URL(sockets[n]!.url).hostname).not.toBe(new URL(sockets[0]!.url).hostname);
     sockets[n]!.onclose!();
   }
+});
+
+/** A link with a spare that watches, whose node has just let the socket rest. */
+function resting() {
+  const rig = live();
+  rig.link.node = "mine";
+  rig.link.invited();
+  const spare = rig.sockets[1]!;
+  const spareSays = (type: string, more?: object) => spare.onmessage!({ data: JSON.stringify({ type, ...more }) });
+  spare.onopen!();
+  spareSays("watching", { node: "other", beat_ms: 24_000 });
+  expect(spare.url).toMatch(/\?watch=mine$/);
+  expect([spare.sent.pop(), rig.first.sent.pop()]).toEqual([
+    '{"type":"token","token":"t"}',
+    '{"type":"watched","by":"other"}',
+  ]);
+  rig.first.onmessage!({ data: "rest" });
+  return { ...rig, spare, spareSays };
+}
+
+const PING = '{"type":"ping"}';
+
+test("an alarm moves a client only if its node does not answer", () => {
+  const { first, spare, spareSays, sockets, ends } = resting();
+  spareSays("alarm");
+  expect([first.sent.at(-1), spare.sent.at(-1)]).toEqual([PING, PING]);
+  first.onmessage!({ data: "rest" });
+  spareSays("ready");
+  expect([first.closed, spare.closed, ends]).toEqual([false, false, []]);
+  spareSays("alarm");
+  spareSays("ready");
+  expect([first.closed, spare.sent.at(-1), sockets.length]).toEqual([true, "hello", 2]);
+});
+
+test.each(["send", "check"] as const)("a socket rests through patches until the link is used, by %s", (use) => {
+  const { link, first, spare, spareSays } = resting();
+  first.onmessage!({ data: "patch" });
+  vi.advanceTimersByTime(14_000);
+  expect([first.closed, spare.sent]).toEqual([false, []]);
+  first.onmessage!({ data: "patch" });
+  link[use]("write");
+  expect(timeUntil(() => spare.sent.length > 0)).toBeCloseTo(2050, -1);
+  spareSays("ready");
+  expect(spare.sent).toEqual([PING, "hello"]);
+});
+
+test("a broken socket gives way to its spare, which is raced if it is dead too", () => {
+  const { first, spare, sockets } = resting();
+  first.onclose!();
+  expect(spare.sent).toEqual(["hello"]);
+  expect(timeUntil(() => sockets.length === 3)).toBeCloseTo(2050, -1);
+});
+
+test("a client that loses its spare says so, and still leaves a silent node in time", () => {
+  const { first, spare, sockets } = resting();
+  spare.onclose!();
+  expect(timeUntil(() => sockets.length === 3)).toBeLessThan(4850);
+  expect([first.sent.at(-1), sockets[2]!.url]).toEqual(['{"type":"watched"}', expect.stringMatching(/\?spare=mine$/)]);
+});
+
+test("a hand-over uses the spare that is kept, unless another node is meant", () => {
+  const { link, spare, spareSays, ends } = resting();
+  link.move("elsewhere:1", true);
+  spareSays("prepared");
+  expect([spare.sent, ends, link.online]).toEqual([["prepare", "hello"], [], true]);
+  const other = resting();
+  other.link.move(other.link.nodes.urls[2]!.slice("http://".length));
+  expect([other.spare.closed, other.sockets.length]).toEqual([true, 3]);
+});
+
+test("a spare does not cut short the back-off after a new epoch", () => {
+  const { link, spare } = resting();
+  link.hangUp({ code: "new_epoch", message: "" }, true, 1000);
+  expect([spare.closed, spare.sent]).toEqual([true, []]);
 });

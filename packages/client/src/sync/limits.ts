@@ -1,6 +1,6 @@
 /** The times and sizes by which a client talks to a node. Bundlers inline them only while this file has just literals. */
 
-// Dialing, and finding a node dead (link.ts)
+// Dialing, and finding a node dead (link.ts, nodes.ts, spare.ts)
 
 export const DIAL_MS = 12_000;
 // A dial may be waiting for a dead machine, or for its turn in a crowd, and the client cannot tell which. So it is not
@@ -11,6 +11,7 @@ export const SLOW_FIRST_DIAL_MS = 500;
 // In a race, another spare follows this long after one that fails.
 export const SPARE_RETRY_MS = 400;
 export const DEFAULT_BEAT_MS = 3000;
+export const LONGEST_BEAT_MS = 3_600_000;
 export const FIRST_BACKOFF_MS = 100;
 export const MAX_BACKOFF_MS = 5000;
 // A dial that is refused has cost no node anything, and a balancer refuses some until it has noticed that a node is dead.

@@ -13,6 +13,7 @@ export interface Welcome {
   readonly schema?: object;
   readonly beat_ms: number;
   readonly quick_beat_ms?: number;
+  readonly node?: string;
   readonly presence?: boolean;
   readonly former?: Readonly<Record<string, number>>;
 }
@@ -31,6 +32,10 @@ export interface Compared {
   readonly missing?: readonly number[];
 }
 
+/** What a spare hears before it takes over. */
+export type SpareMessage =
+  { type: "watching"; node: string; beat_ms: number } | { type: "alarm" | "ready" | "prepared" | "beat" | "error" };
+
 export type NodeMessage =
   | ({ type: "welcome" } & Welcome)
   | ({ type: "schema" } & Pick<Welcome, "schema_id" | "schema">)
@@ -40,7 +45,8 @@ export type NodeMessage =
   | { type: "need_content" }
   | { type: "verify"; kept: string; sum?: string; digest?: number }
   | { type: "stored"; step: number }
-  | { type: "beat"; behind_ms: number; idle?: boolean }
+  | { type: "beat"; behind_ms: number; idle?: boolean; rest_ms?: number }
+  | { type: "invite" }
   | ({ type: "place" } & Place)
-  | { type: "move"; try?: string }
+  | { type: "move"; try?: string; spare?: boolean }
   | ({ type: "error" } & NodeError);

@@ -51,10 +51,10 @@ export function newPlace(urls: readonly string[]) {
       left = [];
     },
 
-    /** The query of the URL for a dial of the present socket, or of the spare. */
-    query(spare: boolean): string {
+    /** The query of the URL for a dial of the present socket, or of a spare, which says what it is for. */
+    query(spare?: string): string {
       const param = piece && `piece=${spare ? backwards(piece) : piece}`;
-      return spare ? `?spare${param && "&"}${param}` : param && `?${param}`;
+      return spare ? `?${spare}${param && "&"}${param}` : param && `?${param}`;
     },
   };
 }

@@ -2,7 +2,7 @@
 import type { Problem } from "../api.ts";
 import type { WireQuery } from "../query/ast.ts";
 import { fromText } from "../replica/bytes.ts";
-import { between } from "./link.ts";
+import { between } from "./nodes.ts";
 import type { Patch, Verdict } from "./patch.ts";
 
 /** A query with its handle, which names one opening in one tab and is never used again. */

@@ -23,14 +23,7 @@ import { SyncedRows } from "./rows.ts";
 import { newCompaction, type ShownRows } from "./compaction.ts";
 import { claimsOf, claimsText, newTokens, type TokenSource } from "./token.ts";
 import { canDeflate } from "./wire.ts";
-import {
-  LONGEST_GATHER_MS,
-  LONG_QUEUE,
-  MAX_UNSTORED_BYTES,
-  REFUSALS_PER_TOKEN,
-  REPLACED_AGAIN_MS,
-  REPLACED_WAIT_MS,
-} from "./limits.ts";
+import { LONGEST_GATHER_MS, LONG_QUEUE, MAX_UNSTORED_BYTES, REFUSALS_PER_TOKEN } from "./limits.ts";
 
 export type Connection = Pick<Status, "connection" | "error" | "behindMs" | "progress">;
 
@@ -61,8 +54,6 @@ export interface SessionStart {
   toSeats(message: object): void;
 }
 
-const clamp = (ms: number, low: number, high: number) => Math.min(Math.max(ms || 0, low), high);
-
 export type Session = ReturnType<typeof newSession>;
 
 export function newSession(config: SessionConfig, start: SessionStart) {
@@ -76,6 +67,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     earlyHello: canDeflate(),
     hello,
     prepare: () => introduce({ type: "prepare", token: tokens.current }, queries.list()),
+    token: () => tokens.current,
     received: receive,
     ended(reason) {
       // First, since the app may ask for a dial as soon as it hears, and no patch may come while rows are described.
@@ -122,7 +114,6 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   let stopped = false;
   /** Its first place has come before a welcome, so the node is about to send it there. */
   let sentHome = false;
-  let replacedAt = -Infinity;
   let problem: Problem | undefined;
   /** How often a token was refused since the client was last live. */
   let refusals = 0;
@@ -203,6 +194,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       former: formerClients(state),
       movable: link.movable || undefined,
       places: !config.once || undefined,
+      spare: (!config.once && link.keepsSpare) || undefined,
       placed: link.place.placed || undefined,
       deflate: canDeflate() || undefined,
     });
@@ -286,15 +278,17 @@ export function newSession(config: SessionConfig, start: SessionStart) {
         return message.step <= state.position.step ? synced?.recordStored(message.step) : undefined;
       case "beat":
         beat = { behindMs: message.behind_ms, at: performance.now() };
-        return message.idle ? link.markIdle() : undefined;
+        return link.markBeat(message.idle, message.rest_ms);
+      case "invite":
+        return link.invited();
       case "place":
         sentHome = !welcome && !link.place.placed;
-        link.place.take(message);
+        link.takePlace(message);
         if (!state.place && !link.place.toKeep) return;
         state.place = link.place.toKeep;
         return touch();
       case "move":
-        return link.move(message.try);
+        return link.move(message.try, message.spare);
       case "error":
         if (message.no_session) forgetRows();
         return receiveError(message);
@@ -310,8 +304,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     }
     welcome = message;
     if (earlyWrites === "sent") earlyWrites = undefined;
-    if (welcome.beat_ms) link.beatMs = clamp(welcome.beat_ms, 10, 3_600_000);
-    link.quickBeatMs = clamp(welcome.quick_beat_ms ?? 0, 0, link.beatMs);
+    link.welcomed(welcome);
     flush();
     if (synced) void inSlices(synced.keying());
     const named = !state.client;
@@ -325,11 +318,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     if (welcome && earlyWrites) earlyWrites = "refused";
     if (sentHome) return link.goHome(suggested);
     let elsewhere = false;
-    const recent = (at: number) => performance.now() - at <= REPLACED_AGAIN_MS;
-    if (code === "replaced" && (!recent(replacedAt) || recent(link.strayAt))) {
-      replacedAt = performance.now();
-      return link.hangUp(error, false, REPLACED_WAIT_MS);
-    }
+    if (code === "replaced" && link.comeBack(error)) return;
     if (code === "new_epoch") synced?.forget(state.position.step);
     if (code === "ledger_behind" || code === "client_expired") hearOfLoss(state, lost_from);
     if (code === "client_expired") outbox.expire();
@@ -341,7 +330,7 @@ export function newSession(config: SessionConfig, start: SessionStart) {
     else if (action === "resync") distrust();
     else if (action === "stop") stopped = true;
     else elsewhere = code !== "slow" && code !== "write_gap";
-    link.hangUp(error, elsewhere, clamp(retry_ms, 0, 60_000), suggested);
+    link.hangUp(error, elsewhere, retry_ms, suggested);
   }
 
   /** Empties the replica, in storage and in every tab, and leaves its position and the pending writes. */
@@ -459,7 +448,8 @@ export function newSession(config: SessionConfig, start: SessionStart) {
       if (link.live) (welcome!.presence ? send : tellSeatsLive)(message);
     },
 
-    retryNow: () => link.dial(true),
+    retryNow: () => (link.dial(true), link.check()),
+    check: link.check,
     runOverdue: link.runOverdue,
 
     refreshToken(): void {

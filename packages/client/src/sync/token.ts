@@ -3,7 +3,7 @@ import { attempt } from "../attempt.ts";
 import type { Claims } from "../write/mutators.ts";
 import { toText } from "../replica/bytes.ts";
 import { parseClaims } from "../replica/literal.ts";
-import { between } from "./link.ts";
+import { between } from "./nodes.ts";
 import { EXPIRED_GAP_MS, LONGEST_TIMER_MS, TOKEN_PATIENCE_MS } from "./limits.ts";
 
 /** What a client with no user gives in place of a token. */

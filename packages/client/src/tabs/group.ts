@@ -133,6 +133,7 @@ export function joinGroup(config: GroupConfig): Group {
   async function end(reason: Problem): Promise<void> {
     group.ended = reason;
     globalThis.removeEventListener?.("online", retryNow);
+    globalThis.removeEventListener?.("visibilitychange", lead.inView);
     lead.stop();
     if (reason === loggedOut) home.logout();
     wake(); // for the writes that storage has refused so far
@@ -151,6 +152,7 @@ export function joinGroup(config: GroupConfig): Group {
   }
 
   globalThis.addEventListener?.("online", retryNow);
+  globalThis.addEventListener?.("visibilitychange", lead.inView);
   const loaded: Promise<void> = open()
     .then(trade)
     .then(() => screen.idle(() => {})); // stored mutators are shown only once they have run again

@@ -84,6 +84,8 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
         return lead.session?.forSeat(message.message);
       case "toSeats":
         return callEach(lead.seats, () => message.message);
+      case "inView":
+        return lead.session?.check();
       case "damaged":
         return lead.session?.rewrite();
       case "dropped":
@@ -160,6 +162,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     /** This tab's seats in rooms (seat.ts). Each hears all that the node says of presence. */
     seats: new Set<(message: object) => void>(),
     forSeat: (message: object) => tellAll({ type: "toNode", message }),
+    inView: () => globalThis.document?.hidden || tellAll({ type: "inView" }),
     ask: () => tabs?.post({ type: "ask" }),
 
     async join(name: string): Promise<void> {

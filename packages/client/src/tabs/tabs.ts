@@ -28,7 +28,7 @@ export type TabMessage =
   | { readonly type: "offline"; readonly offline: boolean; readonly at: number }
   /** To the leader. */
   | { readonly type: "interests"; readonly tab: string; readonly interests: readonly Interest[] }
-  | { readonly type: "ask" | "damaged" }
+  | { readonly type: "ask" | "damaged" | "inView" }
   | { readonly type: "toNode"; readonly message: object }
   /** From the leader. */
   | { readonly type: "toSeats"; readonly message: object }
