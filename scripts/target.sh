@@ -15,7 +15,7 @@ cd "$(dirname "$0")/.."
 . "$1"
 step=$2
 shift 2
-: "${BIN:=bin}" "${SCALE:=1}" "${LISTEN:=0.0.0.0}" "${NODES_EACH:=3}" "${NODE_FLAGS:=}" "${LOAD_PROCESSES:=14}"
+: "${BIN:=bin}" "${SCALE:=1}" "${LISTEN:=0.0.0.0}" "${NODES_EACH:=3}" "${NODE_FLAGS:=}" "${LOAD_PROCESSES:=28}"
 mkdir -p "$KEYS" "$WORK" "$REPORTS"
 workload=examples/tallyboard/workload
 writers=28 # each has eight connections, since a direct write takes several round trips
@@ -123,10 +123,13 @@ writers) for n in $(seq $writers); do start "writers$n" "$BIN/levada-lab" writer
 observe)
 	start "$1" "$BIN/levada-lab" observe --workload $workload --scale "$SCALE" --bounds target --secret "$secret" \
 		--load-processes "$LOAD_PROCESSES" --writers $writers --dir "$WORK/$1" --json "$REPORTS/$1.json" --nodes-ca "$KEYS/cert.pem" \
-		--upstream "$(upstream postgres)" --standby "postgres://postgres@$STANDBY/app" --replay "postgres://postgres@$OBSERVER/app" \
+		--upstream "$(upstream postgres)" --standby "postgres://postgres@$STANDBY/app" \
 		--addrs "$(addresses 0)" --admins "$(addresses 1)" "${@:2}"
 	;;
 report) await gone "$(cat "$WORK/$1.pid")" && tail -n 40 "$REPORTS/$1.log" ;;
+check) # each run in turn, since a check takes the replay database to its run's end
+	nice "$BIN/levada-lab" check --dir "$WORK/$1" --json "$REPORTS/$1.json" --replay "postgres://postgres@$OBSERVER/app" "${@:2}"
+	;;
 mark) "$BIN/levada-lab" mark --observer "$OBSERVER:7800" "$@" ;;
 stop-primary) # prints the checker's slot, which promote reads
 	pg pg_ctl stop -m immediate -D "$WORK/pg/data" >&2
