@@ -102,7 +102,7 @@ func runCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Env, "env", nil, "`NAME=VALUE` for the nodes, the tailer and the log")
 	flags.StringVar(&config, "node-config", "", "a JSON `object` whose fields are added to the configuration")
 	flags.StringVar(&options.ProfileDir, "profile", "", "a `folder` for the nodes' CPU and heap profiles")
-	flags.IntVar(&options.LoadProcesses, "load-processes", 0, "by default one for each 15,000 clients")
+	flags.IntVar(&options.LoadProcesses, "load-processes", 0, "by default one for each 8,500 clients")
 	addShelfFlag(flags, &options.Shelf)
 	flags.StringVar(&options.WorkDir, "work-dir", os.Getenv("LEVADA_LAB_WORK_DIR"), "where to make the run's `folder`")
 	// This leaves the evidence, and is off because that fills the disk. Turn it on to trace a failure. It has no

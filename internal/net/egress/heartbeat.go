@@ -58,7 +58,8 @@ func (s *Socket) Heard() {
 }
 
 // SendHeartbeat takes whether the socket's input is being read. If it is not, the client may have sent something that
-// has not been heard, and so must not be taken for idle. It also takes how long the socket may rest, if at all, and reports whether a heartbeat was needed.
+// has not been heard, and so must not be taken for idle. It also takes how long the socket may rest, if at all.
+// It reports whether a heartbeat was needed.
 //
 // The client of an active socket is about to look for another node, so its frame passes a burst. If that is a frame of
 // the burst itself, it serves as the heartbeat. So it does, however far behind the node is, if the socket is busy.
@@ -75,16 +76,31 @@ func (s *Socket) SendHeartbeat(behind time.Duration, listening bool, rest time.D
 		s.settle()
 		return false
 	}
-	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: s.heartbeat.quickLeft == 0 && listening}
-	s.heartbeat.quickLeft -= min(s.heartbeat.quickLeft, 1)
-	if s.heartbeat.restMS, s.heartbeat.resting = restMS, restMS > 0 && listening && s.heartbeat.patched; s.heartbeat.resting {
-		beat.Idle, beat.RestMS = true, int64(restMS)
+	s.heartbeat.restMS = restMS
+	s.queueHeartbeat(behind, listening, urgency)
+	return true
+}
+
+// restAfterPatch begins a rest in the same write as a patch, which is most often the answer to what ended the last one.
+func (s *Socket) restAfterPatch(u priority) {
+	if h := &s.heartbeat; h.restMS > 0 && !h.resting {
+		if behind, may := s.owner.MayRest(time.Duration(h.restMS) * time.Millisecond); may {
+			s.queueHeartbeat(behind, true, u)
+		}
+	}
+}
+
+func (s *Socket) queueHeartbeat(behind time.Duration, listening bool, urgency priority) {
+	h := &s.heartbeat
+	beat := protocol.Beat{BehindMS: behind.Milliseconds(), Idle: h.quickLeft == 0 && listening}
+	h.quickLeft -= min(h.quickLeft, 1)
+	if h.resting = h.restMS > 0 && listening && h.patched; h.resting {
+		beat.Idle, beat.RestMS = true, int64(h.restMS)
 	}
 	var buffer [80]byte
 	s.sendLocked(ws.OpText, appendHeartbeat(buffer[:0], &beat), urgency)
 	s.promise(beat.Idle)
-	s.heartbeat.startSilence(clock.Uptime())
-	return true
+	h.startSilence(clock.Uptime())
 }
 
 func (h *heartbeat) startSilence(now time.Duration) { h.due.Store(int64(now + h.silence)) }

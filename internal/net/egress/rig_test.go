@@ -16,14 +16,15 @@ type sink struct {
 	writes *sync.WaitGroup
 }
 
-func (c sink) Write(bytes []byte) (int, error)     { c.writes.Done(); return len(bytes), nil }
-func (sink) RemoteAddr() net.Addr                  { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
-func (sink) SetWriteDeadline(time.Time) error      { return nil }
-func (sink) SyscallConn() (syscall.RawConn, error) { return nil, errors.ErrUnsupported }
-func (sink) CloseWrite() error                     { return nil }
-func (sink) SetLinger(int) error                   { return nil }
-func (sink) Closed()                               {}
-func (sink) Unserved() bool                        { return false }
+func (c sink) Write(bytes []byte) (int, error)           { c.writes.Done(); return len(bytes), nil }
+func (sink) RemoteAddr() net.Addr                        { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+func (sink) SetWriteDeadline(time.Time) error            { return nil }
+func (sink) SyscallConn() (syscall.RawConn, error)       { return nil, errors.ErrUnsupported }
+func (sink) CloseWrite() error                           { return nil }
+func (sink) SetLinger(int) error                         { return nil }
+func (sink) Closed()                                     {}
+func (sink) Unserved() bool                              { return false }
+func (sink) MayRest(time.Duration) (time.Duration, bool) { return 0, false }
 
 func newOutbox(t *testing.T, mostWrites int) *Outbox {
 	o := New(Config{MostWrites: mostWrites, Starved: new(atomic.Bool)})

@@ -71,6 +71,8 @@ type Owner interface {
 	Closed()
 	// Unserved reports whether a frame would be a false sign of life.
 	Unserved() bool
+	// MayRest reports whether a rest of that length may begin, and how far behind the client is. It is called under the lock too.
+	MayRest(time.Duration) (behind time.Duration, may bool)
 }
 
 // Init takes over a connection, as wire.Conn does.
@@ -105,6 +107,7 @@ func (s *Socket) SendPatch(frame []byte, burst bool) {
 	}
 	s.heartbeat.patched, s.heartbeat.quickLeft = true, QuickHeartbeats
 	s.sendBinary(frame, u)
+	s.restAfterPatch(u)
 }
 
 // SendAhead is SendPatch for a frame that belongs to the patch which follows it.

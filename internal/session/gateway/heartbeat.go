@@ -89,9 +89,8 @@ type heartbeatLoop struct {
 	// soon has the sessions for each coming slice. It spans two rounds, since a session can move in the table.
 	soon [2 * roundSlices][]*session
 
-	now    time.Time
-	ends   time.Duration // the uptime before which a heartbeat is due in this slice
-	behind time.Duration // the node
+	now  time.Time
+	ends time.Duration // the uptime before which a heartbeat is due in this slice
 }
 
 func (s *Server) runHeartbeats() {
@@ -123,7 +122,8 @@ func (l *heartbeatLoop) awaitSlice() bool {
 		return false
 	}
 	now := uptime()
-	l.now, l.ends, l.behind = time.Now(), now+l.step, l.cfg.Engine.State().Behind
+	l.now, l.ends = time.Now(), now+l.step
+	l.behind.Store(int64(l.cfg.Engine.State().Behind))
 	l.punctuality.note(now, max(now-l.at, l.outbox.Delay()))
 	if l.slice%roundSlices == 0 {
 		l.cpu.noteUsage(l.now, l.cfg.timeUsed())
@@ -147,7 +147,7 @@ func (l *heartbeatLoop) lookAt(sessions []*session) {
 		switch due := c.socket.HeartbeatDue(); {
 		case c.credentials.expired(l.now):
 			c.socket.Close(errTokenExpired)
-		case due < l.ends, saysBehind && l.behindFor(c) > egress.FarBehind:
+		case due < l.ends, saysBehind && c.behind() > egress.FarBehind:
 			l.beat(c)
 		case int((due-l.at)/l.step) < len(l.soon):
 			soon := &l.soon[(l.slice+int((due-l.at)/l.step))%len(l.soon)]
@@ -170,20 +170,18 @@ func fetch(sessions []*session) {
 	}
 }
 
-func (l *heartbeatLoop) behindFor(c *session) time.Duration {
-	return l.behind + time.Duration(c.socket.Lag().Load())
+func (c *session) behind() time.Duration {
+	return time.Duration(c.server.behind.Load() + c.socket.Lag().Load())
 }
 
 func (l *heartbeatLoop) beat(c *session) {
 	if !c.isUnserved() {
-		c.sendHeartbeat(l.behind)
+		c.sendHeartbeat()
 	}
 }
 
-// sendHeartbeat takes how far behind the node is.
-func (c *session) sendHeartbeat(behind time.Duration) {
-	behind += time.Duration(c.socket.Lag().Load())
-	if c.socket.SendHeartbeat(behind, c.reader.input.doing.Load() == listening, c.mayRest()) {
+func (c *session) sendHeartbeat() {
+	if c.socket.SendHeartbeat(c.behind(), c.reader.input.doing.Load() == listening, c.mayRest()) {
 		c.server.counters.beats.Add(1)
 	}
 }

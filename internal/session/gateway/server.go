@@ -63,6 +63,7 @@ type Server struct {
 	digests     latestDigests
 	claims      claimMonitor
 	spares      spares
+	behind      atomic.Int64 // the engine, at the heartbeat loop's last look
 	accepted    atomic.Uint64
 	toSteer     atomic.Int64
 	toShed      atomic.Int64

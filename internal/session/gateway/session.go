@@ -221,7 +221,7 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		c.cover.Answer(c.server.spares.watcher.Peer(m.By))
 	case *protocol.Ping:
 		if !c.server.cpu.starved.Load() {
-			c.sendHeartbeat(c.server.cfg.Engine.State().Behind)
+			c.sendHeartbeat()
 		}
 	case *protocol.Compare:
 		c.compare(m)

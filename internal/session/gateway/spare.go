@@ -192,6 +192,12 @@ func (c *session) mayRest() time.Duration {
 	return 0
 }
 
+// MayRest is false while the client is throttled, since the node would not hear that it is in use.
+func (s *socket) MayRest(rest time.Duration) (behind time.Duration, may bool) {
+	c := s.session
+	return c.behind(), c.mayRest() == rest && c.reader.input.doing.Load() != resting
+}
+
 // Cover is that of a spare.Client, like the next two.
 func (c *session) Cover() *spare.Cover { return &c.cover }
 
@@ -204,4 +210,4 @@ func (c *session) Invite() bool {
 	return true
 }
 
-func (c *session) Rouse() { c.sendHeartbeat(c.server.cfg.Engine.State().Behind) }
+func (c *session) Rouse() { c.sendHeartbeat() }

@@ -164,6 +164,11 @@ func TestAWatchedClientRestsUntilItSpeaksOrItsWatcherDies(t *testing.T) {
 		want(9000, 9*time.Second)
 		p.send(&protocol.Close{IDs: []uint32{1}})
 		want(9000, 700*time.Millisecond)
+		p.send(&protocol.Open{})
+		g.awaitCalls(t, 2)
+		g.Socket.SendPatch(patchtest.Of(2, 0, 1), false)
+		p.frame()
+		want(9000, 0) // with the answer
 		kill()
 		want(3000, 1800*time.Millisecond) // with no other node, it needs no quick heartbeats either
 		if time.Sleep(time.Minute); r.Stats()["spares_invited"] != 1 {
