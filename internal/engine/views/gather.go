@@ -3,6 +3,7 @@ package views
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
@@ -16,17 +17,18 @@ import (
 // matching only lists them, without the lock or the filter. Each view then gets its list as one hit, and judges it in its own step.
 //
 // A view that is younger than the tick needs no list: it starts from that tick on, or else finds the tick when it registers.
-type gathering []gathered
+type gathering []atomic.Pointer[gathered] // nil if no change reaches a view, or it has been told
 
 type gathered struct {
 	mu       sync.Mutex // until all is matched; then the registry's lock guards the rest
-	view     *View      // nil if no change reaches it, or it has been told
-	changes  []int32    // nil once they are too many to be worth judging
+	view     *View
+	changes  []int32 // nil once they are too many to be worth judging
 	hits     int32
-	ordinary bool // some of the changes are of ordinary commits
+	ordinary bool     // some of the changes are of ordinary commits
+	few      [3]int32 // room for the changes
 }
 
-// A node with 100,000 views needs 5 MB for each gathering, and a commit may need dozens.
+// A node with 100,000 views needs 800 KB for each gathering, and a commit may need dozens.
 var spareGatherings = sync.Pool{New: func() any { return new(gathering) }}
 
 func newGathering(views int) gathering {
@@ -41,13 +43,18 @@ func (g gathering) add(v *View, changes route.Changes, t *tick) (work int) {
 	if int(v.id) >= len(g) || v.takesAll.Load() == hasEnded { // its routes last until its step ends, but another may have its ID
 		return 1
 	}
-	e := &g[v.id]
+	if g[v.id].Load() == nil {
+		first := &gathered{view: v}
+		first.changes = first.few[:0]
+		g[v.id].CompareAndSwap(nil, first)
+	}
+	e := g[v.id].Load()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	switch isFirst := e.view == nil; {
-	case !isFirst && e.view != v: // one has ended since the tick came, so the other is younger
+	switch {
+	case e.view != v: // one has ended since the tick came, so the other is younger
 		return 1
-	case !isFirst && e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges(), t.unlisted:
+	case e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges(), t.unlisted:
 		e.changes, work = nil, 1
 	default:
 		for work = 0; work < len(changes); work++ {
@@ -55,26 +62,31 @@ func (g gathering) add(v *View, changes route.Changes, t *tick) (work int) {
 			e.changes, e.ordinary = append(e.changes, int32(change)), e.ordinary || t.ordinary[change]
 		}
 	}
-	e.view, e.hits = v, e.hits+int32(work)
+	e.hits += int32(work)
 	return work
 }
 
 // awaits reports whether a view has yet to be told. All must have been matched.
-func (g gathering) awaits(v *View) bool { return int(v.id) < len(g) && g[v.id].view == v }
+func (g gathering) awaits(v *View) bool { return int(v.id) < len(g) && g.viewAt(int(v.id)) == v }
+
+func (g gathering) viewAt(place int) *View {
+	if e := g[place].Load(); e != nil {
+		return e.view
+	}
+	return nil
+}
 
 // tell gives a view its hit, if it awaits one.
 func (g gathering) tell(v *View, t *tick) {
 	if !g.awaits(v) {
 		return
 	}
-	e := &g[v.id]
+	e := g[v.id].Swap(nil)
 	h := hit{tick: t, change: allChanges, ordinary: e.ordinary}
 	if e.changes != nil {
-		h.change, h.list = listedChanges, new(e.changes)
+		h.change, h.list = listedChanges, &e.changes
 	}
-	hits := e.hits
-	*e = gathered{}
-	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(hits)) {
+	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(e.hits)) {
 		v.hitAndSchedule(h, sched.Upkeep) // unless it is bulk work
 	}
 }

@@ -212,7 +212,7 @@ func (l *largeTick) handOut() bool {
 	}
 	unpark(parked)
 	for told := len(parked); told < viewsAtOnce && l.nextTold < len(l.gathering); l.nextTold++ {
-		if v := l.gathering[l.nextTold].view; v != nil {
+		if v := l.gathering.viewAt(l.nextTold); v != nil {
 			l.gathering.tell(v, l.tick)
 			told++
 		}

@@ -113,7 +113,9 @@ func nodeNeed(x *row.Index, cells row.Row) int {
 		need += 2 * len(cells) // enough for all its columns, unless they are in human order
 	}
 	for _, s := range x.Order {
-		if t := x.Table.Type(s.Column); !short || (t.Collated || row.IsComputed(s.Column)) && cells != nil {
+		if t := x.Table.Type(s.Column); !short && hasShortKeys(t) { // to find the cell would take a walk through the row
+			need += longestShortKey
+		} else if !short || (t.Collated || row.IsComputed(s.Column)) && cells != nil {
 			need += t.MaxSortKeyLen(x.Table.Cell(cells, s.Column))
 		}
 	}
@@ -121,6 +123,16 @@ func nodeNeed(x *row.Index, cells row.Row) int {
 		return forEachNode + row.LongestCutKey
 	}
 	return need
+}
+
+const longestShortKey = 24
+
+func hasShortKeys(t *row.Type) bool {
+	switch t.Kind {
+	case row.Bool, row.Int, row.Float, row.UUID, row.Enum, row.Date, row.Time, row.Timestamp:
+		return true
+	}
+	return false
 }
 
 // take returns zeroed bytes that start at a multiple of 8.
