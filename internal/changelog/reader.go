@@ -114,6 +114,9 @@ func (r *Reader) Early() bool {
 	return r.chain.spool != nil && r.chain.spool.given && !r.chain.spool.ended
 }
 
+// AtLargeCommit reports whether the next commit is one that comes in parts, and has begun to.
+func (r *Reader) AtLargeCommit() bool { return len(r.chain.ready) == 0 && r.chain.spool != nil }
+
 // Starved reports whether NextEarly would wait for a tailer.
 func (r *Reader) Starved() bool { return len(r.live) == 0 && !r.behind() && !r.chain.spool.hasPiece() }
 

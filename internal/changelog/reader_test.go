@@ -383,7 +383,7 @@ func TestABacklogIsTakenAsOneUpToALargeCommit(t *testing.T) {
 			t.Fatalf("Next gave %d of %d commits: %v", len(first), len(small), err)
 		}
 		all := r.AppendBacklog(t.Context(), first, time.Minute)
-		if len(all) != len(small) {
+		if len(all) != len(small) || !r.AtLargeCommit() {
 			t.Fatalf("the backlog has %d transactions, of %d small ones", len(all), len(small))
 		}
 		rest, err := readThrough(t, r, 6000)

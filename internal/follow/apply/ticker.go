@@ -320,9 +320,12 @@ func (t *Ticker) Run(ctx context.Context, sink Sink) error {
 			t.compared = began
 			go t.walEnd(ctx)
 		}
-		if t.config.Pace != nil && !tick.More && len(t.rest) == 0 {
-			t.config.Pace(began)
+		if t.config.Pace == nil || tick.More || len(t.rest) > 0 {
+			continue
+		} else if t.feed.AtLargeCommit() { // each of a job's batches ends a tick, so gaps between ticks would cap their rate
+			began = time.Unix(0, 0)
 		}
+		t.config.Pace(began)
 	}
 }
 

@@ -83,6 +83,9 @@ func (f *Feed) AppendBacklog(ctx context.Context, taken []row.Transaction, patie
 // Early is changelog.Reader.Early.
 func (f *Feed) Early() bool { return f.reader.Early() }
 
+// AtLargeCommit is changelog.Reader.AtLargeCommit.
+func (f *Feed) AtLargeCommit() bool { return f.reader.AtLargeCommit() }
+
 // Starved is changelog.Reader.Starved.
 func (f *Feed) Starved() bool { return f.reader.Starved() }
 
