@@ -75,7 +75,9 @@ func newRigAt(t testing.TB, url, ddl string, names ...string) *rig {
 	r.must(err)
 	r.db.FailoverMayLoseWrites = true
 	r.source = tail.NewSource(r.db)
-	_, err = install.New(r.db).Install(t.Context())
+	in := install.New(r.db)
+	in.PollForMigrations = true // if its role may not make event triggers
+	_, err = in.Install(t.Context())
 	r.must(err)
 	r.retail()
 	r.copy, err = store.Open(t.TempDir())

@@ -216,3 +216,21 @@ func TestTheWALNamesCopiedRowsAndThoseOfAnEmptiedFile(t *testing.T) {
 	}
 	r.verify()
 }
+
+// Levada's role can read a column of a type that it may not name.
+func TestTheWALNeedsOnlyTheRightToReplicate(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Server(t, localpg.Options{})
+	pgtest.Exec(t, server.URL("postgres"), `create role plain login replication; grant create on database postgres to plain;
+		grant create on schema public to plain; create schema closed; create type closed.mood as enum ('glad', 'sad');
+		create table d (id closed.mood primary key); insert into d values ('glad'), ('sad'); alter table d owner to plain`)
+	r := newRigAt(t, fmt.Sprintf("postgres://plain@127.0.0.1:%d/postgres", server.Port()), tablesSQL, "b", "d")
+	r.markThrice()
+	r.loseSlot()
+	r.exec("delete from b where n = 1; delete from d where id = 'sad'")
+	r.retail()
+	if ops := r.repair(); ops != 2 || r.read.Rows != 1 {
+		t.Errorf("read %d rows for %d changes", r.read.Rows, ops)
+	}
+	r.verify()
+}

@@ -79,7 +79,9 @@ func (s *stream) receive() error {
 			return err
 		}
 	}
-	message, err := s.conn.ReceiveMessage(s.ctx)
+	brief, cancel := context.WithTimeout(s.ctx, pg.SilenceTimeout)
+	defer cancel()
+	message, err := s.conn.ReceiveMessage(brief)
 	switch m := message.(type) {
 	case *pgproto3.ErrorResponse:
 		return pgconn.ErrorResponseToPgError(m)

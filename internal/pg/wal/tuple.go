@@ -20,7 +20,7 @@ type Column struct {
 	Type     uint32            // its OID
 	TypeName string            // as SQL
 	Schema   string            // of the type, and so of its operators; as SQL
-	Send     string            // its function for the binary format
+	Send     string            // its function for the binary format; empty if this role may not name the type
 	Labels   map[uint32]string // of an enum
 	UTF8     bool              // the database's encoding is that
 }
@@ -32,9 +32,12 @@ func ColumnsSQL(relation, key string) string {
 		from pg_attribute, array_position(` + key + `, attname::text) place left join lateral (
 			with recursive base(id) as (select atttypid union select typbasetype from base join pg_type on oid = id)
 			select jsonb_build_object('place', place, 'type', t.oid::int8, 'typeName', format('%s.%I', typnamespace::regnamespace, typname),
-				'schema', p.pronamespace::regnamespace::text, 'send', proname, 'utf8', getdatabaseencoding() = 'UTF8',
-				'labels', case when getdatabaseencoding() = 'UTF8' then (select jsonb_object_agg(oid, enumlabel) from pg_enum where enumtypid = t.oid) end)
-			from base join pg_type t on t.oid = id and typtype <> 'd' join pg_proc p on p.oid = typsend where place is not null
+				'schema', pronamespace::regnamespace::text, 'utf8', utf8,
+				'send', case when has_schema_privilege(typnamespace, 'usage') and has_schema_privilege(pronamespace, 'usage') then proname end,
+				'labels', case when utf8 then (select jsonb_object_agg(oid, enumlabel) from pg_enum where enumtypid = t.oid) end)
+			from base join pg_type t on t.oid = id and typtype <> 'd' join pg_proc p on p.oid = typsend,
+				(select getdatabaseencoding() = 'UTF8') encoding(utf8)
+			where place is not null
 		) k(keyed) on true
 		where attrelid = ` + relation + ` and attnum > 0)`
 }
