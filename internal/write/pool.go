@@ -90,7 +90,8 @@ type pool struct {
 	sizing     semaphore // lets one goroutine at a time ask Postgres for the size
 	watchdog   *watchdog
 	roundTrips atomic.Int64
-	replaced   atomic.Int64 // connections that had gone silent
+	replaced   atomic.Int64          // connections that had gone silent
+	outage     atomic.Pointer[error] // why the latest attempt got no connection; nil if it got one
 
 	mu     sync.Mutex
 	idle   []*conn // the latest last, and taken first, so that spare ones age and are closed
@@ -287,7 +288,14 @@ func (p *pool) takeIdle() (c *conn) {
 }
 
 // ready returns c if that is fit for a schema, and otherwise a new connection.
-func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (*conn, error) {
+func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (_ *conn, err error) {
+	defer func() {
+		if err == nil {
+			p.outage.Store(nil)
+		} else if ctx.Err() == nil {
+			p.outage.Store(new(err))
+		}
+	}()
 	history := p.history()
 	if c != nil && c.history != 0 && c.history != history {
 		c.close()

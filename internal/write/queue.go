@@ -217,9 +217,10 @@ func (q *Queue) drop(n int) {
 
 // settleAll settles one by one the writes that are not saved together.
 func (q *Queue) settleAll(ctx context.Context, b *batch) *protocol.Error {
+	leave := q.outwaitOutage(ctx, b)
 	history := q.writer.pool.history()
 	saved := q.writer.together(ctx, b, &q.stride)
-	if saved > 0 {
+	if leave(); saved > 0 {
 		q.finish(b.writes[saved-1].write.ID, history)
 	}
 	for i, p := range b.writes {

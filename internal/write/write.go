@@ -56,6 +56,8 @@ type Config struct {
 	History func() uint64
 	// Ledger, if set, returns the ledger that the node follows, as seal.LedgerSQL names it, or 0. Writes go to no other.
 	Ledger func() uint32
+	// Behind, if set, returns the age of the node's latest commit.
+	Behind func() time.Duration
 
 	SafeWrites SafeWrites
 
@@ -87,6 +89,7 @@ type Writer struct {
 
 	issues    issueClock
 	history   historyGuard
+	backlog   backlog
 	logQuotas logQuotas
 	paced     atomic.Int64 // writes that waited for ledgerRates
 
@@ -105,7 +108,7 @@ func New(config Config) (*Writer, error) {
 }
 
 func newWriter(config Config, pool *pool) *Writer {
-	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool}
+	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool, backlog: newBacklog(pool, config.Behind)}
 	w.history = historyGuard{pool: pool, ledgerOID: config.Ledger, reached: config.Reached}
 	w.issues.tried, w.issues.doubted = make(chan struct{}), make(chan struct{}, 1)
 	w.logQuotas = logQuotas{pool: pool, paced: &w.paced}
@@ -224,17 +227,21 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		if ctx.Err() != nil {
 			return nil
 		}
-		w.retried.Add(1)
-		w.pool.watchdog.failed(waiting, o.retry)
-		w.warn.Do(func() {
-			w.log.Warn("a write failed for now, and will be tried again", "write", describe(t, p), "error", o.retry)
-		})
+		w.noteRetry(waiting, o.retry)
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(wait/2 + rand.N(wait)):
 		}
 	}
+}
+
+func (w *Writer) noteRetry(waiting *wait, err error) {
+	w.retried.Add(1)
+	w.pool.watchdog.failed(waiting, err)
+	w.warn.Do(func() {
+		w.log.Warn("a write failed for now, and will be tried again", "write", waiting.name(), "error", err)
+	})
 }
 
 // renew returns the ticket for an attempt that begins now.
