@@ -29,7 +29,7 @@ type indexes struct {
 
 	mu       sync.Mutex
 	reviewed time.Duration
-	wanted   []string
+	wanted   []store.IndexSpec
 	// The declared queries were last looked at under this schema, and need these indexes. Those only grow in number while
 	// the schema lasts, so that a table near a threshold does not have one built and dropped by turns.
 	schema     *row.Schema
@@ -132,19 +132,25 @@ func (x *indexes) declaredIndexes(
 func (x *indexes) tellStore(schema *row.Schema) {
 	x.reviewed = time.Since(x.started)
 	specs := x.advisor.Wanted(x.reviewed, schema)
-	names := make([]string, len(specs))
-	for i, spec := range specs {
-		if names[i] = spec.String(); slices.Contains(x.wanted, names[i]) {
+	for _, spec := range specs {
+		isIt := func(other store.IndexSpec) bool { return sameIndex(spec, other) }
+		if slices.ContainsFunc(x.wanted, isIt) {
 			continue
 		}
 		why := "queries read much more without it"
-		if slices.ContainsFunc(x.declared, func(other store.IndexSpec) bool { return other.String() == names[i] }) {
+		if slices.ContainsFunc(x.declared, isIt) {
 			why = "a declared query needs it"
 		}
-		x.log.Info("building an index in this node's copy, since "+why, "index", names[i])
+		x.log.Info("building an index in this node's copy, since "+why, "index", spec.String())
 	}
-	if !slices.Equal(names, x.wanted) {
-		x.wanted = names
+	if !slices.EqualFunc(specs, x.wanted, sameIndex) {
+		x.wanted = specs
 		x.want(specs)
 	}
+}
+
+// sameIndex does not go by names alone, since a table that is copied afresh keeps those, and computed columns may share one.
+func sameIndex(a, b store.IndexSpec) bool {
+	sameValues := func(p, q row.Sort) bool { return p.Column == q.Column || !row.IsComputed(p.Column) }
+	return a.String() == b.String() && a.Table.Birth == b.Table.Birth && slices.EqualFunc(a.Order, b.Order, sameValues)
 }

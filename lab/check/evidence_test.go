@@ -51,6 +51,8 @@ var familyCases = []struct{ query, results, others string }{
 	{`"where": ["n", "in", {"auth": "list"}]`, "4 5", ""},
 	{`"where": ["n", ">", {"expr": ["col", "id"]}]`, "1 3 4", ""},
 	{`"where": {"not": ["n", "is", {"expr": ["col", "id"]}]}`, "1 2 3 4 5", ""},
+	{`"computed": {"e": {"expr": ["/", ["col", "n"], ["-", ["col", "id"], 3]]}}, "order": [["e", "asc"]]`, "1 5 4 2 3", ""},
+	{`"computed": {"e": {"expr": ["coalesce", ["number", ["col", "meta"], "a"], 9]}}, "where": ["e", "<", 9]`, "1 2", ""},
 	{`"where": ["n", "is", null]`, "2", ""},
 	{`"order": [["n", "desc", "nulls last"]], "start": {"n": 5, "id": 3}`, "3 5 2", ""},
 	{`"order": [["n", "asc", "nulls first"]], "after": {"n": null}, "limit": 2`, "5 1", ""},

@@ -69,3 +69,13 @@ func TestExpressionsAreAsInPostgres(t *testing.T) {
 		}
 	}
 }
+
+// TestHiddenValuesChangeNoExpression is as the tests of twins_test.go. Half of its cases hide rows, and half hide cells.
+func TestHiddenValuesChangeNoExpression(t *testing.T) {
+	runTwinSeeds(t, func(seed uint64) *cases.Case {
+		if seed%4 < 2 {
+			return hidingCells(draw.SpyOnExpressions(seed))
+		}
+		return draw.SpyOnExpressions(seed)
+	}, "rows that differ", "rows that are absent", "queries refused", "distinct answers with rows and computed columns")
+}

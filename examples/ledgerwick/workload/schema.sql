@@ -82,7 +82,8 @@ CREATE TABLE sale (
   ordered_at     timestamp NOT NULL DEFAULT now(),
   total          numeric,
   note           text,
-  written_at     timestamp DEFAULT now()
+  written_at     timestamp DEFAULT now(),
+  properties     jsonb -- the fields that a company has added for itself
 );
 
 CREATE TABLE sale_line (
@@ -108,7 +109,8 @@ CREATE TABLE invoice (
   due_on        date,
   total         numeric,
   residual      numeric,
-  reminders     int DEFAULT 0
+  reminders     int DEFAULT 0,
+  posted_at     timestamptz DEFAULT now()
 );
 
 -- Invoice numbers may have no gaps, so each company has a row to count them.

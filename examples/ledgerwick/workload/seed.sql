@@ -68,13 +68,15 @@ FROM (SELECT n, sum(quantity * price_of(product)) AS total FROM made_line GROUP 
 INSERT INTO sale
 SELECT n, company_of(n), team_of(seller), seller, partner, 'S' || lpad(n::text, 7, '0'), state,
        CASE WHEN state <> 'confirmed' THEN 'none' WHEN n > sales() * 0.98 THEN 'due' ELSE 'invoiced' END,
-       at, total, CASE WHEN draw(n, 45) < 0.2 THEN prose(n, 46, 20) END, at
+       at, total, CASE WHEN draw(n, 45) < 0.2 THEN prose(n, 46, 20) END, at,
+       CASE WHEN draw(n, 58) < 0.6 THEN jsonb_build_object('source', word(1 + n % 12), 'score', floor(1000 * draw(n, 59))::int) END
 FROM made_sale;
 
 INSERT INTO invoice
 SELECT n, company_of(n), n, seller, customer_of(partner), 'INV/' || lpad(n::text, 7, '0'),
        CASE WHEN n > sales() * 0.97 AND draw(n, 47) < 0.2 THEN 'draft' ELSE 'posted' END,
-       CASE WHEN unpaid THEN 'unpaid' ELSE 'paid' END, at::date + 3, at::date + 33, total, CASE WHEN unpaid THEN total ELSE 0 END
+       CASE WHEN unpaid THEN 'unpaid' ELSE 'paid' END, at::date + 3, at::date + 33, total, CASE WHEN unpaid THEN total ELSE 0 END, 0,
+       timezone('UTC', at + interval '3 days')
 FROM made_sale, LATERAL (SELECT draw(n, 47) < CASE WHEN n > sales() * 0.95 THEN 0.7 ELSE 0.005 END AS unpaid) u
 WHERE state = 'confirmed' AND n <= sales() * 0.98;
 

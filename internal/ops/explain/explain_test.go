@@ -72,14 +72,15 @@ func (f *fixture) explain(text, user string) (*Report, error) {
 }
 
 // build has the copy build indexes that are given as a report names them, such as "task (project, rank desc)".
-func (f *fixture) build(indexes []string) {
+// They may have those computed columns.
+func (f *fixture) build(indexes []string, computed []int) {
 	var specs []store.IndexSpec
 	for _, text := range indexes {
 		name, columns, _ := strings.Cut(strings.TrimSuffix(text, ")"), " (")
 		spec := store.IndexSpec{Table: f.compiler.Schema().Table(name)}
 		for column := range strings.SplitSeq(columns, ", ") {
 			column, desc := strings.CutSuffix(column, " desc")
-			spec.Order = append(spec.Order, row.Sort{Column: spec.Table.Column(column), Desc: desc})
+			spec.Order = append(spec.Order, row.Sort{Column: spec.Table.Naming(computed).Column(column), Desc: desc})
 		}
 		specs = append(specs, spec)
 	}
@@ -88,6 +89,17 @@ func (f *fixture) build(indexes []string) {
 	tick, err := f.store.Apply([]row.Transaction{{Version: 3}}) // the first tick that has them
 	must(f.T, err)
 	tick.Snapshot.Release()
+}
+
+func (f *fixture) computed(text string) []int {
+	if !strings.Contains(text, `"computed"`) {
+		return nil
+	}
+	template, err := query.Parse(f.compiler.Schema(), []byte(text))
+	must(f.T, err)
+	q, err := template.Bind(query.Values{}, query.Values{"sub": []byte("1")})
+	must(f.T, err)
+	return q.Computed
 }
 
 func must(t *testing.T, err error) {
@@ -109,7 +121,7 @@ func TestReports(t *testing.T) {
 			return "error: " + err.Error()
 		}
 		if report.Took = 0; report.Indexes != nil {
-			f.build(report.Indexes)
+			f.build(report.Indexes, f.computed(d.Input))
 			after, err := f.explain(d.Input, user)
 			if must(t, err); after.Read > report.Read/2 || after.Indexes != nil || after.Sent != report.Sent {
 				t.Errorf("%s\nafter taking the advice:\n%v", d.Input, after)

@@ -24,6 +24,7 @@ func TestASecretColumnSteersNoQuery(t *testing.T) {
 	for _, text := range []string{
 		`{"from": "task", "where": ["rank", "=", "1"]}`,
 		`{"from": "task", "where": ["id", "<", {"expr": ["col", "rank"]}]}`,
+		`{"from": "task", "computed": {"c": {"expr": ["coalesce", ["col", "rank"], "1"]}}, "order": [["c", "asc"]]}`,
 		`{"from": "task", "where": {"not": {"or": [["id", "=", "1"], ["rank", "is", null]]}}}`,
 		`{"from": "task", "where": [["project", "rank"], "search", "1"]}`,
 		`{"from": "task", "order": [["rank", "asc"]], "after": {"rank": "1"}}`,

@@ -105,6 +105,12 @@ var cases = []struct {
 	[]string{`'where': ['a', '<', {'expr': ['col', 'b']}]`},
 	[]string{`'where': ['a', '<', {'expr': ['col', 'id']}]`, `'where': ['a', '>', {'expr': ['col', 'b']}]`, `'where': ['a', '<', 'b']`},
 }, {
+	"an expression is fixed", `'computed': {'e': {'expr': ['coalesce', ['col', 'a'], '1']}}, 'where': ['e', '=', $x]`,
+	[]string{`'where': ['e', '=', '2'], 'computed': {'e': {'expr': ['coalesce',['col','a'],'1']}}`},
+	[]string{`'computed': {'e': {'expr': ['coalesce', ['col', 'b'], '1']}}, 'where': ['e', '=', '2']`,
+		`'computed': {'e': {'expr': ['coalesce', ['col', 'a'], '2']}}, 'where': ['e', '=', '2']`,
+		`'computed': {'e': {'expr': ['coalesce', ['col', 'a'], '1']}, 'f': {'expr': ['coalesce', ['col', 'b'], '1']}}, 'where': ['e', '=', '2']`},
+}, {
 	"subqueries", `'where': {'not': {'exists': {'from': 'u', 'on': {'t': 'id'}, 'where': {'optional': ['id', '=', $x]}}}},
 		'related': {'u': {'from': 'u', 'on': {'t': 'id'}, 'limit': 5}}`,
 	[]string{`'where': {'not': {'exists': {'from': 'u', 'on': {'t': 'id'}}}},

@@ -24,6 +24,26 @@ func (g *generator) addOperands() {
 	}
 }
 
+// SpyOnExpressions is Spy with computed columns, and in every other case with aggregates.
+func SpyOnExpressions(seed uint64) *cases.Case {
+	g := spy(seed, false)
+	if seed%2 == 0 {
+		g.aggregates()
+	}
+	g.addOperands()
+	for _, step := range g.c.Steps {
+		for _, op := range step.Ops {
+			for _, column := range g.c.Table(op.Table).Columns {
+				if _, has := op.Put[column.Name]; !has && op.Put != nil {
+					op.Put[column.Name] = g.values.valueOf(column.Palette())
+				}
+			}
+		}
+	}
+	g.computations()
+	return g.tame()
+}
+
 // computations comes last, so that no other part of a case has to know of computed columns.
 func (g *generator) computations() {
 	for i := range g.c.Queries {

@@ -2,7 +2,9 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { delimiter, dirname } from "node:path";
-import type { Schema } from "@levada/client";
+import { col, queries, type Schema } from "@levada/client";
+import { sum } from "@levada/client/aggregates";
+import { divide } from "@levada/client/expressions";
 import { sql } from "@levada/server";
 import { startSandbox, type Sandbox } from "@levada/server/testing";
 import pg from "pg";
@@ -59,6 +61,13 @@ test("every read sees the commit just before it, and every SQL the write just be
   }
   await sandbox.sql("TRUNCATE post");
   expect(await ada.read("post")).toEqual([]);
+});
+
+test("a sum of an expression has only the rows that its user may read", async () => {
+  await sandbox.sql("INSERT INTO post VALUES (1, 1, '', true), (2, 1, '', false)");
+  onTestFinished(async () => void (await sandbox.sql("TRUNCATE post")));
+  const total = sum((queries(schema) as any).post.compute("share", divide(col("id"), 4)), "share" as never);
+  expect([await sandbox.as({ sub: 1 }).read(total), await sandbox.as(null).read(total)]).toEqual(["0.75", "0.25"]);
 });
 
 test("a mistake in a test throws, where it might pass for a denial or hang", async () => {

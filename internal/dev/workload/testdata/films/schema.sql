@@ -7,7 +7,8 @@ CREATE TABLE film (
   tags  text[],
   info  jsonb,
   runs  interval NOT NULL DEFAULT '90 minutes',
-  words tsvector DEFAULT 'a b'
+  words tsvector DEFAULT 'a b',
+  seen  timestamptz DEFAULT '2026-03-31 23:30Z'
 );
 CREATE TABLE actor (id int PRIMARY KEY, name text COLLATE "en-x-icu" NOT NULL);
 CREATE TABLE role (film_id int, actor_id int, PRIMARY KEY (film_id, actor_id));
