@@ -87,6 +87,9 @@ func (n *Node) balance(ctx context.Context) error {
 			if json.Unmarshal(message.Data, &load) == nil {
 				b.hear(load)
 			}
+		case silent := <-n.silenced:
+			b.peers.Forget(func(node string) bool { return shortID(node) == silent })
+			b.look(time.Now(), false)
 		case now := <-alarm.C:
 			looks++
 			b.look(now, looks%looksInRound == 0)

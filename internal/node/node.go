@@ -110,6 +110,7 @@ type Node struct {
 	lag         *admin.Lag
 	messages    admin.Messages
 	health      *health
+	silenced    chan string                   // for the balancer
 	watcher     atomic.Pointer[watch.Watcher] // the gateway's, if it has one
 
 	listener, admin net.Listener
@@ -131,7 +132,7 @@ func Open(options Options) (*Node, error) {
 	if options.Log == "" && options.NoTailer {
 		return nil, errors.New("--no-tailer needs --log: nothing else would fill the embedded log")
 	}
-	n := &Node{options: options, lag: admin.NewLag(), installed: make(chan struct{}), starting: phases.Start()}
+	n := &Node{options: options, lag: admin.NewLag(), silenced: make(chan string, loadBacklog), installed: make(chan struct{}), starting: phases.Start()}
 	n.health = &health{id: rand.Text(), client: &http.Client{
 		Timeout:   askTimeout,
 		Transport: &http.Transport{TLSClientConfig: options.ClusterTLS.Clone(), IdleConnTimeout: 10 * askGap},
@@ -317,7 +318,7 @@ func (n *Node) openGateway() error {
 			return n.writer.JudgeSession(ctx, write.Socket(w), claims)
 		},
 		Grace: o.Config.Grace(), Beat: o.Beat, TLS: o.ListenTLS, Limits: o.Config.Limits, Log: o.Logger,
-		Node: n.watchedAs(), Peers: &http.Client{Transport: n.health.client.Transport},
+		Node: n.watchedAs(), Silenced: n.noteSilence, Peers: &http.Client{Transport: n.health.client.Transport},
 		Alone: !n.log.Shared(), Outage: n.inOutage, LockedOut: n.lockedOut.Load,
 		HasPeers:      func() bool { return n.log.Connected() && n.health.hasPeers() }, // only the log would say that they have gone
 		NoCompression: o.NoCompression, MostUnsent: o.Config.Budget.MostUnsent(),

@@ -23,6 +23,13 @@ func (n *Node) watch(load balance.Load) {
 	}
 }
 
+func (n *Node) noteSilence(node string) {
+	select {
+	case n.silenced <- node:
+	default: // its report expires soon anyway
+	}
+}
+
 // servePulses may be asked by a node that knew this port's last process, before there is a gateway.
 func (n *Node) servePulses(w http.ResponseWriter, r *http.Request) {
 	if watcher := n.watcher.Load(); watcher != nil {

@@ -82,6 +82,11 @@ func (p *Peers) Gap() time.Duration { return max(shortestGap, time.Duration(len(
 // Hear takes the load of another node.
 func (p *Peers) Hear(load Load, now time.Time) { p.heard[load.Node] = report{load, now} }
 
+// Forget drops the nodes that match, until they report again. A dead node's last report shows an empty line, which would draw clients.
+func (p *Peers) Forget(match func(node string) bool) {
+	maps.DeleteFunc(p.heard, func(node string, _ report) bool { return match(node) })
+}
+
 // AnyHasCopy reports whether another node could serve a client at all.
 func (p *Peers) AnyHasCopy() bool {
 	for _, r := range p.heard {

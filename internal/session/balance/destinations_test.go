@@ -80,3 +80,14 @@ func TestNobodyIsSentToANodeThatHasFallenSilent(t *testing.T) {
 		t.Errorf("%d are sent to %v", n, to.hosts)
 	}
 }
+
+func TestNoClientIsSentToANodeThatHasFallenSilent(t *testing.T) {
+	peers, dead := New(), Load{Node: "dead", Host: "dead", Open: true}
+	peers.Hear(dead, start)
+	pick := func() string { return peers.Destinations(Load{Clients: 900, Open: true}, start).Pick(0.5) }
+	peers.Forget(func(node string) bool { return node == "dead" })
+	silent := pick()
+	if peers.Hear(dead, start); silent != "" || pick() != "dead" {
+		t.Errorf("picked %q, and once it had reported again, %q", silent, pick())
+	}
+}

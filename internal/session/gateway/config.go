@@ -71,6 +71,8 @@ type Config struct {
 	// clients keep spares.
 	Node  string
 	Peers *http.Client
+	// Silenced, if set, is told the name of each of those that falls silent. It must not block.
+	Silenced func(node string)
 	// HasPeers, if set, reports whether another node could take this one's clients.
 	HasPeers func() bool
 	// Outage, if set, reports that all nodes lost their copies together. One that has none keeps returning clients waiting.

@@ -44,6 +44,9 @@ func (s *Server) startSpares() {
 		},
 		Fresh: func() bool { state := cfg.Engine.State(); return state.Ready && state.Behind < cfg.Beat*2/5 },
 		Silenced: func(p *watch.Peer) {
+			if cfg.Silenced != nil {
+				cfg.Silenced(p.ID)
+			}
 			told := sp.table.Alarm(p)
 			if sp.alarms.Add(int64(told)); told > 0 {
 				cfg.Log.Warn("another node has fallen silent, and its clients are told", "node", p.ID, "clients", told)
