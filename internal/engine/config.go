@@ -33,7 +33,9 @@ type Config struct {
 	Want    func([]store.IndexSpec) // is told which indexes the node should build in its copy
 	Restart func(error)             // is told when the engine needs its instance ended, and another begun
 	Zones   zone.Finder             // nil for this machine's own
-	Log     *slog.Logger
+
+	LearnedIndexes []byte // as Engine.LearnedIndexes gave them before a restart
+	Log            *slog.Logger
 
 	recovers bool // from its own bugs; builds with the tag invariants let those end the process
 }

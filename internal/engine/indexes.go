@@ -40,8 +40,12 @@ type indexes struct {
 func newIndexes(config Config) *indexes {
 	x := &indexes{want: config.Want, log: config.Log, started: time.Now()}
 	x.advisor.Wake = func() { x.news.Store(true) }
+	x.advisor.Earlier = config.LearnedIndexes
 	return x
 }
+
+// LearnedIndexes returns what to give the next process as Config.LearnedIndexes.
+func (e *Engine) LearnedIndexes() []byte { return e.indexes.advisor.Learned() }
 
 // review follows each tick. It looks at the declared queries whenever the schema has changed, and also once a minute, since
 // tables grow.

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/record"
 	"github.com/levada-sync/levada/internal/session/tunnel"
 	"github.com/levada-sync/levada/internal/session/watch"
+	"github.com/levada-sync/levada/internal/sys/checked"
 	"github.com/levada-sync/levada/internal/sys/cores"
 	"github.com/levada-sync/levada/internal/sys/phases"
 	"github.com/levada-sync/levada/internal/write"
@@ -98,6 +100,8 @@ type Node struct {
 	options   Options
 	identity  atomic.Pointer[install.Identity] // nil until Postgres has been reached
 	installed chan struct{}                    // closed once the database has proved to be this node's
+	noting    sync.WaitGroup                   // the calls of noteLearned
+	noteMu    sync.Mutex                       // lets those take turns
 	starting  *phases.Watch
 	draining  atomic.Bool
 	lockedOut atomic.Bool // see watchLogin
@@ -301,13 +305,14 @@ func (n *Node) openGateway() error {
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Delay: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
-		Want:    n.follower.Want,
+		Want: n.wantIndexes, LearnedIndexes: checked.ReadFile(n.learnedFile()),
 		Load:    n.load,
 		Zones:   book,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	secret := func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret }
 	n.placer = n.newPlacer(secret)
+	n.onClose(func() { n.noting.Wait(); n.noteLearned() })
 	n.gateway = gateway.New(gateway.Config{
 		Engine: n.engine, Verifier: verifier, Records: n.records, Admit: n.writer.Keeper.Admit, AdmitEvery: n.writer.Keeper.AdmitEvery(),
 		LastWrites: n.engine.LastWrites, SampleParts: n.engine.SampleParts, Rooms: n.rooms, IssueTime: n.writer.IssueTime,

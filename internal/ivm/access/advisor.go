@@ -23,6 +23,8 @@ import (
 type Advisor struct {
 	// Wake, if set, is called when a further index has become wanted. It must not block.
 	Wake func()
+	// Earlier, if it is set before any use, is what Learned returned in an earlier process.
+	Earlier []byte
 
 	mu         sync.Mutex
 	candidates map[string]*candidate
@@ -112,6 +114,9 @@ func (a *Advisor) Declare(specs []store.IndexSpec) {
 func (a *Advisor) Wanted(now time.Duration, schema *row.Schema) (specs []store.IndexSpec) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.Earlier != nil {
+		a.recall(now, schema)
+	}
 	halvings := (now - a.reviewed) / wasteHalfLife
 	a.reviewed += halvings * wasteHalfLife
 	var wanted []*candidate
