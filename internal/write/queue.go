@@ -9,6 +9,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/stack"
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
@@ -167,6 +168,7 @@ func (q *Queue) close() (wasOpen bool) {
 }
 
 func (q *Queue) run(ctx context.Context) {
+	stack.Grow()
 	for {
 		b, refusal := q.next()
 		if b != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/place"
 	"github.com/levada-sync/levada/internal/session/presence"
 	"github.com/levada-sync/levada/internal/session/spare"
+	"github.com/levada-sync/levada/internal/sys/stack"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -60,6 +61,7 @@ func (c *session) newHandshake(hello protocol.EarlyHello) *handshake {
 
 // arrive takes the client as far as the engine. The serial rises with each socket that the node accepts.
 func (c *session) arrive(serial uint64, h *handshake) error {
+	stack.Grow()
 	a := &arrival{credentials: &c.credentials, socket: &c.socket, reader: &c.reader, serial: serial}
 	early, err := a.run(h)
 	if err != nil {

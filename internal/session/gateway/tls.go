@@ -8,6 +8,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/admit"
 
 	"github.com/levada-sync/levada/internal/net/wire"
+	"github.com/levada-sync/levada/internal/sys/stack"
 )
 
 // tlsListener puts TLS over each connection.
@@ -73,6 +74,7 @@ func (l *tlsListener) takeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 		l.counters.handshakesSkipped.Add(1)
 		return nil, errGone
 	}
+	stack.Grow()
 	return nil, nil
 }
 
