@@ -256,12 +256,11 @@ func (s *failover) best() (_ *serverConn, heard bool) {
 
 func (s *failover) anyUp() bool { return s.after(s.selection.Load().serverConn).up.Load() }
 
-// reportPresence publishes an empty message about once a second, from which tailers estimate how many subscribers there
-// are.
+// reportPresence publishes a message about once a second, from which tailers estimate how many subscribers there are.
 func (s *failover) reportPresence() {
 	for sleep(s.running, presenceInterval/2+rand.N(presenceInterval)) {
 		if n, _ := s.best(); n.up.Load() {
-			_ = n.conn.Publish(presenceSubject, nil) // the count is only an estimate
+			_ = n.conn.Publish(presenceSubject, s.log.presence()) // the count is only an estimate
 		}
 	}
 }

@@ -79,6 +79,7 @@ type Log struct {
 	general      *nats.Conn // to any server, for storing and for all else
 	stream       *durableStream
 	fetchTimeout atomic.Int64 // a time.Duration, for the next fetch
+	wantedGap    atomic.Int64 // likewise, between live batches
 
 	fetches, fetchedBytes, failedFetches, moves atomic.Int64
 }

@@ -67,12 +67,17 @@ func (e *Engine) Tick(t store.Tick) {
 	e.indexes.review(in)
 }
 
-// Pace returns when the next tick is wanted. It takes when the last one, which must have been whole, was begun.
-func (e *Engine) Pace(began time.Time) {
+// Pace returns when the next tick is wanted. It takes when the last one, which must have been whole, was begun. Its result
+// is how far apart the log's batches may be.
+//
+// If they are that far apart, a tick must be wanted by the time that the next one comes. Its commits would otherwise wait twice.
+func (e *Engine) Pace(began time.Time) (gap time.Duration) {
 	if in := e.instance.Load(); in != nil {
-		time.Sleep(time.Duration(in.tickGap.Load()) - time.Since(began))
+		gap = time.Duration(in.tickGap.Load())
+		time.Sleep(gap - max(gap-pace.Beat, 0)/5 - time.Since(began))
 		in.awaitRound()
 	}
+	return gap
 }
 
 // renewal is as long as a client's back-off can get. A copy that takes longer is waited for by trying again.

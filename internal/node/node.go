@@ -212,7 +212,7 @@ func (n *Node) openCopy() (err error) {
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		Identified: func(id install.Identity) { n.identity.Store(&id) },
 		CaughtUp:   n.noteCaughtUp,
-		Pace:       func(began time.Time) { n.engine.Pace(began) },
+		Pace:       func(began time.Time) { n.log.WantBatchesEvery(n.engine.Pace(began)) },
 		Strain:     n.strain,
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
 	})
