@@ -42,7 +42,7 @@ func (f *sharedFlags) add(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.shared.BackfillRate, "backfill-rate", snapshot.DefaultBackfillRate,
 		"the most `rows` a second that the tailer sends of a table that a migration has to backfill")
 	cmd.Flags().DurationVar(&f.batchGap, "batch-gap", 5*time.Millisecond,
-		"the least time between two batches of commits; it grows by itself beyond 100 nodes")
+		"the least time between two batches of commits; it grows by itself while all nodes are busy, and beyond 100 nodes")
 	// This saves a slot, 0.16 cores in Postgres and 0.08 in the second tailer, at 3,000 commits a second. It is off
 	// because a frozen tailer then stalls clients for 2 s in place of 0.3 s. Turn it on if Postgres has no slot or
 	// processor time to spare. See journal/0200-hiding-one-death.md.

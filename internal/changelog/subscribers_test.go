@@ -1,0 +1,38 @@
+package changelog
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBatchesComeAsOftenAsTheQuickestNodeTakesThem(t *testing.T) {
+	var a subscribers
+	// gapWith has each process report its presence once in the longest time that it may take.
+	gapWith := func(wanted ...time.Duration) time.Duration {
+		for _, gap := range wanted {
+			var l Log
+			l.WantBatchesEvery(gap)
+			a.hear(l.presence())
+		}
+		for range 3 * presenceInterval / 2 / countGap {
+			a.estimate(presenceInterval)
+		}
+		return a.gap().Truncate(time.Millisecond)
+	}
+	const tailer, idle, busy = 0, 5 * time.Millisecond, 25 * time.Millisecond
+	for i, c := range []struct {
+		wanted []time.Duration
+		gap    time.Duration
+	}{
+		{[]time.Duration{tailer}, 0},
+		{[]time.Duration{busy, tailer, busy}, busy},
+		{[]time.Duration{busy, idle, tailer, busy}, idle},
+		{[]time.Duration{busy, busy}, busy}, // the idle one has gone
+		{[]time.Duration{time.Hour}, mostBatchGap},
+		{nil, 0},
+	} {
+		if got := gapWith(c.wanted...); got != c.gap {
+			t.Errorf("%d: for %v, batches are %v apart", i, c.wanted, got)
+		}
+	}
+}
