@@ -13,7 +13,7 @@ const module = "github.com/levada-sync/levada/"
 // layers is the way of a row through a node. A package may import only those before it, and what is below its own folder.
 var layers = strings.Fields(`
 	internal/sys internal/pg/pgurl internal/pg/pghosts internal/pg/relay protocol internal/row
-	internal/query internal/query/permit internal/query/compile internal/query/declare
+	internal/query internal/query/permit internal/query/compile internal/query/declare client/link client/replica client/core
 	internal/pg internal/pg/wal internal/pg/cell internal/pg/schema internal/pg/epochs internal/pg/snapshot internal/pg/tail
 	internal/pg/install internal/pg/restore internal/pg/inspect internal/pg/zones
 	internal/changelog internal/store internal/follow internal/ivm
@@ -22,7 +22,7 @@ var layers = strings.Fields(`
 	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress
 	internal/session/presence internal/engine/circles internal/session/place
 	internal/session/record internal/write internal/session/auth internal/session/admit
-	internal/session/watch internal/session/spare internal/session/gateway internal/session/tunnel internal/engine
+	internal/session/watch internal/session/spare internal/session/gateway internal/session/tunnel internal/httpapi internal/engine
 	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)
 
 // layer is the place of the nearest listed folder that holds the package, or -1.

@@ -58,6 +58,8 @@ const (
 	Restored Code = "restored"
 	// WriteHeld is for a write that was made on something which Postgres lacks. Its client keeps it for the app to retry or discard.
 	WriteHeld Code = "held"
+	// KeyReused says that another write has had the Write.Key.
+	KeyReused Code = "key_reused"
 )
 
 // Action is what a client does after an Error.

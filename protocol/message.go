@@ -138,6 +138,9 @@ type Write struct {
 	Bases []string `json:"bases,omitempty"`
 	// Retry says that the write with this Origin was held, and that the app wants it run on today's rows.
 	Retry bool `json:"retry,omitempty"`
+	// Key is "NAME.BODY", two hashes of 32 hexadecimal digits. Of a user's writes with one NAME, only the first is run.
+	// Later ones get its outcome if they have the same BODY, and are otherwise rejected as KeyReused.
+	Key string `json:"key,omitempty"`
 	// MayRepeat is set by the node. The client has had another id, and is too old to say whether it sent the write under that.
 	MayRepeat bool `json:"-"`
 	// Hold is why the client wants the write settled as WriteHeld, without being run.

@@ -234,9 +234,10 @@ func LowerBound(list []any) (lower int, known bool) {
 }
 
 // MarshalJSON gives an object of the row's columns, as literals of the query language, followed by its related lists.
-func (r Row) MarshalJSON() ([]byte, error) { return r.appendJSON(nil), nil }
+func (r Row) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil, (*row.Type).AppendJSON), nil }
 
-func (r Row) appendJSON(dst []byte) []byte {
+// AppendJSON is MarshalJSON with a choice of how to write each value.
+func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []byte) []byte {
 	separator, rest := byte('{'), r.data
 	for i, column := range r.query.Table.Columns {
 		var c row.Cell
@@ -244,12 +245,12 @@ func (r Row) appendJSON(dst []byte) []byte {
 		if !r.has(i) {
 			continue
 		}
-		dst = r.query.Table.Type(i).AppendJSON(appendName(append(dst, separator), column.Name), c)
+		dst = value(r.query.Table.Type(i), appendName(append(dst, separator), column.Name), c)
 		separator = ','
 	}
 	for _, column := range r.query.Computed {
 		if c := r.query.Table.Computed(column); r.has(column) {
-			dst = c.Type.AppendJSON(appendName(append(dst, ','), c.Name), c.Value(r.data))
+			dst = value(&c.Type, appendName(append(dst, ','), c.Name), c.Value(r.data))
 		}
 	}
 	for i, child := range r.query.Related {
@@ -258,7 +259,7 @@ func (r Row) appendJSON(dst []byte) []byte {
 			if j > 0 {
 				dst = append(dst, ',')
 			}
-			dst = related.appendJSON(dst)
+			dst = related.AppendJSON(dst, value)
 		}
 		dst = append(dst, ']')
 	}

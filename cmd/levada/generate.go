@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,14 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/internal/dev/project"
+	"github.com/levada-sync/levada/internal/httpapi"
 	"github.com/levada-sync/levada/internal/ops/config"
 )
 
 func generateCommand() *cobra.Command {
-	var url, configFile, out string
+	var url, configFile, out, openAPI string
 	var check bool
 	cmd := &cobra.Command{
-		Use:   "generate [--upstream URL] [--out FILE]",
+		Use:   "generate [--upstream URL] [--out FILE | --openapi FILE]",
 		Short: "Write the TypeScript schema of the synced tables",
 		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key:\n" +
 			"comment.issue_id gives comment.issue and issue.comments, and\n" +
@@ -37,6 +39,9 @@ func generateCommand() *cobra.Command {
 					return err
 				}
 				defer release()
+			}
+			if openAPI != "" {
+				return describeAPI(cmd.Context(), url, configFile, openAPI, check)
 			}
 			if check || !onCommandLine(cmd.Flags(), "upstream") {
 				out = cmp.Or(out, p.Types)
@@ -64,10 +69,32 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
 	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`, which lists the tables")
 	flags.StringVar(&out, "out", "", "the `file` to write (default: the project's types, or with --upstream standard output)")
+	flags.StringVar(&openAPI, "openapi", "", "write this `file` instead, with the OpenAPI description of the HTTP API")
 	// This finds a stale file, and is off because the command's job is to write it. Turn it on in CI. It has no
 	// measured gain and no journal entry.
 	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
+	cmd.MarkFlagsMutuallyExclusive("out", "openapi")
 	return cmd
+}
+
+func describeAPI(ctx context.Context, url, configFile, out string, check bool) error {
+	c, err := config.LoadWithoutSecrets(configFile)
+	if err != nil {
+		return err
+	}
+	catalog, err := project.ReadCatalog(ctx, url, c.UpstreamTables())
+	if err != nil {
+		return err
+	}
+	declared, err := c.Declared(catalog.Schema)
+	if err != nil {
+		return err
+	}
+	text, err := httpapi.OpenAPI(catalog.Schema, declared)
+	if err != nil {
+		return err
+	}
+	return deliver(text, out, check)
 }
 
 // deliver leaves a file that is up to date alone, so that tools that watch it stay quiet.

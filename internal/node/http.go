@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/levada-sync/levada/internal/follow/peer"
+	"github.com/levada-sync/levada/internal/httpapi"
 	"github.com/levada-sync/levada/internal/session/tunnel"
 	"github.com/levada-sync/levada/internal/session/watch"
 )
@@ -19,6 +20,7 @@ func (n *Node) openHTTP() error {
 	})
 	n.onClose(n.tunnels.Close)
 	n.gateway.Handle("POST /sync", n.tunnels)
+	n.api = httpapi.New(n.gateway, n.engine.State)
 	n.follower.PeerRoutes().Handle(healthPath, n.health)
 	n.follower.PeerRoutes().HandleFunc(watch.Path, n.servePulses)
 	n.follower.PeerRoutes().HandleFunc("POST "+tunnel.PeerPath, n.tunnels.ServePeer)

@@ -24,6 +24,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine"
 	"github.com/levada-sync/levada/internal/engine/pace"
 	"github.com/levada-sync/levada/internal/follow"
+	"github.com/levada-sync/levada/internal/httpapi"
 	"github.com/levada-sync/levada/internal/ops/admin"
 	"github.com/levada-sync/levada/internal/ops/config"
 	"github.com/levada-sync/levada/internal/pg"
@@ -127,6 +128,7 @@ type Node struct {
 	writer          *write.Writer
 	rooms           *presence.Rooms
 	gateway         *gateway.Server
+	api             *httpapi.Server
 	tunnels         *tunnel.Server
 }
 
@@ -367,7 +369,7 @@ func (n *Node) Drain(ctx context.Context) {
 func (n *Node) Stats() map[string]int64 {
 	stats := map[string]int64{}
 	for _, part := range []func() map[string]int64{
-		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats, n.rooms.Stats, n.tunnels.Stats,
+		n.follower.Stats, n.engine.Stats, n.gateway.Stats, n.records.Stats, n.writer.Stats, n.rooms.Stats, n.tunnels.Stats, n.api.Stats,
 	} {
 		maps.Copy(stats, part())
 	}

@@ -36,12 +36,19 @@ type Template struct {
 	Text   []byte
 	Params []string     // the names of those that it uses
 	Uses   []int        // of each param
+	Types  []ParamType  // of each param
 	Tables []*row.Table // that it names
 	Weight int          // about its bytes while it is open, apart from its params and its rows
 
 	root   *queryTemplate
 	stated bool        // see HasStatements
 	schema *row.Schema // only if it has computed columns
+}
+
+// ParamType is the type as which a param is first used, or a list of that.
+type ParamType struct {
+	Type *row.Type
+	List bool
 }
 
 type queryTemplate struct {
@@ -66,6 +73,7 @@ type parser struct {
 	tables     []*row.Table
 	params     []string
 	uses       []int
+	types      []ParamType
 	operands   int
 	subqueries int
 	tests      int
@@ -94,8 +102,8 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	}
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
-		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Tables: p.tables, Weight: weight, root: root, stated: p.stated,
-		schema: schema,
+		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Types: p.types, Tables: p.tables, Weight: weight,
+		root: root, stated: p.stated, schema: schema,
 	}, nil
 }
 

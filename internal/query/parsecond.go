@@ -154,6 +154,8 @@ func (p *parser) test(triple []any, t *row.Table, negated bool) (*condTemplate, 
 		}
 		if c.list && v.source == fromLiteral && v.literal != nil {
 			return nil, fmt.Errorf("%s: %s takes a list", triple[0], name)
+		} else if c.list && v.source == fromParam {
+			p.types[slices.Index(p.params, v.name)].List = true
 		}
 		c.operands = append(c.operands, v)
 	}
@@ -220,7 +222,7 @@ func (p *parser) operand(tree any, t *row.Type) (operand, error) {
 				return operand{}, errors.New("a rule has no params")
 			}
 			if !slices.Contains(p.params, name) {
-				p.params, p.uses = append(p.params, name), append(p.uses, 0)
+				p.params, p.uses, p.types = append(p.params, name), append(p.uses, 0), append(p.types, ParamType{Type: t})
 			}
 			p.uses[slices.Index(p.params, name)]++
 			return operand{source: fromParam, name: name}, nil

@@ -120,7 +120,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write retains.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Hold) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
+	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Hold) + len(write.Key) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
 	if u := write.Unresolved; u != nil {
 		n += size(withBody(*write, u)) + 8*len(u.Uses)
 	}

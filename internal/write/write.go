@@ -271,6 +271,11 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	if err := w.awaitLaunch(ctx, t, p); err != nil {
 		return outcome{retry: err}
 	}
+	if t.Premise.Key != "" && !patient {
+		if err := w.Keeper.TrimKeys(ctx, p.user(), t.Owner); err != nil {
+			return outcome{retry: err}
+		}
+	}
 	if !patient {
 		if err := w.logQuotas.payForRow(ctx, t, p.user(), 1); err != nil {
 			return outcome{retry: err}

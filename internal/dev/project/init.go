@@ -236,7 +236,7 @@ func ReadDrizzle(ctx context.Context, p config.Project, read func(path string)) 
 
 // Describe returns the TypeScript types of some tables, which are to replace the file at path, if there is one.
 func Describe(ctx context.Context, url string, tables []pg.Table, names *typescript.Drizzle, path string) ([]byte, error) {
-	catalog, err := readCatalog(ctx, url, tables)
+	catalog, err := ReadCatalog(ctx, url, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -251,7 +251,8 @@ func typesOf(catalog *inspect.Catalog, names *typescript.Drizzle, path string) (
 	return typescript.Schema(catalog, names, earlier)
 }
 
-func readCatalog(ctx context.Context, url string, tables []pg.Table) (*inspect.Catalog, error) {
+// ReadCatalog describes the tables as Postgres has them now.
+func ReadCatalog(ctx context.Context, url string, tables []pg.Table) (*inspect.Catalog, error) {
 	db, err := pg.New(url, tables, quiet)
 	if err != nil {
 		return nil, err

@@ -134,7 +134,7 @@ func (r *Reloader) generate(ctx context.Context, p config.Project) error {
 	if err != nil {
 		return err
 	}
-	catalog, err := readCatalog(ctx, r.Upstream, c.UpstreamTables())
+	catalog, err := ReadCatalog(ctx, r.Upstream, c.UpstreamTables())
 	if err != nil {
 		return err
 	}

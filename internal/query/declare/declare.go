@@ -33,6 +33,7 @@ type Set struct {
 	schema  *row.Schema
 	texts   *texts
 	byTable sync.Map // the []*declaration for each table that a client has asked for
+	byName  sync.Map // the *Signature of each that has been called by its name
 	whole   func() *whole
 
 	mu          sync.RWMutex

@@ -12,6 +12,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/session/auth"
 )
 
 // idleBetweenRequests is longer than common proxies keep a connection, so that they are the ones to close it.
@@ -47,6 +48,16 @@ func (s *Server) Vouch(r *http.Request) (done func()) {
 	s.connLimiter.MarkAuthenticated(conn)
 	return func() { s.connLimiter.MarkIdle(conn) }
 }
+
+// Identify checks a token as a hello does. The account is the name under which all that the client takes is charged.
+func (s *Server) Identify(r *http.Request, token string) (who auth.Identity, account string, err error) {
+	c := credentials{server: s, source: sourceOf(r, s.cfg.Limits.Proxies)}
+	c.who, err = c.verify(r.Context(), token)
+	return c.who, c.account(), err
+}
+
+// SocketsPerUser returns that limit.
+func (s *Server) SocketsPerUser() int { return s.cfg.Limits.SocketsPerUser }
 
 // Calm reports whether the node would answer a socket's upgrade at once, and then serve it.
 func (s *Server) Calm() bool { return s.replaces(nil) && !s.HasCrowd() }

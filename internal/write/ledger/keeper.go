@@ -117,10 +117,17 @@ func (k Keeper) Collect(ctx context.Context) error {
 			return err
 		}
 	}
-	batch := Statement{SQL: fmt.Sprintf(`WITH gone AS (DELETE FROM levada.ledger WHERE client IN (
+	if err := k.collectKeys(ctx); err != nil {
+		return err
+	}
+	return k.inBatches(ctx, Statement{SQL: fmt.Sprintf(`WITH gone AS (DELETE FROM levada.ledger WHERE client IN (
 		SELECT client FROM levada.ledger WHERE touched < (SELECT at FROM levada.horizon) LIMIT %d FOR UPDATE SKIP LOCKED
 	) RETURNING client), their_ids AS (DELETE FROM levada.made WHERE client = ANY(ARRAY(TABLE gone)))
-	SELECT count(*) FROM gone`, collectBatch)}
+	SELECT count(*) FROM gone`, collectBatch)})
+}
+
+// inBatches repeats a statement for as long as it counts a whole batch.
+func (k Keeper) inBatches(ctx context.Context, batch Statement) error {
 	for {
 		if deleted, err := k.Tidy(ctx, batch); err != nil || deleted != strconv.Itoa(collectBatch) {
 			return err

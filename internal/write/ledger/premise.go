@@ -24,6 +24,8 @@ type Premise struct {
 	Retry bool `json:"retry,omitempty"`
 	// Safe says that the app lets the write run after a loss, though not in another generation.
 	Safe bool `json:"safe,omitempty"`
+	// Key is as in protocol.Write: the write runs only if no other has had it.
+	Key string `json:"key,omitempty"`
 }
 
 type basis struct {
@@ -31,7 +33,10 @@ type basis struct {
 	Version uint64 `json:"version"`
 }
 
-var wellFormedLine = regexp.MustCompile(`^[0-9a-z.]{1,64}$`)
+var (
+	wellFormedLine = regexp.MustCompile(`^[0-9a-z.]{1,64}$`)
+	wellFormedKey  = regexp.MustCompile(`^[0-9a-f]{32}\.[0-9a-f]{32}$`)
+)
 
 // PremiseOf returns a write's premise, and why it must be held whatever Postgres has, if it must.
 func PremiseOf(write *protocol.Write) (p Premise, hold *protocol.Error) {
@@ -42,6 +47,9 @@ func PremiseOf(write *protocol.Write) (p Premise, hold *protocol.Error) {
 	p.Retry = write.Retry
 	if write.Hold != "" {
 		hold = protocol.Errorf(protocol.WriteHeld, "%s", write.Hold)
+	}
+	if p.Key = wellFormedKey.FindString(write.Key); p.Key != write.Key {
+		hold = protocol.Errorf(protocol.BadWrite, "its key is damaged")
 	}
 	for _, text := range append([]string{write.Basis}, write.Bases...) {
 		line, version, ok := protocol.SplitBasis(text)
@@ -63,7 +71,10 @@ func isStandIn(write *protocol.Write) bool {
 	return len(write.Ops) == 1 && write.Ops[0].Insert == "" && len(write.Ops[0].Row) == 0 && write.Unresolved == nil
 }
 
-// and returns a premise that holds only if both do, for writes that share a transaction. None of those is a retry.
+// needsOwnClaim reports whether only levada.advance_from can judge the premise, and only for one write.
+func (p Premise) needsOwnClaim() bool { return p.Retry || p.Key != "" }
+
+// and returns a premise that holds only if both do, for writes that share a transaction. None of those needs its own claim.
 func (p Premise) and(other Premise) Premise {
 	p.Unseen, p.Bases = p.Unseen || other.Unseen, slices.Clone(p.Bases)
 	for _, b := range other.Bases {
@@ -83,7 +94,7 @@ func (b basis) sharesFence(other basis) bool {
 
 // text returns nil for a premise that always holds.
 func (p Premise) text() []byte {
-	if len(p.Bases) == 0 && !p.Unseen && !p.Retry {
+	if len(p.Bases) == 0 && !p.Unseen && !p.needsOwnClaim() {
 		return nil
 	}
 	text, _ := json.Marshal(p) // cannot fail

@@ -138,7 +138,7 @@ func (t *Ticket) Add(write *protocol.Write) bool {
 		return false
 	}
 	premise, hold := PremiseOf(write)
-	if hold != nil || premise.Retry || t.Premise.Retry {
+	if hold != nil || premise.needsOwnClaim() || t.Premise.needsOwnClaim() {
 		return false
 	}
 	t.Premise = t.Premise.and(premise)
@@ -155,7 +155,7 @@ func SplitOrigin(origin string) (launch string, number uint64) {
 
 // MayShare reports whether ClaimAll can take the ticket. A launch without the prefix may be one that Postgres has forgotten.
 func (t Ticket) MayShare() bool {
-	return t.ID > 1 && !t.Premise.Retry && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
+	return t.ID > 1 && !t.Premise.needsOwnClaim() && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
 }
 
 // origins is the ticket's element of the argument of that name in levada.advance_all.

@@ -250,8 +250,18 @@ DECLARE
   number  CONSTANT bigint := nullif(split_part(origin, '.', 2), '');
   reached bigint;
   verdict text;
+  earlier jsonb;
 BEGIN
   verdict := levada.expect_seal()::text;
+  IF premise ? 'key' THEN
+    earlier := levada.outcome_of_key(who, whose, premise->>'key');
+    IF earlier IS NOT NULL AND rejection IS NULL THEN
+      RETURN 'restored';
+    ELSIF earlier IS NOT NULL THEN
+      verdict := levada.advance(who, id, id, settled, issued, jsonb_build_array(earlier || jsonb_build_object('id', id)), whose, most_rows, runs);
+      RETURN CASE verdict WHEN 'ok' THEN 'repeat' ELSE verdict END;
+    END IF;
+  END IF;
   IF number IS NOT NULL THEN
     verdict := concat(pg_advisory_xact_lock(x'6c657661'::int, hashtext(who)),
       pg_advisory_xact_lock(x'6c65766f'::int, hashtext(whose || maker))); -- "levo"
@@ -274,6 +284,9 @@ BEGIN
     RETURN verdict;
   END IF;
   origin := set_config('levada.origin', coalesce(origin, ''), true); -- for keep_result
+  IF premise ? 'key' THEN
+    PERFORM levada.take_key(whose, premise->>'key', rejection->0);
+  END IF;
   IF (id + more) % {{forget_ids_every}} <= more THEN
     PERFORM levada.forget_ids(who, number IS NOT NULL);
   END IF;

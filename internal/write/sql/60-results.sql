@@ -95,6 +95,9 @@ BEGIN
     ELSIF write ? 'first_ids' THEN
       made_rows := made_rows || levada.made_row(write->>'client', (write->'id')::bigint, write->'first_ids', coalesce(write->'ids', to_jsonb(pairs)));
     END IF;
+    IF current_setting('levada.key', true) <> '' THEN
+      PERFORM levada.keep_keyed_result(result);
+    END IF;
     IF whos[cardinality(whos)] IS DISTINCT FROM write->>'client' THEN
       whos := whos || (write->>'client');
     END IF;
@@ -193,7 +196,10 @@ BEGIN
   RETURNING owner INTO whose;
   IF NOT FOUND THEN
     RAISE EXCEPTION 'levada.report takes one JSON object, after levada.claim has returned true in its transaction';
-  ELSIF first_ids IS NULL THEN
+  ELSIF current_setting('levada.key', true) <> '' THEN
+    PERFORM levada.keep_keyed_result(result);
+  END IF;
+  IF first_ids IS NULL THEN
     RETURN;
   END IF;
   PERFORM levada.remember_ids(ARRAY[levada.made_row(who, id, first_ids - '', levada.undisguised(matched->'ids')::jsonb)], ARRAY[whose]);

@@ -1,0 +1,210 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	// A node that has not reached a position in reachTime asks Postgres where it must get to.
+	reachTime, reachReview = time.Second, 2 * time.Millisecond
+	// present stands for a position that has every commit so far.
+	present = "now"
+)
+
+var errMoving = protocol.Errorf(protocol.Draining, "this node is handing its clients to others")
+
+func (s *Server) read(q *request) error {
+	s.reads.Add(1)
+	o := q.options()
+	live := o.flag(liveOption) || strings.Contains(q.Header.Get("Accept"), "text/event-stream")
+	least := cmp.Or(q.Header.Get("Last-Event-ID"), o.one(positionOption))
+	in, err := s.instanceOf(q, o)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := q.patiently()
+	defer cancel()
+	wanted, err := s.reach(ctx, q, least)
+	if err != nil {
+		return err
+	}
+	for {
+		r, err := s.newReader(q, in)
+		if err != nil {
+			return err
+		}
+		if err = r.awaitRows(ctx); err == nil && r.at.epoch == wanted.epoch && r.at.version < wanted.version {
+			_ = r.Close()
+			continue
+		} else if err == nil && live {
+			return s.follow(q, r, in.page)
+		}
+		if _ = r.Close(); err != nil {
+			return err
+		}
+		q.w.Header().Set("Content-Type", "application/json")
+		return q.sendRows("", r.rows, r.at, in.page, "\n")
+	}
+}
+
+// reach waits until the node has a position, and returns the least at which to answer. That of another epoch or a lost
+// history cannot be compared with the node's, so a barrier takes its place, which follows every commit that Postgres has.
+func (s *Server) reach(ctx context.Context, q *request, text string) (position, error) {
+	if text != present {
+		wanted, err := parsePosition(text)
+		if err != nil || text == "" {
+			return wanted, err
+		}
+		for end := time.Now().Add(reachTime); time.Now().Before(end) && ctx.Err() == nil; time.Sleep(reachReview) {
+			if node := s.state(); node.Epoch.ID != wanted.epoch {
+				break
+			} else if node.Version >= wanted.version {
+				return wanted, nil
+			}
+		}
+	}
+	if q.who.SignedOut {
+		return position{}, protocol.Errorf(protocol.Behind, "this node does not have that position, and only a user can make it ask Postgres")
+	}
+	o, _, err := s.submit(ctx, q, &protocol.Write{Barrier: true})
+	return o.at, err
+}
+
+// reader is the Go client's core with one query, on one connection. Its clock stands still, so it never dials again.
+type reader struct {
+	*conn
+	share *share
+	core  *core.Core
+	now   time.Time
+
+	weight   int // of the replica, when it was last weighed
+	socket   uint64
+	line     string
+	complete bool
+	rows     []replica.Row
+	at       position
+}
+
+func (s *Server) newReader(q *request, in instance) (_ *reader, err error) {
+	r := &reader{share: q.share, now: time.Now()}
+	r.core = core.New(core.Config{Addrs: []string{"this node"}, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), EarlyHello: true}, r.now)
+	r.core.SetToken(r.now, q.token)
+	if _, err := r.core.Open(in.text, in.params); err != nil {
+		return nil, err
+	}
+	dial := r.core.Take()
+	if len(dial.Send) == 0 {
+		return nil, protocol.Errorf(protocol.TokenExpired, "the token has expired")
+	}
+	first := dial.Send[0].(*protocol.Hello)
+	if r.conn, err = s.connect(q.Request); err != nil {
+		return nil, err
+	}
+	r.socket = dial.Socket
+	r.core.Connected(r.now, r.socket)
+	// It asks for nothing that only saves a network's time.
+	hello := &protocol.Hello{Protocol: protocol.Version, Token: q.token, Queries: first.Queries, Subset: true, Once: true}
+	if err := r.send(hello, protocol.MaxHelloBytes); err != nil {
+		_ = r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *reader) awaitRows(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { _ = r.Close() })()
+	for !r.complete {
+		if _, err := r.step(ctx); err != nil && err != errMoving {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	return nil
+}
+
+// step takes one frame, and reports whether the rows have changed.
+func (r *reader) step(ctx context.Context) (changed bool, err error) {
+	frame, m, err := r.next(r.makeRoom)
+	if err != nil {
+		return false, err
+	}
+	switch m := m.(type) {
+	case *protocol.Welcome:
+		r.line = m.Line
+	case *protocol.Line:
+		r.line = m.Line
+	case *protocol.Move:
+		return false, errMoving
+	case nil:
+		var p protocol.Patch
+		_ = p.Decode(frame) // the core reports a bad patch
+		if err := cmp.Or(r.share.retain(r.share.retained+bytesPerRow*p.PutCount), r.share.pay(ctx, len(frame)+bytesPerRow*(p.PutCount+len(r.rows)/8))); err != nil {
+			return false, err
+		}
+	}
+	r.core.Receive(r.now, r.socket, frame, m == nil)
+	effects := r.core.Take()
+	if effects.Hangup != nil {
+		return false, protocol.Errorf(protocol.Internal, "%v", effects.Hangup)
+	}
+	r.at = positionAt(r.line, r.core.Status().Position)
+	for _, change := range effects.Changed {
+		switch result := change.Result; result.State {
+		case core.Refused:
+			return false, result.Reason
+		case core.Complete:
+			changed, r.complete, r.rows = !r.complete || !replica.Equal(r.rows, result.Rows), true, result.Rows
+		}
+	}
+	return changed, nil
+}
+
+// makeRoom takes the rows of each patch for new ones, and weighs the replica whenever that count has doubled.
+func (r *reader) makeRoom(patchBytes int) error {
+	if r.share.retained <= 2*r.weight {
+		return r.share.retain(r.share.retained + patchBytes)
+	}
+	r.weight = 0
+	for _, data := range r.core.Confirmed() {
+		r.weight += len(data) + bytesPerRow
+	}
+	return r.share.retain(r.weight + patchBytes)
+}
+
+// follow sends the rows as server-sent events, whenever they have changed. While one is being sent, the gateway merges patches.
+func (s *Server) follow(q *request, r *reader, page *page) error {
+	s.following.Add(1)
+	defer s.following.Add(-1)
+	defer r.Close()
+	defer context.AfterFunc(q.Context(), func() { _ = r.Close() })()
+	if q.who.SignedOut { // its session now counts against the limits
+		defer s.gateway.Vouch(q.Request)()
+	}
+	h := q.w.Header()
+	h.Set("Content-Type", "text/event-stream")
+	h.Set("Cache-Control", "no-store, no-transform")
+	h.Set("X-Accel-Buffering", "no")
+	for changed, ended := true, error(nil); ; changed, ended = r.step(q.Context()) {
+		var err error
+		if ended != nil {
+			text, _ := json.Marshal(problemOf(ended)) // it has only strings
+			return q.send([]byte("event: error\ndata: " + string(text) + "\n\n"))
+		} else if changed {
+			err = q.sendRows("id: "+r.at.String()+"\ndata: ", r.rows, r.at, page, "\n\n")
+		} else {
+			err = q.send([]byte(":\n\n"))
+		}
+		if err = errors.Join(err, q.control.Flush()); err != nil {
+			return err
+		}
+	}
+}

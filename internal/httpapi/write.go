@@ -1,0 +1,157 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const (
+	keyHeader    = "Idempotency-Key"
+	mostKeyBytes = 255
+)
+
+// saved is the answer to a write.
+type saved struct {
+	Position string          `json:"position"`
+	IDs      []madeID        `json:"ids,omitempty"`
+	Value    json.RawMessage `json:"value,omitempty"`
+	Skipped  bool            `json:"skipped,omitempty"`
+}
+
+type madeID struct {
+	Table string `json:"table"`
+	ID    string `json:"id"`
+}
+
+func (s *Server) write(q *request) error {
+	return s.settle(q, func(body json.RawMessage) (*protocol.Write, error) {
+		var given struct {
+			Ops []protocol.Op `json:"ops"`
+		}
+		d := json.NewDecoder(bytes.NewReader(body))
+		d.DisallowUnknownFields()
+		const form = `the body must be like {"ops": [{"insert": "TABLE", "row": {…}}]}`
+		if err := d.Decode(&given); err != nil && body != nil {
+			return nil, badRequest("%s: %.200s", form, strings.TrimPrefix(err.Error(), "json: "))
+		} else if len(given.Ops) == 0 {
+			return nil, badRequest(form)
+		}
+		_, schema, err := s.declarations()
+		if err == nil {
+			leaveIDsToPostgres(schema, given.Ops)
+		}
+		return &protocol.Write{Ops: given.Ops}, err
+	})
+}
+
+// leaveIDsToPostgres gives a temporary id to each insert that lacks an integer column of its key.
+func leaveIDsToPostgres(schema *row.Schema, ops []protocol.Op) {
+	temporary := core.FirstTemporaryID(mathrand.Uint64())
+	for i, op := range ops {
+		t := schema.Table(op.Insert)
+		if t == nil || op.Serial != "" {
+			continue
+		}
+		at := slices.IndexFunc(t.Key, func(column int) bool { return op.Row[t.Columns[column].Name] == nil })
+		if at >= 0 && t.Type(t.Key[at]).Kind == row.Int {
+			if op.Row == nil {
+				ops[i].Row = map[string]json.RawMessage{}
+			}
+			ops[i].Serial = t.Columns[t.Key[at]].Name
+			ops[i].Row[ops[i].Serial] = strconv.AppendInt(nil, temporary+int64(i), 10)
+		}
+	}
+}
+
+func (s *Server) mutate(q *request) error {
+	return s.settle(q, func(body json.RawMessage) (*protocol.Write, error) {
+		if q.PathValue("name") == "" {
+			return nil, badRequest("give the mutator's name, as in /mutate/NAME")
+		}
+		return &protocol.Write{Mutator: q.PathValue("name"), Args: body, Bigints: true}, nil
+	})
+}
+
+// settle gives every write a key, so that it can be sent again on another connection, here or by the caller.
+func (s *Server) settle(q *request, writeOf func(body json.RawMessage) (*protocol.Write, error)) error {
+	s.writes.Add(1)
+	if q.who.SignedOut {
+		return protocol.Errorf(protocol.Unauthorized, `a write needs the header "Authorization: Bearer TOKEN"`)
+	}
+	key, err := keyOf(q.Request)
+	if err != nil {
+		return err
+	}
+	q.w.Header().Set(keyHeader, key)
+	o := q.options()
+	seen, err := parsePosition(o.one(positionOption))
+	if err = cmp.Or(err, o.done()); err != nil {
+		return err
+	}
+	body, err := q.body()
+	if err != nil {
+		return err
+	}
+	w, err := writeOf(body)
+	if err != nil {
+		return err
+	}
+	w.Basis, w.Key = seen.basis, hashed([]byte(key))+"."+hashed(meaningOf(q.URL.Path, body))
+
+	ctx, cancel := q.patiently()
+	defer cancel()
+	outcome, sent, err := s.submit(ctx, q, w)
+	if reason, _ := errors.AsType[*protocol.Error](err); err != nil && sent {
+		return protocol.Errorf(unknown, "the write may yet be saved (%s)", cmp.Or(reason, errClosed).Message)
+	} else if err != nil {
+		return err
+	} else if outcome.rejection != nil {
+		return outcome.rejection
+	}
+	answer := saved{Position: outcome.at.String(), Value: outcome.Value, Skipped: outcome.Skipped}
+	for _, made := range outcome.IDs {
+		answer.IDs = append(answer.IDs, madeID{made[0], strings.Trim(made[1], `"`)})
+	}
+	q.answer(http.StatusOK, answer)
+	return nil
+}
+
+// keyOf takes a key with or without quotes. An empty one is a script's unset variable, and would protect nothing.
+func keyOf(r *http.Request) (string, error) {
+	given := r.Header.Values(keyHeader)
+	if len(given) == 0 {
+		return rand.Text(), nil
+	}
+	key := strings.Trim(given[0], `"`)
+	if len(given) > 1 || key == "" || len(key) > mostKeyBytes {
+		return "", badRequest("give one %s, of 1 to %d bytes", keyHeader, mostKeyBytes)
+	}
+	return key, nil
+}
+
+// meaningOf is the same for a repeat whose JSON has other spaces, or its fields in another order.
+func meaningOf(path string, body json.RawMessage) []byte {
+	tree, _ := query.Decode(body) // nil if there is none
+	text, _ := json.Marshal([]any{path, tree})
+	return text
+}
+
+func hashed(text []byte) string {
+	sum := sha256.Sum256(text)
+	return fmt.Sprintf("%x", sum[:16])
+}
