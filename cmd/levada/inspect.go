@@ -110,7 +110,7 @@ func statusCommand() *cobra.Command {
 
 func explainCommand() *cobra.Command {
 	var port adminPort
-	var user, token string
+	var user, token, configFile string
 	var claims []string
 	cmd := &cobra.Command{
 		Use:   "explain [QUERY [PARAM=VALUE ...]]",
@@ -129,7 +129,7 @@ func explainCommand() *cobra.Command {
 			} else if len(args) == 0 {
 				return port.ask(cmd.Context(), http.MethodGet, "/waits?user="+url.QueryEscape(user), nil, new(admin.Waits))
 			}
-			question, err := explainQuestion(args, token, append([]string{"sub=" + cmp.Or(user, "1")}, claims...))
+			question, err := explainQuestion(args, configFile, token, append([]string{"sub=" + cmp.Or(user, "1")}, claims...))
 			if err != nil {
 				return err
 			}
@@ -142,14 +142,15 @@ func explainCommand() *cobra.Command {
 		},
 	}
 	port.add(cmd)
+	cmd.Flags().StringVar(&configFile, "config", "", "the `file` with the declared queries (default: this project's)")
 	cmd.Flags().StringVar(&user, "user", "", "the sub of the user (default for a query: 1)")
 	cmd.Flags().StringVar(&token, "token", "", "a JWT whose claims to use; it is not checked")
 	cmd.Flags().StringArrayVar(&claims, "claim", nil, "a further claim, as `NAME=VALUE`")
 	return cmd
 }
 
-func explainQuestion(args []string, token string, claims []string) ([]byte, error) {
-	spec, err := parseSpec(args[0], nil)
+func explainQuestion(args []string, configFile, token string, claims []string) ([]byte, error) {
+	spec, err := parseSpec(args[0], args[1:], configFile)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,8 @@ import (
 	"github.com/levada-sync/levada/examples/tallyboard"
 	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/dev/workload"
+	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -32,8 +34,8 @@ func watchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "watch QUERY [PARAM=VALUE ...]",
 		Short: "Show a query live",
-		Long: "Show a query live. QUERY is JSON in the query language. In a project it may be the name of a table,\n" +
-			"and elsewhere that of one of the demo's queries.",
+		Long: "Show a query live. QUERY is JSON in the query language. In a project it may be the name of a declared\n" +
+			"query or of a table, and elsewhere that of one of the demo's queries.",
 		Example: "  levada watch recent project=2\n" +
 			`  levada watch --config levada.json --user 17 '{"from": "todo", "order": [["id", "desc"]], "limit": 20}'`,
 		Args: cobra.MinimumNArgs(1),
@@ -56,7 +58,7 @@ func watchCommand() *cobra.Command {
 }
 
 func (w *watch) run(ctx context.Context, text string, pairs []string) error {
-	spec, err := parseSpec(text, pairs)
+	spec, err := parseSpec(text, pairs, w.configFile)
 	if err != nil {
 		return err
 	}
@@ -129,7 +131,7 @@ func (w *watch) show(ctx context.Context, c *client.Client, q *client.Query, los
 // shutOut counts a refused token as final, since the person who gave it is waiting to hear.
 func shutOut(s *client.Snapshot) *protocol.Error { return cmp.Or(s.Stopped, s.Unauthorized) }
 
-func parseSpec(text string, pairs []string) (client.Spec, error) {
+func parseSpec(text string, pairs []string, configFile string) (client.Spec, error) {
 	spec := client.Spec{Query: text, Params: client.Values{}}
 	values, err := parseValues(pairs)
 	if err != nil {
@@ -141,7 +143,15 @@ func parseSpec(text string, pairs []string) (client.Spec, error) {
 	if strings.HasPrefix(strings.TrimSpace(text), "{") {
 		return spec, nil
 	}
-	if project.Here() {
+	if configFile != "" || project.Here() {
+		c, err := config.LoadWithoutSecrets(cmp.Or(configFile, project.ConfigFile))
+		if err != nil {
+			return spec, err
+		} else if c.Queries[text] != nil {
+			instance, _, err := declare.Instantiate(c.Queries[text], declare.Call{Params: values})
+			spec.Query = string(instance)
+			return spec, err
+		}
 		spec.Query = fmt.Sprintf(`{"from": %q, "limit": 20}`, text)
 		return spec, nil
 	}

@@ -118,6 +118,9 @@ func readOperation(schema *row.Schema, name string, s *declare.Signature) object
 		if p.List {
 			value = listOf(value)
 		}
+		if p.Most > 0 {
+			value["maxItems"] = p.Most
+		}
 		parameters = append(parameters, object{"name": p.Name, "in": "query", "required": p.Required, "schema": value})
 	}
 	limit := object{"type": "integer", "minimum": 1}

@@ -50,6 +50,7 @@ const RUNS = [
   ["--scene writes --seconds 40 --faults outage"],
   ["--scene writes --seconds 30"],
   ["--scene shared --seconds 60"],
+  ["--scene plain --seconds 50"],
   ["--scene hostile"],
   ["--scene tabs --seconds 40"],
   ["--scene shapes --seconds 45 --trigger yes"],

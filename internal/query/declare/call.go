@@ -67,6 +67,7 @@ type Outline struct {
 
 	choices         int // the most orders at any depth
 	names, required []string
+	most            map[string]int64 // items of each list that has a "max"
 }
 
 func readOutline(declaration []byte) (tree any, o Outline, err error) {
@@ -79,6 +80,12 @@ func readOutline(declaration []byte) (tree any, o Outline, err error) {
 		return nil, o, r.err
 	}
 	o = Outline{Limit: root.limit, Paged: root.paged, names: paramsIn(tree, true), required: paramsIn(tree, false)}
+	o.most = map[string]int64{}
+	eachParam(tree, func(name string, most json.Number) {
+		if n, err := most.Int64(); err == nil {
+			o.most[name] = n
+		}
+	})
 	for _, order := range root.orders {
 		if len(root.orders) > 1 {
 			o.Orders = append(o.Orders, json.RawMessage(order))
@@ -100,6 +107,10 @@ func (o Outline) check(call Call) error {
 			return fmt.Errorf("the query takes no param, so leave out %.60q", name)
 		} else if !slices.Contains(o.names, name) {
 			return fmt.Errorf("the query has no param %.60q, but only %s", name, strings.Join(o.names, ", "))
+		}
+		var items []json.RawMessage
+		if most := o.most[name]; most > 0 && json.Unmarshal(call.Params[name], &items) == nil && int64(len(items)) > most {
+			return fmt.Errorf("the list %s may have at most %d values", name, most)
 		}
 	}
 	switch {
@@ -177,20 +188,21 @@ func paramsIn(tree any, optional bool) (names []string) {
 	if !optional {
 		tree = (&pruning{keep: func(int, any) bool { return false }}).prune(tree)
 	}
-	var visit func(tree any)
-	visit = func(tree any) {
-		items, _ := tree.([]any)
-		fields, _ := tree.(map[string]any)
-		if name, ok := fields["param"].(string); ok && (len(fields) == 1 || len(fields) == 2 && fields["max"] != nil) {
-			names = append(names, name)
-		}
-		for _, part := range slices.AppendSeq(slices.Clone(items), maps.Values(fields)) {
-			visit(part)
-		}
-	}
-	visit(tree)
+	eachParam(tree, func(name string, _ json.Number) { names = append(names, name) })
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+func eachParam(tree any, visit func(name string, most json.Number)) {
+	items, _ := tree.([]any)
+	fields, _ := tree.(map[string]any)
+	most, bounded := fields["max"].(json.Number)
+	if name, ok := fields["param"].(string); ok && (len(fields) == 1 || len(fields) == 2 && bounded) {
+		visit(name, most)
+	}
+	for _, part := range slices.AppendSeq(slices.Clone(items), maps.Values(fields)) {
+		eachParam(part, visit)
+	}
 }
 
 // Signature is a declaration, with the types that the schema gives its params.
@@ -205,6 +217,7 @@ type Param struct {
 	Name string
 	query.ParamType
 	Required bool
+	Most     int64 // items of a list, if the declaration bounds them
 }
 
 // Names returns those of the declarations, sorted.
@@ -231,7 +244,7 @@ func (s *Set) Signature(name string) (*Signature, error) {
 	signature := &Signature{Text: text, Outline: o}
 	for _, name := range o.names {
 		if i := slices.Index(template.Params, name); i >= 0 {
-			signature.Params = append(signature.Params, Param{name, template.Types[i], slices.Contains(o.required, name)})
+			signature.Params = append(signature.Params, Param{name, template.Types[i], slices.Contains(o.required, name), o.most[name]})
 		}
 	}
 	s.byName.Store(name, signature)
