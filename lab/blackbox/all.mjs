@@ -141,6 +141,7 @@ const PLANT_FAULTS = {
 const SCENE_PLANTS = {
   "byte-order": ["words --locale icu --seconds 4", "one-version"],
   "lost-upsert": ["writes --seconds 4", "upsert-takes-effect"],
+  "fresh-key": ["plain --seconds 4", "at-most-once"],
   "half-commit": ["writes --seconds 4", "whole-or-nothing"],
   "rounded-json": ["writes --seconds 4", "untouched-stays"],
   "give-up": ["writes --seconds 4 --faults brief-outage", "right-outcome"],

@@ -32,6 +32,7 @@ var (
 
 var measures = map[string]func(*stack){
 	"bulk": bulk, "cold": cold, "paged": paged, "rate": changeRate, "setbacks": setbacks, "tables": manyTables, "writes": writes,
+	"http": overHTTP,
 }
 
 type object = map[string]any

@@ -1,6 +1,6 @@
 // Callers that have only docs/http.md. They write with keys, repeat those on any node, read their writes elsewhere, and follow events.
 import { sign, sleep } from "../app.mjs";
-import { RECOVERY_MS, flags, mine, stage } from "../stage.mjs";
+import { RECOVERY_MS, flags, stage } from "../stage.mjs";
 import { KINDS } from "./backend.mjs";
 
 const latest = { from: "trace", order: [["id", "desc"]], limit: 8 };
@@ -56,7 +56,7 @@ class Caller {
   }
 
   async read(rng) {
-    const name = rng.pick(Object.keys(QUERIES)), answer = await this.ask(rng, `/query/${name}?_position=${flags.plant === "no-position" ? "" : this.position}`);
+    const name = rng.pick(Object.keys(QUERIES)), answer = await this.ask(rng, `/query/${name}?_position=${this.position}`);
     if (answer?.rows) this.saw(name, answer);
     else this.s.wrong(answer ? "no-needless-refusal" : "convergence", `caller ${this.id} asked for ${name}, and got ${JSON.stringify(answer)}`);
   }
@@ -74,8 +74,7 @@ class Caller {
 
 await stage({
   sql: "create table counter (id int primary key, n int not null); call oracle.record('counter'); insert into counter values (1, 0);",
-  rules: { counter: { read: true }, trace: { read: mine("owner"), insert: { after: mine("owner"), columns: ["owner", "device", "tag", "part"] } } },
-  recorded: ["counter"],
+  rules: { counter: { read: true } },
   backend: "scenes/backend.mjs",
   cluster: { settings: { queries: Object.fromEntries(Object.entries(QUERIES).map(([name, [query]]) => [name, query])) } },
 
