@@ -95,7 +95,8 @@ func (s *Server) prepare(ctx context.Context, q *request, w *writer) (err error)
 			return err
 		}
 		w.news = make(chan news, 1)
-		go w.listen()
+		account := q.account
+		go w.listen(func() { s.writers.dismiss(account, w) })
 		m = &protocol.Hello{
 			Protocol: protocol.Version, Token: q.token, Client: w.client, Settled: w.last, Subset: true, Once: true, Holds: true,
 		}
@@ -138,7 +139,7 @@ func (w *writer) await(ctx context.Context, wanted func(*protocol.Patch) bool) (
 }
 
 // listen reads the connection until it ends. Only one patch is ever awaited, and no earlier one matters after it.
-func (w *writer) listen() {
+func (w *writer) listen(dismiss func()) {
 	defer close(w.news)
 	defer w.leaving.Store(true)
 	defer w.Close()
@@ -153,6 +154,7 @@ func (w *writer) listen() {
 			welcome.Line = m.Line
 		case *protocol.Move:
 			w.leaving.Store(true)
+			dismiss()
 		case nil:
 			p := new(protocol.Patch)
 			if w.err != nil {
@@ -210,13 +212,16 @@ func (ws *writers) giveBack(account string, w *writer) {
 		ws.idle = map[string][]*writer{}
 	}
 	ws.idle[account], ws.idleCount = append(ws.idle[account], w), ws.idleCount+1
-	w.expiry = time.AfterFunc(idleTime, func() {
-		ws.mu.Lock()
-		defer ws.mu.Unlock()
-		if ws.remove(account, w) {
-			ws.disconnect(account, w)
-		}
-	})
+	w.expiry = time.AfterFunc(idleTime, func() { ws.dismiss(account, w) })
+}
+
+// dismiss disconnects a writer if it is idle.
+func (ws *writers) dismiss(account string, w *writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.remove(account, w) {
+		ws.disconnect(account, w)
+	}
 }
 
 // forget drops all of a user's clients, since what has ended one has likely ended the others.
