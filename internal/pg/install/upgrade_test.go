@@ -6,6 +6,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/harness"
+	"github.com/levada-sync/levada/internal/pg/tail"
 )
 
 // The mutator stays open throughout, so an upgrade that waited for it would fail, and one that held levada.meta meanwhile
@@ -93,4 +94,19 @@ func TestAnUpgradeReplacesAFunctionOfTwoReleases(t *testing.T) {
 	if left := harness.Ask[int](f, "select count(*) from pg_proc where proname = 'fill_next'"); left != 1 {
 		t.Errorf("%d functions have the name", left)
 	}
+}
+
+// The script's own statements fire the event triggers, at times when the earlier handler lacks the functions that it calls.
+func TestAnUpgradeKeepsTheEpochWhateverTheEarlierHandlerMakesOfIt(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowOwnServer(t, true, harness.SimpleTable, harness.Tables("t"))
+	f.CatchUp()
+	f.Tail.Close()
+	f.Exec(`create or replace function levada.on_event(event text, tag text) returns void language plpgsql security definer as $$
+		begin perform levada.fail_to_note('a function is gone') where to_regproc('levada.stays_unseen') is null; end $$`,
+		"update levada.meta set version = version - 1")
+	f.Install()
+	f.WantGap(tail.Options{})
+	f.Exec("alter table t add later int default 1")
+	f.AwaitSQL(`(note->>'exact')::bool and note::text like '%later%' from levada.synced where name = 't'`)
 }
