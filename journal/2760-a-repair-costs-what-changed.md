@@ -43,10 +43,6 @@ So does a key that is compressed, or of an uncommon type. All tables are scanned
 `TestARepairReadsOnlyWhatTheWALNames` draws tables with random layouts, identities and keys of 18 types. It runs random changes with rollbacks, vacuums and checkpoints, loses the slot twice, once by a failover, and compares each copy with SQL.
 It fails if as many rows were read as one table has. It passed on Postgres 15, 17 and 18. We had no Postgres 16.
 
-## Figures
-
-FIGURES
-
 ## Wrong guesses
 
 - **That the lookup could be left out,** since a row that outlives its deletion lies on the page which that record names. A transaction can delete a row before the span, then insert and delete its key inside the span, and abort.

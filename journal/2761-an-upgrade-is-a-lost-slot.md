@@ -21,10 +21,6 @@ Three things had to be added:
 
 A release that changes the cells, or mends a bug that left wrong rows, must raise the version from which epochs are kept, in `install/sql/20-tables.sql`.
 
-## Figures
-
-FIGURES
-
 ## What is left
 
 **The nodes of `cfea3f0c` cannot read the new log.** From the first new process on, their clients get no updates. Such a node used to hand them over after about 3 s. It now takes itself to be repairing, and keeps them for 20 s.

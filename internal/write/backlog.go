@@ -7,18 +7,19 @@ import (
 
 const (
 	backlogWindow = mostSharers
-	backlogAlone  = 4           // as many as there are groups, since each needs a connection that is new, and so slow
-	longestLap    = time.Second // so that a backlog is saved while the log is down too
+	backlogAlone  = 4                      // as many as there are groups, since each needs a connection that is new, and so slow
+	usualLag      = 200 * time.Millisecond // up to which a backlog does not slow down
+	longestLap    = time.Second            // so that a backlog is saved while the log is down too
 	outageLook    = 200 * time.Millisecond
 )
 
-// backlog keeps the writes that come while no connection to Postgres can be had, and lets them go on afterwards no faster than
-// commits come back through the log. Each would otherwise fail, and be tried again by itself, which is the dearest way. And
+// backlog keeps the writes that come while no connection to Postgres can be had, and afterwards lets them go on the more slowly,
+// the later commits come back through the log. Each would otherwise fail, and be tried again by itself, which is the dearest way. And
 // all nodes would do so at once, and starve the one process that sends the slot. Any goroutine may use it.
 type backlog struct {
 	pool    *pool
 	behind  func() time.Duration // as in Config
-	window  semaphore            // has the batches that have gone on, each until its commit should have come back
+	window  semaphore            // has the batches that have gone on, each for as much longer as the node lags
 	alone   semaphore            // those of them that are under way, and cannot share a transaction
 	looking semaphore            // lets one of those at a time ask Postgres
 }
@@ -48,7 +49,7 @@ func (b *backlog) outwait(ctx context.Context, shares bool, failed func(error)) 
 		if alone {
 			b.alone.release()
 		}
-		time.AfterFunc(min(b.behind(), longestLap), b.window.release)
+		time.AfterFunc(min(b.behind()-usualLag, longestLap), b.window.release)
 	}
 }
 
