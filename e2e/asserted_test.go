@@ -87,10 +87,25 @@ func (c *assertedCases) inPostgres(name string) string {
 func spellAsserted(q *client.Query) string {
 	result, ids := q.Result(), []string{}
 	for _, r := range result.Rows {
+		values := func(r client.Row) (text string) {
+			for _, name := range r.Columns() {
+				if text += "="; r.Get(name) != nil {
+					text += fmt.Sprint(r.Get(name))
+				}
+			}
+			return text
+		}
 		text := fmt.Sprint(r.Get("id"))
+		if !r.Has("id") {
+			text = values(r)[1:]
+		}
 		for _, name := range r.Relations() {
 			for _, related := range r.Related(name) {
-				text += fmt.Sprint(":", related.Get("id"))
+				if name == "total" {
+					text += values(related)
+				} else {
+					text += fmt.Sprint(":", related.Get("id"))
+				}
 			}
 		}
 		ids = append(ids, text)

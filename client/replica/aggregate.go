@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
-	"math/big"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/query"
@@ -34,18 +33,21 @@ func (ts totals) of(group []byte) *total {
 // aggregate returns one row, or one for each group in the order of the grouping columns. Each has those columns, and
 // then one that is named after the function.
 func (e *evaluation) aggregate(q *query.Query, parent row.Row) []Row {
-	a, ts := q.Aggregate, e.totals(q, parent)
-	if a.Group == nil {
+	a, answer := q.Aggregate, &query.Query{Table: q.Answer()}
+	if a.Top != nil {
+		return e.topGroups(q, answer, parent)
+	}
+	ts := e.totals(q, parent)
+	if answer.Order = answer.Table.TotalOrder(nil); a.Group == nil {
 		ts.of(nil)
 	}
-	answer := answerQuery(q)
 	var rows []Row
 	for group, t := range ts {
 		if t.rows > 0 || a.Group == nil {
 			rows = append(rows, Row{query: answer, data: row.Row(group).Append(t.result(q))})
 		}
 	}
-	e.replica.sortRows(answer, rows)
+	e.replica.sortRows(e.query, answer, rows)
 	return rows
 }
 
@@ -57,16 +59,22 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 	}
 	added, removed := e.replica.matching(q, parent), map[string]bool{}
 	var held map[string]bool
-	if answered {
+	if answered && ts.mayLackGroups(q) && e.holdsEveryRow(q) {
+		clear(ts)
+	} else if answered {
 		before := e.replica.withoutPending().matching(q, parent)
-		if sent == 0 && e.isUnasked(q, parent) {
+		unasked := sent == 0 && e.isUnasked(q, parent)
+		if unasked {
 			clear(before) // so the held rows are aggregated
-			e.query.totalInDoubt = true
+			e.query.totalInDoubt = e.query.totalInDoubt || !e.holdsEveryRow(q)
 		} else if subqueriesOf(q.Where) != nil {
 			e.query.totalInDoubt = e.query.totalInDoubt || e.changesUncertainRow(q, parent)
 			inDoubt := func(data string, _ bool) bool { return e.isInDoubt(q, row.Row(data)) }
 			maps.DeleteFunc(before, inDoubt)
 			maps.DeleteFunc(added, inDoubt)
+		}
+		if !unasked && ts.mayLackGroups(q) && ts.keepSentGroups(q, before, added) {
+			e.query.totalInDoubt = true
 		}
 		if q.Limit != query.NoLimit && sent >= q.Limit { // nobody knows how far beyond its cap a count is, so it stays there
 			e.query.totalInDoubt = e.query.totalInDoubt || len(before) > len(added)
@@ -214,7 +222,7 @@ func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 // withoutPending returns a replica of the confirmed rows, for reading only.
 func (r *Replica) withoutPending() *Replica {
 	if r.confirmed == nil {
-		c := &Replica{schema: r.schema, whole: r.whole, tables: make([]table, len(r.tables)), undo: r.undo}
+		c := &Replica{schema: r.schema, whole: r.whole, tables: make([]table, len(r.tables)), undo: r.undo, CompleteQueries: r.CompleteQueries}
 		for id, t := range r.tables {
 			c.tables[id] = table{rows: t.rows, joined: t.joined}
 			if slices.ContainsFunc(r.undo, func(e edit) bool { return int(e.table) == id }) {
@@ -250,48 +258,7 @@ func (t *total) take(q *query.Query, kind row.Kind, value row.Cell, sign int) {
 	}
 }
 
-func (t *total) result(q *query.Query) row.Cell {
-	switch f := q.Aggregate.Function; {
-	case f == query.Count && q.Limit != query.NoLimit:
-		return row.AppendInt(nil, min(max(t.rows, 0), int64(q.Limit)))
-	case f == query.Count:
-		return row.AppendInt(nil, max(t.rows, 0))
-	case t.values <= 0:
-		return nil
-	case f == query.Sum:
-		return t.sum.Numeric()
-	case f == query.Avg && isWide(q.Table.Type(q.Aggregate.Column)):
-		return t.sum.Average(t.values)
-	case f == query.Avg:
-		sum, _ := new(big.Rat).SetString(string(t.sum.Numeric())) // which may be more than a float holds
-		average, _ := sum.Quo(sum, big.NewRat(t.values, 1)).Float64()
-		return row.AppendFloat(nil, average)
-	}
-	return t.best
-}
-
-// isWide reports whether a float cannot hold the type's values, so that their average is a numeric.
-func isWide(t *row.Type) bool { return t.Kind == row.Numeric || t.Name == "int8" }
-
-// answerQuery describes the rows of an aggregate's answer.
-func answerQuery(q *query.Query) *query.Query {
-	a, answer := q.Aggregate, &query.Query{Table: new(row.Table)}
-	for i, column := range a.Group {
-		answer.Table.Columns = append(answer.Table.Columns, *q.Table.ColumnAt(column))
-		answer.Order = append(answer.Order, row.Sort{Column: i})
-	}
-	value := row.Column{Name: a.Function.String(), Type: *q.Table.Type(a.Column)}
-	switch f := a.Function; {
-	case f == query.Count:
-		value.Type = row.Type{Kind: row.Int, Name: "int8"}
-	case f == query.Sum, f == query.Avg && isWide(&value.Type):
-		value.Type = row.Type{Kind: row.Numeric, Name: "numeric"}
-	case f == query.Avg:
-		value.Type = row.Type{Kind: row.Float, Name: "float8"}
-	}
-	answer.Table.Columns = append(answer.Table.Columns, value)
-	return answer
-}
+func (t *total) result(q *query.Query) row.Cell { return q.Result(t.rows, t.values, &t.sum, t.best) }
 
 // asSent spells JSON as package protocol sends it, since the name of an aggregate is a hash of those very bytes.
 func asSent(text json.RawMessage) json.RawMessage {

@@ -24,11 +24,14 @@ type Query struct {
 
 	// totalInDoubt says that in the last answer the pending writes made a total that the device cannot work out.
 	totalInDoubt bool
-	doubts       doubts
+	// covered says that the last answer relied on other queries to have all rows of an aggregate. Those may close.
+	covered bool
+	doubts  doubts
 	// unanswered says that the last answer had an aggregate or an asserted list that the node may not have answered. It
 	// can do so without sending a row.
 	unanswered bool
-	surveyed   *survey // while there are pending writes
+	surveyed   *survey       // while there are pending writes
+	measuring  [2]*measuring // without the pending writes, and with them
 }
 
 // Compile checks a query against the replica's schema.
@@ -49,8 +52,8 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 // of it keeps the related lists that no change can have reached, so one change in a long list or a large table costs little.
 func (r *Replica) Answer(q *Query, before []Row) []Row {
 	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
-	reusable := len(before) > 0 && !q.unanswered && !q.totalInDoubt
-	q.unanswered, q.totalInDoubt, q.surveyed = false, false, nil
+	reusable := len(before) > 0 && !q.unanswered && !q.totalInDoubt && !q.covered
+	q.unanswered, q.totalInDoubt, q.covered, q.surveyed, q.measuring = false, false, false, nil, [2]*measuring{}
 	e := evaluation{replica: r, query: q}
 	if !reusable || q.root.Aggregate != nil {
 		return e.answer(q.root, nil)
@@ -86,7 +89,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 // after the last that was shown, so it reads the table only if too few rows are left up to there, or a subquery may have turned.
 func (r *Replica) relist(of *Query, before []Row) []Row {
 	q := of.root
-	if q.Assertion != nil || slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
+	if q.Assertion != nil || q.Ranking != nil || slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
 		return r.list(of, q, row.Row(nil))
 	}
 	rows, held, key := make([]Row, 0, len(before)+2), r.rowsOf(q.Table), row.Row(nil)
@@ -104,10 +107,10 @@ func (r *Replica) relist(of *Query, before []Row) []Row {
 			consider(t.row)
 		}
 	}
-	if rows = r.first(q, rows); len(before) != q.Limit {
+	if rows = r.first(of, q, rows); len(before) != q.Limit {
 		return rows
 	}
-	end := func(full []Row) []byte { return r.appendSortKey(nil, q, full[q.Limit-1].data) }
+	end := func(full []Row) []byte { return r.appendSortKey(nil, of, q, full[q.Limit-1].data) }
 	if len(rows) < q.Limit || bytes.Compare(end(rows), end(before)) > 0 {
 		return r.list(of, q, row.Row(nil))
 	}
@@ -177,12 +180,12 @@ func (r *Replica) list(of *Query, q *query.Query, parents ...row.Row) []Row {
 	excludes := r.exclusion(of, q)
 	for _, parent := range parents {
 		for _, candidate := range r.joined(q, parent) {
-			if r.isListed(q, candidate) && !excludes(candidate) {
+			if r.isListed(q, candidate) && !excludes(candidate) && r.isRanked(of, q, candidate) {
 				rows = append(rows, Row{query: q, data: candidate})
 			}
 		}
 	}
-	return r.first(q, rows)
+	return r.first(of, q, rows)
 }
 
 // isListed is matches for a row that joins a parent, which it must do by values that are known.
@@ -191,9 +194,9 @@ func (r *Replica) isListed(q *query.Query, data row.Row) bool {
 }
 
 // first returns those of some matching rows that are within the query's limit, each once and in order.
-func (r *Replica) first(q *query.Query, rows []Row) []Row {
+func (r *Replica) first(of *Query, q *query.Query, rows []Row) []Row {
 	if len(rows) > 1 {
-		r.sortRows(q, rows)
+		r.sortRows(of, q, rows)
 		rows = slices.CompactFunc(rows, func(a, b Row) bool { return bytes.Equal(a.data, b.data) })
 	}
 	if q.Limit != query.NoLimit && len(rows) > q.Limit {
@@ -206,7 +209,7 @@ func (r *Replica) first(q *query.Query, rows []Row) []Row {
 }
 
 // sortRows goes by sort keys, since each comparison of two rows would have to find their cells anew.
-func (r *Replica) sortRows(q *query.Query, rows []Row) {
+func (r *Replica) sortRows(of *Query, q *query.Query, rows []Row) {
 	type keyed struct {
 		key  []byte
 		data row.Row
@@ -214,7 +217,7 @@ func (r *Replica) sortRows(q *query.Query, rows []Row) {
 	sorted, keys := make([]keyed, len(rows)), make([]byte, 0, 24*len(rows))
 	for i, shown := range rows {
 		start := len(keys)
-		keys = r.appendSortKey(keys, q, shown.data)
+		keys = r.appendSortKey(keys, of, q, shown.data)
 		sorted[i] = keyed{keys[start:], shown.data}
 	}
 	slices.SortFunc(sorted, func(a, b keyed) int { return bytes.Compare(a.key, b.key) })
@@ -224,18 +227,21 @@ func (r *Replica) sortRows(q *query.Query, rows []Row) {
 }
 
 // appendSortKey adds bytes that are in q's order.
-func (r *Replica) appendSortKey(dst []byte, q *query.Query, data row.Row) []byte {
+func (r *Replica) appendSortKey(dst []byte, of *Query, q *query.Query, data row.Row) []byte {
 	if q.Ranking != nil {
-		return q.Ranking.AppendSortKey(dst, r.rankOf(q, data))
+		return q.Ranking.AppendSortKey(dst, r.rankOf(of, q, data))
 	}
 	return (&row.Index{Table: q.Table, Order: q.Order}).AppendSortKey(dst, data)
 }
 
 // rankOf returns a row's values in an order that has columns of relations.
-func (r *Replica) rankOf(q *query.Query, data row.Row) row.Row {
-	return q.Ranking.AppendRank(nil, func(subquery int) row.Row {
+func (r *Replica) rankOf(of *Query, q *query.Query, data row.Row) row.Row {
+	return q.Ranking.AppendRank(nil, func(source query.RankSource) row.Row {
+		if source.IsMeasure() {
+			return r.measure(of, q, q.Measure(source), data).answer
+		}
 		for _, c := range filtersOf(q.Where) {
-			if c.Op == query.Lookup && c.Column == subquery {
+			if c.Op == query.Lookup && c.Column == source.Subquery {
 				if found := r.joined(c.Query, data); len(found) > 0 && sees(c.Query, found[0]) {
 					return found[0]
 				}
@@ -246,10 +252,9 @@ func (r *Replica) rankOf(q *query.Query, data row.Row) row.Row {
 	})
 }
 
-// matches reports whether a row passes a query's condition. Without a family that the query needs, it does not.
+// matches reports whether a row passes a query's condition, its Ranking aside. Without a family that the query needs, it does not.
 func (r *Replica) matches(q *query.Query, data row.Row) bool {
-	return sees(q, data) && r.holds(q.Where, q.Table, data) &&
-		(q.Ranking == nil || q.Ranking.Bounds.Test(q.Ranking.Table, r.rankOf(q, data)))
+	return sees(q, data) && r.holds(q.Where, q.Table, data)
 }
 
 func sees(q *query.Query, data row.Row) bool {
@@ -301,7 +306,7 @@ func joinsOnKey(q *query.Query) bool {
 
 // Affects reports whether the answer to q may have changed since the last Forget.
 func (r *Replica) Affects(q *Query) bool {
-	return q.totalInDoubt || slices.ContainsFunc(r.touched, func(t touch) bool { return reads(q.root, t) })
+	return q.totalInDoubt || q.covered || slices.ContainsFunc(r.touched, func(t touch) bool { return reads(q.root, t) })
 }
 
 // Forget starts a new period for Affects.

@@ -40,12 +40,12 @@ func (s *survey) visit(q *query.Query, parent row.Row) {
 	}
 	rows := s.in.list(s.of, listed, parents...)
 	if s.ends[list] = nil; len(rows) > 0 && len(rows) == listed.Limit && (q.IsRankedJunction() || !isSingle(q)) {
-		s.ends[list] = s.in.appendSortKey(nil, listed, rows[len(rows)-1].data)
+		s.ends[list] = s.in.appendSortKey(nil, s.of, listed, rows[len(rows)-1].data)
 	}
 	s.deny(listed, parents, s.ends[list])
 	if q.IsRankedJunction() {
 		for _, junction := range parents {
-			if first := s.in.list(s.of, listed, junction); len(first) > 0 && s.in.isWithin(listed, first[0].data, s.ends[list]) {
+			if first := s.in.list(s.of, listed, junction); len(first) > 0 && s.in.isWithin(s.of, listed, first[0].data, s.ends[list]) {
 				s.visit(listed, junction)
 			}
 		}
@@ -66,7 +66,7 @@ func (s *survey) deny(q *query.Query, parents []row.Row, end []byte) {
 	}
 	for _, parent := range parents {
 		for _, data := range s.in.joined(q, parent) {
-			if s.in.matches(q, data) && s.in.isWithin(q, data, end) && !s.in.asserts(q, data) {
+			if s.in.matches(q, data) && s.in.isRanked(s.of, q, data) && s.in.isWithin(s.of, q, data, end) && !s.in.asserts(q, data) {
 				s.denied[q][string(q.Table.AppendKey(nil, data))] = data
 			}
 		}
@@ -74,8 +74,8 @@ func (s *survey) deny(q *query.Query, parents []row.Row, end []byte) {
 }
 
 // isWithin reports whether a row does not come after the end of a list, which is nil unless the list is full.
-func (r *Replica) isWithin(q *query.Query, data row.Row, end []byte) bool {
-	return end == nil || bytes.Compare(r.appendSortKey(nil, q, data), end) <= 0
+func (r *Replica) isWithin(of *Query, q *query.Query, data row.Row, end []byte) bool {
+	return end == nil || bytes.Compare(r.appendSortKey(nil, of, q, data), end) <= 0
 }
 
 // isAsserted reports whether the node has asserted q, which is a part of a query. It sends nothing for a list without rows.
@@ -136,7 +136,7 @@ func (e *reach) junctionWasSent(q *query.Query, parent row.Row, gains []row.Row)
 	end, sent := before.ends[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
 	var last []byte
 	if len(rows) > 0 && len(rows) == beyond.Limit {
-		last = r.appendSortKey(nil, beyond, rows[len(rows)-1].data)
+		last = r.appendSortKey(nil, e.query, beyond, rows[len(rows)-1].data)
 	}
 	if !sent || end != nil && (last == nil || bytes.Compare(last, end) > 0) {
 		return false
@@ -145,11 +145,11 @@ func (e *reach) junctionWasSent(q *query.Query, parent row.Row, gains []row.Row)
 	return !slices.ContainsFunc(gains, func(like row.Row) bool {
 		now, was := r.find(beyond.Table, like), before.in.find(beyond.Table, like)
 		switch {
-		case now == nil || !possible(beyond.Where, beyond.Table, now) || !r.isWithin(beyond, now, last):
+		case now == nil || !possible(beyond.Where, beyond.Table, now) || !r.isWithin(e.query, beyond, now, last):
 			return false
 		case slices.ContainsFunc(r.joined(back, now), func(junction row.Row) bool { return mayJoin(q, unknown{data: junction}, parent) }):
 			return false
-		case was != nil && bytes.Equal(back.AppendOf(nil, nil, was), back.AppendOf(nil, nil, now)) && r.isWithin(beyond, was, end) &&
+		case was != nil && bytes.Equal(back.AppendOf(nil, nil, was), back.AppendOf(nil, nil, now)) && r.isWithin(e.query, beyond, was, end) &&
 			before.in.matches(beyond, was) && e.isCertain(before.in, beyond, was): // the node would have sent the link
 			return false
 		}

@@ -43,7 +43,7 @@ func (e *reach) exceeds(above, q *query.Query, parents []row.Row, moved bool) bo
 	if !known || q.Aggregate != nil { // an aggregate judges the held rows itself
 		return !known
 	}
-	if subqueriesOf(q.Where) != nil && e.isUncertain(q, parents, turned) {
+	if (subqueriesOf(q.Where) != nil || measuresOf(q) != nil) && e.isUncertain(q, parents, turned) {
 		return true
 	}
 	loses := q.Limit != query.NoLimit && (len(turned) > 0 || slices.ContainsFunc(e.shifts[q], func(s shift) bool { return s.before != nil }))
@@ -80,7 +80,8 @@ func (e *reach) isUncertain(q *query.Query, parents, turned []row.Row) bool {
 	r, excludes := e.replica, e.replica.exclusion(e.query, q)
 	for i, like := range slices.Concat(turned, rowsIn(e.shifts[q], true, true)) {
 		data := r.find(q.Table, like)
-		if data == nil || excludes(data) && i >= len(turned) || e.isCertain(r, q, data) && !(excludes(data) && r.matches(q, data)) {
+		if data == nil || excludes(data) && i >= len(turned) ||
+			e.isCertain(r, q, data) && e.knowsMeasures(q, data) && !(excludes(data) && r.matches(q, data) && r.isRanked(e.query, q, data)) {
 			continue
 		}
 		if slices.ContainsFunc(parents, func(parent row.Row) bool { return mayJoin(q, unknown{data: data}, parent) }) {
@@ -107,10 +108,14 @@ func rowsIn(shifts []shift, before, after bool) (rows []row.Row) {
 	return rows
 }
 
-// turned returns the held rows of q for which an "exists" may have turned. known is false if a row that is not held may
+// turned returns the held rows of q for which an "exists" or a measure may have turned. known is false if a row that is not held may
 // have come to match, or have ceased to where the node sends no evidence.
 func (e *reach) turned(q *query.Query, inTotal bool) (rows []row.Row, known bool) {
-	for _, c := range existsIn(q.Where) {
+	conds := existsIn(q.Where)
+	for _, m := range measuresOf(q) {
+		conds = append(conds, &query.Cond{Op: query.Lookup, Query: m})
+	}
+	for _, c := range conds {
 		sub := c.Query
 		deeper, known := e.turned(sub, inTotal || q.Assertion != nil)
 		if !known {
@@ -147,7 +152,7 @@ func joinedTo(q, sub *query.Query) *query.Query {
 // wasSent reports whether the node has sent q's list for a parent, as far as these rows go.
 func (e *reach) wasSent(q *query.Query, parent row.Row, rows []Row) bool {
 	end, sent := e.replica.survey(e.query).ends[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}]
-	return sent && (end == nil || len(rows) == q.Limit && e.replica.isWithin(q, rows[q.Limit-1].data, end))
+	return sent && (end == nil || len(rows) == q.Limit && e.replica.isWithin(e.query, q, rows[q.Limit-1].data, end))
 }
 
 // isSingle reports whether q's join and its tests fix the whole key.
@@ -161,5 +166,7 @@ func isSingle(q *query.Query) bool {
 // holdsList reports whether the device has all of q's rows for a parent, whichever query has brought them.
 func (e *reach) holdsList(above, q *query.Query, parent row.Row) bool {
 	holds := above == nil && e.coverageOf(nil, q).all || above != nil && e.holdsAllChildren(above.Table, q, parent)
-	return holds && !slices.ContainsFunc(e.replica.joined(q, parent), func(data row.Row) bool { return !e.isCertain(e.replica, q, data) })
+	return holds && !slices.ContainsFunc(e.replica.joined(q, parent), func(data row.Row) bool {
+		return !e.isCertain(e.replica, q, data) || !e.knowsMeasures(q, data)
+	})
 }

@@ -37,7 +37,7 @@ func (d *read) visit(r *Replica, q *query.Query, parent row.Row) {
 	if !r.holdsByKey(q, parent, rows) {
 		d.need(q)
 	}
-	for _, sub := range subqueriesOf(q.Where) {
+	for _, sub := range slices.Concat(subqueriesOf(q.Where), measuresOf(q)) {
 		d.need(sub)
 	}
 	for _, listed := range rows {

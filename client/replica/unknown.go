@@ -177,7 +177,7 @@ func (r *Replica) reaches(d *doubts, q *query.Query, parent row.Row, rows []Row)
 	if slices.ContainsFunc(d.of[q], func(u unknown) bool { return mayJoin(q, u, parent) && r.stands(u) }) {
 		return true
 	}
-	anyParent := subqueriesOf(q.Where)
+	anyParent := slices.Concat(subqueriesOf(q.Where), measuresOf(q))
 	if q.Junction { // the rows are those beyond it
 		q = q.Related[0].Query
 		anyParent = append(anyParent, q)

@@ -59,11 +59,7 @@ type counter struct {
 
 func (aggregate) apply(s *stage, changes []*store.Change) {
 	began := s.Work
-	if s.fresh {
-		s.totals = new(totals)
-	}
-	s.counter = counter{stage: s, node: s.node, totals: s.totals, now: classifier{stage: s}, before: classifier{stage: s}}
-	if !s.fresh && !s.reread {
+	if s.beginCounting(); !s.fresh && !s.reread {
 		s.counter.takeIn(changes)
 	}
 	if s.reread {
@@ -84,8 +80,18 @@ func (aggregate) apply(s *stage, changes []*store.Change) {
 	clear(s.rejudge)
 }
 
+func (s *stage) beginCounting() {
+	if s.fresh {
+		s.totals = new(totals)
+	}
+	s.counter = counter{stage: s, node: s.node, totals: s.totals, now: classifier{stage: s}, before: classifier{stage: s}}
+}
+
 // totalOf returns the total that a row belongs in, and notes that it may change. It is nil if the row has no parent.
 func (k *counter) totalOf(cells row.Row) *tally.Total {
+	if k.node.isMeasure() {
+		return k.measuredTotal(cells)
+	}
 	w := k.stage.windowOf(cells)
 	if w == nil {
 		return nil
@@ -186,7 +192,9 @@ func (k *counter) count(t *tally.Total, cells row.Row, of tally.Class, sign int)
 	} else if q.Aggregate.Group != nil {
 		s.key = q.AppendGroup(s.key[:0], cells)
 		g = k.groupIn(t, s.key)
-		s.checkBudget(t.Filling, t.FillingBytes)
+		if q.Aggregate.Top == nil {
+			s.checkBudget(t.Filling, t.FillingBytes)
+		}
 	}
 	if q.Aggregate.Function != query.Count {
 		more.Value, more.Kind = q.Table.Cell(cells, q.Aggregate.Column), q.Table.Type(q.Aggregate.Column).Kind
@@ -216,7 +224,8 @@ func (k *counter) settleTotal(place int) {
 	if w.dirty = false; w.parents == 0 {
 		k.empty(t)
 	} else if !w.complete || t.IsShort(k.node.Query) {
-		k.readTotal(w, t)
+		k.readTotal(w.parent.Cells(), t)
+		w.complete = true
 	}
 	k.showTotal(w, t)
 	k.totals.Resize(t)
@@ -227,8 +236,8 @@ func (k *counter) settleTotal(place int) {
 	}
 }
 
-// readTotal computes a window's total from the snapshot.
-func (k *counter) readTotal(w *window, t *tally.Total) {
+// readTotal computes a parent's total from the snapshot.
+func (k *counter) readTotal(parent row.Row, t *tally.Total) {
 	n, enough := k.node, k.enough()
 	t.Extremes = max(or(k.stage.env.Tuning.Spare, tally.FewestExtremes), t.Rows()/tally.RowsPerExtreme)
 	k.empty(t)
@@ -238,7 +247,7 @@ func (k *counter) readTotal(w *window, t *tally.Total) {
 	if t.Keys = nil; n.keepsKeys {
 		t.Keys = new(tally.Keys)
 	}
-	request := access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: enough, Tally: &k.stage.tally}
+	request := access.Request{Source: n.Source, Parent: parent, Want: enough, Tally: &k.stage.tally}
 	if !n.keepsKeys && n.Source.Order == nil {
 		request.Begins = func(repeats bool) {
 			if t.Empty(); repeats {
@@ -250,10 +259,10 @@ func (k *counter) readTotal(w *window, t *tally.Total) {
 	if !n.keepsKeys {
 		t.Keys = nil
 	}
-	if !n.hasSubtotals() {
+	if !n.hasSubtotals() && n.Query.Aggregate.Top == nil {
 		k.stage.rows, k.stage.bytes = t.Filling, t.FillingBytes
 	}
-	t.AtLeast, w.complete = outcome != access.Exhausted, true
+	t.AtLeast = outcome != access.Exhausted
 }
 
 // showTotal replaces the rows of the groups that have been touched, in the order in which they were.
@@ -264,15 +273,40 @@ func (k *counter) showTotal(w *window, t *tally.Total) {
 	q := k.node.Query
 	var ofRoom, cellsRoom [96]byte
 	of := k.appendOf(ofRoom[:0], w)
-	t.Settle(func(g *tally.Group, work int) {
+	show := func(g *tally.Group, work int) {
 		var cells row.Row
-		if g.Rows > 0 {
+		if g.Rows > 0 && (q.Aggregate.Top == nil || g.IsListed()) {
 			cells = g.AppendValues(k.appendKeyCells(cellsRoom[:0], of, raw.Bytes(g.Key)), q)
 		}
 		if k.stage.Spend(1 + work); !slices.Equal(cells, g.Shown.Cells()) {
 			k.show(g, cells)
 		}
-	})
+	}
+	for _, g := range k.chooseTop(t) {
+		show(g, 0)
+	}
+	t.Settle(show)
+}
+
+// chooseTop ranks the touched groups of an aggregate that has a Top. It returns the groups that may have come or gone by that.
+func (k *counter) chooseTop(t *tally.Total) (moved []*tally.Group) {
+	s, q, top := k.stage, k.node.Query, k.node.Query.Aggregate.Top
+	if top == nil {
+		return nil
+	}
+	for _, g := range t.Touched {
+		var rank []byte
+		if s.Spend(1); g.Rows > 0 {
+			cells := row.Row(k.appendKeyCells(nil, nil, raw.Bytes(g.Key)).Cell(row.AggregateGroup))
+			if s.piece = top.RankOf(s.piece[:0], cells.Append(g.Result(q))); s.Passes(top.Table, top.Bounds.Conjuncts(), s.piece) {
+				rank = top.AppendSortKey(nil, s.piece)
+			}
+		}
+		t.Rank(g, rank)
+		k.totals.Resize(t)
+	}
+	t.Choose(limitOf(top.Limit), func(g *tally.Group) { moved = append(moved, g) })
+	return moved
 }
 
 func (k *counter) appendOf(dst row.Row, w *window) row.Row {

@@ -118,7 +118,7 @@ func (p *pass) checkTotals(n *Node, shows func(rows.Row)) {
 		}
 		t.Check()
 		for _, g := range t.All() {
-			if g.Rows > 0 {
+			if g.Rows > 0 && (n.Query.Aggregate.Top == nil || g.IsListed()) {
 				shows(g.Shown)
 			}
 		}

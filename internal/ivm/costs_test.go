@@ -110,6 +110,39 @@ func TestAListThatComparesColumnsCostsItsChanges(t *testing.T) {
 	}.check(t)
 }
 
+// billing has the same changes for any of its queries: bills of the best customers and of others, a best one that falls far, and
+// customers that come and go. It is run with many bills for each customer, and with many customers.
+func billing(t *testing.T, query string, sent int) {
+	for _, customersAt := range []func(size int) int{func(int) int { return 400 }, func(size int) int { return size }} {
+		costs{
+			schema: "customer: id*\nbill: id* customer total\nindex bill: customer\n", query: query, sent: sent,
+			rows: func(i, size int) string {
+				customer, first := i%customersAt(size), 1-min(i/customersAt(size), 1)
+				return strings.Repeat(fmt.Sprintf("insert customer %d\n", customer), first) +
+					fmt.Sprintf("insert bill %d %d %d\n", i, customer, first*(100_000-10*customer))
+			},
+			changes: func(size int, commit func(string, ...any)) {
+				for i := range 300 {
+					commit("insert bill %d %d 1", size+2*i, i+5)
+					commit("insert bill %d 399 1", size+2*i+1)
+					commit("update bill %d %[1]d 0", i)
+					commit("insert customer %d", size+i)
+					commit("delete customer %d", size+i)
+				}
+			},
+		}.check(t)
+	}
+}
+
+func TestAListInTheOrderOfATotalCostsItsAnswer(t *testing.T) {
+	billing(t, `{"from": "customer", "order": [["billed.sum", "desc", "nulls last"]], "limit": 10, "assert": true,
+		"related": {"billed": {"from": "bill", "on": {"customer": "id"}, "aggregate": ["sum", "total"]}}}`, 3*10)
+}
+
+func TestTheTopGroupsCostTheirAnswer(t *testing.T) {
+	billing(t, `{"from": "bill", "aggregate": ["sum", "total"], "group": ["customer"], "top": {"order": [["sum", "desc"]], "limit": 10}}`, 10)
+}
+
 func TestAListInTheOrderOfARelationCostsItsAnswer(t *testing.T) {
 	costs{
 		schema: "customer: id* score\njob: id* customer\nindex job: customer\n", sent: 3 * 20,

@@ -113,7 +113,9 @@ func (j *judge) decide(n *Node, c *query.Cond, cells row.Row) bool {
 	case query.Exists, query.NotExists:
 		return j.lookUp(j.pass.plan.subqueries[c.Subquery()], cells) == (c.Op == query.Exists)
 	case query.Lookup:
-		j.lookUp(j.pass.plan.subqueries[c.Subquery()], cells)
+		if c.Query.Aggregate == nil { // a total is read only for a row that passes all the rest
+			j.lookUp(j.pass.plan.subqueries[c.Subquery()], cells)
+		}
 		return true
 	case query.Mention, query.NotMention:
 		return j.mention(n, c, cells)

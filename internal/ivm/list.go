@@ -41,6 +41,7 @@ type stage struct {
 	bestBytes   int            // of their keys
 	tally       access.Tally   // of the lookups that have filled its windows
 	failing     int            // rows that this pass has read for the list, and keeps only for their evidence
+	measuring   int            // the work of reading totals, which a later refill will not have
 	rows, bytes int            // that this pass has read for the list and will show
 }
 
@@ -418,11 +419,13 @@ func (s *stage) dropWindows() {
 	}
 }
 
-func (s *stage) limit() int {
-	if s.node.Query.Limit == query.NoLimit {
+func (s *stage) limit() int { return limitOf(s.node.Query.Limit) }
+
+func limitOf(limit int) int {
+	if limit == query.NoLimit {
 		return access.All
 	}
-	return s.node.Query.Limit
+	return limit
 }
 
 // spare returns how many rows past the limit a window reads, so that not every row that leaves needs a refill. Inserts

@@ -5,9 +5,10 @@
 // fills it from a snapshot, and Repair takes it through one tick. Both return the view's whole result as an immutable
 // set of rows, and the routes by which the view must be told of later changes.
 //
-// Every operator keeps to the contract in operator.go. There are five: list (list.go) keeps the rows of a query or a
+// Every operator keeps to the contract in operator.go. There are six: list (list.go) keeps the rows of a query or a
 // relation, aggregate (aggregate.go) keeps only their count or the like, sums (sums.go) adds up another view's subtotals,
-// exists (exists.go) decides a subquery, and feed (feed.go) joins a personal part to its shared part.
+// measure (measure.go) keeps the totals by which a list is ranked, exists (exists.go) decides a subquery, and feed (feed.go)
+// joins a personal part to its shared part.
 //
 // The package has no clock, lock or goroutine. Any goroutine may use a Plan. One goroutine at a time may run a View,
 // and different views may run at the same time.
@@ -64,13 +65,14 @@ type Node struct {
 	// Ranks is its number among the subqueries whose rows give a list its order (query.Ranking), or 0.
 	Ranks int
 
-	number  int           // in Plan.Lists, or -1 for a subquery
-	list    *Node         // the node itself, or the list whose condition this subquery is part of
-	below   []*Node       // of a list: its subqueries at any depth
-	order   []row.Sort    // in which a list keeps its rows
-	earns   bool          // see stage.earn
-	export  int           // the number of its first export
-	decides store.Columns // the columns on which it depends whether a row passes, once it has passed the Source's tests,
+	number   int           // in Plan.Lists, or -1 for a subquery
+	list     *Node         // the node itself, or the list whose condition this subquery is part of
+	below    []*Node       // of a list: its subqueries at any depth
+	measures []*Node       // of a list: the aggregates by which it is ranked, each of which is a list of its own
+	order    []row.Sort    // in which a list keeps its rows
+	earns    bool          // see stage.earn
+	export   int           // the number of its first export
+	decides  store.Columns // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
 	reads    store.Columns  // those, and the columns of the tests
 	heeds    store.Columns  // those, and the columns of the families that it keeps (piece.go)
@@ -217,14 +219,18 @@ func (p *Plan) addSubqueries(parent *Node, c *query.Cond) {
 		return
 	}
 	q := c.Query
+	for len(p.subqueries) <= c.Subquery() {
+		p.subqueries = append(p.subqueries, nil)
+	}
+	if q.Aggregate != nil {
+		p.addMeasure(parent, c)
+		return
+	}
 	n := &Node{Query: q, Parent: parent, Hidden: parent.Hidden || c.Rule, number: -1, list: parent.list}
 	n.Ranks, n.bothWays = c.Column, parent.bothWays || c.Op == query.Lookup
 	n.Hidden = n.Hidden || n.Ranks > 0 && c.Op == query.Exists // what lies beyond a junction is sent by its own list
 	n.negated = parent.negated != (c.Op == query.NotExists)
 	parent.Subqueries, n.list.below = append(parent.Subqueries, n), append(n.list.below, n)
-	for len(p.subqueries) <= c.Subquery() {
-		p.subqueries = append(p.subqueries, nil)
-	}
 	p.subqueries[c.Subquery()] = n
 
 	if !n.list.isSums() {

@@ -6,13 +6,17 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/internal/sys/raw"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // A ranked list is in an order that none of its table's indexes can have, since it goes by the rows that some subqueries find
-// (query.Ranking). A list that is ordered by a relation is one. So is the junction of a many-to-many relation with a limit. The
-// exists operator tells it when a row's rank may have changed, just as when the row may have come or gone.
+// (query.Ranking). A list that is ordered by a relation is one. So is one that is ordered or filtered by a total (measure.go), and the junction
+// of a many-to-many relation with a limit. The exists operator tells it when a row's rank may have changed, just as when the
+// row may have come or gone.
 //
 // An entry is a tuple with the row's cells. The key of that tuple has two cells: the sort keys of its rank and of the row's
 // own key. What clients are sent of the row is among the entry's evidence. Only a junction's rows can have one rank. They then lead to
@@ -47,18 +51,26 @@ type ranked struct {
 // Its key is valid until the next call.
 func (s *stage) rank(found store.Stored) ranked {
 	n, j, by := s.node, &s.judge, s.node.Query.Ranking
-	defer func() { j.dropEvidence(0, len(j.evidence)) }()
-	if !j.decideParts(n, n.Source.Rest, false, found.Row) {
+	passes := j.decideParts(n, n.Source.Rest, false, found.Row)
+	var room [8]row.Row
+	read := append(room[:0], found.Row) // by the number of a subquery
+	for i := 0; passes && i < len(by.Sources); i++ {
+		if number := by.Sources[i].Subquery; number == len(read) {
+			read = append(read, nil)
+			if at := slices.IndexFunc(j.evidence, func(w witness) bool { return w.node.Ranks == number }); at >= 0 {
+				read[number] = j.evidence[at].stored.Row
+			}
+		}
+	}
+	if j.dropEvidence(0, len(j.evidence)); !passes {
 		return ranked{}
 	}
-	s.piece = by.AppendRank(s.piece[:0], func(subquery int) row.Row {
-		if subquery == 0 {
-			return found.Row
-		} else if i := slices.IndexFunc(j.evidence, func(w witness) bool { return w.node.Ranks == subquery }); i >= 0 {
-			return j.evidence[i].stored.Row
+	for _, m := range n.measures { // only now, since reading a total may judge other rows
+		if total := s.totalFor(m, found.Row); total != nil {
+			read[m.Ranks] = row.Row{}.Append(total.Result(m.Query))
 		}
-		return nil
-	})
+	}
+	s.piece = by.AppendRank(s.piece[:0], func(source query.RankSource) row.Row { return read[source.Subquery] })
 	if !s.Passes(by.Table, by.Bounds.Conjuncts(), s.piece) {
 		return ranked{}
 	}
@@ -71,11 +83,13 @@ func (s *stage) rank(found store.Stored) ranked {
 }
 
 // rankedEntry judges the row again, for its evidence. Few of the rows that are ranked need that.
-func (s *stage) rankedEntry(r ranked) candidate {
+func (s *stage) rankedEntry(w *window, r ranked) candidate {
 	v, kept := s.judge.verdict(s.node, r.stored.Row), s.entryOf(r.stored)
 	if !s.node.Query.Families.Several() { // or else it has a relation for each piece
 		v.evidence = append(v.evidence, kept)
 	}
+	v.evidence = s.appendTotals(v.evidence, r.stored.Row)
+	s.noteRank(w.id, r.key)
 	s.key = append(s.key[:0], r.key...)
 	return candidate{s.tuple(kept.Cells()), v}
 }
@@ -103,28 +117,63 @@ func (s *stage) rankAgain(w *window, found store.Stored) {
 	from, to := s.span(w)
 	inside := r.key != nil && (w.complete || from < to && bytes.Compare(r.key.Cell(0), rankIn(s.entries[to-1])) <= 0)
 	if s.unrank(w, found.Row); inside {
-		from, to = s.span(w)
-		i, _ := slices.BinarySearchFunc(s.entries[from:to], r.key, func(e entry, key row.Row) int { return compareRanked(e.row.KeyCells(), key) })
-		s.put(w, from+i, s.rankedEntry(r))
+		i, _ := s.placeOf(w, r.key)
+		s.put(w, i, s.rankedEntry(w, r))
 	}
 }
 
-// entriesPerWork is how fast a window is looked through.
+// placeOf returns where the entry with a key is in a window, or would be.
+func (l *list) placeOf(w *window, key row.Row) (int, bool) {
+	from, to := l.span(w)
+	i, found := slices.BinarySearchFunc(l.entries[from:to], key, func(e entry, key row.Row) int { return compareRanked(e.row.KeyCells(), key) })
+	return from + i, found
+}
+
+// entriesPerWork is how fast a list is looked through.
 const entriesPerWork = 8
 
-// unrank takes out a row's entry, if it has one. Its former rank is not known.
+var shortWindow = threshold.New("entries of a ranked window", 32, 0, 2)
+
+// unrank takes out a row's entry, if it has one. Its former rank cannot be worked out, so a list with a long window remembers that.
 func (s *stage) unrank(w *window, cells row.Row) {
-	from, to := s.span(w)
-	s.Spend((to - from) / entriesPerWork)
 	s.key = s.node.Query.Table.Indexes[0].AppendSortKey(s.key[:0], cells)
-	if i := slices.IndexFunc(s.entries[from:to], func(e entry) bool { return bytes.Equal(e.row.KeyCells().Cell(1), s.key) }); i >= 0 {
-		s.remove(w, from+i)
+	from, to := s.span(w)
+	if !shortWindow.ExceededBy(to - from) {
+		s.Spend((to - from) / entriesPerWork)
+		if i := slices.IndexFunc(s.entries[from:to], func(e entry) bool { return bytes.Equal(e.row.KeyCells().Cell(1), s.key) }); i >= 0 {
+			s.remove(w, from+i)
+		}
+		return
+	}
+	if s.ranks == nil || len(s.ranks) > 2*len(s.entries)+s.slack() {
+		s.Spend(len(s.entries) / entriesPerWork)
+		s.ranks = make(map[rankedRow]string, len(s.entries))
+		for _, e := range s.entries {
+			s.noteRank(e.window, e.row.KeyCells())
+		}
+	}
+	if key, had := s.ranks[rankedRow{w.id, string(s.key)}]; had {
+		if i, found := s.placeOf(w, raw.Bytes(key)); found {
+			s.remove(w, i)
+		}
+	}
+}
+
+// rankedRow names a row of a window by the sort key of its key.
+type rankedRow struct {
+	window uint32
+	key    string
+}
+
+func (l *list) noteRank(window uint32, key row.Row) {
+	if l.ranks != nil {
+		l.ranks[rankedRow{window, string(key.Cell(1))}] = string(key)
 	}
 }
 
 // refillRanked is stage.refill for a ranked list. It keeps the best rows so far, and sorts them when they have doubled.
 func (s *stage) refillRanked(w *window, from, to, passing int) int {
-	began, wanted, sortAt := s.Work, s.limit()+s.spare()-passing, 2*mostEarned.Value()
+	began, wanted, sortAt := s.Work-s.measuring, s.limit()+s.spare()-passing, 2*mostEarned.Value()
 	var after, last []byte // the ranks that it is between, if it has left any out
 	if from < to {
 		after = rankIn(s.entries[to-1])
@@ -148,13 +197,13 @@ func (s *stage) refillRanked(w *window, from, to, passing int) int {
 		}
 		return true
 	})
-	s.earn(w, s.Work-began)
+	s.earn(w, s.Work-s.measuring-began)
 	keepFirst(wanted + int(w.earned))
 	w.complete = last == nil
 	added := len(s.best)
 	s.insert(s.node, to, added)
 	for i, r := range s.best {
-		s.set(w, to+i, s.rankedEntry(r))
+		s.set(w, to+i, s.rankedEntry(w, r))
 	}
 	s.best, s.bestBytes = nil, 0
 	return added

@@ -18,7 +18,7 @@ func (n *Node) mayRest() bool {
 	q, a := n.Query, n.Query.Aggregate
 	isExact := a.Function == query.Count && q.Limit == query.NoLimit ||
 		(a.Function == query.Sum || a.Function == query.Avg) && q.Table.Type(a.Column).Kind == row.Int
-	return isExact && !n.keepsKeys && !n.hasSubtotals() && (a.Group == nil || n.Parent == nil && len(q.On) == 0)
+	return isExact && !n.keepsKeys && !n.hasSubtotals() && a.Top == nil && (a.Group == nil || n.Parent == nil && len(q.On) == 0)
 }
 
 // hasGroups reports whether a total of the node has groups other than its whole.

@@ -32,10 +32,7 @@ var shortList = threshold.New("entries in a list", 256, 0, 2, 4)
 
 // left returns the work that may still be done.
 func (r reversal) left() int {
-	judgeWork := 4
-	if r.node.isRanked() { // see unrank
-		judgeWork += len(r.entries) / entriesPerWork / max(len(r.windows), 1)
-	}
+	const judgeWork = 4
 	return r.until - r.Work - judgeWork*len(r.rejudge)
 }
 
@@ -94,7 +91,7 @@ func (r reversal) readParents(n *Node, parents *access.Source, cells, last row.R
 	// The lookup ends with the first row that is accepted, which is the first that is not needed.
 	outcome := r.Each(access.Request{Source: parents, Parent: cells, Want: wantedUpTo(last), Most: r.left()}, func(p store.Stored) bool {
 		switch {
-		case n.Parent != n.list:
+		case n.Parent.number < 0:
 			ok = ok && r.findParents(n.Parent, p.Row)
 		case last != nil && parents.Table.Compare(parents.Order, p.Row, last) > 0:
 			return true
@@ -173,7 +170,7 @@ func (p *Plan) planReversal(n *Node) {
 	// Only the parent's own tests may narrow this. A parent that has just failed another subquery must still be found.
 	t, tests := parent.Query.Table, conjunction(parent.Source.Tests)
 	n.reverse = access.NewSource(t, backwards, tests, nil, p.secret)
-	if parent != n.list || parent.Query.Aggregate != nil || query.NamesKey(on, t) {
+	if parent.number < 0 || parent.Query.Aggregate != nil || query.NamesKey(on, t) {
 		return
 	}
 	n.seenInEntries = parent.Query.Families == 0 ||

@@ -117,7 +117,7 @@ func (p *Plan) planRoutes() {
 			continue
 		case n.isRoutedByConstants():
 			n.byConstant = p.newSite(n, route.Template{}, constants, true)
-		case n.number >= 0:
+		case n.number >= 0 && !n.isMeasure():
 			n.byJoin = p.newSite(n, route.Template{}, termsOf(n.Source.Covers[0], access.FromTest, access.FromParent), true)
 		case !n.toOneParent:
 			n.byJoin = p.newSite(n, route.Template{}, termsOf(n.Source.Covers[0], access.FromTest, access.FromParent), true)
@@ -319,6 +319,7 @@ func (s *routeState) overgrown(p *pass) bool {
 		s.narrowedAt = s.wasted
 		return true
 	}
-	return len(s.keys) > 2*int(s.firstKeys)+p.slack()+p.fillWork()/16 ||
-		slices.ContainsFunc(p.lists, func(l list) bool { return lastWindowID.ExceededBy(int(l.nextID)) })
+	slack := p.slack() + p.fillWork()/16
+	return len(s.keys) > 2*int(s.firstKeys)+slack ||
+		slices.ContainsFunc(p.lists, func(l list) bool { return lastWindowID.ExceededBy(int(l.nextID)) || l.totals.overgrown(slack) })
 }

@@ -135,12 +135,12 @@ func (v *View) empty() {
 // called while a pass is paused, and then includes all that the pass retains. It counts hidden rows, so it must never decide
 // that a query is over budget.
 func (v *View) Size() int {
-	const perRoute = 12
+	const perRoute, perRank = 12, 96
 	size := len(v.args) + v.active.size() + v.own.size() + perRoute*int(v.routes.registered) +
 		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.retained.bytes, v.retained.needed+v.spareBytes())
 	for i := range v.lists {
 		l := &v.lists[i]
-		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows)
+		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows) + perRank*len(l.ranks)
 		if l.totals != nil {
 			size += l.totals.Bytes + bytesOf(l.totals.admitted.prints)
 		}
@@ -158,14 +158,15 @@ func (v *View) Repair(env *Env, in Input) Output { return v.execute(env, in, (*p
 type pass struct {
 	access.Reader
 	*View
-	env    *Env
-	in     Input
-	split  row.Split // of the view's args
-	fresh  bool      // the view is being hydrated
-	stage  stage
-	out    Output
-	router router
-	judge  judge
+	env     *Env
+	in      Input
+	split   row.Split // of the view's args
+	fresh   bool      // the view is being hydrated
+	stage   stage
+	reading stage // of a measure, while its list has it read a total
+	out     Output
+	router  router
+	judge   judge
 
 	deltas        []rows.Member   // of the result's rows
 	exports       [][]rows.Member // likewise, for each export
@@ -263,7 +264,7 @@ func (p *pass) recycle() {
 	}
 	clear(p.judge.findings)
 	p.Reader.Reset()
-	p.View, p.in, p.out = nil, Input{}, Output{}
+	p.View, p.in, p.out, p.reading = nil, Input{}, Output{}, stage{}
 	if cap(p.deltas)+cap(p.made) <= 2*largest {
 		passes.Put(p)
 	}
@@ -334,6 +335,10 @@ func (p *pass) runLists() {
 		p.router.watchPinned()
 	}
 	for _, n := range p.plan.Lists {
+		if n.isMeasure() {
+			continue
+		}
+		p.runMeasures(n)
 		s := p.beginStage(n)
 		if n.isSums() {
 			operator(sums{}).apply(s, p.in.Changes)
@@ -345,7 +350,7 @@ func (p *pass) runLists() {
 		for _, sub := range n.below {
 			operator(exists{sub}).apply(s, p.in.Changes)
 		}
-		if n.Query.Aggregate != nil {
+		if s.followMeasures(); n.Query.Aggregate != nil {
 			operator(aggregate{}).apply(s, p.in.Changes)
 		} else {
 			operator(s.list).apply(s, p.in.Changes)

@@ -35,6 +35,7 @@ type Aggregate struct {
 	Function Function
 	Column   int   // unless the function is Count
 	Group    []int // the columns to group by
+	Top      *Top  // if it has only some of its groups, or in another order
 
 	Role Role
 	// Speculative marks subtotals of which each user may need only a small part, so that they may not be worth much work.
@@ -144,7 +145,7 @@ func parseAggregate(fields map[string]any, q *Query, parent *row.Table) (*Aggreg
 	case fields["related"] != nil:
 		return nil, errors.New("an aggregate has no rows, so it cannot have related rows")
 	case q.Limit != NoLimit && (a.Function != Count || a.Group != nil):
-		return nil, errors.New("of the aggregates, only a count without groups can have a limit")
+		return nil, errors.New("of the aggregates, only a count without groups can have a limit; that of groups belongs in \"top\"")
 	}
 	return a, nil
 }
@@ -229,6 +230,7 @@ func (e *encoder) aggregate(a *Aggregate) {
 	e.ints(int(a.Function), a.Column, int(a.Role), int(bit(a.Speculative)), len(a.Group))
 	e.ints(a.Group...)
 	e.args = append(e.args, a.name)
+	e.top(a.Top)
 }
 
 func (n *numberer) aggregate(a *Aggregate) *Aggregate {
@@ -238,5 +240,5 @@ func (n *numberer) aggregate(a *Aggregate) *Aggregate {
 	out := *a
 	out.name, out.slot = traced.Value{}, int(n.slots)
 	n.slots++
-	return &out
+	return out.withTopBounds(n.cond)
 }

@@ -52,9 +52,11 @@ func (p *parser) parseAssertion(tree any, q *Query) (*Assertion, error) {
 }
 
 // WithAssertions returns a query as a client sends it. It asks for an assertion of each list that has an end, and that
-// is a many-to-many relation, has a negated exists or is ordered by a relation. The last needs one with any cursor too. A list that has the field "assert" is left as it is.
+// is a many-to-many relation, has a negated exists or is ordered by a relation. The last needs one with any cursor too, as does any
+// list with "having". A list that has the field "assert" is left as it is.
 func WithAssertions(text []byte) []byte {
-	if !bytes.Contains(text, []byte(`"not"`)) && !bytes.Contains(text, []byte(`"via"`)) && !bytes.Contains(text, []byte(".")) {
+	if !bytes.Contains(text, []byte(`"not"`)) && !bytes.Contains(text, []byte(`"via"`)) && !bytes.Contains(text, []byte(".")) &&
+		!bytes.Contains(text, []byte(`"having"`)) {
 		return text
 	}
 	tree, err := Decode(text)
@@ -70,7 +72,7 @@ func askForAssertions(tree any) (changed bool) {
 	fields, _ := tree.(map[string]any)
 	ends := fields["limit"] != nil || len(ThroughCursors(fields["through"])) > 0
 	needs := ends && (fields["via"] != nil || deniesExists(fields["where"], false)) ||
-		(ends || fields["after"] != nil || fields["start"] != nil) && ordersByRelation(fields)
+		(ends || fields["after"] != nil || fields["start"] != nil) && ordersByRelation(fields) || fields["having"] != nil
 	if needs && fields["assert"] == nil && fields["aggregate"] == nil {
 		fields["assert"], changed = true, true
 	}

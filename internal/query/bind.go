@@ -86,6 +86,7 @@ func (b *binder) query(t *queryTemplate) *Query {
 	q := t.Query
 	q.Where = b.cond(t.where)
 	q.Ranking = t.Ranking.withBounds(func(*Cond) *Cond { return b.cond(t.bounds) })
+	q.Aggregate = t.Aggregate.withTopBounds(func(*Cond) *Cond { return b.cond(t.bounds) })
 	q.Related = slices.Grow(q.Related, len(t.related))
 	for _, r := range t.related {
 		q.Related = append(q.Related, Related{r.name, b.query(r.query)})

@@ -136,7 +136,11 @@ func (b *binder) numbered(t *Template) (*queryTemplate, error) {
 		return t.root, nil
 	}
 	p := parser{schema: t.schema, binder: b}
-	return p.root(t.Text)
+	root, err := p.root(t.Text)
+	for i, rank := range p.ranks {
+		rank.Columns = t.ranks[i].Columns // a trace knows a type by its address
+	}
+	return root, err
 }
 
 // cellOf is Table.Cell for a test, which pays for a computed one.

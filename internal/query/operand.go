@@ -58,6 +58,8 @@ func (b *Binding) CheckValues(q *Query) error {
 func (q *Query) weigh(m *traced.Meter) {
 	if q.Where.weigh(m); q.Ranking != nil {
 		q.Ranking.Bounds.weigh(m)
+	} else if q.Aggregate != nil && q.Aggregate.Top != nil {
+		q.Aggregate.Top.Bounds.weigh(m)
 	}
 	for _, r := range q.Related {
 		r.Query.weigh(m)

@@ -43,6 +43,7 @@ type Template struct {
 	root   *queryTemplate
 	stated bool        // see HasStatements
 	schema *row.Schema // only if it has computed columns
+	ranks  []*row.Table
 }
 
 // ParamType is the type as which a param is first used, or a list of that.
@@ -54,10 +55,11 @@ type ParamType struct {
 type queryTemplate struct {
 	Query   // without Where and Related
 	where   *condTemplate
-	bounds  *condTemplate // of its Ranking; an And
+	bounds  *condTemplate // of its Ranking, or of its aggregate's Top; an And
 	related []relatedTemplate
 
-	computedFrom []int // the columns that its computed ones read
+	answer       *row.Table // of an aggregate, whose Table may lack its computed columns once it has been parsed
+	computedFrom []int      // the columns that its computed ones read
 }
 
 type relatedTemplate struct {
@@ -81,6 +83,7 @@ type parser struct {
 	stated     bool
 	literals   operandReader
 	computed   int
+	ranks      []*row.Table
 	binder     *binder // nil unless the computed columns are to get their real numbers
 }
 
@@ -103,7 +106,7 @@ func Parse(schema *row.Schema, text []byte) (*Template, error) {
 	weight := baseWeight + len(text) + partWeight*(p.tests+p.operands)
 	return &Template{
 		Text: bytes.Clone(text), Params: p.params, Uses: p.uses, Types: p.types, Tables: p.tables, Weight: weight,
-		root: root, stated: p.stated, schema: schema,
+		root: root, stated: p.stated, schema: schema, ranks: p.ranks,
 	}, nil
 }
 
@@ -156,7 +159,7 @@ func sortedNames(fields map[string]any) []string { return slices.Sorted(maps.Key
 
 func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, error) {
 	fields, err := Object(tree, "a query", "from", "via", "on", "where", "order", "after", "start", "through", "limit",
-		"related", "aggregate", "group", "select", "assert", "computed")
+		"related", "aggregate", "group", "select", "assert", "computed", "having", "top")
 	if err != nil {
 		return nil, err
 	}
@@ -183,8 +186,8 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 		}
 	}
 	var lookups []*condTemplate
-	if ordersByRelation(fields) {
-		lookups, err = p.parseRanking(fields, &q.Query, depth)
+	if isRanked(fields) {
+		lookups, err = p.parseRanking(fields, q, depth)
 	} else {
 		q.Order, err = parseOrder(fields["order"], q.Table)
 	}
@@ -199,6 +202,14 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 	}
 	if q.Aggregate, err = parseAggregate(fields, &q.Query, parent); err != nil {
 		return nil, err
+	}
+	if q.Aggregate != nil {
+		q.answer = q.Answer()
+	}
+	if fields["top"] != nil {
+		if err := p.parseTop(fields["top"], q, depth); err != nil {
+			return nil, fmt.Errorf("top: %w", err)
+		}
 	}
 	if q.Select, err = parseSelect(fields["select"], &q.Query); err != nil {
 		return nil, fmt.Errorf("select: %w", err)
@@ -217,16 +228,28 @@ func (p *parser) query(tree any, parent *row.Table, depth int) (*queryTemplate, 
 		return nil, err
 	}
 	for _, name := range sortedNames(related) {
-		child, err := p.query(related[name], q.Table, depth+1)
-		if row.IsComputed(q.Table.Column(name)) {
-			err = errors.New("a computed column has that name too")
+		if _, err := p.related(fields, q, name, depth); err != nil {
+			return nil, err
 		}
-		if err != nil {
-			return nil, fmt.Errorf("related %.60q: %w", name, err)
-		}
-		q.related = append(q.related, relatedTemplate{name, child})
 	}
 	return q, nil
+}
+
+// related parses one of q's relations, unless that has been done.
+func (p *parser) related(fields map[string]any, q *queryTemplate, name string, depth int) (*queryTemplate, error) {
+	at, parsed := slices.BinarySearchFunc(q.related, name, func(r relatedTemplate, name string) int { return strings.Compare(r.name, name) })
+	if parsed {
+		return q.related[at].query, nil
+	}
+	child, err := p.query(fields["related"].(map[string]any)[name], q.Table, depth+1)
+	if row.IsComputed(q.Table.Column(name)) {
+		err = errors.New("a computed column has that name too")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("related %.60q: %w", name, err)
+	}
+	q.related = slices.Insert(q.related, at, relatedTemplate{name, child})
+	return child, nil
 }
 
 // manyToMany returns the junction that a subquery goes by way of, with the rest of the subquery as its one relation.
@@ -239,8 +262,8 @@ func (p *parser) manyToMany(fields map[string]any, parent *row.Table, depth int)
 		return nil, errors.New("via: only a subquery has a parent")
 	} else if fields["aggregate"] != nil {
 		return nil, errAggregateVia
-	} else if ordersByRelation(fields) {
-		return nil, errors.New("via: a many-to-many relation cannot be ordered by a further relation")
+	} else if isRanked(fields) {
+		return nil, errors.New("via: a many-to-many relation cannot be ordered or filtered by a further relation")
 	}
 	junction, err := p.query(via, parent, depth)
 	if err != nil {
@@ -260,15 +283,31 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, lookups []*condT
 		q.bounds = &condTemplate{op: And}
 		cursors, sorted = q.bounds, &Query{Table: r.Table, Order: r.Order}
 	}
-	if fields["after"] != nil && fields["start"] != nil {
-		return nil, errors.New("give either after or start")
-	}
 	if fields["where"] != nil {
 		c, err := p.cond(fields["where"], q.Table, false, depth+1)
 		if err != nil {
 			return nil, fmt.Errorf("where: %w", err)
 		}
 		all.parts = append(all.parts, c)
+	}
+	if fields["having"] != nil {
+		c, err := p.havingMeasures(fields, q, depth)
+		if err != nil {
+			return nil, fmt.Errorf("having: %w", err)
+		}
+		cursors.parts = append(cursors.parts, c)
+	}
+	ends, err := p.cursors(fields, sorted)
+	if cursors.parts = append(cursors.parts, ends...); len(all.parts) == 1 {
+		return all.parts[0], err
+	}
+	return all, err
+}
+
+// cursors reads the fields "after", "start" and "through".
+func (p *parser) cursors(fields map[string]any, sorted *Query) (all []*condTemplate, _ error) {
+	if fields["after"] != nil && fields["start"] != nil {
+		return nil, errors.New("give either after or start")
 	}
 	for _, name := range []string{"after", "start"} {
 		if fields[name] == nil {
@@ -278,17 +317,14 @@ func (p *parser) where(fields map[string]any, q *queryTemplate, lookups []*condT
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		c.inclusive, cursors.parts = name == "start", append(cursors.parts, c)
+		c.inclusive, all = name == "start", append(all, c)
 	}
 	for _, cursor := range ThroughCursors(fields["through"]) {
 		c, err := p.through(cursor, sorted)
 		if err != nil {
 			return nil, fmt.Errorf("through: %w", err)
 		}
-		cursors.parts = append(cursors.parts, c)
-	}
-	if len(all.parts) == 1 {
-		return all.parts[0], nil
+		all = append(all, c)
 	}
 	return all, nil
 }

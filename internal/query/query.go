@@ -96,7 +96,7 @@ const (
 	Compare // of two columns (expression.go)
 	Exists
 	NotExists
-	Lookup // is always true, and finds a row for a Ranking
+	Lookup // is always true, and finds a row or a total for a Ranking
 	And
 	Or
 	Mention    // the Column has one of the tokens that a common view is granted (compile/common.go)
@@ -136,7 +136,7 @@ type Cond struct {
 	Order    []row.Sort   // of a test that reads several columns: those of a cursor, or those that are searched or compared
 	Nested   *NestedTest  // of Nested, whose Values are of the column's ElementType
 	Parts    []*Cond      // of And and Or: two or more
-	Query    *Query       // of Exists, NotExists and Lookup; only its Table, On, Where and Families matter
+	Query    *Query       // of Exists, NotExists and Lookup; only its Table, On, Where, Families and Aggregate matter
 	Claims   ClaimSet     // from which the Values came
 }
 

@@ -10,19 +10,29 @@ import (
 )
 
 // Ranking is an order that has columns of other tables. Each of those is read from the one row that a subquery finds, and is NULL
-// if there is none. Those subqueries are among the conjuncts of the query's Where, and each has its number as its Column.
+// if there is none. Those subqueries are among the conjuncts of the query's Where, and each has its number as its Column. It may
+// have totals too (measure.go).
 type Ranking struct {
-	// Table has a column for each part of the order, under the name that a cursor gives it. A row's values in these are its rank.
+	// Table has a column for each part of the order, under the name that a cursor gives it, and then for each other total that
+	// is tested. A row's values in these are its rank.
 	Table   *row.Table
 	Order   []row.Sort
 	Sources []RankSource // of each column
-	Bounds  *Cond        // the query's cursors, as a condition on a rank
+	Bounds  *Cond        // the query's cursors and its "having", as a condition on a rank
 }
 
 // RankSource is a column of the row that a subquery finds. The subqueries count from 1, and 0 is the ranked row itself.
 type RankSource struct {
 	Subquery, Column int
 	of               *row.Table
+	// Relation, if set, is the name of an aggregate, whose answer is the row that is found. Counts says that it is a count.
+	Relation string
+	Counts   bool
+}
+
+func (p *parser) newRankTable(of *row.Table) *row.Table {
+	p.ranks = append(p.ranks, &row.Table{Name: of.Name})
+	return p.ranks[len(p.ranks)-1]
 }
 
 func (r *Ranking) add(name string, of *row.Table, subquery int, by row.Sort) {
@@ -30,18 +40,32 @@ func (r *Ranking) add(name string, of *row.Table, subquery int, by row.Sort) {
 		return
 	}
 	column := *of.ColumnAt(by.Column)
-	column.Name, column.Nullable = name, column.Nullable || subquery > 0
-	r.Table.Columns, r.Sources = append(r.Table.Columns, column), append(r.Sources, RankSource{subquery, by.Column, of})
-	by.Column = len(r.Order)
+	column.Nullable = column.Nullable || subquery > 0
+	by.Column = r.addColumn(name, column, RankSource{Subquery: subquery, Column: by.Column, of: of})
 	r.Order = append(r.Order, by)
 }
 
-// AppendRank adds a rank to dst. Found gives the row of a RankSource's subquery, or nil.
-func (r *Ranking) AppendRank(dst row.Row, found func(subquery int) row.Row) row.Row {
+func (r *Ranking) addColumn(name string, column row.Column, source RankSource) int {
+	column.Name = name
+	r.Table.Columns, r.Sources = append(r.Table.Columns, column), append(r.Sources, source)
+	return len(r.Sources) - 1
+}
+
+func (r *Ranking) nextSubquery() (number int) {
+	for _, source := range r.Sources {
+		number = max(number, source.Subquery)
+	}
+	return number + 1
+}
+
+// AppendRank adds a rank to dst. Found gives the row that a source reads, or nil.
+func (r *Ranking) AppendRank(dst row.Row, found func(RankSource) row.Row) row.Row {
 	for _, source := range r.Sources {
 		var value row.Cell
-		if cells := found(source.Subquery); cells != nil {
+		if cells := found(source); cells != nil {
 			value = source.of.Cell(cells, source.Column)
+		} else if source.Counts {
+			value = row.AppendInt(nil, 0)
 		}
 		dst = dst.Append(value)
 	}
@@ -58,6 +82,9 @@ func ranking(op Op, number int, q *Query, where *Cond) *Cond {
 	c := NewExists(op, false, q, q.On, where)
 	if c.Query != nil {
 		c.Column, c.Query.Order = number, q.Order
+		if q.Aggregate != nil {
+			c.Query.Aggregate, c.Query.Limit = q.Aggregate, NoLimit
+		}
 	}
 	return c
 }
@@ -98,30 +125,39 @@ func ordersByRelation(fields map[string]any) bool {
 	})
 }
 
-// parseRanking reads an order that has columns of relations. It gives q the Ranking, and the own columns as its Order, and returns
-// the Lookups.
-func (p *parser) parseRanking(fields map[string]any, q *Query, depth int) (lookups []*condTemplate, err error) {
-	var relations []string
-	q.Ranking = &Ranking{Table: &row.Table{Name: q.Table.Name}}
-	for _, sort := range fields["order"].([]any) {
+// parseRanking reads an order that may have columns of relations. It gives q the Ranking, and the own columns as its Order, and
+// returns the Lookups.
+func (p *parser) parseRanking(fields map[string]any, q *queryTemplate, depth int) (lookups []*condTemplate, err error) {
+	sorts, isList := fields["order"].([]any)
+	if !isList && fields["order"] != nil {
+		return nil, errors.New("it must be a list")
+	}
+	byRelation := map[string]*condTemplate{}
+	q.Ranking = &Ranking{Table: p.newRankTable(q.Table)}
+	for _, sort := range sorts {
 		words, err := sortWords(sort)
 		if err != nil {
 			return nil, err
+		} else if namesMeasure(fields, words[0]) {
+			if err := p.sortByMeasure(fields, q, words, depth); err != nil {
+				return nil, err
+			}
+			continue
 		}
-		sorted, number := q, 0
+		sorted, number := &q.Query, 0
 		relation, column, isRelated := RelatedSort(fields, words[0])
 		if !isRelated {
 			column, _ = words[0].(string)
-		} else if number = 1 + slices.Index(relations, relation); number == 0 {
+		} else if byRelation[relation] == nil {
 			far, err := p.toOne(fields["related"].(map[string]any)[relation], q.Table, depth)
 			if err != nil {
 				return nil, fmt.Errorf("%.60q: %w", relation, err)
 			}
-			relations, number = append(relations, relation), len(relations)+1
-			lookups = append(lookups, &condTemplate{op: Lookup, column: number, query: far})
+			byRelation[relation] = &condTemplate{op: Lookup, column: q.Ranking.nextSubquery(), query: far}
+			lookups = append(lookups, byRelation[relation])
 		}
 		if isRelated {
-			sorted = &lookups[number-1].query.Query
+			sorted, number = &byRelation[relation].query.Query, byRelation[relation].column
 		}
 		by, err := parseSort(words, column, sorted.Table)
 		if err != nil {
@@ -153,8 +189,8 @@ func (p *parser) toOne(relation any, parent *row.Table, depth int) (*queryTempla
 	}
 	if fields["via"] != nil || slices.ContainsFunc(far.Table.Key, lacks) {
 		return nil, errors.New("an order can use only a relation that is joined by its whole key, and so has at most one row")
-	} else if slices.ContainsFunc([]string{"where", "after", "start", "through", "limit", "aggregate"}, narrows) {
-		return nil, errors.New("an order can use only a relation without a filter, a cursor, a limit or an aggregate")
+	} else if slices.ContainsFunc([]string{"where", "after", "start", "through", "limit", "having"}, narrows) {
+		return nil, errors.New("an order can use only a relation without a filter, a cursor or a limit")
 	}
 	far.Order = nil
 	return far, nil
@@ -164,10 +200,12 @@ func (p *parser) toOne(relation any, parent *row.Table, depth int) (*queryTempla
 func (p *parser) checkRanking(q *queryTemplate) error {
 	switch {
 	case q.Ranking == nil:
+	case q.Aggregate != nil:
+		return errors.New(`having: an aggregate has its own in "top"`)
 	case p.inExists > 0:
-		return errors.New("order: the subquery of an exists cannot be ordered by a relation")
+		return errors.New("order: the subquery of an exists cannot be ordered by a relation, or filtered by a total")
 	case q.Assertion == nil && (q.Limit != NoLimit || len(q.bounds.parts) > 0):
-		return errors.New(`order: a list with a limit or a cursor that is ordered by a relation needs "assert": true`)
+		return errors.New(`order: a list with "having", or with a limit or a cursor that is ordered by a relation, needs "assert": true`)
 	}
 	return nil
 }
@@ -181,8 +219,9 @@ func (e *encoder) ranking(r *Ranking) {
 		return
 	}
 	e.order(r.Order)
+	e.ints(len(r.Sources))
 	for _, source := range r.Sources {
-		e.ints(source.Subquery, source.Column)
+		e.ints(source.Subquery, source.Column, int(bit(source.IsMeasure())|bit(source.Counts)<<1))
 	}
 	e.cond(r.Bounds)
 }

@@ -16,8 +16,8 @@ func (q *queryTemplate) explainSize(name string, err error) error {
 			"upgrade the client", err, name)
 	} else if q.Aggregate == nil && q.Limit != NoLimit && q.Assertion == nil && q.where.denies() {
 		err = fmt.Errorf("%w. The limit of %s does not bound the evidence for its negated exists: upgrade the client", err, q.Table.Name)
-	} else if q.Aggregate != nil && q.Aggregate.Group != nil {
-		err = fmt.Errorf("%w. No limit bounds the groups of %s: filter its rows, or group them by fewer columns",
+	} else if q.Aggregate != nil && q.Aggregate.Group != nil && (q.Aggregate.Top == nil || q.Aggregate.Top.Limit == NoLimit) {
+		err = fmt.Errorf("%w. No limit bounds the groups of %s: give them one, filter its rows, or group them by fewer columns",
 			err, q.Table.Name)
 	}
 	for _, r := range q.related {

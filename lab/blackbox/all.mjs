@@ -78,6 +78,7 @@ const RUNS = [
   ["--scene edits --seconds 35"],
   ["--scene search --seconds 30"],
   ["--scene expressions --seconds 25"],
+  ["--scene totals --seconds 25"],
   ["--scene guards --seconds 35"],
   ["--seconds 30 --calm 3 --clients 12 --standby async --faults failover-without-backend"],
   ["--seconds 35 --calm 3 --clients 12 --standby async --both-hosts --faults failover-from-hung-primary"],
@@ -174,6 +175,7 @@ const SCENE_PLANTS = {
   "endless-token": ["guards --seconds 6 --faults none", "only-good-tokens"],
   "open-fees": ["search --seconds 4 --faults none", "only-readable-cells"],
   "open-costs": ["expressions --seconds 4 --faults none", "one-version"],
+  "open-bills": ["totals --seconds 4 --faults none", "one-version"],
   "one-family": ["search --seconds 4 --faults none", "only-needed-cells"],
 };
 
@@ -184,7 +186,7 @@ const COVERS = {
   "saved-is-kept": "B1 B15 3 39",
   "in-order": "19",
   "one-version":
-    "B2 B9 B10 B13 4 5 13 23 24 33 35 36 37 46 52 57 60 61 63 66 74 81 82 96 111 D1 D15 D33 D34 D36 D38 D47 D68 D69 D71",
+    "B2 B9 B10 B13 4 5 13 23 24 33 35 36 37 46 52 57 60 61 63 66 74 81 82 96 111 112 D1 D15 D33 D34 D36 D38 D47 D68 D69 D71",
   "only-forward": "B2 6",
   "within-a-second": "B3 7",
   "no-wrong-patch": "B3 B12 8",

@@ -34,6 +34,7 @@ const (
 	grandchildren = `{"from": "g", "on": {"c": "id"}, "via": {"from": "c", "on": {"p": "id"}}` // to be closed
 	hasOKChild    = `{"exists": {"from": "c", "on": {"p": "id"}, "where": ["ok", "=", true]}}`
 	byNext        = `"order": [["next.n", "asc"]], "related": {"next": {"from": "p", "on": {"id": "n"}}}`
+	withCount     = `"related": {"cs": {"from": "c", "on": {"p": "id"}, "aggregate": ["count"]}}`
 	hasLeaf       = `{"exists": {"from": "c", "on": {"p": "id"},
 		"where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
 )
@@ -101,6 +102,9 @@ var familyCases = []struct{ query, results, others string }{
 	{byNext, "1 3 5 2 4", ""},
 	{byNext + `, "limit": 2, "assert": true`, "1 3", "p(5)"},
 	{byNext + `, "after": {"next.n": 1, "id": 3}, "assert": true`, "5 2 4", "p(1)"},
+	{withCount + `, "order": [["cs.count", "desc"]], "limit": 4, "assert": true`, "1 3 5 2", ""},
+	{withCount + `, "order": [["cs.count", "asc"]], "after": {"cs.count": 0, "id": 2}, "assert": true`, "4 3 5 1", ""},
+	{withCount + `, "having": {"not": ["cs.count", "in", [1, 3]]}, "assert": true`, "2 4", ""},
 	{`"where": ` + hasLeaf, "1 3", "c(12) c(30) g(500)"},
 	{`"where": {"not": ` + hasLeaf + `}`, "2 4 5", "c(12) c(30) g(500)"},
 	{`"where": {"and": [` + hasOKChild + `, {"not": ` + hasChild + `}]}`, "", "c(10) c(50)"},

@@ -77,7 +77,8 @@ func (c *client) showed(event *history.Event) error {
 		shown.hasTotals, shown.whole = true, event.Rows
 	}
 	var ok bool
-	if shown.shown, ok = s.checkShown(shown, a.Query, event.Rows); ok && (event.Complete || !shown.restsOnStandIn()) {
+	byGuessedTotals := !shown.hasTotals && a.Query.HasMeasure() // which only the device knows, so its rows are checked but not their choice
+	if shown.shown, ok = s.checkShown(shown, a.Query, event.Rows); ok && !byGuessedTotals && (event.Complete || !shown.restsOnStandIn()) {
 		s.shows = append(s.shows, shown)
 	}
 	return nil

@@ -138,6 +138,19 @@ func TestRandomExpressions(t *testing.T) {
 	}
 }
 
+// TestRandomMeasures runs cases whose lists and groups are chosen by totals. It takes the same flags.
+func TestRandomMeasures(t *testing.T) {
+	total := runSeeds(t, draw.FirstMeasureSeed+*firstSeed)
+	if *seedCount >= 100 && total["distinct answers with rows that totals choose"] < total["distinct answers with rows"]/3 {
+		t.Error("too few answers are chosen by totals")
+	}
+}
+
+// TestRandomLongMeasures runs a tenth as many long cases of that kind.
+func TestRandomLongMeasures(t *testing.T) {
+	runSomeSeeds(t, draw.FirstLongMeasureSeed+*firstSeed, *seedCount/10, *postgresEvery*2)
+}
+
 // TestRandomFamilies runs cases whose tables have column families, and whose queries choose columns. It takes the same flags.
 func TestRandomFamilies(t *testing.T) {
 	total := runSeeds(t, draw.FirstFamilySeed+*firstSeed)

@@ -60,6 +60,16 @@ func TestHiddenValuesChangeNoOrder(t *testing.T) {
 	}, "rows that differ", "rows that are absent", "queries refused", "distinct answers with rows in the order of a relation")
 }
 
+// TestHiddenValuesChangeNoChoiceByTotals is the same for lists and groups that are ordered or filtered by totals.
+func TestHiddenValuesChangeNoChoiceByTotals(t *testing.T) {
+	runTwinSeeds(t, func(seed uint64) *cases.Case {
+		if seed%2 == 0 {
+			return hidingCells(draw.SpyOnMeasures(seed))
+		}
+		return draw.SpyOnMeasures(seed)
+	}, "rows that differ", "rows that are absent", "queries refused", "distinct answers with rows that totals choose")
+}
+
 // TestHiddenRowsChangeNoTotal has the same cases, but with aggregates. Subtotals count rows that their users may not read.
 func TestHiddenRowsChangeNoTotal(t *testing.T) {
 	runTwinSeeds(t, draw.SpyOnTotals, "rows that differ", "rows that are absent", "queries refused", "subtotals of a query",

@@ -1,5 +1,5 @@
-// Package tally owns the arithmetic of a view's aggregates: running totals by group, the keys of the rows that those have counted,
-// and the classes by which subtotals are kept apart.
+// Package tally owns the arithmetic of a view's aggregates: running totals by group, the first few groups, the keys of the rows that those
+// have counted, and the classes by which subtotals are kept apart.
 //
 // It promises that taking out what was put in leaves a total as it was, at a cost that does not depend on how many rows it has.
 // It reads nothing from the copy. Its values belong to a view, and so to one goroutine at a time.
@@ -37,6 +37,9 @@ type Total struct {
 	Filling, FillingBytes int
 	sized                 Sizes // what its owner's Sizes have of it
 	groupBytes            int   // the sum of its groups' sizes
+
+	board     *board // if its groups are ranked
+	rankBytes int
 }
 
 // Sizes adds up the memory and the groups of some totals.
@@ -72,6 +75,7 @@ type Group struct {
 	clipped      bool // it may lack some
 
 	touched bool
+	seat    *seat
 	Shown   rows.Row // is for the owner to set
 }
 
@@ -118,6 +122,7 @@ func (t *Total) Restore(q *query.Query, g *Group, more Terms, sign int) (work in
 }
 
 // Settle visits the touched groups in the order in which they were, with the work of printing each. It drops the empty ones.
+// Visit may be nil.
 func (t *Total) Settle(visit func(g *Group, work int)) {
 	for _, g := range t.Touched {
 		work := 0
@@ -130,7 +135,9 @@ func (t *Total) Settle(visit func(g *Group, work int)) {
 			delete(t.groups, g.Key)
 			t.groupBytes -= g.size()
 		}
-		visit(g, work)
+		if visit != nil {
+			visit(g, work)
+		}
 	}
 	t.Touched, t.Filling, t.FillingBytes = nil, 0, 0
 }
@@ -177,7 +184,7 @@ func (t *Total) Empty() {
 	for _, g := range t.All() {
 		t.touch(g)
 		t.groupBytes -= g.size()
-		*g = Group{Key: g.Key, Shown: g.Shown, touched: true}
+		*g = Group{Key: g.Key, Shown: g.Shown, touched: true, seat: g.seat}
 		t.groupBytes += g.size()
 	}
 	if t.Keys != nil {
@@ -194,7 +201,7 @@ func (t *Total) IsShort(q *query.Query) bool {
 // size estimates the total's memory, apart from the rows that it shows.
 func (t *Total) size() int {
 	const perKey = 48
-	size := slab.SizeOf[Total](1) + len(t.groups)*(perKey+slab.SizeOf[Group](1)) + t.groupBytes + slab.SizeOf[*Group](len(t.Touched))
+	size := slab.SizeOf[Total](1) + len(t.groups)*(perKey+slab.SizeOf[Group](1)) + t.groupBytes + t.rankBytes + slab.SizeOf[*Group](len(t.Touched))
 	if t.Keys != nil {
 		size += t.Keys.size()
 	}
@@ -263,6 +270,15 @@ func (g *Group) dropExtremes(from, to int) {
 		g.extremeBytes -= len(e.value)
 	}
 	g.extremes = slices.Delete(g.extremes, from, to)
+}
+
+// Result returns the value that an answer shows for the group.
+func (g *Group) Result(q *query.Query) row.Cell {
+	var best row.Cell
+	if len(g.extremes) > 0 {
+		best = g.extremes[0].value
+	}
+	return q.Result(int64(g.Rows), int64(g.values), g.sum, best)
 }
 
 // AppendValues adds the cells that follow row.AggregateGroup to the group's row.

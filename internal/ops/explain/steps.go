@@ -84,6 +84,9 @@ func (t *trial) steps() (steps []Step) {
 		if sum := t.tallies[n.Source]; sum != nil {
 			step.How, step.Lookups, step.Read, step.Found = t.words.how(n, sum.costliest), sum.lookups, sum.work, sum.accepted
 		}
+		if a := n.Query.Aggregate; a != nil && a.Top != nil {
+			step.How = append(step.How, "keep a total for every group, "+t.words.ranking(n, &a.Top.Ranking, a.Top.Limit))
+		}
 		if n.Query.Assertion != nil {
 			step.How = append(step.How, "tell the client which rows those are, and send nothing about the others")
 		}
@@ -106,6 +109,8 @@ func what(n *ivm.Node) string {
 		return fmt.Sprintf("the subtotals of %s, for a %s of those that the user may read", name, n.Query.Aggregate.Function)
 	case n.Query.Is(query.Subtotals):
 		return name + ", for subtotals that all users share"
+	case n.Query.Aggregate != nil && n.Ranks > 0:
+		return fmt.Sprintf("%s, for a %s that is kept for each %s", name, n.Query.Aggregate.Function, n.Parent.Query.Table.Name)
 	case n.Query.Aggregate != nil:
 		return fmt.Sprintf("%s, for a %s that is sent without its rows", name, n.Query.Aggregate.Function)
 	case n.Query.Families > row.BaseFamily && !n.Query.Families.Several():
@@ -157,7 +162,7 @@ func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 	}
 	switch order := sorts(q.Table, q.Order); {
 	case q.Ranking != nil:
-		return append(lines, ranking(n))
+		return append(lines, w.ranking(n, q.Ranking, q.Limit))
 	case q.Limit == query.NoLimit || n.Hidden || n.Parent != nil && slices.Contains(n.Parent.Subqueries, n):
 		return lines
 	case slices.ContainsFunc(path.Legs, func(leg access.Leg) bool { return leg.Sorts }):
@@ -167,17 +172,16 @@ func (w words) how(n *ivm.Node, path access.Path) (lines []string) {
 	}
 }
 
-func ranking(n *ivm.Node) string {
-	by := n.Query.Ranking
+func (w words) ranking(n *ivm.Node, by *query.Ranking, limit int) string {
 	text, kept := "sort them by "+sorts(by.Table, by.Order), ""
-	if i := slices.IndexFunc(n.Subqueries, func(sub *ivm.Node) bool { return sub.Ranks > 0 && sub.Hidden }); i >= 0 {
+	if i := slices.IndexFunc(n.Subqueries, func(sub *ivm.Node) bool { return sub.Ranks > 0 && sub.Hidden && sub.Query.Aggregate == nil }); i >= 0 {
 		text, kept = text+" of their "+n.Subqueries[i].Query.Table.Name, "those that lead to "
 	}
 	if by.Bounds.Op != query.True {
-		text += ", within the cursors"
+		text += ", where " + w.cond(by.Table, by.Bounds)
 	}
-	if n.Query.Limit != query.NoLimit {
-		text += fmt.Sprintf(", and keep %sthe first %d", kept, n.Query.Limit)
+	if limit != query.NoLimit {
+		text += fmt.Sprintf(", and keep %sthe first %d", kept, limit)
 	}
 	return text
 }

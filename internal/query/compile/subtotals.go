@@ -90,6 +90,8 @@ type division struct{ subtotals, sums *query.Query }
 func divide(q *query.Query) *division {
 	if q.Limit != query.NoLimit || !isPersonal(q.Where) || hasOwnSubquery(q.Where, q.Table) {
 		return nil
+	} else if q.Aggregate.Top != nil && q.On != nil { // sums have the groups of all parents in one total
+		return nil
 	}
 	for _, keepsLists := range []bool{false, true} {
 		d := deferrer{keepsLists: keepsLists}

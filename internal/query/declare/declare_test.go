@@ -41,11 +41,26 @@ func declared(t testing.TB, fields string) *Set {
 	return s
 }
 
+const (
+	counted = `'related': {'n': {'from': 'u', 'on': {'t': 'id'}, 'aggregate': ['count']}}`
+	grouped = `'aggregate': ['count'], 'group': ['a']`
+)
+
 // Each query is the fields after "from", and then perhaps " | " and its params.
 var cases = []struct {
 	name, declaration string
 	allowed, refused  []string
 }{{
+	"a test of a total is as declared", counted + `, 'having': ['n.count', '>', $x], 'assert': true`,
+	[]string{counted + `, 'having': ['n.count', '>', 2], 'assert': true`},
+	[]string{counted + `, 'assert': true`, counted + `, 'having': ['n.count', '<', 2], 'assert': true`},
+}, {
+	"so is a top", grouped + `, 'top': {'having': ['count', '>', $x], 'order': [['count', 'desc']], 'limit': 5}`,
+	[]string{grouped + `, 'top': {'having': ['count', '>', 1], 'order': [['count', 'desc']], 'limit': 3}`},
+	[]string{grouped, grouped + `, 'top': {'order': [['count', 'desc']], 'limit': 5}`,
+		grouped + `, 'top': {'having': ['count', '>', 1], 'order': [['count', 'desc']], 'limit': 6}`,
+		grouped + `, 'top': {'having': ['count', '>', 1], 'order': [['count', 'desc']], 'limit': 5, 'after': {'count': 3}}`},
+}, {
 	"a param of through takes NULL", `'order': [['a', 'asc']], 'through': {'a': $x, 'id': '1'}`,
 	[]string{`'order': [['a', 'asc']], 'through': {'a': null, 'id': '1'}`},
 	[]string{`'order': [['a', 'asc']], 'through': {'a': null, 'id': '2'}`, `'order': [['a', 'asc']], 'through': {'a': null}`},

@@ -69,8 +69,13 @@ func (e *expansion) expand(tree any) any {
 	}
 	delete(fields, "orders")
 	delete(fields, "paged")
-	if fields["where"] != nil {
-		fields["where"] = e.cond(fields["where"])
+	for _, name := range []string{"where", "having"} {
+		if fields[name] != nil {
+			fields[name] = e.cond(fields[name])
+		}
+	}
+	if fields["top"] != nil {
+		fields["top"] = e.expand(fields["top"])
 	}
 	if related, ok := fields["related"].(map[string]any); ok {
 		children := map[string]any{}

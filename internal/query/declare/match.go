@@ -32,7 +32,9 @@ type binding struct {
 }
 
 func (m *matcher) query(want, got *queryNode) bool {
-	if want.fixed != got.fixed || !slices.Contains(want.orders, got.orders[0]) || !m.rows(want, got) {
+	if want.fixed != got.fixed || !slices.Contains(want.orders, got.orders[0]) || !m.rows(want, got) || !m.cond(want.having, got.having) {
+		return false
+	} else if (want.top == nil) != (got.top == nil) || want.top != nil && !m.query(want.top, got.top) {
 		return false
 	}
 	sameCursor := want.paged || sameFields(want.after, got.after, m.operand) && sameFields(want.start, got.start, m.operand)

@@ -22,8 +22,10 @@ const (
 type queryNode struct {
 	fixed   string    // the fields that cannot vary, such as "from" and "on", as canonical JSON
 	where   *condNode // always an "and", without nested ones
-	orders  []string  // as canonical JSON; a client's query has exactly one
-	limit   int64     // query.NoLimit if there is none
+	having  *condNode // likewise
+	top     *queryNode
+	orders  []string // as canonical JSON; a client's query has exactly one
+	limit   int64    // query.NoLimit if there is none
 	after   map[string]*operand
 	start   map[string]*operand
 	related map[string]*queryNode
@@ -94,7 +96,10 @@ func (r *reader) query(tree any, shown bool) *queryNode {
 		return fields[name]
 	}
 	take("assert") // which changes no answer
-	q := &queryNode{where: r.conjunction(take("where")), limit: query.NoLimit}
+	q := &queryNode{where: r.conjunction(take("where")), having: r.conjunction(take("having")), limit: query.NoLimit}
+	if top := take("top"); top != nil {
+		q.top = r.query(top, shown)
+	}
 	for _, cursor := range query.ThroughCursors(take("through")) {
 		q.through = append(q.through, readFields(cursor, r.operand))
 	}

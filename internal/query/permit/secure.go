@@ -28,6 +28,8 @@ type securer struct {
 func (u *securer) query(q *query.Query, parent *scope) *query.Query {
 	if q.IsRankedJunction() {
 		q = q.RankedJunction()
+	} else if q.HasMeasure() {
+		q = q.Measured()
 	}
 	rule := u.bound[q.Table]
 	if rule == nil {
@@ -70,5 +72,11 @@ func (u *securer) cond(c *query.Cond, here *scope) *query.Cond {
 	case c.Query == nil:
 		return c.MapParts(func(p *query.Cond) *query.Cond { return u.cond(p, here) })
 	}
-	return c.WithWhere(c.Query.On, u.query(c.Query, here).Where)
+	where := u.query(c.Query, here).Where
+	for i := 0; c.Query.Aggregate != nil && i < len(c.Query.On); i++ { // a measure of very many rows is routed by its constants alone
+		if value, ok := here.pinned(c.Query.On[i].Parent); ok {
+			where = query.Combine(query.And, where, query.EqualTo(c.Query.On[i].Child, value))
+		}
+	}
+	return c.WithWhere(c.Query.On, where)
 }

@@ -44,23 +44,15 @@ func (x *Translation) aggregate(q *Query, parent Source) string {
 		return "ARRAY[" + strings.Join(values, ", ") + "]::text[]"
 	}
 	join, group, values, value := list(JoinColumns(q, s.Table)), list(q.Group), "0", "NULL"
-	result, order := "count(*)", ""
+	result, order := x.result(q, s, "").plain, ""
 	if len(q.Aggregate) > 1 {
 		o := x.Operand(s, q.Aggregate[1])
-		values, value = "count("+o.plain+")", "sum("+o.plain+")::numeric"
-		if direction := map[string]string{"min": "ASC", "max": "DESC"}[q.Aggregate[0]]; direction != "" {
-			value = fmt.Sprintf(`(array_agg(%s ORDER BY %s %s NULLS LAST, %[1]s::text COLLATE "C"))[1]`, o.plain, o.ordered, direction)
-		}
-		if result = value; q.Aggregate[0] == "avg" {
-			result = fmt.Sprintf("%s::%s / %s", value, ResultType(q, s.Table).Name, values)
+		if values, value = "count("+o.plain+")", result; q.Aggregate[0] == "avg" {
+			value = "sum(" + o.plain + ")::numeric"
 		}
 	}
 	if len(q.Group) > 0 {
-		var terms []term
-		for _, name := range q.Group {
-			terms = append(terms, term{operand: x.Operand(s, name)})
-		}
-		order = orderBy(terms)
+		order = x.top(q, s)
 	}
 	return fmt.Sprintf("json_build_object('totals', ARRAY(SELECT json_build_object('join', %s, 'group', %s, "+
 		"'rows', count(*)::text, 'values', %s::text, 'value', %s, 'result', %s) "+

@@ -17,6 +17,7 @@ type Query struct {
 	On       map[string]string
 	Computed map[string]computed
 	Where    *condition
+	Having   *condition
 	Order    [][]string
 	After    map[string]json.RawMessage
 	Start    map[string]json.RawMessage
@@ -26,6 +27,7 @@ type Query struct {
 
 	Aggregate []string // the function, and its column if it has one
 	Group     []string
+	Top       *Query // of the groups
 	Assert    bool
 
 	ranked bool // it is a junction of which a replica needs only some rows
@@ -43,11 +45,14 @@ func (q *Query) empty() bool { return q.Limit != nil && *q.Limit == 0 }
 
 func (q *Query) RelatedNames() []string { return slices.Sorted(maps.Keys(q.Related)) }
 
-// filter returns all that a row must pass: the where and the cursor.
+// filter returns all that a row must pass: the where, the having and the cursor.
 func (q *Query) filter() *condition {
 	all := &condition{form: formAnd}
 	if q.Where != nil {
 		all.add(q.Where)
+	}
+	if q.Having != nil {
+		all.add(&condition{form: formHaving, query: q})
 	}
 	if len(q.After)+len(q.Start) > 0 {
 		all.add(&condition{form: formCursor, query: q})
@@ -63,6 +68,7 @@ const (
 	formTest
 	formClaim // a test of a claim against constants
 	formCursor
+	formHaving
 	formExists
 )
 

@@ -17,7 +17,7 @@ func (q *Query) relatedSort(name string) (relation, column string, ok bool) {
 func (q *Query) lookups() map[string]*Query {
 	all := map[string]*Query{}
 	for _, term := range q.Order {
-		if name, column, ok := q.relatedSort(term[0]); ok {
+		if name, column, ok := q.relatedSort(term[0]); ok && q.measure(term[0]) == nil {
 			if all[name] == nil {
 				all[name] = &Query{From: q.Related[name].From, On: q.Related[name].On}
 			}
@@ -32,12 +32,20 @@ func (x *Translation) sortOperand(q *Query, s Source, name string) operand {
 	relation, column, ok := q.relatedSort(name)
 	if !ok {
 		return x.Operand(s, name)
+	} else if total := q.measure(name); total != nil {
+		return x.measureOperand(total, s, name)
 	}
 	lookup := q.lookups()[relation]
 	far := x.Source(lookup.From, false)
-	o, found := x.Operand(far, column), fmt.Sprintf(" FROM %s WHERE %s)", x.From(far), x.matching(lookup, far, s))
-	o.Column, o.plain, o.ordered = new(*o.Column), "(SELECT "+o.plain+found, "((SELECT "+o.ordered+found+collationOf(o)+")"
-	o.Name, o.NotNull = name, false
+	o := x.Operand(far, column).from(fmt.Sprintf(" FROM %s WHERE %s", x.From(far), x.matching(lookup, far, s)))
+	o.Name = name
+	return o
+}
+
+// from makes a subquery of an operand, with the rest of a statement.
+func (o operand) from(rest string) operand {
+	o.Column, o.plain, o.ordered = new(*o.Column), "(SELECT "+o.plain+rest+")", "((SELECT "+o.ordered+rest+")"+collationOf(o)+")"
+	o.NotNull = false
 	return o
 }
 

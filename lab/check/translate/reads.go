@@ -52,7 +52,9 @@ func (q *Query) Columns(all []pgdata.ColumnName, parent string) []pgdata.ColumnN
 		all = append(all, pgdata.ColumnName{Table: q.From, Name: own}, pgdata.ColumnName{Table: parent, Name: parents})
 	}
 	for _, term := range q.Order {
-		if relation, column, ok := q.relatedSort(term[0]); ok {
+		if relation, column, ok := q.relatedSort(term[0]); q.measure(term[0]) != nil {
+			continue
+		} else if ok {
 			all = append(all, pgdata.ColumnName{Table: q.Related[relation].From, Name: column})
 		} else {
 			all = append(all, pgdata.ColumnName{Table: q.From, Name: term[0]})

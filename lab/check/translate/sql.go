@@ -40,6 +40,7 @@ type Source struct {
 	// denying says that an odd number of the rule's conditions around this place are negated.
 	denying  bool
 	computed map[string]computed
+	total    func(name string) operand // set in the place of all the rest, for the tests of a having
 }
 
 func (x *Translation) Fail(err error) {
@@ -95,6 +96,9 @@ type operand struct {
 }
 
 func (x *Translation) Operand(s Source, name string) operand {
+	if s.total != nil {
+		return s.total(name)
+	}
 	c, sql := x.column(s, name)
 	o := operand{Column: c, plain: sql}
 	if c.Type.Kind == "text" || c.Type.Kind == "enum" {
@@ -296,7 +300,9 @@ func (x *Translation) Condition(c *condition, s Source) string {
 	case formClaim:
 		sql = x.claimTest(c)
 	case formCursor:
-		sql = x.cursor(c.query, s)
+		sql = x.cursor(c.query, x.order(c.query, s))
+	case formHaving:
+		sql = x.having(c.query.Having, func(name string) operand { return x.sortOperand(c.query, s, name) })
 	case formExists:
 		child := x.rows(c.query, s.raw)
 		child.denying = s.denying
@@ -365,14 +371,16 @@ type term struct {
 
 // order returns the given order with the primary key to break its ties.
 func (x *Translation) order(q *Query, s Source) []term {
-	var terms []term
-	for _, o := range q.Order {
-		terms = append(terms, term{x.sortOperand(q, s, o[0]), o[1] == "desc", o[len(o)-1] == "desc" || o[len(o)-1] == "nulls first"})
+	return totalOrder(q.Order, KeyColumns(s.Table), func(name string) operand { return x.sortOperand(q, s, name) })
+}
+
+func totalOrder(order [][]string, key []string, named func(name string) operand) (terms []term) {
+	for _, o := range order {
+		terms = append(terms, term{named(o[0]), o[1] == "desc", o[len(o)-1] == "desc" || o[len(o)-1] == "nulls first"})
 	}
-	for _, position := range s.Table.Key {
-		c := s.Table.Columns[position]
-		if !slices.ContainsFunc(terms, func(t term) bool { return t.Column == c }) {
-			terms = append(terms, term{operand: x.Operand(s, c.Name)})
+	for _, name := range key {
+		if !slices.ContainsFunc(order, func(o []string) bool { return o[0] == name }) {
+			terms = append(terms, term{operand: named(name)})
 		}
 	}
 	return terms
@@ -414,8 +422,7 @@ func (x *Translation) beyond(terms []term, values []string, reversed, inclusive,
 	return sql
 }
 
-func (x *Translation) cursor(q *Query, s Source) string {
-	terms := x.order(q, s)
+func (x *Translation) cursor(q *Query, terms []term) string {
 	var values []string
 	cursor, firstNotNull := q.After, true
 	if q.Start != nil {

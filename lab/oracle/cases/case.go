@@ -220,7 +220,11 @@ func Items(v any) []any { l, _ := v.([]any); return l }
 
 func Names(o object) []string { return slices.Sorted(maps.Keys(o)) }
 
+// Table takes a name, or what Top has in the place of one.
 func (c *Case) Table(name any) *Table {
+	if t, ok := name.(*Table); ok {
+		return t
+	}
 	return c.Tables[slices.IndexFunc(c.Tables, func(t *Table) bool { return t.Name == name })]
 }
 

@@ -18,7 +18,9 @@ func RelatedSort(q object, name any) (relation object, column string) {
 func (c *Case) Order(q object) []Sorting {
 	wide := *c.TableOf(q)
 	for _, words := range Items(q["order"]) {
-		if relation, name := RelatedSort(q, Items(words)[0]); relation != nil {
+		if relation, name := RelatedSort(q, Items(words)[0]); relation["aggregate"] != nil {
+			wide.Columns = append(slices.Clip(wide.Columns), c.ValueOf(relation, Items(words)[0].(string)))
+		} else if relation != nil {
 			column := *c.Table(relation["from"]).Column(name)
 			column.Name = Items(words)[0].(string)
 			wide.Columns = append(slices.Clip(wide.Columns), column)
@@ -32,7 +34,7 @@ func (c *Case) Order(q object) []Sorting {
 func Lookups(q object) map[string]object {
 	all := map[string]object{}
 	for _, words := range Items(q["order"]) {
-		if relation, column := RelatedSort(q, Items(words)[0]); relation != nil {
+		if relation, column := RelatedSort(q, Items(words)[0]); relation != nil && relation["aggregate"] == nil {
 			field, _, _ := strings.Cut(Items(words)[0].(string), ".")
 			all[field] = object{"from": relation["from"], "on": relation["on"], "order": append(Items(all[field]["order"]), []any{column, "asc"})}
 		}

@@ -42,6 +42,12 @@ func Case(seed uint64) *cases.Case {
 	switch {
 	case seed >= FirstComputedSeed:
 		return themedCase(seed, seed-FirstComputedSeed, computes)
+	case seed >= FirstLongMeasureSeed:
+		c := long(FirstLongSubtotalSeed+seed-FirstLongMeasureSeed, 0, measured)
+		c.Seed = seed
+		return c
+	case seed >= FirstMeasureSeed:
+		return themedCase(seed, seed-FirstMeasureSeed, measured)
 	case seed >= FirstRankingSeed:
 		return themedCase(seed, seed-FirstRankingSeed, ranks)
 	case seed >= FirstComparisonSeed:
@@ -63,6 +69,7 @@ const (
 	compares       // comparison.go
 	ranks          // ranking.go
 	computes       // computed.go
+	measured       // measure.go
 )
 
 // themedCase is otherwise like the nth of one of the earlier kinds.
@@ -75,10 +82,13 @@ func themedCase(seed, n uint64, theme theme) *cases.Case {
 
 func shortCase(seed uint64, theme theme) *cases.Case {
 	g := newGenerator(seed, theme)
+	if theme == measured || theme == computes && seed%4 == 1 {
+		defer g.measures()
+	}
 	if theme == computes {
 		defer g.computations()
 	}
-	if theme == ranks || theme == computes && seed%5 == 0 {
+	if theme == ranks || (theme == computes || theme == measured) && seed%5 == 0 {
 		defer g.rankings()
 	}
 	if g.knobs(); seed >= FirstLagSeed {

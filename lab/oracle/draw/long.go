@@ -37,13 +37,18 @@ type biographer struct {
 }
 
 // Long draws a case with at least so many users.
-func Long(seed uint64, users int) *cases.Case {
+func Long(seed uint64, users int) *cases.Case { return long(seed, users, plain) }
+
+func long(seed uint64, users int, theme theme) *cases.Case {
 	kinds := []uint64{0, 0, 0, 0, FirstSearchSeed, FirstNestedSeed, FirstTokenSeed}
 	n := seed - FirstLongSeed
 	if seed >= FirstLongSubtotalSeed {
 		kinds, n = []uint64{FirstSubtotalSeed}, seed-FirstLongSubtotalSeed
 	}
 	g := &biographer{generator: BlankGenerator(kinds[n%uint64(len(kinds))]+n, 3)}
+	if theme == measured {
+		defer g.measures()
+	}
 	g.personal, g.large, g.long = g.hasTokens() || g.chance(60), g.chance(2), true
 	if g.tracker = n%uint64(len(kinds)) < 2 && !g.hasSubtotals(); g.tracker {
 		g.personal = true

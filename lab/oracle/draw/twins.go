@@ -31,6 +31,16 @@ func SpyOnOrders(seed uint64) *cases.Case {
 	return g.tame()
 }
 
+// SpyOnMeasures is Spy with orders and filters by totals.
+func SpyOnMeasures(seed uint64) *cases.Case {
+	g := spy(seed, false)
+	if seed%3 == 0 {
+		g.aggregates()
+	}
+	g.measures()
+	return g.tame()
+}
+
 // ReturningSpy often comes back with another query, which the node may leave loading, and with the rows of the last.
 func ReturningSpy(seed uint64) *cases.Case {
 	c := spy(seed, true).tame()

@@ -135,7 +135,7 @@ func (t *Translator) orderBy(q object, s scope) string {
 func (t *Translator) rows(q object, parent scope) (string, scope) {
 	t.aliases++
 	s := scope{t.TableOf(q), fmt.Sprint("r", t.aliases), parent.rule}
-	terms := []string{t.cond(cases.Where(q), s), t.cursor(q, s)}
+	terms := []string{t.cond(cases.Where(q), s), t.cursor(q, s), t.having(q, s)}
 	var junction string
 	if q["via"] != nil {
 		junction, parent = t.rows(reference.JunctionOf(q), parent)
@@ -261,6 +261,8 @@ func (t *Translator) sorted(q object, s scope, name string) string {
 	relation, column := cases.RelatedSort(q, name)
 	if relation == nil {
 		return s.name(name)
+	} else if relation["aggregate"] != nil {
+		return "(" + t.totals(relation, s) + ")"
 	}
 	field, _, _ := strings.Cut(name, ".")
 	rows, far := t.rows(cases.Lookups(q)[field], s)

@@ -49,11 +49,16 @@ func RenderAggregate(r replica.Row) string {
 	return spellGroup(texts[:len(texts)-1], texts[len(texts)-1])
 }
 
-func (r *Evaluator) aggregate(q object, parent *cases.Record) string {
-	t, rows := r.TableOf(q), slices.Clone(r.Results(q, parent))
-	for i := range rows {
-		rows[i] = r.Widened(q, rows[i])
+// aggregated returns an aggregate's rows, with their computed columns.
+func (r *Evaluator) aggregated(q object, parent *cases.Record) (rows []*cases.Record) {
+	for _, result := range r.Results(q, parent) {
+		rows = append(rows, r.Widened(q, result))
 	}
+	return rows
+}
+
+func (r *Evaluator) aggregate(q object, parent *cases.Record) string {
+	t, rows := r.TableOf(q), r.aggregated(q, parent)
 	if q["group"] == nil {
 		return fold(t, cases.Items(q["aggregate"]), rows)
 	}
@@ -63,18 +68,26 @@ func (r *Evaluator) aggregate(q object, parent *cases.Record) string {
 	}
 	compare := func(a, b *cases.Record) int { return compareBy(order, a.Values, b.Values) }
 	slices.SortFunc(rows, compare)
-	var groups []string
+	var groups []*cases.Record
+	function := cases.Items(q["aggregate"])[0].(string)
 	for n := 0; len(rows) > 0; rows, n = rows[n:], 0 {
 		for n < len(rows) && compare(rows[0], rows[n]) == 0 {
 			n++
 		}
+		group := &cases.Record{Values: object{function: valueOf(t, cases.Items(q["aggregate"]), rows[:n])}}
 		var columns []string
 		for _, s := range order {
+			group.Values[s.Column.Name] = rows[0].Values[s.Column.Name]
 			columns = append(columns, spell(rows[0].Values[s.Column.Name]))
 		}
-		groups = append(groups, spellGroup(columns, fold(t, cases.Items(q["aggregate"]), rows[:n])))
+		group.Label = spellGroup(columns, spell(group.Values[function]))
+		groups = append(groups, group)
 	}
-	return strings.Join(groups, " ")
+	var labels []string
+	for _, group := range r.top(q, groups) {
+		labels = append(labels, group.Label)
+	}
+	return strings.Join(labels, " ")
 }
 
 func fold(t *cases.Table, aggregate []any, rows []*cases.Record) string {

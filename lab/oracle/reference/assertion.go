@@ -13,8 +13,8 @@ func isAsserted(q object) bool {
 	if asked, given := q["assert"].(bool); given {
 		return asked
 	}
-	if len(cases.Lookups(q)) > 0 {
-		return q["limit"] != nil || q["after"] != nil || q["start"] != nil
+	if len(cases.Lookups(q))+len(cases.Measures(q)) > 0 {
+		return q["having"] != nil || q["limit"] != nil || q["after"] != nil || q["start"] != nil
 	}
 	return q["limit"] != nil && q["aggregate"] == nil && (q["via"] != nil || hasNegatedExists(q["where"], false))
 }

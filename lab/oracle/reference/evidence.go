@@ -71,7 +71,7 @@ func splitJunction(q object) (junction, target object) {
 
 // judgeRow returns whether a row passes a query's cursor and where, and the evidence of that.
 func (r *Evaluator) judgeRow(q object, candidate *cases.Record) (bool, []*cases.Record) {
-	if !r.pastCursor(q, candidate) {
+	if !r.pastCursor(q, candidate) || !r.passesHaving(q, candidate) {
 		return false, nil
 	}
 	return r.judge(cases.Where(q), r.Widened(q, candidate), false)

@@ -108,6 +108,10 @@ func (r *Evaluator) inOrder(q object, parent *cases.Record) []*cases.Record {
 // sortValues returns a row's values, with those of the relations in q's order.
 func (r *Evaluator) sortValues(q object, of *cases.Record) object {
 	values := r.Widened(q, of).Values
+	if totals := r.measures(q, of); len(totals) > 0 {
+		maps.Copy(totals, values)
+		values = totals
+	}
 	for name, lookup := range cases.Lookups(q) {
 		for _, far := range r.joined(lookup, of, nil) {
 			values = maps.Clone(values)
@@ -146,7 +150,7 @@ func (r *Evaluator) pastCursor(q object, candidate *cases.Record) bool {
 }
 
 func (r *Evaluator) matches(q object, candidate *cases.Record) bool {
-	return r.pastCursor(q, candidate) && r.eval(cases.Where(q), r.Widened(q, candidate)) == yes
+	return r.pastCursor(q, candidate) && r.eval(cases.Where(q), r.Widened(q, candidate)) == yes && r.passesHaving(q, candidate)
 }
 
 // Results returns a query's rows for one parent.

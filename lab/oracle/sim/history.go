@@ -147,6 +147,9 @@ func (h *History) checkAnswer(v *Version, o *Opening, who identity, rows []repli
 	if want.answer != "" && reference.IsRanked(o.Query) {
 		h.Counts["distinct answers with rows in the order of a relation"]++
 	}
+	if want.answer != "" && reference.IsMeasured(o.Query) {
+		h.Counts["distinct answers with rows that totals choose"]++
+	}
 	if want.answer != "" {
 		h.Counts["distinct answers with rows"]++
 	}

@@ -4,10 +4,12 @@
  *
  *     count(q.issue.where("status", "=", 0))
  *     q.issue.limit(50).related("comments", (comments) => count(comments), "commentCount")
- *     sum(q.issue, "points", { by: ["assignee_id"] })
+ *     sum(q.issue, "points", { by: ["assignee_id"] }).orderBy("sum", "desc").limit(10)
  */
-import type { AggregateName, QueryAst } from "./query/ast.ts";
-import type { AnyQuery, Query, QueryBuilder, Register } from "./query/query.ts";
+import type { AggregateName, Direction, Nulls, QueryAst } from "./query/ast.ts";
+import type { Param } from "./query/param.ts";
+import { QueryBuilder, type AnyQuery, type Query, type Register } from "./query/query.ts";
+import type { TotalOperand, TotalTest } from "./query/query.ts";
 import type { ColumnName, Flat, Row, Schema, TableName } from "./query/schema.ts";
 import { enableAggregates } from "./view/aggregate.ts";
 
@@ -21,6 +23,25 @@ export interface Aggregate<Data> extends AnyQuery<Data> {
     : "declare it with defineQueries, or end it with .local()";
   /** Aggregates the rows that are on the device, and asks the node for nothing. */
   local(): Query<Data>;
+}
+
+/** Values for a leading part of the order of some groups, or one of those groups. */
+type GroupCursor<Group> = { readonly [F in keyof Group]?: unknown };
+
+/** An aggregate with groups, whose value is in the field `Name`. These methods choose among the groups, and not among the rows. */
+export interface Groups<Group, Name extends keyof Group> extends Aggregate<readonly Group[]> {
+  /** Keeps the groups whose value passes a test: `having("sum", ">", 1000)`. Several calls must all hold. */
+  having<Op extends TotalTest>(field: Name, test: Op, value: TotalOperand<Group[Name], Op>): this;
+  /** Adds the value or a grouping column to the order. The grouping columns break ties, and by default NULL is the largest value. */
+  orderBy(field: keyof Group, direction?: Direction, nulls?: Nulls): this;
+  /** Keeps the first groups. A param needs a bound: `limit(p.rows.max(100))`. */
+  limit(groups: number | Param<number, boolean>): this;
+  /** Starts just after a group, or after any values for a leading part of the order. Call it after `orderBy`. */
+  after(cursor: GroupCursor<Group>): this;
+  /** Like `after`, but it starts with that group. */
+  start(cursor: GroupCursor<Group>): this;
+  /** Ends with a group: keeps just those that `after` would leave out. */
+  through(cursor: GroupCursor<Group>): this;
 }
 
 /** With this, the answer is a list with an entry for each group of rows that are equal in the columns `by`. */
@@ -46,14 +67,30 @@ type Groupable<S extends Schema, T extends keyof S> =
     >];
 
 /** The value itself, or with groups a list whose entries have the columns `G` and the value in the field `Name`. */
-type Result<S extends Schema, T extends TableName<S>, G extends string, Name extends string, V> = Aggregate<
-  [G] extends [never] ? V : readonly Flat<{ readonly [C in G]: Value<S, T, C> } & { readonly [N in Name]: V }>[]
->;
+type Result<S extends Schema, T extends TableName<S>, G extends string, Name extends string, V> = [G] extends [never]
+  ? Aggregate<V>
+  : GroupsOf<Flat<{ readonly [C in G]: Value<S, T, C> } & { readonly [N in Name]: V }>, Name>;
+
+type GroupsOf<Group, Name> = Groups<Group, Name & keyof Group>;
 
 function aggregate(rows: AnyQuery, what: readonly [AggregateName, string?], grouping: Grouping<string> | undefined) {
   enableAggregates();
-  const ast: QueryAst = { ...rows.ast, one: undefined, select: undefined, aggregate: what, group: grouping?.by };
-  return { ast, local: () => ({ ast: { ...ast, local: true } }) } as never;
+  return queryOf({ ...rows.ast, one: undefined, select: undefined, aggregate: what, group: grouping?.by }) as never;
+}
+
+/** The groups are chosen as the rows of a table would be, whose key is the grouping columns. */
+function queryOf(ast: QueryAst): object {
+  const query = { ast, local: () => ({ ast: { ...ast, local: true } }) };
+  if (!ast.group) return query;
+  const groups = new QueryBuilder({ "": { columns: {}, key: ast.group } }, { ...ast.top, from: "" });
+  const methods = (["having", "orderBy", "limit", "after", "start", "through"] as const).map((name) => [
+    name,
+    (...args: unknown[]) => {
+      const { from: _, ...top } = (groups[name] as (...args: unknown[]) => AnyQuery)(...args).ast;
+      return queryOf({ ...ast, top });
+    },
+  ]);
+  return { ...query, ...Object.fromEntries(methods) };
 }
 
 /** The number of rows. If the query has a limit, it counts no further: with `limit(100)` you can show "99+". */

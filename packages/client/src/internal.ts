@@ -30,6 +30,7 @@ export { formatTime, parseTime } from "./replica/time.ts";
 export { checkComputedName, checkFormula, checkZone, MAX_DIGITS, textType, type Part } from "./query/formula.ts";
 export { trimScale } from "./view/decimal.ts";
 export { words }; // React Native 0.74 cannot compile "export * as"
-export { average } from "./view/aggregate.ts";
+export { average, resultType } from "./view/aggregate.ts";
+export { measuresOf } from "./view/measure.ts";
 export { brief, guessedKey, guessedTable, keysOf, labelText, repeatedLabel, valueText } from "./write/labels.ts";
 export type { GuessedRow, NewRow } from "./write/labels.ts";

@@ -1,11 +1,12 @@
 /**
  * Asserted lists against a real node and a real Postgres. testdata/asserted.json has the cases, and the Go client runs them too.
- * An answer is spelled as its ids, each with those of its relation `more`: "1:2:3 4".
+ * An answer is spelled as its ids, each with those of its relation `more`: "1:2:3 4". A row with a `total`, or a group, is "1=20".
  */
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import type { QueryAst } from "../src/query/ast.ts";
 import { QueryBuilder } from "../src/query/query.ts";
+import { enableAggregates } from "../src/view/aggregate.ts";
 import { seeded } from "./engine.ts";
 import { startWorld } from "./world.ts";
 
@@ -26,8 +27,16 @@ const shared: Shared = JSON.parse(readFileSync(new URL("../../../testdata/assert
 const tables = Object.keys(shared.tables);
 const clear = tables.map((table) => `DELETE FROM ${table};`).join("");
 
-const spell = (rows: { id: number; more?: { id: number }[] }[]) =>
-  rows.map(({ id, more = [] }) => [id, ...more.map((row) => row.id)].join(":")).join(" ");
+const spell = (rows: Write[]) =>
+  rows
+    .map((row) => {
+      if (!("id" in row)) return Object.values(row).join("=");
+      const ids = [row.id, ...(row.more ?? []).map(({ id }: Write) => id)].join(":");
+      return "total" in row ? `${ids}=${row.total ?? ""}` : ids;
+    })
+    .join(" ");
+
+enableAggregates();
 
 function send(client: any, write: Write) {
   const [[verb, table]] = Object.entries(write) as [[string, string]];

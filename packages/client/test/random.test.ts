@@ -70,7 +70,7 @@ function run({ seed, schema, rows: cells, checks }: Case): void {
 
 const options = { timeout: 240_000 + seeds * 500 };
 
-test.for(["Cases", "Aggregates", "Families", "Searches", "Assertions", "Rankings", "Expressions"])(
+test.for(["Cases", "Aggregates", "Families", "Searches", "Assertions", "Rankings", "Expressions", "Measures"])(
   "Random%s, answered afresh and incrementally",
   options,
   async (kind, { annotate }) => {

@@ -9,11 +9,13 @@ import {
   checkUse,
   claimLiterals,
   longNumber,
+  measuresOf,
   fieldsOf,
   nullsFirst,
   otherColumn,
   reference,
   relatedSort,
+  resultType,
   sortedRelations,
   takesElements,
   totalOrder,
@@ -131,6 +133,18 @@ function compareColumns(rows: Source, column: string, test: Test, other: string)
   return `${rows.column(column)} ${rows.operator(column, test)} (SELECT ${rows.column(other)} COLLATE "default")`;
 }
 
+/** An aggregate of some rows, as a value that compares as the one in its answer does. */
+function totalOf({ aggregate }: QueryAst, rows: Source): { type: ColumnType; sql: string } {
+  const [name, column] = aggregate!;
+  const type = resultType(name, column === undefined ? undefined : rows.type(column));
+  if (column === undefined) return { type, sql: "count(*)" };
+  const value = rows.column(column);
+  if (type.kind === "float" && name === "avg") return { type, sql: `(sum(${value})::float8 / count(${value}))` };
+  if (name === "sum" || name === "avg") return { type, sql: `${name}(${value})::numeric` };
+  const order = `${rows.ordered(column)} ${name === "min" ? "ASC" : "DESC"} NULLS LAST`;
+  return { type, sql: `(array_agg(${value} ORDER BY ${order}))[1]` };
+}
+
 class Compiler {
   readonly parameters = new Parameters();
   readonly sources: Source[] = [];
@@ -146,30 +160,38 @@ class Compiler {
 
   answer(query: QueryAst, parent?: Source): string {
     const rows = this.#source(query);
-    if (query.aggregate ?? query.group) return this.#aggregate(query, rows, parent);
+    if (query.aggregate ?? query.group ?? query.top) return this.#aggregate(query, rows, parent);
     query.select?.forEach((name) => rows.type(name)); // which throws if there is no such column
     const cells = [
       ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
       ...Object.keys(query.computed ?? {}).map((name) => readable(rows, name)),
     ];
-    for (const [name] of query.order ?? []) {
-      this.#relate(query, rows, name);
-      checkUse(name, rows.type(name), "order");
+    for (const [name, , relation] of measuresOf(query)) {
+      const terms = this.#source(relation);
+      const { type, sql } = totalOf(relation, terms);
+      rows.derived.set(name, { type, sql: `(SELECT ${sql} ${this.#from(relation, terms, rows)})` });
     }
+    for (const [name] of query.order ?? []) this.#relate(query, rows, name);
+    const body = this.#ordered(query, rows, this.#from(query, rows, parent));
+    const lock = this.#locks?.has(query.from) ? " FOR NO KEY UPDATE" : "";
+    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}${lock}))`;
+  }
+
+  /** Adds a query's order and limit to the rest of a statement. */
+  #ordered(query: QueryAst, rows: Source, from: string): string {
+    for (const [name] of query.order ?? []) checkUse(name, rows.type(name), "order");
     const order = totalOrder(query.order, rows.table.key).map(
       (sort) =>
         `${rows.ordered(sort[0])} ${sort[1] === "desc" ? "DESC" : "ASC"} NULLS ${nullsFirst(sort) ? "FIRST" : "LAST"}`,
     );
-    const body = `${this.#from(query, rows, parent)} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
-    const lock = this.#locks?.has(query.from) ? " FOR NO KEY UPDATE" : "";
-    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}${lock}))`;
+    return `${from} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
   }
 
   /** Gives the rows a relation's column, if a name in the order is that of one. */
   #relate(query: QueryAst, rows: Source, name: string): void {
     const [field, relation, column] = relatedSort(query, name) ?? [];
-    if (!relation) return;
+    if (!relation || relation.aggregate) return;
     if (query.via) throw new TypeError("a many-to-many relation cannot be ordered by a further relation");
     const far = this.#source({ ...relation, computed: undefined });
     checkSortedRelation(field!, relation, far.table.key);
@@ -192,8 +214,24 @@ class Compiler {
     // A nondeterministic collation alone would merge groups that nodes keep apart.
     const by = query.group?.flatMap((of) => [...new Set([rows.ordered(of), rows.exact(of)])]).join(", ");
     const counted = `(SELECT * ${this.#from(query, rows, parent)}${this.#limit(query)}) AS ${rows.alias}`;
-    const groups = by ? ` GROUP BY ${by} ORDER BY ${by}` : "";
-    return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) FROM ${counted}${groups}))`;
+    const each = `to_json(ARRAY[${cells.join(", ")}])`;
+    if (query.top) return this.#top(query, rows, each, `FROM ${counted} GROUP BY ${by}`);
+    return `to_json(ARRAY(SELECT ${each} FROM ${counted}${by ? ` GROUP BY ${by} ORDER BY ${by}` : ""}))`;
+  }
+
+  /** Chooses among an aggregate's groups, as among the rows of a table whose key is the grouping columns. */
+  #top(query: QueryAst, rows: Source, each: string, from: string): string {
+    const [top, key] = [{ ...query.top, from: query.from }, query.group!];
+    const groups = new Source({ [top.from]: { columns: {}, key } }, top.from, `${rows.alias}_groups`);
+    const columns = [
+      ...key.map((name) => [name, { type: rows.type(name), sql: `(array_agg(${rows.column(name)}))[1]` }] as const),
+      [query.aggregate![0], totalOf(query, rows)] as const,
+    ].map(([name, { type, sql }], i) => {
+      groups.derived.set(name, { type, sql: `${groups.alias}.c${i}` });
+      return `${sql} AS c${i}`;
+    });
+    const all = `FROM (SELECT ${each} AS answer, ${columns.join(", ")} ${from}) AS ${groups.alias}`;
+    return `to_json(ARRAY(SELECT answer ${this.#ordered(top, groups, `${all} WHERE ${this.#tests(top, groups).join(" AND ")}`)}))`;
   }
 
   #source(query: QueryAst): Source {
@@ -210,15 +248,20 @@ class Compiler {
   }
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
-    const { where = true, after, start, through = [] } = query;
+    const tests = this.#tests(query, rows);
+    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
+  }
+
+  #tests(query: QueryAst, rows: Source): string[] {
+    const { where = true, having, after, start, through = [] } = query;
     if (start && after) throw new TypeError("give either after or start");
     const order = totalOrder(query.order, rows.table.key);
-    const tests = [
+    return [
       this.#condition(where, rows),
+      ...(having === undefined ? [] : [this.#condition(having, rows)]),
       this.#cursor(order, start ?? after ?? {}, start !== undefined, rows),
       ...through.map((end) => this.#cursor(order.map(backwards), end, true, rows)),
     ];
-    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
   }
 
   #joins({ via, ...query }: QueryAst, rows: Source, parent?: Source): string[] {
@@ -267,7 +310,8 @@ class Compiler {
     if ("not" in condition) return `(NOT ${this.#condition(condition.not, rows)})`;
     if ("exists" in condition) {
       const child = condition.exists;
-      if (sortedRelations(child)[0]) throw new TypeError("an exists cannot be ordered by a relation");
+      if (sortedRelations(child)[0] || child.having !== undefined)
+        throw new TypeError("an exists cannot be ordered or filtered by a relation");
       if (child.aggregate) throw new TypeError("an exists cannot be an aggregate");
       return `EXISTS (SELECT ${this.#from(child, this.#source(child), rows)}${this.#limit(child)})`;
     }

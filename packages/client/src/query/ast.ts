@@ -43,6 +43,8 @@ export interface QueryAst {
   /** Further columns, which the rest of this query can name and which its rows show. */
   readonly computed?: Readonly<Record<string, ComputedAst>>;
   readonly where?: ConditionAst;
+  /** Tests of the aggregates of its relations. Here and in the order, each has a name such as `billed.sum`. */
+  readonly having?: ConditionAst;
   readonly order?: Order;
   readonly after?: Readonly<Record<string, Operand>>;
   /** In the place of `after`: a cursor that keeps the rows that tie with it. */
@@ -57,6 +59,8 @@ export interface QueryAst {
   readonly aggregate?: readonly [name: AggregateName, column?: string];
   /** The answer has the aggregate for each group of rows that are equal in these columns. */
   readonly group?: readonly string[];
+  /** The answer has only these of the groups. */
+  readonly top?: TopAst;
   /** Whether the node is asked to assert the list. The client decides that itself, so leave it out. */
   readonly assert?: boolean;
   /** The app wants the first row or `undefined`, instead of a list. Nodes are not told. */
@@ -66,6 +70,9 @@ export interface QueryAst {
   /** See `withPriority`. It is no part of what the query means. */
   readonly priority?: number;
 }
+
+/** A query of an aggregate's groups. They have the grouping columns, and one that is named after the function. */
+export type TopAst = Pick<QueryAst, "having" | "order" | "after" | "start" | "through" | "limit">;
 
 /** A query with what only a declaration may have. Its conditions may also be `{optional: CONDITION}`. */
 export interface DeclarationAst extends QueryAst {
@@ -193,9 +200,9 @@ function hasNegatedExists(condition: ConditionAst = true, negated = false): bool
 
 /** Whether the node is to say which rows a list has. The proof that it has no others could cost far more than the list. */
 export function isAsserted(query: QueryAst): boolean {
-  const { assert, limit, after, start, through, aggregate, via, where } = query;
+  const { assert, limit, after, start, through, aggregate, via, where, having } = query;
   const ends = (limit ?? through?.[0]) !== undefined;
-  const isRanked = (ends || !!(after ?? start)) && sortedRelations(query).length > 0;
+  const isRanked = having !== undefined || ((ends || !!(after ?? start)) && sortedRelations(query).length > 0);
   return assert ?? (!aggregate && (isRanked || (ends && (!!via || hasNegatedExists(where)))));
 }
 

@@ -14,6 +14,7 @@ import {
   type Operand,
   type Order,
   type QueryAst,
+  type TopAst,
   type WireQuery,
 } from "./ast.ts";
 import type { Op } from "../write/op.ts";
@@ -37,16 +38,28 @@ const unchanged: MapOperand = (operand) => operand;
  * each operand. Every part of the query language must be copied here, or in `sqlCondition`.
  */
 export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, parent = ""): DeclarationAst {
-  const { from, via, on, where, order, orders, after, start, limit, paged, related, aggregate, group } = query;
+  const { from, via, on, where, orders, paged, related, aggregate, group, top } = query;
   const column = (name: string) => sqlColumn(schema, from, name);
   const sorted = (name: string) => {
     const [field, relation, far] = relatedSort(query, name) ?? [];
+    if (relation?.aggregate) return name;
     return relation ? `${field}.${sqlColumn(schema, relation.from, far!)}` : column(name);
   };
   const formula = (tree: Operand): Operand =>
     Array.isArray(tree) ? tree.map((word, i) => (i > 0 && tree[0] === "col" ? column(word) : formula(word))) : tree;
-  const sorts = (order: Order) => order.map(([name, ...rest]) => [sorted(name), ...rest] as const);
-  const cursor = (values: Readonly<Record<string, Operand>>) => mapValues(mapKeys(values, sorted), f);
+  const sorts = (order: Order, rename = sorted) => order.map(([name, ...rest]) => [rename(name), ...rest] as const);
+  /** The parts that choose among a query's rows, or among an aggregate's groups. */
+  const choice = ({ having, order, after, start, through, limit }: TopAst, rename: typeof sorted): TopAst => {
+    const cursor = (values: Readonly<Record<string, Operand>>) => mapValues(mapKeys(values, rename), f);
+    return {
+      having: sqlCondition(schema, "", having, f),
+      order: order && sorts(order, rename),
+      after: after && cursor(after),
+      start: start && cursor(start),
+      through: through?.map(cursor),
+      limit,
+    };
+  };
   return {
     from: sqlTable(schema, from),
     via: via && sqlQuery(schema, via, f, parent),
@@ -58,16 +71,13 @@ export function sqlQuery(schema: Schema, query: DeclarationAst, f = unchanged, p
         zone: zone === undefined ? zone : f(zone),
       })),
     where: sqlCondition(schema, from, where, f),
-    order: order && sorts(order),
-    orders: orders?.map(sorts),
-    after: after && cursor(after),
-    start: start && cursor(start),
-    through: query.through?.map(cursor),
-    limit,
+    ...choice(query, sorted),
+    orders: orders?.map((order) => sorts(order)),
     paged,
     related: related && mapValues(related, (child) => sqlQuery(schema, child, f, from)),
     aggregate: aggregate?.[1] ? [aggregate[0], column(aggregate[1])] : aggregate,
     group: group?.map(column),
+    top: top && choice(top, (name) => (name === aggregate?.[0] ? name : column(name))),
     select: query.select?.map(column),
     assert: query.assert,
   };

@@ -154,10 +154,34 @@ type RelatedColumn<S extends Schema, T extends keyof S> = {
     : never;
 }[RelationName<S, T>];
 
-type Sorts<S extends Schema, T extends keyof S> = readonly Sort<Ordered<S, T> | RelatedColumn<S, T>>[];
-type Cursor<S extends Schema, T extends keyof S> = {
+/** The fields of a query's rows that are aggregates of relations. */
+type TotalName<S extends Schema, T extends keyof S, R> = {
+  [F in Exclude<keyof R & string, ColumnName<S, T>>]: R[F] extends TotalValue<unknown> | null ? F : never;
+}[Exclude<keyof R & string, ColumnName<S, T>>];
+
+/** What a total whose values are `V` can be compared with. Any exact number will do for a sum or an average. */
+export type TotalValue<V> = unknown extends V
+  ? number | bigint | string | boolean | Date | Uint8Array
+  : V extends number | bigint | string
+    ? V | number | bigint
+    : NonNullable<V>;
+
+/** The tests of a total. */
+export type TotalTest = "=" | "!=" | "<" | "<=" | ">" | ">=" | "in" | "is" | "is not";
+
+type TotalOperands<V, Op> = Op extends "in"
+  ? readonly TotalValue<V>[]
+  : TotalValue<V> | (Op extends "is" | "is not" ? null : never);
+
+/** What a test of a total takes: a value, a claim, or in a declaration a param. */
+export type TotalOperand<V, Op extends TotalTest> = TotalOperands<V, Op> | Claim | Param<TotalOperands<V, Op>>;
+
+type Sorts<S extends Schema, T extends keyof S, R> = readonly Sort<
+  Ordered<S, T> | RelatedColumn<S, T> | TotalName<S, T, R>
+>[];
+type Cursor<S extends Schema, T extends keyof S, R> = {
   readonly [C in Ordered<S, T>]?: Input<S[T]["columns"][C]> | Param<Input<S[T]["columns"][C]>>;
-} & { readonly [C in RelatedColumn<S, T>]?: unknown };
+} & { readonly [C in RelatedColumn<S, T> | TotalName<S, T, R>]?: unknown };
 type Relations<S extends Schema, T extends keyof S> = S[T] extends { relations: infer R } ? R : {};
 type RelationName<S extends Schema, T extends keyof S> = keyof Relations<S, T> & string;
 
@@ -343,6 +367,16 @@ export class QueryBuilder<
     return this.where((c) => ({ optional: condition(c) }) as never); // only a declaration has such a condition
   }
 
+  /** Keeps the rows whose aggregate of a relation passes a test: `having("billed", ">", 1000)`. Several calls must all hold. */
+  having<F extends TotalName<S, T, R>, Op extends TotalTest>(
+    field: F,
+    test: Op,
+    value: TotalOperand<R[F & keyof R], Op>,
+  ): this {
+    const [next, had] = [[this.#totalName(field), test, Expression.operand(value)] as const, this.ast.having];
+    return this.#with({ having: had === undefined ? next : { and: [had, next] } });
+  }
+
   /** Keeps the rows whose relation has a row, or one that passes `narrow`. */
   whereExists<N extends RelationName<S, T>>(relation: N, narrow?: (rows: Child<S, T, N>) => AnyQuery): this {
     return this.where((c) => c.exists(relation, narrow));
@@ -350,16 +384,21 @@ export class QueryBuilder<
 
   /**
    * Adds a column to the order. The primary key breaks ties, and by default NULL is the largest value. `"customer.name"` is a
-   * column of a to-one relation, which the query must also have: `related("customer").orderBy("customer.name")`.
+   * column of a to-one relation, which the query must also have: `related("customer").orderBy("customer.name")`. The field of
+   * an aggregate will do too, after the `related` that makes it.
    */
-  orderBy(column: Ordered<S, T> | RelatedColumn<S, T>, direction: Direction = "asc", nulls?: Nulls): this {
+  orderBy(
+    column: Ordered<S, T> | RelatedColumn<S, T> | TotalName<S, T, R>,
+    direction: Direction = "asc",
+    nulls?: Nulls,
+  ): this {
     return this.#thenBy([[nulls ? [column, direction, nulls] : [column, direction]]]);
   }
 
   /** In a declaration: lets the caller choose an order by its name. One who gives no name gets the first. */
   orderByChoice<Name extends string>(
     param: Param<Name, boolean>,
-    choices: { readonly [N in NoInfer<Name>]: Sorts<S, T> },
+    choices: { readonly [N in NoInfer<Name>]: Sorts<S, T, R> },
   ): this {
     const { name, call } = Param.stateOf(param);
     const orders: Order[] = Object.values(choices);
@@ -369,25 +408,33 @@ export class QueryBuilder<
     return this.#thenBy([chosen]);
   }
 
+  /** The name by which a query knows one of its fields, if that is an aggregate, and no column has the name. */
+  #totalName(field: string): string {
+    const [aggregate] = own(this.ast.related, field)?.aggregate ?? [];
+    return aggregate && !own(this.#schema[this.ast.from]!.columns, field) ? `${field}.${aggregate}` : field;
+  }
+
   /** Continues each order that the query may have so far with each of these. */
   #thenBy(choices: readonly Order[]): this {
     const { order = [], orders: before = [order] } = this.ast;
-    const orders = before.flatMap((first) => choices.map((rest) => [...first, ...rest]));
+    const orders = before.flatMap((first) =>
+      choices.map((rest) => [...first, ...rest.map(([name, ...how]): Sort => [this.#totalName(name), ...how])]),
+    );
     return this.#with(orders.length === 1 ? { order: orders[0] } : { order: undefined, orders });
   }
 
   /** Starts just after a row, or after any values for a leading part of the order. Call it after `orderBy`. */
-  after(cursor: Cursor<S, T>): this {
+  after(cursor: Cursor<S, T, R>): this {
     return this.#with({ after: this.#cursor(cursor), start: undefined });
   }
 
   /** Like `after`, but it starts with that row, or with the first that has those values. */
-  start(cursor: Cursor<S, T>): this {
+  start(cursor: Cursor<S, T, R>): this {
     return this.#with({ start: this.#cursor(cursor), after: undefined });
   }
 
   /** Ends with a row: keeps just those that `after` would leave out. Call it after `orderBy`. */
-  through(cursor: Cursor<S, T>): this {
+  through(cursor: Cursor<S, T, R>): this {
     return this.#with({ through: [...(this.ast.through ?? []), this.#cursor(cursor)] });
   }
 

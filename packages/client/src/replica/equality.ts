@@ -125,9 +125,9 @@ export function checkComparison(
 
 /** Throws unless a query may be ordered by the columns of a relation, whose table has that key. */
 export function checkSortedRelation(field: string, relation: QueryAst, key: readonly string[]): void {
-  const { via, on = {}, where, after, start, through, limit, aggregate } = relation;
+  const { via, on = {}, where, after, start, through, limit, aggregate, having } = relation;
   if (
-    (via ?? where ?? after ?? start ?? through ?? limit ?? aggregate) !== undefined ||
+    (via ?? where ?? after ?? start ?? through ?? limit ?? aggregate ?? having) !== undefined ||
     !key.every((name) => Object.hasOwn(on, name))
   )
     throw new TypeError(`an order can use ${field} only if that is a to-one relation with no filter, cursor or limit`);

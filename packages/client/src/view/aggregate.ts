@@ -3,23 +3,28 @@
  * them. A write stops being pending in the patch that brings the node's new answer, so it is never counted twice. Until the
  * node has answered, the held rows are aggregated. protocol/README.md describes the node's rows, under "Aggregates".
  */
-import { hasExists, type QueryAst } from "../query/ast.ts";
+import { hasExists, toLiteral, type QueryAst } from "../query/ast.ts";
 import { cell, splitCells, type Bytes } from "../replica/bytes.ts";
 import { appValue, type Sortable } from "../replica/decode.ts";
 import { checkUse } from "../replica/equality.ts";
+import { parseLiteral } from "../replica/literal.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { ColumnType } from "../query/schema.ts";
 import { hasOnlyPendingChildren, rowsFor } from "./evidence.ts";
 import { divide, trimScale } from "./decimal.ts";
+import { compileMeasures, gauges, holdsAllTerms } from "./measure.ts";
 import { extensions, type Place, type Plan } from "./plan.ts";
 import { nameOf } from "./statement.ts";
 import { Tallies } from "./tallies.ts";
-import { Total, compareCells, isSum, knownBytes } from "./tally.ts";
+import { Tally, Total, isSum, knownBytes } from "./tally.ts";
+import type { ClaimValues } from "./test.ts";
+import { Top, among, checkTop, differBeyond, type Totals } from "./top.ts";
 import { markStale, viewExtensions, type Level } from "./view.ts";
 
 export function enableAggregates(): void {
   extensions.aggregate = compileAggregate;
+  extensions.measures = compileMeasures;
   viewExtensions.recount = recount;
   viewExtensions.isInDoubt = isInDoubt;
 }
@@ -27,6 +32,8 @@ export function enableAggregates(): void {
 const talliesOf = new WeakMap<Plan, Tallies>();
 /** The values of the join for which the pending writes have made a total that the device cannot work out. */
 const doubtsOf = new WeakMap<Plan, Set<Sortable>>();
+/** The plans whose last totals relied on other queries to have all their rows. Those may have closed since. */
+const covered = new WeakSet<Plan>();
 
 function isInDoubt({ plan, lists }: Level): boolean {
   const doubts = doubtsOf.get(plan)!;
@@ -36,7 +43,8 @@ function isInDoubt({ plan, lists }: Level): boolean {
 
 function recount({ plan, lists }: Level, moves: Moves, affected: readonly Move[]): void {
   const tallies = talliesOf.get(plan)!;
-  const all = tallies.follow(affected, lists) || moves.has(plan.replica.table(0));
+  const wasCovered = covered.delete(plan);
+  const all = tallies.follow(affected, lists) || wasCovered || moves.has(plan.replica.table(0));
   const joinOf = (row: Row | undefined) => (row ? combine(knownCells(row), plan.columns) : []);
   const touched = all
     ? lists.keys()
@@ -60,9 +68,17 @@ export function average(type: ColumnType, sum: string, count: number): number | 
   return trimScale(divide(sum, String(count))!);
 }
 
+/** The type in which an answer shows an aggregate of a column. A count has no column. */
+export function resultType(name: string, column: ColumnType | undefined): ColumnType {
+  if (!isSum(name)) return column ?? { kind: "int", name: "int8" };
+  const fitsNumber = name === "avg" && column!.kind === "int" && column!.name !== "int8";
+  return fitsNumber ? { kind: "float", name: "float8" } : { kind: "numeric", name: "numeric" };
+}
+
 /** Throws if the aggregate is none that a node would answer. */
 export function checkAggregate(query: QueryAst, typeOf: (column: string) => ColumnType): void {
   const { aggregate: [name, column] = [], group = [], on = {} } = query;
+  checkTop(query);
   if (query.via) throw new TypeError("a many-to-many relation cannot be an aggregate; aggregate its junction instead");
   for (const used of column ? [column, ...group] : group) checkUse(used, typeOf(used), "order");
   const spelledManyWays = ({ kind, fold, compares, computed }: ColumnType) =>
@@ -73,6 +89,7 @@ export function checkAggregate(query: QueryAst, typeOf: (column: string) => Colu
       : !column || !(isSum(name) ? /int|numeric/.test(typeOf(column).kind) : /^(min|max)$/.test(name!))) ||
     [...group, ...Object.keys(on)].map(typeOf).some(spelledManyWays) ||
     query.related ||
+    query.having !== undefined ||
     query.select ||
     (query.limit !== undefined && (column || query.group))
   )
@@ -106,12 +123,10 @@ function confirmedParents({ replica, parentColumns }: Plan, [, , , above = []]: 
   };
 }
 
-type Totals = ReadonlyMap<Bytes | undefined, Total>;
-
 const rowsIn = (totals: Totals) => [...totals.values()].reduce((sum, total) => sum + total.rows, 0);
 
 /** Returns the function that answers an aggregate for a parent row. An answer that is as before keeps its identity. */
-function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
+function compileAggregate(plan: Plan, query: QueryAst, place: Place, claims: ClaimValues) {
   const { replica, table, limit } = plan;
   checkAggregate(query, (name) => table.types[plan.column(name)]!);
   const { aggregate: [name, columnName] = [], group } = query;
@@ -139,43 +154,66 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
     return name === "sum" ? (type.kind === "int" ? BigInt : trimScale)(value) : appValue(type, value);
   };
 
-  const answer = (parent: Row | undefined): unknown => {
+  const shownType = resultType(name!, type);
+  const cellOf = (total: Total) =>
+    name === "count" || isSum(name) ? parseLiteral(shownType, toLiteral(valueOf(total))) : total.value;
+  const top = group && new Top(query, [...by.map((at) => table.types[at]!), shownType], cellOf, claims);
+
+  const sentFor = (parent: Row | undefined): Totals => {
+    const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!, at)));
+    const rows = place[0].local ? [] : replica.table(0).find(0, ownName + joinCells.join(""));
+    return new Map(
+      rows.map((row) => {
+        const total = new Total(measure);
+        total.add(Number(row.at(2)), Number(row.at(3)), row.at(4) as Bytes | null);
+        return [row.at(1) as Bytes, total];
+      }),
+    );
+  };
+
+  const isCovered = () => holdsAllTerms(plan) && !!covered.add(plan);
+
+  /** Works out the totals of a parent's groups, and whether they are in doubt. */
+  const totalsFor = (parent: Row | undefined): Totals => {
     const totals = new Map<Bytes, Total>();
     const totalOf = (key: Bytes) => totals.get(key) ?? totals.set(key, new Total(measure)).get(key)!;
     const merge = (others: Totals, sign: number) =>
       others.forEach((other, key) => key !== undefined && totalOf(key).merge(other, sign));
     const join = combine(knownCells(parent), plan.parentColumns);
     doubts.delete(join);
-    const held = () => tallies.held(parent, join).of(join);
 
-    const joinCells = plan.parentColumns.map((at) => cell(knownBytes(parent!, at)));
-    const sent = place[0].local ? [] : replica.table(0).find(0, ownName + joinCells.join(""));
-    const sentRows = sent.reduce((sum, row) => sum + Number(row.at(2)), 0);
+    const sent = sentFor(parent);
+    const sentRows = rowsIn(sent);
     const answered = place[2] || sentRows > 0; // the node sends nothing for an aggregate of no rows
     const pending = answered && replica.mark > 0 ? tallies.pending() : undefined;
-    const [added, removed] = [pending?.added, pending?.removed].map((tally) => tally?.of(join) ?? new Map()) as [
-      Totals,
-      Totals,
-    ];
-    if (pending && (pending.uncertain.has(join) || (sentRows === 0 && isUnasked(parent)))) doubts.add(join);
+    const unasked = pending && sentRows === 0 && isUnasked(parent);
+    const lacksGroups = pending && !unasked && top?.mayLackGroups(sent.size);
+    if (!answered || ((unasked || lacksGroups) && isCovered())) {
+      merge(tallies.held(parent, join).of(join), 1);
+      return totals;
+    }
+    if (!pending) return sent;
+    if (unasked || pending.uncertain.has(join)) doubts.add(join);
+    if (lacksGroups && differBeyond(pending.added.of(join), pending.removed.of(join), sent)) doubts.add(join);
+    const within = (tally: Tally) => (lacksGroups ? among(tally.of(join), sent) : tally.of(join));
+    const [added, removed] = [within(pending.added), within(pending.removed)];
+    const held = () => within(tallies.held(parent, join));
     // Nobody knows how far beyond its cap a count is. So it stays there, and is in doubt if it may have fallen below.
     if (sentRows >= limit) {
       if (rowsIn(removed) > rowsIn(added)) doubts.add(join);
-      return limit;
+      return sent;
     }
     const heldConfirmed = () => rowsIn(held()) - rowsIn(added) + rowsIn(removed);
     if (
-      !answered ||
-      (pending && sentRows === 0 && heldConfirmed() > 0 && !isConfirmed(parent)) ||
+      (sentRows === 0 && heldConfirmed() > 0 && !isConfirmed(parent)) ||
       // If every row is held, even a min whose row has gone is known.
       ([...removed.values()].some((total) => !total.reversible) &&
         heldConfirmed() === sentRows &&
-        rowsFor(plan, parent).every(pending!.isCertain))
+        rowsFor(plan, parent).every(pending.isCertain))
     ) {
       merge(held(), 1);
     } else {
-      for (const row of sent)
-        totalOf(row.at(1) as Bytes).add(Number(row.at(2)), Number(row.at(3)), row.at(4) as Bytes | null);
+      merge(sent, 1);
       const lost = [...totals].filter(([key, sent]) => {
         const gone = removed.get(key);
         return gone && !gone.reversible && (isSum(name) || gone.reaches(sent)) && !added.get(key)?.reaches(sent);
@@ -187,20 +225,41 @@ function compileAggregate(plan: Plan, query: QueryAst, place: Place) {
         known.merge(held().get(key) ?? new Total(measure), 1);
         const exact = known.values === total.values || known.reaches(total);
         if (total.values === 0) continue;
-        if (!exact || !rowsFor(plan, parent).every(pending!.isCertain)) doubts.add(join);
+        if (!exact || !rowsFor(plan, parent).every(pending.isCertain)) doubts.add(join);
         known.rows = total.rows;
         totals.set(key, known);
       }
     }
+    if (lacksGroups && top!.passesEnd(sent, totals)) doubts.add(join);
+    return totals;
+  };
 
-    if (!group) return valueOf(totalOf(""));
-    return [...totals]
-      .flatMap(([key, total]) => (total.rows > 0 ? { cells: splitCells(key), total } : []))
-      .sort((a, b) => by.reduce((order, at, i) => order || compareCells(table.types[at]!, a.cells[i]!, b.cells[i]!), 0))
-      .map(({ cells, total }) => ({
+  const whole = (totals: Totals) => totals.get("") ?? new Total(measure);
+  const heldFor = (parent: Row) => {
+    const tally = new Tally(measure);
+    for (const row of rowsFor(plan, parent)) tally.set(row, true);
+    return cellOf(whole(tally.of(combine(knownCells(parent), plan.parentColumns))));
+  };
+  gauges.set(plan, {
+    type: shownType,
+    held: heldFor,
+    shown(parent) {
+      if (!replica.readsConfirmed)
+        return [cellOf(whole(totalsFor(parent))), doubts.delete(combine(knownCells(parent), plan.parentColumns))];
+      const sent = sentFor(parent); // the tallies have the pending writes
+      return [place[2] || sent.size > 0 ? cellOf(whole(sent)) : heldFor(parent), false];
+    },
+  });
+
+  const answer = (parent: Row | undefined): unknown => {
+    if (!top) return valueOf(whole(totalsFor(parent)));
+    return top.choose(totalsFor(parent)).map(([key, total]) => {
+      const cells = splitCells(key);
+      return {
         ...Object.fromEntries(by.map((at, i) => [group[i], appValue(table.types[at]!, cells[i]!)])),
         [name!]: valueOf(total),
-      }));
+      };
+    });
   };
 
   return (parent: Row | undefined, before?: unknown): unknown => {

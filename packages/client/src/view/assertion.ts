@@ -72,6 +72,11 @@ export class Assertion {
     return this.given && !this.#goesByDenials ? this.#rows(this.#ids) : undefined;
   }
 
+  /** Those of the rows that the node has listed. */
+  get ids(): ReadonlySet<Sortable> {
+    return this.#ids;
+  }
+
   has(row: Row): boolean {
     return this.#ids.has(this.#plan.table.idOf(row));
   }

@@ -18,8 +18,8 @@ const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b)
 
 /** Whether a query has every row of a subquery, their joins aside. */
 export function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
-  const { from, via, aggregate, limit, after, start, through, select } = query;
-  const narrowed = via ?? aggregate ?? limit ?? after ?? start ?? through ?? select;
+  const { from, via, aggregate, limit, after, start, through, select, having } = query;
+  const narrowed = via ?? aggregate ?? limit ?? after ?? start ?? through ?? select ?? having;
   const filters = filtersOf(sub);
   const isAlike = from === sub.from && (!query.computed || same(query.computed, sub.computed));
   return isAlike && narrowed === undefined && filtersOf(query).every((a) => filters.some((b) => same(a, b)));
@@ -81,6 +81,7 @@ export function holding(plan: Plan, sub: Plan): (row: Row) => boolean {
  */
 export function certainty(plan: Plan): (row: Row) => boolean {
   const tests = plan.subqueries.map((sub) => {
+    if (sub.isExactFor) return sub.isExactFor;
     const [hasAll, isCertain] = [holding(plan, sub), certainty(sub)];
     return (row: Row) => {
       const children = joinedRows(sub, row);

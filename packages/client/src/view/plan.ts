@@ -29,6 +29,8 @@ import { compileTest, operandValue, type ClaimValues, type Predicate } from "./t
 // So few candidates are not worth building another index for.
 const FEW_ROWS = 64;
 
+const isRanked = (query: QueryAst) => query.having !== undefined || sortedRelations(query).length > 0;
+
 function all(parts: readonly Predicate[]): Predicate {
   return parts.length === 0 ? () => true : parts.reduce((a, b) => (row) => a(row) && b(row));
 }
@@ -55,9 +57,20 @@ export interface Computed {
   isStale(): boolean;
 }
 
+/** The aggregates of relations by which a list is ordered or filtered. */
+export interface Measures {
+  /** The one that has a name in the order, if any does. */
+  column(name: string): readonly [type: ColumnType, read: (row: Row) => Sortable] | undefined;
+  /** Whether the device knows a row's totals, and those pass the list's `having`. */
+  readonly passes: Predicate;
+  /** Whether any may have changed since the last call. */
+  haveMoved(moves: Moves): boolean;
+}
+
 /** What only some apps load. Making an aggregate or an expression sets it. */
 export const extensions: {
-  aggregate?: (plan: Plan, query: QueryAst, place: Place) => Aggregate;
+  aggregate?: (plan: Plan, query: QueryAst, place: Place, claims: ClaimValues) => Aggregate;
+  measures?: (plan: Plan, claims: ClaimValues, relate: (field: string) => Plan) => Measures | undefined;
   computed?: (plan: Plan, name: string, ast: ComputedAst, claims: ClaimValues) => Computed;
 } = {};
 
@@ -89,10 +102,13 @@ export class Plan {
   readonly mayMatch: Predicate;
   /** A relation's column is numbered as if it followed the table's own. */
   readonly #order: readonly { name: string; column: number; type: ColumnType; sign: number; nullSign: number }[];
-  /** Those columns, each with the subquery that finds its row. */
-  readonly #far: (readonly [lookup: Plan, column: number])[] = [];
-  /** It is such a subquery, so a change of its rows may move a row of its parent's list either way. */
+  /** Reads each of those columns, or a total. */
+  readonly #far: ((row: Row) => Sortable)[] = [];
+  readonly #measures: Measures | undefined;
+  /** It is the subquery that finds such a value, so a change of its rows may move a row of its parent's list either way. */
   isLookup = false;
+  /** Set if that value is a total. It tells whether the device has the exact one for a parent. */
+  isExactFor: Predicate | undefined;
   readonly #equalities: (readonly [column: number, value: Sortable])[] = [];
   readonly subqueries: Plan[] = [];
   /** Those, and the plans of its relations. */
@@ -135,7 +151,8 @@ export class Plan {
     this.one = query.one ?? false;
     this.limit = query.limit ?? Infinity;
     if (
-      (via && (!parent || sortedRelations(target)[0])) ||
+      (via && (!parent || isRanked(target))) ||
+      (query.top && !query.group) ||
       (query.after && query.start) ||
       this.limit < 0 ||
       this.limit !== Math.floor(this.limit)
@@ -151,15 +168,24 @@ export class Plan {
       this.parentColumns.push(parentColumn);
     }
     const key = table.layout.key.map((column) => table.layout.columns[column]!.name);
-    const lookups = new Map(sortedRelations(query).map((field) => [field, this.#lookup(field)]));
+    const relate = (name: string) => {
+      const below: Place = [root, via ? path : `${path}\0${name}`, complete, [...above, this]];
+      return new Plan(replica, query.related![name]!, claims, table, below);
+    };
+    const measures = (this.#measures = isRanked(query) ? extensions.measures?.(this, claims, relate) : undefined);
+    const lookups = new Map<string, Plan>();
+    const far = (read: (row: Row) => Sortable) => table.types.length + this.#far.push(read) - 1;
     this.#order = totalOrder(query.order, key).map((sort) => {
+      const how = { name: sort[0], sign: sort[1] === "desc" ? -1 : 1, nullSign: nullsFirst(sort) ? -1 : 1 };
+      const total = measures?.column(sort[0]);
+      if (total) return { ...how, column: far(total[1]), type: total[0] };
       const [field, , name = sort[0]] = relatedSort(query, sort[0]) ?? [];
+      if (field && !lookups.has(field)) lookups.set(field, this.#lookup(field));
       const plan = lookups.get(field!) ?? this;
-      const [at, sign, nullSign] = [plan.#use(name), sort[1] === "desc" ? -1 : 1, nullsFirst(sort) ? -1 : 1];
+      const at = plan.#use(name);
       const type = plan.table.types[at]!;
       if (query.order?.includes(sort)) checkUse(name, type, "order"); // a key of any type can break ties
-      const column = plan === this ? at : table.types.length + this.#far.push([plan, at]) - 1;
-      return { name: sort[0], column, type, sign, nullSign };
+      return { ...how, column: plan === this ? at : far((row) => plan.#lookUp(row, at)), type };
     });
     const sorted = this.#order.map(({ column }) => column);
     const cursors = this.#cursor(query.after ?? query.start ?? {}, query.start ? 0 : 1);
@@ -188,14 +214,13 @@ export class Plan {
         else this.sieve = newSieve(column, type, value as Bytes | null);
       }
     }
+    if (measures) joined.unshift(measures.passes);
     this.mayMatch = all(local);
     this.seemsToMatch = all([...local, ...joined]);
     this.matches = assertion ? all([...local, (row) => !assertion.excludes(row), ...joined]) : this.seemsToMatch;
-    this.related = Object.entries(query.related ?? {}).map(([name, q]) => [
-      name,
-      new Plan(replica, q, claims, table, [root, via ? path : `${path}\0${name}`, complete, [...above, this]]),
-    ]);
-    this.aggregate = (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place);
+    this.related = Object.keys(query.related ?? {}).map((name) => [name, relate(name)]);
+    this.aggregate =
+      (target.aggregate ?? target.group) && extensions.aggregate!(this, { ...target, via }, place, claims);
     this.select = query.select?.map((name) => this.column(name)).concat(sorted);
     this.#below = [...this.subqueries, ...this.related.map(([, plan]) => plan)];
     const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
@@ -326,7 +351,7 @@ export class Plan {
   }
 
   #subquery(query: QueryAst): Plan {
-    if (sortedRelations(query)[0]) throw malformed();
+    if (isRanked(query)) throw malformed();
     const root: QueryAst = this.isTotal || this.assertion ? { ...query, aggregate: ["count"] } : query;
     const child = new Plan(this.replica, { ...query, select: [], assert: false }, this.#claims, this.table, [root, ""]);
     this.subqueries.push(child);
@@ -347,20 +372,23 @@ export class Plan {
     return lookup;
   }
 
+  /** A column of the row that such a subquery finds. */
+  #lookUp(parent: Row, column: number): Sortable {
+    const [found] = [...this.candidates(parent)].filter((row) => this.joins(row, parent) && this.sees(row));
+    return found ? found.at(column) : null;
+  }
+
   /** A row's values in the order. Those of its relations are as the replica has them now. */
   placeOf(row: Row): Cells {
     if (!this.#far[0]) return row;
     const own = this.table.types.length;
-    const far = this.#far.map(([lookup, column]) => {
-      const [found] = [...lookup.candidates(row)].filter((other) => lookup.joins(other, row) && lookup.sees(other));
-      return found ? found.at(column) : null;
-    });
+    const far = this.#far.map((read) => read(row));
     return { at: (column) => (column < own ? row.at(column) : far[column - own]) };
   }
 
   /** Whether the moves may have put rows in other places although those did not move. */
   isReorderedBy(moves: Moves): boolean {
-    return this.#far.some(([{ table }]) => moves.has(table));
+    return this.#measures?.haveMoved(moves) || this.subqueries.some((sub) => sub.isLookup && moves.has(sub.table));
   }
 
   #existsFor(parent: Row): boolean {
@@ -468,8 +496,11 @@ export class Plan {
   }
 }
 
-/** The plan of a complete query, with no relations but those that it is ordered by. */
+/** The plan of a complete query, with no relations but those that it may be ordered or filtered by. */
 export function ownRowsOf(replica: Replica, query: QueryAst, claims: ClaimValues): Plan {
-  const related = sortedRelations(query).map((field) => [field, { ...query.related![field], related: undefined }]);
+  const fields = Object.entries(query.related ?? {}).filter(
+    ([field, { aggregate }]) => (aggregate && query.having !== undefined) || sortedRelations(query).includes(field),
+  );
+  const related = fields.map(([field, relation]) => [field, { ...relation, order: undefined, related: undefined }]);
   return new Plan(replica, { ...query, related: Object.fromEntries(related) }, claims, undefined, [query, "", true]);
 }

@@ -124,7 +124,7 @@ function route(level: Level, moves: Moves): void {
   const affected = level.plan.affected(moves);
   const turned = level.plan.assertion ? level.plan.assertion.takeTurned() : [];
   if (level.plan.aggregate) viewExtensions.recount!(level, moves, affected);
-  else if (!turned || level.plan.isReorderedBy(moves) || affected.length + turned.length > BULK_MOVES)
+  else if (level.plan.isReorderedBy(moves) || !turned || affected.length + turned.length > BULK_MOVES)
     level.lists.forEach(refill);
   else if (affected.length + turned.length > 0) place(level, [...affected, ...turned]);
   for (const below of level.below) route(below, moves);
