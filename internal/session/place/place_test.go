@@ -24,6 +24,7 @@ type world struct {
 	app     func(user int) []int // the user's projects
 	nodes   []*node
 	clients []*client
+	offline []int // the users who arrive next
 	random  *rand.Rand
 	now     time.Time
 	steered int
@@ -56,6 +57,7 @@ func projects(user int) (in []int) {
 
 func newWorld(t *testing.T, nodes, machines int, app func(int) []int) *world {
 	w := &world{T: t, app: app, random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1000, 0)}
+	w.offline = w.random.Perm(people)
 	for i := range nodes {
 		host := fmt.Sprint("node", i)
 		w.nodes = append(w.nodes, &node{
@@ -68,7 +70,7 @@ func newWorld(t *testing.T, nodes, machines int, app func(int) []int) *world {
 	}
 	for len(w.clients) < online {
 		for range online / 100 {
-			w.clients = append(w.clients, w.arrive(w.random.IntN(people)))
+			w.clients = append(w.clients, w.arrive())
 		}
 		w.round()
 	}
@@ -89,7 +91,9 @@ func (w *world) named(host string) *node {
 
 func claimsOf(user int) query.Values { return query.Values{"sub": json.RawMessage(strconv.Itoa(user))} }
 
-func (w *world) arrive(user int) *client {
+func (w *world) arrive() *client {
+	user := w.offline[0]
+	w.offline = w.offline[1:]
 	c, at := &client{user: user}, w.nodes[w.random.IntN(len(w.nodes))]
 	if to := at.Steer(strconv.Itoa(user), claimsOf(user), true); to != nil {
 		at, w.steered = w.named(to.Home), w.steered+1
@@ -133,7 +137,8 @@ func (w *world) churn(rounds int) {
 			c := &w.clients[w.random.IntN(len(w.clients))]
 			(*c).seat.Leave()
 			(*c).node.load.Clients--
-			*c = w.arrive(w.random.IntN(people))
+			w.offline = append(w.offline, (*c).user)
+			*c = w.arrive()
 		}
 		w.round()
 	}
