@@ -74,6 +74,7 @@ func runCommand() *cobra.Command {
 	flags.Float64Var(&firstShare, "first-share", 0, "give the first node this share of the clients, and every fault")
 	flags.IntVar(&options.Machines, "machines", 0, "have the nodes say that they are on so many machines, in turn")
 	flags.BoolVar(&noPlacement, "no-placement", false, "pass that flag on to the nodes")
+	flags.StringVar(&options.HAProxy, "haproxy", "", "put HAProxy before the nodes, with a `file` like examples/haproxy/haproxy.cfg")
 	flags.StringVar(&options.Guests, "guests", "", guestsUsage)
 	// This checks that a mutator commits at most once, and has no measured gain. It is off because the backend loses a
 	// fifth of its answers, which delays writes. Turn it on after a change to writes. See

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/nats-io/nats.go"
@@ -31,7 +32,9 @@ func (n *Node) place(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	}
-	subscription, err := n.log.Bus().Subscribe(circlesSubject+"*", func(m *nats.Msg) { n.placer.Hear(m.Subject, m.Data, time.Now()) })
+	subscription, err := n.log.Bus().Subscribe(circlesSubject+"*", func(m *nats.Msg) {
+		n.placer.Hear(strings.TrimPrefix(m.Subject, circlesSubject), m.Data, time.Now())
+	})
 	if err != nil {
 		return fmt.Errorf("listen for the circles of other nodes: %w", err)
 	}

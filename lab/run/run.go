@@ -53,6 +53,7 @@ type Options struct {
 	Env          []string // for every process of Levada
 	Config       []byte   // a JSON object whose fields are added to the configuration
 
+	HAProxy       string // the file of its configuration, if it is to stand between clients and nodes
 	LoadProcesses int    // by default as few as will do
 	Guests        string // a command for the first of them
 	CheckedStates int
@@ -136,6 +137,9 @@ func (r *runner) prepare() (err error) {
 	if r.Nodes < 1 || r.Embedded && r.Nodes > 1 {
 		return errors.New("--nodes must be at least 1, and just 1 with --embedded")
 	}
+	if r.HAProxy != "" && (r.TLS || r.Fault != "") {
+		return errors.New("--haproxy goes with neither --tls nor --fault")
+	}
 	if _, err := os.Stat(r.Levada); err != nil {
 		return fmt.Errorf("run `make build`, or name the levada binary with --levada: %w", err)
 	}
@@ -195,6 +199,13 @@ func (r *runner) load(ctx context.Context) (*observe.Observation, error) {
 		return nil, err
 	}
 	defer r.stopCluster(cluster)
+	if r.HAProxy != "" {
+		stop, err := r.startHAProxy(ctx, cluster.Addrs())
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
+	}
 	if packets := r.Shape.LinkPackets; packets > 0 {
 		if err := chokepoint.Limit(ctx, cluster.Addrs(), packets); err != nil {
 			return nil, err

@@ -9,10 +9,15 @@ import (
 
 // Nodes returns those among which clients are placed, with this one first. That is all that report, and have a copy.
 func (p *Peers) Nodes(mine Load, now time.Time) []place.Node {
-	shares := p.shares(mine)
+	shares, strained := p.shares(mine), 0
+	for _, r := range p.heard {
+		if r.Strained {
+			strained++
+		}
+	}
 	node := func(l Load, open bool) place.Node {
-		n := place.Node{Host: l.Host, Machine: l.Machine, Open: open}
-		if open && l.Waiting <= longQueue && (l.Limit == 0 || float64(l.Clients) < nearlyFull*float64(l.Limit)) {
+		n := place.Node{ID: l.Node, Host: l.Host, Machine: l.Machine, Open: open, Slow: l.Strained && 3*strained <= len(p.heard)}
+		if open && !n.Slow && l.Waiting <= longQueue && (l.Limit == 0 || float64(l.Clients) < nearlyFull*float64(l.Limit)) {
 			n.Appetite = appetite(l.Clients, shares.of(l))
 		}
 		return n

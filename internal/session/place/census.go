@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -14,6 +15,8 @@ const (
 	reportLasts  = 10 * time.Second
 	// A circle that no report has is worth gathering if those of its kind have so many users besides the first, on average.
 	leastOthers = 3
+	// A glut is an excess of one circle that makes one in so many of a node's deliveries.
+	glutIsOneIn = 128
 )
 
 // circle is a keyed hash of one, in which the low bits depend only on its kind.
@@ -43,6 +46,16 @@ type report struct {
 }
 
 const reportHead, reportEntry = 4, 6
+
+func (r report) counts() iter.Seq2[circle, int32] {
+	return func(yield func(circle, int32) bool) {
+		for e := range slices.Chunk(r.text[reportHead:], reportEntry) {
+			if !yield(circle(binary.BigEndian.Uint32(e)), int32(binary.BigEndian.Uint16(e[4:]))) {
+				return
+			}
+		}
+	}
+}
 
 func newCensus() census {
 	return census{users: map[string]*user{}, here: map[circle]int32{}, reports: map[string]report{}}
@@ -103,10 +116,11 @@ func (c *census) sum(now time.Time, nodes int) sizes {
 	s := sizes{of: map[circle]int32{}, nodes: nodes}
 	for _, r := range c.reports {
 		s.users += int(binary.BigEndian.Uint32(r.text))
-		for e := range slices.Chunk(r.text[reportHead:], reportEntry) {
-			s.of[circle(binary.BigEndian.Uint32(e))] += int32(binary.BigEndian.Uint16(e[4:]))
+		for k, n := range r.counts() {
+			s.of[k] += n
 		}
 	}
+	s.glutted = c.gluts(&s)
 	// While a circle is spread over all nodes, each of its users meets here one in so many of the others.
 	var users, met [kinds]int
 	for k, n := range c.here {
@@ -119,4 +133,23 @@ func (c *census) sum(now time.Time, nodes int) sizes {
 		s.shared[kind] = met[kind] > 0 && met[kind]*nodes >= leastOthers*users[kind]
 	}
 	return s
+}
+
+// gluts returns where a circle that is too large to be gathered has far more than an equal share of its users. Those get the
+// most patches, so without this bound nodes with as many clients would differ by a third in their frames.
+func (c *census) gluts(s *sizes) map[share]bool {
+	// A circle's users make commits in proportion to their number, and each commit goes to all of them.
+	deliveries, nodes, glutted := 0, max(1, s.nodes), map[share]bool{}
+	for _, users := range s.of {
+		deliveries += int(users) * int(users)
+	}
+	for node, r := range c.reports {
+		for k, n := range r.counts() {
+			users := int(s.of[k])
+			if excess := int(n) - users/nodes; !s.fits(k, s.pieceSize()) && excess*users*glutIsOneIn > deliveries/nodes {
+				glutted[share{node, k}] = true
+			}
+		}
+	}
+	return glutted
 }

@@ -8,12 +8,14 @@ import (
 
 // Node is one that serves clients, or has lately.
 type Node struct {
+	ID      string // as in Hear
 	Host    string // as clients list it; "" if they have only a load balancer's address
 	Machine string
 	// Open says that it can be given pieces now. One that is not keeps the clients that fall back on it, but gets no more.
 	Open bool
 	// Appetite is how readily it should be sent arrivals: 1 if it has its share, and 0 if it has too many.
 	Appetite float64
+	Slow     bool // it can hardly serve its clients, while most others can; no more are told to fall back on it
 
 	hash uint64
 }

@@ -1,6 +1,10 @@
 package place
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 const (
 	// piecesInNode is how many whole pieces would fill a node. Larger pieces share more, and leave nodes less even.
@@ -16,7 +20,22 @@ type piece uint64
 type sizes struct {
 	of           map[circle]int32 // lacks the small ones
 	shared       [kinds]bool      // whether the circles of a kind mostly have several users
+	glutted      map[share]bool
 	users, nodes int
+}
+
+// share is one node's users of one circle.
+type share struct {
+	node string
+	of   circle
+}
+
+// appetite is a node's for a user with these circles.
+func (s *sizes) appetite(n *Node, circles []circle) float64 {
+	if slices.ContainsFunc(circles, func(k circle) bool { return s.glutted[share{n.ID, k}] }) {
+		return 0
+	}
+	return n.Appetite
 }
 
 func (s *sizes) pieceSize() int { return max(leastPiece, s.users/max(1, s.nodes)/piecesInNode) }

@@ -104,14 +104,15 @@ func (p *Placer) Steer(user string, claims query.Values, knowsNodes bool) *proto
 	}
 	here := &p.cluster[0]
 	home, second := p.cluster.pair(piece)
-	if home == nil || home.Appetite+second.Appetite == 0 {
+	if home == nil {
 		return nil
 	}
-	if p.cfg.Random.Float64()*(home.Appetite+second.Appetite) >= home.Appetite {
+	forHome, forSecond := p.sizes.appetite(home, circles), p.sizes.appetite(second, circles)
+	if forHome+forSecond == 0 || home == here && forHome > 0 || second == here && forSecond > 0 {
+		return nil
+	}
+	if p.cfg.Random.Float64()*(forHome+forSecond) >= forHome {
 		home, second = second, home
-	}
-	if home == here || second == here && here.Appetite > 0 {
-		return nil
 	}
 	return &protocol.Place{Piece: p.name(piece, p.cfg.Random.Uint64()), Home: home.Host, Second: second.Host}
 }

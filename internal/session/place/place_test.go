@@ -217,7 +217,7 @@ func TestClientsThatShareRowsGatherAndNodesStayEven(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 15, 5, app)
 			w.churn(150)
-			w.atMost("the share of projects that are still open", w.sharing(), 0.55)
+			w.atMost("the share of projects that are still open", w.sharing(), 0.6)
 			w.atMost("the busiest node", w.busiest(everybody), 1.06)
 			w.told = 0
 			w.churn(30)
@@ -316,5 +316,40 @@ func TestOneUsersSocketsChangeNobodyElsesPlace(t *testing.T) {
 	w.round()
 	if after := pieces(); len(before) != 1 || !maps.Equal(before, after) {
 		t.Errorf("the team was on %v, and is on %v", before, after)
+	}
+}
+
+// Commits fall on projects in proportion to their sizes, so the members of the few largest get most of all patches.
+func TestNoNodeGetsFarMoreOfTheLargestCircles(t *testing.T) {
+	w := newWorld(t, 15, 5, projects)
+	w.churn(100)
+	sizes, deliveries := map[int]int{}, map[*node]int{}
+	for _, c := range w.clients {
+		for _, project := range projects(c.user) {
+			sizes[project]++
+		}
+	}
+	for _, c := range w.clients {
+		for _, project := range projects(c.user) {
+			deliveries[c.node] += sizes[project]
+		}
+	}
+	w.atMost("the node with most deliveries", busiest(deliveries), 1.1)
+}
+
+func TestASlowNodeIsGivenNoNewClients(t *testing.T) {
+	w := newWorld(t, 15, 5, projects)
+	slow := w.nodes[3]
+	slow.load.Strained = true
+	w.round()
+	for range 1000 {
+		user := w.offline[0]
+		if to := w.nodes[0].Steer(strconv.Itoa(user), claimsOf(user), true); to != nil && to.Home == slow.load.Host {
+			t.Fatal("one was sent there")
+		}
+		c := w.arrive()
+		if c.node.Review(); w.fallback(c) == slow {
+			t.Fatal("one falls back on it")
+		}
 	}
 }

@@ -167,7 +167,7 @@ func (p *Placer) fallbackFor(s *Seat, of piece) string {
 	}
 	apart, candidates := p.cluster.apart(&p.cluster[0]), 0
 	for i := range p.cluster {
-		if n := &p.cluster[i]; n.Open && n.Host != "" && apart(n) {
+		if n := &p.cluster[i]; n.Open && !n.Slow && n.Host != "" && apart(n) {
 			candidates++
 		}
 	}
@@ -178,11 +178,16 @@ func (p *Placer) fallbackFor(s *Seat, of piece) string {
 			return false
 		case n.Host == s.fallback: // the margins keep clients from going to and fro
 			return p.fallbacks[n.Host] <= most+most/8
+		case n.Slow:
+			return false
 		case unchanged:
 			return p.fallbacks[n.Host] < most-most/16
 		}
 		return p.fallbacks[n.Host] < most
 	})
+	if best == nil {
+		best = p.cluster.best(of, apart)
+	}
 	if best == nil {
 		return ""
 	}
