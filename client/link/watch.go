@@ -25,13 +25,6 @@ func (l *Link) send(now time.Time, m protocol.Message) {
 // Racing reports whether a spare may take over unless the present socket speaks.
 func (l *Link) Racing() bool { return l.spare.racing }
 
-// Check has a socket that rests show that it still works. It is for when the user comes back to the app.
-func (l *Link) Check(now time.Time) {
-	if l.watch.rest > 0 {
-		l.send(now, &protocol.Ping{})
-	}
-}
-
 func (l *Link) spareQuery() string {
 	name := protocol.SpareQuery
 	if l.spare.watches {

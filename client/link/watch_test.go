@@ -63,20 +63,18 @@ func TestAnAlarmMovesAClientOnlyIfItsNodeDoesNotAnswer(t *testing.T) {
 }
 
 func TestASocketRestsThroughPatchesUntilTheClientIsUsed(t *testing.T) {
-	for name, use := range map[string]func(*Link, time.Time){"sends": (*Link).Sent, "is looked at": (*Link).Check} {
-		r := restingRig(t, "a", "b")
-		if r.Heard(r.now, r.last.Socket); r.Deadline(true).Sub(r.now) != 14400*time.Millisecond {
-			t.Errorf("after a patch it would wait for %v", r.Deadline(true).Sub(r.now))
-		}
-		r.now = r.now.Add(5 * time.Second)
-		use(r.Link, r.now)
-		if wait := r.until(pings); wait != 2*time.Second || r.last.DialSpare != "" {
-			t.Errorf("%v after it %s: %+v", wait, name, r.last)
-		}
-		spare := r.last.Spare
-		r.spareSays(&protocol.Ready{})
-		r.wantHelloOn(spare)
+	r := restingRig(t, "a", "b")
+	if r.Heard(r.now, r.last.Socket); r.Deadline(true).Sub(r.now) != 14400*time.Millisecond {
+		t.Errorf("after a patch it would wait for %v", r.Deadline(true).Sub(r.now))
 	}
+	r.now = r.now.Add(5 * time.Second)
+	r.Sent(r.now)
+	if wait := r.until(pings); wait != 2*time.Second || r.last.DialSpare != "" {
+		t.Errorf("%v after it sent something: %+v", wait, r.last)
+	}
+	spare := r.last.Spare
+	r.spareSays(&protocol.Ready{})
+	r.wantHelloOn(spare)
 }
 
 func TestAClientWhoseOwnNetworkStallsKeepsBothSockets(t *testing.T) {
