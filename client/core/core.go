@@ -73,7 +73,7 @@ type Applied struct {
 
 // Stats counts what should be rare.
 type Stats struct {
-	Sockets    int // that were dialed
+	Sockets    int // that were dialed, apart from idle spares
 	Resets     int // patches that emptied a replica which had a position
 	BadPatches int // malformed, or with the wrong start or digest: each is a bug
 }

@@ -88,6 +88,7 @@ type Link struct {
 	spare   spare
 	watch   watch
 
+	idleDials  int       // spares that were dialed to watch, and were never used
 	failures   float64   // sockets that ended since one was last proven, of which a refused dial counts as refusedDial
 	handedOver bool      // the present socket took over from a live one, and has yet to have its first patch
 	dialFailed bool      // since the client was last live
@@ -125,8 +126,8 @@ func (l *Link) Addrs() []string { return l.nodes.addrs }
 // StartAt makes the first dial go to Addrs()[i], counting round the list.
 func (l *Link) StartAt(i int) { l.present.at = i % len(l.nodes.addrs) }
 
-// Dialed returns how many sockets have been dialed.
-func (l *Link) Dialed() int { return int(l.nodes.dialed) }
+// Dialed returns how many sockets have been dialed, apart from spares that have only ever watched.
+func (l *Link) Dialed() int { return int(l.nodes.dialed) - l.idleDials }
 
 // Movable reports whether a node may send the client on to another, only to even out the load.
 func (l *Link) Movable() bool { return len(l.nodes.addrs) > 1 && !l.nodes.directed }

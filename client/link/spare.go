@@ -93,6 +93,7 @@ func (l *Link) move(now time.Time, m *protocol.Move) {
 	if l.unwatch(now); l.spare.isKept() && (m.Spare || Named(l.nodes.addrs, m.Try) == l.spare.at) {
 		l.spare.watches, l.nodes.directed = false, true
 		l.spareConnected(now)
+		l.idleDials--
 	} else {
 		l.dropSpare()
 		l.dialSpare(now, m.Try)
@@ -145,6 +146,7 @@ func (l *Link) promote(now time.Time, s socket) {
 	switch s.phase {
 	case Live: // it may have broken unnoticed, so its node answers a hello at once
 		l.spare.suspectAt, l.nodes.directed = now.Add(l.beat*2/3), true
+		l.idleDials--
 		fallthrough
 	case Handshaking:
 		l.beginHandshake(now)

@@ -41,6 +41,7 @@ func (l *Link) invited(now time.Time) {
 		l.dropSpare()
 		l.spare.watches, l.watch.tellAt = true, time.Time{}
 		l.dialSpare(now, "")
+		l.idleDials++
 	}
 }
 

@@ -55,10 +55,11 @@ func TestAnAlarmMovesAClientOnlyIfItsNodeDoesNotAnswer(t *testing.T) {
 	if e := r.spareSays(&protocol.Ready{}); e != (Effects{Socket: present, Spare: spare}) {
 		t.Fatalf("after a false alarm: %+v", e)
 	}
+	before := r.Dialed()
 	r.spareSays(&protocol.Alarm{})
 	r.spareSays(&protocol.Ready{})
-	if r.wantHelloOn(spare); !errors.Is(r.last.Hangup, ErrSilent) {
-		t.Errorf("the reason was %v", r.last.Hangup)
+	if r.wantHelloOn(spare); !errors.Is(r.last.Hangup, ErrSilent) || before != 1 || r.Dialed() != 2 {
+		t.Errorf("the reason was %v, with %d sockets and then %d", r.last.Hangup, before, r.Dialed())
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package spare keeps the idle sockets by which other nodes' clients hear that their node has died (table.go), and asks this
 // node's own clients to open such a socket elsewhere (invite.go).
 //
-// A spare is only ever a gain. It takes a file that no client needs, gives that up when one does, and is opened when no node
-// is busy with a crowd. A client without one has frequent heartbeats instead. Any goroutine may use anything here.
+// A spare is only ever a gain. It takes a file that no client needs, gives that up when one does, and is not opened during
+// a crowd. A client without one has frequent heartbeats instead. Any goroutine may use anything here.
 package spare
 
 import (

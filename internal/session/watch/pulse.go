@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"time"
 
 	"github.com/levada-sync/levada/internal/sys/unread"
@@ -15,8 +16,8 @@ import (
 // Path is where on its peer port a node serves its pulses.
 const Path = "/pulse"
 
-// mostStreams is far more than a cluster has nodes.
-const mostStreams = 512
+// What strangers can ask of a node is bounded by far more streams than a cluster has nodes, and far more pulses than they need.
+const mostStreams, leastGap = 512, 10 * time.Millisecond
 
 // pulse is one line of the stream.
 type pulse struct {
@@ -31,10 +32,12 @@ func (w *Watcher) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		http.NotFound(out, r)
 		return
 	}
+	gap, _ := time.ParseDuration(r.URL.Query().Get("gap")) // the listener's, which may have another heartbeat
+	gap = max(gap, leastGap)
 	control := http.NewResponseController(out)
 	for w.ctx.Err() == nil {
 		_ = control.SetWriteDeadline(time.Now().Add(w.pulses(redialPulses))) // without one, the write fails later
-		if _, err := out.Write(*w.pulse.Load()); err != nil || control.Flush() != nil || !sleep(r.Context(), w.gap) {
+		if _, err := out.Write(*w.pulse.Load()); err != nil || control.Flush() != nil || !sleep(r.Context(), gap) {
 			return
 		}
 	}
@@ -46,7 +49,7 @@ const redialPulses = 25
 // listen takes a node's pulses until the context ends. It dials ever more rarely while there are none.
 func (w *Watcher) listen(ctx context.Context, p *Peer, url string) {
 	for pause := w.gap / 4; ; pause = min(2*pause, w.pulses(redialPulses)) {
-		if w.stream(ctx, p, url+Path+"?node="+p.ID) {
+		if w.stream(ctx, p, url+Path+"?node="+p.ID+"&gap="+strconv.FormatInt(w.gap.Milliseconds(), 10)+"ms") {
 			pause = w.gap / 4
 		}
 		if !sleep(ctx, pause) {

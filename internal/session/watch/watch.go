@@ -130,16 +130,17 @@ func (w *Watcher) Peer(id string) *Peer {
 func (w *Watcher) Outlives(p *Peer) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return p.Alive() && (!p.near || !w.anyAlive(isFar))
+	return p.Alive() && (!p.near || w.countAlive(isFar) == 0)
 }
 
-// HasRoom reports whether a node that outlives this one takes spare sockets, and no node has a crowd.
+// HasRoom reports whether a node that outlives this one takes spare sockets, and at most a quarter of all have a crowd.
+// Among many busy nodes, one or another nearly always has.
 func (w *Watcher) HasRoom() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	anyFar := w.anyAlive(isFar)
-	return w.anyAlive(func(p *Peer) bool { return p.status.Room && p.near != anyFar }) &&
-		!w.anyAlive(func(p *Peer) bool { return p.status.Crowd })
+	anyFar := w.countAlive(isFar) > 0
+	return w.countAlive(func(p *Peer) bool { return p.status.Room && p.near != anyFar }) > 0 &&
+		4*w.countAlive(func(p *Peer) bool { return p.status.Crowd }) <= w.countAlive(func(*Peer) bool { return true })
 }
 
 // Alone reports whether all other nodes are silent, if there are any.
@@ -147,13 +148,13 @@ func (w *Watcher) Alone() bool { return w.alone.Load() }
 
 func isFar(p *Peer) bool { return !p.near }
 
-func (w *Watcher) anyAlive(test func(*Peer) bool) bool {
+func (w *Watcher) countAlive(test func(*Peer) bool) (n int) {
 	for _, p := range w.peers {
 		if p.Alive() && test(p) {
-			return true
+			n++
 		}
 	}
-	return false
+	return n
 }
 
 // AwaitGrace is for a client that would leave a node. It waits while that node may only have stood still for a moment, and

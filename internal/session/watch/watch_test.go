@@ -209,6 +209,17 @@ func TestAWatcherDoesNotCountItsOwnStandstill(t *testing.T) {
 	})
 }
 
+func TestOneCrowdAmongManyNodesStopsNoSpares(t *testing.T) {
+	simulated(t, "a1 b1 c1 d1 e1", func(t *testing.T, c *cluster) {
+		for i, name := range []string{"b1", "c1"} {
+			c.nodes[name].status.Store(&Status{Crowd: true})
+			if time.Sleep(beat); c.nodes["a1"].HasRoom() != (i == 0) {
+				t.Errorf("with %d crowds: %v", i+1, i != 0)
+			}
+		}
+	})
+}
+
 func TestSparesGoToAnotherMachineWhenThereIsRoomAndNoCrowd(t *testing.T) {
 	simulated(t, "a1 a2 b1 c1", func(t *testing.T, c *cluster) {
 		w := c.nodes["a1"]

@@ -10,6 +10,7 @@ const PACKET = 1460;
 export async function startSlowLink(nodes: readonly string[], { bytesPerSecond = Infinity, life = Infinity } = {}) {
   const link = {
     address: "",
+    /** Apart from spares that only watch. */
     sockets: 0,
     bytes: 0,
     bytesUp: 0,
@@ -17,10 +18,12 @@ export async function startSlowLink(nodes: readonly string[], { bytesPerSecond =
     life,
     onCut: undefined as (() => void) | undefined,
   };
+  let turn = 0;
   const server = createServer(async (near) => {
-    const far = connect(Number(nodes[link.sockets++ % nodes.length]!.split(":")[1]), "127.0.0.1");
+    const far = connect(Number(nodes[turn++ % nodes.length]!.split(":")[1]), "127.0.0.1");
     const chunks: Buffer[] = [];
     near.setNoDelay().pipe(far);
+    near.once("data", (request: Buffer) => request.includes("/sync?watch=") || link.sockets++);
     near.on("data", ({ length }) => (link.bytesUp += length));
     near.on("error", () => {}).on("close", () => far.destroy());
     far.on("error", () => {}).on("data", (chunk: Buffer) => chunks.push(chunk));
