@@ -148,13 +148,18 @@ func (f *fixture) inOneGroup(w *Writer, schema *row.Schema, texts ...string) {
 	for i := range texts {
 		f.runAll(w, fmt.Sprint(i), schema, &protocol.Write{ID: 1, Barrier: true})
 	}
+	f.groupOf(w, schema, 2, texts...)
+}
+
+// groupOf is inOneGroup for each client's write of some id. The Writer must have written, or have been given its size.
+func (f *fixture) groupOf(w *Writer, schema *row.Schema, id uint64, texts ...string) {
 	leave, err := w.pool.places.take(f.Context(), "", false)
 	if err != nil {
 		f.Fatal(err)
 	}
 	var running sync.WaitGroup
 	for i, text := range texts {
-		running.Go(func() { f.runAll(w, fmt.Sprint(i), schema, ops(2, text)) })
+		running.Go(func() { f.runAll(w, fmt.Sprint(i), schema, ops(id, text)) })
 		f.until("it has joined", func() bool {
 			w.sharing.mu.Lock()
 			defer w.sharing.mu.Unlock()

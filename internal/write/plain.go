@@ -38,7 +38,7 @@ func (w *Writer) mutateAtOnce(ctx context.Context, b *batch, policy *sqlgen.Poli
 			b.sessions = append(b.sessions, string(session))
 		}
 	}
-	if b.mayShare() {
+	if b.mayShareBackend() {
 		part, _ := w.plainSharing.share(m, policy, s, w.mutateGroup)
 		return part
 	}
@@ -50,7 +50,7 @@ func (w *Writer) mutateAtOnce(ctx context.Context, b *batch, policy *sqlgen.Poli
 }
 
 func (w *Writer) mayMutateAtOnce(b *batch, policy *sqlgen.Policy, s *stride) bool {
-	return b.ticket.History != 0 && b.ticket.Ledger != 0 && time.Now().After(s.aloneUntil) && (len(b.writes) > 1 || b.mayShare()) &&
+	return b.ticket.History != 0 && b.ticket.Ledger != 0 && time.Now().After(s.aloneUntil) && (len(b.writes) > 1 || b.mayShareBackend()) &&
 		!slices.ContainsFunc(b.writes, func(p pending) bool {
 			return !w.backend.isPlain(p.write.Mutator) || !policy.LocksSession(p.claims)
 		})
@@ -59,7 +59,7 @@ func (w *Writer) mayMutateAtOnce(b *batch, policy *sqlgen.Policy, s *stride) boo
 // mutateGroup posts a group of plain mutators, unless that has only one write.
 func (w *Writer) mutateGroup(ctx context.Context, g *group) bool {
 	first, user := g.first, sharers
-	if !first.mayShare() {
+	if !first.mayShareBackend() {
 		user = first.writes[0].user()
 	}
 	leave, err := w.backend.places.take(ctx, user, false)

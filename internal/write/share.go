@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,8 +14,13 @@ import (
 )
 
 // Most of what a short write costs Postgres is its transaction. So the short batches of different clients share one.
-// Nobody waits for company: a group is whoever has come while its first member waited for a place.
+// A group is whoever has come while its first member waited for its turn. Nobody waits unless another client has only just
+// written, and then for longer the slower Postgres is. So a slow commit grows the groups, and not the number of connections.
 const (
+	// A group that is not full begins so many times as long after the last as a transaction takes, up to longestGathering.
+	gatherFactor     = 4
+	longestGathering = 50 * time.Millisecond
+
 	mostSharers     = 32
 	mostSharedBytes = 4 << 10 // of one batch, by size
 	// aloneTime is for how long a client whose batch has failed stays out of groups, since it would fail all their members.
@@ -29,19 +35,27 @@ const (
 
 func (b *batch) mayShare() bool { return b.bytes <= mostSharedBytes && b.ticket.MayShare() }
 
+func (b *batch) mayShareBackend() bool { return b.mayShare() && b.ticket.MayShareBackend() }
+
 // sharing forms the groups of one kind of write. Any goroutine may use it.
 type sharing struct {
 	mu   sync.Mutex
 	open *group // that others can still join, or nil
 	cut  int    // from mostSharers, since groups have failed, as they do if they lock the same rows in different orders
+
+	// These pace the groups of row operations.
+	lastBegan time.Time
+	lastAlone string        // the client that had the last to itself, or ""
+	usualTime time.Duration // of those that were saved
 }
 
 type group struct {
 	policy  *sqlgen.Policy
 	first   *batch
-	members []member // guarded by sharing.mu while the group is open
-	posted  int      // by all of them
-	close   func()   // keeps others from joining
+	members []member      // guarded by sharing.mu while the group is open
+	posted  int           // by all of them
+	close   func()        // keeps others from joining
+	closed  chan struct{} // is closed once no more can join
 	done    chan struct{}
 
 	// These are set before done is closed.
@@ -97,11 +111,53 @@ func (s *sharing) lead(ctx context.Context, g *group, run func(context.Context, 
 	}
 }
 
+// gather waits for company.
+func (s *sharing) gather(ctx context.Context, g *group) {
+	s.mu.Lock()
+	wait := time.Until(s.lastBegan.Add(min(gatherFactor*s.usualTime, longestGathering)))
+	waits := wait > 0 && s.lastAlone != g.first.ticket.Client
+	s.mu.Unlock()
+	if waits {
+		select {
+		case <-time.After(wait):
+		case <-g.closed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// begin takes a closed group. It puts like writes side by side, since each change of table costs a statement.
+func (s *sharing) begin(g *group) {
+	slices.SortStableFunc(g.members, func(a, b member) int { return cmp.Compare(a.kind(), b.kind()) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastBegan, s.lastAlone = time.Now(), ""; len(g.members) == 1 {
+		s.lastAlone = g.members[0].ticket.Client
+	}
+}
+
+// kind is the same for batches that begin with the same verb on the same table.
+func (b *batch) kind() string {
+	for _, op := range b.writes[0].write.Ops {
+		return strings.Join([]string{op.Insert, op.Update, op.Upsert, op.Delete}, " ")
+	}
+	return ""
+}
+
+func (s *sharing) noteTime(took time.Duration) {
+	const memory = 8
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.usualTime += (min(took, longestGathering) - s.usualTime) / memory
+}
+
 // saveGroup runs a group of row operations.
 func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	var statements []sqlgen.Statement
+	w.sharing.gather(ctx, g)
 	r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: g.policy.Of, admit: func(a *attempt) error {
 		g.close()
+		w.sharing.begin(g)
 		var writes []sqlgen.Write
 		for _, m := range g.members {
 			writes = append(writes, m.compilable()...)
@@ -120,6 +176,7 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	switch {
 	case r.err == nil:
 		g.took = r.took
+		w.sharing.noteTime(r.took)
 	case g.rejected:
 		return false
 	case timedOut(r.err) && len(g.members) > 1: // the statement that ran out of time need not be the slow one
@@ -179,7 +236,8 @@ func (s *sharing) join(m member, policy *sqlgen.Policy) (g *group, leads bool) {
 	if full && mostSharers-s.cut < fewSharers {
 		return nil, false
 	} else if leads = g == nil || full || g.policy != policy || !g.first.ticket.SamePlace(m.ticket); leads {
-		g = &group{policy: policy, first: m.batch, done: make(chan struct{})}
+		s.closeOpen()
+		g = &group{policy: policy, first: m.batch, closed: make(chan struct{}), done: make(chan struct{})}
 		g.close = func() { s.close(g) }
 	}
 	s.open, g.members, g.posted = g, append(g.members, m), g.posted+m.posted
@@ -190,6 +248,14 @@ func (s *sharing) close(g *group) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == g {
+		s.closeOpen()
+	}
+}
+
+// closeOpen needs mu.
+func (s *sharing) closeOpen() {
+	if s.open != nil {
+		close(s.open.closed)
 		s.open = nil
 	}
 }

@@ -329,3 +329,21 @@ func TestHasTakesAnyText(t *testing.T) {
 		return nil
 	}))
 }
+
+// Each write asks this, and a busy line leaves 500 dead rows a second in a table that seems to have only a few.
+func TestAQuestionToTheFenceReadsNoDeadRow(t *testing.T) {
+	t.Parallel()
+	f := harness.Follow(t, pgtest.Database(t, harness.SimpleTable), harness.Tables("t"))
+	f.Tail.Close()
+	f.Exec("alter table levada.fence set (autovacuum_enabled = off)",
+		"insert into levada.fence select generation || '.1.x', generate_series(1, 2000) from levada.seal",
+		"delete from levada.fence where upto < 2000", "analyze levada.fence")
+	f.Exec(`do $$
+		declare
+			before constant int8 := pg_stat_get_xact_tuples_returned('levada.fence_pkey'::regclass);
+		begin
+			set local enable_seqscan = off; -- as in a claim
+			assert (select bool_and(levada.has(generation || '.1.x', version)) from levada.seal, generate_series(1, 10) version);
+			assert pg_stat_get_xact_tuples_returned('levada.fence_pkey'::regclass) - before = 10;
+		end $$`)
+}

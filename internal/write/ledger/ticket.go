@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,7 +66,7 @@ const unlessStale = `CASE WHEN (SELECT applied FROM levada.meta) <> $1 OR $2::bi
 
 const (
 	advanceSQL    = unlessStale + "levada.advance_from($3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14) END"
-	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7, $8, $9) END"
+	advanceAllSQL = unlessStale + "levada.advance_all($3, $4, $5, $6, $7, $8, $9, $10) END"
 )
 
 // ErrRestored rejects a write whose origin has been settled before.
@@ -155,8 +156,11 @@ func SplitOrigin(origin string) (launch string, number uint64) {
 
 // MayShare reports whether ClaimAll can take the ticket. A launch without the prefix may be one that Postgres has forgotten.
 func (t Ticket) MayShare() bool {
-	return t.ID > 1 && !t.Premise.needsOwnClaim() && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
+	return !t.Premise.needsOwnClaim() && (t.Origin == "" || strings.HasPrefix(t.Origin, "zz_"))
 }
+
+// MayShareBackend is MayShare for a mutator, whose ticket has no room for a client's first write.
+func (t Ticket) MayShareBackend() bool { return t.ID > 1 && t.MayShare() }
 
 // origins is the ticket's element of the argument of that name in levada.advance_all.
 func (t Ticket) origins() []byte {
@@ -167,14 +171,22 @@ func (t Ticket) origins() []byte {
 	return fmt.Appendf(nil, "%s.%s.%d", t.Owner, t.Origin, max(first, t.LastNumber))
 }
 
+// first is the ticket's element of levada.advance_all's firsts.
+func (t Ticket) first() []byte {
+	if t.ID > 1 {
+		return []byte("NULL")
+	}
+	return fmt.Appendf(nil, "%s.%d.%d", t.Owner, t.Issued.Unix(), t.MostRows)
+}
+
 // ClaimAll is Claim for several clients at once, under the first one's configuration and ledger. It does not say which failed.
 func ClaimAll(tickets []Ticket) Statement {
-	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil, nil, nil}
+	args := [][]byte{tickets[0].Applied, decimal(tickets[0].Ledger), nil, nil, nil, nil, nil, nil, nil}
 	var premise Premise
 	for _, t := range tickets {
 		premise = premise.and(t.Premise)
 		for i, element := range [][]byte{
-			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.launches()), t.origins(),
+			strconv.AppendQuote(nil, t.Client), decimal(t.ID), decimal(t.ID + t.More), decimal(t.Settled), []byte(t.launches()), t.origins(), t.first(),
 		} {
 			args[2+i] = append(append(args[2+i], ','), element...)
 		}
@@ -183,7 +195,7 @@ func ClaimAll(tickets []Ticket) Statement {
 		list[0] = '{'
 		args[2+i] = append(list, '}')
 	}
-	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: append(args, premise.text())}
+	return Statement{SQL: "SELECT levada.expect(" + advanceAllSQL + ")", Args: slices.Insert(args, len(args)-1, premise.text())}
 }
 
 // SamePlace reports whether two tickets are for the same history and ledger.
@@ -195,8 +207,9 @@ func (t Ticket) SamePlace(other Ticket) bool {
 // their sessions, and the tables that those read.
 func Together(tickets []Ticket, sessions, guarded []string) string {
 	claim := tickets[0].Claim()
-	if tickets[0].MayShare() {
+	if tickets[0].MayShareBackend() {
 		claim = ClaimAll(tickets)
+		claim.Args = claim.Args[:len(claim.Args)-1] // there are no firsts
 	}
 	var advance []string
 	for _, arg := range claim.Args[2:] { // those of unlessStale come first

@@ -11,11 +11,12 @@ INSERT INTO levada.horizon (at) VALUES (now() - interval '{{longest_days}} days'
 CREATE TABLE IF NOT EXISTS levada.user_horizon (owner text PRIMARY KEY, at timestamptz NOT NULL);
 
 -- forgotten says whether a client id that has no row may once have had one. A bound body would keep the restore of an
--- earlier release's dump from dropping levada.horizon.
-CREATE OR REPLACE FUNCTION levada.forgotten(issued bigint, whose text) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT to_timestamp(issued) < (SELECT at FROM levada.horizon)
-    OR EXISTS (SELECT FROM levada.user_horizon WHERE owner = whose AND to_timestamp(issued) <= at)
-$$;
+-- earlier release's dump from dropping levada.horizon, and any other in SQL would be planned at each call.
+CREATE OR REPLACE FUNCTION levada.forgotten(issued bigint, whose text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN to_timestamp(issued) < (SELECT at FROM levada.horizon)
+    OR EXISTS (SELECT FROM levada.user_horizon WHERE owner = whose AND to_timestamp(issued) <= at);
+END $$;
 
 -- What the temporary ids of a client's latest writes stand for, since a device may have no room to store that. A row is
 -- committed with its write, so it counts while the same ledger has that write.
@@ -52,6 +53,9 @@ END $$;
 -- row, so a user has a few more for as long as its clients are in the middle of writes.
 CREATE OR REPLACE FUNCTION levada.evict(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  IF NOT EXISTS (SELECT FROM levada.ledger WHERE owner = whose AND client <> spared OFFSET most - 1) THEN
+    RETURN; -- as for nearly every user, and the next statement is slow to start
+  END IF;
   WITH gone AS (
     DELETE FROM levada.ledger WHERE client IN (
       SELECT client FROM levada.ledger WHERE client IN (
@@ -320,17 +324,19 @@ CREATE OR REPLACE FUNCTION levada.hurry() RETURNS text LANGUAGE sql
 RETURN concat(set_config('lock_timeout', '20ms', true), set_config('statement_timeout', '250ms', true),
   set_config('levada.longest_row', '{{longest_shared_row}}', true));
 
--- advance_all claims the writes from ids to uptos of several clients, which have rows.
+-- advance_all claims the writes from ids to uptos of several clients.
+-- Each of "firsts" is NULL if its client has a row, and otherwise "OWNER.ISSUED.MOST_ROWS", as levada.advance takes those.
 -- Each of "origins" is NULL, or "OWNER.RUN.FIRST.LAST". If one has been settled before, the claim fails.
 -- So it does unless the premise, which is that of all the writes, is sound.
 DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[]);
 DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[], text[]);
 DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[], text[], text[]);
+DROP FUNCTION IF EXISTS levada.advance_all(text[], bigint[], bigint[], bigint[], text[], text[], jsonb);
 CREATE OR REPLACE FUNCTION levada.advance_all(whos text[], ids bigint[], uptos bigint[], settleds bigint[],
-  runs text[] = '{}', origins text[] = '{}', premise jsonb = NULL) RETURNS text
+  runs text[] = '{}', origins text[] = '{}', premise jsonb = NULL, firsts text[] = '{}') RETURNS text
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 DECLARE
-  advanced int;
+  advanced int := 0;
   part     text[];
   reached  bigint;
   unused   text;
@@ -356,12 +362,21 @@ BEGIN
       PERFORM levada.note_skipped(part[1], part[2], reached, part[3]::bigint);
     END IF;
   END LOOP;
-  UPDATE levada.ledger
-  SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = levada.next_list(
-    rejected, settleds[array_position(whos, client)], NULL, runs[array_position(whos, client)], last) -- it fails for a NULL
-  WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired
-    AND levada.follows(rejected, coalesce(runs[array_position(whos, client)], ''));
-  GET DIAGNOSTICS advanced = ROW_COUNT;
+  IF cardinality(array_remove(firsts, NULL)) < cardinality(whos) THEN
+    UPDATE levada.ledger
+    SET last = uptos[array_position(whos, client)], touched = greatest(touched, now()), rejected = levada.next_list(
+      rejected, settleds[array_position(whos, client)], NULL, runs[array_position(whos, client)], last) -- it fails for a NULL
+    WHERE client = ANY(whos) AND last = ids[array_position(whos, client)] - 1 AND NOT retired AND last > 0
+      AND levada.follows(rejected, coalesce(runs[array_position(whos, client)], ''));
+    GET DIAGNOSTICS advanced = ROW_COUNT;
+  END IF;
+  FOR i IN 1..cardinality(firsts) LOOP -- only now, so that no other member's row is evicted
+    CONTINUE WHEN firsts[i] IS NULL;
+    part := string_to_array(firsts[i], '.');
+    unused := levada.advance(whos[i], 1, uptos[i], settleds[i], part[2]::bigint, NULL, part[1], part[3]::int, runs[i]);
+    EXIT WHEN unused <> 'ok';
+    advanced := advanced + 1;
+  END LOOP;
   RETURN CASE WHEN advanced = cardinality(whos) THEN 'ok' ELSE 'write_gap' END;
 END $$;
 

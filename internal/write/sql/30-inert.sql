@@ -26,24 +26,26 @@ CREATE OR REPLACE FUNCTION levada.table_parts(target regclass) RETURNS TABLE (cl
 $$;
 
 -- is_active says whether a change could tell that its transaction has other writes: it runs the app's code, has a check that can be
--- deferred, or stores something of the transaction's.
-CREATE OR REPLACE FUNCTION levada.is_active(target regclass, verb text) RETURNS boolean LANGUAGE plpgsql AS $$
+-- deferred, or stores something of the transaction's. The defaults of the columns that it gives play no part.
+DROP FUNCTION IF EXISTS levada.is_active(regclass, text), levada.is_inert(regclass, text);
+CREATE OR REPLACE FUNCTION levada.is_active(target regclass, verb text, given name[] = '{}') RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   RETURN levada.runs_code(target, CASE verb WHEN 'delete' THEN verb ELSE 'upsert' END)
     OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgdeferrable AND tgtype & CASE verb WHEN 'delete' THEN 8 ELSE 20 END <> 0)
     OR verb NOT IN ('delete', 'update') AND EXISTS (
       SELECT FROM levada.table_parts(target) WHERE levada.may_read_transaction(CASE class
-        WHEN 'pg_attrdef'::regclass THEN (SELECT adbin::text FROM pg_attrdef WHERE oid = id)
+        WHEN 'pg_attrdef'::regclass THEN (SELECT adbin::text FROM pg_attrdef WHERE oid = id AND (adrelid, adnum) NOT IN (
+          SELECT attrelid, attnum FROM pg_attribute WHERE attrelid = target AND attname = ANY(given)))
         WHEN 'pg_type'::regclass THEN (SELECT typdefaultbin::text FROM pg_type WHERE oid = id) END));
 END $$;
 
 -- The next two are immutable as path_once is, so a prepared statement asks only after its table has been altered. A foreign key
 -- reads another table with no code, but it cannot come to name a replaced one without such a change. So both check every seal.
-CREATE OR REPLACE FUNCTION levada.is_inert(target regclass, verb text) RETURNS boolean
+CREATE OR REPLACE FUNCTION levada.is_inert(target regclass, verb text, given name[] = '{}') RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM levada.expect_tables(may_be_gone => true);
-  RETURN NOT levada.is_active(target, verb);
+  RETURN NOT levada.is_active(target, verb, given);
 END $$;
 
 CREATE OR REPLACE FUNCTION levada.may_use_others(target regclass, verb text) RETURNS boolean

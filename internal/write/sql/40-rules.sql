@@ -42,7 +42,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION levada.relied(n text) RETURNS SETOF jsonb
-LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN QUERY SELECT line::jsonb
   FROM generate_series(1, coalesce(nullif(current_setting('levada.page_' || n, true), ''), '1')::int) page,

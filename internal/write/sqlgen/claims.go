@@ -31,9 +31,15 @@ func ClaimsText(claims query.Values) []byte {
 
 // showClaims comes before a write's own statements. The next write of the transaction may replace the setting: only inert
 // tables are shared, and those leave no work to the commit.
-func showClaims(claims query.Values) Statement {
+//
+// It has another text in the app's search path, as in entry.
+func showClaims(claims query.Values, entered bool) Statement {
+	alias := ""
+	if entered {
+		alias = " AS again"
+	}
 	return Statement{
-		SQL:  "SELECT" + mark + "pg_catalog.set_config('" + ClaimsSetting + "', $1, true) IS NULL",
+		SQL:  "SELECT" + mark + "pg_catalog.set_config('" + ClaimsSetting + "', $1, true) IS NULL" + alias,
 		Args: [][]byte{ClaimsText(claims)}, Guards: true,
 	}
 }

@@ -17,6 +17,7 @@ type entry struct {
 	first  bool   // it runs in the trusted path. Postgres plans a statement again whenever it runs in another.
 	inert  bool   // the first table must be inert for the verb
 	verb   verb
+	gives  bool // as in use
 	owns   bool // as Manner.Denied
 }
 
@@ -25,9 +26,9 @@ type entry struct {
 func (p *Policy) enter(o *operation, tables []*row.Table, first bool) Statement {
 	key := entry{first: first, inert: o.inert, owns: o.relies.Denied}
 	if o.inert {
-		key.verb = o.verb
+		key.verb, key.gives = o.verb, o.use().gives
 	}
-	return Statement{SQL: p.entrySQL(tables, key), Op: o.number, Enters: true, assumes: &use{o.table, o.verb}}
+	return Statement{SQL: p.entrySQL(tables, key), Op: o.number, Enters: true, assumes: new(o.use())}
 }
 
 func (p *Policy) entrySQL(tables []*row.Table, key entry) string {
@@ -96,7 +97,7 @@ func enterSQL(tables []*row.Table, e entry) string {
 		b.add(" AS again")
 	}
 	if e.inert {
-		b.add(", ", use{tables[0], e.verb}.expectInert())
+		b.add(", ", use{tables[0], e.verb, e.gives}.expectInert())
 	}
 	if e.owns {
 		b.add(`, levada.expect((SELECT CASE WHEN pg_catalog.bool_and(pg_catalog.pg_has_role(relowner, 'usage')) THEN 'ok' ELSE 'not_owner' END

@@ -2,6 +2,7 @@ package sqlgen
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -17,16 +18,49 @@ const VerdictActive = "active"
 type use struct {
 	table *row.Table
 	verb  verb
+	gives bool // each of the table's unforeseen columns, of which there is one at least
+}
+
+// useOf takes a test for whether an operation gives a column's value.
+func useOf(t *row.Table, v verb, gives func(column int) bool) use {
+	u := use{table: t, verb: v}
+	if t == nil || v != insert && v != upsert {
+		return u
+	}
+	for i := range t.Columns {
+		if unforeseen(&t.Columns[i]) {
+			if u.gives = gives(i); !u.gives {
+				break
+			}
+		}
+	}
+	return u
+}
+
+// unforeseen reports whether a column has a default that is no constant, and so may read the transaction.
+func unforeseen(c *row.Column) bool {
+	return string(c.Default) == row.Unforeseen && !c.Generated && !c.Serial
+}
+
+func (o *operation) use() use {
+	return useOf(o.table, o.verb, func(column int) bool { return !o.lacks(column) })
 }
 
 // ask returns the SQL of a question to the catalog, which costs nothing once it is planned.
-func (u use) ask(function string) string {
+func (u use) ask(function string, more ...string) string {
 	name := [...]string{insert: "insert", update: "update", upsert: "upsert", remove: "delete"}[u.verb]
-	return function + "(" + classOf(u.table) + ", '" + name + "'::pg_catalog.text)"
+	return function + "(" + classOf(u.table) + ", '" + name + "'::pg_catalog.text" + strings.Join(more, "") + ")"
 }
 
 func (u use) expectInert() string {
-	return "CASE WHEN NOT " + u.ask("levada.is_inert") + " THEN levada.expect('" + VerdictActive + "') END"
+	var given []row.Cell
+	for _, c := range u.table.Columns {
+		if u.gives && unforeseen(&c) {
+			given = append(given, row.Cell(c.Name))
+		}
+	}
+	names := literal(arrayText(&row.Type{Kind: row.Text}, given)) + "::pg_catalog.name[]"
+	return "CASE WHEN NOT " + u.ask("levada.is_inert", ", ", names) + " THEN levada.expect('" + VerdictActive + "') END"
 }
 
 // confirmInert returns the statement that tests a table again after its changes. Only their lock keeps out a new trigger.
@@ -38,7 +72,10 @@ func (u use) confirmInert() Statement {
 func (p *Policy) SeemsInert(w *protocol.Write) bool {
 	return !slices.ContainsFunc(w.Ops, func(op protocol.Op) bool {
 		verb, name, _ := verbOf(op)
-		_, active := p.active.Load(use{p.Schema.Table(name), verb})
+		t := p.Schema.Table(name)
+		_, active := p.active.Load(useOf(t, verb, func(column int) bool {
+			return op.Row[t.Columns[column].Name] != nil && op.Serial != t.Columns[column].Name
+		}))
 		return active
 	})
 }

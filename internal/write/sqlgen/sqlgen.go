@@ -145,7 +145,7 @@ func (p *Policy) Compile(claim Statement, how Manner, writes ...Write) ([]Statem
 		ids := temporaryIDs{prefix: strings.Repeat(strconv.Itoa(i)+".", min(i, 1))}
 		from := len(t.statements)
 		if i == 0 || !sameClaims(w, writes[i-1]) {
-			t.statements, t.timed = append(t.statements, how.timed(showClaims(w.Claims))), true
+			t.statements, t.timed = append(t.statements, how.timed(showClaims(w.Claims, t.entered != nil))), true
 		}
 		if rejection := t.add(w, &ids); rejection != nil {
 			return nil, rejection
@@ -229,10 +229,10 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Hopeful
 		o.relies, t.grants.revokes = &t.grants, t.grants.revokes || p.revokes(o)
 		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(p.rules.SessionTables(), o.table))
-		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.verb != o.verb || t.last.inert != o.inert {
+		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.use() != o.use() || t.last.inert != o.inert {
 			t.statements, t.entered, t.inSession = append(t.statements, p.enter(o, tables, t.entered == nil)), tables, false
 		}
-		if u := (use{o.table, o.verb}); !slices.Contains(t.uses, u) {
+		if u := o.use(); !slices.Contains(t.uses, u) {
 			t.uses = append(t.uses, u)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o

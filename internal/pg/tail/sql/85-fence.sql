@@ -8,8 +8,9 @@ create or replace function levada.generation_of(line text) returns text language
 return case when line like '%.%.%' then split_part(line, '.', 1) else '0' end;
 
 -- Whether this database has every commit that a line had delivered up to a version.
+-- The table has few live rows, so the planner would sort a line's, and first visit its thousands of dead ones.
 create or replace function levada.has(of_line text, version bigint) returns boolean
-language plpgsql stable set enable_seqscan = off set jit = off as $$
+language plpgsql stable set enable_sort = off set jit = off as $$
 begin
   if of_line like '%.%.%' then -- the latest row comes first, so dead rows behind an old snapshot cost nothing
     return (select upto >= version and levada.generation_of(of_line) = (select generation from levada.seal)
