@@ -102,6 +102,51 @@ test("two users see each other's work", async () => {
   await his.page.getByText("This issue was deleted").waitFor();
 });
 
+test("the dashboard is Postgres's, and follows a comment at once while offline", async () => {
+  const tab = await Tab.open(await newDevice(), ada, "/project/2/dashboard");
+  const panel = (name: string, busy = false) => tab.page.getByRole("region", { name }).locator(`ol[aria-busy=${busy}]`);
+  const lines = async (name: string, busy = false) =>
+    (await panel(name, busy).locator("li").allInnerTexts()).map((text) => text.replaceAll(/\s+/g, " "));
+  const expected = async (sql: string) =>
+    (await world.sql(`${sql} LIMIT 8`)).map((row) => Object.values(row).join(" "));
+  const open = "(SELECT * FROM issue WHERE project_id = 2 AND status < 3) issue";
+  const discussed = () =>
+    expected(`SELECT title, count(*) FROM ${open} JOIN comment ON issue_id = issue.id
+      GROUP BY issue.id, title ORDER BY 2 DESC, issue.id`);
+  const members = await expected(`SELECT name, count(*) FROM ${open}
+    JOIN member ON (member.project_id, person_id) = (2, assignee_id) JOIN person ON person.id = person_id
+    GROUP BY person.id ORDER BY 2 DESC, person.id`);
+  const withoutAvatars = async () => (await lines("Most open issues")).map((line) => line.replace(/^\S+ /, ""));
+  await expect.poll(withoutAvatars).toEqual(members);
+  await expect.poll(() => lines("Most discussed")).toEqual(await discussed());
+  const zone = await tab.page.evaluate(() => Intl.DateTimeFormat().resolvedOptions().timeZone);
+  const months = await expected(`SELECT to_char(month, 'FMMonth YYYY'), count(*)
+    FROM issue, date_trunc('month', timezone('${zone}', created_at)) month WHERE project_id = 2
+    GROUP BY month ORDER BY 2 DESC, month`);
+  await expect.poll(() => lines("Busiest months")).toEqual(months);
+
+  const { id } = await newIssue("Tabs or spaces");
+  await expect.poll(async () => (await tab.issues(panel("Waiting for a comment")))[0]).toBe(id);
+  await world.sql(
+    "INSERT INTO comment SELECT nextval('new_id'), $1, 2, $2, now(), 'Tabs' FROM generate_series(1, 500)",
+    id,
+    ben,
+  );
+  await expect.poll(async () => (await lines("Most discussed"))[0]).toBe("Tabs or spaces 500");
+  expect(await tab.issues(panel("Waiting for a comment"))).not.toContain(id);
+
+  await panel("Most discussed").getByText("Tabs or spaces").click();
+  await tab.page.locator("ul[aria-busy=false] .comment").first().waitFor();
+  await tab.button("Go offline").click();
+  await tab.comment("Spaces");
+  await tab.page.goBack();
+  await expect.poll(async () => (await lines("Most discussed", true))[0]).toBe("Tabs or spaces 501");
+  await tab.button("Go online").click();
+  await tab.settled();
+  await world.sql(untilWritesAreVisible);
+  await expect.poll(() => lines("Most discussed")).toEqual(await discussed());
+});
+
 // The rules let any member write an issue's updated_at, and a Date cannot hold every time that Postgres can.
 test("a time that a Date cannot hold does not blank the board", async () => {
   const { id } = await newIssue("Out of time");

@@ -2,8 +2,9 @@
  * Every query that the app opens. Nodes refuse all others, and so does the compiler.
  * After a change here or in rules.ts, run `npm run declare`.
  */
-import { claim, defineQueries, type Answer, type Params } from "@levada/client";
+import { claim, col, defineQueries, type Answer, type Params } from "@levada/client";
 import { count } from "@levada/client/aggregates";
+import { month } from "@levada/client/expressions";
 import { schema } from "./schema.ts";
 
 const me = claim("sub");
@@ -37,6 +38,8 @@ export const queries = defineQueries(schema, (q) => {
         c.or(c.test("assignee_id", "in", people), c.test("assignee_id", "is", null)),
       );
   const filtered = (p: Params<IssueFilters>) => shown(matching(p));
+
+  const open = (issues: typeof q.issue) => issues.where("status", "<", 3);
 
   const inbox = q.notification.where("person_id", "=", me).orderBy("created_at", "desc").whereExists("issue");
 
@@ -94,6 +97,34 @@ export const queries = defineQueries(schema, (q) => {
         .whereExists("watchers", (watchers) => watchers.where("person_id", "=", me))
         .orderBy("updated_at", "desc")
         .paged(50),
+
+    busiestMembers: (p: Params<{ project: bigint }>) =>
+      q.member
+        .where("project_id", "=", p.project)
+        .related("person")
+        .related("assigned", (issues) => count(open(issues)), "open")
+        .having("open", ">", 0)
+        .orderBy("open", "desc")
+        .limit(8),
+    mostDiscussed: (p: Params<{ project: bigint }>) =>
+      open(q.issue)
+        .where("project_id", "=", p.project)
+        .related("comments", (comments) => count(comments), "commentCount")
+        .having("commentCount", ">", 0)
+        .orderBy("commentCount", "desc")
+        .limit(8),
+    busiestMonths: (p: Params<{ project: bigint; zone: string }>) =>
+      count(q.issue.where("project_id", "=", p.project).compute("month", month(col("created_at"), p.zone)), {
+        by: ["month"],
+      })
+        .orderBy("count", "desc")
+        .limit(8),
+    unanswered: (p: Params<{ project: bigint }>) =>
+      open(q.issue)
+        .where("project_id", "=", p.project)
+        .where((c) => c.not(c.exists("comments")))
+        .orderBy("created_at", "desc")
+        .limit(8),
 
     issue: (p: Params<{ id: bigint }>) => shown(q.issue).where("id", "=", p.id).related("creator").one(),
     watchers: (p: Params<{ issue: bigint }>) => q.watcher.where("issue_id", "=", p.issue).related("person"),

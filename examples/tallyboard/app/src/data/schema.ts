@@ -17,7 +17,12 @@ export const schema = withRelations(tables, {
   },
   label: { members },
   milestone: { members },
-  member: { members, project: { table: "project", on: { id: "project_id" }, one: true } },
+  member: {
+    members,
+    project: { table: "project", on: { id: "project_id" }, one: true },
+    person: { table: "person", on: { id: "person_id" }, one: true },
+    assigned: { table: "issue", on: { project_id: "project_id", assignee_id: "person_id" } },
+  },
   issue: {
     members,
     assignee_membership: { table: "member", on: { project_id: "project_id", person_id: "assignee_id" }, one: true },

@@ -1,5 +1,5 @@
 import { usePages, useQuery } from "@levada/react";
-import { Flag, List, MessageSquare, SquareKanban } from "lucide-react";
+import { ChartBar, Flag, List, MessageSquare, SquareKanban } from "lucide-react";
 import { Link, useSearch } from "wouter";
 import { client } from "../data/client.ts";
 import { queries } from "../data/queries.ts";
@@ -11,11 +11,13 @@ import { Emblem } from "../ui/badges.tsx";
 import { Editable } from "../ui/Editable.tsx";
 import { Endless, Nothing } from "../ui/Endless.tsx";
 import { Board } from "./Board.tsx";
+import { Dashboard } from "./Dashboard.tsx";
 
 const tabs = [
   { tab: "board", name: "Board", Icon: SquareKanban },
   { tab: "list", name: "List", Icon: List },
   { tab: "activity", name: "Activity", Icon: MessageSquare },
+  { tab: "dashboard", name: "Dashboard", Icon: ChartBar },
 ];
 
 export function ProjectPage({ id, tab }: { id: bigint; tab: string }) {
@@ -52,11 +54,12 @@ export function ProjectPage({ id, tab }: { id: bigint; tab: string }) {
             {name}
           </Link>
         ))}
-        {tab !== "activity" && <Filters project={id} board={tab === "board"} />}
+        {(tab === "board" || tab === "list") && <Filters project={id} board={tab === "board"} />}
       </div>
       {tab === "board" && <Board project={id} filters={filters} />}
       {tab === "list" && <IssueList query={queries.projectIssues({ ...filters, project: id })} />}
       {tab === "activity" && <Activity project={id} />}
+      {tab === "dashboard" && <Dashboard project={id} />}
     </>
   );
 }

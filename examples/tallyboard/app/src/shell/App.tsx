@@ -65,7 +65,7 @@ function Pages() {
     <Switch>
       <Route path="/inbox" component={Inbox} />
       <Route path="/mine/:tab">{({ tab }) => <MyIssues tab={tab} />}</Route>
-      <Route path={/^\/project\/(?<id>\d{1,18})\/(?<tab>board|list|activity)$/}>
+      <Route path={/^\/project\/(?<id>\d{1,18})\/(?<tab>board|list|activity|dashboard)$/}>
         {({ id, tab }) => <ProjectPage key={id} id={BigInt(id!)} tab={tab!} />}
       </Route>
       <Route path={/^\/issue\/(?<id>\d{1,18})$/}>{({ id }) => <IssuePage key={id} id={BigInt(id!)} />}</Route>
