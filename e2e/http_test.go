@@ -42,6 +42,7 @@ CREATE TABLE sample (id int8 PRIMARY KEY, issue_id int8, amount numeric, ratio f
       {"optional": ["priority", ">", 0]}]},
     "orders": [[["updated_at", "desc"]], [["priority", "desc"]]], "limit": 50, "paged": true},
   "counts": {"from": "issue", "aggregate": ["count"], "group": ["status"]},
+  "most": {"from": "issue", "aggregate": ["max", "id"], "group": ["id"], "top": {"order": [["max", "desc"]], "limit": 3}},
   "unsampled": {"from": "issue", "where": {"not": {"exists": {"from": "sample", "on": {"issue_id": "id"}}}}, "limit": 5},
   "samples": {"from": "sample", "related": {"issue": {"from": "issue", "on": {"id": "issue_id"}, "select": ["title"]}},
     "where": {"and": [{"optional": ["done", "=", {"param": "done"}]}, {"optional": ["at", "=", {"param": "at"}]},
@@ -209,7 +210,7 @@ func TestPlainReadsFollowTheRulesAndTheDeclarations(t *testing.T) {
 	other.want(other.get("/query/issues?project=7"), 200, `"rows":[]`)
 	for path, want := range map[string]string{
 		"issues?project=7": "1 2", "issues?project=7&statuses=3": "2", "issues?project=7&search=LOGIN": "1",
-		"issues?project=7&_filter=3": "", "issues?project=8&_order=1&_limit=2": "4 7", "unsampled": "2 3 5 6 7",
+		"issues?project=7&_filter=3": "", "issues?project=8&_order=1&_limit=2": "4 7", "unsampled": "2 3 5 6 7", "most?_limit=1": "122",
 	} {
 		if got := c.want(c.get("/query/"+path), 200, "").column("id"); got != want {
 			t.Errorf("%s has %s, want %s", path, got, want)

@@ -6,7 +6,8 @@ import (
 	"testing"
 )
 
-// costs counts what a view costs at two sizes of its tables. Changes is given the size, and commits each change.
+// costs counts what a view costs at two sizes of its tables. Changes is given the size, and commits each change. Without
+// it, the opening counts.
 type costs struct {
 	schema, query string
 	rows          func(i, size int) string
@@ -25,8 +26,10 @@ func (c costs) check(t *testing.T) {
 		s.commit(rows.String())
 		s.open(c.query, 1, 1, false)
 		first := s.parts[0].result.Rows.Len()
-		s.work = 0
-		c.changes(size, func(format string, args ...any) { s.commit(fmt.Sprintf(format, args...)) })
+		if c.changes != nil {
+			s.work = 0
+			c.changes(size, func(format string, args ...any) { s.commit(fmt.Sprintf(format, args...)) })
+		}
 		if last := s.parts[0].result.Rows.Len(); first != c.sent || last != c.sent {
 			t.Errorf("of %d rows, a client has %d and then %d, want %d", size, first, last, c.sent)
 		}
@@ -141,6 +144,23 @@ func TestAListInTheOrderOfATotalCostsItsAnswer(t *testing.T) {
 
 func TestTheTopGroupsCostTheirAnswer(t *testing.T) {
 	billing(t, `{"from": "bill", "aggregate": ["sum", "total"], "group": ["customer"], "top": {"order": [["sum", "desc"]], "limit": 10}}`, 10)
+}
+
+func TestAPageInTheOrderOfARelationCostsItsRowsToOpen(t *testing.T) {
+	for _, page := range []string{
+		`"order": [["of.score", "asc"]], "limit": 20`,
+		`"order": [["of.score", "desc"]], "after": {"of.score": 900}, "limit": 20`,
+		`"order": [["of.score", "asc"]], "after": {"of.score": 900}, "through": {"of.score": 910}`,
+		`"order": [["of.score", "asc"]], "where": ["id", "<", 20], "limit": 20`,
+	} {
+		costs{
+			schema: "customer: id* score\njob: id* customer\nindex job: customer\nindex customer: score\n", sent: 2*20 + 10,
+			query: `{"from": "job", "assert": true, "related": {"of": {"from": "customer", "on": {"id": "customer"}}}, ` + page + "}",
+			rows: func(i, _ int) string {
+				return fmt.Sprintf("insert customer %d %[1]d\ninsert job %d %[1]d\ninsert job %[3]d %[1]d\n", i, 2*i, 2*i+1)
+			},
+		}.check(t)
+	}
 }
 
 func TestAListInTheOrderOfARelationCostsItsAnswer(t *testing.T) {

@@ -64,6 +64,9 @@ type Node struct {
 	Hidden bool
 	// Ranks is its number among the subqueries whose rows give a list its order (query.Ranking), or 0.
 	Ranks int
+	// Walk is a second way to read a root that is in the order of a relation, which is the subquery walked.
+	Walk   *access.Walk
+	walked *Node
 
 	number   int           // in Plan.Lists, or -1 for a subquery
 	list     *Node         // the node itself, or the list whose condition this subquery is part of
@@ -125,6 +128,9 @@ func (p *Plan) Reads(t *row.Table) bool {
 func (p *Plan) Sources() (all []*access.Source) {
 	for _, n := range p.nodes {
 		all = append(all, n.Source, n.reverse, n.unjoined)
+		if n.Walk != nil {
+			all = append(all, n.Walk.Far)
+		}
 	}
 	return slices.DeleteFunc(all, func(s *access.Source) bool { return s == nil })
 }
@@ -151,6 +157,9 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
 	n.reads = n.reads.With(n.ownRankColumns()...)
+	if parent == nil && n.isRanked() && p.Kind != compile.PersonalRows {
+		n.planWalk()
+	}
 	if p.Kind == compile.ValueSet {
 		n.reads = n.reads.With(p.gather)
 	}

@@ -22,7 +22,7 @@ import (
 // own key. What clients are sent of the row is among the entry's evidence. Only a junction's rows can have one rank. They then lead to
 // the same row, so they count once towards the limit, and a window has all of them or none.
 //
-// A refill has to read all of a window's rows. It pays for that with further spare rows (see stage.earn).
+// Unless an access.Walk serves it, a refill has to read all of a window's rows. It pays for that with further spare rows (see stage.earn).
 
 func (n *Node) isRanked() bool { return n.Query.Ranking != nil }
 
@@ -171,41 +171,74 @@ func (l *list) noteRank(window uint32, key row.Row) {
 	}
 }
 
-// refillRanked is stage.refill for a ranked list. It keeps the best rows so far, and sorts them when they have doubled.
-func (s *stage) refillRanked(w *window, from, to, passing int) int {
-	began, wanted, sortAt := s.Work-s.measuring, s.limit()+s.spare()-passing, 2*mostEarned.Value()
-	var after, last []byte // the ranks that it is between, if it has left any out
-	if from < to {
-		after = rankIn(s.entries[to-1])
+// planWalk prepares a root to be read inside out, if its order starts with a stored column of a relation.
+func (n *Node) planWalk() {
+	by := n.Query.Ranking
+	i := slices.IndexFunc(n.Subqueries, func(sub *Node) bool { return sub.Ranks > 0 && sub.Ranks == by.Sources[by.Order[0].Column].Subquery })
+	if first, bounds := by.Leading(); i >= 0 && n.Subqueries[i].bothWays && !row.IsComputed(first.Column) {
+		n.walked = n.Subqueries[i]
+		n.Walk = access.NewWalk(n.walked.Source, n.walked.reverse, first, bounds)
 	}
-	keepFirst := func(ranks int) {
-		if rank := s.keepRanks(ranks); rank != nil {
-			last = rank
-		}
-	}
-	s.Each(access.Request{Source: s.node.Source, Parent: w.parent.Cells(), Want: access.All, Tally: &s.tally}, func(found store.Stored) bool {
-		r := s.rank(found)
-		if r.key == nil || bytes.Compare(r.key.Cell(0), after) <= 0 || last != nil && bytes.Compare(r.key.Cell(0), last) > 0 {
-			return r.key != nil
-		}
-		r.key = bytes.Clone(r.key)
-		if s.best, s.bestBytes = append(s.best, r), s.bestBytes+len(r.key); mostEarned.ExceededBy(len(s.best)) && len(s.best) >= sortAt {
-			keepFirst(wanted + mostEarned.Value())
-			if sortAt = 2 * len(s.best); s.limit() == access.All {
-				s.checkBudget(len(s.best), 0)
-			}
-		}
+}
+
+// ranking is the access.Ranker of one refill. It keeps the best rows so far, and sorts them when they have doubled.
+type ranking struct {
+	*stage
+	wanted, sortAt int
+	after, last    []byte // the ranks that it is between, if it has left any out
+}
+
+func (r *ranking) Begin() { r.best, r.bestBytes, r.last, r.sortAt = nil, 0, nil, 2*mostEarned.Value() }
+
+func (r *ranking) Offer(found store.Stored, walked bool) bool {
+	next := r.rank(found)
+	if next.key == nil || walked && r.piece.Cell(r.node.Query.Ranking.Order[0].Column) == nil {
+		return false
+	} else if rank := next.key.Cell(0); bytes.Compare(rank, r.after) <= 0 || r.last != nil && bytes.Compare(rank, r.last) > 0 {
 		return true
-	})
-	s.earn(w, s.Work-s.measuring-began)
-	keepFirst(wanted + int(w.earned))
-	w.complete = last == nil
-	added := len(s.best)
-	s.insert(s.node, to, added)
-	for i, r := range s.best {
-		s.set(w, to+i, s.rankedEntry(w, r))
 	}
-	s.best, s.bestBytes = nil, 0
+	next.key = bytes.Clone(next.key)
+	if r.best, r.bestBytes = append(r.best, next), r.bestBytes+len(next.key); mostEarned.ExceededBy(len(r.best)) && len(r.best) >= r.sortAt {
+		r.keepFirst(r.wanted + mostEarned.Value())
+		if r.sortAt = 2 * len(r.best); r.limit() == access.All {
+			r.checkBudget(len(r.best), 0)
+		}
+	}
+	return true
+}
+
+func (r *ranking) HasEnough() bool {
+	if len(r.best) >= r.wanted {
+		r.keepFirst(len(r.best)) // which drops the repeats
+	}
+	return len(r.best) >= r.wanted
+}
+
+func (r *ranking) keepFirst(ranks int) {
+	if rank := r.keepRanks(ranks); rank != nil {
+		r.last = rank
+	}
+}
+
+// refillRanked is stage.refill for a ranked list.
+func (s *stage) refillRanked(w *window, from, to, passing int) int {
+	n, began, r := s.node, s.Work-s.measuring, ranking{stage: s, wanted: s.limit() + s.spare() - passing}
+	if from < to {
+		r.after = rankIn(s.entries[to-1])
+	}
+	outcome, walked := s.Race(access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: access.All, Tally: &s.tally}, n.Walk, &r)
+	if walked && n.walked.byJoin != nil {
+		s.router.watch(n.walked.byConstant, nil, nil)
+	}
+	s.earn(w, s.Work-s.measuring-began)
+	r.keepFirst(r.wanted + int(w.earned))
+	w.complete = r.last == nil && outcome == access.Exhausted
+	added := len(s.best)
+	s.insert(n, to, added)
+	for i, best := range s.best {
+		s.set(w, to+i, s.rankedEntry(w, best))
+	}
+	r.Begin()
 	return added
 }
 

@@ -58,6 +58,32 @@ func (r *Ranking) nextSubquery() (number int) {
 	return number + 1
 }
 
+// Leading returns the first part of the order as an order of the table that it is read from, and what the Bounds imply of that column.
+func (r *Ranking) Leading() (row.Sort, *Cond) {
+	first, by := r.Order[0], r.Order[0]
+	by.Column = r.Sources[first.Column].Column
+	var relax func(c *Cond) *Cond
+	relax = func(c *Cond) *Cond {
+		out := *c
+		switch {
+		case c.Op == After:
+			out.Order, out.Inclusive = []row.Sort{by}, true
+		case c.Op == And || c.Op == Or:
+			out.Parts = nil
+			for _, part := range c.Parts {
+				out.Parts = append(out.Parts, relax(part))
+			}
+		case c.Op == False:
+		case c.Op != True && c.Column == first.Column:
+			out.Column = by.Column
+		default:
+			return Always
+		}
+		return &out
+	}
+	return by, relax(r.Bounds)
+}
+
 // AppendRank adds a rank to dst. Found gives the row that a source reads, or nil.
 func (r *Ranking) AppendRank(dst row.Row, found func(RankSource) row.Row) row.Row {
 	for _, source := range r.Sources {

@@ -116,7 +116,7 @@ func (l *lookup) start() bool {
 	switch {
 	case !l.hasChoice() && (l.Most == 0 || l.forDriver): // otherwise a count may show that it had better give up early
 		l.reviewAt = l.limit(never)
-	case l.Tuning.Impatient || l.forDriver || l.After == nil && l.Source.worthAGlance() && l.glance(l.Source) || patience < 0:
+	case l.Tuning.Impatient || l.forDriver || l.countsFirst || l.After == nil && l.Source.worthAGlance() && l.glance(l.Source) || patience < 0:
 		if _, goesOn := l.review(); !goesOn {
 			return false
 		}

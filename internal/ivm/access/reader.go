@@ -137,6 +137,8 @@ type Request struct {
 	Begins func(repeats bool)
 	// Tally, if set, has what the lookup read and accepted added to it.
 	Tally *Tally
+
+	countsFirst bool // so that it gives up at once if it would have to
 }
 
 // Tally counts rows, and the lookups that ended on a union.

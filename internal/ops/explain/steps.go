@@ -84,6 +84,12 @@ func (t *trial) steps() (steps []Step) {
 		if sum := t.tallies[n.Source]; sum != nil {
 			step.How, step.Lookups, step.Read, step.Found = t.words.how(n, sum.costliest), sum.lookups, sum.work, sum.accepted
 		}
+		if n.Walk != nil && t.tallies[n.Walk.Far] != nil {
+			far := n.Walk.Far
+			step.How = append(step.How, fmt.Sprintf("in turns with that, walk %s in order of %s for its rows, and go by whichever ends first",
+				far.Table.Name, sorts(far.Table, far.Order[:1])))
+			step.Read += t.tallies[far].work
+		}
 		if a := n.Query.Aggregate; a != nil && a.Top != nil {
 			step.How = append(step.How, "keep a total for every group, "+t.words.ranking(n, &a.Top.Ranking, a.Top.Limit))
 		}

@@ -43,7 +43,9 @@ func Instantiate(declaration []byte, call Call) (text []byte, params query.Value
 			return nil, nil, fmt.Errorf("give the param %q", name)
 		}
 	}
-	if call.Limit > 0 {
+	if top, hasTop := fields["top"].(map[string]any); hasTop && call.Limit > 0 {
+		top["limit"] = call.Limit
+	} else if call.Limit > 0 {
 		fields["limit"] = call.Limit
 	}
 	params = query.Values{}
@@ -80,7 +82,9 @@ func readOutline(declaration []byte) (tree any, o Outline, err error) {
 		return nil, o, r.err
 	}
 	o = Outline{Limit: root.limit, Paged: root.paged, names: paramsIn(tree, true), required: paramsIn(tree, false)}
-	o.most = map[string]int64{}
+	if o.most = map[string]int64{}; root.top != nil {
+		o.Limit = root.top.limit
+	}
 	eachParam(tree, func(name string, most json.Number) {
 		if n, err := most.Int64(); err == nil {
 			o.most[name] = n

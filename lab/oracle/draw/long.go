@@ -94,6 +94,9 @@ func long(seed uint64, users int, theme theme) *cases.Case {
 	if g.chance(20) {
 		g.families()
 	}
+	if !g.hasSubtotals() && g.chance(15) {
+		g.rankings()
+	}
 	g.c.Seed = seed
 	return g.c
 }
