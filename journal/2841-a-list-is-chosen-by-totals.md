@@ -37,6 +37,20 @@ Units of work for the same 1,500 commits, in which 300 of the best customers fal
 
 The list's figure is amortised: about 512 rows for each row that leaves. A first draft of the test went from 400 to 4,000 customers, and gave 98,100 and 206,842. A short list is below that ceiling, so the cost does rise until it is reached.
 
+Through the TypeScript client, with Ledgerwick's tables, rules and five queries, on one node with nine cores and one run. The small company has 2,000 orders and 80 customers, and the large one a million orders, nearly as many invoices, and 40,000 customers.
+An accountant may read all of those, and a seller one in 200. Times are in ms, from `watch` to `complete`. A change takes the first row out of the list, and is the median of 21, from before its statement until it shows.
+
+| | rows held | small: open | change | large: open | a second accountant | a seller | change |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| top ten customers by amount billed | 30 | 17 | 14 | 936 | 5 | 643 | 26 |
+| top ten sellers, as groups | 10 | 6 | 13 | 422 | 3 | 167 | 25 |
+| 20 orders without an invoice | 40 | 13 | 13 | 5 | 2 | 150 | 25 |
+| 20 invoices with `residual < total` | 20 | 5 | 13 | 3 | 4 | 4 | 25 |
+| 20 orders by their customer's name ([2842](2842-walking-a-relation.md)) | 41 | 5 | 19 | 2 | 1 | 27 | 18 |
+
+The first two read a million invoices once, at under a microsecond each. The top customers' next page reads them again, in 918 ms. The seller has no order without an invoice, so that list looks at all 5,000.
+A change shows after 25 ms in four lists of the large company, whatever it costs them, and after 13 in the small one. We did not find out why.
+
 ## What went wrong on the way
 
 - The random cases found that a query with a computed column, which is parsed again for each time zone, gave its rank's columns new types each time. Its compilation was then never reused. The same held for an order by a relation.

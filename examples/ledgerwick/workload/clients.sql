@@ -21,6 +21,7 @@ SELECT line FROM (
       'lead_form', CASE WHEN list LIKE '%pipeline' THEN (SELECT json_agg(json_build_object('lead', id))
           FROM (SELECT id FROM lead WHERE user_id = u AND active ORDER BY id + 0 DESC LIMIT 12) l) END,
       'reports', CASE WHEN list = 'to_invoice' AND n % 5 = 0 THEN json_build_array(json_build_object('company', company)) END,
+      'accounts', CASE WHEN list = 'overdue' AND n % 5 = 0 THEN json_build_array(json_build_object('company', company)) END,
       'pick_partner', (SELECT json_agg(json_build_object('pattern', '%' || left(proper(customer_of(some_contact(company, draw(n * 16 + k, 63))), 15), letters) || '%'))
           FROM generate_series(0, 9) k, generate_series(2, 6) letters WHERE n % 200 = 5),
       'find_order', (SELECT json_agg(json_build_object('pattern', '%' || CASE WHEN k % 2 = 0 THEN recent(sales(), draw(n * 16 + k, 64))::text

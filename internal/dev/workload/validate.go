@@ -128,6 +128,8 @@ func (v *validator) query(place, parent string, value any) {
 		at := place + "." + field
 		switch field {
 		case "from", "via", "computed":
+		case "having", "top": // which name no table's columns; a node checks them
+			v.valuesIn(at, q[field])
 		case "where":
 			v.cond(at, table, q[field])
 		case "order":
@@ -144,9 +146,10 @@ func (v *validator) query(place, parent string, value any) {
 			})
 		case "after", "start":
 			v.each(at, q[field], func(at, name string, value any) {
-				table, column := sorted(q, name)
-				v.column(at, table, column)
-				v.noteRange(at, table, column)
+				if table, column := sorted(q, name); table != "" {
+					v.column(at, table, column)
+					v.noteRange(at, table, column)
+				}
 				v.value(at, value)
 			})
 		case "aggregate", "group", "select":
@@ -164,6 +167,19 @@ func (v *validator) query(place, parent string, value any) {
 		default:
 			v.fail(at, "a query has no such field")
 		}
+	}
+}
+
+// valuesIn checks the params and claims anywhere in some JSON.
+func (v *validator) valuesIn(place string, tree any) {
+	parts, _ := tree.([]any)
+	if fields, _ := tree.(map[string]any); fields["param"] != nil || fields["auth"] != nil {
+		v.value(place, fields)
+	} else if fields != nil {
+		parts = slices.Collect(maps.Values(fields))
+	}
+	for _, part := range parts {
+		v.valuesIn(place, part)
 	}
 }
 
@@ -210,11 +226,14 @@ func (v *validator) column(place, table string, value any) {
 	}
 }
 
-// sorted returns the table and the column of a name in a query's order.
+// sorted returns the table and the column of a name in a query's order. A total has no table.
 func sorted(q map[string]any, name any) (table string, column any) {
 	if relation, far, ok := query.RelatedSort(q, name); ok {
 		q, _ = q["related"].(map[string]any)[relation].(map[string]any)
 		name = far
+		if words, _ := q["aggregate"].([]any); len(words) > 0 && words[0] == far {
+			return "", nil
+		}
 	}
 	table, _ = q["from"].(string)
 	return table, name
@@ -228,8 +247,9 @@ func (v *validator) order(place string, q map[string]any, value any) {
 	for i, sort := range sorts {
 		at := fmt.Sprintf("%s[%d]", place, i)
 		if pair, _ := sort.([]any); (len(pair) == 2 || len(pair) == 3) && (pair[1] == "asc" || pair[1] == "desc") {
-			table, column := sorted(q, pair[0])
-			v.column(at, table, column)
+			if table, column := sorted(q, pair[0]); table != "" {
+				v.column(at, table, column)
+			}
 		} else {
 			v.fail(at, `must be [COLUMN, "asc" or "desc"]`)
 		}
