@@ -175,9 +175,9 @@ func (v *View) checkFrozen(f *Frozen) {
 		a.windows, a.entries, a.evidence = b.windows, b.entries, b.evidence
 		return same && reflect.DeepEqual(a, b)
 	}
-	same := slices.EqualFunc(v.lists, thawed.lists, sameList) && slices.Equal(v.routes.keys, thawed.routes.keys) &&
+	same := slices.EqualFunc(v.lists, thawed.lists, sameList) && slices.Equal(v.routes.Keys, thawed.routes.Keys) &&
 		slices.Equal(v.retained.rows, thawed.retained.rows) && slices.Equal(v.feeds, thawed.feeds)
-	thawed.lists, thawed.routes.keys, thawed.retained.rows, thawed.feeds = v.lists, v.routes.keys, v.retained.rows, v.feeds
+	thawed.lists, thawed.routes.Keys, thawed.retained.rows, thawed.feeds = v.lists, v.routes.Keys, v.retained.rows, v.feeds
 	if !same || !reflect.DeepEqual(v, thawed) {
 		panic("ivm: a view is not the same after it has been frozen and thawed")
 	}

@@ -168,7 +168,7 @@ func (f *classifier) search(n *Node, parent row.Row, joinValue string) (found tr
 		return found != no
 	}
 	if f.past == nil {
-		s.router.watchJoin(n, parent)
+		s.router.WatchJoin(&n.routing, parent)
 		s.Each(access.Request{Source: n.Source, Parent: parent, Want: 1}, func(r store.Stored) bool { return mayPass(r.Row) })
 		return found
 	}

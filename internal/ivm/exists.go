@@ -159,7 +159,7 @@ func (j *judge) lookUp(n *Node, parent row.Row) bool {
 		return known.found
 	}
 	key, start, firstMention := string(j.pass.key), len(j.evidence), len(j.mentions)
-	j.pass.router.watchJoin(n, parent)
+	j.pass.router.WatchJoin(&n.routing, parent)
 	found := j.search(n, parent)
 	j.remember(key, found, j.evidence[start:], j.mentions[firstMention:])
 	return found

@@ -44,13 +44,13 @@ func (f *Filter) MayConcern(p *Plan, args row.Row, v *View, c *store.Change) boo
 // TurnAway notes that the Filter has found some changes to be in vain, which has cost something too. It reports false if that
 // has happened so often that the view should be repaired all the same, since a repair can look for narrower routes.
 func (v *View) TurnAway(changes int) bool {
-	v.routes.waste(changes * filterWork)
-	return v.lists == nil || !v.routes.tooBroad(v, slack)
+	v.routes.Waste(changes * filterWork)
+	return v.lists == nil || !v.tooBroad(slack)
 }
 
 // MayNarrow reports whether a view of the plan has a choice of routes.
 func (p *Plan) MayNarrow() bool {
-	return (len(p.Lists[0].Source.Covers) > 1 || len(p.Lists[0].axes) > 1) && p.Kind != compile.PersonalRows
+	return (len(p.Lists[0].Source.Covers) > 1 || p.Lists[0].routing.HasSeveralAxes()) && p.Kind != compile.PersonalRows
 }
 
 func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {

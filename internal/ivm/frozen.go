@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/ivm/routing"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/invariants"
@@ -26,7 +27,7 @@ type Frozen struct {
 // unserialized is what a Frozen keeps as it is. Most have none of it.
 type unserialized struct {
 	own    *ownJoins
-	driven []drivenSite
+	driven []routing.DrivenSite
 	totals []*totals // for each list, if any has them
 }
 
@@ -55,7 +56,7 @@ var freezers = sync.Pool{New: func() any { return new(freezer) }}
 
 // MayFreeze reports whether the view is small enough.
 func (v *View) MayFreeze() bool {
-	return !mostFrozen.ExceededBy(len(v.routes.keys)+v.Places()) && v.result.Rows.Len() <= 2*mostFrozen.Value()
+	return !mostFrozen.ExceededBy(len(v.routes.Keys)+v.Places()) && v.result.Rows.Len() <= 2*mostFrozen.Value()
 }
 
 // Freeze returns the view's state, unless that is large. If it does, the View is closed. The view's last
@@ -74,7 +75,7 @@ func (v *View) Freeze() (Frozen, bool) {
 	f.sets = append(append(append(f.sets[:0], v.result.Rows, v.result.Mentions), v.result.Exports...), v.feeds...)
 	f.word(0) // the bytes that it retains
 	f.routes(&v.routes)
-	rest := unserialized{own: v.own, driven: v.routes.driven}
+	rest := unserialized{own: v.own, driven: v.routes.Driven}
 	for i := range v.lists {
 		v.lists[i].ranks = nil
 		if f.list(&v.lists[i], v.plan.Lists[i]); v.lists[i].totals != nil {
@@ -205,27 +206,24 @@ func (t *thawer) named(name int) rows.Row {
 	return t.rows[name-1]
 }
 
-func (f *freezer) routes(s *routeState) {
-	flags := withFlag(int(s.narrowedAt), s.drivers)
-	f.numbers(int(s.registered), int(s.windows), int(s.firstKeys), int(s.wasted), int(s.axis), flags, len(s.keys))
-	f.numbers(int(s.bounds.Low), int(^s.bounds.High)) // both are 0 for route.Everything
-	f.numbers(int(s.templates))
-	for _, key := range s.keys {
+func (f *freezer) routes(s *routing.State) {
+	numbers := s.Numbers()
+	f.numbers(numbers[:]...)
+	f.numbers(len(s.Keys))
+	for _, key := range s.Keys {
 		f.word(uint64(key))
 	}
 }
 
-func (t *thawer) routes(s *routeState) {
-	s.registered, s.windows, s.firstKeys, s.wasted = int32(t.number()), int32(t.number()), int32(t.number()), int32(t.number())
-	s.axis = uint8(t.number())
-	flags := t.number()
-	flags, s.drivers = flagOf(flags)
-	s.narrowedAt = int32(flags)
-	s.keys, s.driven = openGap(s.keys, 0, t.number()), t.driven
-	s.bounds = route.Range{Low: uint64(t.number()), High: ^uint64(t.number())}
-	s.templates = TemplateSet(t.number())
-	for i := range s.keys {
-		s.keys[i] = route.Key(t.word())
+func (t *thawer) routes(s *routing.State) {
+	var numbers routing.Numbers
+	for i := range numbers {
+		numbers[i] = t.number()
+	}
+	s.SetNumbers(&numbers)
+	s.Keys, s.Driven = openGap(s.Keys, 0, t.number()), t.driven
+	for i := range s.Keys {
+		s.Keys[i] = route.Key(t.word())
 	}
 }
 

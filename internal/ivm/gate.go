@@ -2,6 +2,7 @@ package ivm
 
 import (
 	"errors"
+	"github.com/levada-sync/levada/internal/ivm/routing"
 
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query/compile"
@@ -23,7 +24,7 @@ var errTooBroad = errors.New("the view is too broad to be of use")
 func (v *View) GiveUp() Output {
 	v.release()
 	*v = View{plan: v.plan, args: v.args, result: Result{Fact: compile.Something, Exports: make([]rows.Set, v.plan.exports)}}
-	return Output{Result: v.result, ExportsChanged: true, Routes: Routes{Replace: true}}
+	return Output{Result: v.result, ExportsChanged: true, Routes: routing.Routes{Replace: true}}
 }
 
 func (p *pass) fact() compile.Fact {

@@ -355,7 +355,7 @@ func (s *stage) addWindow(i int, hash uint32, parent rows.Row) *window {
 	s.windows[i] = window{parent: parent, hash: hash, id: s.nextID}
 	s.nextID++
 	s.unsettle(&s.windows[i])
-	s.router.watchWindow(s.node, &s.windows[i])
+	s.router.WatchWindow(&s.node.routing, s.windows[i].parent.Cells())
 	return &s.windows[i]
 }
 

@@ -92,7 +92,7 @@ func (s *stage) totalFor(n *Node, parent row.Row) *tally.Group {
 	t := l.totals.byJoin[string(s.key)]
 	if t == nil {
 		t = l.totals.addForJoin(s.key)
-		s.router.watchJoin(n, parent)
+		s.router.WatchJoin(&n.routing, parent)
 	} else if !t.AtLeast {
 		return &t.Whole
 	}

@@ -29,7 +29,7 @@ func (p *Plan) EndsMerge(c *store.Change) bool {
 
 // planMerges follows planRoutes.
 func (p *Plan) planMerges() {
-	for _, t := range p.Templates {
+	for _, t := range p.Routing.Templates {
 		if t.Parent != nil {
 			p.parentTables = append(p.parentTables, t.Parent.Table)
 		}

@@ -19,7 +19,7 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
-	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/ivm/routing"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
@@ -34,8 +34,8 @@ type Plan struct {
 	Kind compile.Kind
 	// Lists has the operators that keep rows, each after its parent.
 	Lists []*Node
-	// Templates are those of every route that a view of this plan may register.
-	Templates []*route.Template
+	// Routing has the templates of every route that a view of this plan may register.
+	Routing *routing.Plan
 
 	zones       []*zone.Rules // whose rows each view shows
 	gather      int           // the column whose values a ValueSet gathers
@@ -43,10 +43,8 @@ type Plan struct {
 	nodes       []*Node       // Lists and subqueries together
 	tables      uint64        // the rows.TableBit of each node's table
 	exports     int
-	speculative bool                    // see query.Aggregate
-	sites       map[*access.Cover]*site // for the covers of the root, and of every driver
-	childSites  map[*access.Cover]*site // for those of the root that have ChildTerms
-	swappings   []swapping              // for each table
+	speculative bool       // see query.Aggregate
+	swappings   []swapping // for each table
 	secret      func(*row.Index) bool
 
 	parentTables, childTables []*row.Table // whose rows decide how other rows are routed
@@ -94,14 +92,15 @@ type Node struct {
 	seenInEntries  bool           // they can be many, and the parent is a list whose entries have the join's columns
 	bothWays       bool           // it is a Lookup, or lies under one, so any change of it may move a row of the list either way
 	negated        bool           // it lies under an odd number of negations, its own included
+	toOneParent    bool           // its join names the parent's key
 
-	routing
+	hasEvidence bool // of a list: its entries may have some
+	routing     routing.Node
 }
 
 // NewPlan plans a form, and so every form with the same shape.
 func NewPlan(form compile.Form) *Plan {
-	p := &Plan{Kind: form.Kind, gather: form.Gather, zones: form.Zones, sites: map[*access.Cover]*site{}, secret: form.Secrets()}
-	p.childSites = map[*access.Cover]*site{}
+	p := &Plan{Kind: form.Kind, gather: form.Gather, zones: form.Zones, secret: form.Secrets()}
 	for _, root := range form.Generic() {
 		if root.Is(query.Sums) {
 			p.addSums(root)

@@ -227,8 +227,8 @@ func (s *stage) refillRanked(w *window, from, to, passing int) int {
 		r.after = rankIn(s.entries[to-1])
 	}
 	outcome, walked := s.Race(access.Request{Source: n.Source, Parent: w.parent.Cells(), Want: access.All, Tally: &s.tally}, n.Walk, &r)
-	if walked && n.walked.byJoin != nil {
-		s.router.watch(n.walked.byConstant, nil, nil)
+	if walked {
+		s.router.WatchAllJoins(&n.walked.routing)
 	}
 	s.earn(w, s.Work-s.measuring-began)
 	r.keepFirst(r.wanted + int(w.earned))

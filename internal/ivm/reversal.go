@@ -60,11 +60,11 @@ func (l *list) isShort() bool { return !shortList.ExceededBy(max(len(l.entries),
 
 // findParents starts from one row of a subquery. It reports false if it has given up.
 func (r reversal) findParents(n *Node, cells row.Row) bool {
-	if r.adds && !r.followDriver(n, cells) {
+	if r.adds && !r.router.FollowDriver(&n.routing, cells) {
 		return false
 	}
 	// No verdict depends on a join value that was never looked up, unless a driver has spared the view that lookup.
-	if !(r.adds && r.routes.drivers) && !r.router.watches(n, cells) {
+	if !(r.adds && r.routes.HasDrivers()) && !r.router.Watches(&n.routing, cells) {
 		return true
 	} else if len(n.Query.On) == 0 || r.left() <= 0 {
 		return false

@@ -169,7 +169,7 @@ func (s *script) chooseParts() {
 
 func (s *script) hydrate(name string, form compile.Form, feeds []rows.Set) *scriptView {
 	v := &scriptView{View: NewView(NewPlan(form), form.Key.ArgsRow()), name: name}
-	s.index.AddTemplates(v.plan.Templates)
+	s.index.AddTemplates(v.plan.Routing.Templates)
 	s.run(v, "hydrated", v.Hydrate, Input{Feeds: feeds})
 	return v
 }

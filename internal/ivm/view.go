@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/route"
+	"github.com/levada-sync/levada/internal/ivm/routing"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query/compile"
 	"github.com/levada-sync/levada/internal/row"
@@ -59,7 +61,7 @@ type View struct {
 	result   Result
 	feeds    []rows.Set // of a personal part: the exports of its shared part, as of its last pass
 	own      *ownJoins  // of a personal part whose parents have changed
-	routes   routeState
+	routes   routing.State
 	retained retained
 	active   *pass // the pass that is under way, if any
 }
@@ -88,7 +90,7 @@ type Input struct {
 type Output struct {
 	Result
 	RowsChanged, ExportsChanged bool
-	Routes                      Routes
+	Routes                      routing.Routes
 	Work                        int // in rows read
 	Err                         error
 }
@@ -126,7 +128,7 @@ func (v *View) empty() {
 		v.lists[i].empty()
 	}
 	*v = View{
-		plan: v.plan, args: v.args, lists: v.lists[:0], routes: routeState{keys: v.routes.keys[:0]},
+		plan: v.plan, args: v.args, lists: v.lists[:0], routes: v.routes.Emptied(),
 		retained: retained{table: v.retained.table, rows: v.retained.rows[:0]},
 	}
 }
@@ -136,7 +138,7 @@ func (v *View) empty() {
 // that a query is over budget.
 func (v *View) Size() int {
 	const perRoute, perRank = 12, 96
-	size := len(v.args) + v.active.size() + v.own.size() + perRoute*int(v.routes.registered) +
+	size := len(v.args) + v.active.size() + v.own.size() + perRoute*v.routes.Registered() +
 		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.retained.bytes, v.retained.needed+v.spareBytes())
 	for i := range v.lists {
 		l := &v.lists[i]
@@ -165,7 +167,7 @@ type pass struct {
 	stage   stage
 	reading stage // of a measure, while its list has it read a total
 	out     Output
-	router  router
+	router  routing.Router
 	judge   judge
 
 	deltas        []rows.Member   // of the result's rows
@@ -180,8 +182,8 @@ type pass struct {
 
 var passes = sync.Pool{New: func() any {
 	p := new(pass)
-	p.router.pass, p.judge.pass = p, p
-	p.Args, p.Reader.Pause, p.Relies = &p.split, p.pause, p.router.watchBindings
+	p.router.Reader, p.router.Out, p.judge.pass = &p.Reader, &p.out.Routes, p
+	p.Args, p.Reader.Pause, p.Relies = &p.split, p.pause, p.router.WatchBindings
 	return p
 }}
 
@@ -194,7 +196,7 @@ func (p *pass) size() int {
 	size := p.Reader.Retained() + p.judge.remembered + bytesOf(p.stage.read) + bytesOf(p.stage.rejudge) +
 		bytesOf(p.stage.best) + p.stage.bestBytes +
 		bytesOf(p.deltas) + bytesOf(p.mentionDeltas) + bytesOf(p.judge.evidence) + bytesOf(p.judge.mentions) +
-		bytesOf(p.router.newKeys) + bytesOf(p.router.windowKeys)
+		slab.SizeOf[route.Key](p.router.Collected())
 	for _, exported := range p.exports {
 		size += bytesOf(exported)
 	}
@@ -225,6 +227,7 @@ func (v *View) execute(env *Env, in Input, body func(*pass)) (out Output) {
 	p.Store, p.Advisor, p.Tuning, p.Trace = in.Snapshot, env.Advisor, env.Tuning.Tuning, env.Trace
 	p.Work, p.PauseAt = 0, or(env.Tuning.SliceWork, sliceWork)
 	p.split.Reset(v.args)
+	p.router.Begin(v.plan.Routing, &v.routes, env.Hasher, p.slack())
 	v.active, v.retained.table, p.judge.remembered = p, env.Rows, 0
 	defer func() {
 		v.active = nil
@@ -278,7 +281,7 @@ func (p *pass) hydrate() {
 	if p.in.Feeds != nil {
 		feeds = p.in.Feeds
 	}
-	routes := routeState{keys: p.routes.keys[:0], wasted: p.routes.wasted, narrowedAt: p.routes.narrowedAt}
+	routes := p.routes.Restarted()
 	retainAll(feeds)
 	p.release()
 	p.empty()
@@ -312,7 +315,7 @@ func (p *pass) repair() {
 	}
 	switch {
 	case p.lists == nil: // it has given up
-	case p.plan.Kind == compile.AnyRow && p.concerned(), p.routes.overgrown(p):
+	case p.plan.Kind == compile.AnyRow && p.concerned(), p.overgrown():
 		p.hydrate()
 	default:
 		p.runLists()
@@ -332,7 +335,7 @@ func (p *pass) runLists() {
 		p.exports = append(p.exports, nil)
 	}
 	if p.fresh {
-		p.router.watchPinned()
+		p.router.WatchPinned()
 	}
 	for _, n := range p.plan.Lists {
 		if n.isMeasure() {
@@ -356,7 +359,7 @@ func (p *pass) runLists() {
 			operator(s.list).apply(s, p.in.Changes)
 		}
 		if n.Parent == nil && p.plan.Kind != compile.PersonalRows && (s.fresh || s.reread) {
-			s.watchRoot()
+			s.router.WatchRoot(&n.routing, s.tally, s.fresh, s.fresh && !s.windows[0].complete)
 		}
 	}
 	if p.in.Feeds != nil {
@@ -389,9 +392,9 @@ func (p *pass) publish() {
 		p.result.Fact = p.fact()
 	}
 	if !p.out.RowsChanged && !p.out.ExportsChanged {
-		p.routes.waste(repairWork + p.Work)
+		p.routes.Waste(repairWork + p.Work)
 	}
-	p.router.publish()
+	p.publishRoutes()
 	p.shed()
 	p.out.Result, p.out.Work = p.result, p.Work
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/route"
+	planned "github.com/levada-sync/levada/internal/ivm/routing"
 )
 
 // planTemplates is those of one plan's templates that the predicate index has. Each costs every change of its table a key and
@@ -13,9 +14,9 @@ import (
 type planTemplates struct {
 	mu       sync.Mutex
 	isOpen   bool // the plan has a view; a step of one may run for longer
-	added    ivm.TemplateSet
-	declined ivm.TemplateSet   // the index had no room for them, so the views that need them are polled
-	list     []*route.Template // those that were added; it is never changed, only replaced
+	added    planned.TemplateSet
+	declined planned.TemplateSet // the index had no room for them, so the views that need them are polled
+	list     []*route.Template   // those that were added; it is never changed, only replaced
 }
 
 func (t *planTemplates) open() {
@@ -34,7 +35,7 @@ func (t *planTemplates) close(index *route.Index[*View]) {
 }
 
 // add reports whether the index now has some templates, and returns all that it has of the plan's.
-func (t *planTemplates) add(index *route.Index[*View], plan *ivm.Plan, wanted ivm.TemplateSet) (_ []*route.Template, ok bool) {
+func (t *planTemplates) add(index *route.Index[*View], plan *ivm.Plan, wanted planned.TemplateSet) (_ []*route.Template, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.isOpen || wanted&t.declined != 0 {
@@ -42,7 +43,7 @@ func (t *planTemplates) add(index *route.Index[*View], plan *ivm.Plan, wanted iv
 	} else if wanted &^= t.added; wanted == 0 {
 		return t.list, true
 	}
-	more := plan.TemplatesIn(wanted)
+	more := plan.Routing.TemplatesIn(wanted)
 	if !index.AddTemplates(more) {
 		t.declined |= wanted
 		return nil, false
