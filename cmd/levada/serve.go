@@ -155,7 +155,7 @@ func (f *nodeFlags) add(cmd *cobra.Command) {
 	// journal/0122-telling-clients-where-to-go.md and journal/0341-steering-arrivals.md.
 	flags.BoolVar(&options.NoBalance, "no-balance", false, "neither hand clients to emptier nodes nor ask for theirs")
 	flags.BoolVar(&options.NoPlacement, "no-placement", false, "do not gather the clients that share rows on the same nodes")
-	flags.IntVar(&options.PlaceFrom, "place-from", 200, "how many `users` a node must have, on average, before they are gathered")
+	flags.IntVar(&options.PlaceFrom, "place-from", 2000, "how many `users` a node must have, on average, before they are gathered")
 	// This gives clients behind a load balancer the gain of placement. It is off because each new client then dials twice, in
 	// vain unless the balancer hashes the URL's piece. Turn it on with examples/haproxy. See journal/2700-placement.md.
 	flags.BoolVar(&options.PlaceByURL, "place-by-url", false, "the load balancer chooses a node by the URL's piece, so have new clients dial again with it")

@@ -100,10 +100,11 @@ func (b *builder) counters() {
 	for _, node := range slices.Sorted(maps.Keys(byNode)) {
 		readings := byNode[node]
 		first, last := readings[0], readings[len(readings)-1]
-		var views float64
+		var views, clients float64
 		for _, stats := range readings {
-			views += stats.Counters["views"]
+			views, clients = views+stats.Counters["views"], clients+stats.Counters["sockets"]
 		}
+		r.EachNode = append(r.EachNode, shareOf(first, last, clients/float64(len(readings))))
 		r.DistinctViews += int64(views / float64(len(readings)))
 		counters := maps.Clone(last.Counters)
 		maps.DeleteFunc(counters, func(name string, _ float64) bool { return strings.HasPrefix(name, "took_") }) // see Where

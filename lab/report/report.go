@@ -88,6 +88,7 @@ type Report struct {
 	BoundSet     string               `json:"bound_set"`
 	Bounds       []Bound              `json:"bounds"`
 	Events       map[string]int64     `json:"events"`
+	EachNode     []NodeShare          `json:"each_node"`
 	NodeCounters []map[string]float64 `json:"node_counters"` // of each node, at the end of the measured seconds
 	NodeRates    map[string]float64   `json:"node_rates"`    // how fast each counter rose in them, over all nodes
 	Timeline     []Moment             `json:"timeline"`

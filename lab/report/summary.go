@@ -56,6 +56,9 @@ func (r *Report) facts() []string {
 		fmt.Sprintf("client-minutes with a wait over 1 s: %.3f%%; misses: %d; upstream reads: %s; clock error: %.2f ms",
 			100*r.StalledShare, r.Misses, reads, r.ClockErrorMS),
 	}
+	if len(r.EachNode) > 1 {
+		facts = append(facts, r.evenness())
+	}
 	if c := r.Recovery; c != nil {
 		facts = append(facts, fmt.Sprintf(
 			"recovery: %d clients, %.2f s, 99%% in %.2f s; %.1f%% resent, %.1f%% without handshakes; %.1f%% uploaded",
