@@ -9,11 +9,9 @@ import "time"
 // bulkBurst is for how long bulk work that is due may take all the cores.
 const bulkBurst = 4 * time.Millisecond
 
-// The commits that have waited behind a large one all come with it. So at first its work takes only one part in earlyBulkShare.
-const (
-	bulkShare, earlyBulkShare = 2, 8
-	earlyBulk                 = 250 * time.Millisecond
-)
+// The commits that have waited behind a large one all come with it. So for this long after bulk work has begun, what is put
+// off has only the idle cores.
+const earlyBulk = 250 * time.Millisecond
 
 // isBulk leaves out a burst's patches. Their price is known, and each client has only one.
 func (t *Task) isBulk(class Class) bool {
@@ -25,14 +23,12 @@ func (q *Queue) chargeBulk(f *Fiber) {
 	if !f.wasDue || !f.task.isBulk(f.class) {
 		return
 	}
-	share := time.Duration(bulkShare)
-	if q.Now-q.bulk.fullAt > earlyBulk {
+	if q.Now-max(q.bulk.fullAt, q.bulkBegan+earlyBulk) > earlyBulk {
 		q.bulkBegan = q.Now
 	}
-	if q.Now-q.bulkBegan < earlyBulk {
-		share = earlyBulkShare
-	}
-	q.bulk.Borrow(q.Now, share*(max(f.cost, min(f.took, longestSlice))+TaskPrice)/time.Duration(max(q.Cores, 1)))
+	took, b := max(f.cost, min(f.took, longestSlice))+TaskPrice, &q.classes[f.class].sizes[f.task.Size]
+	b.took += (min(took, SliceTime) - b.took) / 16
+	q.bulk.Borrow(q.Now, 2*took/time.Duration(max(q.Cores, 1)))
 }
 
 // putsOff reports whether a task that is due has been given a later time instead of its turn.
@@ -41,7 +37,7 @@ func (q *Queue) putsOff(t *Task) bool {
 		return false
 	}
 	b := &q.classes[t.class].sizes[t.Size]
-	b.putOff = min(max(b.putOff, q.bulk.fullAt)+2*b.expected(t.Size), q.Now+MostSpread)
+	b.putOff = min(max(b.putOff, q.bulk.fullAt, q.bulkBegan+earlyBulk)+2*max(b.expected(t.Size), b.took), q.Now+MostSpread)
 	q.unlist(t)
 	t.due = b.putOff
 	q.list(t)

@@ -160,6 +160,7 @@ type spread struct {
 	lastDue time.Duration // of the latest that was spread out
 	putOff  time.Duration // the due time of the latest that was put off
 	mean    time.Duration // as in the backlog
+	took    time.Duration // likewise, but by the clock, of those that were bulk work
 }
 
 // expected returns what the next task is taken to cost.

@@ -20,8 +20,9 @@ import (
 const (
 	// manyChanges of one table are set apart. Fewer are matched in about a millisecond.
 	manyChanges = 1024
-	// mostLarge bounds the ticks whose changes wait to be matched. Further ones are matched before they are published.
-	mostLarge = 4
+	// These bound the ticks that wait to be matched, and their changes as a multiple of manyChanges. Further ticks are matched
+	// before they are published.
+	mostLarge, mostWaiting = 16, 64
 	// mostHelpers is how many cores may work on one tick.
 	mostHelpers = 8
 	// A helper takes a millisecond or two for the keys of so many changes, and a tenth of one under the lock for so many views.
@@ -82,7 +83,7 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 		}
 		cost := r.meter.Correct(time.Duration(n.changes*(1+t.Templates(n.table))) * matchPrice)
 		// While the helpers keep up, matching delays nobody, and spares the views that the commit misses.
-		if open.matching[n.table] += cost; len(r.all) >= mostLarge {
+		if open.matching[n.table] += cost; r.isFull() {
 			cost = open.matching[n.table]
 		}
 		switch {
@@ -93,7 +94,7 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 		case r.plans.hydrationCost(n.table) < cost:
 			t.Apart, t.truncated = append(t.Apart, n.table), append(slices.Clip(t.truncated), n.table)
 			open.givenUp = append(open.givenUp, n.table)
-		case len(r.all) < mostLarge:
+		case !r.isFull():
 			t.Apart, routed = append(t.Apart, n.table), append(routed, n.table)
 		}
 	}
@@ -105,6 +106,14 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 func viewsShare(views int64) int { return int(views>>10) << 19 }
 
 const changeSize = int(unsafe.Sizeof(store.Change{}))
+
+func (r *largeTicks) isFull() bool {
+	changes := 0
+	for _, l := range r.all {
+		changes += len(l.Changes)
+	}
+	return len(r.all) >= mostLarge || changes >= mostWaiting*cmp.Or(r.config.LargeTick, manyChanges)
+}
 
 func (r *largeTicks) isMatching(t *tick) bool {
 	return slices.ContainsFunc(r.all, func(l *largeTick) bool { return l.tick == t })
@@ -141,7 +150,7 @@ func (r *largeTicks) takeOver(m *matcher) {
 	if next <= m.reached {
 		return
 	}
-	if m.reached, m.strides = next, m.strides+1; !mostStrides.ExceededBy(m.strides) || len(r.all) >= mostLarge {
+	if m.reached, m.strides = next, m.strides+1; !mostStrides.ExceededBy(m.strides) || r.isFull() {
 		return
 	}
 	var routed []*row.Table
