@@ -33,7 +33,7 @@ func (q *Queue) chargeBulk(f *Fiber) {
 
 // putsOff reports whether a task that is due has been given a later time instead of its turn.
 func (q *Queue) putsOff(t *Task) bool {
-	if t.state != fresh || !t.isBulk(t.class) || q.bulk.Owed(q.Now) <= bulkBurst {
+	if t.state != fresh || t.Follows || !t.isBulk(t.class) || q.bulk.Owed(q.Now) <= bulkBurst {
 		return false
 	}
 	b := &q.classes[t.class].sizes[t.Size]

@@ -61,6 +61,8 @@ type Task struct {
 	nextClass Class
 	// Last says that the task's bulk work is the last step on a change's way, such as a patch. The job keeps it current.
 	Last bool
+	// Follows says that the task's work was begun by its last step, and so is not to be put off. The job keeps it current.
+	Follows bool
 	// Size is about how much work the task will be, for each client that waits for it. The job keeps it current.
 	Size Size
 }

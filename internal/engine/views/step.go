@@ -39,6 +39,7 @@ type step struct {
 func (v *View) Start() sched.Step {
 	r, base := v.plan.registry, v.base
 	at := r.hydrationTick(v)
+	v.task.Follows = false
 	if v.state == behind {
 		at = v.pinned.end
 	}
@@ -232,6 +233,7 @@ func (s *step) goOn() {
 	v.settle()
 	v.schedule()
 	v.goOn()
+	v.task.Follows = v.task.Busy()
 	v.extras.wakeWaiters()
 	v.plan.registry.activities.rest(v)
 }
