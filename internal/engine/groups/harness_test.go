@@ -373,6 +373,7 @@ func (n *node) readsOf(f func()) int {
 
 // device is a socket whose patches go to the Go client's replica, which checks their digests.
 type device struct {
+	inBurst bool // its last patch was
 	*node
 	group    *Group
 	claims   query.Values
@@ -484,7 +485,8 @@ func (d *device) Send(m protocol.Message) {
 	}
 }
 
-func (d *device) SendPatch(frame []byte, _ bool) {
+func (d *device) SendPatch(frame []byte, burst bool) {
+	d.inBurst = burst
 	p := &d.last
 	d.must(p.Decode(frame))
 	if p.FromVersion != d.position.Version || p.FromStep != d.position.Step || p.Version < p.FromVersion {

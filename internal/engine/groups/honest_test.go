@@ -318,6 +318,26 @@ func TestALaterChangePassesTheBurstOfAHotRow(t *testing.T) {
 	n.expect("most of the burst still waits", n.Queue().Waiting(sched.Bulk) > 2*burstGroups, true)
 }
 
+func TestAPatchThatHasAHotRowAndAnotherChangeLeavesWithTheBurst(t *testing.T) {
+	n := newNode(t)
+	n.notices(2)
+	for person := range 10_000 {
+		n.connect(1+person).open(notice, 1)
+	}
+	d := n.connect(0)
+	d.open(notice, 1)
+	d.open(notice, 0)
+	n.wait(time.Minute)
+	d.patches = 0
+	n.advance(n.op(row.Update, "notice", 1, 7))
+	n.advance(n.op(row.Update, "notice", 0, 7))
+	n.wait(time.Second)
+	n.expect("patches for both", d.patches, 1)
+	n.expect("in the burst", d.inBurst, true)
+	n.commit(n.op(row.Update, "notice", 0, 8))
+	n.expect("the next change is in a burst", d.inBurst, false)
+}
+
 func TestAHugeCommitToAnUnreadTableMakesNoWork(t *testing.T) {
 	n := newNode(t)
 	n.notices(2)

@@ -77,9 +77,10 @@ type patchStep struct {
 	tables  row.Subset
 	arrival arrival
 	ledger  row.Row
-	burst   bool
 	loads   []startingLoad
 	keeps   bool // some query is still loading after the patch
+
+	burst, hasBurst bool // as in the timer
 
 	sent    bool
 	bytes   int
@@ -123,8 +124,8 @@ func (p *patchStep) send() {
 	if p.addRows(migrates); invariants.Enabled {
 		p.check()
 	}
-	if !patch.First && !migrates && !patch.Claims && patch.Ledger == nil &&
-		len(patch.Queries)+patch.PutCount+patch.DeleteCount+patch.EditCount == 0 {
+	answers := patch.First || patch.Claims || patch.Ledger != nil || len(patch.Queries) > 0
+	if !answers && !migrates && patch.PutCount+patch.DeleteCount+patch.EditCount == 0 {
 		return // all that changed has changed back
 	}
 	if r.announced != "" && r.announced != public.ID {
@@ -134,7 +135,8 @@ func (p *patchStep) send() {
 	if loader := p.group.patcher.loader; loader != nil {
 		loader.Keep(p.keeps)
 	}
-	p.sent, p.bytes, p.edited = true, sendPatch(p.group.patcher.socket, patch, p.burst), p.maker.Edited
+	burst := p.burst || p.hasBurst && !answers
+	p.sent, p.bytes, p.edited = true, sendPatch(p.group.patcher.socket, patch, burst), p.maker.Edited
 	r.position = protocol.Position{Epoch: p.group.hub.config.Epoch.ID, Version: patch.Version, Step: patch.FromStep + 1}
 	for _, replaced := range p.sets.Replaced {
 		r.rows += p.sets.After[replaced.Place].Len() - replaced.Old.Len()

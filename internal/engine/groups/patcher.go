@@ -46,7 +46,7 @@ const busyRetry = 20 * time.Millisecond
 // rowsChanged takes news of one of the group's views, from a tick that arrived at some time.
 func (p *patcher) rowsChanged(bulk bool, arrived time.Duration) {
 	t := &p.timer
-	t.prompt = t.prompt || !bulk
+	t.prompt, t.hasBurst = t.prompt || !bulk, t.hasBurst || bulk
 	t.concerns(arrived)
 	switch at := max(p.hub.Pacer.Change(arrived, bulk, &t.rhythm), p.hub.now(), t.restsUntil); {
 	case t.due == 0:
@@ -332,6 +332,7 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 	from := p.replica.position
 	step.sets.Retainer = p.group.task.Retainer()
 	step.group, step.replica, step.schema, step.burst = p.group, p.replica, schema, p.timer.burst
+	step.hasBurst = p.timer.hasBurst
 	step.tables, step.keeps = p.replica.tables, p.loads > 0
 	step.patch = protocol.Patch{
 		FromVersion: from.Version, FromStep: from.Step, Version: version, Digest: p.replica.digest,

@@ -22,6 +22,8 @@ type patchTimer struct {
 
 	// burst says that all its news came to very many groups at once. Patches of other news may then pass this one.
 	burst bool
+	// hasBurst says that some of it did. Its frame then leaves with the burst's, and not behind the changes that wait for those.
+	hasBurst bool
 	// prompt says that some of its news is of an ordinary commit, so that the bulk work which stalls that is hurried.
 	prompt bool
 	// excused says that something other than the node has put off the patch that is due, and socketWasBusy that the
@@ -75,7 +77,7 @@ func (t *patchTimer) pausedBySocket() { t.pausedSince, t.excused, t.socketWasBus
 
 // taken notes that a patch has taken all the news. Unblocked says that it has come to a later tick, or that none is awaited.
 func (t *patchTimer) taken(unblocked bool) {
-	t.prompt, t.oldest = t.prompt && !unblocked, 0
+	t.prompt, t.oldest, t.hasBurst = t.prompt && !unblocked, 0, false
 	if t.due, t.owedSince, t.burst, t.excused, t.socketWasBusy = 0, 0, false, false, false; unblocked {
 		t.pausedSince = 0
 	}
