@@ -196,7 +196,7 @@ func (u *user) lost(reason error, at measure.Time) {
 	u.live = false
 	u.crowd.countLive(u, -1)
 	u.outage = &measure.Outage{
-		Lost: at, ResumeBytes: u.uplink.Received.Load(), FirstLoadBytes: u.arrival.bytes,
+		Lost: at, Left: u.addr, ResumeBytes: u.uplink.Received.Load(), FirstLoadBytes: u.arrival.bytes,
 		ResumeUpBytes: u.uplink.Sent.Load(), FirstUpBytes: u.arrival.upBytes, HandshakeBytes: u.uplink.Handshakes.Load(),
 	}
 	u.uplink.Orphaned.Store(true)

@@ -67,6 +67,7 @@ type Outage struct {
 	Lost, Back     Time   // Back is 0 if it never came back
 	Welcomed       Time   // when the node that took it back had read its hello
 	Node           string // that node's address
+	Left           string // the address that it lost
 	ResumeBytes    int64  // received from Lost to Back
 	HandshakeBytes int64  // the part of those that TLS's handshakes took
 	FirstLoadBytes int64

@@ -56,14 +56,15 @@ func TestARecoveryHasItsPhasesAndTheMachinesMeanwhile(t *testing.T) {
 	seen, calm := observed()
 	from := 105 * second
 	outage := func(node string, back measure.Time) measure.Outage {
-		return measure.Outage{Lost: from + second, Welcomed: from + back - second/2, Back: from + back, Node: node}
+		return measure.Outage{Lost: from + second, Welcomed: from + back - second/2, Back: from + back, Node: node, Left: "z"}
 	}
 	never := measure.Outage{Lost: from}
 	got := Of(seen, calm, []Fault{{from, []measure.Outage{outage("x", 2*second), outage("y", 3*second), outage("y", 4*second), never}}})
 	expect(t, got.Recoveries, []Recovery{{
 		Noticed: Spread{1000, 1000, 1000}, Welcomed: Spread{2500, 3500, 3500}, Current: Spread{3000, 4000, 4000},
 		Nodes:    Spread{2000, 4000, 4000},
-		Takers:   []Taker{{"y", 2, Spread{3000, 4000, 4000}}, {"x", 1, Spread{2000, 2000, 2000}}},
+		Left:     []Clients{{"z", 3, Spread{3000, 4000, 4000}}},
+		Takers:   []Clients{{"y", 2, Spread{3000, 4000, 4000}}, {"x", 1, Spread{2000, 2000, 2000}}},
 		Machines: []Machine{{Name: "a", Programs: 87.5, Packets: 12.5, SentPerS: 10}},
 	}})
 }
