@@ -36,7 +36,7 @@ The rest is five parts of about a tenth each: the hello, the record, compiling, 
 
 | | result | |
 |---|---|---|
-| Growing a handshake's, a hello's and a write's stack at once | Copying stacks was 1.6% of a steady node, and 4.5% in a crowd. In a later run it was 0.9% of a steady one. | kept |
+| Growing a handshake's, a hello's and a write's stack at once | Copying stacks was 1.6% of a steady node, and 4.5% in a crowd. In a later run it was 0.8% of a steady one. | kept |
 | [Fewer batches, and longer ticks on a shared machine](2740-what-sets-the-length-of-a-tick.md) | about 3% | kept |
 | Fetching what 16 windows of a relation will read, level by level, before the first is read | 902 ns for each unit of work, against 899, with each hydration drawn at random to one way or the other. The second walk cost what the overlap saved. That was at scale 0.2; we did not try a larger copy. | dropped |
 | One core at most | 0.83 and 0.88 of the cores of the node beside it, where the default had 0.91 to 1.0. A burst's patches then waited 183 ms in place of 25. | dropped |
