@@ -24,7 +24,7 @@ slots=$(seq 0 $((NODES_EACH - 1)))
 # list joins words with commas, each in a format.
 list() { echo "$2" | xargs printf "$1," | sed 's/,$//'; }
 addresses() { list %s "$(for host in $NODES; do for n in $slots; do echo "$host:77$n$1"; done; done)"; }
-upstream() { echo "postgres://$1@$DB,$STANDBY/app?target_session_attrs=read-write"; }
+upstream() { echo "postgres://$1@$DB,$STANDBY/app?target_session_attrs=read-write&sslmode=disable"; }
 await() { until "$@" >/dev/null 2>&1; do sleep 0.2; done; }
 gone() { ! grep -q '^State:.[^Z]' "/proc/$1"/task/*/status; }
 
