@@ -21,15 +21,13 @@ const (
 	bestSQL = `SELECT id, trim_scale((extra -> 'score')::numeric) AS score FROM sale ORDER BY 2 DESC NULLS LAST, id LIMIT 5`
 )
 
-func startSales(t *testing.T) *world {
-	return start(t, openTables(`CREATE TABLE sale (id int PRIMARY KEY, note text, quantity int, price numeric, sold_at timestamptz, extra jsonb);
+var sales = openTables(`CREATE TABLE sale (id int PRIMARY KEY, note text, quantity int, price numeric, sold_at timestamptz, extra jsonb);
 		INSERT INTO sale SELECT n, '', n % 7, n / 100.0, timestamptz '2025-01-01 00:30Z' + n * interval '17 minutes',
-			jsonb_build_object('score', n * 7919 % 30011) FROM generate_series(1, 30000) n`, "sale"), devcluster.Options{})
-}
+			jsonb_build_object('score', n * 7919 % 30011) FROM generate_series(1, 30000) n`, "sale")
 
 func TestComputedColumnsFollowWritesInAnyZone(t *testing.T) {
 	t.Parallel()
-	w := startSales(t)
+	w := start(t, sales, devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	best := u.open(bestSales, nil)
 	// Go's own data knows the last only under its proper name, so the client has nothing but the node's rules.
@@ -57,7 +55,7 @@ func TestComputedColumnsFollowWritesInAnyZone(t *testing.T) {
 
 func TestAnIndexOfAComputedColumnOutlivesMigrationsAndARestart(t *testing.T) {
 	t.Parallel()
-	w := startSales(t)
+	w := start(t, sales, devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	best, revenue := u.open(bestSales, nil), u.open(revenueByMonth, client.Values{"zone": "Europe/Paris"})
 	pages := 0 // it is the reading for these that has the node build the index
@@ -79,4 +77,19 @@ func TestAnIndexOfAComputedColumnOutlivesMigrationsAndARestart(t *testing.T) {
 			return w.stat("copy_index_bytes") > 0
 		})
 	}
+}
+
+func TestComputedColumnsAreServedOverHTTP(t *testing.T) {
+	t.Parallel()
+	daily := `{"from": "sale", "computed": {"day": {"expr": ["day", ["col", "sold_at"]], "zone": {"param": "zone"}}}, "select": [],
+		"where": ["day", ">=", {"param": "from"}], "order": [["day", "asc"]], "limit": 2, "paged": true}`
+	c := start(t, sales.with("queries", `{"revenue": `+revenueByMonth+`, "daily": `+daily+`}`), devcluster.Options{}).caller(1, 0)
+	sums := c.value("SELECT string_agg(sum::text, ' ') FROM ("+revenueSQL+") r", "Asia/Tokyo")
+	if r := c.get("/query/revenue?zone=Asia/Tokyo"); r.column("sum") != sums {
+		t.Errorf("got %s, want %s", r.text, sums)
+	}
+	const path = "/query/daily?zone=Asia/Tokyo&from=2025-01-02"
+	first := c.want(c.get(path), 200, `[{"id":52,"day":"2025-01-02"},{"id":53,`)
+	c.want(c.get(path+"&_after="+first.Next), 200, `[{"id":54,`)
+	c.want(c.get("/query/revenue?zone=Tokyo"), 400, "not the name of a time zone")
 }

@@ -31,7 +31,7 @@ A list of 20 jobs with 20 customers puts 60 rows on the device, at any size. 900
 ## Not built
 
 - **An order by an aggregate** is the same list, with a lookup that gives a total in the place of a row. The node would keep a total for every candidate, where it now keeps nothing for a row outside the window.
-- **Expressions** have their wire form ([2621](2621-comparing-two-columns.md)). One that reads only its own row can be a further source of a rank, and needs no assertion.
+- **Expressions** came later ([2820](2820-computed-columns.md)).
 
 ## How it is checked
 
