@@ -1,7 +1,6 @@
 package row
 
 import (
-	"bytes"
 	"math/big"
 	"math/bits"
 	"slices"
@@ -77,18 +76,18 @@ func (s *Sum) Add(kind Kind, c Cell, sign int) {
 	case string(c) == "-Infinity":
 		s.minusInfinities += sign
 	default:
-		whole, fraction, _ := bytes.Cut(c, []byte("."))
-		var term big.Int
-		term.SetString(string(whole)+string(fraction), 10)
-		if sign < 0 {
-			term.Neg(&term)
-		}
-		i, found := slices.BinarySearchFunc(s.parts, len(fraction), func(p scaled, scale int) int { return p.scale - scale })
+		term, scale := decimal.Parse(c).Digits()
+		i, found := slices.BinarySearchFunc(s.parts, scale, func(p scaled, scale int) int { return p.scale - scale })
 		if !found {
-			s.parts = slices.Insert(s.parts, i, scaled{digits: new(big.Int), scale: len(fraction)})
+			s.parts = slices.Insert(s.parts, i, scaled{digits: new(big.Int), scale: scale})
 		}
 		part := &s.parts[i]
-		if part.terms += sign; part.digits.Add(part.digits, &term).Sign() == 0 && part.terms == 0 {
+		if sign > 0 {
+			part.digits.Add(part.digits, term)
+		} else {
+			part.digits.Sub(part.digits, term)
+		}
+		if part.terms += sign; part.digits.Sign() == 0 && part.terms == 0 {
 			s.parts = slices.Delete(s.parts, i, i+1)
 		}
 	}
