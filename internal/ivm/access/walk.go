@@ -54,8 +54,11 @@ func (r *Reader) Race(q Request, w *Walk, to Ranker) (_ Outcome, walked bool) {
 	if w != nil && nulls && !nullsLast(w.Far.Order[0]) {
 		w = nil
 	}
-	began, tally := r.Work, *q.Tally
-	for own, most := firstOwnTurn.Value(), firstWalk; ; own, most = 2*own, 2*most {
+	began, tally, own, most := r.Work, *q.Tally, firstOwnTurn.Value(), firstWalk
+	if w != nil && r.Tuning.Whim != 0 {
+		own, most = 1+r.whim()/4, 1+8*r.whim()
+	}
+	for ; ; own, most = 2*own, 2*most {
 		q.Most, q.countsFirst = own*count(w != nil), w != nil
 		regrets := firstOwnTurn.ExceededBy(own) && w != nil
 		to.Begin()

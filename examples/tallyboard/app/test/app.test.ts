@@ -1,5 +1,6 @@
 /** The app in Chromium, and once in Firefox, against real nodes and Postgres. Each browser context is one device. */
 import { execFileSync } from "node:child_process";
+import type { BrowserContext } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { click, startFirefox, texts } from "../../../../packages/testing/browsers.ts";
 import { binary, root, untilWritesAreVisible } from "../../../../packages/testing/dev.ts";
@@ -20,6 +21,15 @@ async function newDevice(options: { proxy?: { server: string } } = {}) {
   const device = await world.browser.newContext({ baseURL: world.address, reducedMotion: "reduce", ...options });
   onTestFinished(() => device.close());
   return device;
+}
+
+/** A client that gets no socket tries plain requests, so those go unanswered. */
+async function cutWhile(device: BrowserContext, isCut: () => boolean) {
+  await device.routeWebSocket(/\/sync/, (socket) => (isCut() ? socket.close() : void socket.connectToServer()));
+  await device.route(
+    (url) => url.pathname === "/sync",
+    (route) => isCut() || route.continue(),
+  );
 }
 
 /** Makes an issue of Ben's, and returns its page. */
@@ -206,7 +216,7 @@ test("offline writes survive a reload that reaches no node, and apply once", asy
   const { id, path } = await newIssue("Offline");
   const device = await newDevice();
   let reachable = true;
-  await device.routeWebSocket(/\/sync/, (socket) => (reachable ? socket.connectToServer() : socket.close()));
+  await cutWhile(device, () => !reachable);
   const tab = await Tab.open(device, ada, path);
   await tab.page.getByText("No comments yet").waitFor();
 
@@ -320,7 +330,7 @@ test("a rejected write is taken back, and never shows again", async () => {
   for (const each of [tab, sibling]) await expect.poll(headlines(each)).toEqual(before);
 
   await sibling.page.close();
-  await device.routeWebSocket(/\/sync/, (socket) => socket.close());
+  await cutWhile(device, () => true);
   await tab.page.addInitScript(() => {
     const note = () => (sessionStorage.shown += document.body?.textContent);
     new MutationObserver(note).observe(document, { subtree: true, childList: true, characterData: true });
@@ -372,7 +382,7 @@ test("users on one device share nothing, and a wipe leaves nothing", async () =>
   await tab.pick("Switch user", "Ada Okafor");
   await tab.page.getByLabel("Title").waitFor();
 
-  await device.routeWebSocket(/\/sync/, (socket) => socket.close());
+  await cutWhile(device, () => true);
   await Promise.all([tab.page.waitForEvent("load"), tab.pick("Switch user", "Wipe")]);
   await tab.page.getByText("Not on this device yet").waitFor();
   await expect.poll(tab.panel).toMatch(/Rows held\s+0\s/);
@@ -382,7 +392,7 @@ test("a wipe asks before it drops an unsaved change", async () => {
   const { id, path } = await newIssue("Not yet saved");
   const device = await newDevice();
   let cut = false;
-  await device.routeWebSocket(/\/sync/, (socket) => (cut ? socket.close() : void socket.connectToServer()));
+  await cutWhile(device, () => cut);
   const tab = await Tab.open(device, ada, path);
   await tab.page.getByLabel("Title").waitFor();
   cut = true;
