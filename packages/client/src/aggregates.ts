@@ -7,9 +7,9 @@
  *     sum(q.issue, "points", { by: ["assignee_id"] }).orderBy("sum", "desc").limit(10)
  */
 import type { AggregateName, Direction, Nulls, QueryAst } from "./query/ast.ts";
+import type { TotalOperand, TotalTest } from "./query/operands.ts";
 import type { Param } from "./query/param.ts";
 import { QueryBuilder, type AnyQuery, type Query, type Register } from "./query/query.ts";
-import type { TotalOperand, TotalTest } from "./query/query.ts";
 import type { ColumnName, Flat, Row, Schema, TableName } from "./query/schema.ts";
 import { enableAggregates } from "./view/aggregate.ts";
 

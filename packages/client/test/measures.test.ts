@@ -40,7 +40,7 @@ test("a total has the name of its field, and a row of the answer is a cursor", (
     after: { sum: {}, customer: {} },
   });
   expectTypeOf<Answer<typeof declared.busiest>>().toEqualTypeOf<
-    readonly { readonly customerId: number; readonly sum: string | null }[]
+    readonly { readonly customerId: number; readonly sum: bigint | null }[]
   >();
   // @ts-expect-error: a column is tested by where
   billed.having("name", "=", "Ann");

@@ -16,7 +16,8 @@ import { intBytes, plainDecimal } from "../replica/literal.ts";
 import type { Row, Table } from "../replica/table.ts";
 import { add, divide, multiply, round, subtract, trimScale } from "./decimal.ts";
 import { partAt } from "./nested.ts";
-import { extensions, type Computed, type Plan } from "./plan.ts";
+import type { Computed } from "./extensions.ts";
+import { extensions, type Plan } from "./plan.ts";
 import { operandValue, type ClaimValues } from "./test.ts";
 import { DAY, dateAt, momentOf, offsetsBy, ownOffsets, sentRules, type Offsets } from "./zone.ts";
 

@@ -12,7 +12,8 @@ import { sortable, type Sortable } from "../replica/decode.ts";
 import { Replica } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import { hasOnlyPendingChildren, holdsEveryRow } from "./evidence.ts";
-import { Plan, type Measures } from "./plan.ts";
+import type { Measures } from "./extensions.ts";
+import { Plan } from "./plan.ts";
 import type { ClaimValues } from "./test.ts";
 
 /** How a list reads an aggregate without groups. Each function gives the cell of the value that an answer would show. */

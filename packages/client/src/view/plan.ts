@@ -22,6 +22,7 @@ import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { combine, knownCells, storedOf, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
 import { Assertion } from "./assertion.ts";
+import type { Aggregate, Computed, Measures } from "./extensions.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
 import { nameOf } from "./statement.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
@@ -44,28 +45,6 @@ function any(parts: readonly Predicate[]): Predicate {
  * query, and the plans above it, from the root down.
  */
 export type Place = readonly [root: QueryAst, path: string, complete?: boolean, above?: readonly Plan[]];
-
-/** Answers an aggregate for a parent row. It returns `before` if the answer is the same. */
-type Aggregate = (parent: Row | undefined, before?: unknown) => unknown;
-
-/** One of a plan's computed columns. */
-export interface Computed {
-  readonly column: number;
-  /** It goes by the device's own rules for a time zone, since the node has not sent Postgres's. */
-  readonly isGuess: boolean;
-  /** Whether those rules have come, gone or changed. */
-  isStale(): boolean;
-}
-
-/** The aggregates of relations by which a list is ordered or filtered. */
-export interface Measures {
-  /** The one that has a name in the order, if any does. */
-  column(name: string): readonly [type: ColumnType, read: (row: Row) => Sortable] | undefined;
-  /** Whether the device knows a row's totals, and those pass the list's `having`. */
-  readonly passes: Predicate;
-  /** Whether any may have changed since the last call. */
-  haveMoved(moves: Moves): boolean;
-}
 
 /** What only some apps load. Making an aggregate or an expression sets it. */
 export const extensions: {
