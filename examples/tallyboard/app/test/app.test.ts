@@ -195,7 +195,7 @@ test("two tabs share one socket and their pending writes, and either may die", a
   const first = await Tab.open(device, ada, path);
   const second = await Tab.open(device, ada, path);
   for (const tab of [first, second]) await tab.page.getByText("No comments yet").waitFor();
-  await expect.poll(() => [first.sockets.size, second.sockets.size]).toEqual([1, 0]);
+  await expect.poll(() => [first.ownSockets.length, second.sockets.size]).toEqual([1, 0]);
 
   await second.button("Go offline").click();
   await expect.poll(first.panel).toMatch(/^Offline/);
@@ -459,8 +459,8 @@ test("when its node dies, a tab moves to another, and what it had sent applies o
   const tab = await Tab.open(await newDevice(), ada, path);
   await tab.comment("Before");
   await expect.poll(() => savedComments(id)).toEqual(["Before"]);
-  await expect.poll(() => tab.sockets.size).toBe(1);
-  const [socket] = tab.sockets;
+  await expect.poll(() => tab.ownSockets.length).toBe(1);
+  const [socket] = tab.ownSockets;
   const doomed = world.dev.nodes.find(({ addr }) => addr === socket!.host)!;
 
   // A lock holds the next write inside its transaction, so the node dies without learning the outcome.

@@ -73,6 +73,11 @@ export class Tab {
     });
   }
 
+  /** Without the one that it dialled as a spare. */
+  get ownSockets() {
+    return [...this.sockets].filter(({ searchParams }) => !searchParams.has("watch"));
+  }
+
   static async open(device: BrowserContext, user: number, path: string) {
     const tab = new Tab(await device.newPage());
     await tab.page.addInitScript(noteToasts);
