@@ -60,6 +60,7 @@ func (n indexedNode) hydrate(t *testing.T, text string) (work, bytes int) {
 			t.Error(err, out.Err)
 		}
 		work, bytes = out.Work, view.Size()
+		view.Close()
 	})
 	return work, bytes
 }
