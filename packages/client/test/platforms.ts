@@ -4,10 +4,12 @@ import { once } from "node:events";
 import { mkdtemp } from "node:fs/promises";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
+import { DatabaseSync } from "@photostructure/sqlite";
 import { build } from "esbuild";
 import type { Page } from "playwright-core";
 import { startChromium, startFirefox, type Browser, type BrowserTab, type Tab } from "../../testing/browsers.ts";
 import { scratchFolder } from "../../testing/examples.ts";
+import { Hermes, bundleForHermes } from "../../testing/hermes.ts";
 
 export interface Platform<T extends Tab = Tab> {
   readonly name: string;
@@ -63,24 +65,70 @@ class ProcessTab implements Tab {
   }
 }
 
-export const sqlite: Platform<ProcessTab> = {
-  name: "SQLite",
-  async launch() {
-    const { path, remove } = await scratchFolder();
-    const script = join(path, "tab.mjs");
-    const entryPoints = [fileURLToPath(new URL("tab.process.ts", import.meta.url))];
-    await build({ entryPoints, outfile: script, bundle: true, format: "esm", packages: "external" });
-    async function newDevice() {
-      const file = join(await mkdtemp(`${path}/`), "levada.db");
-      const errors: unknown[] = [];
-      const tabs: ProcessTab[] = [];
-      return {
-        errors,
-        newTab: async () => tabs[tabs.push(new ProcessTab(script, file, errors)) - 1]!,
-        close: async () => void (await Promise.all(tabs.map((tab) => tab.close()))),
-      };
-    }
-    return { newDevice, close: remove };
-  },
-  limitStorage: async (tab, _origin, bytes) => tab.arguments.push(String(bytes)),
-};
+class HermesTab implements Tab {
+  readonly arguments: string[];
+  readonly #script: string;
+  readonly #errors: unknown[];
+  #run: { hermes: Hermes; db: InstanceType<typeof DatabaseSync> } | undefined;
+
+  constructor(script: string, file: string, errors: unknown[]) {
+    this.arguments = [file];
+    this.#script = script;
+    this.#errors = errors;
+  }
+
+  async goto() {
+    await this.close();
+    const [file, maxBytes] = this.arguments;
+    const db = new DatabaseSync(file!);
+    if (maxBytes) db.exec(`PRAGMA max_page_count = ${Math.floor(Number(maxBytes) / 4096)}`);
+    const sql = (text: string, params: string[]) => db.prepare(text).all(...params).map((row) => ({ ...row }));
+    this.#run = { hermes: new Hermes(this.#script, { sql }, this.#errors), db };
+  }
+
+  evaluate<R, A>(run: (argument: A) => R, argument?: A): Promise<Awaited<R>> {
+    return this.#run!.hermes.evaluate(run, argument);
+  }
+
+  async close() {
+    await this.#run?.hermes.kill();
+    this.#run?.db.close();
+    this.#run = undefined;
+  }
+}
+
+/** Each device has a file of SQLite. `prepare` is given a folder, and returns the script that its tabs run. */
+function withFiles<T extends ProcessTab | HermesTab>(
+  name: string,
+  NewTab: new (script: string, file: string, errors: unknown[]) => T,
+  prepare: (folder: string) => Promise<string>,
+): Platform<T> {
+  return {
+    name,
+    async launch() {
+      const { path, remove } = await scratchFolder();
+      const script = await prepare(path);
+      async function newDevice() {
+        const file = join(await mkdtemp(`${path}/`), "levada.db");
+        const errors: unknown[] = [];
+        const tabs: T[] = [];
+        return {
+          errors,
+          newTab: async () => tabs[tabs.push(new NewTab(script, file, errors)) - 1]!,
+          close: async () => void (await Promise.all(tabs.map((tab) => tab.close()))),
+        };
+      }
+      return { newDevice, close: remove };
+    },
+    limitStorage: async (tab, _origin, bytes) => tab.arguments.push(String(bytes)),
+  };
+}
+
+export const sqlite = withFiles("SQLite", ProcessTab, async (folder) => {
+  const outfile = join(folder, "tab.mjs");
+  const entryPoints = [fileURLToPath(new URL("tab.process.ts", import.meta.url))];
+  await build({ entryPoints, outfile, bundle: true, format: "esm", packages: "external" });
+  return outfile;
+});
+
+export const hermes = withFiles("Hermes", HermesTab, () => bundleForHermes(new URL("tab.hermes.ts", import.meta.url)));

@@ -1,10 +1,10 @@
-/** One suite for every storage: IndexedDB in Chromium and in Firefox, and SQLite in a process that is killed to reload. */
+/** One suite for every storage: IndexedDB in Chromium and in Firefox, and SQLite in Node and in Hermes, which are killed to reload. */
 import { describe, expect, test } from "vitest";
 import { damageRows, drained, outcomes, setOffline, setUpDevice, shown, status, texts } from "./device.ts";
 import { seeded } from "./engine.ts";
-import { chromium, firefox, sqlite, type Platform } from "./platforms.ts";
+import { chromium, firefox, hermes, sqlite, type Platform } from "./platforms.ts";
 
-describe.each<Platform>([chromium, firefox, sqlite])("storage in $name", (platform) => {
+describe.each<Platform>([chromium, firefox, sqlite, hermes])("storage in $name", (platform) => {
   const { open, load, blank, rig, applied, withQueuedWrites, limitStorage } = setUpDevice(platform);
 
   test("after a reload shows the rows without a network, as partial, and then resumes without a resend", async () => {
