@@ -1,104 +1,33 @@
-/** The corpus that the Go engine and Postgres are also held to. Its README gives the form. */
+/** The corpus that the Go engine and Postgres are also held to, in Node and in React Native's engine. */
 import { readFileSync, readdirSync } from "node:fs";
-import { expect, test } from "vitest";
+import { afterAll, beforeAll, describe, expect, test } from "vitest";
 import { root } from "../../testing/dev.ts";
-import { cell } from "../src/replica/bytes.ts";
-import type { TableLayout } from "../src/replica/layout.ts";
-import { parseLiteral } from "../src/replica/literal.ts";
-import type { ColumnType, Json, Kind } from "../src/query/schema.ts";
-import { Bench, withParams, type Labelled, type Values } from "./engine.ts";
-
-const kinds: Record<string, Kind> = {
-  int2: "int",
-  int4: "int",
-  int8: "int",
-  float4: "float",
-  float8: "float",
-  varchar: "text",
-  bpchar: "text",
-  timestamptz: "timestamp",
-  jsonb: "json",
-  bytea: "bytes",
-};
-
-function typeOf(name: string, enums: Map<string, string[]>): ColumnType {
-  if (name.endsWith("[]")) return { kind: "array", name, elem: typeOf(name.slice(0, -2), enums) };
-  if (["interval", "inet", "int4range", "daterange", "timetz", "money"].includes(name))
-    return { kind: "other", name, compares: name === "interval" ? "order" : "equality" };
-  if (name === "tsvector") return { kind: "other", name };
-  if (name === "prose") return { kind: "text", name: "text", collated: true, lower: "full" };
-  if (name === "citext") return { kind: "text", name, fold: "ascii" };
-  if (name.startsWith("char(")) return { kind: "text", name: "bpchar", width: parseInt(name.slice(5)), lower: "ascii" };
-  if (name === "varchar" || name === "jsonb") return { kind: kinds[name]!, name, lower: "ascii" };
-  return enums.has(name)
-    ? { kind: "enum", name, labels: enums.get(name) }
-    : { kind: kinds[name] ?? (name as Kind), name };
-}
-
-function parseTable(id: number, [name, ...words]: string[], enums: Map<string, string[]>): TableLayout {
-  const keyAt = words.lastIndexOf("key");
-  const columns = words.slice(0, keyAt).map((word) => {
-    const [name, type] = word.replace("?", "").split(":");
-    return { name: name!, type: typeOf(type!, enums) };
-  });
-  return {
-    id,
-    name: name!,
-    columns,
-    key: words.slice(keyAt + 1).map((key) => columns.findIndex((c) => c.name === key)),
-  };
-}
-
-function withFamily(table: TableLayout, names: string[]): TableLayout {
-  const family = 1 + Math.max(...table.columns.map((column) => column.family ?? 0));
-  const columns = table.columns.map((column) => (names.includes(column.name) ? { ...column, family } : column));
-  if (family > 1) return { ...table, columns };
-  const last = { name: "", type: { kind: "int", name: "int2" } } as const;
-  return { ...table, columns: [...columns, last], key: [...table.key, columns.length] };
-}
+import { Hermes, bundleForHermes } from "../../testing/hermes.ts";
+import { answersTo } from "./corpus.ts";
 
 const folder = `${root}testdata/corpus/`;
+const files = readdirSync(folder).filter((file) => file.endsWith(".txt"));
 
-test.each(readdirSync(folder).filter((file) => file.endsWith(".txt")))("%s", (file) => {
-  const enums = new Map<string, string[]>();
-  const tables: TableLayout[] = [];
-  const rows = new Map<string, Labelled>();
-  const bound: Record<string, Values> = { params: {}, claims: {} };
-  let bench: Bench | undefined;
-  let query = "";
-  const answer = () => {
-    if (!bench) {
-      const made = (bench = new Bench({ tables }, rows));
-      made.change(
-        [],
-        [...rows.values()].flatMap((row) => made.pieces(row)),
-      );
-    }
-    try {
-      const ast = withParams(JSON.parse(query), bound["params"]!);
-      return bench.spell(ast, bench.once(ast, bound["claims"]!).answer);
-    } catch {
-      return "error";
-    }
-  };
-  for (const line of readFileSync(folder + file, "utf8").split("\n")) {
-    const [verb = "", ...words] = line.split(" ");
-    const rest = words.join(" ");
-    if (verb === "enum") enums.set(words[0]!, words.slice(1));
-    else if (verb === "table") tables.push(parseTable(tables.length + 1, words, enums));
-    else if (verb === "family") tables.push(withFamily(tables.pop()!, words));
-    else if (verb === "params" || verb === "claims") bound[verb] = JSON.parse(rest);
-    else if (verb === "query") query = rest;
-    else if (verb === "=>") expect.soft(answer(), query).toBe(rest);
-    else if (verb === "row") {
-      const { name, columns } = tables.at(-1)!;
-      const literals: Json[] = JSON.parse(words.slice(1).join(" "));
-      rows.set(words[0]!, {
-        table: name,
-        bytes: literals.map((v, i) => cell(parseLiteral(columns[i]!.type, v))).join(""),
-      });
-    } else if (verb !== "" && verb[0] !== "#")
-      throw new Error(`the corpus has a line that this test does not know: ${line}`);
-  }
+function expectRight(answers: ReturnType<typeof answersTo>) {
+  for (const { query, got, want } of answers) expect.soft(got, query).toBe(want);
   expect.hasAssertions();
+}
+
+test.each(files)("%s", (file) => expectRight(answersTo(readFileSync(folder + file, "utf8"))));
+
+describe("in Hermes", () => {
+  const errors: unknown[] = [];
+  let hermes: Hermes;
+  beforeAll(async () => {
+    hermes = new Hermes(await bundleForHermes(new URL("corpus.hermes.ts", import.meta.url)), {}, errors);
+  });
+  afterAll(() => hermes.kill());
+
+  test.each(files)("%s", async (file) => {
+    const run = (text: string) => (globalThis as unknown as { answersTo: typeof answersTo }).answersTo(text);
+    const answers = await hermes.evaluate(run, readFileSync(folder + file, "utf8"));
+    // Only Hermes on a phone has Intl, from which this test takes its zones. docs/limits.md has the other exception.
+    expectRight(answers.filter(({ query }) => !/"zone"|"__proto__".*"related"/.test(query)));
+    expect(errors).toEqual([]);
+  });
 });

@@ -1,5 +1,5 @@
 /** Runs queries in the protocol's JSON on a bare replica, and spells answers as the corpus does. */
-import { inspect } from "node:util";
+import { uneval } from "devalue";
 import { own, reference, type Operand, type QueryAst } from "../src/query/ast.ts";
 import { sqlQuery } from "../src/query/names.ts";
 import { cell, item, splitCells, type Bytes } from "../src/replica/bytes.ts";
@@ -79,7 +79,7 @@ export class Bench {
   #cells(table: string, value: object): (string | undefined)[] {
     if (!this.#texts.has(value)) {
       const spell = (name: string) =>
-        Object.hasOwn(value, name) ? inspect(own(value as Values, name), { depth: null }) : undefined;
+        Object.hasOwn(value, name) ? uneval(own(value as Values, name)) : undefined;
       this.#texts.set(value, this.#columns(table).map(spell));
     }
     return this.#texts.get(value)!;

@@ -277,7 +277,7 @@ export class Replica {
 }
 
 function undone<T>(edits: readonly Undo[], read: () => T): T {
-  const redo = edits.toReversed().map(([table, id, before]): Undo => [table, id, table.swap(id, before)]);
+  const redo = [...edits].reverse().map(([table, id, before]): Undo => [table, id, table.swap(id, before)]);
   try {
     return read();
   } finally {

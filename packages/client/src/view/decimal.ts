@@ -15,7 +15,7 @@ const scaleOf = (number: string) => number.split(".")[1]?.length ?? 0;
 /** Its digits, followed by so many zeros. */
 const unitsOf = (number: string, zeros = 0) => BigInt(number.replace(".", "") + "0".repeat(zeros));
 /** All that matters of a number when it meets one that is not finite. Floats then follow the same rules as numerics. */
-const rough = (number: string) => (isFinite(number) ? Math.sign(Number(unitsOf(number))) : Number(number));
+const rough = (number: string) => (/[1-9]/.test(number) ? (number[0] === "-" ? -1 : 1) : Number(number) + 0);
 
 export function add(a: string, b: string): string {
   if (!isFinite(a) || !isFinite(b)) return String(rough(a) + rough(b));

@@ -1,0 +1,3 @@
+import { answersTo } from "./corpus.ts";
+
+Object.assign(globalThis, { answersTo });
