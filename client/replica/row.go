@@ -266,10 +266,7 @@ func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []by
 	return append(dst, '}')
 }
 
-func appendName(dst []byte, name string) []byte {
-	quoted, _ := json.Marshal(name) // a string always marshals
-	return append(append(dst, quoted...), ':')
-}
+func appendName(dst []byte, name string) []byte { return append(row.AppendString(dst, name), ':') }
 
 // Equal reports whether two answers to one query are the same.
 func Equal(a, b []Row) bool {

@@ -21,7 +21,7 @@ const (
 	// decodedFactor is how much more than its text a body may take once it is decoded.
 	decodedFactor = 8
 
-	// The pace counts what a replica takes in, and the JSON. It is about a fifth of a core.
+	// The pace counts what a replica takes in, and the JSON. It is about a third of a core.
 	bytesPerSecond, burstBytes = 32 << 20, 128 << 20
 	// mostWriters bounds a user's writes that run at once. The others wait.
 	mostWriters = 32

@@ -22,8 +22,18 @@ func (t *Type) AppendJSON(dst []byte, c Cell) []byte {
 	if t.Kind == Bool || t.Kind == Int || t.Kind == JSON || t.Kind == Float && !isNotFinite(s) {
 		return append(dst, s...)
 	}
-	quoted, _ := json.Marshal(s) // a string always can be
-	return append(dst, quoted...)
+	return AppendString(dst, s)
+}
+
+// AppendString is json.Marshal for a string, and takes a shorter way for one that needs no escape.
+func AppendString(dst []byte, s string) []byte {
+	for i := range len(s) {
+		if b := s[i]; b < ' ' || b > '~' || b == '"' || b == '\\' || b == '<' || b == '>' || b == '&' {
+			quoted, _ := json.Marshal(s) // a string always can be
+			return append(dst, quoted...)
+		}
+	}
+	return append(append(append(dst, '"'), s...), '"')
 }
 
 // Text returns a cell that is not NULL in Postgres's input syntax.

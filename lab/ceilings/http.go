@@ -35,6 +35,9 @@ func overHTTP(s *stack) {
 	s.config["queries"].(object)["all"] = json.RawMessage(latestOf("item", largeAnswer))
 	s.logServer()
 	s.tailer()
+	for i, name := range []string{"a", "b"} { // a first start leaves a heap that then shrinks
+		s.clusterNode(name, 10+2*i).awaitReady().stop()
+	}
 	for _, way := range []string{"socket", "stream", "poll", "stream passed on", "poll passed on", "events"} {
 		nodes := []*process{s.clusterNode("a", 10).awaitReady(), s.clusterNode("b", 12).awaitReady()}
 		followBy(s, way, nodes)

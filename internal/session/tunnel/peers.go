@@ -62,7 +62,7 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request, q request, owner
 		return answer.Body.Read(buffer)
 	}
 	w.WriteHeader(answer.StatusCode)
-	for buffer := make([]byte, waitingRoom); err == nil; {
+	for buffer := make([]byte, leastRoom); err == nil; {
 		var n int
 		if n, err = read(buffer); n == 0 {
 			continue
@@ -70,8 +70,8 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request, q request, owner
 		if _, failed := w.Write(buffer[:n]); failed != nil || err == nil && control.Flush() != nil {
 			return
 		}
-		if n == len(buffer) && n < readingRoom {
-			buffer = make([]byte, readingRoom)
+		if n == len(buffer) && n < enoughForResponse {
+			buffer = make([]byte, 2*n)
 		}
 	}
 }

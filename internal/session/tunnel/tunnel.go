@@ -18,8 +18,8 @@ const (
 	mostUnconfirmed, enoughForResponse = 256 << 10, 32 << 10
 	// gatherTime lets frames that follow each other closely share a response.
 	gatherTime = 2 * time.Millisecond
-	// A waiting tunnel has room for a heartbeat or a small patch, and reads in larger steps once bytes come.
-	waitingRoom, readingRoom = 512, 32 << 10
+	// A waiting request has room for a heartbeat or a small patch, and doubles that as bytes come.
+	leastRoom = 512
 )
 
 // tunnel is one connection to the gateway, with a count of the bytes that have passed each way. It has no goroutine: the
@@ -89,7 +89,7 @@ func (t *tunnel) receive(ctx context.Context, from uint64, streaming bool, deadl
 				return nil
 			}
 			written = n
-			if err = t.read(ctx, waitingRoom, deadline); err == nil && (!streaming || len(t.unconfirmed) == cap(t.unconfirmed)) {
+			if err = t.read(ctx, deadline); err == nil && (!streaming || len(t.unconfirmed) == cap(t.unconfirmed)) {
 				err = t.gather(ctx)
 			}
 		}
@@ -98,11 +98,9 @@ func (t *tunnel) receive(ctx context.Context, from uint64, streaming bool, deadl
 
 // gather reads for as long as the gateway has something more at once.
 func (t *tunnel) gather(ctx context.Context) error {
-	for n, room, end := -1, waitingRoom, time.Now().Add(8*gatherTime); n < len(t.unconfirmed) && time.Now().Before(end); {
-		if n = len(t.unconfirmed); n > 0 && n == cap(t.unconfirmed) {
-			room = readingRoom
-		}
-		if err := t.read(ctx, room, time.Now().Add(gatherTime)); err != nil {
+	for n, end := -1, time.Now().Add(8*gatherTime); n < len(t.unconfirmed) && time.Now().Before(end); {
+		n = len(t.unconfirmed)
+		if err := t.read(ctx, time.Now().Add(gatherTime)); err != nil {
 			return err
 		}
 	}
@@ -110,12 +108,14 @@ func (t *tunnel) gather(ctx context.Context) error {
 }
 
 // read adds what the gateway writes next, unless the tunnel is full. To add nothing by the deadline is no error.
-func (t *tunnel) read(ctx context.Context, room int, deadline time.Time) error {
+func (t *tunnel) read(ctx context.Context, deadline time.Time) error {
 	n := len(t.unconfirmed)
 	if _ = t.pipe.SetReadDeadline(deadline); ctx.Err() != nil || n >= mostUnconfirmed {
 		return nil
 	}
-	t.unconfirmed = slices.Grow(t.unconfirmed, room)
+	if cap(t.unconfirmed)-n < leastRoom {
+		t.unconfirmed = slices.Grow(t.unconfirmed, max(n, leastRoom))
+	}
 	more, err := t.pipe.Read(t.unconfirmed[n:min(cap(t.unconfirmed), mostUnconfirmed)])
 	t.unconfirmed = t.unconfirmed[:n+more]
 	return unlessTimeout(err)
