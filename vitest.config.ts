@@ -4,6 +4,7 @@ import { LastWords } from "./packages/testing/reporter.ts";
 /** By mode, what runs only when asked for. The tests of open bugs are expected to fail. */
 const apart: Record<string, string> = {
   known: "packages/**/*.known.ts",
+  expo: "packages/testing/expo.ts",
   measure: "lab/browser/measure.ts",
   trial: "lab/browser/{trial,features}.ts",
 };

@@ -129,7 +129,7 @@ func followBy(s *stack, way string, nodes []*process) {
 	})
 	time.Sleep(time.Duration(*seconds) * time.Second)
 	end()
-	fmt.Printf("%-16s %.0f µs of a core for each patch, %.0f KB for each client\n", way,
+	fmt.Printf("%-16s %.0f µs of a core for each patch, %.0f KB of heap and stacks for each client\n", way,
 		(total((*process).cpu)-cpu)*1e6/float64(patches.Load()-first), (total(live)-before)/httpClients/1000)
 }
 
@@ -159,8 +159,8 @@ func follow(ctx context.Context, way string, nodes []*process, user int, patched
 		call(nodes[0], 0, "POST", "/sync", "send "+id+" 0\n"+string(hello))
 		frames = receive(ctx, nodes[map[bool]int{true: 1}[passedOn]], verb+" "+id)
 	}
-	for frame, err := ws.ReadFrame(frames); err == nil; frame, err = ws.ReadFrame(frames) {
-		if frame.Header.OpCode == ws.OpBinary {
+	for header, err := ws.ReadHeader(frames); err == nil; header, err = ws.ReadHeader(frames) {
+		if _, _ = io.CopyN(io.Discard, frames, header.Length); header.OpCode == ws.OpBinary {
 			patched()
 		}
 	}

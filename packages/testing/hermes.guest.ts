@@ -17,7 +17,10 @@ globalThis.host = (name, ...args) =>
   new Promise((resolve, reject) => {
     calls.set(++lastId, (value, error) => (error ? reject(new Error(error)) : resolve(value)));
     // Only a JSON escape can carry half of a surrogate pair.
-    const text = stringify([lastId, name, args]).replace(/[\ud800-\udfff]/g, (c) => `\\u${c.charCodeAt(0).toString(16)}`);
+    const text = stringify([lastId, name, args]).replace(
+      /[\ud800-\udfff]/g,
+      (c) => `\\u${c.charCodeAt(0).toString(16)}`,
+    );
     print(`\n@${encodeURIComponent(text)}`);
   });
 
@@ -88,7 +91,13 @@ Object.assign(globalThis, {
   WebSocket: Socket,
   TextEncoder: class {
     encode = (text: string) =>
-      bytesOf(unescape(encodeURIComponent(text.replace(/[\ud800-\udbff][\udc00-\udfff]|[\ud800-\udfff]/g, (c) => (c.length > 1 ? c : "\ufffd")))));
+      bytesOf(
+        unescape(
+          encodeURIComponent(
+            text.replace(/[\ud800-\udbff][\udc00-\udfff]|[\ud800-\udfff]/g, (c) => (c.length > 1 ? c : "\ufffd")),
+          ),
+        ),
+      );
   },
   btoa: (bytes: string) =>
     regroup([...bytesOf(bytes)], 8, 6)
@@ -96,7 +105,11 @@ Object.assign(globalThis, {
       .join("")
       .padEnd(4 * Math.ceil(bytes.length / 3), "="),
   atob: (text: string) =>
-    regroup(Array.from(text.replaceAll("=", ""), (c) => DIGITS.indexOf(c)), 6, 8)
+    regroup(
+      Array.from(text.replaceAll("=", ""), (c) => DIGITS.indexOf(c)),
+      6,
+      8,
+    )
       .filter((bits) => bits.length === 8)
       .map((bits) => String.fromCharCode(parseInt(bits, 2)))
       .join(""),

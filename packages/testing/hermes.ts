@@ -14,8 +14,13 @@ import { build } from "esbuild";
 import { WebSocket } from "ws";
 import { root, run } from "./dev.ts";
 
-// Its makers have published no later engine that runs outside a phone.
-const PACKAGES = ["hermes-engine-cli@0.12.0", "@react-native/babel-preset@0.74", "@babel/core@7", "@babel/preset-env@7"];
+// npm has no later Hermes that runs scripts on a desktop.
+const PACKAGES = [
+  "hermes-engine-cli@0.12.0",
+  "@react-native/babel-preset@0.74",
+  "@babel/core@7",
+  "@babel/preset-env@7",
+];
 const tools = `${root}.tools/hermes-0.12`;
 
 async function install(): Promise<void> {
@@ -23,13 +28,18 @@ async function install(): Promise<void> {
   await mkdir(`${root}.tools`, { recursive: true });
   const cwd = await mkdtemp(`${root}.tools/staging.`);
   await writeFile(`${cwd}/package.json`, "{}");
-  await run("npm", ["install", "--no-audit", "--no-fund", "--ignore-scripts", "--prefer-offline", ...PACKAGES], { cwd });
+  await run("npm", ["install", "--no-audit", "--no-fund", "--ignore-scripts", "--prefer-offline", ...PACKAGES], {
+    cwd,
+  });
   await rename(cwd, tools).catch(() => rm(cwd, { recursive: true })); // another test has been quicker
 }
 
 function compile(source: string): string {
   const require = createRequire(`${tools}/`);
-  const preset = [require("@react-native/babel-preset"), { enableBabelRuntime: false, disableImportExportTransform: true }];
+  const preset = [
+    require("@react-native/babel-preset"),
+    { enableBabelRuntime: false, disableImportExportTransform: true },
+  ];
   const options = { presets: [preset], filename: "script.js", babelrc: false, configFile: false, sourceType: "script" };
   return require("@babel/core").transformSync(source, options).code;
 }
@@ -57,7 +67,11 @@ export class Hermes {
 
   constructor(script: string, services: Record<string, (...args: never[]) => unknown>, errors: unknown[]) {
     const system = process.platform === "darwin" ? "osx" : "linux64";
-    const child = spawn(`${tools}/node_modules/hermes-engine-cli/${system}-bin/hermes`, ["-w", "-prompt=", "-prompt2="]);
+    const child = spawn(`${tools}/node_modules/hermes-engine-cli/${system}-bin/hermes`, [
+      "-w",
+      "-prompt=",
+      "-prompt2=",
+    ]);
     this.#child = child;
     this.#errors = errors;
     child.stdin.on("error", () => {}); // it has been killed
@@ -102,7 +116,9 @@ export class Hermes {
     const id = ++this.#lastCall;
     this.#tell("evaluate", id, compile(`globalThis.action = ${action}`), argument);
     return new Promise((resolve, reject) =>
-      this.#calls.set(id, (value, error) => (error ? reject(new Error([...this.#errors, error].join("\n"))) : resolve(value as Awaited<R>))),
+      this.#calls.set(id, (value, error) =>
+        error ? reject(new Error([...this.#errors, error].join("\n"))) : resolve(value as Awaited<R>),
+      ),
     );
   }
 

@@ -51,8 +51,11 @@ func TestAConnectionBetweenRequestsMakesRoomForAClient(t *testing.T) {
 		return response
 	}
 	for range limit {
-		if conn := r.connection(); get(conn, "/kept").Close || get(conn, "/kept").Close {
-			t.Fatal("the connection was not kept")
+		conn := r.connection()
+		for range 2 {
+			if get(conn, "/kept").Close {
+				t.Fatal("the connection was not kept")
+			}
 		}
 	}
 	r.connect(helloOf(7))

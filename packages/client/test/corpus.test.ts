@@ -26,7 +26,7 @@ describe("in Hermes", () => {
   test.each(files)("%s", async (file) => {
     const run = (text: string) => (globalThis as unknown as { answersTo: typeof answersTo }).answersTo(text);
     const answers = await hermes.evaluate(run, readFileSync(folder + file, "utf8"));
-    // Only Hermes on a phone has Intl, from which this test takes its zones. docs/limits.md has the other exception.
+    // Only Hermes on a phone has Intl, from which this test takes its zones. docs/storage.md has the other exception.
     expectRight(answers.filter(({ query }) => !/"zone"|"__proto__".*"related"/.test(query)));
     expect(errors).toEqual([]);
   });

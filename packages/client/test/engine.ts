@@ -78,8 +78,7 @@ export class Bench {
   /** Writes each column of a value, with `undefined` for those that it lacks. */
   #cells(table: string, value: object): (string | undefined)[] {
     if (!this.#texts.has(value)) {
-      const spell = (name: string) =>
-        Object.hasOwn(value, name) ? uneval(own(value as Values, name)) : undefined;
+      const spell = (name: string) => (Object.hasOwn(value, name) ? uneval(own(value as Values, name)) : undefined);
       this.#texts.set(value, this.#columns(table).map(spell));
     }
     return this.#texts.get(value)!;

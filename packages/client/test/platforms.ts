@@ -82,7 +82,11 @@ class HermesTab implements Tab {
     const [file, maxBytes] = this.arguments;
     const db = new DatabaseSync(file!);
     if (maxBytes) db.exec(`PRAGMA max_page_count = ${Math.floor(Number(maxBytes) / 4096)}`);
-    const sql = (text: string, params: string[]) => db.prepare(text).all(...params).map((row) => ({ ...row }));
+    const sql = (text: string, params: string[]) =>
+      db
+        .prepare(text)
+        .all(...params)
+        .map((row) => ({ ...row }));
     this.#run = { hermes: new Hermes(this.#script, { sql }, this.#errors), db };
   }
 
