@@ -12,7 +12,7 @@ const sometimes = () => Math.random() < 0.01;
 function request(url, { body, signal }) {
   return new Promise((resolve, reject) => {
     // A balancer of connections chooses a node anew for each one.
-    const headers = Math.random() < 0.2 ? { connection: "close" } : {};
+    const headers = Math.random() < (process.env.CLOSE ?? 0.2) ? { connection: "close" } : {};
     const sent = (scheme() ? https : http).request(url, { method: "POST", headers, ...trust() }, resolve).on("error", reject).end(body);
     signal.addEventListener("abort", () => sent.destroy()); // Node's own option also ends the connection's next request
   });

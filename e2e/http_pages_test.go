@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+)
+
+func TestPlainReadsPageByAnyKindOfOrder(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE customer (id int8 PRIMARY KEY, name text);
+CREATE TABLE sale (id int8 PRIMARY KEY, customer_id int8, cents int4, at timestamptz);
+INSERT INTO customer SELECT n, nullif('c' || n % 4, 'c0') FROM generate_series(1, 9) n;
+INSERT INTO sale SELECT n, nullif(n % 8, 0), nullif(n % 5, 0), timestamptz '2026-01-01Z' + n * interval '5 h' FROM generate_series(1, 40) n;`,
+		config: `{"tables": {"customer": {}, "sale": {}}, "rules": {"customer": {"read": true}, "sale": {"read": true}}, "queries": {
+  "by_cents": {"from": "sale", "order": [["cents", "desc", "nulls last"], ["id", "desc"]], "limit": 3, "paged": true, "select": ["at"]},
+  "by_name": {"from": "sale", "related": {"customer": {"from": "customer", "on": {"id": "customer_id"}}},
+    "order": [["customer.name", "asc"]], "limit": 3, "paged": true},
+  "by_day": {"from": "sale", "computed": {"day": {"expr": ["day", ["col", "at"]], "zone": {"param": "zone"}}},
+    "order": [["day", "desc"]], "limit": 3, "paged": true},
+  "by_total": {"from": "customer", "related": {"sold": {"from": "sale", "on": {"customer_id": "id"}, "aggregate": ["sum", "cents"]}},
+    "order": [["sold.sum", "desc"]], "limit": 2, "paged": true}}}`,
+	}, devcluster.Options{})
+	c := w.caller(1, 0)
+	for path, sql := range map[string]string{
+		"by_cents?":              "id FROM sale ORDER BY cents DESC NULLS LAST, id DESC",
+		"by_name?":               "s.id FROM sale s LEFT JOIN customer c ON c.id = customer_id ORDER BY name, s.id",
+		"by_day?zone=Asia/Tokyo": "id FROM sale ORDER BY (at AT TIME ZONE 'Asia/Tokyo')::date DESC, id",
+		"by_total?":              "id FROM customer c ORDER BY (SELECT sum(cents) FROM sale WHERE customer_id = c.id) DESC, id",
+	} {
+		var ids []string
+		for r := (reply{Next: " "}); r.Next != "" && len(ids) < 100; ids = append(ids, strings.Fields(r.column("id"))...) {
+			r = c.want(c.get("/query/"+path+"&_after="+strings.TrimSpace(r.Next)), 200, "")
+		}
+		w.expect("SELECT array_to_string(ARRAY(SELECT "+sql+"), ' ')", strings.Join(ids, " "))
+	}
+}
+
+func TestPlainRequestsGoOnBehindHAProxyWhenANodeDies(t *testing.T) {
+	w := startTracker(t, devcluster.Options{Nodes: 3, LogServers: 1, Tailers: 1})
+	c := w.caller(1, 0)
+	c.node = "http://" + w.startHAProxy()
+	last := ""
+	for _, node := range w.Nodes[:2] {
+		var next func() reply
+		before := w.stat("http_following", node)
+		w.until("a stream is on the node", func() bool {
+			next = c.follow("/query/issues?project=7", "Last-Event-ID", last)
+			return next().Rows != nil && w.stat("http_following", node) > before
+		})
+		node.Kill()
+		if r := next(); r.Rows != nil {
+			t.Errorf("a dead node has sent %s", r.text)
+		}
+		w.until("the write is saved", func() bool {
+			r := c.post("/write", node.Name, insertIssue(7, node.Name))
+			last = r.Position
+			return r.status == 200
+		})
+	}
+	c.want(c.follow("/query/issues?project=7", "Last-Event-ID", last)(), 200, "node1")
+	c.want(c.do("POST", "/mutate/close", ""), 200, "closed")
+	w.expect("SELECT count(*) FROM issue", "4")
+}
