@@ -15,12 +15,10 @@ const calls = new Map<number, (value: never, error?: string) => void>();
 let lastId = 0;
 globalThis.host = (name, ...args) =>
   new Promise((resolve, reject) => {
-    calls.set(++lastId, (value, error) => (error ? reject(new Error(error)) : resolve(value)));
+    const id = ++lastId;
+    calls.set(id, (value, error) => (calls.delete(id), error ? reject(new Error(error)) : resolve(value)));
     // Only a JSON escape can carry half of a surrogate pair.
-    const text = stringify([lastId, name, args]).replace(
-      /[\ud800-\udfff]/g,
-      (c) => `\\u${c.charCodeAt(0).toString(16)}`,
-    );
+    const text = stringify([id, name, args]).replace(/[\ud800-\udfff]/g, (c) => `\\u${c.charCodeAt(0).toString(16)}`);
     print(`\n@${encodeURIComponent(text)}`);
   });
 
@@ -125,9 +123,9 @@ Object.assign(globalThis, {
   hear(text: string) {
     const [kind, id, first, second] = parse(text);
     if (kind === "socket") sockets.get(id)!.dispatch(first, second);
-    if (kind === "answered") (calls.get(id)!(first as never, second), calls.delete(id));
+    if (kind === "answered") calls.get(id)!(first as never, second);
     if (kind === "evaluate")
-      new Promise((resolve) => resolve((0, eval)(`${first}; action`)(second)))
+      new Promise((resolve) => resolve(new Function(`${first}; return action`)()(second)))
         .then((value) => host("returned", id, value))
         .catch((error) => host("returned", id, undefined, describe(error)));
   },

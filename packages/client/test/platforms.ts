@@ -27,23 +27,27 @@ export const chromium: Platform<Page> = {
 
 export const firefox: Platform<BrowserTab> = { name: "Firefox", launch: startFirefox };
 
-class ProcessTab implements Tab {
+/** A tab outside a browser. Its arguments are its file of SQLite, and perhaps the most bytes for that. */
+class FileTab {
   readonly arguments: string[];
-  readonly #script: string;
-  readonly #errors: unknown[];
-  #child: ChildProcess | undefined;
-  #calls = 0;
+  readonly script: string;
+  readonly errors: unknown[];
 
   constructor(script: string, file: string, errors: unknown[]) {
     this.arguments = [file];
-    this.#script = script;
-    this.#errors = errors;
+    this.script = script;
+    this.errors = errors;
   }
+}
+
+class ProcessTab extends FileTab implements Tab {
+  #child: ChildProcess | undefined;
+  #calls = 0;
 
   async goto() {
     await this.close();
-    this.#child = fork(this.#script, this.arguments, { serialization: "advanced", execArgv: [] });
-    this.#child.on("exit", (code) => code && this.#errors.push(`the process ended with status ${code}`));
+    this.#child = fork(this.script, this.arguments, { serialization: "advanced", execArgv: [] });
+    this.#child.on("exit", (code) => code && this.errors.push(`the process ended with status ${code}`));
   }
 
   evaluate<R, A>(run: (argument: A) => R, argument?: A): Promise<Awaited<R>> {
@@ -65,17 +69,8 @@ class ProcessTab implements Tab {
   }
 }
 
-class HermesTab implements Tab {
-  readonly arguments: string[];
-  readonly #script: string;
-  readonly #errors: unknown[];
+class HermesTab extends FileTab implements Tab {
   #run: { hermes: Hermes; db: InstanceType<typeof DatabaseSync> } | undefined;
-
-  constructor(script: string, file: string, errors: unknown[]) {
-    this.arguments = [file];
-    this.#script = script;
-    this.#errors = errors;
-  }
 
   async goto() {
     await this.close();
@@ -87,7 +82,7 @@ class HermesTab implements Tab {
         .prepare(text)
         .all(...params)
         .map((row) => ({ ...row }));
-    this.#run = { hermes: new Hermes(this.#script, { sql }, this.#errors), db };
+    this.#run = { hermes: new Hermes(this.script, { sql }, this.errors), db };
   }
 
   evaluate<R, A>(run: (argument: A) => R, argument?: A): Promise<Awaited<R>> {
@@ -102,7 +97,7 @@ class HermesTab implements Tab {
 }
 
 /** Each device has a file of SQLite. `prepare` is given a folder, and returns the script that its tabs run. */
-function withFiles<T extends ProcessTab | HermesTab>(
+function withFiles<T extends FileTab & Tab>(
   name: string,
   NewTab: new (script: string, file: string, errors: unknown[]) => T,
   prepare: (folder: string) => Promise<string>,
