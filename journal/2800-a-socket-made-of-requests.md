@@ -61,4 +61,7 @@ In the first run a buffer went from 512 bytes to 32 KiB in one step, and the two
 |---|--:|--:|
 | sockets | 12; 50 ms | 33; 233 ms |
 | HTTP | 16; 80 ms | 37; 279 ms |
-TLSROWS
+| HTTP with TLS, and a new connection for one request in five | 30; 367 ms | 93; 1,657 ms |
+
+**The runs with TLS are not explained in full.** Three more were made while the machine ran other tests, and two of those broke `within-a-second` or `convergence`. In the last, each of the check's two client processes used 80% of a core and its event loop was 416 ms late at p99, while each node used a quarter of a core.
+Sockets with TLS had 705 ms at p99 just before it. So the clients' processes are the likely limit, but no run on a quiet machine has confirmed that. The standard pass has `--http` without TLS.

@@ -3,17 +3,21 @@ import { EventEmitter } from "node:events";
 import http from "node:http";
 import https from "node:https";
 import { Readable } from "node:stream";
+import { createSecureContext } from "node:tls";
 import { need, sleep } from "./app.mjs";
 import { scheme, trust } from "./http.mjs";
 
 const { openTunnel } = await import(need.resolve("./packages/client/dist/sync/tunnel.js"));
 const sometimes = () => Math.random() < 0.01;
 
+let secureContext; // one for all connections
+
 function request(url, { body, signal }) {
+  secureContext ??= createSecureContext(trust());
   return new Promise((resolve, reject) => {
     // A balancer of connections chooses a node anew for each one.
-    const headers = Math.random() < (process.env.CLOSE ?? 0.2) ? { connection: "close" } : {};
-    const sent = (scheme() ? https : http).request(url, { method: "POST", headers, ...trust() }, resolve).on("error", reject).end(body);
+    const headers = Math.random() < 0.2 ? { connection: "close" } : {};
+    const sent = (scheme() ? https : http).request(url, { method: "POST", headers, secureContext }, resolve).on("error", reject).end(body);
     signal.addEventListener("abort", () => sent.destroy()); // Node's own option also ends the connection's next request
   });
 }
