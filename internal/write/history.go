@@ -101,38 +101,10 @@ func (p *pool) expectHistory(ctx context.Context, c *conn, history uint64) error
 	if err != nil {
 		return err
 	}
-	if p.elsewhere.note(history, c.history); c.history != history {
+	if c.history != history {
 		return errOtherHistory
 	}
 	return nil
-}
-
-// elsewhere remembers that new connections lead to another history than the node's. Every waiting write would otherwise
-// open one to find that out, and together they would starve a new primary just when the tailer needs it.
-type elsewhere struct {
-	mu     sync.Mutex
-	from   uint64 // the history that connections do not lead to, or 0
-	looked time.Time
-}
-
-func (e *elsewhere) note(wanted, found uint64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.from, e.looked = wanted, time.Now(); found == wanted {
-		e.from = 0
-	}
-}
-
-// mayLook reports whether to open a connection for that history.
-func (e *elsewhere) mayLook(history uint64) bool {
-	const lookGap = 500 * time.Millisecond
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.from != 0 && e.from == history && time.Since(e.looked) < lookGap {
-		return false
-	}
-	e.looked = time.Now()
-	return true
 }
 
 // check does for a mutator, which runs on the backend's connection, what the pool does for other writes. It spares

@@ -80,7 +80,7 @@ type result struct {
 // pool lends connections first come, first served. A socket has one write in it at a time, so sockets take turns.
 // Long attempts count as patient ones.
 type pool struct {
-	elsewhere elsewhere
+	logins logins
 
 	config     *pgconn.Config
 	timeout    time.Duration // of an attempt
@@ -151,6 +151,7 @@ func newPool(url string, size int) (*pool, error) {
 	}
 	maps.Copy(config.RuntimeParams, sessionSettings)
 	p := &pool{config: &config.Config, timeout: attemptTimeout, sizing: make(semaphore, 1)}
+	p.logins.turns = make(semaphore, loginsAtOnce)
 	if size > 0 {
 		p.setSize(size)
 	}
@@ -251,6 +252,7 @@ func (p *pool) fly(c *conn, a attempt) result {
 	r := p.exec(c, a.statements)
 	landed()
 	if r.took = time.Since(began) + 1; r.err == nil {
+		p.watchdog.noteAnswer()
 		return r
 	}
 	if c.IsClosed() && !time.Now().Before(deadline) {
@@ -307,25 +309,34 @@ func (p *pool) ready(ctx context.Context, c *conn, schema *row.Schema) (_ *conn,
 		c = nil
 	}
 	if c == nil {
-		if !p.elsewhere.mayLook(history) {
-			return nil, errOtherHistory
-		}
-		fresh, err := pgurl.Connect(ctx, p.config)
-		if err != nil {
-			return nil, err
-		}
-		c = &conn{PgConn: fresh, prepared: map[string]string{}}
-		if c.copiedTypes, err = copiedTypes(ctx, fresh); err != nil {
-			c.close()
-			return nil, err
-		}
-	}
-	if err := p.expectHistory(ctx, c, history); err != nil {
+		err = p.logins.try(ctx, history, func() (err error) {
+			c, err = p.connect(ctx, history)
+			return err
+		})
+	} else if err = p.expectHistory(ctx, c, history); err != nil {
 		c.close()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if schema != nil {
 		c.schema = schema
+	}
+	return c, nil
+}
+
+func (p *pool) connect(ctx context.Context, history uint64) (*conn, error) {
+	fresh, err := pgurl.Connect(ctx, p.config)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{PgConn: fresh, prepared: map[string]string{}}
+	if err = p.expectHistory(ctx, c, history); err == nil {
+		c.copiedTypes, err = copiedTypes(ctx, fresh)
+	}
+	if err != nil {
+		c.close()
+		return nil, err
 	}
 	return c, nil
 }

@@ -46,11 +46,12 @@ func (t Trouble) Unwritable(behind time.Duration) time.Duration {
 // A timeout could not do that. A write may take 15 s, and a proxy or a firewall that has lost a connection may still
 // acknowledge packets. Postgres, however, can say whether a connection's process is working or waiting for its client.
 type watchdog struct {
-	pool     *pool
-	longWork time.Duration
-	wake     chan struct{}  // signalled by rouse
-	conn     *pgconn.PgConn // nil while it has none; only run may use it
-	history  uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
+	pool      *pool
+	longWork  time.Duration
+	wake      chan struct{}  // signalled by rouse
+	conn      *pgconn.PgConn // nil while it has none; only run may use it
+	connected time.Time      // when conn was made; likewise
+	history   uint64         // the node's when conn was made; after a change, the pool's connections may be to another server
 
 	mu       sync.Mutex
 	answered time.Time
@@ -191,7 +192,8 @@ func (d *watchdog) run(ctx context.Context) {
 }
 
 func (d *watchdog) probe(ctx context.Context) {
-	if !locked(d, &d.strayed).IsZero() {
+	began := time.Now()
+	if !locked(d, &d.strayed).IsZero() && began.Sub(d.connected) > afterOtherHistory {
 		d.disconnect() // the address may lead to the right server by now
 	}
 	suspects := olderThan(d, d.inFlight, suspectAfter)
@@ -200,7 +202,7 @@ func (d *watchdog) probe(ctx context.Context) {
 		return // as when it has no connection to spare, which says nothing about the others
 	}
 	if err != nil {
-		d.pool.closeIdle(time.Now()) // whatever ended this connection has probably ended them all
+		d.pool.closeIdle(began) // whatever ended this connection has probably ended all that have not answered since
 	}
 	d.endOverdue(ctx)
 	for _, f := range suspects {
@@ -244,7 +246,7 @@ func (d *watchdog) query(ctx context.Context, sql string, args ...[]byte) ([][][
 		if err != nil {
 			return nil, err
 		}
-		d.conn = conn
+		d.conn, d.connected = conn, time.Now()
 		rows, err := d.ask(ctx, "SELECT "+pg.HistorySQL, nil)
 		if err != nil {
 			return nil, err
@@ -272,10 +274,15 @@ func (d *watchdog) ask(ctx context.Context, sql string, args [][]byte) ([][][]by
 		d.disconnect()
 		return nil, result.Err
 	}
+	d.noteAnswer()
+	return result.Rows, nil
+}
+
+// noteAnswer follows an answer on any connection, since a new one can be the slowest thing to get from a busy Postgres.
+func (d *watchdog) noteAnswer() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.answered = time.Now()
-	return result.Rows, nil
 }
 
 // end interrupts an attempt that is still in flight. It also ends its process, which may own the lock on the

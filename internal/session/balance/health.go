@@ -15,6 +15,9 @@ const (
 	// settledAfter is how long another node must have been well to count as better. Nodes do not all recover from a
 	// shared stall at the same moment, and the first to do so must not draw the others' clients.
 	settledAfter = 2 * time.Second
+	// afterSharedOutage takes its place for a node that reaches Postgres, if it too had lost that when this one did. A Postgres
+	// that is back is flooded at first, and it is chance whom it answers in time.
+	afterSharedOutage = 15 * time.Second
 	// verdictLasts is how long a node stays unfit after it last found a better one.
 	verdictLasts = 2 * time.Second
 	// A node that is behind only because it is busy first just takes no new clients. If it has not caught up after
@@ -143,12 +146,17 @@ func (f *Fitness) anotherIsFresh() bool {
 	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.FreshFor >= settledAfter })
 }
 
+// spared reports whether another node has reached Postgres since well before this one lost it, or for long.
+func (f *Fitness) spared(other Health) bool {
+	return other.WritableFor >= min(f.mine.PostgresLost+settledAfter, afterSharedOutage)
+}
+
 // othersReachPostgres is false if most nodes share the trouble. An overloaded Postgres still answers a few in time, and
 // those could not take the clients of all the rest.
 func (f *Fitness) othersReachPostgres() bool {
 	writable := 0
 	for _, a := range f.answers {
-		if a.WritableFor >= settledAfter {
+		if f.spared(a.Health) {
 			writable++
 		}
 	}
@@ -200,7 +208,7 @@ func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 		return false
 	case f.lags() && (f.mine.Stuck || now.Sub(f.busyAt) > busyPatience):
 		f.judge(now, true, fmt.Sprintf("it is %v behind, while another node is fresh", behind))
-	case f.mine.unwritable() && other.WritableFor >= settledAfter && f.othersReachPostgres():
+	case f.mine.unwritable() && f.spared(other) && f.othersReachPostgres():
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
 	case f.lags():
 		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))

@@ -216,3 +216,14 @@ func TestANodeKeepsItsClientsWhilePostgresIsSlowForMostNodes(t *testing.T) {
 		t.Error("fourteen nodes would hand their clients to one")
 	}
 }
+
+func TestANodeThatIsLastToReachPostgresAgainKeepsItsClientsForAWhile(t *testing.T) {
+	const back = 20 * time.Second
+	if first, _ := unfitSpan(unwritableUntil(back+afterSharedOutage-time.Second), unwritableUntil(back)); first != 0 {
+		t.Errorf("it was unfit at %v", first)
+	}
+	first, _ := handOverSpan(unwritableUntil(time.Hour), unwritableUntil(back))
+	if first.Truncate(time.Second) != back+afterSharedOutage {
+		t.Errorf("one that never reaches it handed its clients over at %v", first)
+	}
+}
