@@ -151,6 +151,8 @@ func (t *tailer) classifyBusy(ctx context.Context, err error) error {
 func (t *tailer) evictOwner(ctx context.Context) bool {
 	if time.Since(t.looked) < foreignOwnerTimeout/2 || !t.Log.stream.jetStreamUp(ctx) {
 		return false
+	} else if time.Since(t.monitor.get().first.advanced) < standbySilence { // it has begun while Postgres kept this process waiting
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, foreignOwnerTimeout)
 	defer cancel()

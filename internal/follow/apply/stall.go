@@ -44,8 +44,10 @@ type StallWatch struct {
 
 func (w *StallWatch) run(ctx context.Context) {
 	defer w.Progress.outdated.Store(nil)
-	for retry.Sleep(ctx, min(max(w.Progress.Behind()/10, leastAskGap), greatestAskGap)) {
-		if w.Progress.Behind() > stalledAfter {
+	for last := int64(0); retry.Sleep(ctx, min(max(w.Progress.Behind()/10, leastAskGap), greatestAskGap)); {
+		// A copy that lags but moves does not ask. Every node's does beside a slow Postgres, which needs no more logins.
+		before := last
+		if last = w.Progress.version.Load(); last == before && w.Progress.Behind() > stalledAfter {
 			w.Examine(ctx)
 		}
 	}

@@ -30,7 +30,10 @@ import (
 	"github.com/levada-sync/levada/internal/sys/phases"
 )
 
-const lockPause = 150 * time.Millisecond // between tries for the copy lock
+const (
+	lockPause = time.Second           // between tries for the copy lock, each of which is a login
+	askPause  = 50 * time.Millisecond // between questions to the other nodes
+)
 
 // Config is what a Mender needs.
 type Config struct {
@@ -261,11 +264,15 @@ func (m *Mender) commitsAfter(version uint64, base *snapshot.Base) Commits {
 // obtainDifference asks the other nodes first. Most stand at the same version, so one scan serves them all.
 func (m *Mender) obtainDifference(ctx context.Context, base *snapshot.Base, name string) (*Difference, error) {
 	shared := m.config.Log.Shared() && (m.arrival == nil || !m.arrival.loaded) // or this node may have the lock already
-	for shared {
+	for tried := (time.Time{}); shared; {
 		// The lock comes before the question, since its last owner offers its difference before it lets go.
-		unlock, obstacle := m.config.Fetcher.TryLock(ctx)
-		if obstacle == nil {
-			defer unlock()
+		obstacle := snapshot.ErrCopyBusy
+		if time.Since(tried) >= lockPause {
+			var unlock func()
+			if unlock, obstacle = m.config.Fetcher.TryLock(ctx); obstacle == nil {
+				defer unlock()
+			}
+			tried = time.Now()
 		}
 		phases.End(ctx, "await_other")
 		difference := m.fetchDifference(ctx, name)
@@ -273,7 +280,7 @@ func (m *Mender) obtainDifference(ctx context.Context, base *snapshot.Base, name
 			return difference, nil
 		} else if obstacle == nil {
 			break
-		} else if !errors.Is(obstacle, snapshot.ErrCopyBusy) || !retry.Sleep(ctx, lockPause) {
+		} else if !errors.Is(obstacle, snapshot.ErrCopyBusy) || !retry.Sleep(ctx, askPause) {
 			return nil, obstacle
 		}
 	}

@@ -3,10 +3,12 @@ package tail
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/epochs"
@@ -37,37 +39,32 @@ type guard struct {
 	conns []*pgx.Conn // all of the above
 }
 
-func openGuard(ctx context.Context, db *pg.DB, epoch *epochs.Row, second bool) (_ *guard, err error) {
+// openGuard makes its connections at once, since each can take a second just after a failover.
+func openGuard(ctx context.Context, db *pg.DB, epoch *epochs.Row, second bool) (*guard, error) {
 	g := &guard{db: db, epoch: epoch, second: second}
-	if g.watcher, err = db.Connect(ctx, "control", pg.Settings{"synchronous_commit": "local"}); err != nil {
-		return nil, err
-	}
-	g.conns = append(g.conns, g.watcher)
-	if err := g.followStandbys(ctx); err != nil {
-		g.close()
-		return nil, err
-	}
-	if !second {
-		if g.reconciler, err = db.Connect(ctx, "control", reconcilerSettings); err != nil {
-			g.close()
-			return nil, err
+	var opening errgroup.Group
+	opening.Go(func() (err error) {
+		if g.watcher, err = db.Connect(ctx, "control", pg.Settings{"synchronous_commit": "local"}); err != nil {
+			return err
+		} else if err := g.followStandbys(ctx); err != nil {
+			return err
 		}
-		g.conns = append(g.conns, g.reconciler)
+		return g.mark(ctx) // before any commit is delivered in this lifetime of Postgres
+	})
+	if !second {
+		opening.Go(func() (err error) { g.reconciler, err = db.Connect(ctx, "control", reconcilerSettings); return err })
 	}
-	if err := g.mark(ctx); err != nil { // before any commit is delivered in this lifetime of Postgres
+	opening.Go(func() (err error) { g.reader, err = db.Connect(ctx, "control", nil); return err })
+	opening.Go(func() (err error) { g.fence, err = openFence(ctx, db, epoch, second, g.standbys.Load); return err })
+	err := opening.Wait()
+	g.conns = slices.DeleteFunc([]*pgx.Conn{g.watcher, g.reconciler, g.reader}, func(c *pgx.Conn) bool { return c == nil })
+	if g.fence != nil {
+		g.conns = append(g.conns, g.fence.control.Conn)
+	}
+	if err != nil {
 		g.close()
 		return nil, err
 	}
-	if g.reader, err = db.Connect(ctx, "control", nil); err != nil {
-		g.close()
-		return nil, err
-	}
-	g.conns = append(g.conns, g.reader)
-	if g.fence, err = openFence(ctx, db, epoch, second, g.standbys.Load); err != nil {
-		g.close()
-		return nil, err
-	}
-	g.conns = append(g.conns, g.fence.control.Conn)
 	return g, nil
 }
 
