@@ -71,7 +71,6 @@ func gathered(t *testing.T, clients int, apart, commit time.Duration) (transacti
 		var running int
 		run := func(ctx context.Context, g *group) bool {
 			s.gather(ctx, g)
-			g.close()
 			s.begin(g)
 			mu.Lock()
 			running++

@@ -126,11 +126,14 @@ func (s *sharing) gather(ctx context.Context, g *group) {
 	}
 }
 
-// begin takes a closed group. It puts like writes side by side, since each change of table costs a statement.
+// begin closes a group. It puts like writes side by side, since each change of table costs a statement.
 func (s *sharing) begin(g *group) {
-	slices.SortStableFunc(g.members, func(a, b member) int { return cmp.Compare(a.kind(), b.kind()) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.open == g {
+		s.closeOpen()
+	}
+	slices.SortStableFunc(g.members, func(a, b member) int { return cmp.Compare(a.kind(), b.kind()) })
 	if s.lastBegan, s.lastAlone = time.Now(), ""; len(g.members) == 1 {
 		s.lastAlone = g.members[0].ticket.Client
 	}
@@ -156,7 +159,6 @@ func (w *Writer) saveGroup(ctx context.Context, g *group) bool {
 	var statements []sqlgen.Statement
 	w.sharing.gather(ctx, g)
 	r := w.pool.run(ctx, attempt{user: sharers, hopeful: true, schema: g.policy.Of, admit: func(a *attempt) error {
-		g.close()
 		w.sharing.begin(g)
 		var writes []sqlgen.Write
 		for _, m := range g.members {

@@ -30,6 +30,7 @@ func TestAConnectionThatGoesSilentAfterItsLoginIsGivenUp(t *testing.T) {
 	}
 	var lost atomic.Bool
 	p, dial := &pool{config: &config.Config, history: func() uint64 { return 0 }}, config.DialFunc
+	p.logins.turns = make(semaphore, 1)
 	p.config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		return swallowingConn{conn, &lost}, err
