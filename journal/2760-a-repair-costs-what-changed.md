@@ -43,6 +43,25 @@ So does a key that is compressed, or of an uncommon type. All tables are scanned
 `TestARepairReadsOnlyWhatTheWALNames` draws tables with random layouts, identities and keys of 18 types. It runs random changes with rollbacks, vacuums and checkpoints, loses the slot twice, once by a failover, and compares each copy with SQL.
 It fails if as many rows were read as one table has. It passed on Postgres 15, 17 and 18. We had no Postgres 16.
 
+## Figures
+
+Single runs of the lab's `failover-postgres` on Tallyboard with 5 million rows, 1,500 commits a second and two nodes. All shared nine cores. Times are in ms.
+
+| | before | after |
+|---|--:|--:|
+| the tailer takes a new slot | 353 | 260 |
+| asking whether another node has the difference | 301 | 301 |
+| the snapshot, the plan and the connections | 425 | 182 |
+| reading 85 MiB of WAL | | 114 |
+| reading Postgres | 979 | 78 |
+| reading the copy | 212 | 19 |
+| **until the first node has the difference** | 2,055 | 756 |
+
+The scan's 1.2 s grows with the tables, and the WAL's 0.2 s with the gap.
+
+On separate machines, with 50 million rows and 25 nodes, the gap was 32 s long for [another reason](2762-a-flood-of-logins.md). Reading its 1.3 GB of WAL took 5.7 s, and the 464 MiB of pages that it named 1.5 s, where the scan had taken 26.
+The difference had 152,000 changes. Every node had applied it 12 s after it met the gap. So the cost is now the WAL's bytes over one connection, at 230 MB a second there.
+
 ## Wrong guesses
 
 - **That the lookup could be left out,** since a row that outlives its deletion lies on the page which that record names. A transaction can delete a row before the span, then insert and delete its key inside the span, and abort.

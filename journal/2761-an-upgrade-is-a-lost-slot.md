@@ -21,6 +21,16 @@ Three things had to be added:
 
 A release that changes the cells, or mends a bug that left wrong rows, must raise the version from which epochs are kept, in `install/sql/20-tables.sql`.
 
+## Figures
+
+In `make upgrade`, the first new node was current 1.3 s after its start, of which the upgrade of the schema took 0.5. With 50 million rows, between two later builds, the repair took 0.9 s on an idle database.
+The nodes were current 12 s after their start, of which they waited 9 s for the log's servers, which had been restarted with them. We did not upgrade from `cfea3f0c` at that size.
+
+## A wrong guess
+
+`make upgrade` passed, and an upgrade under the lab's load still ended the epoch. The script's own statements fire the event triggers. The old handler then called a function that the script had just dropped, and reported that a migration could not be noted.
+That had always been possible, and had never mattered. The script now begins by replacing the handler with one that does nothing.
+
 ## What is left
 
 **The nodes of `cfea3f0c` cannot read the new log.** From the first new process on, their clients get no updates. Such a node used to hand them over after about 3 s. It now takes itself to be repairing, and keeps them for 20 s.
