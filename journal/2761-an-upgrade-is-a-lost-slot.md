@@ -24,7 +24,7 @@ A release that changes the cells, or mends a bug that left wrong rows, must rais
 ## Figures
 
 In `make upgrade`, the first new node was current 1.3 s after its start, of which the upgrade of the schema took 0.5. With 50 million rows, between two later builds, the repair took 0.9 s on an idle database.
-The nodes were current 12 s after their start, of which they waited 9 s for the log's servers, which had been restarted with them. We did not upgrade from `cfea3f0c` at that size.
+The nodes that had been running were current 12 s after their start, of which they waited 9 s for the log's servers, which had been restarted with them. We did not upgrade from `cfea3f0c` at that size.
 
 ## A wrong guess
 

@@ -14,7 +14,7 @@ One process of Postgres accepts all logins in turn, and forks even for a caller 
 | A node that lagged by 2 s asked Postgres why, twice a second. | It asks only if its copy stands still. |
 | A node that waited for another's repair tried the lock twice a second. | Once a second. |
 
-By these rules, a node whose logins all time out makes about 2 a second, in place of about 9. With `sslmode=prefer` and a server without TLS, each costs two forks. **These are counts from the code and from a simulated clock.** We could not make the flood on one machine in the time that we had.
+By these rules, the writes of a node whose logins all time out make 0.7 a second, in place of 5. With `sslmode=prefer` and a server without TLS, each costs two forks. **These are counts from the code and from a simulated clock.** We did not make the flood on one machine.
 
 The tailer now opens four of its connections at once. It also no longer takes the slot from an owner that it has heard meanwhile, which had cost 2 s.
 

@@ -28,7 +28,7 @@ The rest has a flat profile: starting executors 16%, checking cached plans 11%, 
 | … after | 1,534 | 0.45 | 52 | 64 |
 | after, with 200 writes a second for one writer | 918 | 0.24 | 6 | 39 |
 
-The first two lines alternated on nine cores of their own. The others are single runs on a busy machine, as are these of `lab/ceilings writes`:
+The machine was busy throughout. The first two lines alternated. The others are single runs, as are these of `lab/ceilings writes`:
 
 | | before | after |
 |---|--:|--:|
