@@ -60,7 +60,7 @@ Single runs of the lab's `failover-postgres` on Tallyboard with 5 million rows, 
 The scan's 1.2 s grows with the tables, and the WAL's 0.2 s with the gap.
 
 On separate machines, with 50 million rows and 25 nodes, the gap was 32 s long for [another reason](2762-a-flood-of-logins.md). Reading its 1.3 GB of WAL took 5.7 s, and the 464 MiB of pages that it named 1.5 s, where the scan had taken 26.
-The difference had 152,000 changes. Every node had applied it 12 s after it met the gap. So the cost is now the WAL's bytes over one connection, at 230 MB a second there.
+The difference had 152,000 changes. The 24 nodes that were serving had applied it within 14 s of meeting the gap. So the cost is now the WAL's bytes over one connection, at 230 MB a second there.
 
 ## Wrong guesses
 

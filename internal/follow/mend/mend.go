@@ -209,7 +209,7 @@ func (m *Mender) forked() string {
 }
 
 func (m *Mender) findBase(ctx context.Context, known uint64) (*snapshot.Base, error) {
-	ctx, cancel := context.WithTimeout(ctx, retry.AskTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*retry.AskTimeout) // it has two questions, at least
 	defer cancel()
 	db, version, schema := m.config.Upstream, m.config.Copy.Version(), m.config.Copy.Origin().Epoch.Schema
 	line := m.config.Copy.Line()
