@@ -103,3 +103,14 @@ One run on Hawserline's data, on the busy machine, before the two cliffs were me
 | 20,000 wide rows of 39 tenants, which move in their lists | 587 |
 | 5,300 members of the largest tenant suspended; let back in | 309; 581 |
 | 40,000 wide rows of the largest tenant | 1,797 |
+
+## Two apps that no change was tuned on
+
+One run of each build, side by side with nine cores each, while other tests loaded the machine to three times its cores. That is too little to judge by. No answer was wrong, and nothing was missed.
+
+| `ed169616`; `eeccf47b` | commit, p99, ms | a large change, ms | a bystander, ms | clients a core |
+|---|--:|--:|--:|--:|
+| Chalkmere | 412; 339 | 461; 344 | 291; 238 | 13,469; 14,717 |
+| Sunreach | 960; 1,069 | 1,014; 1,602 | 862; 1,539 | 12,323; 13,021 |
+
+On an idle machine Sunreach's p99 had been under 160 ms ([2570](2570-the-crowd-and-bulk-jobs-on-an-idle-machine.md)). We did not trace why both builds were so slow here, or why the new one was slower.

@@ -24,3 +24,5 @@ The first change alone took the lag behind batches of 1,000 from 10.1 s to 3.6 s
 ## The gap between ticks
 
 A commit that comes in parts ends a tick, and a node at work leaves 25 ms between ticks. So it could take only 40 such batches a second, however small: 80,000 rows in batches of 2,000. We found that by reading. There is now no gap before a large commit.
+
+We have not run the whole job again since the longer pause and this change.
