@@ -113,4 +113,4 @@ One run of each build, side by side with nine cores each, while other tests load
 | Chalkmere | 412; 339 | 461; 344 | 291; 238 | 13,469; 14,717 |
 | Sunreach | 960; 1,069 | 1,014; 1,602 | 862; 1,539 | 12,323; 13,021 |
 
-On an idle machine Sunreach's p99 had been under 160 ms ([2570](2570-the-crowd-and-bulk-jobs-on-an-idle-machine.md)). We did not trace why both builds were so slow here, or why the new one was slower.
+On an idle machine Sunreach's p99 had been under 160 ms ([2570](2570-the-crowd-and-bulk-jobs-on-an-idle-machine.md)). Here all waits over 400 ms fell in the same eight seconds of both runs, in which Postgres took up to 5 s for direct writes and the nodes were mostly idle.
