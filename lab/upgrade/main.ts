@@ -293,7 +293,11 @@ if (before.version >= FIRST_KEPT) {
   wantSame("the upgrade has ended the epoch", after.epoch, before.epoch);
   for (const i of NODES) {
     const log = readFileSync(`${dir}/node${i}.log`, "utf8").slice(logged[i]);
-    wantSame(`node ${i} has not kept its copy`, /needs a new copy.*|repaired the copy/.exec(log)?.[0], "repaired the copy");
+    wantSame(
+      `node ${i} has not kept its copy`,
+      /needs a new copy.*|repaired the copy/.exec(log)?.[0],
+      "repaired the copy",
+    );
   }
 }
 
