@@ -34,7 +34,7 @@ The copy is exact at a version V. A mark at or before V gives a horizon H: the c
    This needs no new column, so the marks of the last release serve too.
 2. **A row that the snapshot has and the copy lacks** was written by such a transaction, and committed before S. Its record is in the span, and names its page. A row never leaves its page while its file lasts.
 3. **A key that the copy has and the snapshot lacks** was deleted or changed by such a transaction. Postgres compares a key's bytes to decide whether to log it, so the first such record has the copy's very key.
-4. **A suspect is deleted only on SQL's word.** If the snapshot has the key, its row is either recent, and so was found by 2, or older, and so is found by the lookup.
+4. **A suspect is deleted only on SQL's word.** If the snapshot has the key, the lookup finds it, whatever the row's age ([2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md)).
 5. **Steps 2 and 3 need the file and the replica identity to have stayed.** The leaf's row in `pg_class`, and its identity's in `pg_index`, must be older than H. A partitioned table must also have the same note, since a partition can come and go. Otherwise the table is scanned.
 
 Each page's magic number and address, and each record's checksum, are checked. An unknown release, a record of another resource manager on the table's pages, or an old row that does not parse to its last byte has the table scanned.

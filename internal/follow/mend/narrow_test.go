@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
@@ -231,6 +233,31 @@ func TestTheWALNeedsOnlyTheRightToReplicate(t *testing.T) {
 	r.retail()
 	if ops := r.repair(); ops != 2 || r.read.Rows != 1 {
 		t.Errorf("read %d rows for %d changes", r.read.Rows, ops)
+	}
+	r.verify()
+}
+
+// A VACUUM FULL has its id before its lock, so it can be older than the horizon and still move a row that is not.
+func TestARecentRowOnAPageThatTheWALDoesNotNameOutlivesAnAbortedDelete(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, tablesSQL, "a")
+	run := func(conn *pgx.Conn, sql string) error { _, err := conn.Exec(t.Context(), sql); return err }
+	writer, vacuum, slow := pgtest.Connect(t, r.url), pgtest.Connect(t, r.url), pgtest.Connect(t, r.url)
+	r.markThrice()
+	r.must(run(writer, "begin; select from a"))
+	vacuumed := make(chan error, 1)
+	go func() { vacuumed <- run(vacuum, "vacuum full a") }()
+	r.await("exists (select from pg_locks where relation = 'a'::regclass and not granted)")
+	r.must(run(slow, "begin; select pg_current_xact_id()"))
+	r.must(run(writer, "update a set n = 0 where id = 1; commit"))
+	r.must(<-vacuumed)
+	r.markThrice()
+	r.loseSlot()
+	r.must(run(slow, "commit"))
+	r.exec("begin; delete from a where id = 1; rollback")
+	r.retail()
+	if r.repair(); r.read.Rows > 1 {
+		t.Errorf("read %d rows", r.read.Rows)
 	}
 	r.verify()
 }

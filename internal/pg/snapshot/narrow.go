@@ -189,7 +189,8 @@ func (p part) pagesSQL() string {
 		first[1:], past[1:], cell.SelectList(p.table), p.leaf.Name, recentSQL("t", p.horizon))
 }
 
-// lookUp gives the keys of the rows that are older than the horizon, and equal to one of the part's suspects.
+// lookUp gives the keys of the rows that equal one of the part's suspects. Their age plays no part, since a row that the base has can
+// seem recent, and yet lie on a page that the WAL does not name.
 func (p part) lookUp(ctx context.Context, conn *pgx.Conn, unchanged rowSink) error {
 	var arrays, names, tests []string
 	var values [][]byte
@@ -199,8 +200,8 @@ func (p part) lookUp(ctx context.Context, conn *pgx.Conn, unchanged rowSink) err
 		tests = append(tests, fmt.Sprintf("t.%s::%s operator(%s.=) k.%[1]s", name, c.TypeName, c.Schema))
 		values = append(values, binaryArray(c.Type, p.suspects, i))
 	}
-	sql := fmt.Sprintf("select %s from only %s t where not (%s) and exists (select from unnest(%s) k(%s) where %s)",
-		cell.SelectList(keyOf(p.table)), p.leaf.Name, recentSQL("t", p.horizon),
+	sql := fmt.Sprintf("select %s from only %s t where exists (select from unnest(%s) k(%s) where %s)",
+		cell.SelectList(keyOf(p.table)), p.leaf.Name,
 		strings.Join(arrays, ", "), strings.Join(names, ", "), strings.Join(tests, " and "))
 	inBinary := []int16{pgx.BinaryFormatCode}
 	result := conn.PgConn().ExecParams(ctx, sql, values, nil, inBinary, inBinary).Read()
