@@ -65,3 +65,5 @@ In the first run a buffer went from 512 bytes to 32 KiB in one step, and the two
 
 **The runs with TLS are not explained in full.** Three more were made while the machine ran other tests, and two of those broke `within-a-second` or `convergence`. In the last, each of the check's two client processes used 80% of a core and its event loop was 416 ms late at p99, while each node used a quarter of a core.
 Sockets with TLS had 705 ms at p99 just before it. So the clients' processes are the likely limit, but no run on a quiet machine has confirmed that. The standard pass has `--http` without TLS.
+
+Without TLS, seed 8 also failed to converge, from its start and before any fault, on shared cores of a machine whose load was about 120. On 9 cores, at a load of 107, it held through six faults, and so did a calm run with TLS beside it.
