@@ -159,14 +159,14 @@ func (w *world) runBulkJobs(r *rand.Rand, fault func(*rand.Rand)) {
 // resumes by the versions of its rows.
 func (w *world) absentDevice() (visit func()) {
 	var recorded, away atomic.Bool
-	var socket atomic.Pointer[net.Conn]
+	var sockets sync.Map // its spares too
 	options := client.Options{Dial: func(_ context.Context, network, address string) (net.Conn, error) {
 		if away.Load() {
 			return nil, net.ErrClosed
 		}
 		conn, err := net.Dial(network, address)
 		if err == nil {
-			socket.Store(&conn)
+			sockets.Store(conn, true)
 		}
 		return conn, err
 	}}
@@ -182,7 +182,9 @@ func (w *world) absentDevice() (visit func()) {
 		u.agree(q, "SELECT id, v FROM plain WHERE id < 10500 ORDER BY id")
 		w.until("the device has a record", recorded.Load)
 		away.Store(true)
-		(*socket.Load()).Close()
+		for conn := range sockets.Range {
+			conn.(net.Conn).Close()
+		}
 	}
 }
 

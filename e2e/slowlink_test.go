@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"path/filepath"
@@ -27,15 +28,20 @@ func (w *world) startSlowLink() *slowLink {
 	w.Cleanup(func() { listener.Close() })
 	link, nodes := &slowLink{addr: listener.Addr().String()}, w.Addrs()
 	go func() {
+		turn := 0
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			go link.carry(near, nodes[int(link.sockets.Add(1))%len(nodes)])
+			turn++
+			go link.carry(near, nodes[turn%len(nodes)])
 		}
 	}()
 	return link
 }
 
-// Write counts what the client sends.
+// Write counts what the client sends, and its sockets, apart from spares that only watch.
 func (l *slowLink) Write(sent []byte) (int, error) {
+	if bytes.HasPrefix(sent, []byte("GET /sync")) && !bytes.HasPrefix(sent, []byte("GET /sync?watch=")) {
+		l.sockets.Add(1)
+	}
 	l.bytesUp.Add(int64(len(sent)))
 	return len(sent), nil
 }
