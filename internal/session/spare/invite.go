@@ -69,13 +69,13 @@ type Inviter[C Client] struct {
 
 // Run invites until the context ends.
 func (in *Inviter[C]) Run(ctx context.Context) {
-	for all := []C(nil); sleep(ctx, in.Beat/12); clear(all) {
+	for all := []C(nil); clock.Sleep(ctx, in.Beat/12); clear(all) {
 		all = in.Clients(all[:0])
 		due := in.review(all)
 		// Each round is short, so that clients whose watcher has died are not kept waiting for the next.
 		for began, i := time.Now(), 0; i < len(due) && time.Since(began) < in.Beat/3 && in.HasRoom(); i++ {
 			in.invite(ctx, due[i])
-			sleep(ctx, time.Until(began.Add(time.Duration(i+1)*inviteGap)))
+			clock.Sleep(ctx, time.Until(began.Add(time.Duration(i+1)*inviteGap)))
 		}
 	}
 }
@@ -109,7 +109,7 @@ func (in *Inviter[C]) review(all []C) (due []C) {
 func (in *Inviter[C]) invite(ctx context.Context, client C) {
 	c, oldest := client.Cover(), &in.latest[in.sent%mostUnanswered]
 	for o := *oldest; o != nil && o.unanswered.Load() && clock.Uptime()-time.Duration(o.since.Load()) < answerTime; {
-		if !sleep(ctx, inviteGap) {
+		if !clock.Sleep(ctx, inviteGap) {
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/session/watch"
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -47,7 +48,7 @@ type Table struct {
 func NewTable(ctx context.Context, beat time.Duration, perUser int) *Table {
 	t := &Table{beat: beat, perUser: perUser, users: map[string]int{}}
 	go func() {
-		for sleep(ctx, beat/100) {
+		for clock.Sleep(ctx, beat/100) {
 			t.sendHeartbeats(time.Now())
 		}
 	}()
@@ -147,14 +148,5 @@ func (t *Table) Close() {
 	t.closed = true
 	t.mu.Unlock()
 	for t.EvictOne() {
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

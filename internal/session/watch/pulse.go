@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/levada-sync/levada/internal/sys/clock"
 	"github.com/levada-sync/levada/internal/sys/unread"
 )
 
@@ -37,7 +38,7 @@ func (w *Watcher) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(out)
 	for w.ctx.Err() == nil {
 		_ = control.SetWriteDeadline(time.Now().Add(w.pulses(redialPulses))) // without one, the write fails later
-		if _, err := out.Write(*w.pulse.Load()); err != nil || control.Flush() != nil || !sleep(r.Context(), gap) {
+		if _, err := out.Write(*w.pulse.Load()); err != nil || control.Flush() != nil || !clock.Sleep(r.Context(), gap) {
 			return
 		}
 	}
@@ -52,7 +53,7 @@ func (w *Watcher) listen(ctx context.Context, p *Peer, url string) {
 		if w.stream(ctx, p, url+Path+"?node="+p.ID+"&gap="+strconv.FormatInt(w.gap.Milliseconds(), 10)+"ms") {
 			pause = w.gap / 4
 		}
-		if !sleep(ctx, pause) {
+		if !clock.Sleep(ctx, pause) {
 			return
 		}
 	}

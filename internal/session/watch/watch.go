@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 // Times are in pulses, of which a heartbeat's interval has fifteen.
@@ -166,21 +168,12 @@ func (w *Watcher) AwaitGrace(ctx context.Context, p *Peer) {
 	w.mu.Lock()
 	ends := time.Now().Add(p.graceEnds - w.clock) // not by a later grace, or a node that keeps stalling would never be left
 	w.mu.Unlock()
-	for !p.Silent() && time.Until(ends) > 0 && sleep(ctx, min(time.Until(ends), w.gap/4)) {
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
+	for !p.Silent() && time.Until(ends) > 0 && clock.Sleep(ctx, min(time.Until(ends), w.gap/4)) {
 	}
 }
 
 func (w *Watcher) run() {
-	for last := time.Now(); sleep(w.ctx, w.gap/4); {
+	for last := time.Now(); clock.Sleep(w.ctx, w.gap/4); {
 		passed := time.Since(last)
 		last = last.Add(passed)
 		for _, p := range w.judge(passed, w.cfg.Fresh()) {

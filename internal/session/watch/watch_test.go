@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/levada-sync/levada/internal/sys/clock"
 )
 
 const beat = 3 * time.Second
@@ -54,7 +56,7 @@ type lossy struct {
 
 func (c lossy) Write(data []byte) (int, error) {
 	for c.isCut() {
-		if !sleep(c.ctx, 10*time.Millisecond) {
+		if !clock.Sleep(c.ctx, 10*time.Millisecond) {
 			return 0, errors.New("the test is over")
 		}
 	}

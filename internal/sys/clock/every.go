@@ -18,3 +18,13 @@ func Every(ctx context.Context, gap time.Duration, do func()) {
 		}
 	}
 }
+
+// Sleep waits, and reports false if the context ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
