@@ -16,6 +16,9 @@ The three runs agreed to 1%, which suggests a clock: 500 users at two ticks a wr
 A longer tick saves cores only where its patches carry others' changes. So ticks shorten again as the share of patches that settle a write goes from a fifth to three fifths. On Tallyboard that share is under a hundredth.
 We did not let each pending write end a tick: a node of the target has 70 a second, and would never have had a long one.
 
+**We have no run on an idle machine.** On an overloaded one, three pairs in turn made 4,600, 5,700 and 4,700 a second with `cfea3f0c`, and 6,700, 6,500 and 4,900 now. Their shares of pgbench's rate were alike, at 0.73 to 0.98.
+Those rates are too low to meet the clock. The later build also had other changes to writes.
+
 ## Nodes that share a machine looked idle
 
 The pacer went by the share of its cores that a node used. On the target, three to five nodes each see all eight, and each uses a tenth of them. So they made 67 ticks a second in [1292](1292-the-target-once-more.md), and only the link gave them a delay.
