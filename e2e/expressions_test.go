@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -92,4 +95,38 @@ func TestComputedColumnsAreServedOverHTTP(t *testing.T) {
 	first := c.want(c.get(path), 200, `[{"id":52,"day":"2025-01-02"},{"id":53,`)
 	c.want(c.get(path+"&_after="+first.Next), 200, `[{"id":54,`)
 	c.want(c.get("/query/revenue?zone=Tokyo"), 400, "not the name of a time zone")
+}
+
+// The Postgres on npm has time zone files of its own, so a copy of it can be given others.
+func TestNoCommitAfterARestartOfPostgresIsShownByItsFormerTimeZones(t *testing.T) {
+	t.Parallel()
+	install := t.TempDir()
+	if err := exec.Command("cp", "-RL", postgresOfVersion(t, "17-npm")+"/../.", install).Run(); err != nil {
+		t.Fatal(err)
+	}
+	w := start(t, sales, devcluster.Options{Postgres: localpg.Options{Bin: install + "/bin"}})
+	u := w.connect(1, client.Options{})
+	revenue := u.open(revenueByMonth, client.Values{"zone": "Asia/Tokyo"})
+	u.agree(revenue, revenueSQL, "Asia/Tokyo")
+	sell := func(id int) (shown string) {
+		w.must(w.Postgres.Restart(w.ctx()))
+		w.db.Reset()
+		w.exec(fmt.Sprintf(`INSERT INTO sale VALUES (-%d, '', 1, 1, '2030-0%[1]d-28 20:00Z')`, id))
+		u.await("the sale shows", func(s *client.Snapshot) bool {
+			shown = show(s.Results[revenue.ID()])
+			return strings.Count(shown, "2030-") == id
+		})
+		u.agree(revenue, revenueSQL, "Asia/Tokyo")
+		return shown
+	}
+	if sell(1); u.closed() != "[]" {
+		t.Errorf("the same rules cost a socket: %s", u.closed())
+	}
+	zones := w.value("SELECT setting FROM pg_config WHERE name = 'SHAREDIR'") + "/timezone/"
+	london, err := os.ReadFile(zones + "Europe/London")
+	w.must(err)
+	w.must(os.WriteFile(zones+"Asia/Tokyo", london, 0o644))
+	if first := sell(2); first != show(revenue.Result()) || !strings.Contains(first, "2030-02") {
+		t.Errorf("the sale first showed in %s, and then in %s", first, show(revenue.Result()))
+	}
 }

@@ -51,6 +51,8 @@ type Config struct {
 
 	// Pace, if set, takes when a whole tick was begun, and returns when the next is wanted.
 	Pace func(began time.Time)
+	// Confirm is as in apply.Config.
+	Confirm func(ctx context.Context, history uint64) error
 
 	// Identified, if set, is told the installation's secrets before each series of ticks. A restore can bring others.
 	Identified func(install.Identity)
@@ -269,7 +271,7 @@ func (f *Follower) startTicker(current *postgresState) *apply.Ticker {
 	f.last.note(f.copy.Origin())
 	return apply.Start(apply.Config{
 		Feed:   &feed.Feed{Upstream: f.config.Upstream, Log: f.config.Log, Copy: f.copy, Epoch: current.origin.Epoch.ID, Dir: f.config.Dir},
-		Mender: f.mender, Progress: f.Progress, Pace: f.config.Pace, Logger: f.logger,
+		Mender: f.mender, Progress: f.Progress, Pace: f.config.Pace, Confirm: f.config.Confirm, Logger: f.logger,
 		History: current.origin.History, Known: f.shownIn(), Ledger: current.ledger, Secret: current.secret,
 		Migrated: func(schema *row.Schema) {
 			if f.last.misleadsAbout(schema) {

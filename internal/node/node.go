@@ -123,6 +123,7 @@ type Node struct {
 	installation    *install.Installation // of db
 	log             *changelog.Log
 	follower        *follow.Follower
+	zones           *zone.Book
 	engine          *engine.Engine
 	records         *record.Store
 	writer          *write.Writer
@@ -214,6 +215,7 @@ func (n *Node) openCopy() (err error) {
 		PeerListen: o.PeerListen, PeerAdvertise: o.PeerAdvertise, Secret: o.ClusterSecret, TLS: o.ClusterTLS,
 		Identified: func(id install.Identity) { n.identity.Store(&id) },
 		CaughtUp:   n.noteCaughtUp,
+		Confirm:    n.confirmZones,
 		Pace:       func(began time.Time) { n.log.WantBatchesEvery(n.engine.Pace(began)) },
 		Strain:     n.strain,
 		Idle:       func() bool { return n.copyAwaited.Load() || n.gateway.Stats()["sockets"] == 0 },
@@ -301,15 +303,15 @@ func (n *Node) openGateway() error {
 	if err != nil {
 		return err
 	}
-	book := zone.NewBook(zones.Source{Context: ctx, DB: n.db})
-	go book.Watch(ctx, n.follower.Restart)
+	n.zones = zone.NewBook(zones.Source{Context: ctx, DB: n.db})
+	go n.zones.Watch(ctx, n.follower.Restart)
 	n.engine = engine.New(engine.Config{
 		DeclaredOnly: !o.AnyQuery,
 		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Delay: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want: n.wantIndexes, LearnedIndexes: checked.ReadFile(n.learnedFile()),
 		Load:    n.load,
-		Zones:   book,
+		Zones:   n.zones,
 		Applied: func(commit time.Time) { n.lag.Observe(n.follower.Age(commit)) },
 	})
 	secret := func() []byte { return cmp.Or(n.identity.Load(), new(install.Identity)).Secret }

@@ -54,6 +54,8 @@ type Config struct {
 	Ledger  uint32 // as in a History
 	Secret  []byte // the installation's
 
+	// Confirm, if set, gets the history of each commit before that is applied. If it fails, the series ends.
+	Confirm  func(ctx context.Context, history uint64) error
 	Migrated func(*row.Schema)     // is told of each new schema before the Sink
 	Pace     func(began time.Time) // if set, takes when a whole tick was begun, and returns when the next is wanted
 	Logger   *slog.Logger
@@ -118,6 +120,9 @@ func (t *Ticker) read(ctx context.Context) error {
 		p, t.ahead = <-t.ahead, nil
 	} else {
 		p = t.gather(ctx, true, !t.needsRollback, t.mayBeEarly && !t.needsRollback)
+	}
+	if p.err == nil && t.config.Confirm != nil {
+		p.err = t.config.Confirm(ctx, p.history)
 	}
 	if p.err != nil {
 		return p.err

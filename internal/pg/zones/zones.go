@@ -19,35 +19,55 @@ type Source struct {
 }
 
 // Names implements zone.Source.
-func (s Source) Names() ([]string, error) {
-	return read(s, pgx.RowTo[string], `SELECT name FROM pg_catalog.pg_timezone_names`)
-}
-
-// changesSQL looks at a zone every day and a half, and halves each span whose ends differ until a second is left. No zone has
-// changed and changed back within less than three days.
-const changesSQL = `
-	WITH RECURSIVE spans(start, width) AS (
-			SELECT start, 262144::int8 FROM pg_catalog.generate_series($2::int8, $3::int8, 262144) start
-		UNION ALL
-			SELECT half, width / 2 FROM spans, LATERAL (VALUES (start), (start + width / 2)) halves(half)
-			WHERE width > 1 AND pg_catalog.timezone($1, pg_catalog.to_timestamp(half + width / 2))
-				- pg_catalog.timezone($1, pg_catalog.to_timestamp(half)) <> width / 2 * interval '1 second'
-	)
-	SELECT at - $4, pg_catalog.date_part('epoch', pg_catalog.timezone($1::text, pg_catalog.to_timestamp(at)))::int8 - at
-	FROM (SELECT $2 UNION ALL SELECT start + 1 FROM spans WHERE width = 1 AND start + 1 < $3) changes(at) ORDER BY at`
-
-// Changes implements zone.Source.
-func (s Source) Changes(name string) ([]zone.Change, error) {
-	return read(s, pgx.RowToStructByPos[zone.Change], changesSQL, name, zone.Epoch+zone.Start, zone.Epoch+zone.End, zone.Epoch)
-}
-
-func read[T any](s Source, to pgx.RowToFunc[T], sql string, args ...any) (all []T, err error) {
-	ctx, cancel := context.WithTimeout(s.Context, 10*time.Second)
-	defer cancel()
-	err = pg.WithConn(ctx, s.DB, func(conn *pgx.Conn) error {
-		rows, _ := conn.Query(ctx, sql, args...) // the rows have the error too
-		all, err = pgx.CollectRows(rows, to)
+func (s Source) Names() (names []string, err error) {
+	err = s.inSession(func(ctx context.Context, conn *pgx.Conn, _ func()) error {
+		rows, _ := conn.Query(ctx, `SELECT name FROM pg_timezone_names`) // the rows have the error too
+		names, err = pgx.CollectRows(rows, pgx.RowTo[string])
 		return err
 	})
+	return names, err
+}
+
+// changesSQL looks at the session's zone every three days, and halves each span whose ends differ until a second is left. No zone
+// has changed and changed back within less than 95 hours. The function timezone would look the zone up each time, and take far longer.
+const changesSQL = `
+	WITH RECURSIVE spans(start, width) AS (
+			SELECT start, 262144::int8 FROM (SELECT generate_series($1::int8, $2::int8, 262144) start) grid
+			WHERE date_part('timezone', to_timestamp(start)) <> date_part('timezone', to_timestamp(start + 262144))
+		UNION ALL
+			SELECT half, width / 2 FROM spans, unnest(ARRAY[start, start + width / 2]) half
+			WHERE width > 1 AND date_part('timezone', to_timestamp(half)) <> date_part('timezone', to_timestamp(half + width / 2))
+	)
+	SELECT at - $3, date_part('timezone', to_timestamp(at))::int8
+	FROM (SELECT $1 UNION ALL SELECT start + 1 FROM spans WHERE width = 1 AND start + 1 < $2) changes(at) ORDER BY at`
+
+// Changes implements zone.Source.
+func (s Source) Changes(names ...string) (all [][]zone.Change, err error) {
+	err = s.inSession(func(ctx context.Context, conn *pgx.Conn, answered func()) error {
+		for _, name := range names {
+			if _, err := conn.Exec(ctx, `SELECT set_config('timezone', $1, false)`, name); err != nil {
+				return err
+			}
+			rows, _ := conn.Query(ctx, changesSQL, zone.Epoch+zone.Start, zone.Epoch+zone.End, zone.Epoch)
+			changes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[zone.Change])
+			if err != nil {
+				return err
+			}
+			all = append(all, changes)
+			answered()
+		}
+		return nil
+	})
 	return all, err
+}
+
+// inSession starts a session, since an old one would keep each zone as it first read it. It gives up on a Postgres that is silent.
+func (s Source) inSession(ask func(ctx context.Context, conn *pgx.Conn, answered func()) error) error {
+	ctx, cancel := context.WithCancel(s.Context)
+	defer cancel()
+	silence := time.AfterFunc(pg.SilenceTimeout, cancel)
+	defer silence.Stop()
+	return pg.WithConn(ctx, s.DB, func(conn *pgx.Conn) error {
+		return ask(ctx, conn, func() { silence.Reset(pg.SilenceTimeout) })
+	})
 }

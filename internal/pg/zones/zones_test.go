@@ -57,11 +57,11 @@ func TestRulesGivePostgresOffsets(t *testing.T) {
 		if errors.Is(zone.CheckName(name), zone.ErrUnknown) && *all {
 			continue
 		}
-		changes, err := source.Changes(name)
+		both, err := source.Changes("Asia/Tehran", name)
 		if err != nil {
 			t.Fatal(name, err)
 		}
-		at, rules := moments(changes), zone.Read(zone.New(name, changes).Row())
+		at, rules := moments(both[1]), zone.Read(zone.New(name, both[1]).Row())
 		rows, _ := conn.Query(t.Context(), `SELECT extract(epoch FROM timezone($1, to_timestamp(at + $3)))::int8 - at - $3
 			FROM unnest($2::int8[]) WITH ORDINALITY moments(at, n) ORDER BY n`, name, at, int64(zone.Epoch))
 		want, err := pgx.CollectRows(rows, pgx.RowTo[int64])

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,13 +15,14 @@ import (
 // Source is where a Book gets its rules. Its methods may block, and a Book calls one at a time.
 type Source interface {
 	Names() ([]string, error)
-	Changes(name string) ([]Change, error)
+	Changes(names ...string) ([][]Change, error)
 }
 
 // Book is a Finder that asks its Source for each zone when that is first wanted, and never waits for it.
 type Book struct {
-	source Source
-	asking sync.Mutex
+	source    Source
+	asking    sync.Mutex
+	confirmed uint64 // the run of Confirm's last success
 
 	mu      sync.RWMutex
 	rules   map[string]*Rules // by name in lower case; nil for a zone that has yet to be read
@@ -34,7 +36,7 @@ type Pending struct {
 	failure error           // of the question before this one, or nil
 }
 
-// patience bounds the wait for one question. Postgres needs about a tenth of it.
+// patience bounds the wait for one question. Postgres needs a small part of it.
 const patience = time.Second
 
 func (p *Pending) Error() string {
@@ -76,39 +78,77 @@ func (b *Book) Find(name string) (*Rules, error) {
 	return nil, b.ask(key, func() error { return b.readRules(key) })
 }
 
-func (b *Book) readRules(key string) error {
-	changes, err := b.source.Changes(key)
-	if err == nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.rules[key] = New(key, changes)
-	}
-	return err
-}
-
-func (b *Book) readNames() error {
-	names, err := b.source.Names()
+// read fills in the rules of some zones, unless the source has lost their names.
+func (b *Book) read(all map[string]*Rules, keys ...string) error {
+	keys = slices.DeleteFunc(keys, func(key string) bool { _, exists := all[key]; return !exists })
+	changes, err := b.source.Changes(keys...)
 	if err != nil {
 		return err
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.rules == nil {
-		b.rules = make(map[string]*Rules, len(names))
-	}
-	for _, name := range names {
-		if key := strings.ToLower(name); b.rules[key] == nil {
-			b.rules[key] = nil
-		}
+	for i, key := range keys {
+		all[key] = New(key, changes[i])
 	}
 	return nil
+}
+
+// replace is called only by a question that has its turn. Such a question can therefore read b.rules without the lock.
+func (b *Book) replace(rules map[string]*Rules) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rules = rules
+}
+
+func (b *Book) readRules(key string) error {
+	if b.rules[key] != nil {
+		return nil
+	}
+	all := maps.Clone(b.rules)
+	err := b.read(all, key)
+	b.replace(all)
+	return err
+}
+
+// names returns the rules of a book that has read no zone.
+func (b *Book) names() (map[string]*Rules, error) {
+	names, err := b.source.Names()
+	if err != nil {
+		return nil, err
+	}
+	all := make(map[string]*Rules, len(names))
+	for _, name := range names {
+		all[strings.ToLower(name)] = nil
+	}
+	return all, nil
+}
+
+func (b *Book) readNames() error {
+	if b.rules != nil {
+		return nil
+	}
+	all, err := b.names()
+	b.replace(all)
+	return err
 }
 
 // ErrChanged says that whatever has used a Book's rules must start again.
 var ErrChanged = errors.New("the rules of a time zone have changed in Postgres")
 
-// Watch asks each hour for the names and the zones that have been read, until the context ends. The source's data changes with
-// its machine's, a few times a year. A question that fails waits for the next hour.
+// Confirm reads the rules again, unless it has done so for this run of the source's server. That is how a server gets other
+// data: a session of Postgres keeps each zone as it first read it. The error is ErrChanged, once, or else the source's.
+// One goroutine may call it.
+func (b *Book) Confirm(run uint64) error {
+	if run == b.confirmed {
+		return nil
+	}
+	err := b.inTurn(b.reread)
+	if err == nil || errors.Is(err, ErrChanged) {
+		b.confirmed = run
+	}
+	return err
+}
+
+// Watch reads the rules again each hour, until the context ends. If the files of a running Postgres are replaced, its new
+// sessions have other rules than its old ones, and nothing announces that. A question that fails waits for the next hour.
 func (b *Book) Watch(ctx context.Context, changed func(error)) {
 	for hours := time.Tick(time.Hour); ; {
 		select {
@@ -116,27 +156,31 @@ func (b *Book) Watch(ctx context.Context, changed func(error)) {
 			return
 		case <-hours:
 		}
-		if names := b.reread(); names != nil {
-			changed(fmt.Errorf("%w: %s", ErrChanged, strings.Join(names, ", ")))
+		if err := b.inTurn(b.reread); errors.Is(err, ErrChanged) {
+			changed(err)
 		}
 	}
 }
 
-func (b *Book) reread() (changed []string) {
-	b.mu.RLock()
-	known := maps.Clone(b.rules)
-	b.mu.RUnlock()
-	if known == nil || b.inTurn(b.readNames) != nil {
+// reread asks for the names, and for each zone that has been read. It replaces all of those, or none.
+func (b *Book) reread() error {
+	was := b.rules
+	if was == nil {
 		return nil
 	}
-	for key, was := range known {
-		if was != nil && b.inTurn(func() error { return b.readRules(key) }) == nil {
-			if now, _ := b.Find(key); now != was {
-				changed = append(changed, key)
-			}
-		}
+	used := slices.DeleteFunc(slices.Sorted(maps.Keys(was)), func(key string) bool { return was[key] == nil })
+	all, err := b.names()
+	if err == nil {
+		err = b.read(all, slices.Clone(used)...)
 	}
-	return changed
+	if err != nil {
+		return err
+	}
+	b.replace(all)
+	if changed := slices.DeleteFunc(used, func(key string) bool { return all[key] == was[key] }); len(changed) > 0 {
+		return fmt.Errorf("%w: %s", ErrChanged, strings.Join(changed, ", "))
+	}
+	return nil
 }
 
 func (b *Book) inTurn(question func() error) error {

@@ -30,8 +30,8 @@ func (s *source) answer() error {
 }
 
 func (s *source) Names() ([]string, error) { return []string{"Asia/Tokyo"}, s.answer() }
-func (s *source) Changes(string) ([]zone.Change, error) {
-	return []zone.Change{{At: zone.Start, Offset: 9*3600 + s.shift.Load()}}, s.answer()
+func (s *source) Changes(...string) ([][]zone.Change, error) {
+	return [][]zone.Change{{{At: zone.Start, Offset: 9*3600 + s.shift.Load()}}}, s.answer()
 }
 
 func find(b *zone.Book, name string) (rules *zone.Rules, err error) {
@@ -105,4 +105,26 @@ func TestNewRulesAreNoticedWithinAnHour(t *testing.T) {
 			t.Errorf("%d reports, and the offset %d", len(reports), rules.Offset(0))
 		}
 	})
+}
+
+func TestEachRunOfTheSourceIsConfirmedOnce(t *testing.T) {
+	s := new(source)
+	book := zone.NewBook(s)
+	if err := book.Confirm(1); err != nil || s.questions.Load() != 0 {
+		t.Errorf("a book that nobody has used asked %d questions: %v", s.questions.Load(), err)
+	}
+	find(book, "Asia/Tokyo")
+	if err := errors.Join(book.Confirm(1), book.Confirm(2), book.Confirm(2)); err != nil || s.questions.Load() != 4 {
+		t.Errorf("%d questions: %v", s.questions.Load(), err)
+	}
+	s.shift.Store(3600)
+	s.isDown.Store(true)
+	if err := book.Confirm(3); err == nil || errors.Is(err, zone.ErrChanged) {
+		t.Errorf("without an answer: %v", err)
+	}
+	s.isDown.Store(false)
+	first, second := book.Confirm(3), book.Confirm(3)
+	if rules, _ := find(book, "Asia/Tokyo"); !errors.Is(first, zone.ErrChanged) || second != nil || rules.Offset(0) != 10*3600 {
+		t.Errorf("%v, then %v, and the offset %d", first, second, rules.Offset(0))
+	}
 }
