@@ -19,7 +19,7 @@ func placeholders(t *row.Table, now time.Time) (cells row.Row) {
 			literal = []byte(standIn(c, now.UTC()))
 		}
 		cell, _ := c.Type.ParseJSON(literal) // NULL serves for a type that has no such value
-		cells = cells.Append(cell)
+		cells = cells.Append(c.Fitted(cell))
 	}
 	return cells
 }
@@ -62,7 +62,7 @@ func (a *absences) isUnknown(t *row.Table, data row.Row, column int) bool {
 		return true
 	}
 	constant, _ := t.Type(column).ParseJSON(literal)
-	return !bytes.Equal(constant, data.Cell(column)) // as for a time with no offset
+	return !bytes.Equal(t.Columns[column].Fitted(constant), data.Cell(column)) // as for a time with no offset
 }
 
 func (a *absences) unknown(t *row.Table, data row.Row) []int {

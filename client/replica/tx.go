@@ -172,6 +172,8 @@ func parseCells(t *row.Table, op protocol.Op) (cells, zoneless map[int]row.Cell,
 			delete(cells, column)
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("%s.%s: %w", t.Name, name, err)
+		} else {
+			cells[column] = t.Columns[column].Fitted(cells[column])
 		}
 	}
 	return cells, zoneless, nil

@@ -99,7 +99,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 		if place < 0 || now.Columns[place].ID != c.ID || !c.Type.admits(now.Type(place)) {
 			c.Name, c.Nullable, c.Default = "", true, nil
 		} else {
-			c.Default = now.Columns[place].publicDefault() // a client's next insert gets this one
+			c.Default, c.Fit = now.Columns[place].publicDefault(), now.Columns[place].Fit // a client's next write gets these
 		}
 	}
 	lost := func(column int) bool { return left.Columns[column].Name == "" }

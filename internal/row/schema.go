@@ -106,6 +106,7 @@ type Column struct {
 	Default json.RawMessage `json:"default,omitempty"`
 
 	Refers bool `json:"refers,omitempty"` // it is in a foreign key
+	Fit
 
 	// ID stays with the column for as long as its stored cells are good, whatever its name and place become.
 	ID      uint32 `json:"id,omitempty"`
@@ -319,7 +320,7 @@ func (t *Table) Public() *Table {
 	for _, c := range t.Columns {
 		told := Column{
 			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded, Default: c.publicDefault(),
-			Refers: c.Refers,
+			Refers: c.Refers, Fit: c.Fit,
 		}
 		for _, source := range c.Sources {
 			if t.Column(source) >= 0 {

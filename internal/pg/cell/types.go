@@ -21,7 +21,9 @@ type Shape struct {
 	Traces   map[string]string `json:",omitempty"` // for each label, the transaction that last named it
 	Numbered int               `json:",omitempty"` // how many fields a composite type has ever had
 
-	Modifier  int    // the typmod, or 0 for none
+	Modifier     int  // the typmod, or 0 for none
+	WholeSeconds bool `json:",omitempty"` // the typmod is 0 itself
+
 	Collation string // set only if it is nondeterministic
 	Collated  bool   // Postgres does not order it by its bytes
 	Locale    Locale `json:",omitzero"`
@@ -77,7 +79,7 @@ func (t Shape) ownName() string {
 	return t.Name
 }
 
-// lengthWord is what the typmod of char(n) has besides n.
+// lengthWord is what the typmod of a text or a numeric has besides its numbers.
 const lengthWord = 4
 
 func (t Shape) Resolve() row.Type {

@@ -246,7 +246,7 @@ func (r *Reading) readColumns() {
 			keysBy := func(other ColumnShape) bool { return other.Keyed && slices.Contains(other.Sources, c.Name) }
 			keyed := c.Keyed || slices.ContainsFunc(r.Shape.Columns, keysBy)
 			r.Table.Columns = append(r.Table.Columns, row.Column{
-				Name: c.Name, Type: typeOf(&r.wanted, c).Resolve(),
+				Name: c.Name, Type: typeOf(&r.wanted, c).Resolve(), Fit: c.Type.Fit(),
 				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial, Refers: c.Refers, Default: r.defaultOf(c),
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    keyed && !slices.Contains(r.Shape.Key, c.Name),

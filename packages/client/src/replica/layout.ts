@@ -26,6 +26,10 @@ export interface ColumnLayout {
   readonly guarded?: boolean;
   /** What an insert that leaves the column out stores there. It is `true` if only Postgres can tell. */
   readonly default?: ColumnSchema["default"];
+  /** Postgres rounds a number, or a time's seconds, to so many decimals. */
+  readonly scale?: number;
+  /** It cuts the blanks off a text that has more characters. */
+  readonly length?: number;
   /** The columns from which Postgres generates this one. */
   readonly sources?: readonly string[] | undefined;
 }

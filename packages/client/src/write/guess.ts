@@ -2,6 +2,7 @@
 import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own } from "../query/ast.ts";
+import { fitted } from "./fitted.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
 import type { GuessedRow } from "./labels.ts";
@@ -166,9 +167,9 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   const zoneless = columns.map((column) => lacksZone(column.type, own(op.row, column.name)));
   const given = new Map(
     // The app may be ahead of the replica, as when Postgres was migrated while the device was offline.
-    columns.flatMap(({ name: column, type }, at) =>
-      Object.hasOwn(op.row, column) && !zoneless[at]
-        ? [[at, parseLiteral(type, literalOf(column, type))] as const]
+    columns.flatMap((column, at) =>
+      Object.hasOwn(op.row, column.name) && !zoneless[at]
+        ? [[at, fitted(column, literalOf(column.name, column.type))] as const]
         : [],
     ),
   );
@@ -204,7 +205,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
     // An upsert's row may exist outside the replica, with any values.
     if (op.upsert || left.absent) absent.push(at);
     else if (column.name) omitted.push(at);
-    return parseLiteral(column.type, left.value);
+    return fitted(column, left.value);
   });
   if (table.families && !old) cells[cells.length - 1] = String.fromCharCode(table.families);
   const lacks = absent.some((at) => columns[at]!.name);
