@@ -4,9 +4,11 @@ package zones
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/row/zone"
@@ -67,7 +69,11 @@ func (s Source) inSession(ask func(ctx context.Context, conn *pgx.Conn, answered
 	defer cancel()
 	silence := time.AfterFunc(pg.SilenceTimeout, cancel)
 	defer silence.Stop()
-	return pg.WithConn(ctx, s.DB, func(conn *pgx.Conn) error {
+	err := pg.WithConn(ctx, s.DB, func(conn *pgx.Conn) error {
 		return ask(ctx, conn, func() { silence.Reset(pg.SilenceTimeout) })
 	})
+	if _, unreachable := errors.AsType[*pgconn.ConnectError](err); err != nil && !unreachable { // an outage is reported anyway
+		s.DB.Log.Warn("cannot read the rules of time zones", "error", err)
+	}
+	return err
 }

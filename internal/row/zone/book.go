@@ -1,7 +1,6 @@
 package zone
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,20 +26,21 @@ type Book struct {
 	mu      sync.RWMutex
 	rules   map[string]*Rules // by name in lower case; nil for a zone that has yet to be read
 	pending map[string]*Pending
-	failure error // of the latest question
+	failing bool // the latest question has failed
 }
 
 // Pending is the error for a zone whose rules are being read.
 type Pending struct {
 	done    context.Context // ends with the question, or with the patience for it
-	failure error           // of the question before this one, or nil
+	failing bool            // the question before this one has failed
 }
 
 // patience bounds the wait for one question. Postgres needs a small part of it.
 const patience = time.Second
 
+// Error goes to clients, so it leaves out the failure, which may have Postgres's address.
 func (p *Pending) Error() string {
-	return fmt.Sprint("the node has yet to read the rules of the time zone from Postgres: ", cmp.Or[any](p.failure, "it has had no answer"))
+	return "the node has yet to read the rules of the time zone from Postgres"
 }
 
 // Patiently repeats a try that fails with Pending, for as long as the Source answers promptly. It calls stepAside before each wait.
@@ -48,7 +48,7 @@ func Patiently(try func() error, stepAside func()) error {
 	for last := (*Pending)(nil); ; {
 		err := try()
 		p, isPending := errors.AsType[*Pending](err)
-		if !isPending || p == last || p.failure != nil {
+		if !isPending || p == last || p.failing {
 			return err
 		}
 		stepAside()
@@ -195,14 +195,14 @@ func (b *Book) ask(key string, question func() error) *Pending {
 	defer b.mu.Unlock()
 	if b.pending[key] == nil {
 		done, end := context.WithTimeout(context.Background(), patience)
-		b.pending[key] = &Pending{done, b.failure}
+		b.pending[key] = &Pending{done, b.failing}
 		go func() {
 			defer end()
 			err := b.inTurn(question)
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			delete(b.pending, key)
-			b.failure = err
+			b.failing = err != nil
 		}()
 	}
 	return b.pending[key]
