@@ -33,7 +33,10 @@ test("filters, totals, days and defaults go by those values, also after a column
   const watched = [
     sum(q.line.compute("dozen", times(col("price"), 12)), "dozen"),
     q.line.where("price", ">=", "1").select(),
-    q.line.compute("day", day(col("at"), "UTC")).where("day", "=", "2026-02-01").select(),
+    q.line
+      .compute("day", day(col("at"), "UTC"))
+      .where("day", "=", "2026-02-01")
+      .select(),
   ].map((query) => client.watch(query));
   const shown = () =>
     watched.map(({ current: { status, data } }) => `${status} ${data?.map?.(({ id }: any) => id) ?? data}`).join("; ");

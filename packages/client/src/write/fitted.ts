@@ -16,7 +16,9 @@ function fit(type: ColumnType, column: ColumnLayout, bytes: Bytes | null): Bytes
   }
   if (scale === undefined) {
     const letters = [...toText(bytes)];
-    return letters.slice(length).every((letter) => letter === " ") ? fromText(letters.slice(0, length).join("")) : bytes;
+    return letters.slice(length).every((letter) => letter === " ")
+      ? fromText(letters.slice(0, length).join(""))
+      : bytes;
   }
   if (type.kind === "numeric") {
     if (scale >= 0) return round(bytes, scale);
