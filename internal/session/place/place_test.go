@@ -353,3 +353,29 @@ func TestASlowNodeIsGivenNoNewClients(t *testing.T) {
 		}
 	}
 }
+
+func TestBehindALoadBalancerAPieceGoesBothWays(t *testing.T) {
+	for _, byURL := range []bool{false, true} {
+		w := &world{app: func(user int) []int { return []int{user / 8} }}
+		p := place.New(place.Config{
+			Circles: w.circles, Secret: func() []byte { return nil }, ByURL: byURL, Random: rand.New(rand.NewPCG(1, 2)),
+		})
+		p.SetNodes(make([]place.Node, 3))
+		for user := range 200 {
+			p.Seat(strconv.Itoa(user), claimsOf(user), func(*protocol.Place) bool { return true })
+		}
+		p.Review()
+		p.Hear("here", p.Round(w.now), w.now)
+		p.Round(w.now)
+		told := map[string]bool{}
+		for range 20 {
+			if to := p.Steer("1", claimsOf(1), false); to != nil {
+				told[to.Piece] = true
+			}
+		}
+		pieces := slices.Collect(maps.Keys(told))
+		if !byURL && len(pieces) > 0 || byURL && (len(pieces) != 2 || pieces[0][0] != pieces[1][len(pieces[1])-1]) {
+			t.Errorf("with ByURL %v, a user was sent to %q", byURL, pieces)
+		}
+	}
+}
