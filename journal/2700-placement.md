@@ -62,6 +62,36 @@ When a machine dies, the busiest survivor takes 1.13 times the mean, and must op
 
 The engine saves 120 ms a second, a tenth of the node. The further handshakes and deliveries take all of it. Views fall little, since about 15 of a client's 22 are its own, its gates, or of one issue.
 
+## Beside its absence
+
+Real nodes as processes on a shared machine, with five machine names. Nodes this small spend most of their time on following the log, and the machine's speed moved by a tenth between runs, so trust the counts more than the cores.
+Each figure is one run, off and then on.
+
+| | cores a node | rows read to hydrate, thousands a second | KB a client | the busiest node's cores |
+|---|--:|--:|--:|--:|
+| Tallyboard, 15 nodes of 1,333 | 0.247; 0.252 | 291; 194 | 137; 126 | 1.11; 1.06 |
+| Quaydesk, 10 of 1,200 | 0.307; 0.320 | 383; 342 | 231; 226 | 1.03; 1.02 |
+| … with half of all clients in one tenant | 0.321; 0.345 | 280; 262 | 219; 213 | 1.04; 1.02 |
+| … one node with the clients of one of 15, both **at the same time,** twice | 0.364; 0.362 and 0.374; 0.379 | 49; 38 | 262; 224 | |
+| Parleyhall, 10 of 667 | 0.220; 0.216 | 313; 303 | 274; 268 | 1.11; 1.11 |
+| Tallyboard behind HAProxy, 10 of 800, without TLS | 0.130; 0.133 | 97; 84 | 160; 161 | 1.02; 1.02 |
+
+Parleyhall's ten teams are too large to gather, and its users have too many channels, so only 8 clients were sent anywhere. A new client's first load takes about 7 to 13 ms longer at the median, and on a real link a second handshake's round trips.
+
+**Small nodes gain nothing,** and most such runs used a few percent more cores. So placement begins at 2,000 users a node. These runs had it begin at 200.
+
+| a node of 10 dies; seconds until 99%, and all, are current | off | on |
+|---|--:|--:|
+| killed, with 2,000 clients | 1.4, 1.5 | 1.9, 2.0; 2.0, 2.3 |
+| silent, with 1,200 | 2.3, 2.3; 2.3, 2.3; 3.4, 4.0 | 2.2, 4.2; 2.3, 3.0; 2.5, 4.2 |
+
+The machine was overloaded during all of these. In the last run with placement, most nodes stalled for seconds after the silent one had come back; we did not trace that, and the other two had no such stall.
+So few clients are no crowd, and warm views gain nothing. **The last client was later with placement.** In the run that we looked at, it noticed late, as one without a spare does. A new place drops a client's spare until it is invited again, which happens to about 5% of clients in a minute; that is the likely cause.
+
+On the target, with 15 nodes, placement and spares together took a machine's death from 57 s to 26 s, at the same cores. They were not measured apart. The crash on one machine has two nodes, which both have every piece, so placement does not change it.
+
+**We keep it** for the memory, for warm views in a crowd, and because a device that comes back has the gain without the cost. That last gain, about a tenth, is inferred from the engine's time and was not measured.
+
 ## What stands in the way
 
 On the target, an arrival has three handshakes: at a random node, at its home, and for its spare. They were 17% of a node's profile. The lab's arrivals are all new devices, and one that comes back skips the first.
