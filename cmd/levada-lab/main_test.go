@@ -97,9 +97,19 @@ func passing(t *testing.T, line string) *report.Report {
 	return r
 }
 
-// scanOfPages is a repair's statement, which reads a row whole only if it has changed.
-var scanOfPages = regexp.MustCompile(`^copy \(select case when age\(t\.xmin\) [^"]+\sthen record_send\(row\([^()]+\)\) end, [^()]+ ` +
-	`from only (\S+|\w+\."[^"]+") t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+const tableName = `(\S+|\w+\."[^"]+")`
+
+// A repair reads a row whole only if it has changed. It scans a table, or else reads the pages that the WAL names, and looks up
+// the keys that the WAL shows as lost.
+var (
+	scanOfPages = regexp.MustCompile(`^copy \(select case when age\(t\.xmin\) [^"]+\sthen record_send\(row\([^()]+\)\) end, [^()]+ ` +
+		`from only ` + tableName + ` t where ctid >= \S+ and ctid < \S+\) to stdout \(format binary\)$`)
+	namedPages = regexp.MustCompile(`^copy \(select r\.\* from unnest\(\S+, \S+\) pages\(first, past\), lateral \(\s+select [^()]+ ` +
+		`from only ` + tableName + ` t where t\.ctid >= pages\.first and t\.ctid < pages\.past and age\(t\.xmin\) [^"]+ offset 0\) r\) ` +
+		`to stdout \(format binary\)$`)
+	lostKeys = regexp.MustCompile(`^select [^()]+ from only ` + tableName + ` t where not \(age\(t\.xmin\) [^"]+\) ` +
+		`and exists \(select from unnest\([^()]+\) k\([^()]+\) where .+\)$`)
+)
 
 // copyOfPages is a first copy's statement, and vacuumLock a lock that only such a copy takes.
 var (
@@ -108,10 +118,10 @@ var (
 )
 
 // scansLock reads no row.
-var scansLock = regexp.MustCompile(`^lock table only (\S+|\w+\."[^"]+") in access share mode$`)
+var scansLock = regexp.MustCompile(`^lock table only ` + tableName + ` in access share mode$`)
 
-// checkReads allows each node to scan each table once for each slot that a fault has lost, and one copy in all for a new epoch.
-// The tests' tables are so small that one statement scans each.
+// checkReads allows each node to repair each table once for each slot that a fault has lost, and one copy in all for a new epoch.
+// The tests' tables are so small that a repair needs one statement for the rows of each, and one for its lost keys.
 func checkReads(t *testing.T, r *report.Report) {
 	t.Helper()
 	var allowed, epochs int64
@@ -122,18 +132,27 @@ func checkReads(t *testing.T, r *report.Report) {
 			epochs++
 		}
 	}
-	copies := map[string]int64{}
+	repairs := map[string]int64{}
 	for sql, n := range r.UpstreamReadsBySQL {
 		if allowed+epochs > 0 && scansLock.MatchString(sql) || n <= epochs && (copyOfPages.MatchString(sql) || vacuumLock.MatchString(sql)) {
 			continue
 		}
-		match := scanOfPages.FindStringSubmatch(sql)
-		if match == nil {
+		if read := readOfRepair(sql); read == "" {
 			t.Errorf("Postgres was read %d times by %s", n, sql)
-		} else if copies[match[1]] += n; copies[match[1]] > allowed {
-			t.Errorf("%s was scanned %d times, and may be %d times", match[1], copies[match[1]], allowed)
+		} else if repairs[read] += n; repairs[read] > allowed {
+			t.Errorf("%s were read %d times, and may be %d times", read, repairs[read], allowed)
 		}
 	}
+}
+
+// readOfRepair says what a repair's statement reads. It is empty for any other statement.
+func readOfRepair(sql string) string {
+	for statement, what := range map[*regexp.Regexp]string{scanOfPages: "rows", namedPages: "rows", lostKeys: "lost keys"} {
+		if match := statement.FindStringSubmatch(sql); match != nil {
+			return "the " + what + " of " + match[1]
+		}
+	}
+	return ""
 }
 
 func short(t *testing.T, flags string) *report.Report {
