@@ -46,6 +46,9 @@ const svelteApp = `<script>
     provideLevada(() => ({ client }));
   </script><Typing {id} />`;
 
+/** The tabs know only one node, which cannot watch itself. The browser reports that, if they are invited in time. */
+const refusedSpare = /^WebSocket connection to '\S+\/sync\?watch=\S+' failed: .* Unexpected response code: 503$/;
+
 async function buildApp(framework: Framework, options: object): Promise<string> {
   const { path, remove } = await scratchFolder(framework.home);
   onTestFinished(remove);
@@ -101,7 +104,7 @@ test("tabs see each other and a client of another node, through a change of lead
   for (const page of tabs) await texts(page, "p").toEqual(times(4, "1 is typing"));
   for (const page of tabs) await page.evaluate(() => void harness.show(1n));
   await expect.poll(seen).toEqual(times(5, "1 true"));
-  expect(complaints).toEqual([]);
+  expect(complaints.filter((text) => !refusedSpare.test(text))).toEqual([]);
 
   await rig.sql("UPDATE todo SET done = true");
   await expect.poll(() => room.current).toMatchObject({ status: "refused", reason: { code: "forbidden" }, others: [] });
