@@ -14,7 +14,11 @@ One process of Postgres accepts all logins in turn, and forks even for a caller 
 | A node that lagged by 2 s asked Postgres why, twice a second. | It asks only if its copy stands still. |
 | A node that waited for another's repair tried the lock twice a second. | Once a second. |
 
-By these rules, the writes of a node whose logins all time out make 0.7 a second, in place of 5. With `sslmode=prefer` and a server without TLS, each costs two forks. **These are counts from the code and from a simulated clock.** We did not make the flood on one machine.
+By these rules, the writes of a node whose logins all time out make 0.7 a second, in place of 5. With `sslmode=prefer` and a server without TLS, each costs two forks. **These are counts from the code and from a simulated clock.**
+
+We then made a flood on one machine: Postgres on one core, 12 nodes, 2,400 clients and 270 client writes a second. Each build ran once, on a busy machine, and the new one also has the cheaper writes of journal 2763.
+The old build logged in 3,939 times for writes and 670 times for control, and the lab itself could not log in, so it never reached the failover. The new one logged in 267 and 373 times.
+Its failover ended with no node handing over (tailer 2.9 s, repair 5.3 s). That run was not valid all the same: the starved Postgres took 92 of 333 direct writes a second, and writes settled in 10 s at the median and 81 s at p99.
 
 The tailer now opens four of its connections at once. It also no longer takes the slot from an owner that it has heard meanwhile, which had cost 2 s.
 
