@@ -3,7 +3,7 @@ import { execFile, execFileSync, spawn, type SpawnOptions } from "node:child_pro
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { existsSync, readFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -52,6 +52,13 @@ export async function run(command: string, args: string[], options: { cwd: strin
   } catch (error) {
     throw new Error(`${(error as Error).message}\n${(error as { stdout: string }).stdout}`);
   }
+}
+
+/** Installs npm packages in an empty folder. The date fixes their versions, and those of their dependencies. */
+export async function installTools(cwd: string, packages: string[]): Promise<void> {
+  writeFileSync(`${cwd}/package.json`, "{}");
+  const flags = ["--before", "2027-01-01", "--no-audit", "--no-fund", "--ignore-scripts", "--prefer-offline"];
+  await run("npm", ["install", ...flags, ...packages], { cwd });
 }
 
 /** Runs its arguments, and presses Ctrl-C for them when its input ends, as it does even if this process is killed. */

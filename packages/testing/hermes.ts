@@ -5,14 +5,14 @@
 import { spawn, type ChildProcessWithoutNullStreams } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { mkdir, mkdtemp, rename, rm, writeFile } from "node:fs/promises";
+import { mkdir, mkdtemp, rename, rm } from "node:fs/promises";
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { parse, stringify } from "devalue";
 import { build } from "esbuild";
 import { WebSocket } from "ws";
-import { root, run } from "./dev.ts";
+import { installTools, root } from "./dev.ts";
 
 // npm has no later Hermes that runs scripts on a desktop.
 const PACKAGES = [
@@ -27,10 +27,7 @@ async function install(): Promise<void> {
   if (existsSync(tools)) return;
   await mkdir(`${root}.tools`, { recursive: true });
   const cwd = await mkdtemp(`${root}.tools/staging.`);
-  await writeFile(`${cwd}/package.json`, "{}");
-  await run("npm", ["install", "--no-audit", "--no-fund", "--ignore-scripts", "--prefer-offline", ...PACKAGES], {
-    cwd,
-  });
+  await installTools(cwd, PACKAGES);
   await rename(cwd, tools).catch(() => rm(cwd, { recursive: true })); // another test has been quicker
 }
 

@@ -3,7 +3,7 @@ import { mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
-import { root, run } from "./dev.ts";
+import { installTools, root, run } from "./dev.ts";
 
 const tools = [
   "metro@0.80.12",
@@ -25,8 +25,7 @@ const build = `const { getDefaultConfig, mergeConfig } = require("@react-native/
 test("React Native 0.74 bundles every entry of the client and of the hooks", { timeout: 300_000 }, async () => {
   const cwd = await mkdtemp(join(tmpdir(), "levada-metro-"));
   onTestFinished(() => rm(cwd, { recursive: true }));
-  await writeFile(join(cwd, "package.json"), "{}");
-  await run("npm", ["install", "--no-audit", "--no-fund", "--ignore-scripts", "--prefer-offline", ...tools], { cwd });
+  await installTools(cwd, tools);
 
   const entries: string[] = [];
   for (const name of ["client", "react"]) {
