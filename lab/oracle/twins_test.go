@@ -50,24 +50,25 @@ func hidingCells(c *cases.Case) *cases.Case {
 	return c
 }
 
+func halfHidingCells(caseOf func(seed uint64) *cases.Case) func(uint64) *cases.Case {
+	return func(seed uint64) *cases.Case {
+		if seed%2 == 0 {
+			return hidingCells(caseOf(seed))
+		}
+		return caseOf(seed)
+	}
+}
+
 // TestHiddenValuesChangeNoOrder has lists in the order of their relations. Half of its cases hide rows, and half hide cells.
 func TestHiddenValuesChangeNoOrder(t *testing.T) {
-	runTwinSeeds(t, func(seed uint64) *cases.Case {
-		if seed%2 == 0 {
-			return hidingCells(draw.SpyOnOrders(seed))
-		}
-		return draw.SpyOnOrders(seed)
-	}, "rows that differ", "rows that are absent", "queries refused", "distinct answers with rows in the order of a relation")
+	runTwinSeeds(t, halfHidingCells(draw.SpyOnOrders),
+		"rows that differ", "rows that are absent", "queries refused", "distinct answers with rows in the order of a relation")
 }
 
 // TestHiddenValuesChangeNoChoiceByTotals is the same for lists and groups that are ordered or filtered by totals.
 func TestHiddenValuesChangeNoChoiceByTotals(t *testing.T) {
-	runTwinSeeds(t, func(seed uint64) *cases.Case {
-		if seed%2 == 0 {
-			return hidingCells(draw.SpyOnMeasures(seed))
-		}
-		return draw.SpyOnMeasures(seed)
-	}, "rows that differ", "rows that are absent", "queries refused", "distinct answers with rows that totals choose")
+	runTwinSeeds(t, halfHidingCells(draw.SpyOnMeasures),
+		"rows that differ", "rows that are absent", "queries refused", "distinct answers with rows that totals choose")
 }
 
 // TestHiddenRowsChangeNoTotal has the same cases, but with aggregates. Subtotals count rows that their users may not read.

@@ -123,14 +123,19 @@ func (r *Router) watchDriver(bindings []access.Binding, parent row.Row) {
 		site := r.plan.sites[b.Cover]
 		if r.state.drivers = true; b.Cover.Driver == nil {
 			r.watch(site, parent, nil)
-			continue
+		} else {
+			r.watchDriven(site, b, parent)
 		}
-		for _, driver := range b.Drivers {
-			r.watch(site, parent, driver.Row)
-		}
-		r.state.addDriven(DrivenSite{site, b.Cover})
-		r.watchDriver(b.Behind, parent)
 	}
+}
+
+// watchDriven registers a route for each of a binding's drivers, and the routes by which those can change.
+func (r *Router) watchDriven(s *site, b access.Binding, parent row.Row) {
+	for _, driver := range b.Drivers {
+		r.watch(s, parent, driver.Row)
+	}
+	r.state.addDriven(DrivenSite{s, b.Cover})
+	r.watchDriver(b.Behind, parent)
 }
 
 // WatchWindow registers the route of a list's window.
@@ -224,13 +229,9 @@ func (r *Router) WatchRoot(n *Node, tally access.Tally, fresh, full bool) {
 		}
 		if site = site.byAxis[r.state.axis]; b.Cover.Driver == nil || b.Unread {
 			r.watch(site, nil, nil)
-			continue
+		} else {
+			r.watchDriven(site, b, nil)
 		}
-		for _, driver := range b.Drivers {
-			r.watch(site, nil, driver.Row)
-		}
-		r.state.addDriven(DrivenSite{site, b.Cover})
-		r.watchDriver(b.Behind, nil)
 	}
 }
 
