@@ -10,14 +10,19 @@ import (
 func TestPlainReadsPageByAnyKindOfOrder(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
-		ddl: `CREATE TABLE customer (id int8 PRIMARY KEY, name text);
+		ddl: `CREATE TABLE customer (id int8 PRIMARY KEY, name text, grade int4);
 CREATE TABLE sale (id int8 PRIMARY KEY, customer_id int8, cents int4, at timestamptz);
-INSERT INTO customer SELECT n, nullif('c' || n % 4, 'c0') FROM generate_series(1, 9) n;
+INSERT INTO customer SELECT n, nullif('c' || n % 4, 'c0'), n % 3 FROM generate_series(1, 9) n;
 INSERT INTO sale SELECT n, nullif(n % 8, 0), nullif(n % 5, 0), timestamptz '2026-01-01Z' + n * interval '5 h' FROM generate_series(1, 40) n;`,
-		config: `{"tables": {"customer": {}, "sale": {}}, "rules": {"customer": {"read": true}, "sale": {"read": true}}, "queries": {
+		config: `{"tables": {"customer": {}, "sale": {}}, "rules": {"sale": {"read": true},
+  "customer": {"read": true, "families": [{"columns": ["grade"], "read": ["id", ">", 2]}]}}, "queries": {
   "by_cents": {"from": "sale", "order": [["cents", "desc", "nulls last"], ["id", "desc"]], "limit": 3, "paged": true, "select": ["at"]},
   "by_name": {"from": "sale", "related": {"customer": {"from": "customer", "on": {"id": "customer_id"}}},
     "order": [["customer.name", "asc"]], "limit": 3, "paged": true},
+  "by_unselected": {"from": "sale", "related": {"customer": {"from": "customer", "on": {"id": "customer_id"}, "select": ["id"]}},
+    "order": [["customer.grade", "asc"], ["customer.name", "desc"]], "limit": 3, "paged": true},
+  "groups": {"from": "sale", "computed": {"id2": {"expr": ["*", ["col", "id"], 2]}}, "aggregate": ["sum", "cents"], "group": ["id", "id2"],
+    "top": {"order": [["sum", "desc"]], "limit": 3, "paged": true}},
   "by_day": {"from": "sale", "computed": {"day": {"expr": ["day", ["col", "at"]], "zone": {"param": "zone"}}},
     "order": [["day", "desc"]], "limit": 3, "paged": true},
   "by_total": {"from": "customer", "related": {"sold": {"from": "sale", "on": {"customer_id": "id"}, "aggregate": ["sum", "cents"]}},
@@ -25,8 +30,11 @@ INSERT INTO sale SELECT n, nullif(n % 8, 0), nullif(n % 5, 0), timestamptz '2026
 	}, devcluster.Options{})
 	c := w.caller(1, 0)
 	for path, sql := range map[string]string{
-		"by_cents?":              "id FROM sale ORDER BY cents DESC NULLS LAST, id DESC",
-		"by_name?":               "s.id FROM sale s LEFT JOIN customer c ON c.id = customer_id ORDER BY name, s.id",
+		"by_cents?": "id FROM sale ORDER BY cents DESC NULLS LAST, id DESC",
+		"by_name?":  "s.id FROM sale s LEFT JOIN customer c ON c.id = customer_id ORDER BY name, s.id",
+		"by_unselected?": `s.id FROM sale s LEFT JOIN customer c ON c.id = customer_id AND c.id > 2
+			ORDER BY grade, name DESC, s.id`,
+		"groups?":                "id FROM sale ORDER BY cents DESC, id",
 		"by_day?zone=Asia/Tokyo": "id FROM sale ORDER BY (at AT TIME ZONE 'Asia/Tokyo')::date DESC, id",
 		"by_total?":              "id FROM customer c ORDER BY (SELECT sum(cents) FROM sale WHERE customer_id = c.id) DESC, id",
 	} {
@@ -36,6 +44,33 @@ INSERT INTO sale SELECT n, nullif(n % 8, 0), nullif(n % 5, 0), timestamptz '2026
 		}
 		w.expect("SELECT array_to_string(ARRAY(SELECT "+sql+"), ' ')", strings.Join(ids, " "))
 	}
+}
+
+func TestALimitNeverLeavesRowsOutOfATotal(t *testing.T) {
+	c := startTracker(t, devcluster.Options{}).caller(1, 0)
+	c.want(c.get("/query/counts?_limit=1"), 400, "takes no limit")
+	c.want(c.get("/query/most?_limit=1"), 200, `"rows":[{"id":"2","max":"2"}]`)
+}
+
+func TestAPlainWriteMayBeMostlyMarkup(t *testing.T) {
+	w := startTracker(t, devcluster.Options{})
+	c := w.caller(1, 0)
+	c.want(c.post("/write", "page", insertIssue(7, strings.Repeat("<b>&", 200_000))), 200, "")
+	w.expect("SELECT max(length(title)) FROM issue", "800000")
+}
+
+func TestAVisitorFollowsOnFromAPositionOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl:    `CREATE TABLE post (id int4 PRIMARY KEY); INSERT INTO post VALUES (1)`,
+		config: `{"tables": {"post": {}}, "rules": {"post": {"read": true, "public": true}}, "queries": {"posts": {"from": "post"}}}`,
+	}, devcluster.Options{})
+	c := w.caller(1, 0)
+	c.token = ""
+	_, basis, _ := strings.Cut(c.want(c.get("/query/posts"), 200, `"id":1`).Position, "~")
+	c.want(c.follow("/query/posts", "Last-Event-ID", "earlier~"+basis)(), 200, `"id":1`)
+	c.want(c.get("/query/posts?_position=now"), 401, "needs a token")
+	c.want(c.do("GET", "/query/posts?_position=x", "", "Last-Event-ID", "earlier~"+basis), 400, "not the position")
 }
 
 func TestPlainRequestsGoOnBehindHAProxyWhenANodeDies(t *testing.T) {

@@ -381,10 +381,13 @@ func newMessage(name string) Message {
 
 // Marshal returns the text frame for m. It fails only if a json.RawMessage in m is not JSON.
 func Marshal(m Message) ([]byte, error) {
-	body, err := json.Marshal(m)
-	if err != nil {
+	var text bytes.Buffer
+	e := json.NewEncoder(&text)
+	e.SetEscapeHTML(false) // which could make a write six times as long
+	if err := e.Encode(m); err != nil {
 		return nil, err
 	}
+	body := bytes.TrimSuffix(text.Bytes(), []byte("\n"))
 	frame := make([]byte, 0, len(body)+24)
 	frame = append(append(append(frame, `{"type":"`...), m.messageType()...), '"')
 	if len(body) > len("{}") {

@@ -89,6 +89,13 @@ func (r Row) Columns() []string {
 	return names
 }
 
+// WithoutSelect returns the row with all the columns that the replica has of it. A cursor needs those by which a parent's list is ordered.
+func (r Row) WithoutSelect() Row {
+	whole := *r.query
+	whole.Select, r.query = nil, &whole
+	return r
+}
+
 // AbsentColumns returns the names of the columns that a pending write has left to Postgres.
 func (r Row) AbsentColumns() (names []string) {
 	for _, column := range r.absent {

@@ -129,8 +129,10 @@ func readOperation(schema *row.Schema, name string, s *declare.Signature) object
 	}
 	parameters = append(parameters,
 		inURL(positionOption, `Wait for the position of an earlier answer, or with "now" for every commit so far.`, typed("string")),
-		inURL(liveOption, "Send the answer as a server-sent event, whenever it changes.", typed("boolean")),
-		inURL(limitOption, "The most rows.", limit))
+		inURL(liveOption, "Send the answer as a server-sent event, whenever it changes.", typed("boolean")))
+	if !s.Total {
+		parameters = append(parameters, inURL(limitOption, "The most rows.", limit))
+	}
 	if len(s.Orders) > 0 {
 		parameters = append(parameters, inURL(orderOption, numbered(s.Orders, 0), object{"type": "integer", "minimum": 0, "maximum": len(s.Orders) - 1}))
 	}

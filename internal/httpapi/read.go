@@ -14,12 +14,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-const (
-	// A node that has not reached a position in reachTime asks Postgres where it must get to.
-	reachTime, reachReview = time.Second, 2 * time.Millisecond
-	// present stands for a position that has every commit so far.
-	present = "now"
-)
+// present stands for a position that has every commit so far.
+const present = "now"
 
 var errMoving = protocol.Errorf(protocol.Draining, "this node is handing its clients to others")
 
@@ -27,16 +23,20 @@ func (s *Server) read(q *request) error {
 	s.reads.Add(1)
 	o := q.options()
 	live := o.flag(liveOption) || strings.Contains(q.Header.Get("Accept"), "text/event-stream")
-	least := cmp.Or(q.Header.Get("Last-Event-ID"), o.one(positionOption))
+	least := []string{q.Header.Get("Last-Event-ID"), o.one(positionOption)}
 	in, err := s.instanceOf(q, o)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := q.patiently()
 	defer cancel()
-	wanted, err := s.reach(ctx, q, least)
-	if err != nil {
-		return err
+	var wanted position
+	for _, text := range least {
+		if reached, err := s.reach(ctx, q, text); err != nil {
+			return err
+		} else if reached.version > wanted.version {
+			wanted = reached
+		}
 	}
 	for {
 		r, err := s.newReader(q, in)
@@ -57,27 +57,27 @@ func (s *Server) read(q *request) error {
 	}
 }
 
-// reach waits until the node has a position, and returns the least at which to answer. That of another epoch or a lost
-// history cannot be compared with the node's, so a barrier takes its place, which follows every commit that Postgres has.
+// reach waits until the node has a position, and returns the least at which to answer.
 func (s *Server) reach(ctx context.Context, q *request, text string) (position, error) {
-	if text != present {
-		wanted, err := parsePosition(text)
-		if err != nil || text == "" {
-			return wanted, err
-		}
-		for end := time.Now().Add(reachTime); time.Now().Before(end) && ctx.Err() == nil; time.Sleep(reachReview) {
-			if node := s.state(); node.Epoch.ID != wanted.epoch {
-				break
-			} else if node.Version >= wanted.version {
-				return wanted, nil
-			}
+	if text == present && q.who.SignedOut {
+		return position{}, protocol.Errorf(protocol.Unauthorized, "%s=%s needs a token", positionOption, present)
+	} else if text == present {
+		o, _, err := s.submit(ctx, q, &protocol.Write{Barrier: true})
+		return o.at, err
+	}
+	wanted, err := parsePosition(text)
+	if err != nil || text == "" {
+		return wanted, err
+	}
+	line, _, _ := protocol.SplitBasis(wanted.basis)
+	for {
+		has, err := s.gateway.Reach(ctx, protocol.Position{Epoch: wanted.epoch, Version: wanted.version}, line)
+		if has {
+			return wanted, nil
+		} else if reason, _ := errors.AsType[*protocol.Error](err); reason == nil || reason.Code != protocol.Behind || ctx.Err() != nil {
+			return position{}, cmp.Or(context.Cause(ctx), err)
 		}
 	}
-	if q.who.SignedOut {
-		return position{}, protocol.Errorf(protocol.Behind, "this node does not have that position, and only a user can make it ask Postgres")
-	}
-	o, _, err := s.submit(ctx, q, &protocol.Write{Barrier: true})
-	return o.at, err
 }
 
 // reader is the Go client's core with one query, on one connection. Its clock stands still, so it never dials again.

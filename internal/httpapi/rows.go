@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -66,20 +67,29 @@ type page struct {
 }
 
 func pageOf(schema *row.Schema, text []byte) *page {
-	var q struct {
-		From  string
+	type list struct {
 		Order [][]string
 		Limit int
+	}
+	var q struct {
+		list
+		From  string
+		Group []string
+		Top   *list
 	}
 	if json.Unmarshal(text, &q) != nil || schema.Table(q.From) == nil {
 		return nil
 	}
-	p, table := &page{limit: q.Limit}, schema.Table(q.From)
-	for _, sort := range q.Order {
-		p.columns = append(p.columns, sort[0]) // the declaration has been checked
+	key, table := q.Group, schema.Table(q.From)
+	if q.Top == nil {
+		q.Top = &q.list
+		for _, column := range table.Key {
+			key = append(key, table.Columns[column].Name)
+		}
 	}
-	for _, column := range table.Key {
-		p.columns = append(p.columns, table.Columns[column].Name)
+	p := &page{limit: q.Top.Limit, columns: key}
+	for _, sort := range q.Top.Order {
+		p.columns = append(p.columns, sort[0]) // the declaration has been checked
 	}
 	return p
 }
@@ -93,9 +103,19 @@ func (p *page) cursorAt(last replica.Row) string {
 	for _, name := range p.columns {
 		cursor[name] = own[name]
 		if relation, column, _ := strings.Cut(name, "."); own[name] == nil && len(last.Related(relation)) > 0 {
-			cursor[name] = fieldsOf(last.Related(relation)[0])[column]
+			if related := last.Related(relation)[0].WithoutSelect(); !p.hides(relation, related) {
+				cursor[name] = fieldsOf(related)[column]
+			}
 		}
 	}
 	text, _ := json.Marshal(cursor) // each is JSON, or nil for null
 	return base64.RawURLEncoding.EncodeToString(text)
+}
+
+// hides reports whether a related row lacks one of the order's columns. The order then has NULL for all of them.
+func (p *page) hides(relation string, related replica.Row) bool {
+	return slices.ContainsFunc(p.columns, func(name string) bool {
+		column, isRelated := strings.CutPrefix(name, relation+".")
+		return isRelated && !related.Has(column)
+	})
 }

@@ -43,10 +43,12 @@ func Instantiate(declaration []byte, call Call) (text []byte, params query.Value
 			return nil, nil, fmt.Errorf("give the param %q", name)
 		}
 	}
-	if top, hasTop := fields["top"].(map[string]any); hasTop && call.Limit > 0 {
-		top["limit"] = call.Limit
-	} else if call.Limit > 0 {
-		fields["limit"] = call.Limit
+	list := fields
+	if top, hasTop := fields["top"].(map[string]any); hasTop {
+		list = top
+	}
+	if call.Limit > 0 {
+		list["limit"] = call.Limit
 	}
 	params = query.Values{}
 	maps.Copy(params, call.Params)
@@ -55,16 +57,17 @@ func Instantiate(declaration []byte, call Call) (text []byte, params query.Value
 		for column, value := range call.After {
 			cursor[column], params["after "+column] = map[string]any{"param": "after " + column}, value
 		}
-		fields["after"] = cursor
+		list["after"] = cursor
 	}
 	return []byte(canonical(fields)), params, nil
 }
 
 // Outline is what a call may choose.
 type Outline struct {
-	Orders  []json.RawMessage // at the root, if there is a choice
+	Orders  []json.RawMessage // of its rows or its groups, if there is a choice
 	Limit   int64             // the greatest, or query.NoLimit
 	Paged   bool
+	Total   bool              // it is an aggregate of all its rows, and a limit would leave some of those out
 	Filters []json.RawMessage // the optional ones
 
 	choices         int // the most orders at any depth
@@ -81,10 +84,12 @@ func readOutline(declaration []byte) (tree any, o Outline, err error) {
 	if r.err != nil {
 		return nil, o, r.err
 	}
-	o = Outline{Limit: root.limit, Paged: root.paged, names: paramsIn(tree, true), required: paramsIn(tree, false)}
-	if o.most = map[string]int64{}; root.top != nil {
-		o.Limit = root.top.limit
+	o = Outline{most: map[string]int64{}, names: paramsIn(tree, true), required: paramsIn(tree, false)}
+	o.Total = fieldOf(tree, "aggregate") != nil && root.top == nil && root.limit == query.NoLimit
+	if root.top != nil {
+		root = root.top
 	}
+	o.Limit, o.Paged = root.limit, root.paged
 	eachParam(tree, func(name string, most json.Number) {
 		if n, err := most.Int64(); err == nil {
 			o.most[name] = n
@@ -122,6 +127,8 @@ func (o Outline) check(call Call) error {
 		return fmt.Errorf("the query's orders have the numbers from 0 to %d", o.choices-1)
 	case call.Limit < 0:
 		return errors.New("a limit must be positive")
+	case call.Limit > 0 && o.Total:
+		return errors.New(`the query is an aggregate, so it takes no limit: to limit its groups, declare a "top"`)
 	case o.Limit != query.NoLimit && call.Limit > o.Limit:
 		return fmt.Errorf("the query's limit may be at most %d", o.Limit)
 	case len(call.After) > 0 && !o.Paged:

@@ -197,13 +197,17 @@ func (c *arrival) awaitCopy(at protocol.Position) error {
 	return nil
 }
 
-// reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
-// the position is in another epoch, or was lost.
 func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
-	cfg := &c.server.cfg
 	if err := c.awaitCopy(at); err != nil {
 		return nil, err
 	}
+	return c.server.reach(c.socket.ctx, at, line)
+}
+
+// reach waits until the node can serve a replica at that position. It takes a replica back only if Postgres says that
+// the position is in another epoch, or was lost.
+func (s *Server) reach(ctx context.Context, at protocol.Position, line string) (*standing, error) {
+	cfg := &s.cfg
 	deadline := time.Now().Add(cfg.patience.version)
 	var rewinds uint64
 	at.Epoch, rewinds = cutRewinds(at.Epoch)
@@ -212,9 +216,9 @@ func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 		if at.Epoch == node.Epoch.ID {
 			node.rewinds = rewinds
 		}
-		foreign, check := node.isForeign(line), c.server.epochs
+		foreign, check := node.isForeign(line), s.epochs
 		if foreign {
-			check = c.server.primary
+			check = s.primary
 		}
 		switch {
 		case !node.Ready:
@@ -222,7 +226,7 @@ func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 		case at.Epoch == "", at.Epoch == node.Epoch.ID && at.Version <= node.Version && !foreign:
 			return node, nil
 		case at.Epoch != node.Epoch.ID || at.Version <= node.Version:
-			_, err := check.confirm(c.socket.ctx, node.Epoch.ID)
+			_, err := check.confirm(ctx, node.Epoch.ID)
 			if errors.Is(err, epochs.ErrStandbyAway) {
 				check.warnings.Do(func() { cfg.Log.Warn("clients that have followed another Postgres server wait", "reason", err) })
 				return nil, unavailable("the client has followed another Postgres server, and this node's may be a former primary")
@@ -233,14 +237,14 @@ func (c *arrival) reach(at protocol.Position, line string) (*standing, error) {
 			return node, nil
 		case time.Now().After(deadline):
 			// A version beyond the end of the WAL was lost in a restore that Levada's own disks went back with.
-			end, err := c.server.primary.confirm(c.socket.ctx, node.Epoch.ID)
+			end, err := s.primary.confirm(ctx, node.Epoch.ID)
 			if node.rewound = err == nil && node.Version <= end && end < at.Version; node.rewound {
 				node.rewinds++
 				return node, nil
 			}
 			return nil, protocol.Errorf(protocol.Behind, "this node has not reached the client's version")
 		}
-		if !pause(c.socket.ctx, gap) {
+		if !pause(ctx, gap) {
 			return nil, errGone
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/auth"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // idleBetweenRequests is longer than common proxies keep a connection, so that they are the ones to close it.
@@ -54,6 +55,12 @@ func (s *Server) Identify(r *http.Request, token string) (who auth.Identity, acc
 	c := credentials{server: s, source: sourceOf(r, s.cfg.Limits.Proxies)}
 	c.who, err = c.verify(r.Context(), token)
 	return c.who, c.account(), err
+}
+
+// Reach waits as a hello with that position does. It reports false if Postgres has since left that epoch, or lost that version.
+func (s *Server) Reach(ctx context.Context, at protocol.Position, line string) (has bool, err error) {
+	node, err := s.reach(ctx, at, line)
+	return err == nil && node.Epoch.ID == at.Epoch && node.Version >= at.Version, err
 }
 
 // SocketsPerUser returns that limit.

@@ -1,4 +1,5 @@
 /** Runs a file of the corpus, whose README gives the form. It needs nothing of Node, so any engine can run it. */
+import { intBytes } from "../src/replica/literal.ts";
 import { cell } from "../src/replica/bytes.ts";
 import type { TableLayout } from "../src/replica/layout.ts";
 import { parseLiteral } from "../src/replica/literal.ts";
@@ -54,7 +55,19 @@ function withFamily(table: TableLayout, names: string[]): TableLayout {
   return { ...table, columns: [...columns, last], key: [...table.key, columns.length] };
 }
 
-export function answersTo(text: string) {
+/** The rules of a time zone, as protocol/README.md lists them. */
+export type Zones = Record<string, number[]>;
+
+function zoneRows(bench: Bench, zones: Zones): Labelled[] {
+  return Object.entries(zones).map(([name, rules]) => {
+    const value = rules.map((n) => cell(intBytes(BigInt(n))!)).join("");
+    const cells = [`time zone ${name.toLowerCase()}`, "", null, null, value];
+    return { table: bench.replica.table(0).layout.name, bytes: cells.map(cell).join("") };
+  });
+}
+
+/** The device goes by its own rules for any zone but the given ones. */
+export function answersTo(text: string, zones: Zones = {}) {
   const answers: { query: string; got: string; want: string }[] = [];
   const enums = new Map<string, string[]>();
   const tables: TableLayout[] = [];
@@ -65,10 +78,7 @@ export function answersTo(text: string) {
   const answer = () => {
     if (!bench) {
       const made = (bench = new Bench({ tables }, rows));
-      made.change(
-        [],
-        [...rows.values()].flatMap((row) => made.pieces(row)),
-      );
+      made.change([], [...rows.values()].flatMap((row) => made.pieces(row)).concat(zoneRows(made, zones)));
     }
     try {
       const ast = withParams(JSON.parse(query), bound["params"]!);

@@ -94,6 +94,13 @@ export function mapValues<A, B>(
   return Object.fromEntries(Object.entries(object).map(([name, value]) => [name, f(value, name)]));
 }
 
+/** Is `{ ...object, ...Object.fromEntries(fields) }`, which React Native compiles so that it loses a field called `__proto__`. */
+export function withFields<V>(object: object | undefined, fields: (readonly [string, V])[]): Record<string, V> {
+  const parts = [object ?? {}, Object.fromEntries(fields)];
+  const shadow = parts.some((part) => Object.hasOwn(part, "__proto__")) ? Object.fromEntries([["__proto__", 0]]) : {};
+  return Object.assign(shadow, ...parts);
+}
+
 /** Reads a field that the object has itself: a column may be called `constructor`. */
 export function own<V>(object: Readonly<Record<string, V>> | undefined, name: string): V | undefined {
   return object && Object.hasOwn(object, name) ? object[name] : undefined;
@@ -136,7 +143,7 @@ export function withClassFields(value: unknown, around: Set<unknown>, cuts: Map<
   const kept = fields.filter(([, field]) => !isParent(field));
   if (kept.length < fields.length) cuts.set(value, (cuts.get(value) ?? 0) + 1);
   if (cuts.get(value)! > MOST_CUTS) throw new TypeError(containsItself);
-  return { ...(value as object), ...Object.fromEntries(kept) };
+  return withFields(value as object, kept);
 }
 
 /** Adds an object to a set, to which only a cycle could bring it twice. */

@@ -4,6 +4,7 @@ import {
   own,
   toLiteral,
   totalOrder,
+  withFields,
   type ConditionAst,
   type DeclarationAst,
   type Direction,
@@ -234,7 +235,7 @@ export class QueryBuilder<
     One
   > {
     this.#noteField(name);
-    return this.#with({ computed: { ...this.ast.computed, [name]: Formula.astOf(expression) } }) as never;
+    return this.#with({ computed: withFields(this.ast.computed, [[name, Formula.astOf(expression)]]) }) as never;
   }
 
   /** Keeps the rows that pass a test, or any condition. Several calls must all hold. */
@@ -401,7 +402,7 @@ export class QueryBuilder<
   ): QueryBuilder<S, T, Flat<Omit<R, F> & { readonly [K in NoInfer<F>]: Answer<Q> }>, One> {
     const child = follow(this.#schema, this.ast.from, relation, refine, true);
     if (field) this.#noteField(field);
-    return this.#with({ related: { ...this.ast.related, [field ?? relation]: child } }) as never;
+    return this.#with({ related: withFields(this.ast.related, [[field ?? relation, child]]) }) as never;
   }
 
   #noteField(name: string): void {

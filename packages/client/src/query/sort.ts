@@ -18,8 +18,13 @@ export function sortValue(schema: Schema, query: QueryAst, name: string, row: ob
   const [given, [field, relation, column] = []] = [fieldOf(row, name), relatedSort(query, name)];
   if (given !== undefined || field === undefined || !(field in row)) return given;
   if (relation!.aggregate) return fieldOf(row, field);
-  // The order has NULL for a row or a column that the user cannot see.
+  // The order has NULL for a row that the user cannot see, or of which one of the order's columns is hidden.
   const related = fieldOf(row, field) as object | undefined;
-  const value = related ? fieldOf(related, column!) : null;
-  return value === undefined && sortColumn(schema, query, name)?.guarded ? null : value;
+  if (!related) return null;
+  for (const [other] of query.order ?? []) {
+    const [otherField, , part] = relatedSort(query, other) ?? [];
+    if (otherField === field && sortColumn(schema, query, other)?.guarded && fieldOf(related, part!) === undefined)
+      return (relation!.select?.includes(part!) ?? true) ? null : undefined;
+  }
+  return fieldOf(related, column!);
 }

@@ -2,7 +2,7 @@
  * Keeps one query's answer. A change costs the windows that it touches and the lists above them. Whatever did not
  * change keeps its identity, so that a UI can skip it.
  */
-import type { QueryAst } from "../query/ast.ts";
+import { withFields, type QueryAst } from "../query/ast.ts";
 import { appValue, type Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
@@ -163,15 +163,12 @@ function valueOf(list: List, row: Row, gone: Gone): object {
     if (answer !== entry.answers[i]) entry.value = undefined;
     entry.answers[i] = answer;
   }
-  return (entry.value ??= {
-    ...(select ? table.pick(row, select) : table.valueOf(row)),
-    ...Object.fromEntries(
-      [...computed].flatMap(([name, { column }]) =>
-        row.lacks(column) ? [] : [[name, appValue(table.types[column]!, row.bytesAt(column))]],
-      ),
+  return (entry.value ??= withFields(select ? table.pick(row, select) : table.valueOf(row), [
+    ...[...computed].flatMap(([name, { column }]) =>
+      row.lacks(column) ? [] : [[name, appValue(table.types[column]!, row.bytesAt(column))] as const],
     ),
-    ...Object.fromEntries(related.map(([name], i) => [name, entry.answers[i]])),
-  });
+    ...related.map(([name], i) => [name, entry.answers[i]] as const),
+  ]));
 }
 
 /** The rows that a junction's rows lead to, with their values: each once, in their own order and within their own limit. */

@@ -1,7 +1,7 @@
 /** Lays a pending write on the replica. A guess that fails shows nothing and settles nothing: only the ledger does. */
 import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
-import { fieldOf, mapValues, own } from "../query/ast.ts";
+import { fieldOf, mapValues, own, withFields } from "../query/ast.ts";
 import { fitted } from "./fitted.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
@@ -132,7 +132,12 @@ export function rowWriter<Returns>(
       const types = Object.fromEntries(labels);
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
       if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep, types };
-      return { insert: table, row: { ...literals, [serial]: newId(sqlTable(schema, table)) }, serial, types };
+      return {
+        insert: table,
+        row: withFields<Json>(literals, [[serial, newId(sqlTable(schema, table))]]),
+        serial,
+        types,
+      };
     }, label);
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
 }
@@ -230,7 +235,9 @@ function copyOf(value: unknown): unknown {
   if (Array.isArray(value)) return value.map(copyOf);
   if (!value || typeof value !== "object") return value;
   const digits = longNumber(value);
-  return digits ? parseJson(digits) : { ...value, ...mapValues(value as Record<string, unknown>, copyOf) }; // with its marks
+  return digits
+    ? parseJson(digits)
+    : withFields(value, Object.entries(mapValues(value as Record<string, unknown>, copyOf))); // with its marks
 }
 
 /** Returns a promise, which never rejects, if the guess is not done at once. Nothing else may edit the replica till then. */

@@ -2,7 +2,7 @@
  * Keeps each temporary id of a mutator with its row. The first run that inserts any rows is stored in the write, as `guessed`.
  * A replay may insert other rows, or the same in another order. It gives a guessed row's id only to the same row.
  */
-import { mapValues } from "../query/ast.ts";
+import { mapValues, withFields } from "../query/ast.ts";
 import { sqlColumn, sqlTable } from "../query/names.ts";
 import type { Schema } from "../query/schema.ts";
 import { idsOf, type SettledIds } from "./ids.ts";
@@ -31,9 +31,9 @@ export function followInserts(schema: Schema, body: MutatorBody, settled?: Settl
   function identify(op: Op, given: unknown): Op {
     const { insert = "", serial } = op;
     if (!serial) return op;
-    const { [serial]: _, ...literals } = op.row;
+    const literals = Object.entries(op.row).filter(([field]) => field !== serial);
     const texts = Object.fromEntries(
-      Object.entries(literals).map(([field, literal]) => [sqlColumn(schema, insert, field), valueText(literal)]),
+      literals.map(([field, literal]) => [sqlColumn(schema, insert, field), valueText(literal)]),
     );
     const [table, label] = [sqlTable(schema, insert), labelText(given)];
     const row = { table, label, values: mapValues(texts, brief) };
@@ -48,7 +48,7 @@ export function followInserts(schema: Schema, body: MutatorBody, settled?: Settl
         label === undefined ? mapValues(texts, (text) => split(text) ?? brief(text)) : (split(label) ?? label);
       places.set(`${id}`, rows.push([table, identity]) - 1);
     }
-    return { ...op, row: { ...op.row, [serial]: id } };
+    return { ...op, row: withFields(op.row, [[serial, id]]) };
   }
 
   return { identify, rows };
