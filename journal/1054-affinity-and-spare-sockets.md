@@ -1,5 +1,7 @@
 # Affinity and spare sockets: two designs that are not built
 
+**Both have since been built,** with changes: [2700](2700-placement.md) and [2720](2720-a-spare-socket-that-watches.md).
+
 Both would shorten the recovery from a node's death. Each needs a comparison on several workloads and real links before it is kept, and neither has had one. The figures are estimates, or come from one earlier trial.
 
 ## Placing clients that share rows on one node

@@ -313,6 +313,46 @@ Fixing bugs one at a time kept making new ones ([850](0850-a-third-round-of-test
 - **Choice.** The node sends the listed rows' keys in the place of that proof. The device can still judge those rows under its pending writes, and says `partial` where it cannot tell. That list now takes 40 rows.
 - **The price.** A list that passes over few rows costs about 5% more. ([2620](2620-a-node-asserts-a-list.md), [2622](2622-an-order-by-a-relation.md))
 
+## The target, HTTP and reports
+
+### 42. Measure the whole system before choosing what to speed up
+
+- **Problem.** We had tuned the node on one machine, where Postgres has cores to spare and no link is full.
+- **Choice.** Every node times each step of a commit, and every machine says what its cores did. On five machines, the largest wait was in no node: Levada's own writes filled Postgres, at 3.5 ms each, and the fence queued behind them.
+- **What followed.** Writes now wait a little for each other and share a transaction, at 1.5 ms each. Nodes also stopped flooding a slow Postgres with logins.
+- **Wrong guess.** We read idle cores in a recovery as waiting. They were the seconds after a machine had finished. ([2680](2680-where-the-time-goes.md), [2681](2681-the-target-with-placement-and-spares.md), [2762](2762-a-flood-of-logins.md), [2763](2763-what-a-lone-write-costs.md))
+
+### 43. Clients that share rows go to the same two nodes
+
+- **Problem.** With clients at random, every node kept every project's views current.
+- **Choice.** A user's *circles* are the values by which the read rules grant rows, such as a project. Nodes count them, cut them into pieces of a few hundred users, and give each piece two nodes on two machines. It is only a hint.
+- **Numbers.** Memory fell from 107 to 75 KB a client, and hydration by three fifths.
+- **Wrong guess.** We expected a fifth more clients a core. A new client's second handshake took all of that. ([2700](2700-placement.md))
+
+### 44. A spare socket announces a death
+
+- **Problem.** A silent machine's clients took up to 5 s to notice, and then all shook hands at once. The heartbeats by which they noticed were a quarter of all frames.
+- **Choice.** Each client keeps an idle socket to a node on another machine. Nodes watch each other, and an alarm only starts a race between the two sockets, so a false one moves nobody.
+- **The price.** Twice the open files, and a further handshake. It saves no cores, and loading the crowd's views is still the limit. ([2720](2720-a-spare-socket-that-watches.md), [2741](2741-what-is-left-in-a-node.md))
+
+### 45. After a lost slot, the WAL says where to look
+
+- **Problem.** A node read every key of every table to find a few seconds' changes: 26 s for 50 million rows.
+- **Choice.** It reads the gap's WAL as a standby would, but only for the pages and keys that it names. SQL then says what is there. An upgrade is treated as a lost slot, so the copies stay.
+- **Wrong guess.** Our proof had a hole, which an outside check found: after a rewrite of the table, an aborted delete could remove a row. ([2760](2760-a-repair-costs-what-changed.md), [2761](2761-an-upgrade-is-a-lost-slot.md), [2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md))
+
+### 46. HTTP reuses the socket's code
+
+- **Problem.** Some networks refuse WebSockets, and a script had nothing to call.
+- **Choice.** The fallback carries a socket's own bytes in numbered requests. A plain read runs the Go client inside the node. So rules, budgets and sessions are written once.
+- **The price.** A read of 10,000 rows takes 44 ms of a core, where a socket takes 13. ([2800](2800-a-socket-made-of-requests.md), [2801](2801-plain-requests-and-their-keys.md))
+
+### 47. An expression is a column, and a total is part of a rank
+
+- **Problem.** Revenue by month, and the top ten customers, could not be asked.
+- **Choice.** A computed column is treated like any other by filters, orders, groups and indexes. Only Postgres's time zone data counts, and nodes send it to devices as a row. A list that totals order is one that the node asserts.
+- **The price.** The node keeps a total for every candidate of such a list. ([2820](2820-computed-columns.md), [2821](2821-whose-time-zones.md), [2841](2841-a-list-is-chosen-by-totals.md))
+
 ## Glossary
 
 The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
@@ -863,3 +903,25 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2660](2660-large-commits-on-trial.md) Large commits on trial
 - [2661](2661-an-outside-check-of-assertions-comparisons-and-subtotals.md) An outside check of assertions, comparisons and subtotals
 - [2662](2662-an-outside-check-of-orders-restores-and-shared-writes.md) An outside check of orders by a relation, restores and shared transactions
+- [2680](2680-where-the-time-goes.md) Where the time goes on the target
+- [2681](2681-the-target-with-placement-and-spares.md) The target with placement and spare sockets
+- [2700](2700-placement.md) Placement
+- [2720](2720-a-spare-socket-that-watches.md) A spare socket that watches
+- [2740](2740-what-sets-the-length-of-a-tick.md) What sets the length of a tick
+- [2741](2741-what-is-left-in-a-node.md) What is left in a node
+- [2760](2760-a-repair-costs-what-changed.md) A repair costs what has changed
+- [2761](2761-an-upgrade-is-a-lost-slot.md) An upgrade is a lost slot
+- [2762](2762-a-flood-of-logins.md) A flood of logins
+- [2763](2763-what-a-lone-write-costs.md) What a lone write costs Postgres
+- [2780](2780-chores-wait-for-a-burst.md) Where a large commit's time goes, and why chores now wait for it
+- [2781](2781-a-stream-of-batches.md) A stream of batches waits for Postgres
+- [2782](2782-a-clients-views-meet.md) A client's own views meet after each pass, and a new rule is still slow
+- [2800](2800-a-socket-made-of-requests.md) A socket made of requests
+- [2801](2801-plain-requests-and-their-keys.md) Plain requests, and their keys
+- [2802](2802-the-client-in-hermes.md) The client in Hermes
+- [2820](2820-computed-columns.md) Computed columns
+- [2821](2821-whose-time-zones.md) Whose time zones
+- [2840](2840-what-can-refer-to-a-new-row.md) What can refer to a new row
+- [2841](2841-a-list-is-chosen-by-totals.md) A list is chosen by totals
+- [2842](2842-walking-a-relation.md) Walking a relation
+- [2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md) An outside check of repairs, shared writes, spares and placement
