@@ -380,7 +380,9 @@ func (s *State) mayLackATruncation(name string, now TableShape) bool {
 // made another table of that.
 func (s *State) CatchUp(name string, latest Note) {
 	if e := s.Entries[name]; e != nil && e.Note.Number == latest.Number && e.Shadow == nil && len(e.Doubted) == 0 {
+		columns := latest.Shape.Columns // an earlier release stored less of their types
 		latest = e.Note
+		latest.Shape.Columns = columns
 	}
 	e := s.Edit(name)
 	e.Shadow, e.Unnoted = nil, nil // the gap may have taken some of a backfill's rows
