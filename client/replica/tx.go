@@ -82,6 +82,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	} else {
 		r.unknowns.noteInsert(t, op, next)
 	}
+	r.unknowns.noteRespelled(t, given, old)
 	switch {
 	case old == nil && (op.Insert != "" || op.Upsert != ""):
 		r.leaveOut(t, next, allColumns(t), given)

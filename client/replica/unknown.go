@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -96,6 +97,20 @@ func (u *unknowns) rewind(n, guesses int) {
 func (r *Replica) noteShown(t *row.Table, data row.Row) {
 	if lacks := r.absent.unknown(t, data); len(lacks) > 0 {
 		r.unknowns.all = append(r.unknowns.all, unknown{table: t, data: data, lacks: lacks, columns: lacks, shown: true})
+	}
+}
+
+// noteRespelled takes the values of an operation. One that is synced as text is shown as it was written. Postgres may print it
+// otherwise, and queries compare that.
+func (u *unknowns) noteRespelled(t *row.Table, given map[int]row.Cell, old row.Row) {
+	var columns []int
+	for column, cell := range given {
+		if cmp.Or(t.Type(column).Elem, t.Type(column)).Compares != "" && cell != nil && (old == nil || !cell.Same(old.Cell(column))) {
+			columns = append(columns, column)
+		}
+	}
+	if columns != nil {
+		u.all = append(u.all, unknown{table: t, data: merge(t, nil, nil), lacks: allColumns(t), columns: columns})
 	}
 }
 

@@ -1,6 +1,6 @@
 /** A pending write shows a value as its column will store it, so an answer that says `complete` stays as it is. */
 import { expect, test } from "vitest";
-import { sum } from "../src/aggregates.ts";
+import { count, sum } from "../src/aggregates.ts";
 import { day, times } from "../src/expressions.ts";
 import { col } from "../src/index.ts";
 import cases from "../../../testdata/fitted.json" with { type: "json" };
@@ -53,4 +53,27 @@ test("filters, totals, days and defaults go by those values, also after a column
   await rig.sql("ALTER TABLE line ALTER price TYPE numeric; INSERT INTO line VALUES (4, 1)");
   await expect.poll(shown).toBe("complete 36; complete 1,2,4; complete 1");
   await insert({ id: 5, price: "0.996", at: "2026-01-31T23:59:59.7Z" }, "complete 47.952; complete 1,2,4; complete 1");
+});
+
+test("an answer that turns on how Postgres will spell a value is partial, unless the row had that value", async () => {
+  const columns = cases.respelled.map(({ type }, i) => `c${i} ${type}`);
+  const { q, connect } = await startWorld(`CREATE TABLE t (id int PRIMARY KEY, done bool, ${columns})`, ["t"]);
+  const client = connect();
+  const all = client.watch(q.t);
+  for (const [id, { written, printed }] of cases.respelled.entries()) {
+    const found = q.t.where(`c${id}`, "=", printed).where("done", "=", true);
+    const watched = [client.watch(found), client.watch(count(found))];
+    const shown = () => watched.map(({ current: { status, data } }) => `${status} ${data.length ?? data}`).join();
+    await expect.poll(shown).toBe("complete 0,complete 0");
+    client.insert("t", { id, done: false, [`c${id}`]: written });
+    const { outcome } = client.update("t", { id, done: true });
+    expect([shown(), all.current.status, all.current.data[id][`c${id}`]]).toEqual([
+      "partial 0,partial 0",
+      "complete",
+      written,
+    ]);
+    await outcome;
+    client.update("t", { ...all.current.data[id] });
+    expect(shown()).toBe("complete 1,complete 1");
+  }
 });

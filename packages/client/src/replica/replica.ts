@@ -190,7 +190,7 @@ export class Replica {
     const before = this.#edit(table, id, row);
     this.#guesses.push([table, id, before]);
     table.guesses.push([before, row]);
-    if (!before && unseen[0]) table.unheld.add(id);
+    if (!before && unseen[0]?.former) table.unheld.add(id);
   }
 
   /** The present number of guesses, for `rewind`. */

@@ -22,7 +22,7 @@ import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
 import { holdsJson, originOf } from "../replica/stored.ts";
-import { unseenWrite } from "../replica/unknown.ts";
+import { respelled, unseenWrite } from "../replica/unknown.ts";
 import { noteRead, planRead } from "../view/reads.ts";
 import { View } from "../view/view.ts";
 
@@ -185,6 +185,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
   const isSeen = op.insert || (old ? table.held(old.bytes) === table.families : table.beneath.get(id));
   const named = isSeen ? [] : columns.flatMap(({ name: column }, at) => (Object.hasOwn(op.row, column) ? at : []));
   const unseen = isSeen ? [] : unseenWrite(table, !!(op.update || (op.upsert && old)), given, named, old);
+  unseen.push(...respelled(table, given, old));
   if (op.delete || (!old && op.update)) return replica.guess(table, id, undefined, unseen);
   // An equal key can be spelled differently, and the row keeps its own.
   if (old) for (const column of key) given.delete(column);
@@ -225,7 +226,7 @@ function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = o
     return label && label !== labelOf(type) && changesMeaning(type, label, op.row[column]!) ? at : [];
   });
   if (asGiven.length > 0) unconverted.set(row, asGiven);
-  if (op.insert) inserted.set(op, [table, id, row]);
+  if (op.insert && !unseen[0]) inserted.set(op, [table, id, row]);
   show(id, row, unseen);
 }
 
