@@ -56,7 +56,7 @@ In Ledgerwick's own run (scale 0.5, 6,667 clients, three cores), about 50 client
 | without reports | 131 | 159 | 41 | 90 | 0.67 | 62 |
 | with them | 137 | 2,631 | 52 | 3,841 | 0.89 | 90 |
 
-The longest first load fits that sum over half a million lines. The cause of the longest commit was not found: none of nine kinds of write, tried alone, had a report read again.
+The longest first load fits that sum over half a million lines. So does the longest commit, which [2861](2861-expressions-and-totals-on-trial.md) traces.
 
 ## How it is checked
 

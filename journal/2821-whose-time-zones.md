@@ -29,6 +29,7 @@ Later years repeat a year with the same calendar, as the database's own last rul
 `TestRulesGivePostgresOffsets -all-zones` compared every zone at each of its changes, a second before each, and at 10,000 moments from the year 2 to 9999. All agreed.
 
 A node asks again each hour. If a zone that it has used differs, it starts its engine again, and clients resume. Repairing only the affected views would be gentler, but this happens a few times a year at most.
+[2861](2861-expressions-and-totals-on-trial.md) has it ask after each restart of Postgres too, with a cheaper statement.
 
 ## Names
 

@@ -31,7 +31,7 @@ test("filters, totals, days and defaults go by those values, also after a column
   );
   const client = connect();
   const watched = [
-    sum(q.line.compute("dozen", times(col("price"), 12)), "dozen"),
+    sum(q.line.compute("dozen", times(col("price"), 12)), "dozen" as never),
     q.line.where("price", ">=", "1").select(),
     q.line
       .compute("day", day(col("at"), "UTC"))
