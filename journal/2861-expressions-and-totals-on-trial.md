@@ -44,4 +44,14 @@ A view is read at the commit at which it began. So a first patch can be seconds 
 Such a user reads the lines alone, because their subtotals give up after half a million rows. Of the time in totals, 37% judges each line's order twice, 24% plans the ranges of the orders, 23% merges those, and 15% adds.
 No one part is most of it, so a gain needs another plan: judge each order once, and then read its lines. That was not built.
 
-A client took 98 KB in both runs, against a bound of 200.
+| three runs at scale 0.5, on a busy machine | commit, p99 | longest wait beside a large change | KB a client |
+|---|--:|--:|--:|
+| first | 197 | **430** | 98 |
+| second, with the logging | **339** | **368** | 98 |
+| third, when it was less busy | 149 | 180 | 95 |
+
+In the second, Postgres made only a quarter of its commits for five seconds. Only the third met every bound.
+
+## Planted bugs
+
+The random rankings caught the bug "a walked list hears only of the related rows that it saw" with one seed in three. It now has a test of its own, which always does.

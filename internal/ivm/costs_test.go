@@ -163,6 +163,29 @@ func TestAPageInTheOrderOfARelationCostsItsRowsToOpen(t *testing.T) {
 	}
 }
 
+func TestAWalkedListHearsOfARelatedRowThatItNeverRead(t *testing.T) {
+	const customers, page = 5000, 20
+	s := &script{T: t, version: 1}
+	s.define("customer: id* score\njob: id* customer\nindex job: customer\nindex customer: score\n")
+	var rows strings.Builder
+	for i := range customers {
+		fmt.Fprintf(&rows, "insert customer %d %[1]d\ninsert job %[1]d %[1]d\n", i)
+	}
+	for i := range page {
+		fmt.Fprintf(&rows, "insert job %d %d\n", customers+i, customers-1)
+	}
+	s.commit(rows.String())
+	s.open(`{"from": "job", "assert": true, "related": {"of": {"from": "customer", "on": {"id": "customer"}}},
+		"order": [["of.score", "asc"]], "limit": 20}`, 1, 1, false)
+	if s.work > customers/5 {
+		t.Fatalf("the list was not walked: it cost %d", s.work)
+	}
+	s.commit(fmt.Sprintf("update customer %d -1", customers-1))
+	if sent := s.parts[0].result.Rows.Len(); sent != 2*page+1 {
+		t.Errorf("a client has %d rows, and not only the last customer, with a page of its jobs and their assertions", sent)
+	}
+}
+
 func TestAListInTheOrderOfARelationCostsItsAnswer(t *testing.T) {
 	costs{
 		schema: "customer: id* score\njob: id* customer\nindex job: customer\n", sent: 3 * 20,

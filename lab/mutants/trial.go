@@ -39,7 +39,6 @@ var trials = map[string]trial{
 	"aggregate-simulation": {"./lab/oracle", "-test.run TestRandomAggregates " + seeds},
 	"subtotal-simulation":  {"./lab/oracle", "-test.run TestRandomSubtotals " + seeds},
 	"measure-simulation":   {"./lab/oracle", "-test.run TestRandomMeasures " + seeds},
-	"ranking-simulation":   {"./lab/oracle", "-test.run TestRandomRankings " + seeds},
 	"long-lives":           {"./lab/oracle", "-test.run TestRandomLongLives -first {seed}0000 -shrink=false"},
 	"node-under-load":      {"./lab/oracle", "-test.run UnderLoad -first {seed}0000 -load-rounds 3"},
 	"twins":                {"./lab/oracle", "-test.run TestHiddenRows -first {seed}0000 -keep {dir}"},
@@ -52,6 +51,7 @@ var trials = map[string]trial{
 	"query-tests":     {"./internal/query/compile", ""},
 	"replica-tests":   {"./client/replica", ""},
 	"store-tests":     {"./internal/store", "-test.run Random|Kept"},
+	"walk-tests":      {"./internal/ivm", "-test.run Walked"},
 	"write-tests":     {"./internal/write", ""},
 }
 
