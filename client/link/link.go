@@ -276,7 +276,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 func (l *Link) MarkLive(now time.Time) {
 	l.present.phase, l.nodes.directed, l.handedOver, l.dialFailed = Live, false, false, false
 	l.present.worksSince = Earliest(l.present.worksSince, now)
-	l.outage, l.mistaken, l.nodes.place.left = false, false, [2]bool{}
+	l.outage, l.mistaken, l.nodes.place.left = false, false, nil
 	l.trust(now)
 }
 

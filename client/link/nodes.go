@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // nodes is the app's list of addresses. It numbers the dials, and chooses where the next one goes.
 type nodes struct {
@@ -37,14 +40,24 @@ func (n *nodes) shun(present int) {
 
 func (n *nodes) isShunning() bool { return n.dialed < n.shunnedUntil }
 
-// after returns the index so many places along the list, in which the client's own two nodes come next. For a few dials it
-// passes over a host that has been silent, since each of a dead machine's nodes would cost a dial's timeout.
+// after returns the index so many places along the list, in which the client's own other node comes next, and those that it has
+// left come last. For a few dials it passes over a host that has been silent, since each of a dead machine's nodes would cost a
+// dial's timeout.
 func (n *nodes) after(present, along int) int {
-	if at := n.placed(present); at >= 0 && along == 1 {
-		return at
+	var others, left []int
+	placed := n.placed(present)
+	for i := 1; i < len(n.addrs); i++ {
+		switch at := (present + i) % len(n.addrs); {
+		case at == placed:
+			others = slices.Insert(others, 0, at)
+		case slices.Contains(n.place.left, at):
+			left = append(left, at)
+		default:
+			others = append(others, at)
+		}
 	}
-	at := (present + along) % len(n.addrs)
-	if n.isShunning() {
+	at := slices.Concat(others, left, []int{present})[along-1]
+	if n.isShunning() && at != placed {
 		return n.offHost(at, n.shunned)
 	}
 	return at

@@ -12,8 +12,8 @@ import (
 type place struct {
 	protocol.Place
 	told bool
-	sent bool    // its first place has come before a welcome, so the node is about to send it there
-	left [2]bool // the client has left Home, or Second, since it was last live
+	sent bool  // its first place has come before a welcome, so the node is about to send it there
+	left []int // the nodes that the client has left since it was last live
 }
 
 // A piece goes into every URL, so one that storage has damaged must not.
@@ -37,8 +37,8 @@ func backwards(piece string) string {
 
 // placed returns the first of the client's two nodes that is not the present one, and has not just failed it; or -1.
 func (n *nodes) placed(present int) int {
-	for i, name := range [...]string{n.place.Home, n.place.Second} {
-		if at := Named(n.addrs, name); at >= 0 && at != present && !n.place.left[i] {
+	for _, name := range [...]string{n.place.Home, n.place.Second} {
+		if at := Named(n.addrs, name); at >= 0 && at != present && !slices.Contains(n.place.left, at) {
 			return at
 		}
 	}
@@ -47,8 +47,8 @@ func (n *nodes) placed(present int) int {
 
 // leave notes that the client gives up a node for another.
 func (n *nodes) leave(present int) {
-	for i, name := range [...]string{n.place.Home, n.place.Second} {
-		n.place.left[i] = n.place.left[i] || Named(n.addrs, name) == present
+	if !slices.Contains(n.place.left, present) {
+		n.place.left = append(n.place.left, present)
 	}
 	n.place.Piece = backwards(n.place.Piece)
 }

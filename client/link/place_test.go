@@ -72,3 +72,30 @@ func TestTheNextRunStartsAtHome(t *testing.T) {
 		}
 	}
 }
+
+func TestSparesTryEveryOtherNodeWhicheverIsTheSecond(t *testing.T) {
+	for second := 1; second < len(fiveNodes); second++ {
+		r := liveRig(t, fiveNodes...)
+		r.say(&protocol.Place{Home: r.Addr(), Second: r.Addrs()[second]})
+		tried := map[string]bool{r.Addr(): true}
+		for range len(fiveNodes) - 1 {
+			r.until(dialsSpare)
+			tried[r.last.DialSpare] = true
+			r.Disconnected(r.now, r.last.Spare, io.EOF)
+		}
+		if len(tried) != len(fiveNodes) {
+			t.Errorf("with %s as its second node, it tried %v", r.Addrs()[second], tried)
+		}
+	}
+}
+
+func TestAClientReturnsToANodeThatItHasLeftOnlyAfterAllOthers(t *testing.T) {
+	r := liveRig(t, "a:1", "a:2", "a:3")
+	r.say(&protocol.Place{Home: r.Addr(), Second: r.Addrs()[2]})
+	for _, want := range []int{2, 1, 2} {
+		r.Leave(r.now, io.EOF)
+		if r.until(dials); r.last.Dial != r.Addrs()[want] {
+			t.Fatalf("it dialed %s, and not %s", r.last.Dial, r.Addrs()[want])
+		}
+	}
+}

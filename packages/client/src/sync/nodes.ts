@@ -64,14 +64,16 @@ export function newNodes(addresses: readonly string[]) {
     },
 
     /**
-     * The node so many places along the list, in which the client's own two nodes come next. It is past a silent host, each
-     * of whose nodes would cost a dial's timeout.
+     * The node so many places along the list, in which the client's own other node comes next, and those that it has left
+     * come last. It is past a silent host, each of whose nodes would cost a dial's timeout.
      */
     after(along: number): number {
-      const placed = along === 1 ? place.other(nodes.at) : undefined;
-      if (placed !== undefined) return placed;
-      const at = (nodes.at + along) % urls.length;
-      return shunned?.dials ? offHost(at, shunned.host) : at;
+      const placed = place.other(nodes.at);
+      const rank = (at: number) => (at === placed ? 0 : place.hasLeft(at) ? 2 : 1);
+      const others = urls.slice(1).map((_, i) => (nodes.at + 1 + i) % urls.length);
+      others.sort((a, b) => rank(a) - rank(b));
+      const at = others[along - 1] ?? nodes.at;
+      return shunned?.dials && at !== placed ? offHost(at, shunned.host) : at;
     },
 
     /** Moves a choice off the present host, unless a node has made it or another host has been silent. */

@@ -41,6 +41,8 @@ export function newPlace(urls: readonly string[]) {
         .find((at) => at >= 0 && at !== present && !left.includes(at));
     },
 
+    hasLeft: (at: number) => left.includes(at),
+
     /** The client gives up a node for another. */
     leave(present: number): void {
       if (!left.includes(present)) left.push(present);
