@@ -18,7 +18,8 @@
 // counted in prices (price.go), which a Meter corrects where they are far too low.
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
-// for seconds pool some of their turns, so that they end one after another (leaders.go).
+// for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
+// their turns with the one that came first (seniority.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
@@ -143,6 +144,7 @@ type Queue struct {
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
+	seniority  seniority
 	bulk       Bucket        // limits the bulk work that goes ahead of other work (bulk.go)
 	bulkBegan  time.Duration // when that last began after a rest
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
@@ -276,7 +278,12 @@ func (q *Queue) Next() *Fiber {
 		if isDue && q.putsOff(t) {
 			continue
 		}
-		q.noteWait(t)
+		senior := q.seniorIn(t)
+		if senior != nil {
+			t = senior
+		} else {
+			q.noteWait(t)
+		}
 		if leader := q.turnOf(t); leader != t {
 			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
 			q.reorder(t.payer)
@@ -290,11 +297,11 @@ func (q *Queue) Next() *Fiber {
 		q.unlist(t)
 		q.fetchAhead()
 		if t.state = running; t.fiber != nil {
-			t.fiber.taken, t.fiber.slice, t.fiber.wasDue = q.Now, q.sliceFor(t.fiber), isDue
+			t.fiber.taken, t.fiber.slice, t.fiber.wasDue, t.fiber.senior = q.Now, q.sliceFor(t.fiber), isDue, senior != nil
 			return t.fiber
 		}
 		t.fiber = q.newFiber(t)
-		q.starting, t.fiber.wasDue = t.fiber, isDue
+		q.starting, t.fiber.wasDue, t.fiber.senior = t.fiber, isDue, senior != nil
 		if t.fiber.step, q.starting = t.Job.Start(), nil; t.fiber.step != nil {
 			return t.fiber
 		}
@@ -351,6 +358,7 @@ func (q *Queue) End(f *Fiber) {
 		f.rate = f.meter.rate()
 	}
 	q.chargeBulk(f)
+	q.seniority.charge(f)
 	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
 	t.payer.busyWork += f.cost
 	q.Charge(t.payer, t.class, f.cost)
@@ -444,6 +452,7 @@ func (q *Queue) reorder(c *Client) {
 	} else {
 		a.clients.remove(&c.place)
 	}
+	q.seniority.reorder(c, q.Now)
 	switch {
 	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)
