@@ -35,3 +35,8 @@ More arrivals now give it more turns. Its wait depends on the work of those that
 **What an attacker gains** is half of the arrivals' time, until its reserve is spent: at most 500 ms of work, less the more queries it has, and not renewed by connecting again. Behind 20 users with 500 costly queries each, the load of 60 ms took 2.0 s.
 
 **What is left.** A connected client's costly open is still passed by newcomers, as is a load on a node that repairs and patches alone fill.
+
+## A place waits for room
+
+A new place makes a client drop its spare ([2700](2700-placement.md)), and in a crowd no node invites it to dial another. So the places that follow one death left clients unwatched for the next.
+A watched client is now told a new place only while its node may invite. Otherwise it keeps its old place and its spare until a later review. This was tested, and not measured.

@@ -67,3 +67,35 @@ func TestNobodyInACrowdIsSentHome(t *testing.T) {
 		expect[*protocol.Welcome](r.greet(newcomer(func(*protocol.Hello) {})))
 	}, withPlacer, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
 }
+
+func TestAPlaceCostsNoClientItsSpareInACrowd(t *testing.T) {
+	watching(t, func(t *testing.T, r *rig, _ func()) {
+		hello := newcomer(func(h *protocol.Hello) { h.Placed, h.Spare = true, true })
+		watched, _ := r.connect(hello)
+		unwatched, _ := r.connect(hello)
+		watched.send(&protocol.Watched{By: "peer"})
+		crowd := 0
+		for ; !r.admission.HasCrowd(); crowd++ {
+			expect[*protocol.Welcome](r.greet(helloOf(100 + crowd)))
+		}
+		reviewAll := func() (sent int64) {
+			synctest.Wait()
+			before := r.Stats()["sent_frames"]
+			for range 2 * time.Minute / place.ReviewGap {
+				r.cfg.Placer.Review()
+			}
+			synctest.Wait()
+			return r.Stats()["sent_frames"] - before
+		}
+		if sent := reviewAll(); sent != 1 {
+			t.Errorf("%d places were sent in the crowd", sent)
+		}
+		skipTo[*protocol.Place](unwatched)
+		for range crowd {
+			receive(t, r.joins).Loaded()
+		}
+		time.Sleep(time.Second)
+		reviewAll()
+		skipTo[*protocol.Place](watched)
+	}, withPlacer, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
+}
