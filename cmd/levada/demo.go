@@ -185,10 +185,11 @@ Levada is ready. In another terminal, try:
   %[2]s recent project=2
   %[2]s '{"from": "project", "where": ["id", "=", 1]}'
   %[4]s explain --admin %[5]s board_todo project=2
+  curl -N '%[6]s/query/workload_recent?project=2&_limit=1&_live' -H "Authorization: Bearer $(%[4]s token)"
   psql '%[3]s' -c "UPDATE project SET headline = 'Hello' WHERE id = 1"
 
 Ctrl-C stops it all.
-`, c.Dir, watch, c.Upstream, os.Args[0], c.Nodes[0].Admin)
+`, c.Dir, watch, c.Upstream, os.Args[0], c.Nodes[0].Admin, c.Nodes[0].Addr)
 }
 
 // mourn lets a cluster carry on without a process, since killing one is a thing to try.

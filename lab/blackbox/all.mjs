@@ -35,7 +35,7 @@ const RUNS = [
     `--reloads --seconds 95 --overlap 3 --faults ${MIGRATIONS},kill-node,drain-node,old-node-disk,kill-tailer,pause-tailer,silence-node-log,crash-postgres`,
   ],
   ["--reloads --seconds 80 --overlap 2 --alone"],
-  ["--reloads --seconds 80 --overlap 2 --clients 20 --http --balancer least"],
+  ["--reloads --seconds 80 --overlap 2 --clients 20 --workers 4 --http --balancer least --tls"],
   ["--seconds 80 --overlap 3 --chain 2 --any-query --async"],
   [
     "--reloads --seconds 70 --calm 5 --clients 20 --overlap 2 --in-order --faults roll-back-postgres,apply-rules,roll-back-postgres,kill-all-nodes,roll-back-postgres,isolate-node,roll-back-postgres-unseen,apply-queries",
