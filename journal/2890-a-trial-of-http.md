@@ -30,10 +30,10 @@ An nginx that is told to cache POSTs, whatever their status, keeps a refused upg
 
 ## Why the black-box check failed with `--http`
 
-It was neither TLS nor the fallback. The main thread of each of the check's two client processes was runnable all the time: it ran for 42 to 49%, and waited for a core for the rest.
+Sockets fail in the same way, and so does HTTP without TLS. The main thread of each of the check's two client processes was runnable all the time: it ran for 42 to 49%, and waited for a core for the rest.
 The stale devices were those with the fake IndexedDB, which takes a whole turn of the event loop for each request. A turn serves ten devices' connections, and HTTP makes it longer.
 
-All runs have 20 devices and a balancer. No core was free of other work: the machine's load is in the table.
+All runs have 20 devices and a balancer. None had quiet cores: other work left its nine 3 to 15% idle. No run showed a wrong state or write.
 
 | seed | way | the fake | processes | load | a write's median wait with IndexedDB; with memory, ms | calm p99, ms | verdict |
 |---|---|---|--:|--:|--:|--:|---|
@@ -44,7 +44,8 @@ All runs have 20 devices and a balancer. No core was free of other work: the mac
 | 7 | HTTP, TLS | shares turns | 2 | 74 | 1,107; 261 | 465 | held |
 | 8 | HTTP, TLS | shares turns | 2 | 77 | 984; 281 | 541 | held |
 | 8 | HTTP | shares turns | 2 | 45 | | 1,041 | `within-a-second`; the check's own loop was 154 ms late |
-ROWS
+| 8 | HTTP | shares turns | 4 | 71 | | 231 | held |
+| 8 | HTTP, TLS | shares turns | 4 | 91 | | 537 | `convergence`, while the load rose past 130 and every kind of write took about 850 ms |
 
 So the fake now runs up to 64 tasks in a turn: 300 requests take 11 turns. The standard pass has TLS again, and four processes for that run. No bound, fault or seed was changed.
-The loads differ between rows, so the table does not say what each of the two changes gains by itself.
+The loads differ between rows, so the table does not say what each of the two changes gains by itself. A run on an idle machine is still owed.
