@@ -40,7 +40,7 @@ prepare-race:
 
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
-STAGES = race-busy:5 test-ts:6 test-busy:5 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
+STAGES = race-busy:5 test-ts:10 test-busy:5 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
 	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-go:3 lint:2 test-huge:3 upgrade:3
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
