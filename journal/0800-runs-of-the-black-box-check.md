@@ -597,3 +597,7 @@ Three runs each had one device whose rows, as the tap reads them from the frames
 The tap had read a patch that the client had not when the socket ended, and so had dropped the rows that the next hello described. It now keeps those. The three then held, and in one the tap needed 101 such rows.
 
 One of them had also missed the second at p99, with 1.8 s, while the check's own loop lagged by 291 ms. Three more could not run, because we had started other runs on their Postgres's port. The one with equal nodes held afterwards.
+
+## Seeds 7 and 8 with `--http`: 5 of 9 runs held
+
+The other four broke `convergence` or `within-a-second` on busy cores, and so did a run with sockets. [The trial of HTTP](2890-a-trial-of-http.md#why-the-black-box-check-failed-with---http) has each run, and the cause.

@@ -46,6 +46,7 @@ All runs have 20 devices and a balancer. None had quiet cores: other work left i
 | 8 | HTTP | shares turns | 2 | 45 | | 1,041 | `within-a-second`; the check's own loop was 154 ms late |
 | 8 | HTTP | shares turns | 4 | 71 | | 231 | held |
 | 8 | HTTP, TLS | shares turns | 4 | 91 | | 537 | `convergence`, while the load rose past 130 and every kind of write took about 850 ms |
+| 8 | the same again | shares turns | 4 | 90 | | 429 | held. The run above still counts as broken. |
 
 So the fake now runs up to 64 tasks in a turn: 300 requests take 11 turns. The standard pass has TLS again, and four processes for that run. No bound, fault or seed was changed.
 The loads differ between rows, so the table does not say what each of the two changes gains by itself. A run on an idle machine is still owed.
