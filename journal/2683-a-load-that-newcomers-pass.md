@@ -34,7 +34,14 @@ More arrivals now give it more turns. Its wait depends on the work of those that
 
 **What an attacker gains** is half of the arrivals' time, until its reserve is spent: at most 500 ms of work, less the more queries it has, and not renewed by connecting again. Behind 20 users with 500 costly queries each, the load of 60 ms took 2.0 s.
 
-**What is left.** A connected client's costly open is still passed by newcomers, as is a load on a node that repairs and patches alone fill.
+## Connected clients were passed too
+
+Our first version was only for loads. But in ten minutes with no fault, on busy machines, one open took 22 s, and 27 patches brought a change of a held row over 5 s late.
+In the simulation, beside the same stream, a connected client's costly open took 60 s. So did a grant of access to 150 rows, during which the client gets no commit.
+Any client that waits in debt now becomes senior as a load does, and those took 2.2 and 2.4 s. Only loads give up turns.
+
+**What is left.** A user in debt still has only its share of a node that repairs and patches alone fill.
+That run's longest wait, of 80 s, is not explained. The cluster was calm then, and no query was refused, as one is after a pause of 30 s. It may be the lab's, as in [2564](2564-the-two-stragglers.md).
 
 ## A place waits for room
 

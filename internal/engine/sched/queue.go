@@ -19,7 +19,7 @@
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
 // for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
-// their turns with the one that came first (seniority.go).
+// their turns with the one that has waited longest (seniority.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
@@ -412,6 +412,9 @@ func (q *Queue) release(f *Fiber) {
 	} else if t.payer.tasks == 0 {
 		t.payer.busyWork = 0
 	}
+	if t.payer.place == 0 {
+		q.seniority.endWait(t.payer)
+	}
 	if q.Late() == 0 {
 		q.overdue = 0 // it has caught up
 	}
@@ -447,12 +450,13 @@ func (q *Queue) unlist(t *Task) {
 // reorder puts a client in its place among its user's, and that user among all.
 func (q *Queue) reorder(c *Client) {
 	a := c.Account
-	if t := c.next(); t != nil {
+	t := c.next()
+	if t != nil {
 		a.clients.set(&c.place, max(t.due, c.paidUntil), c)
 	} else {
 		a.clients.remove(&c.place)
 	}
-	q.seniority.reorder(c, q.Now)
+	q.seniority.reorder(c, t, q.Now)
 	switch {
 	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)

@@ -42,8 +42,13 @@ func TestTheSeniorSharesTheTurnsOfLoadsAndNoOthers(t *testing.T) {
 			t.Errorf("beside 40 ms of the class %v it had %v", class, got)
 		}
 	}
-	if c.EndLoad(senior.payer); c.gain(senior, c.arrive) > SliceTime {
-		t.Error("it is still senior when it has loaded")
+}
+
+func TestNobodyIsSeniorForWorkInTheBackground(t *testing.T) {
+	c := newCore(t)
+	j := c.add(c.debtor(5*time.Second), Background, cheap)
+	if c.Now += 2 * seniorAfter; c.gain(j, c.arrive) > 0 {
+		t.Error("it ran in the turn of a load")
 	}
 }
 
