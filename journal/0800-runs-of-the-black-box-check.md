@@ -601,3 +601,11 @@ One of them had also missed the second at p99, with 1.8 s, while the check's own
 ## Seeds 7 and 8 with `--http`: 5 of 9 runs held
 
 The other four broke `convergence` or `within-a-second` on busy cores, and so did a run with sockets. [The trial of HTTP](2890-a-trial-of-http.md#why-the-black-box-check-failed-with---http) has each run, and the cause.
+
+## Seed 2870 at `357a1a6b`: 48 of 57 runs held
+
+No answer was wrong, and no write was lost. Seeds 2871 to 2878 broke **`convergence`** and **`within-a-second`**. They shared the machine with a whole run of CI, at a load of 137, and the clients' own loop had a p99 of 0.3 to 3.8 s.
+At a load of 25 to 60, seven of them held. Seed 2874 broke `within-a-second` again, with a p99 of 1075 ms before any fault, while eight runs started at once. All eight still count as broken.
+
+The scene `presence`, seed 2906, broke **`moves-in-time`** with a p99 of 121 ms against 100, and again with 125 ms. The loads were 57 and 34. Neither miss was traced, or tried on an idle machine.
+[2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md) has the trials beside this pass.
