@@ -905,6 +905,8 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2662](2662-an-outside-check-of-orders-restores-and-shared-writes.md) An outside check of orders by a relation, restores and shared transactions
 - [2680](2680-where-the-time-goes.md) Where the time goes on the target
 - [2681](2681-the-target-with-placement-and-spares.md) The target with placement and spare sockets
+- [2682](2682-against-the-release.md) Against the release, on a machine whose host was busy
+- [2683](2683-a-load-that-newcomers-pass.md) A load that every newcomer passes
 - [2700](2700-placement.md) Placement
 - [2720](2720-a-spare-socket-that-watches.md) A spare socket that watches
 - [2740](2740-what-sets-the-length-of-a-tick.md) What sets the length of a tick
@@ -924,4 +926,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2840](2840-what-can-refer-to-a-new-row.md) What can refer to a new row
 - [2841](2841-a-list-is-chosen-by-totals.md) A list is chosen by totals
 - [2842](2842-walking-a-relation.md) Walking a relation
+- [2860](2860-a-pending-value-fits-its-column.md) A pending value fits its column
+- [2861](2861-expressions-and-totals-on-trial.md) Expressions and totals on trial
 - [2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md) An outside check of repairs, shared writes, spares and placement
+- [2890](2890-a-trial-of-http.md) A trial of the HTTP API and of the fallback

@@ -75,10 +75,6 @@ type Client struct {
 	fresh     smallHeap[*Task] // tasks that have not begun, by their due times
 	paused    []*Task          // tasks that are part way through, the oldest first
 	place     int32            // in its account's heap, plus one; 0 while it has no task waiting
-
-	seniorPlace int32         // likewise, in the queue's seniority
-	seniorAt    time.Duration // 0 unless it is loading, or has been in debt since it last had no task
-	loading     bool
 }
 
 // Prefetch starts to fetch the memory of the client's account, for a task that is about to be added.

@@ -18,8 +18,7 @@
 // counted in prices (price.go), which a Meter corrects where they are far too low.
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
-// for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
-// their turns with the one that has waited longest (seniority.go).
+// for seconds pool some of their turns, so that they end one after another (leaders.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
@@ -144,7 +143,6 @@ type Queue struct {
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
-	seniority  seniority
 	bulk       Bucket        // limits the bulk work that goes ahead of other work (bulk.go)
 	bulkBegan  time.Duration // when that last began after a rest
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
@@ -278,12 +276,7 @@ func (q *Queue) Next() *Fiber {
 		if isDue && q.putsOff(t) {
 			continue
 		}
-		senior := q.seniorIn(t)
-		if senior != nil {
-			t = senior
-		} else {
-			q.noteWait(t)
-		}
+		q.noteWait(t)
 		if leader := q.turnOf(t); leader != t {
 			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
 			q.reorder(t.payer)
@@ -297,11 +290,11 @@ func (q *Queue) Next() *Fiber {
 		q.unlist(t)
 		q.fetchAhead()
 		if t.state = running; t.fiber != nil {
-			t.fiber.taken, t.fiber.slice, t.fiber.wasDue, t.fiber.senior = q.Now, q.sliceFor(t.fiber), isDue, senior != nil
+			t.fiber.taken, t.fiber.slice, t.fiber.wasDue = q.Now, q.sliceFor(t.fiber), isDue
 			return t.fiber
 		}
 		t.fiber = q.newFiber(t)
-		q.starting, t.fiber.wasDue, t.fiber.senior = t.fiber, isDue, senior != nil
+		q.starting, t.fiber.wasDue = t.fiber, isDue
 		if t.fiber.step, q.starting = t.Job.Start(), nil; t.fiber.step != nil {
 			return t.fiber
 		}
@@ -358,7 +351,6 @@ func (q *Queue) End(f *Fiber) {
 		f.rate = f.meter.rate()
 	}
 	q.chargeBulk(f)
-	q.seniority.charge(f)
 	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
 	t.payer.busyWork += f.cost
 	q.Charge(t.payer, t.class, f.cost)
@@ -412,9 +404,6 @@ func (q *Queue) release(f *Fiber) {
 	} else if t.payer.tasks == 0 {
 		t.payer.busyWork = 0
 	}
-	if t.payer.place == 0 {
-		q.seniority.endWait(t.payer)
-	}
 	if q.Late() == 0 {
 		q.overdue = 0 // it has caught up
 	}
@@ -450,13 +439,11 @@ func (q *Queue) unlist(t *Task) {
 // reorder puts a client in its place among its user's, and that user among all.
 func (q *Queue) reorder(c *Client) {
 	a := c.Account
-	t := c.next()
-	if t != nil {
+	if t := c.next(); t != nil {
 		a.clients.set(&c.place, max(t.due, c.paidUntil), c)
 	} else {
 		a.clients.remove(&c.place)
 	}
-	q.seniority.reorder(c, t, q.Now)
 	switch {
 	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)
