@@ -21,7 +21,7 @@ func TestHarmlessDDLChangesNoSchema(t *testing.T) {
 			"alter table other add v int default 1", "create temp table scratch (id int)", "create index on other (id)",
 			"alter table t add unsynced serial", "alter table t alter secret type text", "create index on t (secret)",
 			"vacuum full m", "grant select (v) on m to public",
-			"truncate m; insert into m values (1, 1, 'a', 'glad')", "alter table m alter v type varchar(50)",
+			"truncate m; insert into m values (1, 1, 'a', 'glad')",
 			"cluster m using m_pkey", "reindex table concurrently m", "analyze", "alter table m add check (n > 0)",
 			"begin; alter table m add rolled_back int; rollback",
 		} {
@@ -60,6 +60,22 @@ func TestClientsAreToldOfANewDefaultAndKeepTheirRows(t *testing.T) {
 			if string(m.Public().Columns[m.Column("n")].Default) != step[1] || m.Revision != 0 || m.Birth != before.Birth {
 				f.Fatalf("%q led to the schema %s", step[0], f.Schema.Text())
 			}
+		}
+		f.Verify()
+		f.WantSameEpoch()
+	})
+}
+
+// Clients are told, since Postgres drops the spaces that end a longer value.
+func TestAWiderVarcharKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	harness.EachRole(t, func(f *harness.Fixture, _ bool) {
+		before := f.Schema.Table("m")
+		f.Exec("alter table m alter v type varchar(50)", "update m set n = n + 1", "select levada.note()")
+		f.CatchUp()
+		m := f.Schema.Table("m")
+		if m.Columns[m.Column("v")].Fit.Length != 50 || m.Revision != 0 || m.Birth != before.Birth {
+			f.Fatalf("it led to the schema %s", f.Schema.Text())
 		}
 		f.Verify()
 		f.WantSameEpoch()
