@@ -33,3 +33,5 @@ Afterwards 32 go on at a time, of which at most four run outside groups. Each ke
 We tried it with an outage of 18 s, 900 writes a second and four nodes, all on nine cores. During the outage the nodes used 1.6 cores, for 3.3 before. The backlog's median wait rose from 13 to 17 s, and its p99 fell from 31 to 26 s.
 That version kept each place for the whole lag, which is why we added the 200 ms. The commits' waits were no better: that machine was short of cores everywhere, and not only in Postgres. So the gain beside a saturated Postgres is not measured.
 Mutators do not wait in this way, since their backend may still reach Postgres.
+
+**That rule first also caught a node that had only just started,** so in a new cluster a node that was cut off kept its clients for 14 s. A node now says whether it has ever lost Postgres.

@@ -50,3 +50,7 @@ All runs have 20 devices and a balancer. None had quiet cores: other work left i
 
 So the fake now runs up to 64 tasks in a turn: 300 requests take 11 turns. The standard pass has TLS again, and four processes for that run. No bound, fault or seed was changed.
 The loads differ between rows, so the table does not say what each of the two changes gains by itself. A run on an idle machine is still owed.
+
+## A mend that gave wrong answers
+
+To let markup through, we first sent every message of the Go client without HTML escapes. But a total is named by its query's text, which the client hashed with them. So any total with `<`, `>` or `&` in its query was 0, and complete. The whole test suite found that. Only writes go without escapes now.

@@ -383,7 +383,8 @@ func newMessage(name string) Message {
 func Marshal(m Message) ([]byte, error) {
 	var text bytes.Buffer
 	e := json.NewEncoder(&text)
-	e.SetEscapeHTML(false) // which could make a write six times as long
+	// Escapes could make a write six times as long. A query keeps them, since its totals are named by the text that json.Marshal gives.
+	e.SetEscapeHTML(m.messageType() != new(Write).messageType())
 	if err := e.Encode(m); err != nil {
 		return nil, err
 	}

@@ -107,8 +107,8 @@ var (
 	namedPages = regexp.MustCompile(`^copy \(select r\.\* from unnest\(\S+, \S+\) pages\(first, past\), lateral \(\s+select [^()]+ ` +
 		`from only ` + tableName + ` t where t\.ctid >= pages\.first and t\.ctid < pages\.past and age\(t\.xmin\) [^"]+ offset 0\) r\) ` +
 		`to stdout \(format binary\)$`)
-	lostKeys = regexp.MustCompile(`^select [^()]+ from only ` + tableName + ` t where not \(age\(t\.xmin\) [^"]+\) ` +
-		`and exists \(select from unnest\([^()]+\) k\([^()]+\) where .+\)$`)
+	lostKeys = regexp.MustCompile(`^select [^()]+ from only ` + tableName + ` t where ` +
+		`exists \(select from unnest\([^()]+\) k\([^()]+\) where .+\)$`)
 )
 
 // copyOfPages is a first copy's statement, and vacuumLock a lock that only such a copy takes.

@@ -40,6 +40,8 @@ type Health struct {
 	// FreshFor and WritableFor are how long it has been serving and fresh, and reaching Postgres, without a break.
 	FreshFor    time.Duration `json:"fresh_for_ns"`
 	WritableFor time.Duration `json:"writable_for_ns"`
+	// Regained says that it has lost Postgres since it first reached it.
+	Regained bool `json:"regained,omitempty"`
 	// CalmFor is how long it has been fresh without being busy.
 	CalmFor time.Duration `json:"calm_for_ns"`
 	GapEnd  uint64        `json:"gap_end"` // as in Vitals
@@ -77,6 +79,7 @@ type Verdict struct {
 type Fitness struct {
 	mine                      Vitals
 	freshSince, writableSince time.Time     // zero while it is not
+	regained                  bool          // as in Health
 	busyAt                    time.Time     // when it last was; it stays behind for a while after that
 	calmPeerAt                time.Time     // when another node was last found to have time to spare
 	repairLag                 time.Duration // how far behind a repair has left it; zero once it is fresh
@@ -107,6 +110,7 @@ func (f *Fitness) Observe(mine Vitals, now time.Time) {
 		f.busyAt = now
 	}
 	keep(&f.freshSince, mine.Serving && mine.Behind < freshWithin)
+	f.regained = f.regained || !f.writableSince.IsZero() && mine.PostgresLost >= freshWithin
 	keep(&f.writableSince, mine.PostgresLost < freshWithin)
 	if recovered := !f.freshSince.IsZero() && !f.writableSince.IsZero(); recovered || now.Sub(f.judged) > verdictLasts {
 		f.verdict = Verdict{}
@@ -146,8 +150,11 @@ func (f *Fitness) anotherIsFresh() bool {
 	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.FreshFor >= settledAfter })
 }
 
-// spared reports whether another node has reached Postgres since well before this one lost it, or for long.
+// spared reports whether another node has reached Postgres since its start, since well before this one lost it, or for long.
 func (f *Fitness) spared(other Health) bool {
+	if !other.Regained {
+		return other.WritableFor >= settledAfter
+	}
 	return other.WritableFor >= min(f.mine.PostgresLost+settledAfter, afterSharedOutage)
 }
 
@@ -181,6 +188,7 @@ func (f *Fitness) Health(node string, now time.Time) Health {
 	fresh := since(f.freshSince)
 	return Health{
 		Node: node, FreshFor: fresh, WritableFor: since(f.writableSince), CalmFor: min(fresh, now.Sub(f.busyAt)), GapEnd: f.mine.GapEnd,
+		Regained: f.regained,
 	}
 }
 
