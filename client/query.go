@@ -10,7 +10,7 @@ import (
 // Row is one row of a result, with its related rows.
 type Row = replica.Row
 
-// Spec is a query in the language of docs/workloads.md, with its params.
+// Spec is a query in the language of lab/workloads.md, with its params.
 // Nodes cache a query by its text, so keep the text fixed and vary the params.
 type Spec struct {
 	Query  string

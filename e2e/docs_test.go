@@ -112,7 +112,7 @@ func TestOperatingGuideFromRoleToUninstall(t *testing.T) {
 	pgtest.Exec(t, url, "SET ROLE app; PREPARE mutator AS SELECT levada.claim(''), levada.report('', '') WHERE now() IS NULL; EXECUTE mutator")
 
 	metrics, _ := w.get(s.admin, "/metrics")
-	for _, name := range find(w.file(monitoring)+w.file("docs/sizing.md")+w.file("docs/troubleshooting.md")+w.file("docs/errors.md"), `\b(levada_\w+)`) {
+	for _, name := range find(w.file(monitoring)+w.file("docs/sizing.md")+w.file("docs/troubleshooting.md")+w.file("docs/errors.md")+w.file("spec/node.md"), `\b(levada_\w+)`) {
 		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("the documents name %s, which is no metric", name)
 		}
@@ -193,7 +193,9 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 	}
 	top, _ := filepath.Glob("../*.md")
 	docs, _ := filepath.Glob("../docs/*.md")
-	docs = append(docs, "../protocol/README.md", "../lab/README.md", "../lab/check/README.md")
+	spec, _ := filepath.Glob("../spec/*.md")
+	docs = slices.Concat(docs, spec, []string{"../protocol/README.md", "../internal/README.md", "../lab/README.md",
+		"../lab/running.md", "../lab/workloads.md", "../lab/check/README.md"})
 	for _, path := range append(top, docs...) {
 		text := w.file(path[len("../"):])
 		for _, line := range find(text, "(?m)(?:^|bin/|`)levada ([a-z]+\\b[^`#\n]*)") {
@@ -221,7 +223,7 @@ func TestDocumentsNameOnlyWhatExists(t *testing.T) {
 			tests = append(tests, find(w.file(path[len("../"):]), `(?m)^func (\w+)\(`)...)
 		}
 	}
-	for _, name := range find(w.file("docs/promises.md"), "`((?:Test|Fuzz)\\w+)`") {
+	for _, name := range find(w.file("spec/promises.md"), "`((?:Test|Fuzz)\\w+)`") {
 		if !slices.Contains(tests, name) {
 			t.Errorf("a promise is said to be noticed by %s, which is no test", name)
 		}

@@ -45,7 +45,7 @@ func startOn(t *testing.T, flags ...string) *world {
 func TestClusterOnTheUsersOwnNATS(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t}
-	accounts := strings.Join(w.example("docs/deploying.md", "accounts {"), "\n")
+	accounts := strings.Join(w.example("spec/settings.md", "accounts {"), "\n")
 	routes := []string{porttest.Addr(t), porttest.Addr(t), porttest.Addr(t)}
 	var servers []*server.Server
 	var urls []string

@@ -20,4 +20,4 @@ made this one certain; without that, the time would have told the same.
 
 I took 4; only it was built. The test has a spy try 35 ways in, with and without the hidden rows in the database, and
 asks that it hears the very same. It fails without the change. Indexed columns, and tables whose rule is looked up for
-each row, are still open to guessing, and [the promises](../docs/promises.md#what-is-not-promised) say so.
+each row, are still open to guessing, and [the promises](../spec/promises.md#what-is-not-promised) say so.

@@ -82,7 +82,7 @@ generators' rates are not checked either. Since `c2b6728` it never has a fault o
 - The TypeScript client and named mutators under these faults; migrations, restores and a change of rules under load.
 - The records failing together with Postgres; Postgres 17; TLS; skewed clocks.
 - Most states against SQL: six in seven had only their position, digest and ledger checked.
-- That each test named in [the promises](../docs/promises.md) checks what it is named for. Each Go test named there exists.
+- That each test named in [the promises](../spec/promises.md) checks what it is named for. Each Go test named there exists.
 
 Promises 50 to 60 were in the documents but not on that list, and are now. From a fresh clone, the README's `make dev`, `watch`, `serve`,
 `doctor`, `explain` and `uninstall` did what it says. Its snippets of Go and React were not run.

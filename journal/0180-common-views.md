@@ -48,7 +48,7 @@ with 1,000 clients on two nodes.
   common form, and nearly everyone has some ticket shared with them. A common form now keeps a subquery that grants
   single rows by their key. Lists of teams, and lists of what is denied, stay lists.
 - A common view holds rows that only some user may read, and ran the query's other tests on them. That would have let a
-  user guess at hidden contents by the budget, which [promises.md](../docs/promises.md#what-is-not-promised) rules out for
+  user guess at hidden contents by the budget, which [promises.md](../spec/promises.md#what-is-not-promised) rules out for
   such rules. Those tests now wait behind a guard (ccce552).
 - The guard took `incident = true` for such a test, though a partial index gives it away. The view of incidents then heard of
   every ticket of the tenant, and 13,333 clients fell 27 s behind. The limit on waste, which counted ticks, never fired; it

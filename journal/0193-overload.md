@@ -20,7 +20,7 @@ could. Each was welcomed, asked for its keys and decoded, only to wait for a tur
 Now (911c5ce) such a node refuses an arrival before it reads the hello, keys are decoded one at a time, and whatever starts goroutines
 yields after a batch. The same run then lost two sockets, but it also had its core to itself, so that proves little. I therefore froze the node
 for 8 s in the middle of an overload. All 7,197 clients left, the run queue stayed under 300 when sampled, and all were back about 20 s after the load
-stopped, none having been dropped twice. [The document](../docs/faults.md#overload) has the later runs.
+stopped, none having been dropped twice. [The document](../spec/node.md#overload) has the later runs.
 
 That collapse also reported 32 rows "not as Postgres has it". The lab gave that name to a row that had merely not arrived, and did not
 log these, so I cannot prove that they were all of that kind. The checker, with SQL, found no wrong row. The two are now counted apart.

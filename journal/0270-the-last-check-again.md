@@ -75,7 +75,7 @@ That is 693 injuries, and 153,000 states and 4,320 last states compared with SQL
 ## What was found
 
 **Promise 12 is broken under `overload`,** 92 times in seed 27124. With a grace of 4 s, the ten queries that the report lists were still synced
-9 to 14 s after their close. This is the [known failure](../docs/faults.md), on a third workload. The machine's load was about 50.
+9 to 14 s after their close. This is the [known failure](../spec/node.md), on a third workload. The machine's load was about 50.
 
 **The lab's row hashes cannot follow a retype of a table's original columns.** [310](0310-hashes-that-follow-a-migration.md) mends this. When a client stops, a hash of each of its rows is
 compared with the row's last bytes in the lab's slot.
@@ -94,7 +94,7 @@ been restarted, stalled them for 0.9 to 1.1 s. [200](0200-hiding-one-death.md) s
 **Single long waits in Gavel.** When one log server died, seed 27108 had samples of up to 5.9 s, in seconds whose p99 was at most 0.3 s. They are probably
 rows that came into view, which the lab counts from an earlier commit. We did not trace them.
 
-Promises 61 to 68 were in the documents but not [on the list](../docs/promises.md), and are now. 40, 46 and 47 said more than is true, and now have their exceptions.
+Promises 61 to 68 were in the documents but not [on the list](../spec/promises.md), and are now. 40, 46 and 47 said more than is true, and now have their exceptions.
 
 ## What was not checked
 

@@ -18,6 +18,6 @@ With 200 or 1,800 windows and no refusal, twelve timings of each did not tell re
 | Run only the queries that the app lists. | Sound, and it stops query bombs as well. But our own client makes queries as it pages, so an app could not write the list. |
 
 The first three would make the attack harder to write and no slower to run. The last is the one to build, with a way to record an app's queries.
-Until then `secret` is the remedy, and [the promises](../docs/promises.md#what-is-not-promised) now give the rate.
+Until then `secret` is the remedy, and [the promises](../spec/promises.md#what-is-not-promised) now give the rate.
 
 The fourth option was [built after all](0410-a-hidden-value-steers-nothing.md).

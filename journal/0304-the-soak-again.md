@@ -1,6 +1,6 @@
 # The soak, again
 
-Every fault ran once on each workload, on new seeds. [The table](../docs/faults.md) has the runs. After the first eleven, 500 states of each were compared with SQL
+Every fault ran once on each workload, on new seeds. [The table](../spec/node.md) has the runs. After the first eleven, 500 states of each were compared with SQL
 instead of 2,000, for lack of time. Five failed.
 
 **Promise 13, in three runs of Quaydesk.** A reply is one write: it inserts a message and updates its ticket. While a migration hid a column of messages, the client

@@ -40,7 +40,7 @@ Most of that is the rest between looks, which keeps them to a quarter of a backe
 **What I did miss.** On a promoted standby, an unlogged sequence made since its last restartpoint is a page of zeros, which Postgres 15 and 17 refuse
 to set. With d4c28ae no epoch could then be minted, trigger or not; two failover tests that I had not run showed it. Such a sequence is now made again.
 
-What is left is in [postgres.md](../docs/postgres.md#without-the-event-trigger).
+What is left is in [postgres.md](../spec/postgres.md#without-the-event-trigger).
 
 ## Write rules on a node that is cut off
 

@@ -41,7 +41,7 @@ When an epoch ends no node is ready, so a refusal helps nobody. For the first 5 
 | `failover-postgres`, Tallyboard | 8.0 | | 2.5 | refusals: 1,597, 0 |
 | `failover-postgres`, Quaydesk | | | 2.3 | |
 
-Once each, with the seeds of [the table](../docs/faults.md), two runs at a time on three cores of a busy machine. A node also used to ask JetStream again whose log it is before each new copy, for up to 10 s if that had no leader. It asks once now.
+Once each, with the seeds of [the table](../spec/node.md), two runs at a time on three cores of a busy machine. A node also used to ask JetStream again whose log it is before each new copy, for up to 10 s if that had no leader. It asks once now.
 
 **`power-cut` is much as it was:** stalls of 17.8 s before, and 13.8 and 18.4 s after. In the first, JetStream took 6.9 s to elect a leader, the nodes waited 3.5 s to be sure of a gap, asking and copying took 1.8 s, and the clients' back-off up to 5 s. I left all of these.
 

@@ -108,7 +108,7 @@ That is 51 runs, of which 42 passed. The runs at `d64762b` had the lab's first f
 
 ## The promises
 
-[The list](../docs/promises.md) has every promise of the project's goals and each invariant of the design. These have no test that fails when they are broken:
+[The list](../spec/promises.md) has every promise of the project's goals and each invariant of the design. These have no test that fails when they are broken:
 
 - The three that are about scale (7, 14 and 15), as the list itself says. Nothing that `make` repeats crashes a node with 40,000 clients.
 - The TypeScript client's promises under faults, outside `make soak`. Even there its hello never travels in the upgrade request, and what it shows of an aggregate is not judged.

@@ -31,7 +31,7 @@ The other failures are **not mended**:
   We could not make it recur, so we have not traced it. We tried five more runs of Films, four of them on too few cores; three of those were not valid, as recovery took 34 to 36 s.
   The soak had the same failure with `failover-postgres`, which then passed with guests in six trial runs, and in four at `1d4d339`. The trial runs had extra output, and their reports are not kept.
 - **Both tests of twins fail on seed 641898** (promise 70; one of 3,000 new seeds, at `0bc82c9`). One twin hears that a closed query is dropped two steps before the other does, and nothing else differs. Hidden rows may change how long
-  a step takes, which [is not promised](../docs/promises.md#what-is-not-promised), and here the grace period ended between the two. The tests compare step by step, so they are too strict for that seed.
+  a step takes, which [is not promised](../spec/promises.md#what-is-not-promised), and here the grace period ended between the two. The tests compare step by step, so they are too strict for that seed.
 - Seed 62114 was not valid through a mistake of ours: the scenario `lurking` does not take place on Films. It passed without that scenario.
 
 ## Is each promise checked against the record?

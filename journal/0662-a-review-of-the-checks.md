@@ -45,7 +45,7 @@ That told the user of rows that it never could read, and ended a query whose rea
 `TestRowsThatComeAsAUserLosesAccessDoNotCountAgainstItsBudget` holds the gates back, and the planted bug `budget-counts-rows-by-a-former-fact` takes the fix out.
 
 **What remains.** A very large transaction takes several ticks, and each counts against the budget. We confirmed that rows which such a transaction adds, and hides only in a later tick, still get a query refused.
-Mending that needs a view that can fail in the middle of a transaction and be read again at its end. [The promises](../docs/promises.md#what-is-not-promised) state it.
+Mending that needs a view that can fail in the middle of a transaction and be read again at its end. [The promises](../spec/promises.md#what-is-not-promised) state it.
 
 ## Seed 21696 of the families: a false alarm
 
@@ -56,7 +56,7 @@ counts it. The simulation now does too, and the shrunk case is kept.
 
 Arrays, JSON, column families and write rules for each verb came after the fix for missing claims, so we tried ten rules that use them, each with seven tokens, on a row, a column and a write.
 No missing claim granted anything, and `TestAnUnusableClaimPassesNoDenialOfARowAColumnOrAWrite` keeps six of those rules. A part of a `jsonb` value has no type, so any string is a usable claim for it, and passes a denial of a number.
-[The page on types](../docs/types.md#arrays-and-json) now warns of that. The list of promises had none for equality or for claims, and now has 81 and 82.
+[The page on types](../spec/types.md#arrays-and-json) now warns of that. The list of promises had none for equality or for claims, and now has 81 and 82.
 
 ## Runs
 

@@ -16,7 +16,7 @@ A survivor that fell 2 s behind found another that was not, and asked its client
 | Tell busy from stuck, and give a busy node 10 s | **Chosen** (`2e160ca`). |
 
 A node is *stuck* if it has had no commit for 2 s, or has overdue tasks and has finished none. It hands over at once, as before. A node that is only *busy* stops being ready and takes no clients, which is usually enough to catch up.
-This makes [promise 34](../docs/promises.md) 10 s later for a busy node. We have tests of the rule, but no run that isolates what it is worth.
+This makes [promise 34](../spec/promises.md) 10 s later for a busy node. We have tests of the rule, but no run that isolates what it is worth.
 
 ## TLS handshakes starved everything else
 

@@ -9,7 +9,7 @@ Tallyboard's rows are 38 bytes each, and a row's hash took 6 in a hello. Each re
 |---|---|
 | One hash for each range of rows | Not built. When a twentieth of the rows differ, and they are scattered, ranges of two rows cost as much in resent rows as they save in hashes. |
 | A sketch of the difference, such as an invertible Bloom table | Not built. Its size follows the difference, which the client does not know. With room for a fifth of the rows it is no shorter than what we chose. |
-| Short hashes, and let the digest catch a mistake | We began with this. But one client in a hundred would be sent a wrong patch, and [promise 8](../docs/promises.md) says that none is. |
+| Short hashes, and let the digest catch a mistake | We began with this. But one client in a hundred would be sent a wrong patch, and [promise 8](../spec/promises.md) says that none is. |
 | **Short hashes, and a question before the patch** | **Chosen** (`704f3ac`). |
 
 A brief content has 14 bits a row where the full one has 34. The node matches rows by it, makes the patch, and holds that back. It sends the client the places of the rows to keep, and a 64-bit sum of their fingerprints.

@@ -15,7 +15,7 @@ The probe is a request with write id 0. The contract already tells a backend to 
 connection to Postgres and the grants are all good, and nothing is changed. A failure counts only if the probes before and after it both passed.
 
 A probe runs no mutator, so a deployment that breaks them all after the claim passes it. We cannot tell that from one bad write. With probes as the only evidence, the node therefore waits
-10 minutes in place of 30 s. That number is a judgement of how long a rollback takes, and was not measured. [The limits](../docs/limits.md#writes) say what is still misjudged.
+10 minutes in place of 30 s. That number is a judgement of how long a rollback takes, and was not measured. [The limits](../spec/writes.md#rare-limits) say what is still misjudged.
 
 **A bug that this found.** The old rule asked whether any other write had been answered since this one was first tried. One answer just before an outage thus made every later 500 count, and
 the write was rejected 30 s into the outage. Each failure now needs evidence of its own.

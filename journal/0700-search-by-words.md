@@ -12,7 +12,7 @@ Nodes, both clients, a mutator's SQL and the oracle must all give one answer, so
 | Postgres's `to_tsvector('simple', unaccent(…))`. | Not built. Its parser knows URLs, file names and versions, and depends on the locale. No client could repeat it. |
 | Unicode's categories, as in `\p{L}`. | Not built. Go has Unicode 15, Node 17 and Postgres 15 has 14, so they disagree on thousands of characters. |
 | The first level of [our collation](0503-text-in-human-order.md), which the client already carries. | Not built. It would have cost few bytes, but its SQL would be a table of 900 characters that nobody could read. |
-| **Three fixed classes of characters, Unicode's decomposition, and ten respelled letters.** | Chosen. It is [two short SQL functions](../docs/search.md#the-same-in-sql), and 0.6 KB of the client. |
+| **Three fixed classes of characters, Unicode's decomposition, and ten respelled letters.** | Chosen. It is [two short SQL functions](../spec/queries.md#a-search-in-sql), and 0.6 KB of the client. |
 
 The few blocks of Unicode that still gain cases and decompositions count as separators. Tests split 200,000 code points in Go, Node, Chromium, Firefox and Postgres, and require the same words.
 Each character is decomposed by itself, since normalizing a whole text reorders marks by classes that newer versions of Unicode have and older ones lack.

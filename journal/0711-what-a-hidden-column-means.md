@@ -45,7 +45,7 @@ The pieces share their row's version, which has a cost. A client that resumes by
 `TestHiddenCellsChangeNothing` runs the twin databases of [671](0671-twins-in-the-simulation.md) with rules that hide only columns. It catches the leak of a cell's length, planted again, at seed 623. **It also found a real leak,** at seed 858, in code that serves hidden rows too.
 A hidden cell decided how a query was split, and so whether a refusal was sent with a commit's rows or in a patch ahead of them. Only in the first case were the user's bytes counted anew. So the next query that was over two budgets got the message of one or of the other.
 The bytes are now counted anew in both cases, and otherwise after a number of patches that the split cannot change. Of 6,000 seeds, one still fails, 1858, for hidden rows and hidden cells alike. It is the case that
-[we do not promise](../docs/promises.md#what-is-not-promised): a row that changes in the very commit that takes away its user's access counts against a budget for that tick.
+[we do not promise](../spec/promises.md#what-is-not-promised): a row that changes in the very commit that takes away its user's access counts against a budget for that tick.
 
 The lab's checker knows pieces too, and catches three [planted bugs](../lab/README.md#mutants) on three seeds each. A workload with families had no violation under [mixed faults](runs/families-films-mixed.json)
 or [migrations](runs/families-films-migrate.json), with twelve TypeScript clients among the Go ones. Both ran on a busy shared machine, and missed bounds on time. In the first, the lab's own drill that empties a list could not name the rows of a divided table; `201b2e1` mends that.

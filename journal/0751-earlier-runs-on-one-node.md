@@ -33,7 +33,7 @@ Waits are in ms, and a figure in bold misses its bound. [The lab](../lab/README.
 |  | [3](runs/quaydesk-3.json) | **292** | 256 | 583 | 627 | **529** | **4,900** | 190 |
 
 No run had a refused query, a lost update or a wrong answer. Every client checked its digest on every patch, but only 2 to 5 states of each run were compared with SQL, beside the
-final states of 50 clients. [The runs under faults](../docs/promises.md) compare many more, at smaller scales.
+final states of 50 clients. [The runs under faults](../spec/promises.md) compare many more, at smaller scales.
 
 **The engine has been profiled on all five,** so yours may do worse. The first three were written apart from the engine, and [its first runs on them](0584-three-unseen-workloads.md) are
 the better guide to a new app: commits took 68 to 215 ms at p99, and a core served 5,200 to 9,400 clients. Two VMs can differ by a quarter, or more:

@@ -1,6 +1,6 @@
 # 820. The soak on the present core, and a second look at changed checks
 
-**49 of 54 runs passed.** [soak-earlier.txt](runs/soak-earlier.txt) has each verdict, and [the table](../docs/faults.md) is now of a later soak. No run was repeated.
+**49 of 54 runs passed.** [soak-earlier.txt](runs/soak-earlier.txt) has each verdict, and [the table](../spec/node.md) is now of a later soak. No run was repeated.
 There was no time for the other 52 runs. Six runs were at `332f124`, and the rest at `be7606b`, which has the mended checker and [P50](bugs/P50-a-token-expired-while-its-client-waited.md).
 
 ## The runs that failed

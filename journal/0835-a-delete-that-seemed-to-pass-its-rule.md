@@ -2,7 +2,7 @@
 
 A tester's recording checker replays Postgres's commits in order, and judges each saved write by the rule in force just before it. In one run, with seed 101, a delete was saved although that rule was false.
 It committed 2 ms after another transaction. The run's history was not kept, so we cannot say for sure what that transaction was. We take it for a race with `levada apply`, which
-[the documents](../docs/writes.md#a-revocation-that-races-with-a-write) permit: only a write that starts after the apply has committed must go by the new rules.
+[the documents](../spec/writes.md#a-revocation-that-races-with-a-write) permit: only a write that starts after the apply has committed must go by the new rules.
 
 - The false rule was not the table's first one. An apply had brought it in during the run.
 - The checker numbers commits by a deferred trigger that locks one row. So a write that is under way queues behind the apply's commit, and follows it closely.

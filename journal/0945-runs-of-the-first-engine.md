@@ -3,7 +3,7 @@
 **Every figure here is of the engine up to `18a7216`, and of the bounds of that time.** [Figures](../docs/figures.md) has the current ones.
 
 What one node does, over loopback. [The target](0947-the-target-on-the-second-engine.md) has 200,000 clients on separate machines, where the network
-sets the figures. [The lab](../docs/lab.md) says how each one is counted.
+sets the figures. [The lab](../lab/running.md) says how each one is counted.
 
 **The slice** is 50 million rows, 3,000 commits a second and 13,333 clients of Tallyboard, on one node with 3 cores.
 Each case is one command, which needs `jq`:

@@ -52,7 +52,7 @@ bin/levada-lab run --workload examples/parleyhall/workload --scale 0.5 --clients
 | | old [1](runs/apps-cratewright-old-1.json) [2](runs/apps-cratewright-old-2.json) [3](runs/apps-cratewright-old-3.json) | **370**; **256**; **386** | 262; 215; **535** | 298; 230; 583 | **3,993**; 81; 96 | | **134**; **133**; **151** | **6,700**; 8,000; **6,400** | 139; 139; 138 |
 
 Quaydesk's three misses are dropped connections. The old engine's misses are all refused queries, and its lab did not time the untouched clients. Its runs that never loaded have no reports. No run had a wrong answer: every client checked its digest on every patch, and 30 states of each run
-were compared with SQL, beside the final states of 50 clients. [The runs under faults](../docs/promises.md) compare many more. The journal has [the earlier runs](0751-earlier-runs-on-one-node.md).
+were compared with SQL, beside the final states of 50 clients. [The runs under faults](../spec/promises.md) compare many more. The journal has [the earlier runs](0751-earlier-runs-on-one-node.md).
 
 **The small install** is one process on 2 cores, with 5,000 Tallyboard clients at scale 0.025. Its runs took turns in the same way.
 

@@ -1,7 +1,7 @@
 # Runs under faults and overload
 
 These are the results of one whole soak, of the first runs of the TypeScript client under faults, and of the first engine in an overload.
-[Faults](../docs/faults.md) describes each fault, and when a run passes.
+[Faults](../spec/node.md) describes each fault, and when a run passes.
 
 ## The soak
 

@@ -4,7 +4,7 @@ Each of these was run against an earlier build, and did its harm. Each is now a 
 
 | attack | what happens now | test |
 |---|---|---|
-| One write of 81 KB, a `jsonb` that prints as over 1 GB, stopped sync for everybody. | The write is rejected. If your backend stores such a value, [only its column is hidden](../docs/postgres.md#values-that-are-too-long). | `TestAClientCannotWriteAValueThatExpands`, `TestEveryWayToSpellAnExponentIsCounted`, `TestAValueThatIsTooLongHidesOnlyItsColumnUntilItIsMended`, `TestARowThatIsTooLongIsNamedAndAwaited` |
+| One write of 81 KB, a `jsonb` that prints as over 1 GB, stopped sync for everybody. | The write is rejected. If your backend stores such a value, [only its column is hidden](../spec/postgres.md#values-that-are-too-long). | `TestAClientCannotWriteAValueThatExpands`, `TestEveryWayToSpellAnExponentIsCounted`, `TestAValueThatIsTooLongHidesOnlyItsColumnUntilItIsMended`, `TestARowThatIsTooLongIsNamedAndAwaited` |
 | Rejected writes made 1.9 GB of WAL in 47 s. | Their rejections make 4 MB. What a write did before it was rejected is [not bounded so](../docs/security.md#what-an-attacker-can-still-do). | `TestAUserWhoseWritesAreAllRejectedLogsLittle`, `TestTheLedgerForgetsAUsersOldestClientsFirst` |
 | Refusals spelled out another tenant's reset token in 9 s. | Those queries are not declared, and no budget counts a hidden row. | `TestAUserCannotOpenAQueryThatIsBuiltToGuess`, `TestARefusalDoesNotTellAHiddenValue`, `TestDoctorNamesTheDeclarationsThatProbeASensitiveColumn` |
 | A user set their own `is_admin` and role, changed a colleague's `author`, took the next `serial` id, deleted audit rows by a cascade, and reset a column by deleting a row. | All are rejected. A rule must [name the columns](../docs/permissions.md#lists-of-columns) that a client may set. | `TestARuleThatDoesNotNameItsColumnsIsRefused`, `TestADeleteResetsNothingThatItsUserGainsBy`, `TestTheWriteRuleGrantsOnlyListedColumnsAndHarmlessDeletes`, `TestAUserCannotWriteWhatARuleOrAKeyDependsOn`, `TestDoctorWarnsOfLooseWriteRules`, `TestAMissingOrMistypedClaimGrantsNothingAndIsReported` |
@@ -53,7 +53,7 @@ The figures were recorded in `93ddf51` and `5ff01a6`, unless they name another c
 - **Make Postgres work for nothing.** A write that is rolled back counts against no quota of bytes, nor do the rows of a delete, a cascade or a trigger. One client's 200 short writes, each a delete that cascades
   to 5,000 rows and then a rejected operation, made 62 MB of WAL. Only the limits on writes a second and at once bound that.
 - **Take an id that your backend will want,** if that comes from a sequence which is not the column's default. Your backend's insert then fails.
-- **Learn a little about a hidden column:** that it has changed, what a `CHECK` constraint or a trigger makes of it, and, from 2 KiB, its length to within a factor of two. The last two need the right to [update the row](../docs/promises.md#what-is-not-promised), which tells as much of the values in a hidden row, from 64 bytes.
+- **Learn a little about a hidden column:** that it has changed, what a `CHECK` constraint or a trigger makes of it, and, from 2 KiB, its length to within a factor of two. The last two need the right to [update the row](../spec/promises.md#what-is-not-promised), which tells as much of the values in a hidden row, from 64 bytes.
 - **Slow its own account's other devices,** or the other signed-out clients at its address. They take turns with it, and it takes turns with the other attackers. So they can wait for many seconds, and have queries refused ([K4](../docs/known-issues.md)).
 - **Make the node build indexes,** under `--any-query`, up to the disk that those may take.
 
@@ -65,7 +65,7 @@ The figures were recorded in `93ddf51` and `5ff01a6`, unless they name another c
 | another user's client id, which names its group, record and write ids | `TestAStolenClientIDYieldsNothing`, `TestHellosThatAreTurnedAway` |
 | injection; a hidden row or column through any part of a query, a key list or an error; a write that moves a row out of its rule | `TestHiddenRowsChangeNothingThatAHostileClientHears`, `FuzzClient` |
 | guessing through time and refusals | `TestHiddenValuesChangeNothing`, `TestARefusalDoesNotTellAHiddenValue`, `TestASecretColumnSteersNoQuery`; time is [still open](../docs/security.md#what-timing-can-tell), for columns that a declared query filters or sorts by |
-| query bombs; floods of opens, writes and connections; sockets that never read | the tests of [promises](../docs/promises.md) 10 and 40; `TestSilentConnectionsCannotKeepClientsOut` |
+| query bombs; floods of opens, writes and connections; sockets that never read | the tests of [promises](../spec/promises.md) 10 and 40; `TestSilentConnectionsCannotKeepClientsOut` |
 | keeping newcomers waiting | `TestANewcomerWaitsBehindLittleOfWhatManyAttackersAsk`, `TestOfThoseInDebtOneWhoAsksForLittleFinishesFirst`, `TestUsersWhoCompileMuchDelayOnlyThemselves`, `TestAttackersWhoseSharesAddUpToTheWholeNodeStillGoLast` |
 | escaping the bill | `TestHangingUpDoesNotSpareAUserTheBill`, `TestAUserStaysInDebtForAsLongAsItTakesMuch` |
 | filling memory | `TestStrangersShareABoundedMemory`, `TestUsersWhoFillTheNodeLoseOnlyTheirOwnQueries`, `TestAFullNodeRefusesAndShedsAndThenRecovers` |

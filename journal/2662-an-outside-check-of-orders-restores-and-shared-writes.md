@@ -27,7 +27,7 @@ It is not peculiar to the order: `related` and `exists` are wrong in the same wa
 A row write and a mutator waited in a `BEFORE`, `AFTER` or deferred trigger, or for a table with a foreign key. The table that those used was dropped and restored without a pause, and other rows took the lost ids.
 All 16 writes waited for `levada resume`, and were then held. Half of the dumps had `--no-comments`.
 
-Four more were let go between `DROP TABLE ... CASCADE` and the restore. They were saved without their foreign key, and so came to refer to the new rows. That is [the stated limit](../docs/limits.md#if-you-restore-a-backup) of a restore's first steps, which `levada pause` avoids.
+Four more were let go between `DROP TABLE ... CASCADE` and the restore. They were saved without their foreign key, and so came to refer to the new rows. That is [the stated limit](../spec/standbys.md#limits-of-restores) of a restore's first steps, which `levada pause` avoids.
 
 Five devices then made 615 writes, most [by temporary ids](2600-a-lost-id-is-asked-about-again.md), across 14 runs of `pg_restore --clean`. Each took one of the five latest dumps at random, so it could undo an earlier restore. Six had no pause, six had `--no-comments`, and ids were not skipped.
 246 writes were saved and 369 held. None reached another row, was applied twice, or stayed unsettled.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Fails Postgres over under 5,000 clients for each core of a node, with an RSA certificate. All must be current within
-# the 30 s of docs/faults.md. It is judged by the clock, and needs eight idle cores, 8 GB and two minutes. Run `make build` first.
+# the 30 s of spec/node.md. It is judged by the clock, and needs eight idle cores, 8 GB and two minutes. Run `make build` first.
 # Arguments go to the run.
 . lab/known/labrun.sh
 run_lab --workload examples/tallyboard/workload --scale 0.05 --clients 15000 --commits 150 --nodes 3 --node-cores 1 --tls --rsa \

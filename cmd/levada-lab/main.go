@@ -1,4 +1,4 @@
-// Command levada-lab loads Levada with a workload, checks every promise, and reports as docs/lab.md says.
+// Command levada-lab loads Levada with a workload, checks every promise, and reports as lab/running.md says.
 package main
 
 import (

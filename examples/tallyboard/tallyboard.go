@@ -12,7 +12,7 @@ import (
 //go:embed workload demo
 var files embed.FS
 
-// Workload returns the folder, in the format of docs/workloads.md.
+// Workload returns the folder, in the format of lab/workloads.md.
 func Workload() fs.FS {
 	folder, _ := fs.Sub(files, "workload") // fails only for a malformed name
 	return folder

@@ -11,7 +11,7 @@ If it cannot delete them, the next start sends them again. The node does not run
 
 **Test.** "writes that were queued before the first connection have their true outcomes" in packages/client/test/full.test.ts. The scene holds at that seed, unchanged.
 
-**Cost.** This fix caused [H24](H24-stand-ins-for-deleted-writes.md) and [H25](H25-a-child-lost-its-parent.md), which are fixed. In a browser these writes are still left to another tab or a reload, as [the client's page](../../docs/client.md#when-storage-fails) says.
+**Cost.** This fix caused [H24](H24-stand-ins-for-deleted-writes.md) and [H25](H25-a-child-lost-its-parent.md), which are fixed. In a browser these writes are still left to another tab or a reload, as [the client's page](../../spec/client.md#when-storage-fails) says.
 
 **What is left.** To mend H25, a queue in which one write uses another's temporary id is again left to the next start. Its writes are `unknown` until then, and new ones are rejected; none is lost.
 [H51's fix](H51-a-parent-sent-on-a-full-disk.md) does not reach it, since the next start has another id, and so another ledger row.

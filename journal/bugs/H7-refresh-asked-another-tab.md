@@ -10,6 +10,6 @@
 
 **Test.** "follow the claims of the one that last asked for a token" in packages/client/test/tabs.test.ts.
 
-**Cost.** The call opens a new socket, which resumes, if its tab did not lead. The tabs still share one database and so one set of claims. When this tab closes, they follow the next leader's token, as [the client's page](../../docs/client.md#tabs) now says.
+**Cost.** The call opens a new socket, which resumes, if its tab did not lead. The tabs still share one database and so one set of claims. When this tab closes, they follow the next leader's token, as [the client's page](../../spec/client.md#tabs) now says.
 
 **What lost.** To send the token to the leader. The leader's next timed refresh would switch back, unless it went on asking a tab that may be frozen.

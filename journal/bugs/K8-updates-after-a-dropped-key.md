@@ -23,4 +23,4 @@ and a membership can depend on another object only through a column list or a ro
 
 So the earlier argument holds, and only the last is a fix. It is not made the default, for more than that cost. It changes a setting of every one of the app's tables, under an exclusive lock, for all other readers of the WAL too.
 It sends every unsynced value with every update, which makes [U20](U20-one-long-row.md) far more likely. And on Postgres 18 it makes every update of a table with a generated column fail, which is this bug in a worse form.
-An app can choose it for one table before such a migration, as [the guide](../../docs/postgres.md#without-the-event-trigger) says.
+An app can choose it for one table before such a migration, as [the guide](../../spec/postgres.md#without-the-event-trigger) says.

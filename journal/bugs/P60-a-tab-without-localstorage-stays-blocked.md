@@ -3,7 +3,7 @@
 No write was lost or repeated: each was rejected at once, with the advice to reload, and that worked.
 
 **How it showed.** In [the black-box check](../0800-runs-of-the-black-box-check.md), at seed 270921, a tab's IndexedDB filled up while writes were queued. It then rejected all 50 of its writes in 40 s as `storage`,
-while other tabs sent that queue and ten later writes. [The client's page](../../docs/client.md#when-storage-fails) says that this lasts until the queue has been sent. The check's browser had no `localStorage`, and nor has a worker.
+while other tabs sent that queue and ten later writes. [The client's page](../../spec/client.md#when-storage-fails) says that this lasts until the queue has been sent. The check's browser had no `localStorage`, and nor has a worker.
 
 **Found by.** The black-box check, seed 270921.
 
@@ -20,5 +20,5 @@ A database whose count of writes has gone back was cleared. It is not believed, 
 **What is left.** A tab that can read neither its database nor `localStorage` had no way to learn that the queue is gone. That was [T34](T34-a-tab-that-can-read-nothing.md), which has since been narrowed.
 
 **The black-box check afterwards.** The scene `tabs` held at seeds 270921, 271021 and 271005, and at 270921 with `localStorage` taken away, where it had broken 104 times. At 270905 it reported `right-outcome` once:
-the first write of a client with SQLite, whose disk was full from its first moments, was `unknown`, and was applied once after a reload. [The client's page](../../docs/client.md#when-storage-fails) says so of a failure before the first connection,
+the first write of a client with SQLite, whose disk was full from its first moments, was `unknown`, and was applied once after a reload. [The client's page](../../spec/client.md#when-storage-fails) says so of a failure before the first connection,
 but the scene allows `unknown` only on a device with several tabs. We have not changed the scene, and have since [mended the client](H50-unknown-before-the-first-connection.md).

@@ -1,4 +1,4 @@
-// Package check decides whether a run kept the promises of docs/promises.md. Run follows each recorded client (see
+// Package check decides whether a run kept the promises of spec/promises.md. Run follows each recorded client (see
 // package history) by the protocol's rules, replays Postgres's commits (capture), and asks SQL (translate) what each
 // state should have been at its version.
 //

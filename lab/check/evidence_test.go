@@ -39,7 +39,7 @@ const (
 		"where": {"not": {"exists": {"from": "g", "on": {"c": "id"}}}}}}`
 )
 
-// Each answer was worked out by hand from docs/workloads.md and protocol/README.md.
+// Each answer was worked out by hand from lab/workloads.md and protocol/README.md.
 var familyCases = []struct{ query, results, others string }{
 	{`"order": [["n", "desc"]]`, "2 4 1 3 5", ""},
 	{`"order": [["name", "asc"]], "limit": 3`, "1 4 2", ""},

@@ -17,8 +17,8 @@ import (
 
 func TestEveryCharacterIsSplitIntoWordsAsTheDocumentedSQLSplitsIt(t *testing.T) {
 	t.Parallel()
-	if page, err := os.ReadFile("../../docs/search.md"); err != nil || !strings.Contains(string(page), pgsql.SearchSQL) {
-		t.Errorf("docs/search.md does not have search.sql (%v)", err)
+	if page, err := os.ReadFile("../../spec/queries.md"); err != nil || !strings.Contains(string(page), pgsql.SearchSQL) {
+		t.Errorf("spec/queries.md does not have search.sql (%v)", err)
 	}
 	var texts []string
 	for first := rune(1); first < 0x31000; first += 16 {

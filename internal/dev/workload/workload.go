@@ -1,4 +1,4 @@
-// Package workload reads a folder that describes an app and its traffic (docs/workloads.md), and plays it against
+// Package workload reads a folder that describes an app and its traffic (lab/workloads.md), and plays it against
 // Postgres: it seeds the database, lists the clients, makes their writes, and makes the other backends' writes.
 //
 // A mistake in the folder is reported with its file and place. Once Load and Check have returned, a Workload does not

@@ -4,7 +4,7 @@ import { sleep } from "../app.mjs";
 import { flags, mine, stage } from "../stage.mjs";
 
 const ATTACK_MS = 10000, HONEST = 8;
-/** One user may have 512 MiB of the node's memory, by docs/faults.md, and Go takes up to twice what it holds. */
+/** One user may have 512 MiB of the node's memory, by spec/node.md, and Go takes up to twice what it holds. */
 const MOST_MIB = 1024;
 /** A write of 1.2 MB is more than a user may send at once, so it is given longer than the second of promise 7. */
 const UPLOAD_MS = 5000;

@@ -68,7 +68,7 @@ await stage({
         b.tabs.push(tab);
       });
       const close = (b.close = (tab) => (b.tabs.splice(b.tabs.indexOf(tab), 1), tab.close()));
-      // docs/client.md: a write is `unknown` if its tab closes, or if storage fails and leaves it to another tab.
+      // spec/client.md: a write is `unknown` if its tab closes, or if storage fails and leaves it to another tab.
       // A tab whose storage has failed rejects writes as `storage`, but only until the queue has been sent.
       const write = (tab, rows, valid) => tab.write(valid ? "valid" : "invalid", (trace) => tab.client.write((w) => { for (let part = 0; part < rows; part++) w.insert("trace", { ...trace, part: valid ? part : -1 }); }), {
         parts: Array.from({ length: rows }, (_, part) => part), valid,

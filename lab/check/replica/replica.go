@@ -110,7 +110,7 @@ func (t *Table) Find(rows *RowSet, cells []pgdata.Cell) (place string, found *Ro
 	return place, found
 }
 
-// Run passes over the tables and the columns that the schema lacks, as docs/client.md says that a client does.
+// Run passes over the tables and the columns that the schema lacks, as spec/client.md says that a client does.
 func (s Schema) Run(ops []protocol.Op, rows *RowSet) error {
 	for _, op := range ops {
 		verb, name := OpTarget(op)

@@ -13,7 +13,7 @@ func (c *condition) testsInside() bool {
 	return c.path != nil || c.operator == "contains" || c.operator == "overlaps"
 }
 
-// inside is such a test, as docs/workloads.md gives it in SQL.
+// inside is such a test, as lab/workloads.md gives it in SQL.
 func (x *Translation) inside(c *condition, o operand) string {
 	if o.Type.Kind == "array" {
 		operator := map[string]string{"contains": " @> ", "overlaps": " && "}[c.operator]

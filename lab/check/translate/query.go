@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// Query is a QUERY or a SUBQUERY of docs/workloads.md.
+// Query is a QUERY or a SUBQUERY of lab/workloads.md.
 type Query struct {
 	From     string
 	Via      *Query // the junction of a many-to-many relation, which On then joins to

@@ -21,7 +21,7 @@ func (f *Findings) Suspect(s Suspicion) {
 	f.Suspicions = append(f.Suspicions, s)
 }
 
-// Promise is a promise's number in docs/promises.md.
+// Promise is a promise's number in spec/promises.md.
 type Promise int
 
 // The promises that Run checks.
