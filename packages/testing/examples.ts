@@ -52,6 +52,7 @@ export async function initProject(page: string, ...flags: string[]) {
   const [folder, files] = await Promise.all([scratchFolder(), readExamples(page)]);
   const madeByInit = (file: string) => /^src\/(rules|queries)\.ts$/.test(file);
   await writeFiles(folder.path, Object.fromEntries(Object.entries(files).filter(([file]) => !madeByInit(file))));
+  await mkdir(join(folder.path, "src"), { recursive: true });
   await run(binary, ["init", "--sql", "schema.sql", ...flags], { cwd: folder.path });
   return { ...folder, files };
 }
