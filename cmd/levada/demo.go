@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/spf13/cobra"
 
 	"github.com/levada-sync/levada/examples/tallyboard"
@@ -88,7 +89,9 @@ func (d *demo) run(ctx context.Context) error {
 	var helpers sync.WaitGroup
 	if !d.quiet {
 		traffic := workload.Traffic{PerS: w.DirectRates(d.scale), Connections: 4, Seed: uint64(time.Now().UnixNano())}
-		helpers.Go(func() { w.RunDirect(ctx, cluster.Upstream, traffic) })
+		// Postgres cannot know which issue a visitor is reading, or editing while offline.
+		delete(traffic.PerS, "writes/delete.sql")
+		helpers.Go(func() { w.RunDirect(ctx, tallyboard.AsTraffic(cluster.Upstream), traffic) })
 	}
 	if len(d.command) > 0 {
 		helpers.Go(func() {
@@ -122,9 +125,7 @@ func (d *demo) options(w *workload.Workload) (o devcluster.Options, err error) {
 	settings := map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}
 	o = devcluster.Options{
 		AnyQuery: true, AdminToken: demoAdminToken, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
-		Prepare: func(ctx context.Context, url string) error {
-			return w.Seed(ctx, url, workload.Data{Scale: d.scale, Seed: 1}, slog.New(slog.DiscardHandler))
-		},
+		Prepare: func(ctx context.Context, url string) error { return d.seed(ctx, w, url) },
 		Tune: func(p *devcluster.Process) {
 			if p.Role != devcluster.Node {
 				return
@@ -143,6 +144,19 @@ func (d *demo) options(w *workload.Workload) (o devcluster.Options, err error) {
 	}
 	o.Binary, err = os.Executable()
 	return o, err
+}
+
+func (d *demo) seed(ctx context.Context, w *workload.Workload, url string) error {
+	err := w.Seed(ctx, url, workload.Data{Scale: d.scale, Seed: 1}, slog.New(slog.DiscardHandler))
+	if err != nil || d.quiet {
+		return err
+	}
+	conn, err := pgconn.Connect(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	return conn.Exec(ctx, tallyboard.TrafficGuard()).Close()
 }
 
 func (d *demo) addr(offset int) string { return "127.0.0.1:" + strconv.Itoa(d.port+offset) }

@@ -30,6 +30,15 @@ func (d demo) ReadFile(name string) ([]byte, error) {
 	return slices.Concat(text, more), err
 }
 
+// TrafficGuard returns the SQL that keeps the demo's traffic away from what visitors have written, and from the demo's people.
+func TrafficGuard() string {
+	text, _ := files.ReadFile("demo/traffic.sql") // the file is part of the program
+	return string(text)
+}
+
+// AsTraffic adds to a URL with parameters the setting by which TrafficGuard knows the traffic's sessions.
+func AsTraffic(url string) string { return url + "&demo.traffic=on" }
+
 // Declarations are the demo app's rules and queries, as levada declare wrote them from its TypeScript.
 type Declarations struct {
 	Rules   map[string]map[string]json.RawMessage

@@ -1,2 +1,1 @@
-UPDATE person SET name = coalesce((SELECT name FROM demo_person d WHERE d.id = person.id), full_name(:n))
-WHERE id = 1 + :n % people();
+UPDATE person SET name = full_name(:n) WHERE id = 1 + :n % people();
