@@ -32,6 +32,8 @@ var ErrMissingID = core.ErrMissingID
 type Op struct {
 	op  protocol.Op
 	err error
+
+	unchanged []string // as given to IfUnchanged
 }
 
 // Insert adds a row. The columns that it leaves out are Absent until Postgres has made their values.
@@ -80,7 +82,7 @@ func newOp(op protocol.Op, row Values) Op {
 	if op.Row, op.Keep, err = row.written(); err == nil { // so no value has a cycle
 		row.label(&op)
 	}
-	return Op{op, err}
+	return Op{op: op, err: err}
 }
 
 // Write is a write that is shown, and waits for the ledger to settle it.
@@ -105,7 +107,14 @@ func (c *Client) Write(ops ...Op) (*Write, error) {
 		return nil, err
 	}
 	c.awaitUser()
-	return c.track(func() (uint64, error) { return c.core.Write(raw) })
+	return c.track(func() (uint64, error) {
+		conditions, err := c.conditionsOf(ops)
+		if err != nil {
+			c.core.Refuse(raw)
+			return 0, err
+		}
+		return c.core.Write(append(raw, conditions...))
+	})
 }
 
 // Mutate is Write for a mutator that runs in the app's backend. The arguments are encoded as by json.Marshal, except

@@ -52,6 +52,7 @@ const (
 	NotFound   Code = "not_found"
 	Constraint Code = "constraint"
 	Mutator    Code = "mutator"
+	Changed    Code = "changed"    // a row was not as an Op.Expect has it
 	GaveUp     Code = "gave_up"    // it failed or timed out again and again, while whatever ran it was up
 	MissingID  Code = "missing_id" // it uses the id of a row that was lost or never saved
 	// Restored is for a write whose Origin was, or may have been, settled under another client id, with whatever outcome.

@@ -164,12 +164,15 @@ type Hint struct {
 	Columns map[string]string `json:"columns,omitempty"`
 }
 
-// Op is a row operation. Exactly one of its first four fields names a table.
+// Op is a row operation. Exactly one of its first five fields names a table.
 type Op struct {
-	Insert string                     `json:"insert,omitempty"`
-	Update string                     `json:"update,omitempty"`
-	Upsert string                     `json:"upsert,omitempty"`
-	Delete string                     `json:"delete,omitempty"`
+	Insert string `json:"insert,omitempty"`
+	Update string `json:"update,omitempty"`
+	Upsert string `json:"upsert,omitempty"`
+	Delete string `json:"delete,omitempty"`
+	// Expect makes it a condition of the whole write: the row with Row's key must have Row's other values. It is a verb, and no
+	// field of an update, so that a node or a stored queue which does not know it cannot run the update without it.
+	Expect string                     `json:"expect,omitempty"`
 	Row    map[string]json.RawMessage `json:"row"`
 	// Serial names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
 	Serial string `json:"serial,omitempty"`

@@ -6,7 +6,7 @@ import (
 )
 
 // Table returns the name of the operation's table.
-func (op Op) Table() string { return cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete) }
+func (op Op) Table() string { return cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete, op.Expect) }
 
 // ValueTypes gathers the Types and the Seen of a write's operations, by table.
 type ValueTypes map[string]struct{ types, seen map[string]string }

@@ -31,6 +31,7 @@ type Replica struct {
 	absent   absences
 	unknowns unknowns
 	touched  touches
+	written  map[Item]bool // the rows that pending writes name; see written.go
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
 }
@@ -178,6 +179,7 @@ func (r *Replica) rewind(n int) {
 // Rewind takes back every pending write.
 func (r *Replica) Rewind() {
 	r.rewind(0)
+	r.written = nil
 	r.unknowns.rewind(0, 0)
 	r.unknowns.deleted, r.unknowns.unheld, r.unknowns.temporary, r.unknowns.reads = nil, nil, nil, nil
 }

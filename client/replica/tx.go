@@ -56,7 +56,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	r := tx.replica
 	name := op.Table()
 	t := r.whole.Table(name)
-	if t == nil {
+	if t == nil || op.Expect != "" {
 		return nil
 	}
 	given, zoneless, err := parseCells(t, op)
@@ -70,6 +70,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	}
 	next := merge(t, nil, given)
 	old := r.find(t, next)
+	r.noteWritten(t, next)
 	known := func(data row.Row) row.Row {
 		if data == nil {
 			return nil

@@ -35,7 +35,7 @@ var statuses = map[protocol.Code]int{
 	protocol.Forbidden:  403,
 	protocol.Undeclared: 404, protocol.NotFound: 404,
 	badMethod:           405,
-	protocol.Constraint: 409, protocol.WriteHeld: 409, protocol.Restored: 409, protocol.MissingID: 409,
+	protocol.Constraint: 409, protocol.WriteHeld: 409, protocol.Restored: 409, protocol.MissingID: 409, protocol.Changed: 409,
 	protocol.TooLarge: 413,
 	protocol.Mutator:  422, protocol.KeyReused: 422, protocol.OverBudget: 422,
 	tooMany:         429,

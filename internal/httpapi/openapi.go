@@ -104,10 +104,10 @@ func opsSchema(schema *row.Schema) object {
 		table["enum"] = names
 	}
 	op := record(object{
-		"insert": table, "update": table, "upsert": table, "delete": table, "serial": typed("string"),
+		"insert": table, "update": table, "upsert": table, "delete": table, "expect": table, "serial": typed("string"),
 		"row": object{"type": "object", "additionalProperties": object{"nullable": true}},
 	}, "row")
-	op["description"] = "Give one of insert, update, upsert and delete."
+	op["description"] = "Give one of insert, update, upsert, delete and expect. Unless a row has the values that expect gives, nothing is saved."
 	return record(object{"ops": listOf(op)}, "ops")
 }
 

@@ -26,7 +26,7 @@ func (s SafeWrites) covers(write *protocol.Write) bool {
 		return slices.Contains(s.Names, write.Mutator)
 	}
 	return len(s.Names) > 0 && !slices.ContainsFunc(write.Ops, func(op protocol.Op) bool {
-		return !slices.Contains(s.Names, cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete))
+		return !slices.Contains(s.Names, op.Table())
 	})
 }
 

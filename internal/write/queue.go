@@ -137,7 +137,7 @@ func size(write *protocol.Write) int {
 		}
 	}
 	for _, op := range write.Ops {
-		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Serial)
+		n += perOp + len(op.Insert) + len(op.Update) + len(op.Upsert) + len(op.Delete) + len(op.Expect) + len(op.Serial)
 		for name, value := range op.Row {
 			n += perColumn + len(name) + len(value)
 		}

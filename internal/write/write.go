@@ -395,7 +395,7 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 			p.manner.AtCommit = true
 		case failed.Op > 0 && p.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
 			p.manner.FailedOp = failed.Op
-		case failed.Op > 0 && !misses[failed.Op] && mayMissPartition(failed, r):
+		case (failed.Op > 0 || failed.Table != nil) && !misses[failed.Op] && mayMissPartition(failed, r):
 			misses[failed.Op] = true
 		default:
 			o.mayLackTable = o.rejection != nil && missesName(r.err)

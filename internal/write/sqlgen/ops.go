@@ -54,13 +54,16 @@ type unsureArray struct {
 	readable *query.Cond
 }
 
-// verbOf returns an operation's verb and its table's name, and whether it has exactly one.
+// verbOf returns an operation's verb and its table's name, and whether it has exactly one. A condition finds its row as an update does.
 func verbOf(op protocol.Op) (found verb, name string, ok bool) {
 	verbs := 0
 	for v, table := range [...]string{insert: op.Insert, update: op.Update, upsert: op.Upsert, remove: op.Delete} {
 		if table != "" {
 			found, name, verbs = verb(v), table, verbs+1
 		}
+	}
+	if op.Expect != "" {
+		return update, op.Expect, verbs == 0
 	}
 	return found, name, verbs == 1
 }
@@ -71,7 +74,7 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 	}
 	verb, name, ok := verbOf(op)
 	if !ok {
-		return bad("give exactly one of insert, update, upsert and delete")
+		return bad("give exactly one of insert, update, upsert, delete and expect")
 	}
 	o := &operation{number: number, verb: verb, keep: op.Keep}
 	if o.table = p.Schema.Table(name); o.table == nil {

@@ -110,7 +110,7 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 		return err
 	}
 	for _, op := range ops {
-		name := cmp.Or(op.Insert, op.Update, op.Upsert, op.Delete)
+		name := op.Table()
 		t := p.Schema.Table(name)
 		if t == nil {
 			if absence := p.Schema.Lacks[name]; absence.Passing {
@@ -204,7 +204,14 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	var size expansion
 	var plainInserts []*operation
 	p, how, types := t.policy, t.grants.Manner, protocol.ValueTypes{}
+	if rejection := t.addConditions(w, &size); rejection != nil {
+		return rejection
+	}
 	for _, op := range w.Ops {
+		if op.Expect != "" {
+			types.Next(op)
+			continue
+		}
 		number := 1
 		if t.last != nil {
 			number += t.last.number
@@ -229,9 +236,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		o.givable, o.inert = how.FailedOp > 0 && p.givable(o), how.Hopeful
 		o.relies, t.grants.revokes = &t.grants, t.grants.revokes || p.revokes(o)
 		t.sessionInDoubt = t.sessionInDoubt || t.guarded && (!o.inert || slices.Contains(p.rules.SessionTables(), o.table))
-		if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.use() != o.use() || t.last.inert != o.inert {
-			t.statements, t.entered, t.inSession = append(t.statements, p.enter(o, tables, t.entered == nil)), tables, false
-		}
+		t.enter(o)
 		if u := o.use(); !slices.Contains(t.uses, u) {
 			t.uses = append(t.uses, u)
 		}
@@ -244,6 +249,13 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		t.statements = append(t.statements, o.statement((*changeBuilder).checkTold))
 	}
 	return nil
+}
+
+// enter readies an operation's tables, unless the last operation has.
+func (t *transaction) enter(o *operation) {
+	if tables := o.tables(); t.inSession || !slices.Equal(tables, t.entered) || t.last.use() != o.use() || t.last.inert != o.inert {
+		t.statements, t.entered, t.inSession = append(t.statements, t.policy.enter(o, tables, t.entered == nil)), tables, false
+	}
 }
 
 // RejectOp returns a rejection that names an operation by its number, unless that is 0.

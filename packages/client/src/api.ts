@@ -1,7 +1,7 @@
 /** The client, as an app sees it. */
-import type { Mutators, RowChanger, RowWriter } from "./write/mutators.ts";
+import type { ConditionalChanger, Mutators, RowWriter } from "./write/mutators.ts";
 import type { Query } from "./query/query.ts";
-import type { Id, Insert, Json, Schema, TableName } from "./query/schema.ts";
+import type { Id, Insert, Json, Key, Schema, TableName } from "./query/schema.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 
 export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
@@ -43,7 +43,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly fetch?: typeof fetch | false;
 }
 
-/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `late_operation`. */
+/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `late_operation`, `not_seen`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;
@@ -135,8 +135,11 @@ export type KeptWrite = FailedWrite & {
   readonly held: boolean;
   /** Postgres cannot tell whether it has some of the write's effects already. Have the user look before a retry. */
   readonly maybeSaved: boolean;
-  /** Takes it off the list and queues it, in one step. If another call has taken it, the outcome has the code `not_kept`. */
-  retry(): Write;
+  /**
+   * Takes it off the list and queues it, in one step. If another call has taken it, the outcome has the code `not_kept`.
+   * It keeps its `ifUnchanged`, with the values that it saw at first, unless it is to be saved `anyway`.
+   */
+  retry(options?: { readonly anyway?: boolean }): Write;
   /** Takes it off the list. It rejects with a `LevadaError` if the device's storage fails. */
   discard(): Promise<void>;
 };
@@ -198,7 +201,7 @@ type ArgsOf<F> = F extends (tx: never, ...args: infer Args) => unknown ? Args : 
 type ValueOf<F> = F extends (...args: never) => infer Value ? Awaited<Value> : never;
 
 /** `insert`, `update`, `upsert` and `delete` each make a write of one row, which the table's write rule must allow. */
-export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S, Write> {
+export interface Client<S extends Schema = Schema, M = {}> extends ConditionalChanger<S, Write> {
   /** Empty if the client is signed out. */
   readonly user: string;
   /**
@@ -235,6 +238,13 @@ export interface Client<S extends Schema = Schema, M = {}> extends RowChanger<S,
   readonly keptWrites: readonly KeptWrite[];
   /** Calls the listener after each change of `keptWrites`, until the returned function is called. */
   onKeptWritesChange(listener: () => void): () => void;
+  /**
+   * Whether a pending write of any of the user's tabs inserts, changes or deletes a row. A mutator's rows are those that it
+   * writes on the device. The key may be a whole row, and may have temporary ids.
+   */
+  isPending<T extends TableName<S>>(table: T, key: Key<S, T>): boolean;
+  /** Calls the listener whenever `isPending` may give another answer, until the returned function is called. */
+  onPendingChange(listener: () => void): () => void;
 
   readonly status: Live<Status>;
   /** Resolves once what the device had stored is shown. */

@@ -5,13 +5,25 @@
  * hydration, and depends only on the request's snapshot. `current` is live. A binding must read nothing but `rendered`
  * on a server: a client there may be shared by all requests, so its rows must never reach a page.
  */
-import type { FailedWrite, KeptWrite, Live, Outcome, PagedResult, Result, Snapshot, Status, Write } from "./api.ts";
+import type {
+  Client,
+  FailedWrite,
+  KeptWrite,
+  Live,
+  Outcome,
+  PagedResult,
+  Result,
+  Snapshot,
+  Status,
+  Write,
+} from "./api.ts";
 import { own, queryKey } from "./query/ast.ts";
 import { floors } from "./view/floor.ts";
 import { firstToHear, listen } from "./live.ts";
 import { isServer } from "./platform.ts";
 import type { Scope } from "./provider.ts";
 import type { Query } from "./query/query.ts";
+import type { Schema } from "./query/schema.ts";
 import { withMemory } from "./replica/stored.ts";
 import type { PagedList } from "./view/pages.ts";
 import { noAnswer } from "./view/view.ts";
@@ -163,6 +175,24 @@ export function keptSource({ client }: Scope): Source<readonly KeptWrite[]> {
       return client.keptWrites;
     },
   };
+}
+
+/** The tables of a client's type. */
+export type SchemaOf<C> = C extends Client<infer S, infer _> ? S : Schema;
+
+/** Whether a row has a pending write. Those are the device's, so in a server's HTML none has. `undefined` is no row. */
+export function pendingSource({ client }: Scope, table: string, key: object | undefined): Source<boolean> {
+  const source = {
+    rendered: false,
+    get current() {
+      return !!key && client.isPending(table as never, key as never);
+    },
+    subscribe(listener: (pending: boolean) => void) {
+      let told = source.current;
+      return client.onPendingChange(() => void (told !== source.current && listener((told = !told))));
+    },
+  };
+  return source;
 }
 
 /** For each snapshot, the queries that have gone live. They never go back to it, even in a new component, unless that hydrates. */

@@ -10,12 +10,14 @@ import {
   type Result,
   type Write,
 } from "./api.ts";
+import { attempt } from "./attempt.ts";
 import { mapValues } from "./query/ast.ts";
 import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
-import type { Op } from "./write/op.ts";
+import { tableOf, type Op } from "./write/op.ts";
+import { conditionOf } from "./write/conditions.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
-import { decodeArgs, encodeArgs, type Mutators } from "./write/mutators.ts";
+import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
@@ -97,6 +99,8 @@ interface Submission {
   readonly saved?: (settlement: Extract<Settlement, { status: "saved" }>) => object | undefined;
   readonly guessed?: (value: unknown) => void;
   readonly objection?: PendingWrite["objection"];
+  /** Gives the operations again, with the conditions that the replica has now. */
+  readonly restated?: (() => Op[]) | undefined;
 }
 
 /** The blocks whose ids a write uses. This is known now; later, a forgotten id would pass for any other number. */
@@ -112,7 +116,7 @@ function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   return uses.size > 0 ? [...uses] : undefined;
 }
 
-function submit(group: Group, schema: Schema, { body, saved, guessed, objection }: Submission): Write {
+function submit(group: Group, schema: Schema, { body, saved, guessed, objection, restated }: Submission): Write {
   if (body.ops?.length === 0 && !body.barrier) {
     const outcome = Promise.resolve(objection).then((reason): Outcome => {
       if (!reason) return { status: "saved" };
@@ -145,7 +149,23 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection 
       };
     }),
   };
-  group.screen.add({ json, body: copy, seenAt: new Date(), promises, guessed, objection, open: !!body.guessed });
+  function restate(pending: PendingWrite): void {
+    const ops = attempt(restated!);
+    if (!ops) return;
+    pending.json = JSON.stringify(sqlWrite(schema, { ...pending.body, ops: withoutRepeatedTypes(ops) }));
+    Object.assign(pending, { body: { ...pending.body, ops: JSON.parse(JSON.stringify(withoutRepeatedTypes(ops))) } });
+  }
+  const open = !!(body.guessed || restated);
+  group.screen.add({
+    json,
+    body: copy,
+    seenAt: new Date(),
+    promises,
+    guessed,
+    objection,
+    open,
+    restate: restated && restate,
+  });
   group.wake();
   return write;
 }
@@ -161,15 +181,19 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
-    const [ops, block] = [[] as Op[], newBlock()];
+    const [ops, conditions, block] = [[] as Op[], [] as (() => Op)[], newBlock()];
     let over = false;
     const { replica } = group.screen;
-    const rows = rowWriter(schema, replica, idsOf({ block }), (make) => {
+    const rows = rowWriter(schema, replica, idsOf({ block }), (make, options) => {
       if (over) {
         tooLate?.();
         throw new TypeError(late.message);
       }
       const op = replica.shown(make);
+      const columns = (options as WriteConditions | undefined)?.ifUnchanged;
+      if (columns && !op.update && !op.delete) throw new TypeError("only an update or a delete can have ifUnchanged");
+      const scene = { schema, replica, ids: group.screen.state.ids };
+      if (columns?.length) conditions.push(conditionOf.bind(null, scene, tableOf(op), op.row, [...columns]));
       ops.push(op);
       return insertedId(schema, op);
     });
@@ -182,13 +206,19 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     } finally {
       over = true;
     }
-    return { body: { ops, block: ops.some((op) => op.serial) ? block : undefined } };
+    const body = {
+      ops: [...ops, ...conditions.map((condition) => replica.shown(condition))],
+      block: ops.some((op) => op.serial) ? block : undefined,
+    };
+    if (!conditions[0] || !group.screen.replaying) return { body };
+    const copies: Op[] = JSON.parse(JSON.stringify(ops));
+    return { body, restated: () => [...copies, ...conditions.map((condition) => condition())] };
   }
-  const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object) =>
+  const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object, conditions?: WriteConditions) =>
     submit(
       group,
       schema,
-      collect((rows) => rows[verb](table, row)),
+      collect((rows) => rows[verb](table, row, conditions)),
     );
   return {
     write(operations: Parameters<typeof collect>[0]) {
@@ -279,6 +309,8 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
       return keptWrites();
     },
     onKeptWritesChange: screen.kept.subscribe,
+    isPending: screen.written.has,
+    onPendingChange: screen.written.subscribe,
 
     status: screen.status,
     loaded: group.loaded,

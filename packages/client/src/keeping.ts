@@ -4,6 +4,7 @@ import { notKept } from "./storage/kept.ts";
 import type { Group } from "./tabs/group.ts";
 import type { Listed } from "./view/kept.ts";
 import type { PendingWrite } from "./view/screen.ts";
+import { unconditional } from "./write/conditions.ts";
 import { contentsOf, type WriteBody } from "./write/guess.ts";
 
 const MAX_PENDING_WRITES = 10_000;
@@ -27,7 +28,7 @@ function retried<Body extends WriteBody>(body: Body, { held, origin, maybeSaved 
   return { ...body, assumed: undefined, ...fresh, again };
 }
 
-function retry(group: Group, kept: Listed): Write {
+function retry(group: Group, kept: Listed, anyway?: boolean): Write {
   const { screen } = group;
   if (group.ended) return refused({ status: "rejected", ...group.ended });
   if (!screen.kept.has(kept.number)) return refused(notKept);
@@ -44,8 +45,9 @@ function retry(group: Group, kept: Listed): Write {
       promises.outcome = (outcome) => resolve(outcome.status === "saved" ? { status: "saved" } : outcome);
     }),
   };
-  const json = JSON.stringify(retried(JSON.parse(kept.json), kept, fresh));
-  screen.add({ json, body: retried(kept.body, kept, fresh), seenAt: new Date(), promises, takes: kept.number });
+  const again = (body: WriteBody) => retried(anyway === true ? unconditional(body) : body, kept, fresh);
+  const json = JSON.stringify(again(JSON.parse(kept.json)));
+  screen.add({ json, body: again(kept.body), seenAt: new Date(), promises, takes: kept.number });
   group.wake();
   return write;
 }
@@ -81,7 +83,8 @@ export function keptWritesOf(group: Group): () => readonly KeptWrite[] {
       held,
       maybeSaved,
       // A later generation may have made it uncertain since the app read it.
-      retry: () => retry(group, group.screen.kept.all().find((one) => one.number === number) ?? kept),
+      retry: (options) =>
+        retry(group, group.screen.kept.all().find((one) => one.number === number) ?? kept, options?.anyway),
       discard: () => discard(group, kept),
     };
     faces.set(kept, face);

@@ -5,8 +5,17 @@ import type { Schema } from "./query/schema.ts";
 /** What a binding needs of a client, whatever its schema. */
 export type AnyClient = Pick<
   Client,
-  "user" | "watch" | "pages" | "preload" | "status" | "onFailedWrite" | "keptWrites" | "onKeptWritesChange" | "inspect"
->;
+  | "user"
+  | "watch"
+  | "pages"
+  | "preload"
+  | "status"
+  | "onFailedWrite"
+  | "keptWrites"
+  | "onKeptWritesChange"
+  | "onPendingChange"
+  | "inspect"
+> & { isPending(table: never, key: never): boolean };
 
 /** A client that its provider closes. */
 export type OwnedClient = AnyClient & Pick<Client, "close">;

@@ -15,6 +15,8 @@ const remedies: Readonly<Record<string, string>> = {
   too_large: "Split it into smaller ones.",
   forbidden: "If this user should be able to, change the table's write rule, or its room rule.",
   not_found: "The row is gone, or the table's rules hide it from this user.",
+  changed:
+    "It waits in client.keptWrites. Show the user the row as it is now, and offer to retry anyway or to discard.",
   constraint: "Check the value in the app before you write it.",
   bad_write: "Correct the write. After a migration, run levada generate again.",
   late_operation: "None of its operations was saved.",

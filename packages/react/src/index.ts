@@ -9,11 +9,13 @@ import {
   type Client,
   type FailedWrite,
   type KeptWrite,
+  type Key,
   type Live,
   type PagedResult,
   type Query,
   type Result,
   type Status,
+  type TableName,
   type Write,
 } from "@levada/client";
 import {
@@ -23,9 +25,11 @@ import {
   isEmpty,
   keptSource,
   pagesSource,
+  pendingSource,
   queryKey,
   querySource,
   statusSource,
+  type SchemaOf,
   type Source,
   type WriteState,
 } from "@levada/client/binding";
@@ -168,6 +172,15 @@ export function useStatus(): Status {
 export function useKeptWrites(): readonly KeptWrite[] {
   const { client } = useScope();
   return useSource(useMemo(() => keptSource({ client }), [client]));
+}
+
+/** Whether a row has a write that is not yet saved, from any of the user's tabs. The key may be a whole row. */
+export function useIsPending<T extends TableName<SchemaOf<AppClient>>>(
+  table: T,
+  key: Key<SchemaOf<AppClient>, T> | undefined,
+): boolean {
+  const { client } = useScope();
+  return useSource(useMemo(() => pendingSource({ client }, table, key), [client, table, key]));
 }
 
 /** Keeps the function of the last committed render, so that callers need no memo. */

@@ -3,7 +3,18 @@
  * reactive, so read `todos.data` where it is needed instead of destructuring it. On a server and during hydration they
  * read only the provider's snapshot, and never the client.
  */
-import type { Client, FailedWrite, KeptWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import type {
+  Client,
+  FailedWrite,
+  KeptWrite,
+  Key,
+  PagedResult,
+  Query,
+  Result,
+  Status,
+  TableName,
+  Write,
+} from "@levada/client";
 import {
   failureSource,
   followLatestWrite,
@@ -12,6 +23,7 @@ import {
   keptSource,
   pagedFields,
   pagesSource,
+  pendingSource,
   preloadSource,
   querySource,
   resultFields,
@@ -20,6 +32,7 @@ import {
   startsLive,
   statusSource,
   type Scope,
+  type SchemaOf,
   type Source,
   type WriteState,
 } from "@levada/client/binding";
@@ -94,6 +107,15 @@ export function useStatus(): Accessor<Status> {
 export function useKeptWrites(): Accessor<readonly KeptWrite[]> {
   const scope = useScope();
   return useSource(scope, () => keptSource(scope));
+}
+
+/** Whether a row has a write that is not yet saved, from any of the user's tabs. The key may be a whole row. */
+export function useIsPending<T extends TableName<SchemaOf<AppClient>>>(
+  table: T,
+  key: Accessor<Key<SchemaOf<AppClient>, T> | undefined>,
+): Accessor<boolean> {
+  const scope = useScope();
+  return useSource(scope, () => pendingSource(scope, table, key()));
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */

@@ -3,7 +3,18 @@
  * and gives an object whose fields are reactive, so read `todos.data` where it is needed instead of destructuring it.
  * On a server and during hydration they read only the provider's snapshot, and never the client.
  */
-import type { Client, FailedWrite, KeptWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import type {
+  Client,
+  FailedWrite,
+  KeptWrite,
+  Key,
+  PagedResult,
+  Query,
+  Result,
+  Status,
+  TableName,
+  Write,
+} from "@levada/client";
 import {
   failureSource,
   expectSame,
@@ -14,6 +25,7 @@ import {
   keptSource,
   pagedFields,
   pagesSource,
+  pendingSource,
   preloadSource,
   querySource,
   resultFields,
@@ -23,6 +35,7 @@ import {
   usableClient,
   type ProvidedScope,
   type Scope,
+  type SchemaOf,
   type Source,
   type WriteState,
 } from "@levada/client/binding";
@@ -144,6 +157,16 @@ export function useStatus(): Current<Status> {
 /** The held and rejected writes of all the user's tabs, oldest first, each with `retry` and `discard`. */
 export function useKeptWrites(): Current<readonly KeptWrite[]> {
   return useCurrent(keptSource);
+}
+
+/** Whether a row has a write that is not yet saved, from any of the user's tabs. The key may be a whole row. */
+export function useIsPending<T extends TableName<SchemaOf<AppClient>>>(
+  table: T,
+  key: () => Key<SchemaOf<AppClient>, T> | undefined,
+): Current<boolean> {
+  const scope = useScope();
+  const read = useSource(scope, () => pendingSource(scope, table, key()));
+  return gettersFor(() => ({ current: read() }), ["current"]);
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */

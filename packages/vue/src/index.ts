@@ -2,7 +2,18 @@
  * Vue composables for Levada. Each takes a query, a ref or a getter, and stops when its component or effect scope does.
  * On a server and during hydration they read only the provider's snapshot, and never the client.
  */
-import type { Client, FailedWrite, KeptWrite, PagedResult, Query, Result, Status, Write } from "@levada/client";
+import type {
+  Client,
+  FailedWrite,
+  KeptWrite,
+  Key,
+  PagedResult,
+  Query,
+  Result,
+  Status,
+  TableName,
+  Write,
+} from "@levada/client";
 import {
   failureSource,
   followLatestWrite,
@@ -10,6 +21,7 @@ import {
   keptSource,
   pagedFields,
   pagesSource,
+  pendingSource,
   preloadSource,
   querySource,
   resultFields,
@@ -20,6 +32,7 @@ import {
   usableClient,
   type ProvidedScope,
   type Scope,
+  type SchemaOf,
   type Source,
   type WriteState,
 } from "@levada/client/binding";
@@ -131,6 +144,15 @@ export function useStatus(): ComputedRef<Status> {
 export function useKeptWrites(): ComputedRef<readonly KeptWrite[]> {
   const scope = useScope();
   return useSource(scope, () => keptSource(scope));
+}
+
+/** Whether a row has a write that is not yet saved, from any of the user's tabs. The key may be a whole row. */
+export function useIsPending<T extends TableName<SchemaOf<AppClient>>>(
+  table: T,
+  key: MaybeRefOrGetter<Key<SchemaOf<AppClient>, T> | undefined>,
+): ComputedRef<boolean> {
+  const scope = useScope();
+  return useSource(scope, () => pendingSource(scope, table, toValue(key)));
 }
 
 /** Wraps a function that makes a write, and follows the latest write that it made. */

@@ -17,7 +17,7 @@ import {
   type TopAst,
   type WireQuery,
 } from "./ast.ts";
-import type { Op } from "../write/op.ts";
+import { tableOf, type Op } from "../write/op.ts";
 import type { TableLayout } from "../replica/layout.ts";
 import type { Schema } from "./schema.ts";
 
@@ -120,7 +120,7 @@ export function toWire(schema: Schema, query: QueryAst): WireQuery {
 
 export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: Schema, body: Body): Body {
   const ops = body.ops?.map((op) => {
-    const table = op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+    const table = tableOf(op);
     const renamed = (field: unknown) => (field === table ? sqlTable(schema, table) : field);
     return {
       ...mapValues<unknown, unknown>(op, renamed),

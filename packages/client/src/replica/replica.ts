@@ -215,7 +215,7 @@ export class Replica {
     this.reads.clear();
     this.readUnknown = false;
     for (const table of this.allTables) {
-      table.beneath.clear();
+      if (table.beneath.size > 0) table.beneath = new Map();
       table.unheld.clear();
       table.temporary.clear();
       table.reads = [];

@@ -153,8 +153,8 @@ export class Table {
   readonly #jsonFamilies: ReadonlySet<number>;
   #departedBytes = 0;
 
-  /** The confirmed row, or its lack, for each id that a guess has changed or tried to. */
-  readonly beneath = new Map<Sortable, Row | undefined>();
+  /** The confirmed row, or its lack, for each id that a guess has changed or tried to. A rebase replaces the map. */
+  beneath = new Map<Sortable, Row | undefined>();
   /** Each holds for at least the rows that a query of a pending mutator would have read. */
   reads: ((row: Row) => boolean)[] = [];
   /** In the order of the guesses. It is only added to, and is replaced when guesses are taken back. */

@@ -16,6 +16,7 @@ import { idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
+import { newWrittenRows } from "./written.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
 import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
@@ -35,6 +36,8 @@ export interface PendingWrite extends Guessable {
   json: string | undefined;
   /** Its mutator's guess may yet be added to it, since it has not been offered to storage. */
   open?: boolean;
+  /** Reads its conditions again. It was made during a replay, and so did not see all the writes before it. */
+  restate?: ((write: PendingWrite) => void) | undefined;
   /** Storage has refused it, and it waits in this tab for its turn. */
   waits?: boolean;
   /** If it is this tab's retry, the number of the kept write that storage is to take off the list. */
@@ -82,6 +85,7 @@ export class Screen {
   /** Those that are stored, in order, and then this tab's that are not yet. */
   pending: PendingWrite[] = [];
   readonly kept = newKeptWrites();
+  readonly written = newWrittenRows();
   ended = false;
   readonly #app: App;
   /** How the rows' layout fits the app. */
@@ -100,6 +104,8 @@ export class Screen {
   #laidIds: GroupState["ids"];
   /** Set while a mutator is running. */
   #replay: Promise<void> | undefined;
+  /** The state that the app was last shown. */
+  #shownState: GroupState | undefined;
   #outcomes: (readonly [PendingWrite, Settlement])[] = [];
 
   constructor(app: App, tab: string, interestsChanged: () => void) {
@@ -121,6 +127,10 @@ export class Screen {
   add(write: PendingWrite): void {
     this.pending.push(write);
     this.show();
+  }
+
+  get replaying(): boolean {
+    return !!this.#replay;
   }
 
   /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
@@ -251,6 +261,8 @@ export class Screen {
         const { [write.body.block!]: _failed, ...rest } = this.#laidIds;
         this.#laidIds = rest;
       }
+      if (this.state === this.#shownState) write.restate?.(write); // or it might take in another user's change
+      write.restate = undefined;
       const keepGuessed = (rows: GuessedRow[]) => addGuessed(write, rows);
       this.#replay = guess({ ...this.#app, replica, claims, ids: this.#laidIds, keepGuessed }, write)?.then(() => {
         this.#replay = undefined;
@@ -258,15 +270,18 @@ export class Screen {
       });
     }
     if (this.#replay) return;
+    this.#shownState = this.state;
     const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});
     const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
     const outcomes = this.#outcomes.splice(0);
     this.status.set({ pendingWrites: this.pending.length });
     this.kept.update();
+    this.written.update(replica, ids);
     callEach(firstToHear, () => {});
     tell();
     this.status.tell();
     this.kept.tell();
+    this.written.tell();
     for (const [{ promises, body, number }, outcome] of outcomes) {
       promises?.outcome(outcome);
       // When the client ends, its pending writes have not failed: they stay on the device, or go with the user's data.

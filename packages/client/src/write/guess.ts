@@ -96,6 +96,37 @@ export function writtenFields(table: TableSchema | undefined, verb: string, row:
   });
 }
 
+/** Makes an operation of some of a row's fields. */
+export function operation(
+  schema: Schema,
+  replica: Replica,
+  verb: string,
+  table: string,
+  row: object,
+  given = writtenFields(own(schema, table), verb, row),
+): Op {
+  const columns = own(schema, table)?.columns;
+  const known = replica.find(table);
+  let keep: string[] | undefined;
+  const labels: [string, string][] = [];
+  const literals = given.map(([column, value]) => {
+    const at = attempt(() => known!.column(column))!;
+    // A column may be newer than the app's schema. Its rows have it all the same, and `{...row}` writes it.
+    const knownType = known?.types[at];
+    const type =
+      markedType(row, column, value) ?? known?.readAs(row, column, value) ?? own(columns, column) ?? knownType;
+    if (type) labels.push([column, labelOf(type)]);
+    const json = holdsJson(type);
+    // The row may have no key yet, or not fit the replica. A node will say if that is wrong.
+    const before =
+      originOf(row, column) ??
+      (json ? attempt(() => storedIn(knownType!, known!.lastKnown(known!.idIn(row), at))) : undefined);
+    if (json && !before && verb !== "insert" && verb !== "expect") (keep ??= []).push(column);
+    return [column, writtenLiteral(type, value, before)];
+  });
+  return { [verb]: table, row: Object.fromEntries(literals), ...(keep && { keep }), types: Object.fromEntries(labels) };
+}
+
 /**
  * The four row operations, each of which hands its `Op` to `run`, with any label. `newId` gives a temporary id for a table as Postgres names it.
  */
@@ -107,37 +138,11 @@ export function rowWriter<Returns>(
 ): Record<Verb, (table: string, row: object, label?: unknown) => Returns> {
   const verb = (name: string) => (table: string, row: object, label?: unknown) =>
     run(() => {
-      const columns = own(schema, table)?.columns;
-      const given = writtenFields(own(schema, table), name, row);
-      const known = replica.find(table);
-      let keep: string[] | undefined;
-      const labels: [string, string][] = [];
-      const literals = Object.fromEntries(
-        given.map(([column, value]) => {
-          const at = attempt(() => known!.column(column))!;
-          // A column may be newer than the app's schema. Its rows have it all the same, and `{...row}` writes it.
-          const knownType = known?.types[at];
-          const type =
-            markedType(row, column, value) ?? known?.readAs(row, column, value) ?? own(columns, column) ?? knownType;
-          if (type) labels.push([column, labelOf(type)]);
-          const json = holdsJson(type);
-          // The row may have no key yet, or not fit the replica. A node will say if that is wrong.
-          const before =
-            originOf(row, column) ??
-            (json ? attempt(() => storedIn(knownType!, known!.lastKnown(known!.idIn(row), at))) : undefined);
-          if (json && !before && name !== "insert") (keep ??= []).push(column);
-          return [column, writtenLiteral(type, value, before)];
-        }),
-      );
-      const types = Object.fromEntries(labels);
+      const op = operation(schema, replica, name, table, row);
       const serial = name === "insert" ? serialColumn(schema, table) : undefined;
-      if (serial === undefined || Object.hasOwn(literals, serial)) return { [name]: table, row: literals, keep, types };
-      return {
-        insert: table,
-        row: withFields<Json>(literals, [[serial, newId(sqlTable(schema, table))]]),
-        serial,
-        types,
-      };
+      if (serial === undefined || Object.hasOwn(op.row, serial)) return op;
+      const withId = withFields<Json>(op.row, [[serial, newId(sqlTable(schema, table))]]);
+      return { insert: table, row: withId, serial, types: op.types! };
     }, label);
   return { insert: verb("insert"), update: verb("update"), upsert: verb("upsert"), delete: verb("delete") };
 }
@@ -159,7 +164,7 @@ const inserted = new WeakMap<Op, [Table, Sortable, Row]>();
 function applyOp({ replica, schema }: Scene, op: Op, write: Guessable, types = op.types): void {
   const name = tableOf(op);
   const table = replica.find(name);
-  if (!table) return; // a tab with a later version of the app may have made the write
+  if (!table || op.expect) return; // a tab with a later version of the app may have made the write
   const shown = inserted.get(op);
   const { key, columns } = table.layout;
   const show = (id: Sortable, row: Row, unseen?: Unknown[]) => {

@@ -27,8 +27,26 @@ export interface RowChanger<S extends Schema, Returns> {
   delete<T extends TableName<S>>(table: T, key: Key<S, T>): Returns;
 }
 
+export interface WriteConditions<Column extends string = string> {
+  /**
+   * The write is rejected as `changed`, and kept, unless Postgres still has in these columns what this device shows now.
+   * If the device lacks any of those values, the call throws a `LevadaError` with the code `not_seen`.
+   */
+  readonly ifUnchanged?: readonly Column[];
+}
+
+type ConditionsOn<S extends Schema, T extends keyof S> = WriteConditions<keyof S[T]["columns"] & string>;
+
+/** Outside a mutator, an update or a delete can depend on what the device saw. */
+export interface ConditionalChanger<S extends Schema, Returns> extends Pick<RowChanger<S, Returns>, "upsert"> {
+  /** Changes the columns that are given. The write is rejected if the row is missing. */
+  update<T extends TableName<S>>(table: T, row: Update<S, T>, conditions?: ConditionsOn<S, T>): Returns;
+  /** Deletes the row with this key. */
+  delete<T extends TableName<S>>(table: T, key: Key<S, T>, conditions?: ConditionsOn<S, T>): Returns;
+}
+
 /** The operations of one `client.write`. */
-export interface RowWriter<S extends Schema> extends RowChanger<S, void> {
+export interface RowWriter<S extends Schema> extends ConditionalChanger<S, void> {
   /** Returns the row's id, which is temporary if Postgres is to make it. Later operations and writes may use it. */
   insert<T extends TableName<S>>(table: T, row: Insert<S, T>): Id<S, T>;
 }

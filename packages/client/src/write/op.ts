@@ -4,6 +4,8 @@ export type Verb = "insert" | "update" | "upsert" | "delete";
 
 /** A row operation, as the protocol has it. `serial` names the column of an insert whose value is a temporary id. */
 export type Op = { readonly [verb in Verb]?: string } & {
+  /** In place of a verb: it changes nothing, and the write is rejected unless the row has these values. */
+  readonly expect?: string;
   readonly row: Record<string, Json>;
   readonly serial?: string;
   /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
@@ -12,4 +14,4 @@ export type Op = { readonly [verb in Verb]?: string } & {
   readonly types?: Readonly<Record<string, string>>;
 };
 
-export const tableOf = (op: Op): string => op.insert ?? op.update ?? op.upsert ?? op.delete ?? "";
+export const tableOf = (op: Op): string => op.insert ?? op.update ?? op.upsert ?? op.delete ?? op.expect ?? "";

@@ -1,0 +1,98 @@
+/** `ifUnchanged` and `isPending`, against a real node. */
+import { expect, test } from "vitest";
+import { startWorld } from "./world.ts";
+
+const sql = `CREATE EXTENSION citext;
+  CREATE TABLE job (id serial PRIMARY KEY, status text NOT NULL DEFAULT 'open', report text, price numeric(8, 2),
+    twice numeric GENERATED ALWAYS AS (2 * price) STORED, due timestamptz DEFAULT now(), email citext, doc json,
+    big jsonb, empty jsonb, docs jsonb[], grid int[], data bytea, span interval, ratio float4);
+  INSERT INTO job (price, email, doc, big, empty, docs, grid, data, span, ratio) VALUES (1, 'Ann@x', '{"a":  1.50, "a": 2}',
+    '12345678901234567890.10', 'null', ARRAY['null', NULL]::jsonb[], '[0:1]={1,2}', '\\x00ff', '1 day', 0.1);
+  INSERT INTO job DEFAULT VALUES`;
+
+async function start(mutators: object = {}) {
+  const { rig, schema, q, connect } = await startWorld(sql, ["job"]);
+  const client = connect({ mutators });
+  await client.preload(q.job).complete;
+  return { rig, client, columns: Object.keys(schema.job.columns) };
+}
+
+const codes = async (writes: { outcome: Promise<{ status: string; code?: string }> }[]) =>
+  (await Promise.all(writes.map(({ outcome }) => outcome))).map(({ status, code }) => code ?? status);
+
+const onStatus = { ifUnchanged: ["status"] };
+
+test("a stale write is kept with its contents, and is saved only if the app says so", async () => {
+  const { rig, client, columns } = await start();
+  const whole = [1, 2].map((id) => client.update("job", { id, report: "" }, { ifUnchanged: columns }));
+  expect(await codes(whole)).toEqual(["saved", "saved"]);
+
+  client.setOffline(true);
+  const stale = [
+    client.update("job", { id: 1, status: "started", report: "pump" }, onStatus),
+    client.delete("job", { id: 1 }, onStatus),
+    client.update("job", { id: 2, status: "started" }, onStatus),
+  ];
+  await rig.sql("UPDATE job SET status = 'invoiced' WHERE id = 1; UPDATE job SET report = 'other' WHERE id = 2");
+  client.setOffline(false);
+  expect(await codes(stale)).toEqual(["changed", "changed", "saved"]);
+  expect(client.keptWrites[0]).toMatchObject({
+    message: 'column "status" of job has changed since the device saw it',
+    ops: [
+      { update: "job", row: { id: 1, status: "started", report: "pump" } },
+      { expect: "job", row: { id: 1, status: "open" } },
+    ],
+  });
+  expect(await codes([client.keptWrites[0].retry()])).toEqual(["changed"]);
+  expect(await rig.saved("SELECT status FROM job ORDER BY id")).toEqual(["invoiced", "started"]);
+  expect(await codes([client.keptWrites[1].retry({ anyway: true })])).toEqual(["saved"]);
+  expect(await rig.saved("SELECT report FROM job WHERE id = 1")).toEqual(["pump"]);
+});
+
+test("the device's own pending writes fail no condition, and what it cannot know is an error", async () => {
+  const { client } = await start();
+  client.setOffline(true);
+  const job = client.insert("job", { price: "1.005" });
+  const { id } = job;
+  const writes = [
+    job,
+    client.update("job", { id, status: "a" }, { ifUnchanged: ["status", "price", "report"] }),
+    client.write((rows: any) => {
+      rows.update("job", { id, status: "b" }, onStatus);
+      rows.update("job", { id, status: "c", span: "P2D" }, onStatus);
+    }),
+    client.update("job", { id, report: "" }, { ifUnchanged: ["status", "span"] }),
+  ];
+  const on = (id: number, column: string) => () => client.delete("job", { id }, { ifUnchanged: [column] });
+  expect(on(id, "due")).toThrow("Postgres has yet to make job.due");
+  expect(on(id, "twice")).toThrow(expect.objectContaining({ code: "not_seen" }));
+  expect(on(77, "status")).toThrow("no such row");
+  expect(on(1, "statsu")).toThrow("no synced column statsu");
+  expect(() => client.upsert("job", { id: 1 }, onStatus)).toThrow("only an update or a delete");
+  const pending = () => [1, id, client.realId(id)].map((id) => client.isPending("job", { id }));
+  expect(pending()).toEqual([false, true, true]);
+
+  client.setOffline(false);
+  expect(await codes(writes)).toEqual(["saved", "saved", "saved", "saved"]);
+  expect(pending()).toEqual([false, false, false]);
+  const removal = on(id, "due")();
+  expect(pending()).toEqual([false, true, true]);
+  expect(await codes([removal])).toEqual(["saved"]);
+});
+
+test("a mutator's rows are pending, and a condition that is made in the same turn sees them", async () => {
+  const { client } = await start({
+    async begin(tx: any, id: number) {
+      await Promise.resolve();
+      await tx.update("job", { id, status: "begun" });
+    },
+  });
+  client.setOffline(true);
+  const heard: boolean[] = [];
+  client.onPendingChange(() => heard.push(client.isPending("job", { id: 2 })));
+  client.mutate.begin(2);
+  await client.update("job", { id: 2, report: "" }, onStatus).queued;
+  await client.mutate.begin(1).guess;
+  expect(client.inspect().writes[1].ops[1]).toEqual({ expect: "job", row: { id: 2, status: "begun" } });
+  expect([heard, client.isPending("job", { id: 1 })]).toEqual([[true, true], true]);
+});
