@@ -1,16 +1,20 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
-.PHONY: build packages prepare dev release lint known mutants soak soak-engine check upgrade browser docs postgres programs
-.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-release
+.PHONY: build native packages prepare dev release lint known mutants soak soak-engine check upgrade browser docs postgres programs
+.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-native test-release
 .PHONY: race prepare-race race-upstream race-timed race-busy race-go race-lab race-write race-follow
 
-# Only the race detector needs a C compiler.
+# Only the race detector and the native core need a C compiler.
 export CGO_ENABLED = 0
 
 # Go records no commit in a linked worktree, or with -buildvcs=false. The lab's reports need one.
 COMMIT ?= $(shell git describe --always --abbrev=40 --dirty --exclude='*' 2>/dev/null)
 build:
 	go build -ldflags '-X github.com/levada-sync/levada/internal/ops/admin.commit=$(COMMIT)' -o bin/ ./cmd/...
+
+# The core of the native clients, as bin/liblevada.so. It needs a C compiler. See native/README.md.
+native:
+	native/build.sh
 
 # The compiler would leave what it made of a source file that has since been removed.
 packages: node_modules
@@ -41,7 +45,7 @@ prepare-race:
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
 STAGES = race-busy:5 test-ts:10 test-busy:5 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
-	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-go:3 lint:2 test-huge:3 upgrade:3
+	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-native:3 test-go:3 lint:2 test-huge:3 upgrade:3
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
 
@@ -84,6 +88,11 @@ test-lab: prepare
 	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,2,$(CORES) - 1) ./cmd/levada-lab
 	@unshare --mount true 2>/dev/null || unshare --map-current-user --mount true 2>/dev/null || \
 		echo "NOT TESTED: the fault full-disk, which needs Linux, and root or user namespaces"
+# All that needs cgo, which no other stage sees.
+NATIVE = ./client/sqlite/... ./native/...
+test-native: prepare
+	@$(HAS_CC) >/dev/null || echo "NOT TESTED: the native core, which needs a C compiler"
+	! $(HAS_CC) >/dev/null || { export CGO_ENABLED=1; go vet $(NATIVE) && go tool staticcheck $(NATIVE) && $(TEST_ENV) $(GO_TEST) $(NATIVE); }
 test-e2e: prepare
 	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,6,2 * $(CORES)) ./e2e -skip '$(HUGE)'
 # In these Postgres prints gigabytes, for which it needs a whole core.
@@ -176,7 +185,7 @@ docs: node_modules
 	npm run --silent build
 	node scripts/reference.mjs
 
-SHELL_SCRIPTS = .ci/run lab/blackbox/run $$(find scripts lab -name '*.sh')
+SHELL_SCRIPTS = .ci/run lab/blackbox/run $$(find scripts lab native -name '*.sh')
 lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }

@@ -39,6 +39,8 @@ type Options struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Storage keeps the replica, and the pending and kept writes, for the next Client. Without it they end with this one.
 	Storage Storage
+	// Store takes the place of Storage, for a large replica. All that is said of Storage holds for it.
+	Store Store
 	// User is the "sub" of the user's tokens. A client with Storage stores each write with its user, so set this if it must
 	// write while it cannot get a token. Otherwise its writes fail with ErrNoUser until Token has given one, for which they
 	// wait up to 3 s after New.
@@ -56,6 +58,8 @@ type Options struct {
 	// complete in 8 to 16 s. Turn it on in a load test, or if you retry by yourself. See
 	// journal/0563-a-refusal-for-load-is-no-answer.md.
 	NoRetry bool
+	// Recover has a panic end only the client, with ErrPanic. It is for a host that is not written in Go.
+	Recover bool
 	// Logger is told when a query starts to wait for an overloaded node. The default is slog.Default().
 	Logger   *slog.Logger
 	Observer Observer
@@ -86,6 +90,9 @@ type Observer struct {
 	Shown        func(s *Snapshot, changed []uint32) // after patches, and whenever else a result changes
 	Settled      func(Outcome)                       // also for an earlier Client's writes; after a crash, one may come twice
 	Disconnected func(addr string, reason error)     // not for a hand-over
+
+	// Acknowledges keeps each outcome in Storage until Client.Acknowledge, and not only until Settled has returned.
+	Acknowledges bool
 }
 
 // Types of package core that are part of this API.
@@ -128,6 +135,9 @@ type Client struct {
 	queries map[uint32]*Query
 	writes  map[uint64]*Write
 	rooms   map[*Room]struct{}
+
+	untold    []Outcome     // that an observer has yet to deal with
+	unflushed chan struct{} // has a value after a write to Options.Store
 }
 
 const firstTokenWait = 3 * time.Second
@@ -137,10 +147,8 @@ func New(options Options) (*Client, error) {
 	if len(options.Addrs) == 0 || options.Token == nil {
 		return nil, errors.New("client: Options needs Addrs and Token")
 	}
-	for _, addr := range options.Addrs {
-		if _, err := endpoint(addr, ""); err != nil {
-			return nil, err
-		}
+	if err := CheckAddrs(options.Addrs); err != nil {
+		return nil, err
 	}
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -149,6 +157,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	skipTemporaryIDs(state.AfterPendingIDs(rand.Uint64()))
 	c := &Client{
 		options: options, core: state, queries: map[uint32]*Query{}, writes: map[uint64]*Write{},
 		sockets: map[uint64]*socket{}, rooms: map[*Room]struct{}{},
@@ -161,27 +170,32 @@ func New(options Options) (*Client, error) {
 	c.snapshot.Store(&Snapshot{Status: state.Status(), kept: c.listKept(), next: make(chan struct{})})
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if options.Store != nil {
+		c.unflushed = make(chan struct{}, 1)
+		c.spawn(c.keepFlushing)
+	}
 	c.timer = time.AfterFunc(0, func() { c.tell(c.core.Tick) })
 	return c, nil
+}
+
+// CheckAddrs returns the error that New would for these Options.Addrs.
+func CheckAddrs(addrs []string) error {
+	for _, addr := range addrs {
+		if _, err := endpoint(addr, ""); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func load(options Options) (*core.Core, error) {
 	config := core.Config{
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryRefused: !options.NoRetry,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.Storage != nil,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.stores(),
 		User: options.User, Stepwise: options.Observer.Stepwise, Received: options.Observer.Received,
 		Tables: options.Tables,
 	}
-	if options.Storage != nil {
-		state, err := options.Storage.Load()
-		if err != nil {
-			return nil, fmt.Errorf("client: %w", err)
-		}
-		if state != nil {
-			return core.Restore(config, time.Now(), state)
-		}
-	}
-	return core.New(config, time.Now()), nil
+	return options.restore(config)
 }
 
 // Close ends the client, and waits for its goroutines. Pending and kept writes stay in Storage.
@@ -206,30 +220,30 @@ func (c *Client) end(cause error) {
 // RefreshToken calls Options.Token now, as when the user's claims have changed.
 func (c *Client) RefreshToken() { c.tell(c.core.RefreshToken) }
 
-// Resume connects again, with a fresh token, after the error in Snapshot.Stopped.
+// Resume connects again, with a fresh token, after the error in Snapshot.Stopped. It also ends a Pause.
 func (c *Client) Resume() { c.tell(c.core.Resume) }
 
 // Stats counts sockets, resets and bad patches.
 func (c *Client) Stats() Stats { return c.Snapshot().Stats }
 
 // step gives the core an input and carries out the effects. It fails if the input does, or the client has ended.
-func (c *Client) step(input func(now time.Time) error) error {
+func (c *Client) step(input func(now time.Time) error) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer c.endOnPanic(&err)
 	if c.ctx.Err() != nil {
 		return context.Cause(c.ctx)
 	}
 	now := time.Now()
 	c.core.Tick(now)
 	c.noteUnheard(now)
-	err := input(now)
+	err = input(now)
 	effects := c.core.Take()
 	// Only an observer hears of the writes of an earlier Client, so only for one are outcomes kept until they are told.
-	var untold []Outcome
-	if c.options.Observer.Settled != nil {
-		untold = effects.Settled
+	if c.options.Observer.Settled != nil && c.options.stores() {
+		c.untold = append(c.untold, effects.Settled...)
 	}
-	if effects.Save && !c.save(untold) {
+	if effects.Save && !c.save() {
 		return context.Cause(c.ctx)
 	}
 	c.communicate(effects)
@@ -237,25 +251,15 @@ func (c *Client) step(input func(now time.Time) error) error {
 	for r := range c.rooms {
 		r.show()
 	}
-	if untold != nil && !c.save(nil) {
-		return err // the client has ended, but a write that this step made is stored
+	if len(c.untold) > 0 && !c.options.Observer.Acknowledges {
+		if c.untold = nil; !c.save() {
+			return err // the client has ended, but a write that this step made is stored
+		}
 	}
 	if deadline := c.core.Deadline(); !deadline.IsZero() {
 		c.timer.Reset(time.Until(deadline))
 	}
 	return err
-}
-
-// save stores the state, or ends the client and returns false.
-func (c *Client) save(untold []Outcome) bool {
-	if c.options.Storage == nil {
-		return true
-	}
-	err := c.options.Storage.Save(c.core.SaveUntold(untold))
-	if err != nil {
-		c.end(fmt.Errorf("client: stopped, since its state could not be stored: %w", err))
-	}
-	return err == nil
 }
 
 // tell is step for news, which a client that has ended no longer needs.

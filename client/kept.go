@@ -17,6 +17,7 @@ type KeptWrite struct {
 	Ops     []protocol.Op
 	Mutator string
 	Args    json.RawMessage // json.Unmarshal turns these back into what Mutate was given
+	RawArgs json.RawMessage // as RawMutate takes them
 
 	Reason *protocol.Error
 	Held   bool // then the Reason has the code protocol.WriteHeld
@@ -35,7 +36,7 @@ func (s *Snapshot) KeptWrites() []KeptWrite { return s.kept }
 func (c *Client) listKept() (list []KeptWrite) {
 	for _, k := range c.core.Kept() {
 		list = append(list, KeptWrite{
-			Ref: k.Ref, Ops: k.Ops, Mutator: k.Mutator, Args: untagged(k.Args),
+			Ref: k.Ref, Ops: k.Ops, Mutator: k.Mutator, Args: untagged(k.Args), RawArgs: k.Args,
 			Reason: k.Reason, Held: k.Held, MaybeSaved: k.MaybeSaved, client: c,
 		})
 	}

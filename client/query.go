@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // Row is one row of a result, with its related rows.
@@ -17,6 +18,8 @@ type Spec struct {
 	Params Values
 	// Priority orders the queries that are too large to arrive at once: the highest first, and then the smallest.
 	Priority int32
+	// Preload brings the rows to the replica, for other queries to find offline, and lists none of them.
+	Preload bool
 }
 
 // Query is an open query.
@@ -67,9 +70,18 @@ func (c *Client) open(spec Spec) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.core.SetPriority(id, spec.Priority)
+	if c.core.SetPriority(id, spec.Priority); spec.Preload {
+		c.core.Preload(id)
+	}
 	c.queries[id] = &Query{client: c, id: id, text: spec.Query, changed: make(chan struct{}, 1)}
 	return c.queries[id], nil
+}
+
+// Schema returns the tables that the replica has, or nil if there is none yet. It must not be changed.
+func (c *Client) Schema() *row.Schema {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.Schema()
 }
 
 // ID is the query's number in a Snapshot. It is also its id in the protocol, until the query is tried again.

@@ -123,7 +123,7 @@ func (c *Client) communicate(effects core.Effects) {
 	if effects.NeedToken {
 		c.asking++
 		asking := c.asking
-		c.workers.Go(func() { c.fetchToken(asking) })
+		c.spawn(func() { c.fetchToken(asking) })
 	}
 }
 
@@ -140,7 +140,7 @@ func (c *Client) noteUnheard(now time.Time) {
 func (c *Client) dial(s *socket) {
 	ctx, cancel := context.WithCancelCause(c.ctx)
 	s.cancel, s.wake, c.sockets[s.number] = cancel, make(chan struct{}, 1), s
-	c.workers.Go(func() {
+	c.spawn(func() {
 		err := c.serve(ctx, s)
 		c.tell(func(now time.Time) { c.core.Disconnected(now, s.number, err) })
 	})
@@ -162,6 +162,9 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 	c.mu.Lock()
 	queued := s.queue // until the socket has connected, that is the hello or nothing
 	c.mu.Unlock()
+	if err := c.flush(); err != nil {
+		return err
+	}
 	if len(queued) > 0 {
 		options.Subprotocols = protocol.OfferHello(queued[0])
 	}
@@ -182,7 +185,7 @@ func (c *Client) serve(ctx context.Context, s *socket) error {
 		s.conn = under
 		c.core.Connected(now, s.number)
 	})
-	c.workers.Go(func() { c.write(ctx, s, conn) })
+	c.spawn(func() { c.write(ctx, s, conn) })
 	in, applied := newInbox(maxInboxFrames), make(chan struct{})
 	if c.options.Observer.Stepwise {
 		in.most = 1
@@ -232,6 +235,9 @@ func (c *Client) write(ctx context.Context, s *socket, conn *websocket.Conn) {
 		frames := s.queue
 		s.queue = nil
 		c.mu.Unlock()
+		if c.flush() != nil {
+			return
+		}
 		for _, frame := range frames {
 			if conn.Write(ctx, websocket.MessageText, frame) != nil {
 				return

@@ -49,10 +49,20 @@ var lastTemporaryID = func() *atomic.Int64 {
 	return last
 }()
 
+// skipTemporaryIDs has all further ones be above a number.
+func skipTemporaryIDs(to int64) {
+	for last := lastTemporaryID.Load(); last < to && !lastTemporaryID.CompareAndSwap(last, to); {
+		last = lastTemporaryID.Load()
+	}
+}
+
+// NewTemporaryID returns one for the Serial column of a RawOp.
+func NewTemporaryID() TemporaryID { return TemporaryID(lastTemporaryID.Add(1)) }
+
 // InsertNew is Insert for a row whose key has a serial or identity column, which it leaves to Postgres. The row is shown
 // under the id that InsertNew returns, until Write.ID has the real one. Use the operation in one write only.
 func InsertNew(table, column string, row Values) (Op, TemporaryID) {
-	id := TemporaryID(lastTemporaryID.Add(1))
+	id := NewTemporaryID()
 	return insertAs(id, table, column, row), id
 }
 
@@ -124,23 +134,31 @@ func (c *Client) Mutate(name string, args any) (*Write, error) {
 	if err != nil {
 		return nil, fmt.Errorf("arguments of %s: %w", name, err)
 	}
+	return c.RawMutate(name, text)
+}
+
+// RawMutate is Mutate for arguments as they travel. If the mutator is not in Options.Mutators, guess is shown until it is settled.
+func (c *Client) RawMutate(name string, args json.RawMessage, guess ...protocol.Op) (*Write, error) {
 	c.awaitUser()
-	return c.track(func() (uint64, error) { return c.core.Mutate(name, text) })
+	return c.track(func() (uint64, error) { return c.core.Mutate(name, args, guess...) })
 }
 
 // CatchUp returns once the replica has every commit that was made before the call, such as one of the app's own API.
 // It is a write that changes nothing, so it waits for a connection and for the client's earlier writes.
 func (c *Client) CatchUp(ctx context.Context) error {
-	w, err := c.track(c.core.Barrier)
+	w, err := c.Barrier()
 	if err != nil {
 		return err
 	}
 	return w.Wait(ctx)
 }
 
+// Barrier makes the write for which CatchUp waits.
+func (c *Client) Barrier() (*Write, error) { return c.track(c.core.Barrier) }
+
 // awaitUser lets a write follow New at once. The time decides only how soon a write without a user is refused.
 func (c *Client) awaitUser() {
-	if c.options.Storage != nil && c.options.User == "" {
+	if c.options.stores() && c.options.User == "" {
 		<-c.firstToken.Done()
 	}
 }

@@ -90,6 +90,8 @@ type Core struct {
 	socket, spare uint64            // the link's, as followLink last saw them
 	welcome       *protocol.Welcome // of the present socket
 	stopped       *protocol.Error
+	paused        bool
+	stored        *stored // nil unless the state is stored in parts
 
 	inbox   inbox
 	synced  syncedRows
@@ -161,12 +163,12 @@ func (c *Core) Tick(now time.Time) { c.driver.now = now }
 
 // Deadline returns when the core next wants a Tick, or zero if it waits for nothing but input.
 func (c *Core) Deadline() time.Time {
-	return link.Earliest(c.token.refreshAt, c.queries.nextRetry(), c.rooms.next(c.welcome), c.gathering.until,
+	return link.Earliest(c.tokenDue(), c.queries.nextRetry(), c.rooms.next(c.welcome), c.gathering.until,
 		c.driver.link.Deadline(c.mayDial()))
 }
 
 func (c *Core) runTimers() {
-	if c.driver.due(c.token.refreshAt) {
+	if c.driver.due(c.tokenDue()) {
 		c.token.refreshAt, c.driver.out.NeedToken = time.Time{}, true
 	}
 	c.queries.retry()
@@ -181,6 +183,7 @@ type Status struct {
 	Position  protocol.Position
 	Addr      string          // of the node that it has or tries
 	Live      bool            // a node keeps the replica current; a hand-over does not interrupt that
+	Paused    bool            // it waits for Resume, after Pause
 	Stopped   *protocol.Error // why it waits for Resume
 	Pending   int             // writes not yet settled
 	Held      int             // writes that wait for Retry or Discard
@@ -202,7 +205,7 @@ func (c *Core) Status() Status {
 	}
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
-		Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
+		Paused: c.paused, Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
 		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},
 		Held:     c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}

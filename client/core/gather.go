@@ -66,6 +66,7 @@ func (ws *writes) markAhead() {
 		marked = window
 	}
 	for i := ws.marked; i < marked; i++ {
+		ws.revise(i)
 		ws.fixGuessed(&ws.pending[i])
 	}
 	if marked != ws.marked {

@@ -46,6 +46,22 @@ var ErrMissingID = &protocol.Error{
 // FirstTemporaryID turns a random number into the start of a long run of temporary ids.
 func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(random%(temporaryIDs/2)) }
 
+// AfterPendingIDs returns where temporary ids must go on, for new rows to sort after those that an earlier run has left
+// pending, or 0. The gap is random, since that run may have drawn ids which are in no write.
+func (c *Core) AfterPendingIDs(random uint64) (first int64) {
+	const leastGap = 1 << 30
+	for _, w := range c.writes.pending {
+		for id := range w.temporaryIDs() {
+			n, _ := strconv.ParseInt(id, 10, 64) // introduce was given a number
+			first = max(first, n+leastGap+int64(random%leastGap))
+		}
+	}
+	if first > leastTemporaryID+temporaryIDs*3/4 {
+		return 0
+	}
+	return first
+}
+
 // madeID is what became of a temporary id.
 type madeID struct {
 	Temporary string   `json:"temporary"`
@@ -101,7 +117,7 @@ func (w *pendingWrite) introduceOps() error {
 // rewrite passes each number of the write that may be a temporary id through replace.
 func (w *pendingWrite) rewrite(replace func(id []byte) []byte) {
 	w.Args, w.Guessed = protocol.ReplaceIDs(w.Args, replace), protocol.ReplaceIDs(w.Guessed, replace)
-	for _, op := range w.Ops {
+	for op := range w.allOps {
 		for column, value := range op.Row {
 			if column == op.Serial {
 				continue
@@ -192,6 +208,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 
 // resolveAt resolves a pending write. If the saved state has it as sent, only the ledger can tell that it was doomed.
 func (ws *writes) resolveAt(place int) {
+	ws.revise(place)
 	if w := &ws.pending[place]; !w.Doomed && w.Hold == "" {
 		ws.resolve(w)
 		w.Recalled = w.Doomed && place < max(ws.sentEver, ws.marked)

@@ -134,7 +134,7 @@ func (c *Core) Retry(ref uint64) (newRef uint64, err error) {
 	w := pendingWrite{
 		Ops: cloneOps(k.Write.Ops), Mutator: k.Write.Mutator, Args: k.Write.Args, Guessed: k.Write.Guessed,
 		Temporary: k.Write.Temporary, Bases: slices.Clone(k.Write.Bases), Inserts: slices.Clone(k.Write.Inserts),
-		Unsure: k.maybeSaved(ws.line),
+		Unsure: k.maybeSaved(ws.line), Shows: cloneOps(k.Write.Shows),
 	}
 	if k.held() && k.Write.Origin != "" {
 		w.Origin, w.Retry = k.Write.Origin, true

@@ -6,7 +6,7 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-func (c *Core) mayDial() bool { return c.stopped == nil && c.token.text != "" }
+func (c *Core) mayDial() bool { return c.stopped == nil && !c.paused && c.token.text != "" }
 
 // Connected reports that a dial succeeded.
 func (c *Core) Connected(now time.Time, socket uint64) {
@@ -93,9 +93,9 @@ func (c *Core) receiveError(e *protocol.Error) {
 	}
 }
 
-// Resume connects again, with a fresh token, after an error whose action is to stop.
+// Resume connects again, with a fresh token, after an error whose action is to stop. It also ends a Pause.
 func (c *Core) Resume(now time.Time) {
-	c.driver.now = now
+	c.driver.now, c.paused = now, false
 	if c.stopped != nil {
 		c.stopped = nil
 		c.token.discard()

@@ -85,6 +85,7 @@ type openQuery struct {
 	forgotten bool      // the node has refused it and does not keep it
 	retryAt   time.Time // set while it is in queries.waiting
 
+	preload bool // its rows are not listed
 	inDoubt bool // the answer depends on something that the pending writes leave unknown
 }
 
@@ -111,6 +112,9 @@ func (c *Core) SetPriority(id uint32, priority int32) {
 		q.size += len(`,"priority":-2147483648`)
 	}
 }
+
+// Preload has the query that has just been opened bring its rows, and list none.
+func (c *Core) Preload(id uint32) { c.queries.open[id].preload = true }
 
 // maxJSONDepth is how deeply a node's decoder lets a message be nested.
 const maxJSONDepth = 10_000
@@ -332,7 +336,7 @@ func (qs *queries) refreshAnswers() {
 			q.result.Rows = nil
 		} else if qs.synced.replica != nil {
 			qs.refreshAnswer(q)
-			inDoubt := q.compiled != nil && (uncertain || qs.synced.replica.InDoubt(q.compiled, q.result.Rows))
+			inDoubt := q.compiled != nil && !q.preload && (uncertain || qs.synced.replica.InDoubt(q.compiled, q.result.Rows))
 			q.changed, q.inDoubt = q.changed || inDoubt != q.inDoubt, inDoubt
 		}
 		if q.changed {
@@ -350,11 +354,11 @@ func (qs *queries) refreshAnswer(q *openQuery) {
 	if q.stale || qs.synced.replica.Outdated(q.compiled) {
 		before = nil
 		q.compiled, _ = qs.synced.replica.Compile(q.Query.Query, q.Params, qs.synced.claims)
-	} else if q.compiled == nil || !qs.synced.replica.Affects(q.compiled) {
+	} else if q.compiled == nil || q.preload || !qs.synced.replica.Affects(q.compiled) {
 		return
 	}
 	var rows []replica.Row
-	if q.compiled != nil {
+	if q.compiled != nil && !q.preload {
 		q.compiled.Complete = q.result.State == Complete
 		rows = qs.synced.replica.Answer(q.compiled, before)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -58,6 +59,14 @@ type syncedRows struct {
 	claims   replica.Values   // that the replica's rows follow
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
+}
+
+// Schema returns the replica's tables as queries name them, or nil.
+func (c *Core) Schema() *row.Schema {
+	if c.synced.replica == nil {
+		return nil
+	}
+	return c.synced.replica.Schema()
 }
 
 func (h *syncedRows) confirmed() iter.Seq2[replica.Item, []byte] {

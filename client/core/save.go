@@ -78,6 +78,18 @@ func (c *Core) Save() []byte { return c.SaveUntold(nil) }
 // SaveUntold is Save for a driver that has yet to report some outcomes. A client that is restored from this state has
 // them in its first Effects, so that a crash cannot hide one. Save again once they are reported.
 func (c *Core) SaveUntold(outcomes []Outcome) []byte {
+	s := c.withoutRows(outcomes)
+	for item, data := range c.Confirmed() {
+		s.Rows = s.Rows.Append(item.Table, data)
+	}
+	text, _ := json.Marshal(s) // all its raw JSON was parsed or measured on the way in
+	return text
+}
+
+// WantSave has the next Effects ask for a save, as when some outcomes have been reported.
+func (c *Core) WantSave() { c.driver.out.Save = true }
+
+func (c *Core) withoutRows(outcomes []Outcome) saved {
 	s := saved{
 		Format: savedFormat, Client: c.client, Position: c.position, SchemaID: c.synced.schema.id, Schema: c.synced.schema.text,
 		Claims: c.synced.claims, Settled: c.writes.settled, Sent: max(c.writes.sentEver, c.writes.marked), LastRef: c.writes.lastRef,
@@ -90,12 +102,10 @@ func (c *Core) SaveUntold(outcomes []Outcome) []byte {
 		errors.As(o.Err, &u.Rejection)
 		s.Untold = append(s.Untold, u)
 	}
-	for item, data := range c.Confirmed() {
-		s.Rows = s.Rows.Append(item.Table, data)
-		s.Digest += protocol.Hash(item.Table, data)
+	if c.synced.replica != nil {
+		s.Digest = c.synced.replica.Digest()
 	}
-	text, _ := json.Marshal(s) // all its raw JSON was parsed or measured on the way in
-	return text
+	return s
 }
 
 // readSaved returns a state in the present format.
@@ -103,16 +113,21 @@ func readSaved(state []byte) (s saved, err error) {
 	if err = json.Unmarshal(state, &s); err == nil && s.Format == 1 {
 		s.Format, err = savedFormat, s.upgrade(state)
 	}
+	if err != nil {
+		return s, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return s, s.check()
+}
+
+func (s *saved) check() error {
 	switch {
-	case err != nil:
-		return s, fmt.Errorf("the saved state is damaged; remove it to start as a new group: %w", err)
 	case s.Format != savedFormat:
-		return s, fmt.Errorf("the saved state is in format %d, and this release reads up to %d", s.Format, savedFormat)
+		return fmt.Errorf("the saved state is in format %d, and this release reads up to %d", s.Format, savedFormat)
 	case s.Sent < 0 || s.Sent > len(s.Pending) || s.Check != 0 && s.Check != s.checksum(),
 		slices.ContainsFunc(s.Kept, func(k keptWrite) bool { return k.Reason == nil }):
-		return s, errors.New("the saved state is damaged; remove it to start as a new group")
+		return ErrDamaged
 	}
-	return s, nil
+	return nil
 }
 
 // Restore returns the client that Save described. Damaged rows cost a resync, and lose no write.
@@ -121,11 +136,23 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	return restore(config, now, s, func() (*replica.Replica, json.RawMessage) {
+		loader := replica.NewLoader(s.Schema)
+		for table, data := range s.Rows.All() {
+			loader.Add(table, data)
+		}
+		return loader.Finish(s.Digest), s.Schema
+	})
+}
+
+// restore takes the replica and its schema from a function, which gives nil if they are damaged.
+func restore(config Config, now time.Time, s saved, rows func() (*replica.Replica, json.RawMessage)) (*Core, error) {
 	// An earlier client kept the last user's rows and group under the next one's name, who could then send nothing.
 	if owner := userOf(s.Claims); s.User == "" {
 		s.User = owner
 	} else if owner != "" && !isSavedAs(owner, s.User) && s.Sent == 0 {
 		s = saved{User: s.User, Pending: s.Pending, LastRef: s.LastRef}
+		rows = func() (*replica.Replica, json.RawMessage) { return nil, nil }
 	}
 	if isSavedAs(config.User, s.User) {
 		s.User = config.User
@@ -159,11 +186,9 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}, Temporary: w.Temporary}
 		}
 	}
-	if restored, err := replica.New(s.Schema); err == nil {
-		if _, err := restored.Apply(&protocol.Patch{Puts: s.Rows, Digest: s.Digest}); err == nil {
-			restored.Salt = c.synced.salt
-			c.synced.replica, c.synced.schema = restored, schema{s.SchemaID, s.Schema}
-		}
+	if restored, text := rows(); restored != nil {
+		restored.Salt = c.synced.salt
+		c.synced.replica, c.synced.schema = restored, schema{s.SchemaID, text}
 	}
 	c.writes.replay()
 	return c, nil

@@ -16,7 +16,7 @@ type seenTypes map[[2]string]string
 
 // see keeps the former type of a column that has become JSON, since the program may go on giving it strings.
 func (s seenTypes) see(rows *replica.Replica) {
-	for _, t := range rows.Tables() {
+	for _, t := range rows.Schema().Tables {
 		for _, c := range t.Columns {
 			column, label := [2]string{t.Name, c.Name}, c.Type.Label()
 			if s[column] == "" || !row.HoldsJSON(label) {

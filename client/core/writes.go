@@ -51,13 +51,14 @@ type writes struct {
 	seen     seenTypes
 	launch   string // of the app, which names the origins of its writes
 
-	pending  []pendingWrite
-	settled  uint64
-	lastRef  uint64
-	sentEver int  // so many of pending may have reached a node
-	restored int  // so many of pending came from storage, which may be a backup from before they were sent
-	unshown  bool // a patch has taken their guesses off the replica
-	sentHere int  // so many were sent on the present socket
+	pending   []pendingWrite
+	settled   uint64
+	lastRef   uint64
+	sentEver  int  // so many of pending may have reached a node
+	restored  int  // so many of pending came from storage, which may be a backup from before they were sent
+	unrevised int  // so many are as in the last Delta, if they were in it
+	unshown   bool // a patch has taken their guesses off the replica
+	sentHere  int  // so many were sent on the present socket
 
 	early early
 
@@ -86,6 +87,8 @@ type pendingWrite struct {
 	Mutator string          `json:"mutator,omitempty"`
 	Args    json.RawMessage `json:"args,omitempty"`
 	Barrier bool            `json:"barrier,omitempty"`
+	// Shows is a mutator's guess, from an app that gives no Mutator. It is never sent.
+	Shows []protocol.Op `json:"shows,omitempty"`
 
 	// These are as in protocol.Write. A write with a Hold is not shown.
 	Basis string   `json:"basis,omitempty"`
@@ -133,17 +136,31 @@ func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	return c.add(w)
 }
 
+// allOps yields the operations that the write sends, or else those that it only shows.
+func (w *pendingWrite) allOps(yield func(protocol.Op) bool) {
+	ops := w.Ops
+	if w.Mutator != "" {
+		ops = w.Shows
+	}
+	slices.Values(ops)(yield)
+}
+
 var sixteenDigits = regexp.MustCompile(`\d{16}`)
 
 // Barrier sends a write that changes nothing. When it is settled, the replica has every commit made before this call.
 func (c *Core) Barrier() (ref uint64, err error) { return c.add(pendingWrite{Barrier: true}) }
 
 // Mutate sends a named mutator, and shows the guess of the Mutator with that name if there is one.
-func (c *Core) Mutate(name string, args json.RawMessage) (ref uint64, err error) {
+// Otherwise it shows the operations, if there are any.
+func (c *Core) Mutate(name string, args json.RawMessage, shows ...protocol.Op) (ref uint64, err error) {
 	if name == "" {
 		return 0, errors.New("write: the mutator has no name")
+	} else if slices.ContainsFunc(shows, func(op protocol.Op) bool { return op.Serial != "" }) {
+		return 0, errors.New("write: a mutator's guess cannot leave an id to Postgres")
+	} else if _, err := measure(shows); err != nil {
+		return 0, fmt.Errorf("write: its guess: %w", err)
 	}
-	return c.add(pendingWrite{Mutator: name, Args: args})
+	return c.add(pendingWrite{Mutator: name, Args: args, Shows: cloneOps(shows)})
 }
 
 func (c *Core) add(w pendingWrite) (uint64, error) {
@@ -231,7 +248,7 @@ func (ws *writes) show(w *pendingWrite) {
 	_ = ws.synced.replica.Try(ws.synced.claims, func(tx *replica.Tx) error { // a failed guess settles nothing; only the ledger does
 		tx.Now = w.shownAt
 		types := protocol.ValueTypes{}
-		for _, op := range w.Ops {
+		for op := range w.allOps {
 			if err := tx.Apply(types.Next(op)); err != nil {
 				return err
 			}
@@ -248,6 +265,7 @@ func (ws *writes) showAll() {
 }
 
 func (ws *writes) replay() {
+	ws.revise(0)
 	ws.passOnIDs()
 	ws.unshown = false
 	if ws.synced.replica != nil {
@@ -272,7 +290,7 @@ func (ws *writes) send(unsaved bool) {
 		window = min(len(ws.pending), protocol.MaxPendingWrites)
 	}
 	for ; ws.sentHere < window && !ws.waits(ws.sentHere); ws.sentHere++ {
-		if ws.unresolved {
+		if ws.revise(ws.sentHere); ws.unresolved {
 			ws.resolveAt(ws.sentHere)
 		}
 		ws.fixGuessed(&ws.pending[ws.sentHere])

@@ -22,6 +22,8 @@ type Replica struct {
 	Salt protocol.Salt
 	// CompleteQueries returns the open queries that a node has answered.
 	CompleteQueries func() []*Query
+	// Confirm, if set, is told of each row that a patch has changed. Its data is nil if it has left.
+	Confirm func(item Item, data []byte)
 
 	schema   *row.Schema // as patches have it
 	whole    *row.Schema // as queries and writes name it, which differs for the tables that have column families
@@ -32,6 +34,8 @@ type Replica struct {
 	unknowns unknowns
 	touched  touches
 	written  map[Item]bool // the rows that pending writes name; see written.go
+
+	confirmedDigest uint32 // of the rows without the pending writes
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
 }
@@ -198,11 +202,15 @@ func (r *Replica) Apply(p *protocol.Patch) (moved []Item, err error) {
 		return nil, err
 	}
 	for _, e := range r.undo {
-		if _, held := r.tables[e.table].rows[e.key]; held != (e.old != nil) {
+		now := r.tables[e.table].rows[e.key]
+		if (now != nil) != (e.old != nil) {
 			moved = append(moved, Item{e.table, e.key})
 		}
+		if r.Confirm != nil && !bytes.Equal(now, e.old) {
+			r.Confirm(Item{e.table, e.key}, now)
+		}
 	}
-	r.undo = nil
+	r.undo, r.confirmedDigest = nil, r.digest
 	return moved, nil
 }
 
@@ -299,5 +307,5 @@ func (r *Replica) Len() (n int) {
 	return n
 }
 
-// Tables returns the tables as queries and writes name them. The caller must not change them.
-func (r *Replica) Tables() []*row.Table { return r.whole.Tables }
+// Schema has the tables as queries and writes name them. The caller must not change it.
+func (r *Replica) Schema() *row.Schema { return r.whole }

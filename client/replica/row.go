@@ -277,7 +277,7 @@ func appendName(dst []byte, name string) []byte { return append(row.AppendString
 
 // Equal reports whether two answers to one query are the same.
 func Equal(a, b []Row) bool {
-	return slices.EqualFunc(a, b, func(x, y Row) bool {
+	return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] || slices.EqualFunc(a, b, func(x, y Row) bool {
 		return x.sameColumns(y) && slices.EqualFunc(x.related, y.related, Equal)
 	})
 }

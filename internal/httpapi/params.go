@@ -125,7 +125,7 @@ func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
 	if in.text, in.params, err = declare.Instantiate(signature.Text, call); err != nil {
 		o.fail("%v", err)
 	} else if signature.Paged {
-		in.page = pageOf(schema, in.text)
+		in.page = (*page)(declare.PageOf(schema, in.text))
 	}
 	return in, o.done()
 }

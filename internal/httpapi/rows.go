@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -54,45 +55,14 @@ func (q *request) sendRows(prefix string, rows []replica.Row, at position, page 
 		text = r.AppendJSON(text, appendValue)
 	}
 	text = append(text, `],"position":"`+at.String()+`"`...)
-	if page != nil && len(rows) == page.limit && len(rows) > 0 {
+	if page != nil && len(rows) == page.Limit && len(rows) > 0 {
 		text = append(text, `,"next":"`+page.cursorAt(rows[len(rows)-1])+`"`...)
 	}
 	return q.send(append(text, "}"+suffix...))
 }
 
-// page is what the cursor of a paged query is made of.
-type page struct {
-	limit   int
-	columns []string // of the order and the key
-}
-
-func pageOf(schema *row.Schema, text []byte) *page {
-	type list struct {
-		Order [][]string
-		Limit int
-	}
-	var q struct {
-		list
-		From  string
-		Group []string
-		Top   *list
-	}
-	if json.Unmarshal(text, &q) != nil || schema.Table(q.From) == nil {
-		return nil
-	}
-	key, table := q.Group, schema.Table(q.From)
-	if q.Top == nil {
-		q.Top = &q.list
-		for _, column := range table.Key {
-			key = append(key, table.Columns[column].Name)
-		}
-	}
-	p := &page{limit: q.Top.Limit, columns: key}
-	for _, sort := range q.Top.Order {
-		p.columns = append(p.columns, sort[0]) // the declaration has been checked
-	}
-	return p
-}
+// page makes the cursors of a paged query.
+type page declare.Page
 
 func (p *page) cursorAt(last replica.Row) string {
 	fieldsOf := func(r replica.Row) (fields map[string]json.RawMessage) {
@@ -100,7 +70,7 @@ func (p *page) cursorAt(last replica.Row) string {
 		return fields
 	}
 	own, cursor := fieldsOf(last), map[string]json.RawMessage{}
-	for _, name := range p.columns {
+	for _, name := range p.Columns {
 		cursor[name] = own[name]
 		if relation, column, _ := strings.Cut(name, "."); own[name] == nil && len(last.Related(relation)) > 0 {
 			if related := last.Related(relation)[0].WithoutSelect(); !p.hides(relation, related) {
@@ -114,7 +84,7 @@ func (p *page) cursorAt(last replica.Row) string {
 
 // hides reports whether a related row lacks one of the order's columns. The order then has NULL for all of them.
 func (p *page) hides(relation string, related replica.Row) bool {
-	return slices.ContainsFunc(p.columns, func(name string) bool {
+	return slices.ContainsFunc(p.Columns, func(name string) bool {
 		column, isRelated := strings.CutPrefix(name, relation+".")
 		return isRelated && !related.Has(column)
 	})

@@ -16,13 +16,18 @@ func (t *Type) AppendJSON(dst []byte, c Cell) []byte {
 	case c == nil:
 		return append(dst, "null"...)
 	case t.Kind == Array:
-		return t.appendElements(dst, c, '[', ']', t.Elem.AppendJSON)
+		return t.AppendList(dst, c, t.Elem.AppendJSON)
 	}
 	s := t.format(c)
 	if t.Kind == Bool || t.Kind == Int || t.Kind == JSON || t.Kind == Float && !isNotFinite(s) {
 		return append(dst, s...)
 	}
 	return AppendString(dst, s)
+}
+
+// AppendList adds an array as nested JSON lists, with a choice of how to write each element.
+func (t *Type) AppendList(dst []byte, c Cell, element func([]byte, Cell) []byte) []byte {
+	return t.appendElements(dst, c, '[', ']', element)
 }
 
 // AppendString is json.Marshal for a string, and takes a shorter way for one that needs no escape.

@@ -1,0 +1,255 @@
+package core
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/levada-sync/levada/client/replica"
+)
+
+// The saved state can also be stored in parts, so that a save costs as much as has changed. The entries are what cannot be
+// fetched again: each item of its lists, and a head with the rest. The rows are the replica, and any damage there costs a resync.
+
+// ErrDamaged is wrapped by the error for a saved state of which more than the replica is unreadable.
+var ErrDamaged = errors.New("the saved state is damaged; remove it to start as a new group")
+
+// Entry is one part of the saved state, apart from the replica. A store keeps it by its list and its slot.
+type Entry struct {
+	List string
+	Slot int64
+	Text []byte // in a Delta, nil removes the entry
+}
+
+// StoredRow is one row of the replica. A store keeps it by its table and its key.
+type StoredRow struct {
+	Table int64
+	Key   string
+	Data  []byte // nil removes the row
+}
+
+// Delta is what has changed since the last. A store applies all of it or none.
+type Delta struct {
+	Entries []Entry
+	NewRows bool // every stored row is removed first
+	Rows    []StoredRow
+}
+
+// HasWrites reports whether the delta adds or revises a pending write.
+func (d *Delta) HasWrites() bool {
+	return slices.ContainsFunc(d.Entries, func(e Entry) bool { return e.List == pendingList && e.Text != nil })
+}
+
+// Parts is what a store has.
+type Parts struct {
+	Entries []Entry // each list in the order of its slots
+	// Rows yields tables and data, in the order of the tables, and may end early if the rest is damaged. It may reuse the bytes.
+	Rows iter.Seq2[int64, []byte]
+}
+
+const (
+	headList, sumList, pendingList, keptWritesList, untoldList, idList = "head", "sum", "pending", "kept", "untold", "ids"
+
+	schemaTable = -1 // has the schema as its one row
+)
+
+// head is the saved state without its lists, its schema and its rows.
+type head struct {
+	saved
+	SchemaHash uint64 `json:"schema_hash"`
+}
+
+// stored is what a Core knows of its store, as of the last Delta.
+type stored struct {
+	head    storedList[bool]
+	pending storedList[uint64]
+	kept    storedList[uint64]
+	untold  storedList[uint64]
+	ids     storedList[madeID]
+
+	replica    *replica.Replica        // whose rows it has; nil if they are unknown
+	edited     map[replica.Item][]byte // in that replica since then
+	schemaHash uint64
+}
+
+// storedList has the entries of a list whose items are told apart by a K.
+type storedList[K comparable] struct {
+	slots []slot[K]
+	sum   uint64 // of their hashes
+}
+
+type slot[K comparable] struct {
+	item   K
+	number int64
+	hash   uint64
+}
+
+func (e Entry) hash() uint64 {
+	return xxhash.Sum64(e.Text) + xxhash.Sum64String(e.List)*uint64(2*e.Slot+1)
+}
+
+// update adds to a delta what makes a stored list like another, of which so many leading items are known to be unchanged.
+// The delta is short if items have only been removed, revised or appended.
+func update[T any, K comparable](d *Delta, name string, l *storedList[K], items []T, unchanged int, identify func(*T) K) {
+	rest, next := l.slots, int64(0)
+	if l.slots = rest[:0]; len(rest) > 0 {
+		next = rest[len(rest)-1].number + 1
+	}
+	remove := func(s slot[K]) { d.Entries, l.sum = append(d.Entries, Entry{name, s.number, nil}), l.sum-s.hash }
+	for i := range items {
+		s := slot[K]{item: identify(&items[i]), number: next}
+		for ; len(rest) > 0 && rest[0].item != s.item; rest = rest[1:] {
+			remove(rest[0])
+		}
+		known := len(rest) > 0
+		if known {
+			s, rest = rest[0], rest[1:]
+		} else {
+			next++
+		}
+		if !known || i >= unchanged {
+			text, _ := json.Marshal(&items[i]) // all its raw JSON was parsed or measured on the way in
+			if e := (Entry{name, s.number, text}); e.hash() != s.hash {
+				d.Entries, l.sum, s.hash = append(d.Entries, e), l.sum+e.hash()-s.hash, e.hash()
+			}
+		}
+		l.slots = append(l.slots, s)
+	}
+	for _, s := range rest {
+		remove(s)
+	}
+}
+
+// read returns the items of a stored list.
+func read[T any, K comparable](entries []Entry, name string, l *storedList[K], identify func(*T) K) (items []T) {
+	for _, e := range entries {
+		var item T
+		if e.List == name && json.Unmarshal(e.Text, &item) == nil { // the sum tells if one is lost
+			items, l.slots, l.sum = append(items, item), append(l.slots, slot[K]{identify(&item), e.Slot, e.hash()}), l.sum+e.hash()
+		}
+	}
+	return items
+}
+
+func onlyHead(*head) bool                 { return true }
+func refOfPending(w *pendingWrite) uint64 { return w.Ref }
+func refOfKept(k *keptWrite) uint64       { return k.Write.Ref }
+func refOfUntold(u *untold) uint64        { return u.Ref }
+func wholeID(id *madeID) madeID           { return *id }
+
+func (st *stored) sum() Entry {
+	return Entry{sumList, 0, binary.BigEndian.AppendUint64(nil, st.head.sum+st.pending.sum+st.kept.sum+st.untold.sum+st.ids.sum)}
+}
+
+// Delta is SaveUntold for a store of parts, which must be empty or the one that this Core was restored from.
+func (c *Core) Delta(outcomes []Outcome) (d Delta) {
+	if c.stored == nil {
+		c.stored = new(stored)
+	}
+	st, s := c.stored, c.withoutRows(outcomes)
+	st.updateRows(&d, &c.synced)
+	update(&d, pendingList, &st.pending, s.Pending, c.writes.unrevised, refOfPending)
+	update(&d, keptWritesList, &st.kept, s.Kept, len(s.Kept), refOfKept)
+	update(&d, untoldList, &st.untold, s.Untold, len(s.Untold), refOfUntold)
+	update(&d, idList, &st.ids, s.MadeIDs, len(s.MadeIDs), wholeID)
+	c.writes.unrevised = len(s.Pending)
+	s.Pending, s.Kept, s.Untold, s.MadeIDs, s.Schema = nil, nil, nil, nil, nil
+	update(&d, headList, &st.head, []head{{s, st.schemaHash}}, 0, onlyHead)
+	if len(d.Entries) > 0 {
+		d.Entries = append(d.Entries, st.sum())
+	}
+	return d
+}
+
+// revise comes before any change to the pending write at a place, or to a later one.
+func (ws *writes) revise(place int) { ws.unrevised = min(ws.unrevised, place) }
+
+// follow starts to note the changes of a replica whose rows are stored.
+func (st *stored) follow(rows *replica.Replica) {
+	if st.replica, st.edited = rows, nil; rows != nil {
+		rows.Confirm = func(item replica.Item, data []byte) {
+			if st.edited == nil {
+				st.edited = map[replica.Item][]byte{}
+			}
+			st.edited[item] = data
+		}
+	}
+}
+
+func (st *stored) updateRows(d *Delta, synced *syncedRows) {
+	put := func(item replica.Item, data []byte) {
+		d.Rows = append(d.Rows, StoredRow{int64(item.Table), item.Key, data})
+	}
+	if d.NewRows = st.replica == nil || synced.replica == nil; synced.replica == nil {
+		st.follow(nil)
+		return
+	}
+	if hash := xxhash.Sum64(synced.schema.text); st.replica != synced.replica && (d.NewRows || hash != st.schemaHash) {
+		d.Rows, st.schemaHash = append(d.Rows, StoredRow{Table: schemaTable, Data: synced.schema.text}), hash
+	}
+	changed := st.edited
+	if st.replica != synced.replica {
+		changed = replica.Difference(st.replica, synced.replica, slices.Collect(maps.Keys(st.edited)))
+	}
+	for _, item := range slices.SortedFunc(maps.Keys(changed), compareItems) {
+		put(item, changed[item])
+	}
+	st.follow(synced.replica)
+}
+
+// RestoreParts is Restore for a store of parts, which may be empty.
+func RestoreParts(config Config, now time.Time, parts Parts) (*Core, error) {
+	if len(parts.Entries) == 0 {
+		return New(config, now), nil
+	}
+	st := new(stored)
+	heads := read(parts.Entries, headList, &st.head, onlyHead)
+	if len(heads) != 1 {
+		return nil, ErrDamaged
+	}
+	s := heads[0].saved
+	s.Pending = read(parts.Entries, pendingList, &st.pending, refOfPending)
+	s.Kept = read(parts.Entries, keptWritesList, &st.kept, refOfKept)
+	s.Untold = read(parts.Entries, untoldList, &st.untold, refOfUntold)
+	s.MadeIDs = read(parts.Entries, idList, &st.ids, wholeID)
+	if sum := st.sum().hash(); s.Format <= savedFormat && !slices.ContainsFunc(parts.Entries, func(e Entry) bool { return e.hash() == sum }) {
+		return nil, fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+	}
+	if err := s.check(); err != nil {
+		return nil, err
+	}
+	c, err := restore(config, now, s, func() (*replica.Replica, json.RawMessage) { return readRows(parts.Rows, heads[0]) })
+	if err != nil {
+		return nil, err
+	}
+	c.stored, st.schemaHash = st, heads[0].SchemaHash
+	st.follow(c.synced.replica)
+	return c, nil
+}
+
+// readRows returns nil unless all rows are there, and whole.
+func readRows(rows iter.Seq2[int64, []byte], h head) (_ *replica.Replica, schema json.RawMessage) {
+	var loader *replica.Loader
+	for table, data := range rows {
+		switch {
+		case loader != nil && table >= 0:
+			loader.Add(uint32(table), data)
+		case table == schemaTable && xxhash.Sum64(data) == h.SchemaHash:
+			schema = slices.Clone(data)
+			loader = replica.NewLoader(schema)
+		default:
+			return nil, nil
+		}
+	}
+	if loader == nil {
+		return nil, nil
+	}
+	return loader.Finish(h.Digest), schema
+}

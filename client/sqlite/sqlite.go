@@ -1,0 +1,323 @@
+//go:build cgo
+
+// Package sqlite is a client.Store in SQLite, which writes only what has changed. It needs cgo.
+//
+//	store, err := sqlite.Open(directory, "17")
+//	c, err := client.New(client.Options{Addrs: addrs, Token: fetchToken, Store: store, User: "17"})
+//
+// Each user has a folder, which one Store at a time can have open. Close the Client before its Store.
+package sqlite
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/mattn/go-sqlite3"
+
+	"github.com/levada-sync/levada/client/core"
+)
+
+// storeFormat numbers the tables. The entries in them have the format of the Go client's state.
+const storeFormat = 1
+
+const (
+	fileName = "levada.db"
+
+	// A commit only appends to the log, and Flush syncs that. So nothing that the app waits for waits for the disk.
+	// The replica is in memory, so SQLite needs little cache.
+	settings = `PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON;
+		PRAGMA journal_size_limit = 4194304; PRAGMA cache_size = -1024; PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON`
+	tables = `CREATE TABLE entry (list TEXT, slot INTEGER, text BLOB NOT NULL, PRIMARY KEY (list, slot)) WITHOUT ROWID;
+		CREATE TABLE replica (tab INTEGER, key BLOB, data BLOB NOT NULL, PRIMARY KEY (tab, key)) WITHOUT ROWID`
+)
+
+// ErrDiskFull is wrapped by the error of a save for which there was no room.
+var ErrDiskFull = errors.New("the disk is full")
+
+// Store is one user's saved state.
+type Store struct {
+	folder *folder
+
+	mu       sync.Mutex // guards the connection
+	pool     *sql.DB
+	conn     *sql.Conn
+	prepared map[string]*sql.Stmt
+	unsound  bool // a read has met a damaged page of the replica
+
+	unflushed atomic.Bool
+	flushing  sync.Mutex // guards log
+	log       *os.File
+}
+
+// Open opens or makes the store of a user, which is "" for none. It fails with ErrInUse if the store is open already, in any
+// process, and with client.ErrDamaged if its file is no database.
+func Open(directory, user string) (*Store, error) {
+	f, err := lockFolder(directory, user)
+	if err != nil {
+		return nil, explain(err)
+	}
+	s := &Store{folder: f}
+	if err := s.connect(s.path()); err != nil {
+		return nil, errors.Join(explain(err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) path() string { return filepath.Join(s.folder.path, fileName) }
+
+func (s *Store) connect(path string) (err error) {
+	// The driver reads the file as it connects, and must already be exclusive then, or the log would get a shared index.
+	if s.pool, err = sql.Open("sqlite3", "file:"+(&url.URL{Path: path}).EscapedPath()+"?_locking_mode=EXCLUSIVE"); err != nil {
+		return err
+	}
+	if s.conn, err = s.pool.Conn(context.Background()); err != nil {
+		return err
+	}
+	s.prepared = map[string]*sql.Stmt{}
+	var format int
+	if err := s.conn.QueryRowContext(context.Background(), "PRAGMA user_version").Scan(&format); err != nil {
+		return err
+	} else if format > storeFormat {
+		return fmt.Errorf("the store is in format %d, and this release reads up to %d", format, storeFormat)
+	}
+	script := settings
+	if format == 0 {
+		script += fmt.Sprintf("; BEGIN; %s; PRAGMA user_version = %d; COMMIT", tables, storeFormat)
+	}
+	s.unflushed.Store(true) // a process that was killed may have left commits that it had yet to flush
+	_, err = s.conn.ExecContext(context.Background(), script)
+	return err
+}
+
+// disconnect needs both locks.
+func (s *Store) disconnect() (err error) {
+	for _, statement := range s.prepared {
+		err = errors.Join(err, statement.Close())
+	}
+	if s.conn != nil {
+		err = errors.Join(err, s.conn.Close())
+	}
+	if s.pool != nil {
+		err = errors.Join(err, s.pool.Close())
+	}
+	if s.log != nil {
+		err = errors.Join(err, s.log.Close())
+	}
+	s.prepared, s.conn, s.pool, s.log = nil, nil, nil, nil
+	return err
+}
+
+// Close lets another Store open the folder.
+func (s *Store) Close() error { return s.end((*folder).unlock) }
+
+// Delete is Close, and removes all that is stored, in one step.
+func (s *Store) Delete() error { return s.end((*folder).remove) }
+
+// Delete removes the store of a user without reading it. It fails with ErrInUse if the store is open.
+func Delete(directory, user string) error {
+	f, err := lockFolder(directory, user)
+	if err != nil {
+		return explain(err)
+	}
+	return f.remove()
+}
+
+func (s *Store) end(leave func(*folder) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	if s.folder == nil {
+		return nil
+	}
+	err := errors.Join(s.disconnect(), leave(s.folder))
+	s.folder = nil
+	return explain(err)
+}
+
+// Load implements client.Store.
+func (s *Store) Load() (core.Parts, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entries, err := s.entries()
+	return core.Parts{Entries: entries, Rows: s.rows}, explain(err)
+}
+
+func (s *Store) entries() (all []core.Entry, err error) {
+	if s.conn == nil {
+		return nil, os.ErrClosed
+	}
+	found, err := s.conn.QueryContext(context.Background(), "SELECT list, slot, text FROM entry ORDER BY list, slot")
+	if err != nil {
+		return nil, err
+	}
+	defer found.Close()
+	for found.Next() {
+		var e core.Entry
+		if err := found.Scan(&e.List, &e.Slot, &e.Text); err != nil {
+			return nil, fmt.Errorf("%w: %w", core.ErrDamaged, err)
+		}
+		all = append(all, e)
+	}
+	return all, found.Err()
+}
+
+// rows just ends at an error, since the client checks what it has got against a digest.
+func (s *Store) rows(yield func(table int64, data []byte) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found, err := s.conn.QueryContext(context.Background(), "SELECT tab, data FROM replica ORDER BY tab, key")
+	if err != nil {
+		s.unsound = isCorrupt(err)
+		return
+	}
+	defer found.Close()
+	var table int64
+	var data sql.RawBytes
+	for found.Next() && found.Scan(&table, &data) == nil && yield(table, data) {
+	}
+	s.unsound = isCorrupt(found.Err())
+}
+
+// Apply implements client.Store.
+func (s *Store) Apply(d core.Delta) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil {
+		return os.ErrClosed
+	}
+	if !s.unsound {
+		if err := s.commit(d); !isCorrupt(err) {
+			return explain(err)
+		}
+	}
+	if err := s.salvage(); err != nil {
+		return explain(err)
+	}
+	return explain(s.commit(d))
+}
+
+func (s *Store) commit(d core.Delta) (err error) {
+	if len(d.Entries)+len(d.Rows) == 0 && !d.NewRows {
+		return nil
+	}
+	run := func(text string, args ...any) {
+		if err == nil {
+			err = s.exec(text, args...)
+		}
+	}
+	if run("BEGIN"); d.NewRows {
+		run("DELETE FROM replica")
+	}
+	for _, r := range d.Rows {
+		if key := append([]byte{}, r.Key...); r.Data == nil {
+			run("DELETE FROM replica WHERE tab = ? AND key = ?", r.Table, key)
+		} else {
+			run("REPLACE INTO replica VALUES (?, ?, ?)", r.Table, key, r.Data)
+		}
+	}
+	for _, e := range d.Entries {
+		if e.Text == nil {
+			run("DELETE FROM entry WHERE list = ? AND slot = ?", e.List, e.Slot)
+		} else {
+			run("REPLACE INTO entry VALUES (?, ?, ?)", e.List, e.Slot, e.Text)
+		}
+	}
+	if run("COMMIT"); err != nil {
+		_ = s.exec("ROLLBACK") // which some errors have done already
+	}
+	s.unflushed.Store(true)
+	return err
+}
+
+func (s *Store) exec(text string, args ...any) (err error) {
+	statement := s.prepared[text]
+	if statement == nil {
+		if statement, err = s.conn.PrepareContext(context.Background(), text); err != nil {
+			return err
+		}
+		s.prepared[text] = statement
+	}
+	_, err = statement.Exec(args...)
+	return err
+}
+
+// salvage replaces a damaged file by one that has only its entries. SQLite cannot even empty a table that has a bad page.
+// If the client still has the rows, it finds them missing at its next start, and fetches them again.
+func (s *Store) salvage() error {
+	entries, err := s.entries()
+	if err != nil {
+		return err
+	}
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	next, fresh := s.path()+".next", new(Store)
+	if err = removeFiles(next, next+"-wal"); err == nil {
+		err = fresh.connect(next)
+	}
+	if err == nil {
+		err = fresh.commit(core.Delta{Entries: entries})
+	}
+	// Both logs must be empty, so that either file is whole by itself, and none meets the other's log.
+	const checkpoint = "PRAGMA wal_checkpoint(TRUNCATE)"
+	if err == nil {
+		err = errors.Join(fresh.exec(checkpoint), s.exec(checkpoint))
+	}
+	if err = errors.Join(err, fresh.disconnect()); err != nil {
+		return err
+	}
+	if err = errors.Join(s.disconnect(), s.folder.sync()); err == nil {
+		err = os.Rename(next, s.path())
+	}
+	s.unsound = false
+	return errors.Join(err, s.folder.sync(), s.connect(s.path()))
+}
+
+// Flush implements client.Store.
+func (s *Store) Flush() (err error) {
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	if s.folder == nil {
+		return os.ErrClosed
+	} else if !s.unflushed.Swap(false) {
+		return nil
+	}
+	if s.log == nil { // SQLite has no lock on this file, which closing it would release
+		if s.log, err = os.OpenFile(s.path()+"-wal", os.O_RDWR, 0); err == nil {
+			err = s.folder.sync()
+		}
+	}
+	if err == nil {
+		err = s.log.Sync()
+	}
+	if err != nil {
+		s.unflushed.Store(true)
+	}
+	return explain(err)
+}
+
+func isCorrupt(err error) bool {
+	e, ok := errors.AsType[sqlite3.Error](err)
+	return ok && (e.Code == sqlite3.ErrCorrupt || e.Code == sqlite3.ErrNotADB)
+}
+
+// explain wraps the errors on which an app can act.
+func explain(err error) error {
+	e, _ := errors.AsType[sqlite3.Error](err)
+	lacksRoom := func(errno syscall.Errno) bool { return e.SystemErrno == errno || errors.Is(err, errno) }
+	switch {
+	case e.Code == sqlite3.ErrFull || lacksRoom(syscall.ENOSPC) || lacksRoom(syscall.EDQUOT) || lacksRoom(syscall.EFBIG):
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	case isCorrupt(err):
+		return fmt.Errorf("%w: %w", core.ErrDamaged, err)
+	}
+	return err
+}

@@ -1,0 +1,44 @@
+package declare
+
+import (
+	"encoding/json"
+
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Page is what the cursor of a paged query is made of.
+type Page struct {
+	Limit   int
+	Columns []string // of the order and the key
+}
+
+// PageOf takes a query that Instantiate has made. It returns nil if the schema, which may be nil, lacks the query's table.
+func PageOf(schema *row.Schema, text []byte) *Page {
+	type list struct {
+		Order [][]string
+		Limit int
+	}
+	var q struct {
+		list
+		From  string
+		Group []string
+		Top   *list
+	}
+	if json.Unmarshal(text, &q) != nil || schema == nil || schema.Table(q.From) == nil {
+		return nil
+	}
+	key, table := q.Group, schema.Table(q.From)
+	if q.Top == nil {
+		q.Top = &q.list
+		for _, column := range table.Key {
+			key = append(key, table.Columns[column].Name)
+		}
+	}
+	p := &Page{Limit: q.Top.Limit, Columns: key}
+	for _, sort := range q.Top.Order {
+		if len(sort) > 0 {
+			p.Columns = append(p.Columns, sort[0])
+		}
+	}
+	return p
+}
