@@ -51,6 +51,12 @@ func (k KeptWrite) Retry() (*Write, error) {
 	return k.client.track(func() (uint64, error) { return k.client.core.Retry(k.Ref) })
 }
 
+// RetryAnyway is Retry without the conditions of Op.IfUnchanged, so it overwrites what has changed.
+func (k KeptWrite) RetryAnyway() (*Write, error) {
+	k.client.awaitUser()
+	return k.client.track(func() (uint64, error) { return k.client.core.RetryAnyway(k.Ref) })
+}
+
 // Discard takes the write off the list for good. It fails with ErrNotKept if the write has left the list.
 func (k KeptWrite) Discard() error {
 	return k.client.step(func(time.Time) error { return k.client.core.Discard(k.Ref) })

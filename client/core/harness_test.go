@@ -40,6 +40,7 @@ type harness struct {
 	notes   map[int64]string // that the client should hold
 	results map[uint32]Result
 	disk    []byte
+	parts   memoryStore // has the same as disk
 }
 
 func testConfig(addrs ...string) Config {
@@ -73,6 +74,7 @@ func complete(id uint32) []protocol.QueryState {
 func (h *harness) take() Effects {
 	if h.last = h.Take(); h.last.Save {
 		h.disk = h.Save()
+		h.saveParts()
 	}
 	for _, change := range h.last.Changed {
 		h.results[change.ID] = change.Result

@@ -124,7 +124,12 @@ func (c *Core) Kept() []KeptWrite {
 
 // Retry takes a write off the list, and queues it as made on today's rows, but for the real ids that it was given. A held write keeps its origin, so that Postgres
 // runs only one retry, however many copies of the saved state there are.
-func (c *Core) Retry(ref uint64) (newRef uint64, err error) {
+func (c *Core) Retry(ref uint64) (newRef uint64, err error) { return c.retry(ref, false) }
+
+// RetryAnyway is Retry without the write's conditions.
+func (c *Core) RetryAnyway(ref uint64) (newRef uint64, err error) { return c.retry(ref, true) }
+
+func (c *Core) retry(ref uint64, anyway bool) (newRef uint64, err error) {
 	ws := &c.writes
 	place, err := ws.kept.find(ref)
 	if err != nil {
@@ -136,6 +141,7 @@ func (c *Core) Retry(ref uint64) (newRef uint64, err error) {
 		Temporary: k.Write.Temporary, Bases: slices.Clone(k.Write.Bases), Inserts: slices.Clone(k.Write.Inserts),
 		Unsure: k.maybeSaved(ws.line), Shows: cloneOps(k.Write.Shows),
 	}
+	w.Ops = slices.DeleteFunc(w.Ops, func(op protocol.Op) bool { return anyway && op.Expect != "" })
 	if k.held() && k.Write.Origin != "" {
 		w.Origin, w.Retry = k.Write.Origin, true
 	}

@@ -35,7 +35,7 @@ var codes = []struct {
 }{
 	{client.ErrPanic, "internal"}, {sqlite.ErrInUse, "in_use"}, {sqlite.ErrDiskFull, "disk_full"}, {client.ErrDamaged, "damaged"},
 	{client.ErrUnstored, "storage"}, {client.ErrClosed, "closed"}, {client.ErrTooManyWrites, "too_many_writes"},
-	{client.ErrNotKept, "not_kept"}, {client.ErrSkipped, "skipped"},
+	{client.ErrNotKept, "not_kept"}, {client.ErrNotSeen, "not_seen"}, {client.ErrSkipped, "skipped"},
 }
 
 func describe(err error) *failure {

@@ -41,11 +41,7 @@ func (s *session) open(r openRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	values := client.Values{}
-	for name, literal := range params {
-		values[name] = literal
-	}
-	opened, err := s.client.OpenAll([]client.Spec{{Query: string(text), Params: values, Priority: r.Priority, Preload: r.Preload}})
+	opened, err := s.client.OpenAll([]client.Spec{{Query: string(text), Params: valuesOf(params), Priority: r.Priority, Preload: r.Preload}})
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +51,14 @@ func (s *session) open(r openRequest) (any, error) {
 	}
 	s.queries[q.query.ID()] = q
 	return ready(s.appendResult(nil, q, now)), nil
+}
+
+func valuesOf(literals query.Values) client.Values {
+	values := client.Values{}
+	for name, literal := range literals {
+		values[name] = literal
+	}
+	return values
 }
 
 // instance returns the ordinary query that a request asks for.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -39,7 +40,7 @@ func plain(carryOut func(*session) any) handler {
 
 var handlers = map[string]handler{
 	"open": with((*session).open), "close": with((*session).closeQuery),
-	"write": with((*session).write), "mutate": with((*session).mutate),
+	"write": with((*session).write), "mutate": with((*session).mutate), "is_pending": with((*session).isPending),
 	"retry": with((*session).retry), "discard": with((*session).discard),
 	"token": with((*session).token), "logout": with((*session).logout),
 
@@ -77,26 +78,27 @@ func queued(w *client.Write, err error) (*queuedWrite, error) {
 	return &queuedWrite{Write: w.Ref()}, nil
 }
 
-func checkOps(ops []protocol.Op) error {
-	for i, op := range ops {
-		verbs := slices.DeleteFunc([]string{op.Insert, op.Update, op.Upsert, op.Delete}, func(table string) bool { return table == "" })
-		if len(verbs) != 1 || op.Row == nil || op.Serial != "" && op.Insert == "" {
-			return badRequest(`operation %d must be like {"insert": "TABLE", "row": {…}}, and only an insert takes "serial"`, i+1)
-		}
+func checkOp(i int, op protocol.Op) error {
+	verbs := slices.DeleteFunc([]string{op.Insert, op.Update, op.Upsert, op.Delete, op.Expect}, func(table string) bool { return table == "" })
+	if len(verbs) != 1 || op.Row == nil || op.Serial != "" && op.Insert == "" {
+		return badRequest(`operation %d must be like {"insert": "TABLE", "row": {…}}, and only an insert takes "serial"`, i+1)
 	}
 	return nil
 }
 
 func (s *session) write(r struct {
 	request
-	Ops []protocol.Op `json:"ops"`
+	Ops []struct {
+		protocol.Op
+		IfUnchanged []string `json:"if_unchanged"`
+	} `json:"ops"`
 }) (any, error) {
-	if err := checkOps(r.Ops); err != nil {
-		return nil, err
-	}
 	var ids []json.RawMessage
 	ops := make([]client.Op, len(r.Ops))
 	for i, op := range r.Ops {
+		if err := checkOp(i, op.Op); err != nil {
+			return nil, err
+		}
 		if op.Serial != "" {
 			if op.Row[op.Serial] == nil {
 				op.Row[op.Serial] = strconv.AppendInt(nil, int64(client.NewTemporaryID()), 10)
@@ -104,7 +106,9 @@ func (s *session) write(r struct {
 			op.Row[op.Serial] = json.RawMessage(gjson.ParseBytes(op.Row[op.Serial]).String()) // an integer may come as a string
 			ids = append(ids, op.Row[op.Serial])
 		}
-		ops[i] = client.RawOp(op)
+		if ops[i] = client.RawOp(op.Op); op.IfUnchanged != nil {
+			ops[i] = ops[i].IfUnchanged(op.IfUnchanged...)
+		}
 	}
 	w, err := queued(s.client.Write(ops...))
 	if err == nil {
@@ -119,10 +123,23 @@ func (s *session) mutate(r struct {
 	Args  json.RawMessage `json:"args"`
 	Guess []protocol.Op   `json:"guess"`
 }) (any, error) {
-	if err := checkOps(r.Guess); err != nil {
-		return nil, err
+	for i, op := range r.Guess {
+		if err := checkOp(i, op); err != nil {
+			return nil, err
+		}
 	}
 	return queued(s.client.RawMutate(r.Name, r.Args, r.Guess...))
+}
+
+func (s *session) isPending(r struct {
+	request
+	Table string       `json:"table"`
+	Key   query.Values `json:"key"`
+}) (any, error) {
+	if r.Table == "" || len(r.Key) == 0 {
+		return nil, badRequest(`give a "table", and a row's "key" as an object`)
+	}
+	return map[string]any{"pending": s.client.IsPending(r.Table, valuesOf(r.Key))}, nil
 }
 
 type keptRequest struct {
@@ -139,10 +156,15 @@ func (s *session) findKept(ref uint64) (client.KeptWrite, error) {
 	return client.KeptWrite{}, client.ErrNotKept
 }
 
-func (s *session) retry(r keptRequest) (any, error) {
+func (s *session) retry(r struct {
+	keptRequest
+	Anyway bool `json:"anyway"`
+}) (any, error) {
 	k, err := s.findKept(r.Write)
 	if err != nil {
 		return nil, err
+	} else if r.Anyway {
+		return queued(k.RetryAnyway())
 	}
 	return queued(k.Retry())
 }

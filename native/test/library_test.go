@@ -228,3 +228,21 @@ func TestBadInputIsRefusedAndHarmsNothing(t *testing.T) {
 	a.outcome(a.write(insertNote, "c"))
 	w.expect("shown", a.column(q, "body"), "a b c")
 }
+
+func TestAConditionalUpdateIsRejectedAndRetriedAnyway(t *testing.T) {
+	w := notes(t)
+	a := w.launch().open(nil)
+	const update, isPending = `{"update": "note", "row": {"id": 1, "body": "mine"}, "if_unchanged": ["body"]}`,
+		`{"do": "is_pending", "table": "note", "key": {"id": %d}}`
+	w.expect("without the row", code(a.try(`{"do": "write", "ops": [`+update+`]}`)), "not_seen")
+	a.complete(a.watch(allNotes))
+	a.call(`{"do": "pause"}`)
+	write := a.write(update)
+	w.expect("pending rows", fmt.Sprint(a.call(isPending, 1)["pending"], a.call(isPending, 2)["pending"]), "true false")
+	w.exec("UPDATE note SET body = 'theirs' WHERE id = 1")
+	a.call(`{"do": "resume"}`)
+	w.expect("the outcome", code(a.outcome(write)), "changed")
+	w.expect("pending", a.call(isPending, 1)["pending"], false)
+	a.outcome(fmt.Sprint(a.call(`{"do": "retry", "write": %s, "anyway": true}`, write)["write"]))
+	w.expect("saved", w.value(bodies), "mine b")
+}

@@ -1,0 +1,83 @@
+//go:build cgo
+
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+const pageBytes = 4096
+
+// stored leaves a store with 2,000 notes and one unsent write.
+func stored(w *world) (file string, content []byte) {
+	w.exec("INSERT INTO note (body) SELECT 'note ' || n FROM generate_series(3, 2000) n")
+	a := w.launch().open(nil)
+	a.complete(a.watch(allNotes))
+	a.call(`{"do": "pause"}`)
+	a.write(insertNote, "unsent")
+	a.call("close")
+	content, err := os.ReadFile(w.storeFile())
+	w.must(err)
+	return w.storeFile(), content
+}
+
+func TestADamagedReplicaIsFetchedAgainAndTheQueueStays(t *testing.T) {
+	for name, damage := range map[string]func(content []byte, at int){
+		"a letter": func(content []byte, at int) { content[at] ^= 1 },
+		"a page":   func(content []byte, at int) { clear(content[at/pageBytes*pageBytes:][:pageBytes]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := notes(t)
+			file, content := stored(w)
+			for range bytes.Count(content, []byte("note 1500")) {
+				damage(content, bytes.Index(content, []byte("note 1500")))
+			}
+			w.must(os.WriteFile(file, content, 0o600))
+			a := w.launch().open(nil)
+			q := a.watch(allNotes)
+			w.expect("rows, and pending writes", fmt.Sprint(len(a.results[q].rows), " ", a.status("pending")), "0 1")
+			a.complete(q)
+			a.catchUp()
+			w.expect("unsent notes in Postgres", w.value("SELECT count(*) FROM note WHERE body = 'unsent'"), 1)
+			a.kill()
+			a = w.launch().openOffline()
+			w.expect("the notes that are stored anew", a.column(a.watch(allNotes), "body"), w.value(bodies))
+		})
+	}
+}
+
+func TestADamagedQueueOrALaterFormatIsRefused(t *testing.T) {
+	w := notes(t)
+	file, content := stored(w)
+	a := w.launch()
+	const userVersion = 63 // the last byte of that field in SQLite's header
+	later := bytes.Clone(content)
+	later[userVersion]++
+	w.must(os.WriteFile(file, later, 0o600))
+	w.expect("a later format", a.tryOpen(object{"reset_if_damaged": true})["error"],
+		object{"code": "storage", "message": "the store is in format 2, and this release reads up to 1"})
+	for _, damaged := range [][]byte{bytes.ReplaceAll(content, []byte("unsent"), []byte("unseen")), bytes.Repeat([]byte("text"), pageBytes)} {
+		w.must(os.WriteFile(file, damaged, 0o600))
+		w.expect("a damaged queue", code(a.tryOpen(nil)), "damaged")
+		w.expect("pending after a reset", a.open(object{"reset_if_damaged": true}).status("pending"), 0)
+		a.call("close")
+	}
+}
+
+// A limit on the size of files stands in for the disk.
+func TestAFullDiskIsReportedAndLosesNoWrite(t *testing.T) {
+	w := notes(t)
+	a, written := w.launch("trap '' XFSZ; ulimit -f 1000").openOffline(), 0
+	for ; code(a.try(`{"do": "write", "ops": [`+insertNote+`]}`, strings.Repeat("x", 10_000))) == nil; written++ {
+	}
+	w.expect("the event", code(a.latest["ended"]), "disk_full")
+	w.expect("a further call", code(a.try(`{"do": "kept"}`)), "disk_full")
+	a.call("close")
+	w.launch().open(nil).catchUp()
+	w.expect("some were written", written > 5, true)
+	w.expect("writes saved", w.value("SELECT count(*) - 2 FROM note"), written)
+}
