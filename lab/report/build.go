@@ -177,7 +177,8 @@ func (b *builder) generators() {
 	g.ClientWrites = b.rate(measure.ClientWrites, b.Plan.ClientPerS())
 	g.Arrivals = b.rate(measure.Arrivals, b.Plan.Churn*float64(b.Plan.Clients))
 	g.DirectWriteMS, g.LoadLagMS = b.calmWaits(measure.DirectWrite), summarize(b.Tally.Sum(b.measured, measure.LoadLag))
-	g.DirectWriteMS.Tail, g.LoadLagMS.Tail, g.LoadProcesses = nil, nil, b.Loaders
+	g.SlotLagMS = b.calmWaits(measure.SlotLag)
+	g.DirectWriteMS.Tail, g.SlotLagMS.Tail, g.LoadLagMS.Tail, g.LoadProcesses = nil, nil, nil, b.Loaders
 	if g.LoadLagMS.P99 > loadLagMS {
 		b.warn("the load processes added %.0f ms to a wait at p99; give them more cores", g.LoadLagMS.P99)
 	}

@@ -148,6 +148,7 @@ type Generators struct {
 	ClientWrites  Rate    `json:"client_writes"`
 	Arrivals      Rate    `json:"arrivals"`
 	DirectWriteMS Waits   `json:"direct_write_ms"` // from due to committed
+	SlotLagMS     Waits   `json:"slot_lag_ms"`     // from a commit to the lab's own slot, which no reader could beat
 	LoadLagMS     Waits   `json:"load_lag_ms"`     // what a load process adds to a frame's wait
 	StoodStillS   int     `json:"stood_still_s"`   // in which that, or the lab's slot, was 0.5 s late
 	LoadProcesses int     `json:"load_processes"`
