@@ -3,7 +3,6 @@ package httpapi
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -28,7 +27,11 @@ func OpenAPI(schema *row.Schema, declared *declare.Set) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("queries.%s: %w", name, err)
 		}
-		paths["/query/"+url.PathEscape(name)] = object{"get": readOperation(schema, name, signature)}
+		answer, err := signature.Answer()
+		if err != nil {
+			return nil, fmt.Errorf("queries.%s: %w", name, err)
+		}
+		paths["/query/"+url.PathEscape(name)] = object{"get": readOperation(name, signature, answer)}
 	}
 	text, err := json.MarshalIndent(object{
 		"openapi":  "3.0.3",
@@ -111,7 +114,7 @@ func opsSchema(schema *row.Schema) object {
 	return record(object{"ops": listOf(op)}, "ops")
 }
 
-func readOperation(schema *row.Schema, name string, s *declare.Signature) object {
+func readOperation(name string, s *declare.Signature, rows *declare.Answer) object {
 	var parameters []object
 	for _, p := range s.Params {
 		value := valueSchema(p.Type)
@@ -140,7 +143,7 @@ func readOperation(schema *row.Schema, name string, s *declare.Signature) object
 		parameters = append(parameters, inURL(filterOption, "Applies an optional filter that has no param. "+numbered(s.Filters, 1),
 			listOf(object{"type": "integer", "minimum": 1, "maximum": len(s.Filters)})))
 	}
-	answer := object{"rows": listOf(rowSchema(schema, s.Text)), "position": typed("string")}
+	answer := object{"rows": listOf(rowSchema(rows)), "position": typed("string")}
 	if s.Paged {
 		parameters, answer["next"] = append(parameters, inURL(afterOption, `The "next" of the page before.`, typed("string"))), typed("string")
 	}
@@ -158,37 +161,18 @@ func numbered(choices []json.RawMessage, first int) string {
 }
 
 // rowSchema requires only the key and the relations, since the rules may hide any other column.
-func rowSchema(schema *row.Schema, declaration json.RawMessage) object {
-	var q struct {
-		From      string
-		Select    []string
-		Aggregate json.RawMessage
-		Computed  map[string]json.RawMessage
-		Related   map[string]json.RawMessage
+func rowSchema(a *declare.Answer) object {
+	fields, required := object{}, []string(nil)
+	for _, r := range a.Relations {
+		fields[r.Name], required = listOf(rowSchema(r.Answer)), append(required, r.Name)
 	}
-	t := (*row.Table)(nil)
-	if json.Unmarshal(declaration, &q) == nil {
-		t = schema.Table(q.From)
-	}
-	if t == nil || q.Aggregate != nil {
-		return object{"type": "object", "additionalProperties": true, "description": "A group's columns, and its aggregate under the function's name."}
-	}
-	fields, required := object{}, slices.Sorted(maps.Keys(q.Related))
-	for i, c := range t.Columns {
-		if isKey := slices.Contains(t.Key, i); c.Name != "" && (q.Select == nil || isKey || slices.Contains(q.Select, c.Name)) {
-			value := valueSchema(&c.Type)
-			if fields[c.Name] = value; c.Nullable {
-				value["nullable"] = true
-			} else if isKey {
-				required = append(required, c.Name)
-			}
+	for _, f := range a.Fields {
+		value := valueSchema(&f.Type)
+		if fields[f.Name] = value; f.Nullable || f.Computed {
+			value["nullable"] = true
+		} else if f.Key {
+			required = append(required, f.Name)
 		}
-	}
-	for name := range q.Computed {
-		fields[name] = object{"nullable": true}
-	}
-	for name, child := range q.Related {
-		fields[name] = listOf(rowSchema(schema, child))
 	}
 	return record(fields, required...)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // Call is how a caller that knows only a declaration's name chooses among its instances.
@@ -221,7 +222,14 @@ type Signature struct {
 	Text json.RawMessage
 	Outline
 	Params []Param // sorted by name
+	// Switches are the numbers of the optional filters that no param applies.
+	Switches []int
+
+	schema *row.Schema
 }
+
+// OrderCount is the number of values that Call.Order may have. It counts those of relations too.
+func (s *Signature) OrderCount() int { return s.choices }
 
 // Param is one of a Signature's.
 type Param struct {
@@ -229,6 +237,7 @@ type Param struct {
 	query.ParamType
 	Required bool
 	Most     int64 // items of a list, if the declaration bounds them
+	Nullable bool  // it follows "is" or "is not", where null is a value like any other
 }
 
 // Names returns those of the declarations, sorted.
@@ -247,17 +256,39 @@ func (s *Set) Signature(name string) (*Signature, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := expansion{keep: func(int, int) bool { return true }}
-	template, err := query.Parse(s.schema, query.WithAssertions([]byte(canonical(all.expand(tree)))))
+	template, err := parseWhole(s.schema, tree, 0)
 	if err != nil {
 		return nil, err
 	}
-	signature := &Signature{Text: text, Outline: o}
+	signature := &Signature{Text: text, Outline: o, schema: s.schema}
+	for i, filter := range o.Filters {
+		tree, _ := decode(filter) // it has been written from a tree
+		if !slices.ContainsFunc(paramsIn(tree, true), func(name string) bool { return !slices.Contains(o.required, name) }) {
+			signature.Switches = append(signature.Switches, i+1)
+		}
+	}
 	for _, name := range o.names {
 		if i := slices.Index(template.Params, name); i >= 0 {
-			signature.Params = append(signature.Params, Param{name, template.Types[i], slices.Contains(o.required, name), o.most[name]})
+			signature.Params = append(signature.Params, Param{
+				name, template.Types[i], slices.Contains(o.required, name), o.most[name], followsIs(tree, name),
+			})
 		}
 	}
 	s.byName.Store(name, signature)
 	return signature, nil
+}
+
+// parseWhole returns the instance that has every optional filter.
+func parseWhole(schema *row.Schema, tree any, order int) (*query.Template, error) {
+	all := expansion{keep: func(int, int) bool { return true }, order: order}
+	return query.Parse(schema, query.WithAssertions([]byte(canonical(all.expand(tree)))))
+}
+
+func followsIs(tree any, param string) bool {
+	items, _ := tree.([]any)
+	if isTest(items) && (items[1] == "is" || items[1] == "is not") && fieldOf(items[2], "param") == param {
+		return true
+	}
+	fields, _ := tree.(map[string]any)
+	return slices.ContainsFunc(slices.AppendSeq(slices.Clone(items), maps.Values(fields)), func(part any) bool { return followsIs(part, param) })
 }
