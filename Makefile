@@ -1,7 +1,8 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
 .PHONY: build native packages prepare dev release lint known mutants soak soak-engine check upgrade browser docs postgres programs
-.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-native test-release
+.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-native test-dart test-release
+.PHONY: phone-dart
 .PHONY: race prepare-race race-upstream race-timed race-busy race-go race-lab race-write race-follow
 
 # Only the race detector and the native core need a C compiler.
@@ -45,7 +46,7 @@ prepare-race:
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
 STAGES = race-busy:5 test-ts:10 test-busy:5 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
-	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-native:3 test-go:3 lint:2 test-huge:3 upgrade:3
+	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-native:3 test-dart:4 test-go:3 lint:2 test-huge:3 upgrade:3
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
 
@@ -93,8 +94,17 @@ NATIVE = ./client/sqlite/... ./native/...
 test-native: prepare
 	@$(HAS_CC) >/dev/null || echo "NOT TESTED: the native core, which needs a C compiler"
 	! $(HAS_CC) >/dev/null || { export CGO_ENABLED=1; go vet $(NATIVE) && go tool staticcheck $(NATIVE) && $(TEST_ENV) $(GO_TEST) $(NATIVE); }
+# The package for phones, with its lint. Without a C compiler or a way to get the toolchain, it is left out.
+CAN_TEST_PHONES = { $(HAS_CC) && { command -v micromamba || command -v mamba || command -v conda; }; } >/dev/null
+WHY_NO_PHONES = which needs a C compiler, and micromamba, mamba or conda
+test-dart: prepare
+	@if $(CAN_TEST_PHONES); then $(MAKE) --no-print-directory phone-dart; else echo "NOT TESTED: Dart, $(WHY_NO_PHONES)"; fi
+phone-dart: native
+	dart="$$(scripts/toolchain.sh dart)/dart" && cd packages/dart && \
+		"$$dart" format --output none --set-exit-if-changed . && "$$dart" analyze --fatal-infos lib tool
+	$(TEST_ENV) $(GO_TEST) ./e2e -run '^TestPhoneInDart'
 test-e2e: prepare
-	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,6,2 * $(CORES)) ./e2e -skip '$(HUGE)'
+	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,6,2 * $(CORES)) ./e2e -skip '$(HUGE)|^TestPhone'
 # In these Postgres prints gigabytes, for which it needs a whole core.
 HUGE = ^TestA(Value|Row)ThatIsTooLong
 test-huge: prepare

@@ -10,16 +10,19 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/levada-sync/levada/internal/dev/bindings"
 	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/httpapi"
 	"github.com/levada-sync/levada/internal/ops/config"
+	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/query/declare"
 )
 
 func generateCommand() *cobra.Command {
-	var url, configFile, out, openAPI string
+	var url, configFile, out, openAPI, dart string
 	var check bool
 	cmd := &cobra.Command{
-		Use:   "generate [--upstream URL] [--out FILE | --openapi FILE]",
+		Use:   "generate [--upstream URL] [--out FILE | --openapi FILE | --dart FILE]",
 		Short: "Write the TypeScript schema of the synced tables",
 		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key:\n" +
 			"comment.issue_id gives comment.issue and issue.comments, and\n" +
@@ -40,8 +43,20 @@ func generateCommand() *cobra.Command {
 				}
 				defer release()
 			}
-			if openAPI != "" {
-				return describeAPI(cmd.Context(), url, configFile, openAPI, check)
+			if file := cmp.Or(openAPI, dart); file != "" {
+				catalog, declared, err := readApp(cmd.Context(), url, configFile)
+				var text []byte
+				switch {
+				case err != nil:
+				case openAPI != "":
+					text, err = httpapi.OpenAPI(catalog.Schema, declared)
+				default:
+					text, err = bindings.Dart(catalog, declared)
+				}
+				if err != nil {
+					return err
+				}
+				return deliver(text, file, check)
 			}
 			if check || !onCommandLine(cmd.Flags(), "upstream") {
 				out = cmp.Or(out, p.Types)
@@ -70,31 +85,25 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&configFile, "config", "levada.json", "the configuration `file`, which lists the tables")
 	flags.StringVar(&out, "out", "", "the `file` to write (default: the project's types, or with --upstream standard output)")
 	flags.StringVar(&openAPI, "openapi", "", "write this `file` instead, with the OpenAPI description of the HTTP API")
+	flags.StringVar(&dart, "dart", "", "write this `file` instead, with the Dart types of the tables and the declared queries")
 	// This finds a stale file, and is off because the command's job is to write it. Turn it on in CI. It has no
 	// measured gain and no journal entry.
 	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
-	cmd.MarkFlagsMutuallyExclusive("out", "openapi")
+	cmd.MarkFlagsMutuallyExclusive("out", "openapi", "dart")
 	return cmd
 }
 
-func describeAPI(ctx context.Context, url, configFile, out string, check bool) error {
+func readApp(ctx context.Context, url, configFile string) (*inspect.Catalog, *declare.Set, error) {
 	c, err := config.LoadWithoutSecrets(configFile)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	catalog, err := project.ReadCatalog(ctx, url, c.UpstreamTables())
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	declared, err := c.Declared(catalog.Schema)
-	if err != nil {
-		return err
-	}
-	text, err := httpapi.OpenAPI(catalog.Schema, declared)
-	if err != nil {
-		return err
-	}
-	return deliver(text, out, check)
+	return catalog, declared, err
 }
 
 // deliver leaves a file that is up to date alone, so that tools that watch it stay quiet.

@@ -1,0 +1,93 @@
+import 'dart:collection';
+import 'dart:convert';
+
+import 'error.dart';
+import 'fields.dart';
+import 'row.dart';
+
+/// A question for `Levada.watch`. `levada generate` writes a function that makes one, for each declared query.
+final class Query<R extends SyncedRow> {
+  /// Takes the JSON of a declaration or of an ordinary query, and `SyncedRow.new` or another maker of rows.
+  Query(
+    String declaration,
+    this._makeRow, {
+    Map<String, Object?> params = const {},
+    List<int> filters = const [],
+    int order = 0,
+    int? limit,
+    SyncedRow? after,
+  }) : _request = _open(declaration, {
+         'params': params,
+         'filters': filters,
+         'order': order,
+         if (limit != null) 'limit': limit > 0 ? limit : throw ArgumentError.value(limit, 'limit', 'must be positive'),
+         'after': ?after?.literals,
+       });
+
+  Query._(this._request, this._makeRow);
+
+  final R Function(Map<String, Object?>) _makeRow;
+  final String _request;
+
+  // The declaration is not decoded, which could round its numbers.
+  static String _open(String declaration, Fields choices) =>
+      '{"do":"open","declaration":$declaration,${jsonEncode(choices).substring(1)}';
+
+  @override
+  bool operator ==(Object other) => other is Query<R> && other._request == _request && other._makeRow == _makeRow;
+
+  @override
+  int get hashCode => _request.hashCode;
+}
+
+extension Running<R extends SyncedRow> on Query<R> {
+  String get request => _request;
+
+  Query<R> get preloading => Query._('{"preload":true,${_request.substring(1)}', _makeRow);
+
+  /// The result that an event makes of the rows before it.
+  QueryResult<R> apply(Fields event, List<R> before) {
+    final changed = <R>[];
+    for (final part in event.list<Object>('rows')) {
+      if (part case [final int from, final int count]) {
+        changed.addAll(before.getRange(from, from + count));
+      } else {
+        changed.add(_makeRow(part as Fields));
+      }
+    }
+    final rows = UnmodifiableListView(changed);
+    return switch (event['state']) {
+      'complete' => CompleteResult(rows),
+      'refused' => RefusedResult(rows, event.error('reason')!),
+      _ => PartialResult(rows, event.error('reason')),
+    };
+  }
+}
+
+/// What a query shows at one moment, with the pending writes on top.
+sealed class QueryResult<R extends SyncedRow> {
+  const QueryResult(this.rows);
+
+  /// An aggregate has one for each group, or just one.
+  final List<R> rows;
+}
+
+/// The rows that the device has. There may be others, so do not take an empty list for "none".
+final class PartialResult<R extends SyncedRow> extends QueryResult<R> {
+  const PartialResult(super.rows, [this.reason]);
+
+  /// Why it takes long, if a node has said so.
+  final LevadaException? reason;
+}
+
+/// All the rows, as of the last time that the device was connected.
+final class CompleteResult<R extends SyncedRow> extends QueryResult<R> {
+  const CompleteResult(super.rows);
+}
+
+/// A node will not run the query. It is tried again for as long as it is watched.
+final class RefusedResult<R extends SyncedRow> extends QueryResult<R> {
+  const RefusedResult(super.rows, this.error);
+
+  final LevadaException error;
+}
