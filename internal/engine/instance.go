@@ -48,6 +48,7 @@ type instance struct {
 	roundOver sync.Cond
 	awake     int // workers that are not waiting for work, or have been told to stop waiting
 	unsure    int // those of them whose batch may take a whole slice
+	turnstile turnstile
 	alarm     *time.Timer
 	alarmAt   time.Duration
 	busy      time.Duration // all the time that workers have been awake
@@ -146,7 +147,7 @@ const (
 	// wakeTime is the backlog for which one more worker is woken. Waking a core costs about as much as a few tasks do.
 	wakeTime = 300 * time.Microsecond
 	// rushTime is the backlog from which the process needs all its cores at once.
-	rushTime = 10 * time.Millisecond
+	rushTime = 20 * time.Millisecond
 )
 
 // dispatch wakes as many workers as the waiting tasks call for.
@@ -159,7 +160,8 @@ func (in *instance) dispatch() {
 	if backlog == 0 && !in.env.Rows.HasGarbage() {
 		return
 	}
-	for wanted := min(in.unsure+1+int(backlog/wakeTime), in.config.Workers); in.awake < wanted; in.awake++ {
+	most := in.turnstile.admits(queue.Now, in.config.Workers)
+	for wanted := min(in.unsure+1+int(backlog/wakeTime), most); in.awake < wanted; in.awake++ {
 		in.work.Signal()
 	}
 	if backlog > rushTime || in.hub.Views().IsMatching() {
@@ -185,9 +187,7 @@ func (in *instance) runWorker() {
 		}
 		if len(batch) == 0 && in.hub.Queue().Idle() && !in.env.Rows.CanSweep() { // whoever ends a turn looks again
 			if in.dispatch(); !in.stopped.Load() {
-				in.busy, in.awake = in.busy+in.now()-since, in.awake-1
-				in.work.Wait()
-				since = in.now()
+				since = in.rest(since)
 			}
 			continue
 		}
@@ -198,13 +198,13 @@ func (in *instance) runWorker() {
 		in.mu.Unlock()
 		batch = slices.DeleteFunc(batch, in.stepsAside)
 		turn.End()
-		crash := in.sweep()
+		crash, jammed := in.sweep(), false
 		if now := in.now(); now-since > workerTurn(time.Duration(in.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
 			in.mu.Lock()
 			in.busy, since = in.busy+now-since, in.now()
 		} else {
-			in.mu.Lock()
+			jammed = in.turnstile.pass(&in.mu)
 		}
 		if crash != nil {
 			in.abandon(crash)
@@ -216,7 +216,17 @@ func (in *instance) runWorker() {
 			in.guard(func() { in.hub.End(fiber) })
 			batch[i] = nil
 		}
+		if jammed && !in.stopped.Load() && in.turnstile.sendsAway(in.now(), in.awake) {
+			since = in.rest(since)
+		}
 	}
+}
+
+// rest has a worker wait to be woken. It takes since when that has been awake, and returns the same for next time.
+func (in *instance) rest(since time.Duration) time.Duration {
+	in.busy, in.awake = in.busy+in.now()-since, in.awake-1
+	in.work.Wait()
+	return in.now()
 }
 
 // sweep returns the panic by which a double release shows, or nil.

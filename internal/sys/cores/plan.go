@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// Work that has waited this long for a core brings them all, until none has for a calm.
-	longestWait = 12 * time.Millisecond
+	// Work that has waited this long for a core brings them all, until none has for a calm. A busy node's ticks are as
+	// far apart, and their work comes all at once.
+	longestWait = 25 * time.Millisecond
 	calm        = 80 * time.Millisecond
 
 	// The same work takes less time on fewer cores, so one is worth trying for a little more than one's worth.
@@ -18,6 +19,9 @@ const (
 	waitEvery    = time.Second
 	waitsAllowed = 3
 	notTried     = 10 * time.Second
+	// Waits that mostSpare cores beyond the work do not end have another cause, such as a machine that is full. More cores
+	// would only add to that. See journal/2920-waits-that-more-cores-do-not-end.md.
+	mostSpare = 1
 )
 
 // plan decides how many cores to use. It has no clock of its own.
@@ -47,7 +51,9 @@ func (p *plan) look(now, waited, used time.Duration) int {
 	if now >= p.leastEnds && p.least > 1 {
 		p.least, p.leastEnds = p.least-1, now+notTried
 	}
-	switch enough := max(int(math.Ceil(p.busy/workPerCore)), p.least); {
+	needed := max(int(math.Ceil(p.busy/workPerCore)), 1)
+	p.least = min(p.least, needed+mostSpare)
+	switch enough := max(needed, p.least); {
 	case waited > longestWait:
 		p.blame(now)
 		return p.rush(now)

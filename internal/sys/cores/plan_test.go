@@ -31,11 +31,25 @@ func TestThePlanSettlesOnTheFewestCoresThatKeepNothingWaiting(t *testing.T) {
 	for _, c := range []struct {
 		load  float64
 		needs int
-	}{{0.7, 1}, {0.7, 3}, {3.5, 4}, {0.1, 8}, {0.1, 1}} {
+	}{{0.7, 1}, {0.7, 2}, {3.5, 4}, {3.5, 5}, {0.1, 2}, {0.1, 1}} {
 		m.run(2*time.Minute, c.load, c.needs)
 		if waits, share := m.run(time.Minute, c.load, c.needs); share[c.needs] < 0.9 || waits > 30 {
 			t.Errorf("with %+v, work waited %d times in a minute, and the cores were %v", c, waits, share)
 		}
+	}
+}
+
+func TestWaitsThatNoCoreEndsDoNotKeepThemAll(t *testing.T) {
+	m, few := &machine{plan: newPlan(8)}, 0.0
+	m.run(time.Minute, 0.8, 1)
+	const times = 120
+	for range times {
+		m.run(lookEvery, 0.8, 9)
+		_, share := m.run(time.Second/2, 0.8, 1)
+		few += (share[1] + share[2]) / times
+	}
+	if few < 0.8 {
+		t.Errorf("with two waits a second, it ran on one or two cores for %.2f of the time", few)
 	}
 }
 
