@@ -379,3 +379,27 @@ func TestBehindALoadBalancerAPieceGoesBothWays(t *testing.T) {
 		}
 	}
 }
+
+// A new fallback costs its client a handshake for another spare.
+func TestNodesThatAreSlowNowAndThenCostFewDials(t *testing.T) {
+	w := newWorld(t, 15, 5, projects)
+	w.churn(45)
+	const rounds = 40
+	moved := 0
+	for round := range rounds {
+		for i, n := range w.nodes {
+			n.load.Strained = (i+round/5)%4 == 0
+		}
+		before := map[*client]*node{}
+		for _, c := range w.clients {
+			before[c] = w.fallback(c)
+		}
+		w.churn(1)
+		for _, c := range w.clients {
+			if was := before[c]; was != nil && was != w.fallback(c) {
+				moved++
+			}
+		}
+	}
+	w.atMost("new fallbacks for each arrival", float64(moved)/(rounds*online/100), 0.25)
+}

@@ -180,8 +180,8 @@ func (p *Placer) fallbackFor(s *Seat, of piece) string {
 			return p.fallbacks[n.Host] <= most+most/8
 		case n.Slow:
 			return false
-		case unchanged:
-			return p.fallbacks[n.Host] < most-most/16
+		case unchanged: // a move costs a dial, so it is only to a node that has been away for long
+			return p.fallbacks[n.Host] < most/2
 		}
 		return p.fallbacks[n.Host] < most
 	})
