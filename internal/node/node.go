@@ -43,6 +43,7 @@ import (
 	"github.com/levada-sync/levada/internal/session/watch"
 	"github.com/levada-sync/levada/internal/sys/checked"
 	"github.com/levada-sync/levada/internal/sys/cores"
+	"github.com/levada-sync/levada/internal/sys/load"
 	"github.com/levada-sync/levada/internal/sys/phases"
 	"github.com/levada-sync/levada/internal/write"
 	"github.com/levada-sync/levada/protocol"
@@ -119,6 +120,7 @@ type Node struct {
 	watcher     atomic.Pointer[watch.Watcher] // the gateway's, if it has one
 
 	listener, admin net.Listener
+	wholeMachine    load.Machine
 	db              *pg.DB
 	installation    *install.Installation // of db
 	log             *changelog.Log
@@ -164,7 +166,9 @@ func (n *Node) close() {
 }
 
 func (n *Node) listen() (err error) {
-	if n.listener, err = net.Listen("tcp", n.options.Listen); err != nil {
+	// Heartbeats find a dead client. TCP's keep-alives would add two packets between any two of a spare's.
+	clients := net.ListenConfig{KeepAlive: -1}
+	if n.listener, err = clients.Listen(context.Background(), "tcp", n.options.Listen); err != nil {
 		return fmt.Errorf("%w: choose another --listen", err)
 	}
 	n.onClose(func() { n.listener.Close() })
@@ -348,7 +352,10 @@ func (n *Node) strain() follow.Strain {
 
 func (n *Node) load() pace.Load {
 	used := pace.CoresUsed(n.gateway.Load().Busy(), cores.Most())
-	return pace.Load{Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
+	return pace.Load{
+		Cores: used, Machine: n.wholeMachine.Busy(), Link: n.gateway.LinkUse(),
+		Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait(),
+	}
 }
 
 type writeQueue struct{ *write.Queue }
