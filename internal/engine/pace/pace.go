@@ -27,7 +27,7 @@ const (
 	// Between these uses of the link, the delay comes to apply to every client. A link that overflows costs far more.
 	roomyLink, fullLink = 0.45, 0.85
 	// Between these uses of the whole machine, the budget comes to be twice as long. Work waits for a core there anyway,
-	// and a quarter fewer frames give some of that time back. See journal/2921-a-longer-delay-on-a-full-machine.md.
+	// and a quarter fewer frames give some of that time back. See journal/2920-a-node-on-a-full-machine.md.
 	roomyMachine, fullMachine = 0.6, 0.75
 	// Between these uses of the cores, ticks come to be longestGap apart. Each has a cost of its own, and repairs a view once.
 	lightCores, busyCores, longestGap = 0.07, atWork, 5 * Beat

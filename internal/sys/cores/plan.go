@@ -20,7 +20,7 @@ const (
 	waitsAllowed = 3
 	notTried     = 10 * time.Second
 	// Waits that mostSpare cores beyond the work do not end have another cause, such as a machine that is full. More cores
-	// would only add to that. See journal/2920-waits-that-more-cores-do-not-end.md.
+	// would only add to that. See journal/2920-a-node-on-a-full-machine.md.
 	mostSpare = 1
 )
 
