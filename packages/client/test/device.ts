@@ -13,6 +13,7 @@ interface TabOptions {
   cutOff?: boolean;
   /** The app's schema leaves the ids of comments to Postgres. */
   serial?: boolean;
+  attachments?: boolean;
   /** A global, or `locks`, that the browser is to lack. */
   without?: string;
   /** IndexedDB is there, but does not open. */
@@ -76,6 +77,7 @@ export function setUpDevice<T extends Tab>(platform: Platform<T>) {
       token,
       project,
       serial,
+      attachments: options.attachments,
     });
     return page;
   }

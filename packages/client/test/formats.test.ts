@@ -7,6 +7,7 @@ import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
+import { startAttachments } from "../src/attachments.ts";
 import { createClient, type StoreName } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { drained, setUpDevice, shown, status } from "./device.ts";
@@ -49,7 +50,7 @@ function fileOf(release: string) {
   return { db, open, bytes: () => readFileSync(`${folder}/db`) };
 }
 
-test.for(releases)("IndexedDB opens whole, and its queue is sent: %s", async (release) => {
+test.for(releases)("IndexedDB opens whole, sends its queue, and takes an attachment: %s", async (release) => {
   const page = await blank();
   await page.goto(origin());
   await page.evaluate(
@@ -67,26 +68,35 @@ test.for(releases)("IndexedDB opens whole, and its queue is sent: %s", async (re
   await load(page, { cutOff: true });
   expect(await shown(page)).toMatchObject({ issues: 30, texts: expect.arrayContaining(["one", "two"]) });
   expect((await status(page)).storageError).toBeUndefined();
-  await drained(await load(page));
+  await drained(await load(page, { attachments: true }));
   expect(await applied()).toEqual([]);
   await page.evaluate(() => Promise.all(tab.client.keptWrites.map((write) => write.retry().outcome)));
   expect(await applied()).toEqual(["1", "2"]);
+  await page.evaluate(() => void (tab.upload = ({ bytes }) => bytes()));
+  expect(await page.evaluate(() => tab.comment(3, 100, tab.files.add(new Uint8Array(9))))).toBe(true);
+  await expect.poll(applied).toEqual(["1", "2", "3"]);
 });
 
-test.for(releases)("a SQLite file with no number opens whole, gets one, and its queue is sent: %s", async (release) => {
-  const { db, open } = fileOf(release);
-  const client = await open();
-  expect(client.watch(q.issue.where("project_id", "=", 1)).current.data).toHaveLength(30);
-  expect(client.status.current.storageError).toBeUndefined();
-  expect(db.prepare("SELECT * FROM levada_format, pragma_user_version").all()).toEqual([
-    { version: 2, user_version: 7 },
-  ]);
-  client.setOffline(false);
-  await client.catchUp();
-  expect(await applied()).toEqual([]);
-  await Promise.all(client.keptWrites.map((write) => write.retry().outcome));
-  expect(await applied()).toEqual(["1", "2"]);
-});
+test.for(releases)(
+  "a SQLite file with no number opens whole, gets one, sends its queue, and takes an attachment: %s",
+  async (release) => {
+    const { db, open } = fileOf(release);
+    const client = await open();
+    expect(client.watch(q.issue.where("project_id", "=", 1)).current.data).toHaveLength(30);
+    expect(client.status.current.storageError).toBeUndefined();
+    expect(db.prepare("SELECT * FROM levada_format, pragma_user_version").all()).toEqual([
+      { version: 2, user_version: 7 },
+    ]);
+    client.setOffline(false);
+    await client.catchUp();
+    expect(await applied()).toEqual([]);
+    await Promise.all(client.keptWrites.map((write) => write.retry().outcome));
+    expect(await applied()).toEqual(["1", "2"]);
+    const body = startAttachments(client, { upload: ({ bytes }) => bytes() }).add(new Uint8Array(9));
+    expect(await client.insert("comment", { id: 3, issue_id: 100, author_id: 1, body }).queued).toBe(true);
+    await expect.poll(applied).toEqual(["1", "2", "3"]);
+  },
+);
 
 test("a SQLite file with no room for its number has its queue sent", async () => {
   const { db, open } = fileOf(releases[0]!);

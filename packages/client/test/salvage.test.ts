@@ -2,6 +2,7 @@
 import { DatabaseSync } from "@photostructure/sqlite";
 import { readFileSync, writeFileSync } from "node:fs";
 import { expect, test } from "vitest";
+import { startAttachments } from "../src/attachments.ts";
 import { queries } from "../src/index.ts";
 import { damagedFile, PAGE, rootOf } from "./damaged-file.ts";
 import { load, newDevice, rig } from "./fake-tabs.ts";
@@ -25,6 +26,30 @@ test.for([
   db.enableDefensive(false); // or else the damaged table cannot be removed, and the logout says so
   await next.logout();
   expect(readFileSync(file).includes("issue 7")).toBe(false);
+});
+
+test("an attachment is uploaded though a page of rows is malformed", async () => {
+  const file = await damagedFile(110);
+  const [db, bytes] = [new DatabaseSync(file), new Uint8Array(500_000).fill(7)];
+  const first = load(newDevice(db)());
+  first.setOffline(true);
+  const body = startAttachments(first, { upload: async () => {} }).add(bytes);
+  await first.insert("comment", { id: 110, issue_id: 110, author_id: 1, body }).queued;
+  await first.close();
+  const damaged = readFileSync(file);
+  db.close();
+  const at = damaged.indexOf("issue 7");
+  writeFileSync(file, damaged.fill(255, at - (at % PAGE), at - (at % PAGE) + PAGE));
+
+  const [next, uploaded] = [new DatabaseSync(file), [] as boolean[]];
+  const client = load(newDevice(next)());
+  startAttachments(client, { upload: async (file) => uploaded.push(Buffer.from(await file.bytes()).equals(bytes)) });
+  await expect.poll(() => rig.saved("SELECT body FROM comment WHERE id = 110")).toEqual([body]);
+  await client.close();
+  expect([uploaded, next.prepare("SELECT 1 FROM sqlite_master WHERE name GLOB '*damaged*'").get()]).toEqual([
+    [true],
+    { 1: 1 },
+  ]);
 });
 
 test("a write that SQL cannot reach stays in the file for a recovery tool, until a logout", async () => {

@@ -113,6 +113,8 @@ test("a bundle of the client and the React bindings has none of the optional par
   const modules = Object.keys(metafile.inputs);
   expect(modules).toContainEqual(expect.stringMatching(/dist\/client\.js$/));
   expect(
-    modules.filter((path) => /dist\/(aggregates|expressions|view\/computed|inspector|presence|sqlite)\.js$/.test(path)),
+    modules.filter((path) =>
+      /dist\/(aggregates|attachments|attach\/\w+|expressions|view\/computed|inspector|presence|sqlite)\.js$/.test(path),
+    ),
   ).toEqual([]);
 });

@@ -9,6 +9,7 @@ import {
   type StoreName,
   type Write,
 } from "../src/index.ts";
+import { startAttachments, UploadRefused, type Attachments, type Upload } from "../src/attachments.ts";
 import { newDevice } from "../src/storage/device.ts";
 import { firstState } from "../src/storage/storage.ts";
 import type { TokenSource } from "../src/sync/token.ts";
@@ -24,6 +25,10 @@ const END = Number.MAX_SAFE_INTEGER;
 export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
   const state = {
     client: undefined as unknown as Client<typeof schema, typeof mutators>,
+    files: undefined as unknown as Attachments,
+    /** What the attachments are uploaded with. It does not end, unless a test replaces it. */
+    upload: (_upload: Upload) => new Promise<unknown>(() => {}),
+    UploadRefused,
     /** Each title and comment that was ever shown. */
     everShown: new Set<string>(),
     everStopped: false,
@@ -60,6 +65,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
       project?: number;
       serial?: boolean;
       fallback?: boolean;
+      attachments?: boolean;
     }) {
       const { url, user, app, name, token = () => new Promise<string>(() => {}), project } = options;
       tab.client = createClient({
@@ -75,6 +81,7 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
         fetch: options.fallback ? fetch : false,
         connectOnServer: true,
       });
+      if (options.attachments) tab.files = startAttachments(tab.client, { upload: (upload) => tab.upload(upload) });
       tab.client.onFailedWrite((write) => tab.failed.push(write));
       tab.client.status.subscribe(({ connection }) => (tab.everStopped ||= connection === "stopped"));
       if (project) tab.watch(project);

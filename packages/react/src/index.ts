@@ -33,8 +33,9 @@ import {
   type Source,
   type WriteState,
 } from "@levada/client/binding";
-import { useCallback, useEffect, useMemo, useRef, useState, useSyncExternalStore } from "react";
+import { useCallback, useEffect, useMemo, useRef, useState } from "react";
 import { useScope } from "./provider.ts";
+import { useSource } from "./source.ts";
 
 export { LevadaProvider, type ProviderProps } from "./provider.ts";
 export type { WriteState };
@@ -51,14 +52,6 @@ type AppClient = Register extends { client: infer C } ? C : Client;
 /** Gives the client of the nearest provider. It has your schema's types once you have filled in `Register`. */
 export function useClient(): AppClient {
   return useScope().client as AppClient;
-}
-
-function useSource<T>(source: Source<T>): T {
-  return useSyncExternalStore(
-    source.subscribe,
-    () => source.current,
-    () => (source.hydrate?.(), source.rendered),
-  );
 }
 
 /** Keeps one object for as long as the query means the same. */

@@ -28,17 +28,13 @@ import {
   querySource,
   resultFields,
   reusing,
-  sharedSignal,
-  startsLive,
   statusSource,
-  type Scope,
   type SchemaOf,
-  type Source,
   type WriteState,
 } from "@levada/client/binding";
-import { createMemo, createSignal, onCleanup, untrack, type Accessor } from "solid-js";
+import { createMemo, createSignal, type Accessor } from "solid-js";
 import { useScope } from "./provider.ts";
-import { isHydrating, onMount } from "./versions.ts";
+import { useSource } from "./source.ts";
 
 export { LevadaProvider } from "./provider.ts";
 export type { WriteState };
@@ -56,23 +52,6 @@ type AppClient = Register extends { client: infer C } ? C : Client;
 export function useClient(): Accessor<AppClient> {
   const { client } = useScope();
   return () => client as AppClient;
-}
-
-const changes = sharedSignal(...createSignal(undefined, { equals: false }));
-
-function useSource<T>(scope: Scope, getSource: Accessor<Source<T>>): Accessor<T> {
-  const [live, setLive] = createSignal(untrack(() => startsLive(scope, !!isHydrating())));
-  onMount(() => void setLive(true));
-  let latest: Source<T>;
-  const memo = createMemo(() => (latest = getSource()));
-  // Before Solid 1.9.12, a memo that was made in a pending transition has no value outside it, where the client reports.
-  const source = () => memo() ?? latest;
-  if (isHydrating()) untrack(source).hydrate?.();
-  createMemo(() => {
-    const followed = source();
-    if (live()) onCleanup(changes.follow(followed));
-  });
-  return createMemo(() => (live() ? changes.read(source()) : source().rendered));
 }
 
 /** Answers a query at once, and follows it. `undefined` skips it. */

@@ -30,7 +30,6 @@ import {
   querySource,
   resultFields,
   reusing,
-  startsLive,
   statusSource,
   usableClient,
   type ProvidedScope,
@@ -40,11 +39,10 @@ import {
   type WriteState,
 } from "@levada/client/binding";
 import { getContext, onMount, setContext, tick } from "svelte";
-import { createSubscriber } from "svelte/reactivity";
-import { fromStore, writable } from "svelte/store";
 import { follow } from "./effects.ts";
 import { mayBeHydrating } from "./hydrating.ts";
 import { scopeKey, useScope } from "./scope.ts";
+import { rootKey, state, useSource, type Root } from "./source.ts";
 
 export type { Scope, WriteState };
 
@@ -61,10 +59,6 @@ type AppClient = Register extends { client: infer C } ? C : Client;
 export interface Current<T> {
   readonly current: T;
 }
-
-/** If an outermost provider hydrates, so do the components below it, until it or one of them is mounted. */
-const rootKey = Symbol("levada root");
-type Root = { hydrated: boolean };
 
 /** Gives this component and those below it a client that never changes, a snapshot, or both. */
 export function provideLevada(scope: () => Partial<Scope>): void {
@@ -86,26 +80,6 @@ export function provideLevada(scope: () => Partial<Scope>): void {
 export function useClient(): Current<AppClient> {
   const scope = useScope();
   return gettersFor(() => ({ current: usableClient(scope) as AppClient }), ["current"]);
-}
-
-/** Runes need the compiler, and this package is plain JavaScript. */
-const state = <T>(first: T) => fromStore(writable(first));
-
-/** The source is subscribed to for as long as a template or an effect reads the returned function. */
-function useSource<T>(scope: ProvidedScope, getSource: () => Source<T>): () => T {
-  const root = getContext<Root>(rootKey);
-  const live = state(startsLive(scope, !root.hydrated));
-  onMount(() => void (live.current = root.hydrated = true));
-  const trackers = new WeakMap<Source<T>, () => void>();
-  return () => {
-    const source = getSource();
-    if (scope.replaced) return source.blank ?? source.rendered;
-    if (!root.hydrated) source.hydrate?.();
-    if (!live.current) return source.rendered;
-    if (!trackers.has(source)) trackers.set(source, createSubscriber(source.subscribe));
-    trackers.get(source)!();
-    return source.current;
-  };
 }
 
 /** Subscribes to a source that nothing reads, while the component is mounted. */

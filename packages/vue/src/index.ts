@@ -26,30 +26,15 @@ import {
   querySource,
   resultFields,
   reusing,
-  sharedSignal,
-  startsLive,
   statusSource,
   usableClient,
-  type ProvidedScope,
   type Scope,
   type SchemaOf,
-  type Source,
   type WriteState,
 } from "@levada/client/binding";
-import {
-  computed,
-  getCurrentInstance,
-  onMounted,
-  shallowRef,
-  toRaw,
-  toValue,
-  triggerRef,
-  watchEffect,
-  type ComputedRef,
-  type MaybeRefOrGetter,
-  type Ref,
-} from "vue";
+import { computed, shallowRef, toRaw, toValue, type ComputedRef, type MaybeRefOrGetter, type Ref } from "vue";
 import { useScope } from "./provider.ts";
+import { useSource } from "./source.ts";
 
 export { LevadaProvider, levada, provideLevada } from "./provider.ts";
 export type { Scope, WriteState };
@@ -70,32 +55,6 @@ export type Refs<T> = { readonly [K in keyof T]-?: ComputedRef<T[K]> };
 export function useClient(): ComputedRef<AppClient> {
   const scope = useScope();
   return computed(() => usableClient(scope) as AppClient);
-}
-
-const changed = shallowRef();
-const changes = sharedSignal(
-  () => changed.value,
-  () => triggerRef(changed),
-);
-
-function useSource<T>(scope: ProvidedScope, getSource: () => Source<T>): ComputedRef<T> {
-  // Outside a component, as in a store, nothing hydrates and nothing is ever mounted.
-  const component = getCurrentInstance();
-  const hydrating = !!component?.vnode.el; // only a component that hydrates has an element so early
-  const live = shallowRef(startsLive(scope, hydrating));
-  if (component) onMounted(() => (live.value = true));
-  const source = computed(getSource);
-  if (hydrating) source.value.hydrate?.();
-  watchEffect((onCleanup) => {
-    if (!live.value || scope.replaced) return;
-    const followed = source.value;
-    onCleanup(changes.follow(followed));
-    changes.check(followed); // Vue runs this effect late, so the value may have been read and have changed since
-  });
-  return computed(() => {
-    if (scope.replaced) return source.value.blank ?? source.value.rendered;
-    return live.value ? changes.read(source.value) : source.value.rendered;
-  });
 }
 
 function refsOf<T>(value: ComputedRef<T>, fields: readonly (keyof T)[]): Refs<T> {

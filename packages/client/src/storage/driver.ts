@@ -1,6 +1,6 @@
 /** The interface behind which a client keeps its data. IndexedDB and SQLite implement it, and an app may do so too. */
 
-/** `meta` has a few records under names, and one under a number. `log` has changes to rows and `writes` has writes, under rising numbers from 1 to 2^53 - 1. */
+/** `meta` has a few records under names, and others under numbers, such as the parts of attachments. `log` has changes to rows and `writes` has writes, under rising numbers from 1 to 2^53 - 1. */
 export type StoreName = "meta" | "log" | "writes";
 
 export interface StorageDriver {
@@ -63,6 +63,8 @@ export interface StorageDatabase {
 export interface StorageTransaction {
   /** Set it if a key of `log` may be any positive number. The client then stores rows in short records. */
   readonly fractionalKeys?: boolean;
+  /** Set it if a value may also be a `Uint8Array`. The client otherwise stores attachments in base64. */
+  readonly binaryValues?: boolean;
   /** Gives `undefined` if there is no such record. */
   get(store: StoreName, key: string): Promise<unknown>;
   /** Gives the records with `after < key <= upTo`, in the order of their keys. */

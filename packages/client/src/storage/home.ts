@@ -177,6 +177,10 @@ export function newHome(
       home.where = "device";
     },
 
+    /** For a gate, which has records of its own there. It calls `willQueue` before it adds a write to the queue. */
+    device: () => device,
+    willQueue: () => void note(true, true),
+
     preview: () => device!.run("read", readPreview),
 
     /** From now on nothing is made on the device that would outlast its wiping. */

@@ -216,6 +216,7 @@ function operations(tx: IDBTransaction, name: string): StorageTransaction {
   const between = (after: number, upTo: number) => IDBKeyRange.bound(keyIn(name, after), keyIn(name, upTo), true);
   return {
     fractionalKeys: true,
+    binaryValues: true,
     get: (store, key) => result(tx.objectStore(store).get(keyIn(name, key))),
     async range(store, after, upTo) {
       if (after >= upTo) return [];

@@ -161,8 +161,9 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
   };
 }
 
-async function read({ seen, listed, wantQueries }: Request, tx: StorageTransaction): Promise<News> {
-  const [stored, counter, changes, writes, list, given, queries] = await Promise.all([
+async function read(request: Request, tx: StorageTransaction): Promise<News> {
+  const { seen, listed, wantQueries } = request;
+  const [stored, counter, changes, writes, list, given, queries, also] = await Promise.all([
     tx.get("meta", "state"),
     tx.get("meta", "last"),
     readLog(tx, seen.commits),
@@ -170,6 +171,7 @@ async function read({ seen, listed, wantQueries }: Request, tx: StorageTransacti
     readKept(tx, listed.stamp),
     tx.get("meta", "given"),
     wantQueries && tx.get("meta", "queries"),
+    request.also?.(tx),
   ]);
   const sound = isState(stored);
   const damaged = !sound && (stored !== undefined || changes.length > 0 || seen.commits > 0);
@@ -210,6 +212,7 @@ async function read({ seen, listed, wantQueries }: Request, tx: StorageTransacti
     queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
     given: Array.isArray(given) ? given.filter((span) => span?.length === 2) : [],
     damaged,
+    also,
   };
 }
 

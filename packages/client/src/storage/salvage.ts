@@ -9,9 +9,10 @@ type Place = { rowid: number; name: string; store: string; key: string | number 
 
 export const isMalformed = (error: unknown) => /disk image is malformed/.test(String(error));
 
-/** Gives a table a name by which `dropDamaged` finds it. One that is `kept` has records that only a recovery tool can reach. */
-export const setAside = (table: string, kept = false) =>
-  `ALTER TABLE ${table} RENAME TO levada_damaged_${kept ? "kept_" : ""}${Date.now()}_${table}`;
+/** A name by which `dropDamaged` finds a table. One that is `kept` has records that only a recovery tool can reach. */
+const damagedName = (table: string, kept = false) => `levada_damaged_${kept ? "kept_" : ""}${Date.now()}_${table}`;
+
+export const setAside = (table: string, name = damagedName(table)) => `ALTER TABLE ${table} RENAME TO ${name}`;
 
 /** Gives nothing if the statement meets a malformed page. */
 export async function ifSound<T>(execute: Execute, sql: string, ...params: (string | number)[]) {
@@ -98,6 +99,18 @@ async function listPlaces(execute: Execute, copy: string | undefined): Promise<P
   return [...new Map(places.map((place) => [keyOf(place), place])).values()];
 }
 
+/** The rowids of the parts of attachments that can be read. They are too large for the copy, and to hold in memory. */
+async function soundParts(execute: Execute): Promise<number[]> {
+  const list = (how: string) =>
+    ifReadable<Place>(execute, `SELECT rowid FROM levada ${how} WHERE store = 'meta' AND NOT ${PRECIOUS}`);
+  const sound: number[] = [];
+  for (const { rowid } of (await list("INDEXED BY sqlite_autoindex_levada_1")) ?? (await list("NOT INDEXED")) ?? []) {
+    const sql = "SELECT 1 FROM levada WHERE rowid = ? AND length(value) AND store = 'meta' AND key > 2";
+    if ((await ifReadable(execute, sql, rowid))?.[0]) sound.push(rowid);
+  }
+  return sound;
+}
+
 async function tryVacuum(execute: Execute): Promise<boolean> {
   try {
     await execute("VACUUM", []);
@@ -128,10 +141,13 @@ export async function salvage(execute: Execute, createTable: string): Promise<bo
     queued ||= isWrite && values.some((json) => json[0] === '"' || json[0] === "{"); // or kept
     records.push([place.name, place.store, place.key, value ?? "null"]); // the client reports a write that is null
   }
+  const [parts, old] = [await soundParts(execute), damagedName("levada", unread)];
   try {
-    for (const sql of ["BEGIN IMMEDIATE", setAside("levada", unread), createTable]) await execute(sql, []);
+    for (const sql of ["BEGIN IMMEDIATE", setAside("levada", old), createTable]) await execute(sql, []);
     if ((await version()) !== before) throw new Error("another connection has written meanwhile");
     for (const record of records) await execute("REPLACE INTO levada VALUES (?, ?, ?, ?)", record);
+    for (const rowid of parts)
+      await execute(`INSERT OR IGNORE INTO levada SELECT * FROM ${old} WHERE rowid = ?`, [rowid]);
     await execute("COMMIT", []);
   } catch (error) {
     await (async () => execute("ROLLBACK", []))().catch(() => {});

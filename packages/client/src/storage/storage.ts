@@ -10,6 +10,7 @@ import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
 import type { Place } from "../sync/place.ts";
 import type { Comparison } from "../sync/compare.ts";
+import type { StorageTransaction } from "./driver.ts";
 import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
@@ -130,6 +131,8 @@ export interface Request {
   readonly wantQueries: boolean;
   /** Gives a pending write. One that has failed stays with its outcome until some tab has reported it. */
   readonly jsonOf?: (number: number) => string | undefined;
+  /** Reads more, if the queue is read. */
+  readonly also?: ((tx: StorageTransaction) => Promise<unknown>) | undefined;
 }
 
 /** All that the tab had not seen, its own request included. */
@@ -152,6 +155,8 @@ export interface News {
   readonly gone?: ReadonlyMap<number, Settlement | undefined>;
   /** The temporary ids that any page has given out. */
   readonly given?: readonly Span[];
+  /** What the request's `also` gave. */
+  readonly also?: unknown;
   /** The commit was made without a look at other tabs' writes. */
   readonly unread?: boolean;
   /** The commit was not made, since another tab has made one. */

@@ -112,7 +112,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     return (
       !state.ids?.[block] &&
       (writes.kept().some(({ held, body }) => held && body.block === block) ||
-        writes.pending().some((write) => write.body.block === block && (justHeld.has(write) || write.number! > number)))
+        writes
+          .pending()
+          .some((one) => one.body.block === block && (justHeld.has(one) || one.aside || one.number! > number)))
     );
   }
 
@@ -181,7 +183,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   function forgetOldIds(): void {
     if (state.ids === pruned) return;
     const leaving = new Set(outbox.kept.map(({ number }) => number));
-    const unsaved = writes.pending().filter(({ number }) => number! > state.settled || leaving.has(number!));
+    const unsaved = writes
+      .pending()
+      .filter(({ number, aside }) => aside || number! > state.settled || leaving.has(number!));
     const wanted = [...unsaved, ...writes.kept()].flatMap((write) => [
       ...needsOf(write),
       ...readIds(write.body.guessed).map(blockOf),

@@ -14,7 +14,7 @@ import { loggedOut, logOut, onLogout, showUnsaved } from "./logout.ts";
 import { postOnce } from "./tabs.ts";
 import { failedStatus, newTrader } from "./trade.ts";
 import { awaitTurn, passTurn, tenantOf } from "./turn.ts";
-import { newHome } from "../storage/home.ts";
+import { newHome, type Home } from "../storage/home.ts";
 import type { StoredPreview } from "../storage/records.ts";
 
 export interface GroupConfig extends App, SessionConfig {
@@ -28,6 +28,7 @@ export interface GroupConfig extends App, SessionConfig {
 export interface Group {
   readonly config: GroupConfig;
   readonly screen: Screen;
+  readonly home: Home;
   readonly lead: Lead;
   readonly loaded: Promise<void>;
   /** Why the client has ended. */
@@ -138,6 +139,7 @@ export function joinGroup(config: GroupConfig): Group {
     if (reason === loggedOut) home.logout();
     wake(); // for the writes that storage has refused so far
     await loop;
+    await screen.gate?.close();
     trader.stop();
     await home.tidy(false, screen.heard, screen.missed);
     await home.close();
@@ -160,6 +162,7 @@ export function joinGroup(config: GroupConfig): Group {
   const group: Group = {
     config,
     screen,
+    home,
     lead,
     loaded,
     wake,

@@ -34,6 +34,7 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
   let fromSql: Schema | undefined;
   const parse: Parse = (number, json) => readWrite((fromSql ??= reversed(schema)), number, json);
   takeWrites(screen, parse, news, durable);
+  screen.gate?.take(news.also, (json) => parse(0, json));
   screen.kept.take(news.list, state.line, ({ number, json }) => parse(number, json).body);
   for (const [number, [json, logged]] of news.untold ?? []) {
     if (screen.pending.some((write) => write.number === number)) continue;
@@ -59,7 +60,7 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
 /** This tab's writes are stored in the order in which it made them, so only the first that has no number can be next. */
 function takeWrites(screen: Screen, parse: Parse, { writes, last, late }: News, durable: boolean): void {
   if (late?.[0]) screen.settle(({ json }) => (late.includes(json!) ? notKept : undefined));
-  const own = screen.pending.filter((write) => write.number === undefined).reverse();
+  const own = screen.unstored().reverse();
   const theirs: PendingWrite[] = [];
   for (const [number, json] of writes) {
     if (json === undefined || json !== own.at(-1)?.json) {

@@ -69,7 +69,7 @@ export function newTrader(
   async function trade(look: boolean): Promise<void> {
     const first = !begun;
     begun = true;
-    const hasNew = unstored().length > 0 || (home.where === "device" && given !== givenSpans());
+    const hasNew = screen.unstored().length > 0 || (home.where === "device" && given !== givenSpans());
     if (lead.stopped && !hasNew) return;
     if (first && hasNew) wake();
     const adding = first || !hasNew ? [] : await admit();
@@ -91,17 +91,13 @@ export function newTrader(
     if (!lead.stopped && (error || home.where === "draining")) await cope(adding, error, !news);
   }
 
-  function unstored(): PendingWrite[] {
-    return screen.pending.filter((write) => write.number === undefined);
-  }
-
   function hasQueue(): boolean {
     return screen.pending.some((write) => write.number! > screen.state.settled);
   }
 
   /** Returns the new writes that are to be stored now, and rejects those that never will be. */
   async function admit(): Promise<PendingWrite[]> {
-    const fresh = unstored();
+    const fresh = screen.unstored();
     if (retry && !lead.stopped && fresh.every(({ waits }) => waits)) return [];
     const blocked = fresh.some(({ body }) => !body.barrier) && (await home.behind());
     // With no tab to send the queue, a write that waited for it would wait until it was lost.
@@ -114,8 +110,9 @@ export function newTrader(
     );
     await reject(fresh, reasons);
     if (fresh.some(({ open }) => open)) await screen.idle(() => fresh.forEach((write) => (write.open = false)));
-    const admitted = fresh.filter((_, i) => !reasons[i]);
+    let admitted = fresh.filter((_, i) => !reasons[i]);
     for (const write of admitted) giveBasis(write);
+    if (screen.gate) admitted = await screen.idle(() => screen.gate!.admit(admitted));
     if (!blocked || admitted.every(({ body }) => body.barrier)) return admitted;
     retryLater();
     return [];
@@ -155,6 +152,7 @@ export function newTrader(
       look: look || !session || !!commit?.kept[0] || (!!screen.kept.all()[0] && !screen.kept.stamp),
       // A new leader starts from what it reads after it has won, since the last one may have committed until then.
       wantQueries: leading && !session,
+      also: screen.gate?.read,
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
     };
   }
@@ -201,7 +199,7 @@ export function newTrader(
       if (!status.current.storageError && (news.damaged || news.changes[0])) status.set({ storageError: damaged });
       lead.askForRows();
     }
-    const waiting = unstored()[0]?.waits;
+    const waiting = screen.unstored()[0]?.waits;
     if (waiting && hadQueue && !hasQueue()) retryNow();
     status.set({ storage: onDevice && !waiting ? "device" : "memory" });
     screen.show();
@@ -227,7 +225,7 @@ export function newTrader(
     const draining = home.where === "draining";
     if (!stalled && !draining && refused.length === 0) return retryLater();
     const sentByOthers = !owed && !((await home.hasQueue()) ?? !heardOfEnd());
-    const inDoubt = unstored().some(({ json }) => home.doubts(json!));
+    const inDoubt = screen.unstored().some(({ json }) => home.doubts(json!));
     if (error === superseded || (!inDoubt && (!hasQueue() || (stalled && sentByOthers))))
       return leave(hasQueue() && !sentByOthers);
     // A write may wait in memory for a queue that is on its way out. Behind any other, it would wait until it was lost.
@@ -259,7 +257,7 @@ export function newTrader(
   async function leave(unsettled: boolean): Promise<void> {
     owed = undefined;
     // The tab that took over the queue may have gone, so no write can count on that queue's being sent.
-    for (const write of unstored()) write.waits &&= !unsettled;
+    for (const write of screen.unstored()) write.waits &&= !unsettled;
     lead.hangUp();
     await home.leave(screen.state, last, unsettled);
     lead.leave();

@@ -17,6 +17,7 @@ import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
 import { newWrittenRows } from "./written.ts";
+import type { StorageTransaction } from "../storage/driver.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
 import { newWatches, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
@@ -42,7 +43,9 @@ export interface PendingWrite extends Guessable {
   waits?: boolean;
   /** If it is this tab's retry, the number of the kept write that storage is to take off the list. */
   readonly takes?: number;
-  /** Unset until it is stored. */
+  /** The screen's gate has taken it, and keeps it out of the queue for now. */
+  aside?: boolean;
+  /** Unset until it is in the queue. */
   number?: number;
   /** Set once it is settled, which may be before it can be reported. */
   outcome?: Settlement;
@@ -52,6 +55,18 @@ export interface PendingWrite extends Guessable {
   readonly objection?: Promise<Problem | undefined> | undefined;
   /** Set if this tab made the write. */
   readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
+}
+
+/** What may keep new writes out of the queue, as attachments do while a file is uploaded. Those writes are still shown. */
+export interface Gate {
+  /** Returns the writes that go into the queue now. It is called in `idle`. */
+  admit(writes: PendingWrite[]): PendingWrite[];
+  /** Runs in each transaction that reads the queue. */
+  read(tx: StorageTransaction): Promise<unknown>;
+  /** Is given what `read` gave, if it ran, once the writes of that transaction are among the pending ones. */
+  take(read: unknown, parse: (json: string) => PendingWrite): void;
+  /** Resolves once the writes that it has taken are stored. */
+  close(): Promise<void>;
 }
 
 /** A write that an earlier release has stored has no `guessed`, and gets it in memory. Rows that do not fit match none. */
@@ -82,8 +97,9 @@ export class Screen {
   state: GroupState = firstState;
   /** Names the stored rows that the replica holds. */
   basis: string | undefined;
-  /** Those that are stored, in order, and then this tab's that are not yet. */
+  /** Those that are stored, in order, and then this tab's that are not yet. Those that are `aside` may be anywhere. */
   pending: PendingWrite[] = [];
+  gate: Gate | undefined;
   readonly kept = newKeptWrites();
   readonly written = newWrittenRows();
   ended = false;
@@ -131,6 +147,11 @@ export class Screen {
 
   get replaying(): boolean {
     return !!this.#replay;
+  }
+
+  /** This tab's writes that are on their way into the queue. */
+  unstored(): PendingWrite[] {
+    return this.pending.filter((write) => write.number === undefined && !write.aside);
   }
 
   /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
