@@ -87,6 +87,7 @@ const RUNS = [
   ["--scene lacking --seconds 45 --trigger yes", "17"],
   ["--scene lacking --seconds 45 --trigger no", "17"],
   ["--scene copies --seconds 20"],
+  ["--scene files --seconds 20"],
   ["--scene dumps --seconds 10 --faults everything-without-nodes", "17"],
   ["--scene lacking --seconds 45 --faults only-without-table,only-without-levada,only-before-release", "17"],
   ["--scene dumps --seconds 20 --faults audited-without-nodes", "17"],
@@ -155,6 +156,7 @@ const SCENE_PLANTS = {
   "new-columns": ["columns --seconds 4 --faults add", "only-named-columns"],
   "early-resume": ["dumps --seconds 4", "writes-wait", "17"],
   "old-sequence": ["dumps --seconds 4", "fresh-ids", "17"],
+  "no-upload": ["files --seconds 4 --faults none", "after-upload"],
   "made-up-null": ["pending --seconds 4 --faults none", "no-made-up-values"],
   "awaited-reports": ["replicas --seconds 1 --faults pause-reports", "never-holds-up"],
   "unawaited-standby": ["replicas --seconds 1 --faults deafen-standby", "awaits-the-standby"],
@@ -186,6 +188,7 @@ const COVERS = {
   "at-most-once": "B1 2 31 D3 D29",
   "saved-is-kept": "B1 B15 3 39",
   "in-order": "19",
+  "after-upload": "127",
   "one-version":
     "B2 B9 B10 B13 4 5 13 23 24 33 35 36 37 46 52 57 60 61 63 66 74 81 82 96 111 112 D1 D15 D33 D34 D36 D38 D47 D68 D69 D71",
   "only-forward": "B2 6",

@@ -200,7 +200,8 @@ export function newGate(group: Group, host: GateHost) {
       depart(write, fate);
     }
     for (const [id, write] of mine) {
-      if (!waiting.delete(id) && asides.get(write)?.since! <= shelf.revision) depart(write, undefined);
+      const since = asides.get(write)?.since ?? Infinity;
+      if (!waiting.delete(id) && since <= shelf.revision) depart(write, undefined);
     }
     for (const theirs of parse ? waiting.values() : []) {
       const write = Object.assign(parse!(theirs.json), { number: undefined, aside: true });

@@ -7,7 +7,7 @@ import type { Store } from "./store.ts";
 import { blobOf, bytesOf } from "./upload.ts";
 
 /** React Native cannot make a `Blob` of bytes, and shows data URLs. */
-const makesBlobs = () => !!attempt(() => new Blob([new Uint8Array(1)]) && URL.createObjectURL);
+const makesBlobs = () => !!attempt(() => new Blob([new Uint8Array(1)]).size && URL.createObjectURL);
 
 function urlOf(contents: Contents, type: string): string {
   if (!("subarray" in contents)) return URL.createObjectURL(contents.slice(0, contents.size, harmless(type)));
