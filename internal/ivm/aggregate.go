@@ -111,7 +111,7 @@ func (k *counter) takeIn(changes []*store.Change) {
 			continue
 		}
 		s.Spend(1)
-		had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
+		had, has := n.passesBoth(&s.Reader, c)
 		if had && has && !c.Alters(n.decides) {
 			continue
 		}

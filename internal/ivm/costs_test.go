@@ -152,6 +152,8 @@ func TestAPageInTheOrderOfARelationCostsItsRowsToOpen(t *testing.T) {
 		`"order": [["of.score", "desc"]], "after": {"of.score": 900}, "limit": 20`,
 		`"order": [["of.score", "asc"]], "after": {"of.score": 900}, "through": {"of.score": 910}`,
 		`"order": [["of.score", "asc"]], "where": ["id", "<", 20], "limit": 20`,
+		`"order": [["customer", "desc"], ["of.score", "desc"]], "limit": 20`,
+		`"order": [["customer", "asc"], ["of.score", "desc"]], "after": {"customer": 900, "of.score": 900}, "limit": 20`,
 	} {
 		costs{
 			schema: "customer: id* score\njob: id* customer\nindex job: customer\nindex customer: score\n", sent: 2*20 + 10,

@@ -206,7 +206,7 @@ func (e exists) apply(s *stage, changes []*store.Change) {
 			continue
 		}
 		s.Spend(1)
-		had, has := n.passes(&s.Reader, c.Old.Row), n.passes(&s.Reader, c.New.Row)
+		had, has := n.passesBoth(&s.Reader, c)
 		switch {
 		case !had && !has:
 		case !c.Alters(n.reads) && n.Hidden:

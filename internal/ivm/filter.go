@@ -59,7 +59,7 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 	}
 	has := f.passes(n, c.New.Row)
 	had := has
-	if c.Alters(n.reads) {
+	if c.Alters(n.tested) {
 		had = f.passes(n, c.Old.Row)
 	}
 	switch {
@@ -116,7 +116,7 @@ func (n *Node) sieve() func(*store.Change) bool {
 		return cells != nil && !slices.ContainsFunc(tests, func(test *query.Cond) bool { return !test.TestWith(n.Query.Table, &f.row, nil, &f.steps) })
 	}
 	return func(c *store.Change) bool {
-		return !n.ignores(c) && (len(tests) == 0 || passes(c.New.Row) || c.Alters(n.reads) && passes(c.Old.Row))
+		return !n.ignores(c) && (len(tests) == 0 || passes(c.New.Row) || c.Alters(n.tested) && passes(c.Old.Row))
 	}
 }
 

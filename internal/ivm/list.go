@@ -137,12 +137,12 @@ func (s *stage) change(c *store.Change) {
 	s.Spend(1)
 	var w *window
 	var was position
-	if n.passes(&s.Reader, c.Old.Row) {
+	had, stays := n.passesBoth(&s.Reader, c)
+	if had {
 		if w = s.windowOf(c.Old.Row); w != nil {
 			was = s.locate(n, w, c.Old.Row)
 		}
 	}
-	stays := n.passes(&s.Reader, c.New.Row)
 	// If the row was judged before and its subqueries depend on nothing that changed, they have the same answers. Should
 	// their own rows have changed too, the exists operator has the row judged again.
 	sameVerdict := stays && was.inside && !c.Alters(n.decides)

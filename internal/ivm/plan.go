@@ -62,7 +62,7 @@ type Node struct {
 	Hidden bool
 	// Ranks is its number among the subqueries whose rows give a list its order (query.Ranking), or 0.
 	Ranks int
-	// Walk is a second way to read a root that is in the order of a relation, which is the subquery walked.
+	// Walk is a second way to read a ranked list. It goes through the subquery walked, if that is set.
 	Walk   *access.Walk
 	walked *Node
 
@@ -75,7 +75,8 @@ type Node struct {
 	export   int           // the number of its first export
 	decides  store.Columns // the columns on which it depends whether a row passes, once it has passed the Source's tests,
 	// or what it adds to an aggregate
-	reads    store.Columns  // those, and the columns of the tests
+	tested   store.Columns  // by the Source's tests
+	reads    store.Columns  // both of those
 	heeds    store.Columns  // those, and the columns of the families that it keeps (piece.go)
 	unjoined *access.Source // of a list that leaves out its empty windows (pinned.go): all the user's rows
 
@@ -156,7 +157,7 @@ func (p *Plan) addList(q *query.Query, parent *Node) *Node {
 	putCheapPartsFirst(q.Where)
 	p.addNode(n, readOrder)
 	n.reads = n.reads.With(n.ownRankColumns()...)
-	if parent == nil && n.isRanked() && p.Kind != compile.PersonalRows {
+	if n.isRanked() && (parent != nil || p.Kind != compile.PersonalRows) {
 		n.planWalk()
 	}
 	if p.Kind == compile.ValueSet {
@@ -198,7 +199,8 @@ func (p *Plan) addNode(n *Node, readOrder []row.Sort) {
 		n.decides = n.decides.With(c.AppendColumns(nil)...)
 		p.addSubqueries(n, c)
 	}
-	n.reads = n.decides.With(conjunction(n.Source.Tests).AppendColumns(nil)...)
+	n.tested = n.tested.With(conjunction(n.Source.Tests).AppendColumns(nil)...)
+	n.reads = n.decides.Union(n.tested)
 }
 
 // putCheapPartsFirst orders each and and each or of a generic condition by the number of subqueries in their parts, and returns

@@ -100,8 +100,8 @@ func (s *stage) changeRanked(c *store.Change) {
 	if s.Spend(1); n.ignores(c) {
 		return
 	}
-	stays := n.passes(&s.Reader, c.New.Row)
-	if n.passes(&s.Reader, c.Old.Row) {
+	had, stays := n.passesBoth(&s.Reader, c)
+	if had {
 		if w := s.windowOf(c.Old.Row); w != nil && !(stays && w == s.windowOf(c.New.Row)) {
 			s.unrank(w, c.Old.Row)
 		}
@@ -171,11 +171,13 @@ func (l *list) noteRank(window uint32, key row.Row) {
 	}
 }
 
-// planWalk prepares a root to be read inside out, if its order starts with a stored column of a relation.
+// planWalk prepares a list to be read by the start of its order, if that is its own, or is a stored column of a root's relation.
 func (n *Node) planWalk() {
 	by := n.Query.Ranking
 	i := slices.IndexFunc(n.Subqueries, func(sub *Node) bool { return sub.Ranks > 0 && sub.Ranks == by.Sources[by.Order[0].Column].Subquery })
-	if first, bounds := by.Leading(); i >= 0 && n.Subqueries[i].bothWays && !row.IsComputed(first.Column) {
+	if first, bounds := by.Leading(); by.OwnStart() != nil {
+		n.Walk = access.NewOwnWalk(n.Source, by.OwnStart(), bounds)
+	} else if i >= 0 && n.Parent == nil && n.Subqueries[i].bothWays && !row.IsComputed(first.Column) {
 		n.walked = n.Subqueries[i]
 		n.Walk = access.NewWalk(n.walked.Source, n.walked.reverse, first, bounds)
 	}

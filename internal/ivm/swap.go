@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/levada-sync/levada/internal/ivm/byrow"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -19,13 +20,7 @@ import (
 type swapping struct {
 	table *row.Table
 	moves store.Columns // on which it depends which rows a view has, and where
-	kept  []keptPiece
-}
-
-// keptPiece is one of the forms in which a plan's views keep a table's rows.
-type keptPiece struct {
-	families row.Families // none for the whole row
-	columns  store.Columns
+	kept  []byrow.Piece
 }
 
 func (p *Plan) swappingOf(t *row.Table) *swapping {
@@ -50,8 +45,8 @@ func (p *Plan) planSwaps(n *Node) {
 		}
 	}
 	for _, families := range slices.AppendSeq([]row.Families{q.Families}, q.Families.Each()) { // an entry, and evidence
-		if !n.Hidden && !slices.ContainsFunc(s.kept, func(k keptPiece) bool { return k.families == families }) {
-			s.kept = append(s.kept, keptPiece{families, columnsIn(q.Table, families)})
+		if !n.Hidden && !slices.ContainsFunc(s.kept, func(k byrow.Piece) bool { return k.Families == families }) {
+			s.kept = append(s.kept, byrow.Piece{Table: q.Table, Families: families, Columns: columnsIn(q.Table, families)})
 		}
 	}
 }
@@ -130,17 +125,38 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	return out, grown, true
 }
 
-// isOutdatedBy reports whether a change that moves no row alters this piece, and a view has it among its sent or other rows.
-func (piece *keptPiece) isOutdatedBy(c *store.Change, table *rows.Table, sent rows.Set, unsent []rows.Row) bool {
-	if piece.families != 0 && !c.Alters(piece.columns) {
+// Kept is the rows that a view keeps between two passes. The zero Kept is that of a view which has given up.
+type Kept struct {
+	table  *rows.Table
+	sent   rows.Set
+	unsent []rows.Row
+}
+
+// Kept is valid until the view's next pass.
+func (v *View) Kept() Kept {
+	if v.lists == nil {
+		return Kept{}
+	}
+	return Kept{v.retained.table, v.result.Rows, v.retained.rows}
+}
+
+// Kept is View.Kept, without a thaw.
+func (f *Frozen) Kept() Kept {
+	if f.bundle == (rows.Bundle{}) {
+		return Kept{}
+	}
+	sets, unsent, _ := f.bundle.Contents()
+	return Kept{f.bundle.Table(), sets[0], unsent}
+}
+
+// hasOutdated reports whether a change that moves no row alters a piece that the view has.
+func (k *Kept) hasOutdated(piece *byrow.Piece, c *store.Change) bool {
+	if !piece.IsAlteredBy(c) {
 		return false
 	}
 	var room [64]byte
-	key := row.Row(c.Table.AppendKey(room[:0], c.New.Row))
-	if piece.families != 0 {
-		key = key.Append(row.Cell{byte(piece.families)})
-	}
-	return !sent.Find(c.Table.ID, key).IsZero() || table.IsAmong(unsent, c.Table.ID, key)
+	key := piece.AppendKey(room[:0], c.New.Row)
+	return !k.sent.Find(c.Table.ID, key).IsZero() || k.table.IsAmong(k.unsent, c.Table.ID, key)
 }
 
 // mostUnsent bounds the rows that MayKeep passes over, which takes about as long as the Filter.
@@ -148,41 +164,51 @@ var mostUnsent = threshold.New("rows that a view keeps unsent", 512, 2)
 
 // MayKeep is the Filter for a change that moves no row. It goes by the row's key alone, and so reads little of a wide one. The view
 // may be at any earlier tick, if its next repair has all its other changes: it then gets the latest version of each row that it gains.
-func (v *View) MayKeep(c *store.Change) bool {
-	return v.lists == nil || v.plan.mayKeep(c, v.retained.table, v.result.Rows, v.retained.rows)
-}
-
-// MayKeep is View.MayKeep, without a thaw.
-func (f *Frozen) MayKeep(plan *Plan, c *store.Change) bool {
-	if f.bundle == (rows.Bundle{}) {
+func (k *Kept) MayKeep(p *Plan, c *store.Change) bool {
+	s := p.swappingOf(c.Table)
+	if k.table == nil || s != nil && mostUnsent.ExceededBy(len(k.unsent)) {
 		return true
 	}
-	sets, unsent, _ := f.bundle.Contents()
-	return plan.mayKeep(c, f.bundle.Table(), sets[0], unsent)
+	for i := 0; s != nil && i < len(s.kept); i++ {
+		if k.hasOutdated(&s.kept[i], c) {
+			return true
+		}
+	}
+	return false
 }
 
-func (p *Plan) mayKeep(c *store.Change, table *rows.Table, sent rows.Set, unsent []rows.Row) bool {
-	s := p.swappingOf(c.Table)
-	return s != nil && (mostUnsent.ExceededBy(len(unsent)) ||
-		slices.ContainsFunc(s.kept, func(piece keptPiece) bool { return piece.isOutdatedBy(c, table, sent, unsent) }))
+// AppendUpdated is MayKeep the other way round: it adds the places of a tick's updates of the view's rows, and returns its lookups.
+func (k *Kept) AppendUpdated(changes []int32, p *Plan, tick *byrow.Index) (_ []int32, sought int) {
+	for _, s := range p.swappings {
+		for i := range s.kept {
+			updates := tick.Updates(&s.kept[i])
+			if updates.IsEmpty() {
+				continue
+			}
+			for page := range k.sent.Pages() {
+				changes = updates.AppendOf(changes, page)
+			}
+			changes, sought = updates.AppendOf(changes, k.unsent), sought+k.sent.Len()+len(k.unsent)
+		}
+	}
+	return changes, sought
 }
 
 func byKey(a, b rows.Row) int { return cmp.Compare(a.Key, b.Key) }
 
 // newVersions makes what the changes put in the place of the view's rows. They are sorted by key, and then the latest first.
 func (f *Frozen) newVersions(fresh []rows.Row, table *rows.Table, plan *Plan, changes []*store.Change) (_ []rows.Row, work int) {
-	sets, unsent, _ := f.bundle.Contents()
-	scratch := freezers.Get().(*freezer)
+	kept, scratch := f.Kept(), freezers.Get().(*freezer)
 	defer freezers.Put(scratch)
 	for _, c := range slices.Backward(changes) {
 		s := plan.swappingOf(c.Table)
 		work++
 		for i := 0; s != nil && i < len(s.kept); i++ {
 			piece, of, cells := &s.kept[i], c.Table, c.New.Row
-			if !piece.isOutdatedBy(c, table, sets[0], unsent) {
+			if !kept.hasOutdated(piece, c) {
 				continue
-			} else if piece.families != 0 {
-				cells = of.AppendPiece(scratch.out[:0], cells, piece.families)
+			} else if piece.Families != 0 {
+				cells = of.AppendPiece(scratch.out[:0], cells, piece.Families)
 				of, scratch.out = of.Sent(), cells
 			}
 			fresh, work = append(fresh, table.Intern(of, cells, c.New.Version)), work+len(cells)/bytesPerWork

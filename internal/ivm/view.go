@@ -80,6 +80,7 @@ type Input struct {
 	Snapshot store.Reader    // after the tick
 	Changes  []*store.Change // in the order of their ticks, and each once; only for Repair
 	Earlier  int             // how many of them are of earlier ticks than the snapshot (merge.go)
+	Final    []*store.Change // further ones, of other rows, which no later tick up to the snapshot has changed again
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
 	Steps    []*FeedChange   // optional: how those came about, in order; their sets must be retained
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
@@ -313,6 +314,11 @@ func (p *pass) repair() {
 	if p.in.Earlier > 0 && p.lists != nil {
 		p.mergeChanges()
 	}
+	if len(p.in.Changes) == 0 {
+		p.in.Changes = p.in.Final
+	} else if len(p.in.Final) > 0 {
+		p.in.Changes = slices.Concat(p.in.Changes, p.in.Final)
+	}
 	switch {
 	case p.lists == nil: // it has given up
 	case p.plan.Kind == compile.AnyRow && p.concerned(), p.overgrown():
@@ -431,4 +437,12 @@ func (p *Plan) concerns(r *access.Reader, c *store.Change) bool {
 // passes reports whether there is a row, and it passes those of the node's tests that need no other row.
 func (n *Node) passes(r *access.Reader, cells row.Row) bool {
 	return cells != nil && r.Passes(n.Query.Table, n.Source.Tests, cells)
+}
+
+// passesBoth is passes for the old and the new row of a change.
+func (n *Node) passesBoth(r *access.Reader, c *store.Change) (had, has bool) {
+	if has = n.passes(r, c.New.Row); c.Alters(n.tested) {
+		return n.passes(r, c.Old.Row), has
+	}
+	return has, has
 }

@@ -84,6 +84,19 @@ func (r *Ranking) Leading() (row.Sort, *Cond) {
 	return by, relax(r.Bounds)
 }
 
+// OwnStart returns the parts at the start of the order that are of the ranked row itself, as an order of its table.
+func (r *Ranking) OwnStart() (own []row.Sort) {
+	for _, by := range r.Order {
+		source := r.Sources[by.Column]
+		if source.Subquery != 0 {
+			break
+		}
+		by.Column = source.Column
+		own = append(own, by)
+	}
+	return own
+}
+
 // AppendRank adds a rank to dst. Found gives the row that a source reads, or nil.
 func (r *Ranking) AppendRank(dst row.Row, found func(RankSource) row.Row) row.Row {
 	for _, source := range r.Sources {

@@ -29,6 +29,8 @@ type shape struct {
 
 var shapes = map[string]shape{
 	"narrow": {"id bigint, title text, state int", "g, md5(g::text), g % 5", []string{"tenant, n desc", "tenant, state"}},
+	// Its pages have room, and no index has state, so Postgres updates that faster than it can decode the updates.
+	"roomy": {"id bigint, title text, state int", "g, repeat(md5(g::text), 3), g % 5", []string{"tenant, n desc", "n"}},
 	"wide": {
 		"id bigint, title text, state int, owner int, parent bigint, due timestamptz, body text, props jsonb",
 		`g, md5(g::text), g % 5, g % 50021, g / 10, now() + g * interval '1 s', repeat(md5(g::text), 12),
@@ -71,6 +73,9 @@ func (s *stack) seed() {
 	s.sql("create table probe (id int primary key, tenant int not null, n bigint not null); insert into probe values (1, 1, 0)")
 	s.sql("create table item (tenant int not null, n bigint not null, " + strings.Replace(shape.columns, ",", " not null,", 1) + ")")
 	s.sql("alter table item set (autovacuum_enabled = off)")
+	if *shapeName == "roomy" {
+		s.sql("alter table item set (fillfactor = 45)")
+	}
 	const workers = 4
 	tenant := fmt.Sprint("g % ", tenants)
 	if *shapeName == "history" {

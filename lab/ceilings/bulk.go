@@ -52,7 +52,8 @@ func bulk(s *stack) {
 		if wanted(fmt.Sprint("batches-", size)) {
 			beside(fmt.Sprint("batches of ", size), func() {
 				node.profile(fmt.Sprint("batches-", size), 3)
-				for from := 0; from < *bulkRows; from += size {
+				for done := 0; done < *bulkRows; done += size {
+					from := done % *rowCount
 					s.sql(fmt.Sprintf("update item set state = state + 1 where id > %d and id <= %d", from, from+size))
 				}
 			})

@@ -25,7 +25,7 @@ var (
 	levadaCPUs = flag.String("levada-cpus", "", "CPUs for Levada's processes")
 	profiles   = flag.String("profiles", "", "a folder for CPU profiles and logs")
 	rowCount   = flag.Int("rows", 2_000_000, "rows in the table")
-	shapeName  = flag.String("shape", "narrow", "narrow, wide or uuid")
+	shapeName  = flag.String("shape", "narrow", "narrow, roomy, wide or uuid")
 	seconds    = flag.Int("seconds", 10, "the length of one step")
 	ctx        = context.Background()
 )

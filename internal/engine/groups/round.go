@@ -25,13 +25,17 @@ type round struct {
 // A rest lasts for at most one part in restShare of its round's passes.
 const restShare = 4
 
+// restForBurst is the least rest while ordinary commits wait for bulk work. Each tick has the busy views repaired again, and so takes
+// the cores from clients that have waited far longer.
+const restForBurst = 50 * time.Millisecond
+
 func (r *round) begin(now time.Duration) { *r = round{passesLeft: 2, began: now, dueBy: now} }
 
 // poll ends the passes that are done. It returns when it has to be called again, or else a later time.
 func (r *round) poll(q *sched.Queue, later time.Duration) time.Duration {
 	for r.passesLeft > 0 && (!q.HasDue(r.dueBy) || !q.HasUpkeep()) {
 		if r.passesLeft, r.dueBy = r.passesLeft-1, q.Now; r.passesLeft == 0 {
-			r.restsUntil = q.Now + (q.Now-r.began)/restShare
+			r.restsUntil = q.Now + max((q.Now-r.began)/restShare, restForBurst*time.Duration(bit(q.Waiting(sched.Awaited) > 0)))
 		}
 	}
 	if q.Now >= r.restsUntil || q.Idle() {

@@ -114,8 +114,11 @@ func (c *Client) charge(now, cost time.Duration, contended bool, backlogged int)
 }
 
 // next returns the task that the client would run now. New tasks go first, so that a quick query does not wait for a slow one.
+// Bulk work does not, since its place in a backlog may be seconds away.
 func (c *Client) next() *Task {
 	switch {
+	case len(c.fresh.heap) > 0 && len(c.paused) > 0 && c.paused[0].precedes(c.fresh.heap[0].value):
+		return c.paused[0]
 	case len(c.fresh.heap) > 0 && (len(c.paused) == 0 || c.Account.paused < mostPaused):
 		return c.fresh.heap[0].value
 	case len(c.paused) > 0:

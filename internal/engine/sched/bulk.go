@@ -9,13 +9,18 @@ import "time"
 // bulkBurst is for how long bulk work that is due may take all the cores.
 const bulkBurst = 4 * time.Millisecond
 
-// The commits that have waited behind a large one all come with it. So for this long after bulk work has begun, what is put
-// off has only the idle cores.
-const earlyBulk = 250 * time.Millisecond
+// EarlyBulk is for how long after bulk work has begun what is put off has only the idle cores. The commits that have waited behind
+// a large one all come with it.
+const EarlyBulk = 250 * time.Millisecond
 
 // isBulk leaves out a burst's patches. Their price is known, and each client has only one.
 func (t *Task) isBulk(class Class) bool {
 	return class == Awaited || class == Rebinding || class == Bulk && !t.Last
+}
+
+// precedes reports whether a paused task goes on before a new one of the same client is begun.
+func (t *Task) precedes(fresh *Task) bool {
+	return t.fiber.class.KeepsUp() && t.due < fresh.due && (fresh.class == Bulk || fresh.isBulk(fresh.class))
 }
 
 // chargeBulk follows each slice.
@@ -23,7 +28,7 @@ func (q *Queue) chargeBulk(f *Fiber) {
 	if !f.wasDue || !f.task.isBulk(f.class) {
 		return
 	}
-	if q.Now-max(q.bulk.fullAt, q.bulkBegan+earlyBulk) > earlyBulk {
+	if q.Now-max(q.bulk.fullAt, q.bulkBegan+EarlyBulk) > EarlyBulk {
 		q.bulkBegan = q.Now
 	}
 	took, b := max(f.cost, min(f.took, longestSlice))+TaskPrice, &q.classes[f.class].sizes[f.task.Size]
@@ -37,7 +42,7 @@ func (q *Queue) putsOff(t *Task) bool {
 		return false
 	}
 	b := &q.classes[t.class].sizes[t.Size]
-	b.putOff = min(max(b.putOff, q.bulk.fullAt, q.bulkBegan+earlyBulk)+2*max(b.expected(t.Size), b.took), q.Now+MostSpread)
+	b.putOff = min(max(b.putOff, q.bulk.fullAt, q.bulkBegan+EarlyBulk)+2*max(b.expected(t.Size), b.took), q.Now+MostSpread)
 	q.unlist(t)
 	t.due = b.putOff
 	q.list(t)

@@ -65,6 +65,8 @@ type Task struct {
 	Follows bool
 	// Size is about how much work the task will be, for each client that waits for it. The job keeps it current.
 	Size Size
+	// Worth is for how long a repair keeps its place between slices, since so many clients wait for it. The job keeps it current.
+	Worth time.Duration
 }
 
 // Size sorts a backlog's tasks. Those of each size are spread out by themselves, from a later start if they are larger. A client that a large
@@ -364,9 +366,11 @@ func (q *Queue) End(f *Fiber) {
 	t.state, t.class = paused, max(t.class, Long)
 	// A repair goes on behind the tasks that are due now, and a query that has been begun is finished before later ones are. Both
 	// last only for as long as the user's share allows.
-	if f.class.KeepsUp() {
+	switch {
+	case f.class.KeepsUp() && f.ran < t.Worth:
+	case f.class.KeepsUp():
 		t.due = q.Now
-	} else if f.class != Opening && f.class != Arriving || t.payer.Debt(q.Now) > 0 {
+	case f.class != Opening && f.class != Arriving || t.payer.Debt(q.Now) > 0:
 		t.due = q.Now + classes[t.class].delay
 	}
 	q.list(t)

@@ -3,7 +3,6 @@ package views
 import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/row"
-	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
@@ -63,12 +62,12 @@ func (b *body) cool(before body, at *tick, swaps bool) (places int) {
 	return places
 }
 
-// mayKeep is ivm.View.MayKeep.
-func (b *body) mayKeep(plan *ivm.Plan, c *store.Change) bool {
+// kept is ivm.View.Kept.
+func (b *body) kept() ivm.Kept {
 	if b.running != nil {
-		return b.running.MayKeep(c)
+		return b.running.Kept()
 	}
-	return b.frozen.MayKeep(plan, c)
+	return b.frozen.Kept()
 }
 
 // skipTo is ivm.View.SkipTo.

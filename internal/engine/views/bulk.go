@@ -3,6 +3,7 @@ package views
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/store"
@@ -22,6 +23,8 @@ var (
 	bulkReach = threshold.New("views that a change reaches", 512, 2, 6)
 	// bulkHits is how many changes of one tick make the repair of a single view bulk work.
 	bulkHits = threshold.New("hits of a view in a tick", 32, 2, 4)
+	// fewSubscribers is how many a view may have, and still wait its turn in a backlog.
+	fewSubscribers = threshold.New("subscribers of a view in a backlog", 32, 1)
 	// bulkRebindings is how many clients one tick may give other views, before that is bulk work for the rest.
 	bulkRebindings = threshold.New("clients that a tick rebinds", 32, 0, 1)
 )
@@ -102,7 +105,7 @@ func areBulkWork(hits []hit, w way) bool {
 			return !ordinary
 		case h.tick.isBacklog:
 		case bulkHits.ExceededBy(i + 2), h.change == allChanges && w != polled, h.feeds != nil && h.feeds.change.IsLarge(),
-			h.change == listedChanges && (!h.ordinary || bulkHits.ExceededBy(len(*h.list)+1)):
+			h.change == listedChanges && (!h.ordinary || h.seeks || bulkHits.ExceededBy(len(*h.list)+1)):
 			return true
 		}
 		ordinary = ordinary || h.change < 0 || !h.isBulk()
@@ -126,7 +129,7 @@ func (v *View) sizeOfRepair() sched.Size {
 	changes := len(v.hits)
 	for _, h := range v.hits[:min(len(v.hits), medium)] {
 		if h.change == listedChanges {
-			changes += len(*h.list)
+			changes += len(*h.list) + fewStill.Value()*int(bit(h.seeks))
 		} else if h.change == allChanges {
 			changes += v.mostChanges() / 2
 		} else if h.feeds != nil && h.feeds.change.IsLarge() {
@@ -135,6 +138,28 @@ func (v *View) sizeOfRepair() sched.Size {
 	}
 	changes /= len(v.subscribers())
 	return sched.Size(bit(changes > medium) + bit(changes > large))
+}
+
+// queueRepair gives the view's next repair its place, in some class unless it is bulk work.
+func (v *View) queueRepair(class sched.Class) {
+	const worthOfClient = 4 * sched.FramePrice // about what its patch takes, with the turns and the write
+	q, since := v.plan.registry.queue, v.pinned.end.arrived
+	if areBulkWork(v.hits, v.way) {
+		class = sched.Bulk
+	}
+	v.task.Size, v.task.Worth = v.sizeOfRepair(), 0
+	switch {
+	case class == sched.Upkeep:
+	case v.task.Size == sched.Small && fewSubscribers.ExceededBy(len(v.subscribers())):
+		// It costs less than the patches that wait for it, and none of those could leave before it.
+		class, v.task.Worth = sched.Upkeep, time.Duration(len(v.subscribers()))*worthOfClient
+	case class != sched.Bulk:
+	case haveOrdinaryWork(v.hits, v.way): // which came while it was parked, or waited for its base
+		class = sched.Awaited
+	case v.hits[0].change == listedChanges: // or it would pass the awaited repairs that are put off
+		since += sched.EarlyBulk
+	}
+	q.Add(&v.task, v.account(class, q.Now), class, since)
 }
 
 // newsOfRebinding returns what it means for some clients that a step of some class may have changed which views they need. A

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/mapped"
+	"github.com/levada-sync/levada/internal/sys/threshold"
 )
 
 // gathering has, by their IDs, the changes of one large tick that reach each view. There can be a million such pairs. So
@@ -25,8 +26,12 @@ type gathered struct {
 	changes  []int32 // nil once they are too many to be worth judging
 	hits     int32
 	ordinary bool     // some of the changes are of ordinary commits
+	seeks    bool     // as in a hit
 	few      [3]int32 // room for the changes
 }
+
+// fewStill is how many changes that move nothing are listed for a view. Judging each takes as long as looking for 50 of its rows.
+var fewStill = threshold.New("changes that move nothing in a list", 3, 0, 1)
 
 // A node with 100,000 views needs 800 KB for each gathering, and a commit may need dozens.
 var spareGatherings = sync.Pool{New: func() any { return new(gathering) }}
@@ -54,6 +59,8 @@ func (g gathering) add(v *View, changes route.Changes, t *tick) (work int) {
 	switch {
 	case e.view != v: // one has ended since the tick came, so the other is younger
 		return 1
+	case changes.MoveNothing() && (e.seeks || fewStill.ExceededBy(len(e.changes)+len(changes))):
+		e.seeks, work = true, 1
 	case e.changes == nil, len(e.changes)+len(changes) > 2*v.mostChanges(), t.unlisted:
 		e.changes, work = nil, 1
 	default:
@@ -84,22 +91,27 @@ func (g gathering) tell(v *View, t *tick) {
 	e := g[v.id].Swap(nil)
 	h := hit{tick: t, change: allChanges, ordinary: e.ordinary}
 	if e.changes != nil {
-		h.change, h.list = listedChanges, &e.changes
+		h.change, h.list, h.seeks = listedChanges, &e.changes, e.seeks
 	}
-	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.charge(v, t, time.Duration(e.hits)) {
+	if t.isNewsTo(v) && v.way != polled && v.plan.registry.router.chargeLots(v, t, int(e.hits)) {
 		v.hitAndSchedule(h, sched.Upkeep) // unless it is bulk work
 	}
 }
+
+// seekPrice is for looking for one of a view's rows among a tick's updates.
+const seekPrice = 10 * time.Nanosecond
 
 // unpackLists puts in the place of each list among the step's hits those of its changes that may concern the view.
 func (s *step) unpackLists() {
 	if !slices.ContainsFunc(s.hits, func(h hit) bool { return h.change == listedChanges }) {
 		return
 	}
-	plan := s.view.plan.build()
+	plan, kept := s.view.plan.build(), s.view.body.kept()
 	for _, h := range s.hits {
 		if h.change != listedChanges {
 			continue
+		} else if h.seeks {
+			s.seek(plan, &kept, h.tick)
 		}
 		slices.Sort(*h.list)
 		list := slices.Compact(*h.list)
@@ -108,7 +120,7 @@ func (s *step) unpackLists() {
 			if !s.fiber.Spend(matchPrice) {
 				s.hits = nil
 				return
-			} else if s.mayConcern(plan, &h.tick.Changes[change]) {
+			} else if s.mayConcern(plan, &kept, &h.tick.Changes[change]) {
 				s.hits = append(s.hits, hit{tick: h.tick, change: change})
 			}
 		}
@@ -117,14 +129,25 @@ func (s *step) unpackLists() {
 	s.hits = sortHits(s.hits) // the view may also have found some of those changes as it registered
 }
 
-func (s *step) mayConcern(plan *ivm.Plan, c *store.Change) bool {
+// seek adds a hit for each of a tick's updates of the view's own rows.
+func (s *step) seek(plan *ivm.Plan, kept *ivm.Kept, t *tick) {
+	var room [64]int32
+	found, sought := kept.AppendUpdated(room[:0], plan, t.byRow)
+	s.fiber.Spent(time.Duration(sought) * seekPrice)
+	for _, change := range found {
+		mapped.Prefetch(&t.Changes[change], 2)
+		s.hits = append(s.hits, hit{tick: t, change: change})
+	}
+}
+
+func (s *step) mayConcern(plan *ivm.Plan, kept *ivm.Kept, c *store.Change) bool {
 	switch v := s.view; {
 	case v.plan.registry.config.Unfiltered:
 		return true
 	case plan.MovesRows(c):
 		return s.filter.MayConcern(plan, v.Key().ArgsRow(), nil, c)
 	}
-	return s.view.body.mayKeep(plan, c)
+	return kept.MayKeep(plan, c)
 }
 
 // fetchAhead starts to fetch what the later changes of a list will need. A large tick's rows are in no cache, and to find a cell

@@ -14,6 +14,7 @@ type hit struct {
 	tick     *tick
 	change   int32    // the place of a change in the tick, or one of the values below
 	ordinary bool     // it stands for several changes, and an ordinary commit is known to be among those
+	seeks    bool     // with listedChanges: the view is also to look for its own rows among the tick's updates
 	feeds    *feeding // with newFeeds
 	list     *[]int32 // with listedChanges
 }
@@ -60,7 +61,8 @@ func (b *backlog) addHit(h hit) {
 	} else if i, found := slices.BinarySearchFunc(b.hits, h, compareHits); !found {
 		b.hits = slices.Insert(b.hits, i, h)
 	} else if h.change == listedChanges { // the helpers have taken over the rest of a large tick
-		*b.hits[i].list, b.hits[i].ordinary = append(*b.hits[i].list, *h.list...), b.hits[i].ordinary || h.ordinary
+		had := &b.hits[i]
+		*had.list, had.ordinary, had.seeks = append(*had.list, *h.list...), had.ordinary || h.ordinary, had.seeks || h.seeks
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 	// mostHelpers is how many cores may work on one tick.
 	mostHelpers = 8
 	// A helper takes a millisecond or two for the keys of so many changes, and a tenth of one under the lock for so many views.
-	changesAtOnce, viewsAtOnce = 1024, 512
+	changesAtOnce, keysAtOnce, viewsAtOnce = 1024, 8192, 512
 )
 
 // largeTicks is the ticks whose changes are still being matched.
@@ -55,6 +55,7 @@ type largeTick struct {
 type openCommit struct {
 	bytes    int
 	matching map[*row.Table]time.Duration
+	routed   []*row.Table // whose views are parked anyway, so the rest of their changes is set apart too
 	givenUp  []*row.Table // whose views will all be hydrated again
 }
 
@@ -71,7 +72,7 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 	if open.bytes += t.bytes + len(t.Changes)*changeSize; t.isWhole() {
 		defer func() { *open = openCommit{} }()
 	}
-	if t.unlisted = t.isPiece && mostOpenBytes.ExceededBy(open.bytes-viewsShare(r.Stats.Views)); len(t.Changes) < many && !t.isPiece {
+	if t.unlisted = t.isPiece && mostOpenBytes.ExceededBy(open.bytes-viewsShare(r.Stats.Views)); len(t.Changes) < many && !t.isPiece && open.routed == nil {
 		return nil
 	}
 	if t.findOrdinary(); open.matching == nil {
@@ -87,7 +88,7 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 			cost = open.matching[n.table]
 		}
 		switch {
-		case n.changes < many:
+		case n.changes<<(2*bit(t.isPiece)) < many && !slices.Contains(open.routed, n.table):
 		case slices.Contains(open.givenUp, n.table):
 			givenUpTables.Take()
 			t.Apart = append(t.Apart, n.table)
@@ -96,6 +97,9 @@ func (r *largeTicks) setApart(t *tick) (routed []*row.Table) {
 			open.givenUp = append(open.givenUp, n.table)
 		case !r.isFull():
 			t.Apart, routed = append(t.Apart, n.table), append(routed, n.table)
+			if !slices.Contains(open.routed, n.table) {
+				open.routed = append(open.routed, n.table)
+			}
 		}
 	}
 	return routed
@@ -234,6 +238,7 @@ type helper struct {
 	matcher
 	of           *largeTick
 	from, to     int           // the changes that its step begins
+	fits         int           // how many would have made keysAtOnce keys in its last, if none was read from the copy
 	price, spent time.Duration // of its step, and of all so far
 	task         sched.Task
 	payer        sched.Client
@@ -246,7 +251,7 @@ func (h *helper) enqueue() {
 	h.account, h.payer = sched.Account{}, sched.Client{Account: &h.account}
 	q, since := h.registry.queue, h.registry.queue.Now
 	if end := h.tick.end; end != nil {
-		since = min(since, end.arrived+h.spent*mostHelpers)
+		since = min(since, end.arrived+h.spent*time.Duration(h.of.matching))
 	} else {
 		h.spent = 0
 	}
@@ -256,7 +261,7 @@ func (h *helper) enqueue() {
 // Start implements sched.Job.
 func (h *helper) Start() sched.Step {
 	if l := h.of; h.cursor.Done() {
-		h.from, h.to = l.nextChange, min(l.nextChange+h.registry.large.rangeSize(l), len(l.Changes))
+		h.from, h.to = l.nextChange, min(l.nextChange+max(h.registry.large.rangeSize(l), h.fits), len(l.Changes))
 		l.nextChange = h.to
 	}
 	h.registry.queue.PriceBy(&h.task, &h.registry.large.meter)
@@ -267,10 +272,22 @@ func (h *helper) Start() sched.Step {
 func (h *helper) Run(fiber *sched.Fiber) {
 	work := 0
 	if h.from < h.to {
-		work, h.from = h.to-h.from+h.registry.index.StartApart(&h.cursor, &h.tick.Batch, h.of.routed, h.from, h.to), h.to
+		keys := h.registry.index.StartApart(&h.cursor, &h.tick.Batch, h.of.routed, h.from, h.to, h.exact())
+		if h.registry.config.LargeTick == 0 && !slices.ContainsFunc(h.of.routed, h.tick.Reads) {
+			h.fits = min((h.to-h.from)*keysAtOnce/(keys+1), changesAtOnce)
+		}
+		work, h.from = h.to-h.from+keys, h.to
 	}
 	h.price = time.Duration(work+h.match()) * matchPrice
 	fiber.Spent(h.price)
+}
+
+// exact returns which changes have to be listed for each view, though they may move nothing. Nil stands for all.
+func (h *helper) exact() []bool {
+	if h.tick.unlisted || h.registry.config.Unfiltered {
+		return nil
+	}
+	return h.tick.ordinary
 }
 
 // Finish implements sched.Step.

@@ -163,7 +163,7 @@ func New(config Config, queue *sched.Queue, first store.Tick) *Registry {
 	r.activities.resting.through = never
 	r.large.Registry = r
 	r.router.Registry, r.config.Kept = r, config.Kept.withDefaults()
-	r.matcher.registry, r.ticks.published = r, newTick(first, config.Env.Hasher, queue.Now)
+	r.matcher.registry, r.ticks.published = r, newTick(first, &config.Env, queue.Now)
 	r.ticks.add(r.ticks.published)
 	return r
 }

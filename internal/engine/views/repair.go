@@ -118,6 +118,7 @@ func (s *step) takeIn(body *ivm.View) {
 	if s.hydrates {
 		s.out = body.Hydrate(env, s.in)
 	} else {
+		s.setFinalAside(hits)
 		s.out = body.Repair(env, s.in)
 	}
 }

@@ -59,7 +59,7 @@ func (r *router) take(m *matcher) {
 				r.turnAway(v, m.tick)
 			}
 		default:
-			if v.unpaidHits++; v.unpaidHits%hitLot != 0 || r.charge(v, m.tick, hitLot) {
+			if r.chargeLots(v, m.tick, 1) {
 				r.hit(v, m.tick, found.change)
 			}
 		}
@@ -93,6 +93,13 @@ func (r *router) turnAway(v *View, t *tick) {
 	if v.turnedAway >= firstReview && bits.OnesCount16(v.turnedAway) == 1 && v.plan.build().MayNarrow() {
 		v.hitAndSchedule(hit{tick: t, change: review}, sched.Upkeep)
 	}
+}
+
+// chargeLots is charge for only whole lots, which spares most hits a look at an account.
+func (r *router) chargeLots(v *View, t *tick, hits int) bool {
+	hits += int(v.unpaidHits)
+	v.unpaidHits = uint8(hits % hitLot)
+	return hits < hitLot || r.charge(v, t, time.Duration(hits/hitLot*hitLot))
 }
 
 // charge reports whether a view is still routed. Once its subscribers cannot pay, it is polled instead. That begins in the

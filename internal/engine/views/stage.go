@@ -20,9 +20,12 @@ import (
 
 // Stage takes over a tick and its snapshot. Match and Publish must follow in turn, until that reports true.
 func (r *Registry) Stage(t store.Tick) {
-	staged := newTick(t, r.config.Env.Hasher, r.queue.Now)
+	staged := newTick(t, &r.config.Env, r.queue.Now)
 	r.index.Begin(&staged.Batch)
 	routed := r.large.setApart(staged)
+	if staged.unlisted {
+		staged.byRow = nil
+	}
 	r.ticks.add(staged)
 	r.large.add(staged, routed, 0)
 	r.router.begin(staged)

@@ -54,7 +54,7 @@ func (v *View) Start() sched.Step {
 
 	s := r.newStep()
 	s.view, s.tick, s.hydrates = v, at, v.state != behind
-	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited {
+	if s.class = sched.Upkeep; v.task.Class() == sched.Bulk || v.task.Class() == sched.Awaited || v.task.Worth > 0 {
 		s.class = sched.Bulk
 	}
 	s.first, s.last, s.size = v.state == empty, v.newest.Result, v.Size()-viewSize
@@ -102,10 +102,11 @@ func (r *Registry) newStep() *step {
 func (s *step) recycle(r *Registry) {
 	const mostSpare, largest = 256, 1024
 	clear(s.in.Changes)
+	clear(s.in.Final)
 	clear(s.in.Steps)
 	clear(s.hits)
-	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0], Steps: s.in.Steps[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
-	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.hits)) <= largest {
+	*s = step{in: ivm.Input{Pause: s.in.Pause, Changes: s.in.Changes[:0], Final: s.in.Final[:0], Steps: s.in.Steps[:0]}, repair: repair{hits: s.hits[:0], filter: s.filter}}
+	if len(r.steps) < mostSpare && max(cap(s.in.Changes), cap(s.in.Final), cap(s.hits)) <= largest {
 		r.steps = append(r.steps, s)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/byrow"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/row"
@@ -22,6 +23,7 @@ type Stamp struct {
 
 type tick struct {
 	route.Batch
+	byRow *byrow.Index // nil if it is unlisted
 	// A step goes through later ticks without the lock, by next, and has a reference to each while it reads its snapshot.
 	next atomic.Pointer[tick]
 	refs atomic.Int32
@@ -100,9 +102,10 @@ type ticks struct {
 	meetings [64]Stamp
 }
 
-func newTick(t store.Tick, hasher rows.Hasher, now time.Duration) *tick {
+func newTick(t store.Tick, env *ivm.Env, now time.Duration) *tick {
 	made := &tick{
-		Batch:     route.Batch{Changes: t.Changes, Snapshot: t.Snapshot, Hasher: hasher},
+		Batch:     route.Batch{Changes: t.Changes, Snapshot: t.Snapshot, Hasher: env.Hasher},
+		byRow:     byrow.New(t.Changes, env.Rows),
 		truncated: t.Truncated, arrived: now, migrates: t.Schema != nil, isPiece: t.More,
 	}
 	if made.refs.Store(1); !t.More {

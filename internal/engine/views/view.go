@@ -257,19 +257,13 @@ func (v *View) scheduleAs(class sched.Class) {
 	switch {
 	case v.task.Begun(), v.warmth == freezing:
 	case v.state == empty || v.state == stale:
+		v.task.Worth = 0
 		q.Add(&v.task, v.account(v.class, q.Now), v.class, q.Now)
 	case v.state != behind || v.task.Busy():
 	case v.pinned.end == nil || v.pinned.end.number > v.horizon():
 		v.plan.registry.park(v, class)
 	default:
-		if areBulkWork(v.hits, v.way) {
-			class = sched.Bulk
-		}
-		if class == sched.Bulk && haveOrdinaryWork(v.hits, v.way) { // which came while it was parked, or waited for its base
-			class = sched.Awaited
-		}
-		v.task.Size = v.sizeOfRepair()
-		q.Add(&v.task, v.account(class, q.Now), class, v.pinned.end.arrived)
+		v.queueRepair(class)
 	}
 }
 

@@ -17,7 +17,7 @@ var (
 	// The further ticks of a larger one are smaller, since the engine keeps several.
 	furtherTick = load{16 << 10, 4 << 20}
 	// This much of a commit is worth a tick while the node waits for more. It is enough for all cores, in the store and the engine.
-	earlyTick = load{4 << 10, 2 << 20}
+	earlyTick = load{4 << 10, 1 << 20}
 )
 
 // earlyGap is the least time between two commits that start early though they may fit one tick. Each costs a flush.

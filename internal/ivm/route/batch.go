@@ -38,6 +38,7 @@ type changeKey struct {
 	change   int32
 	template uint8 // its place among those of the change's table
 	ranged   bool  // its template has an Order, so that point counts
+	still    bool  // as Changes.MoveNothing says
 }
 
 func (k changeKey) within(r Range) bool { return !k.ranged || r.Low <= k.point && k.point <= r.High }
@@ -95,6 +96,7 @@ type selection struct {
 	from, to  int
 	apart     []*row.Table // if nil, those that are not set apart
 	templates map[*row.Table][]*templateUse
+	exact     []bool // by change: it is not to be taken for one that moves nothing; nil if none is
 }
 
 func (s *selection) has(b *Batch, change int) bool {
@@ -124,9 +126,10 @@ func (b *Batch) appendKeys(keys []changeKey, of selection, isRegistered func(Key
 				continue
 			}
 			start := len(keys)
+			k.still = of.exact != nil && !of.exact[i] && t.movesNothing(c)
 			keys = k.appendChange(keys, t.Template, c, int32(i))
 			for ; start < len(keys); start++ {
-				keys[start].template = uint8(place)
+				keys[start].template, keys[start].still = uint8(place), k.still
 			}
 		}
 		if len(templates) > 0 {

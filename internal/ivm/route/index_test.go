@@ -112,7 +112,7 @@ func TestALargeTickMakesNoKeyForAChangeThatNoPlanCaresFor(t *testing.T) {
 	for want, b := range []*Batch{change(post, storetest.IntRow(1, 1), nil), change(post, nil, storetest.IntRow(1, 1))} {
 		b.Apart = []*row.Table{post}
 		x.Begin(b)
-		if keys := x.StartApart(new(Cursor[string]), b, b.Apart, 0, 1); keys != want {
+		if keys := x.StartApart(new(Cursor[string]), b, b.Apart, 0, 1, nil); keys != want {
 			t.Errorf("%v has %d keys, want %d", b.Changes, keys, want)
 		}
 	}
@@ -134,7 +134,7 @@ func TestARowIsSplitOnlyForTheViewsThatMayLookInsideIt(t *testing.T) {
 		b := change(doc, nil, on(board))
 		b.Apart = []*row.Table{doc}
 		x.Begin(b)
-		keys := x.StartApart(&c, b, b.Apart, 0, 1)
+		keys := x.StartApart(&c, b, b.Apart, 0, 1, nil)
 		sorted := len(c.keys)
 		if x.Match(&c, &got, 100); keys != want.keys || sorted != want.sorted || len(got) != want.hits {
 			t.Errorf("a row of board %d has %d keys, of which %d are sorted, and %d hits; want %v", board, keys, sorted, len(got), want)

@@ -16,7 +16,8 @@ type keyer struct {
 	reader  store.Reader // once a template has needed another row
 	buffer  []byte
 	keyed   *keyedRows
-	changes int // that it has keyed
+	changes int  // that it has keyed
+	still   bool // the change moves nothing, so its row is not split: each view looks for its own rows
 
 	wordKeys []Key // of the row that is being split by words
 
@@ -81,10 +82,25 @@ func (k *keyer) appendChange(keys []changeKey, t *Template, c *store.Change, num
 		return k.appendKeys(keys, t, c.New.Row, number)
 	}
 	start := len(keys)
+	if t.Parent == nil && !c.Alters(t.values) {
+		return k.appendMoved(k.appendKeys(keys, t, c.New.Row, number), start, t, c.Old.Row)
+	}
 	keys = k.appendKeys(keys, t, c.Old.Row, number)
 	middle := len(keys)
 	if keys = k.appendKeys(keys, t, c.New.Row, number); slices.Equal(keys[start:middle], keys[middle:]) {
 		return keys[:middle]
+	}
+	return keys
+}
+
+// appendMoved repeats the keys from some place on for the old version of their row, which differs only in its point.
+func (k *keyer) appendMoved(keys []changeKey, from int, t *Template, old row.Row) []changeKey {
+	point, ranged := k.pointOf(t, old)
+	for _, key := range keys[from:] {
+		if key.point != point || key.ranged != ranged {
+			key.point, key.ranged = point, ranged
+			keys = append(keys, key)
+		}
 	}
 	return keys
 }
@@ -96,9 +112,13 @@ var (
 	mostMembers   = threshold.New("members to route by", 128, 1, 2)
 )
 
-// hasPoint reports whether a row is routed by its place in the template's Order. A part of a long value is not looked for.
-func (t *Template) hasPoint(r row.Row) bool {
-	return t.Order != nil && (t.Order[0].Path == "" || !longestInside.ExceededBy(len(r.Cell(t.Order[0].Column))))
+// pointOf returns a row's place in the template's Order, if it is routed by that. A part of a long value is not looked for.
+func (k *keyer) pointOf(t *Template, r row.Row) (point uint64, ranged bool) {
+	if t.Order == nil || t.Order[0].Path != "" && longestInside.ExceededBy(len(r.Cell(t.Order[0].Column))) {
+		return 0, false
+	}
+	k.buffer = AppendOrder(k.buffer[:0], t.Table, t.Order, r)
+	return Point(k.buffer, 0), true
 }
 
 func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int32) []changeKey {
@@ -108,9 +128,9 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 	start, hasher := len(keys), k.batch.Hasher
 	if t.Parent != nil {
 		keys = k.appendKeys(keys, t.Parent, k.parentOf(t, r), change)
-	} else if keys = append(keys, changeKey{change: change}); t.hasPoint(r) {
-		k.buffer = AppendOrder(k.buffer[:0], t.Table, t.Order, r)
-		keys[start].point, keys[start].ranged = Point(k.buffer, 0), true
+	} else {
+		point, ranged := k.pointOf(t, r)
+		keys = append(keys, changeKey{change: change, point: point, ranged: ranged})
 	}
 	k.buffer = k.keyed.appendValues(k.buffer[:0], t, r)
 	for i := start; i < len(keys); i++ {
@@ -119,7 +139,7 @@ func (k *keyer) appendKeys(keys []changeKey, t *Template, r row.Row, change int3
 	if t.Children != nil {
 		return k.splitByChildren(keys, t.Children, r)
 	}
-	if t.Inside == nil || k.isRegistered != nil && !k.isRegistered(keys[start].key) { // each view of a member has this key too
+	if t.Inside == nil || k.still || k.isRegistered != nil && !k.isRegistered(keys[start].key) { // each view of a member has this key too
 		return keys
 	} else if t.Inside.Words != nil {
 		return k.splitByWords(keys, t, r)

@@ -29,6 +29,9 @@ type Changes []changeKey
 // Change returns the place in the batch of one of the changes.
 func (cs Changes) Change(i int) int { return int(cs[i].change) }
 
+// MoveNothing reports whether the changes concern only views that keep their rows.
+func (cs Changes) MoveNothing() bool { return cs[0].still }
+
 // within returns the changes that concerns a view with some range.
 func (cs Changes) within(bounds Range) Changes {
 	if !cs[0].ranged || bounds.Low <= cs[0].point && cs[len(cs)-1].point <= bounds.High {
@@ -83,9 +86,9 @@ func (x *Index[V]) Start(c *Cursor[V], b *Batch) (work int) {
 }
 
 // StartApart is Start for those changes in a range that are in some of the tables that are set apart. Only those
-// come several at a time.
-func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from, to int) (work int) {
-	c.room = b.appendKeys(c.room[:0], selection{from, to, tables, b.templates}, x.isRegistered)
+// come several at a time, and only those may MoveNothing: none if exact is nil, and else those for which it has false.
+func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from, to int, exact []bool) (work int) {
+	c.room = b.appendKeys(c.room[:0], selection{from, to, tables, b.templates, exact}, x.isRegistered)
 	made := len(c.room)
 	if slices.ContainsFunc(tables, b.Splits) { // nobody searches for most of a row's words, and sorting costs more than a look
 		c.room = x.keepRegistered(c.room)
@@ -93,6 +96,8 @@ func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from,
 	slices.SortFunc(c.room, func(p, q changeKey) int {
 		if p.key != q.key {
 			return cmp.Compare(p.key, q.key)
+		} else if p.still != q.still {
+			return order(p.still)
 		}
 		return cmp.Compare(p.point, q.point)
 	})
@@ -100,14 +105,21 @@ func (x *Index[V]) StartApart(c *Cursor[V], b *Batch, tables []*row.Table, from,
 	return made
 }
 
-// keepRegistered drops the keys that no view has.
+func order(later bool) int {
+	if later {
+		return 1
+	}
+	return -1
+}
+
+// keepRegistered drops the keys that no view has, but for those of changes that move nothing, which many share.
 func (x *Index[V]) keepRegistered(keys []changeKey) []changeKey {
 	kept := keys[:0]
 	for some := range slices.Chunk(keys, keysAtOnce) {
 		var room [keysAtOnce]Key
 		x.fetchBuckets(firstKeys(&room, some))
 		for _, k := range some {
-			if x.isRegistered(k.key) {
+			if k.still || x.isRegistered(k.key) {
 				kept = append(kept, k)
 			}
 		}
@@ -115,9 +127,13 @@ func (x *Index[V]) keepRegistered(keys []changeKey) []changeKey {
 	return kept
 }
 
+func (k *changeKey) goesWith(other *changeKey) bool {
+	return k.key == other.key && k.ranged == other.ranged && k.still == other.still
+}
+
 func (c *Cursor[V]) nextChanges() (changes Changes) {
 	n := 1
-	for c.apart && n < len(c.keys) && c.keys[n].key == c.keys[0].key && c.keys[n].ranged == c.keys[0].ranged {
+	for c.apart && n < len(c.keys) && c.keys[n].goesWith(&c.keys[0]) {
 		n++
 	}
 	changes, c.keys = c.keys[:n], c.keys[n:]

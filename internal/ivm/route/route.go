@@ -47,10 +47,13 @@ type Template struct {
 	// Sieve, if set, reports false for a change that can concern no view that has this template, whatever its values. It
 	// plays no part in the keys, so templates that differ only in it cost one lookup.
 	Sieve func(*store.Change) bool
+	// Moves, if set, reports false for a change that can concern only the views which keep its row.
+	Moves func(*store.Change) bool
 
-	name  string // equal for templates that give the same keys and points
-	salt  uint64
-	keyed store.Columns // those of its own row that the keys and the point depend on
+	values store.Columns // those of its own row that the keys depend on
+	name   string        // equal for templates that give the same keys and points
+	salt   uint64
+	keyed  store.Columns // those, and the point's
 }
 
 // Inside names an array, a path in a jsonb column, or the columns of a search by words (words.go).
@@ -63,26 +66,27 @@ type Inside struct {
 // NewTemplate completes a template.
 func NewTemplate(t Template) *Template {
 	t.name = fmt.Sprint(t.Table.ID, ".", t.Table.Generation, t.Columns, t.Order, t.On)
-	t.keyed = store.Columns{}.With(t.Columns...).WithOrder(t.Order)
+	t.values = store.Columns{}.With(t.Columns...)
 	if t.Order != nil {
 		t.name += fmt.Sprintf("%q", string(t.Order[0].Path))
 	}
 	if t.Inside != nil {
 		t.name += fmt.Sprintf("%d%q%v", t.Inside.Column, t.Inside.Path, t.Inside.Words)
-		t.keyed = t.keyed.With(t.Inside.Column).WithOrder(t.Inside.Words)
+		t.values = t.values.With(t.Inside.Column).WithOrder(t.Inside.Words)
 	}
 	if t.Children != nil {
 		t.name += ">" + t.Children.Template.name + ";"
 		for _, j := range t.Children.Template.On {
-			t.keyed = t.keyed.With(j.Parent)
+			t.values = t.values.With(j.Parent)
 		}
 	}
 	if t.Parent != nil {
 		t.name += "<" + t.Parent.name
 		for _, j := range t.On {
-			t.keyed = t.keyed.With(j.Child)
+			t.values = t.values.With(j.Child)
 		}
 	}
+	t.keyed = t.values.WithOrder(t.Order)
 	t.salt = rows.Hasher{}.Bytes(0, []byte(t.name))
 	return &t
 }

@@ -32,6 +32,12 @@ func (u *templateUse) sieves(c *store.Change) bool {
 	return !mostAsked.ExceededBy(len(u.all)) && !slices.ContainsFunc(u.all, passes)
 }
 
+// movesNothing reports whether a change can concern only views that keep its row, in all the plans that have the template.
+func (u *templateUse) movesNothing(c *store.Change) bool {
+	moves := func(t *Template) bool { return t.Moves == nil || t.Moves(c) }
+	return !mostAsked.ExceededBy(len(u.all)) && !slices.ContainsFunc(u.all, moves)
+}
+
 func placeOf(uses []*templateUse, t *Template) int {
 	return slices.IndexFunc(uses, func(u *templateUse) bool { return u.salt == t.salt && u.name == t.name })
 }

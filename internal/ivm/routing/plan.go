@@ -44,6 +44,7 @@ type Node struct {
 	Query  *query.Query
 	Source *access.Source
 	Sieve  func(*store.Change) bool // for its templates; may be nil
+	Moves  func(*store.Change) bool // likewise
 	// Through has its subqueries that are routed through it.
 	Through []*Node
 	IsRoot  bool // it has no parent
@@ -211,7 +212,7 @@ func tokenTest(terms []access.Term, c *access.Cover) *query.Cond {
 // newSite completes a template for a node. With through set, it also makes the sites of the subqueries that are routed
 // through that node.
 func (p *Plan) newSite(n *Node, t route.Template, terms []access.Term, through bool) *site {
-	t.Table, t.Columns, t.Sieve = n.Query.Table, columnsOf(terms), n.Sieve
+	t.Table, t.Columns, t.Sieve, t.Moves = n.Query.Table, columnsOf(terms), n.Sieve, n.Moves
 	s := &site{template: route.NewTemplate(t), bit: templateBit(len(p.Templates)), terms: terms, node: n}
 	p.Templates = append(p.Templates, s.template)
 	for _, sub := range n.Through {

@@ -198,7 +198,7 @@ func (s Set) Find(table uint32, key []byte) Row {
 		return Row{}
 	}
 	t := tableOf(s.block)
-	class := t.class(table, key)
+	class := t.Class(table, key)
 	for _, r := range s.from(class) {
 		if r.Key > class|t.ownBits {
 			break

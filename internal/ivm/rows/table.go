@@ -69,7 +69,7 @@ func (t *Table) Intern(of *row.Table, cells row.Row, version uint64) Row {
 // Expect returns the memory that Intern will read first for a row, to be fetched with that of other rows.
 func (t *Table) Expect(of *row.Table, cells row.Row) mapped.Span {
 	var room [64]byte
-	class := t.class(of.ID, of.AppendKey(room[:0], cells))
+	class := t.Class(of.ID, of.AppendKey(room[:0], cells))
 	return t.shardOf(class).span(class)
 }
 
@@ -80,21 +80,27 @@ func (t *Table) Tuple(cells row.Row, key []byte) Row {
 
 // IsAmong reports whether one of some rows has these key cells.
 func (t *Table) IsAmong(rows []Row, table uint32, key []byte) bool {
-	class := t.class(table, key)
+	class := t.Class(table, key)
 	return slices.ContainsFunc(rows, func(r Row) bool {
-		return r.Key&^t.ownBits == class && r.Table() == table && bytes.Equal(r.KeyCells(), key)
+		return t.ClassOf(r) == class && r.Table() == table && bytes.Equal(r.KeyCells(), key)
 	})
 }
 
-// class returns what the Key of a row is without its own bits.
-func (t *Table) class(table uint32, key []byte) Key {
+// Class returns what the Key of a row with these key cells is without its own bits. Few live rows have the same.
+func (t *Table) Class(table uint32, key []byte) Key {
 	return Key(t.hasher.Key(table, key)) &^ t.ownBits
 }
+
+// ClassOf is Class for a live row, which it does not read.
+func (t *Table) ClassOf(r Row) Key { return r.Key &^ t.ownBits }
+
+// Hasher returns the one that the table was made with.
+func (t *Table) Hasher() Hasher { return t.hasher }
 
 func (t *Table) shardOf(k Key) *shard { return &t.shards[k>>(32-shardBits)] }
 
 func (t *Table) intern(c *content) Row {
-	class := t.class(c.table, c.key)
+	class := t.Class(c.table, c.key)
 	s := t.shardOf(class)
 	s.Lock()
 	defer s.Unlock() // the cells may lie in a file that was cut short
