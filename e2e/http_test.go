@@ -21,6 +21,7 @@ import (
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // tracker is the app of docs/http.md, with a table of every kind of value. Only user 1 sees project 7.
@@ -254,7 +255,8 @@ func TestAPlainRequestThatIsWrongIsToldWhy(t *testing.T) {
 		{`{"ops": [{"update": "sample", "row": {"id": 5, "done": true}}]}`, 404, "not_found"},
 		{`{"ops": [{"insert": "issue", "row": {"project_id": 8, "tilte": ""}}]}`, 400, "tilte"},
 		{"", 400, "must be like"}, {"[]", 400, "must be like"}, {`{"op": []}`, 400, "unknown field"}, {"ops=1", 400, "not JSON"},
-		{insertIssue(8, strings.Repeat("x", 1<<20)), 413, "1 MiB"}, {insertIssue(8, strings.Repeat("x", 1<<20-90)), 413, "1 MiB"},
+		{insertIssue(8, strings.Repeat("x", protocol.MaxWriteBytes)), 413, "2 MiB"},
+		{insertIssue(8, strings.Repeat("x", protocol.MaxWriteBytes-90)), 413, "2 MiB"},
 		{"\uFEFF" + insertIssue(8, "'; --") + "\r\n", 200, `"table":"issue"`},
 	} {
 		c.want(c.post("/write", fmt.Sprint(i), x.body), x.status, x.says)

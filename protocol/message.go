@@ -19,7 +19,8 @@ const Version = 1
 // Limits that a node enforces on a client.
 const (
 	MaxMessageBytes  = 1 << 20
-	MaxHelloBytes    = 16 << 20 // also for Have
+	MaxWriteBytes    = 2<<20 + 64<<10 // so that 1 MiB of bytes fits, in hexadecimal
+	MaxHelloBytes    = 16 << 20       // also for Have
 	MaxPendingWrites = 256
 	// MaxUnanswered is how many queries that are not complete a client can have on a socket, and be sure of an answer to each.
 	MaxUnanswered = 3000

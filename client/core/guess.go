@@ -61,7 +61,7 @@ func (ws *writes) guess(w *pendingWrite, mutator Mutator) {
 func (ws *writes) keepGuessed(w *pendingWrite, rows [][2]any) {
 	ws.driver.out.Save = true
 	w.Guessed, _ = json.Marshal(rows) // cannot fail
-	if size, err := measure(*w); err != nil || size+ws.growth(w) > maxBodyBytes {
+	if size, err := measure(*w, maxWriteBytes); err != nil || size+ws.growth(w) > maxWriteBytes {
 		w.Guessed = noRows
 	}
 }

@@ -201,7 +201,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 		return id
 	})
 	if isText {
-		_, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed})
+		_, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed}, maxWriteBytes)
 		w.Doomed = w.Doomed || err != nil
 	}
 }

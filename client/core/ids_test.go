@@ -121,11 +121,11 @@ func TestAnIDIsFoundBesideLettersAndEscapesButNotInDecimals(t *testing.T) {
 func TestTheIDOfARefusedInsertIsMissingUntilTheInsertIsTriedAgain(t *testing.T) {
 	h := liveHarness(t)
 	var insert protocol.Op
-	if err := json.Unmarshal([]byte(strings.Replace(newNote, "new", strings.Repeat("x", 2<<20), 1)), &insert); err != nil {
+	if err := json.Unmarshal([]byte(strings.Replace(newNote, "new", strings.Repeat("x", 3<<20), 1)), &insert); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := h.Write([]protocol.Op{insert}); err == nil {
-		t.Fatal("a write of 2 MiB was taken")
+		t.Fatal("a write of 3 MiB was taken")
 	}
 	h.write(editNote)
 	h.sentText(`[{"id":1,"barrier":true}]`)
@@ -143,7 +143,7 @@ func TestAWriteThatTheLongestRealIDsWouldMakeTooLargeIsRefused(t *testing.T) {
 		_, err := h.Mutate("any", json.RawMessage(`"`+strings.Repeat(temporary+" ", length)+`"`))
 		return err
 	}
-	if tooLong, fits := list(60_000), list(49_000); tooLong == nil || fits != nil {
+	if tooLong, fits := list(124_000), list(101_000); tooLong == nil || fits != nil {
 		t.Errorf("the errors of a list that may outgrow a message and of one that cannot are %v and %v", tooLong, fits)
 	}
 }

@@ -89,15 +89,18 @@ type openQuery struct {
 	inDoubt bool // the answer depends on something that the pending writes leave unknown
 }
 
-// maxBodyBytes leaves room in a message for its type and its numbers.
-const maxBodyBytes = protocol.MaxMessageBytes - 256
+// These leave room in a message for its type and its numbers.
+const (
+	maxBodyBytes  = protocol.MaxMessageBytes - 256
+	maxWriteBytes = protocol.MaxWriteBytes - 256
+)
 
 // Open starts a query. Its first result, from the rows already held, is in the next Effects.
 // Queries opened between two calls of Take share a message, and so a patch when they can.
 func (c *Core) Open(text json.RawMessage, params replica.Values) (id uint32, err error) {
 	qs := &c.queries
 	q := &openQuery{Query: protocol.Query{ID: qs.lastID + 1, Query: query.WithAssertions(text), Params: params}, stale: true, changed: true}
-	if q.size, err = measure(q.Query); err != nil {
+	if q.size, err = measure(q.Query, maxBodyBytes); err != nil {
 		return 0, fmt.Errorf("query: %w", err)
 	}
 	qs.lastID, q.handle = q.ID, q.ID
@@ -120,10 +123,10 @@ func (c *Core) Preload(id uint32) { c.queries.open[id].preload = true }
 const maxJSONDepth = 10_000
 
 // measure refuses what would make a node close the socket.
-func measure(body any) (int, error) {
+func measure(body any, limit int) (int, error) {
 	text, err := json.Marshal(body)
-	if len(text) > maxBodyBytes {
-		return 0, protocol.Errorf(protocol.TooLarge, "%d bytes is over the limit of %d", len(text), maxBodyBytes)
+	if len(text) > limit {
+		return 0, protocol.Errorf(protocol.TooLarge, "its JSON has %d bytes, with two for each of a []byte, and may have %d", len(text), limit)
 	}
 	if err != nil {
 		return 0, err

@@ -181,7 +181,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 		c.writes.kept.add(k)
 	}
 	for i, w := range s.Pending {
-		if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args}); err != nil {
+		if _, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args}, maxWriteBytes); err != nil {
 			// No node would read it, and its id must be used up: an operation on no table gets it rejected.
 			c.writes.pending[i] = pendingWrite{Ref: w.Ref, Ops: []protocol.Op{{}}, Temporary: w.Temporary}
 		}

@@ -54,7 +54,7 @@ func (s *saved) label(rows *replica.Replica) {
 	stored.see(rows)
 	for i, w := range s.Pending {
 		w.Ops = stored.label(w.Ops)
-		if size, err := measure(w); err == nil && size+ws.growth(&w) <= maxBodyBytes {
+		if size, err := measure(w, maxWriteBytes); err == nil && size+ws.growth(&w) <= maxWriteBytes {
 			s.Pending[i].Ops = w.Ops
 		}
 	}

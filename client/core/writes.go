@@ -157,7 +157,7 @@ func (c *Core) Mutate(name string, args json.RawMessage, shows ...protocol.Op) (
 		return 0, errors.New("write: the mutator has no name")
 	} else if slices.ContainsFunc(shows, func(op protocol.Op) bool { return op.Serial != "" }) {
 		return 0, errors.New("write: a mutator's guess cannot leave an id to Postgres")
-	} else if _, err := measure(shows); err != nil {
+	} else if _, err := measure(shows, maxWriteBytes); err != nil {
 		return 0, fmt.Errorf("write: its guess: %w", err)
 	}
 	return c.add(pendingWrite{Mutator: name, Args: args, Shows: cloneOps(shows)})
@@ -186,9 +186,9 @@ func (c *Core) admit(w *pendingWrite) error {
 	if c.config.Stored && (c.token.user == "" || !c.token.vouched) && !w.Barrier {
 		return ErrNoUser
 	}
-	size, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed})
-	if err == nil && size+c.writes.growth(w) > maxBodyBytes {
-		err = protocol.Errorf(protocol.TooLarge, "with its real ids it may be over the limit of %d bytes", maxBodyBytes)
+	size, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed}, maxWriteBytes)
+	if err == nil && size+c.writes.growth(w) > maxWriteBytes {
+		err = protocol.Errorf(protocol.TooLarge, "with its real ids it may be over the limit of %d bytes", maxWriteBytes)
 	}
 	if err != nil {
 		return fmt.Errorf("write: %w", err)

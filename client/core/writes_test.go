@@ -102,7 +102,7 @@ func TestDamagedRowsCostOnlyAResync(t *testing.T) {
 
 func TestWritesAreBounded(t *testing.T) {
 	h := liveHarness(t)
-	huge := json.RawMessage(`"` + strings.Repeat("x", protocol.MaxMessageBytes) + `"`)
+	huge := json.RawMessage(`"` + strings.Repeat("x", protocol.MaxWriteBytes) + `"`)
 	if _, err := h.Mutate("m", huge); err == nil {
 		t.Fatal("it took a write that no node would read")
 	}
@@ -230,7 +230,7 @@ func TestWritesThatNoNodeHasSeenAreNotSentAsAnotherUser(t *testing.T) {
 func TestTheLargestWriteSurvivesARestore(t *testing.T) {
 	h := newHarness(t)
 	h.config.Stored = true
-	for size := maxBodyBytes; h.Status().Pending == 0; size-- {
+	for size := maxWriteBytes; h.Status().Pending == 0; size-- {
 		_, _ = h.Mutate("m", []byte(`"`+strings.Repeat("x", size)+`"`)) // until it fits
 	}
 	h.take()

@@ -21,7 +21,7 @@ var (
 	errNotReady = protocol.Errorf(protocol.Unavailable, "this node is not ready")
 	errNoAnswer = protocol.Errorf(protocol.Unavailable, "this node had no answer within %v", longestWait)
 	errClosed   = protocol.Errorf(protocol.Unavailable, "this node has closed the connection")
-	errTooLarge = protocol.Errorf(protocol.TooLarge, "a request may have 1 MiB: divide it")
+	errTooLarge = protocol.Errorf(protocol.TooLarge, "a write may have 2 MiB, and a query 1 MiB: divide it")
 )
 
 func badRequest(format string, args ...any) error {

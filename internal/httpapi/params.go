@@ -105,7 +105,7 @@ func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
 		return in, protocol.Errorf(protocol.BadQuery, "the declaration does not fit the tables: %v", err)
 	}
 	call := declare.Call{Params: query.Values{}}
-	body, err := q.body()
+	body, err := q.body(protocol.MaxMessageBytes)
 	if err != nil {
 		return in, err
 	} else if body != nil && (json.Unmarshal(body, &call.Params) != nil || call.Params == nil) {

@@ -131,11 +131,11 @@ func tokenOf(r *http.Request) (string, error) {
 }
 
 // body returns the request's JSON, or nil if it has none. It reads any type of content, since curl sends another by default.
-func (q *request) body() (json.RawMessage, error) {
+func (q *request) body(mostBytes int) (json.RawMessage, error) {
 	_ = q.control.SetReadDeadline(time.Now().Add(transferTime))
-	text, err := io.ReadAll(io.LimitReader(q.Body, protocol.MaxMessageBytes+1))
+	text, err := io.ReadAll(io.LimitReader(q.Body, int64(mostBytes)+1))
 	_ = q.control.SetReadDeadline(time.Time{})
-	if len(text) > protocol.MaxMessageBytes {
+	if len(text) > mostBytes {
 		return nil, errTooLarge
 	} else if err != nil {
 		return nil, badRequest("the body did not come whole within %v", transferTime)

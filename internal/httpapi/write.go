@@ -103,7 +103,7 @@ func (s *Server) settle(q *request, writeOf func(body json.RawMessage) (*protoco
 	if err = cmp.Or(err, o.done()); err != nil {
 		return err
 	}
-	body, err := q.body()
+	body, err := q.body(protocol.MaxWriteBytes)
 	if err != nil {
 		return err
 	}

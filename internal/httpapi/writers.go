@@ -64,7 +64,7 @@ func (s *Server) submit(ctx context.Context, q *request, write *protocol.Write) 
 		used := w.client != ""
 		if err = s.prepare(ctx, q, w); err == nil {
 			write.ID, write.Settled = w.last+1, w.last
-			if err = w.send(write, protocol.MaxMessageBytes); err != nil {
+			if err = w.send(write, protocol.MaxWriteBytes); err != nil {
 				s.writers.giveBack(q.account, w)
 				return o, sent, err
 			}

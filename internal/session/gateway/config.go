@@ -165,10 +165,10 @@ var defaultPatience = patience{
 }
 
 const (
-	maxHeaderBytes = 32 << 10                                                          // of an HTTP request
-	maxQueries     = 10_000                                                            // in one message
-	maxOps         = protocol.MaxMessageBytes / protocol.Count(len(`{"insert":"t"},`)) // no more real ones fit in a message
-	opsPerWrite    = 16                                                                // that count as one more write against the rate
+	maxHeaderBytes = 32 << 10                                                                      // of an HTTP request
+	maxQueries     = 10_000                                                                        // in one message
+	maxOps         = protocol.MaxWriteBytes / protocol.Count(len(`{"insert":"t","row":{"i":0}},`)) // no more real ones fit in a write
+	opsPerWrite    = 16                                                                            // that count as one more write against the rate
 	// Messages up to smallMessageBytes are always read. The larger ones of all unauthenticated connections may
 	// take largeMessageBytes, and those of all clients as much again; beyond that, their senders are told `overloaded`.
 	smallMessageBytes = 32 << 10

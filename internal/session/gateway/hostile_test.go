@@ -69,7 +69,10 @@ func TestOversizedMessagesAreRefusedUnread(t *testing.T) {
 		const head, tail = `{"type":"close","x":"`, `"}`
 		p.sendText(head + strings.Repeat("x", protocol.MaxMessageBytes-len(head+tail)) + tail)
 		g.awaitCalls(t, 1)
-		half := make([]byte, protocol.MaxMessageBytes/2+1)
+		other, _ := r.connect(helloOf(2))
+		other.sendText(head + strings.Repeat("x", protocol.MaxMessageBytes-len(head+tail)+1) + tail)
+		other.expectError(protocol.TooLarge)
+		half := make([]byte, protocol.MaxWriteBytes/2+1)
 		p.sendBytes(masked(ws.NewFrame(ws.OpText, false, half)))
 		p.sendBytes(masked(ws.NewFrame(ws.OpContinuation, true, half)))
 		p.expectError(protocol.TooLarge)

@@ -141,8 +141,8 @@ func (c *arrival) askForContent() (_ protocol.Content, early []message, _ error)
 			return nil, nil, protocol.Errorf(protocol.BadMessage, "%.200s", err)
 		case m.Type == "have":
 			return m.Content, early, nil
-		case len(text) > protocol.MaxMessageBytes:
-			return nil, nil, protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", protocol.MaxMessageBytes)
+		case checkLength(m.Type, text) != nil:
+			return nil, nil, checkLength(m.Type, text)
 		case m.Type == "token" && c.reader.meter.payToRead(sched.TokenPrice):
 			c.overhear(text)
 		}

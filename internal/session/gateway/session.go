@@ -140,7 +140,7 @@ func (c *session) receive() error {
 		return c.receiveOnSpare()
 	}
 	c.reader.input.deadline = time.Now().Add(c.server.cfg.patience.message)
-	text, err := c.reader.readText(protocol.MaxMessageBytes)
+	text, err := c.reader.readText(protocol.MaxWriteBytes)
 	if err != nil || text == nil {
 		return err
 	}
@@ -171,6 +171,18 @@ func (c *session) pay(m outline) error {
 	return nil
 }
 
+// checkLength refuses a message that is too long for its type.
+func checkLength(kind string, text []byte) error {
+	limit := protocol.MaxMessageBytes
+	if kind == "write" {
+		limit = protocol.MaxWriteBytes
+	}
+	if len(text) > limit {
+		return protocol.Errorf(protocol.TooLarge, "this message may be %d bytes long", limit)
+	}
+	return nil
+}
+
 // decodePaid returns a message once it has been paid for. Decoded, it can take many times its text, so a large one waits
 // for its user's rate as a text, which counts against the user's memory.
 func (c *session) decodePaid(text []byte) (protocol.Message, error) {
@@ -182,6 +194,9 @@ func (c *session) decodePaid(text []byte) (protocol.Message, error) {
 		return m, c.pay(outlineOf(m))
 	}
 	head, err := c.server.decoder.skim(text)
+	if err == nil {
+		err = checkLength(head.Type, text)
+	}
 	if err == nil {
 		err = c.pay(head)
 	}

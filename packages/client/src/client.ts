@@ -31,7 +31,7 @@ import type { PendingWrite } from "./view/screen.ts";
 import type { StorageDriver } from "./storage/driver.ts";
 import { reporter } from "./report.ts";
 import type { Settlement } from "./storage/storage.ts";
-import { MAX_BODY_BYTES } from "./sync/limits.ts";
+import { MAX_WRITE_BYTES } from "./sync/limits.ts";
 import { SIGNED_OUT } from "./sync/token.ts";
 
 /**
@@ -88,8 +88,11 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>> & Pick<Grou
 function refusal(group: Group, json: string): Problem | undefined {
   if (group.screen.signedOut) return { code: "forbidden", message: "a signed-out client cannot write" };
   // A real id can be four characters longer than the temporary one.
-  if (fromText(json).length + 4 * idsIn(json, group.screen.state.ids).length > MAX_BODY_BYTES)
-    return { code: "too_large", message: "a write may have at most 1 MiB" };
+  if (
+    json.length > MAX_WRITE_BYTES ||
+    fromText(json).length + 4 * idsIn(json, group.screen.state.ids).length > MAX_WRITE_BYTES
+  )
+    return { code: "too_large", message: "a write may have 1 MiB of bytes, or 2 MiB of text: attach larger files" };
   return queueFull(group) ?? group.ended;
 }
 

@@ -21,7 +21,7 @@ test("a temporary id that is kept across a reload and 500 later inserts does not
   const before = await load();
   const body = `see ${before.insert("note", { body: "first" }).id}`;
   await Promise.all(Array.from({ length: 500 }, () => before.insert("note", { body: "later" }).outcome));
-  const refused = before.insert("note", { body: "x".repeat(1 << 20) }).id;
+  const refused = before.insert("note", { body: "x".repeat(3 << 20) }).id;
   await before.close();
   let after = await load();
   expect(await after.insert("note", { body }).outcome).toMatchObject({ status: "saved" });

@@ -182,7 +182,7 @@ describe.each<Platform>([chromium, firefox, sqlite, hermes])("storage in $name",
     const page = await withQueuedWrites();
     await page.evaluate((how) => {
       const spoil = (json: string) =>
-        how === "oversized" ? json.replace("one", "x".repeat(2 << 20)) : json.slice(0, 20);
+        how === "oversized" ? json.replace("one", "x".repeat(3 << 20)) : json.slice(0, 20);
       return tab.tamper("writes", (json: string) => (json.includes("one") ? spoil(json) : json));
     }, how);
     await drained(await load(page));

@@ -161,7 +161,7 @@ test("more writes than may be in flight are all saved, in order", async () => {
 
 test("a write that no node would take is refused here", async () => {
   const client = connect();
-  const huge = client.update("issue", { id: 305, title: "é".repeat(600_000) });
+  const huge = client.update("issue", { id: 305, title: "é".repeat(1_100_000) });
   expect(await huge.outcome).toMatchObject({ status: "rejected", code: "too_large" });
   expect(await client.update("issue", { id: 305, title: "fine" }).outcome).toEqual({ status: "saved" });
 });

@@ -113,8 +113,8 @@ test("a write that the longest real ids would make too large is refused, and the
   const { client } = connect();
   const { id } = client.insert("audit_log", { name: "first" });
   const list = (length: number) => client.insert("note", { name: `${id} `.repeat(length) }).outcome;
-  expect(await list(60_000)).toMatchObject({ code: "too_large" });
-  expect(await list(49_000)).toMatchObject({ status: "saved" });
+  expect(await list(124_000)).toMatchObject({ code: "too_large" });
+  expect(await list(101_000)).toMatchObject({ status: "saved" });
 });
 
 test("the decimals of a number are no id", () => {
@@ -134,7 +134,7 @@ test("the id of a row that only the guess made is missing, also after a reload",
 
 test("the id of an insert that was refused on the spot, or never made, is missing", async () => {
   const { client } = connect();
-  const ids = [client.insert("note", { name: "x".repeat(2 << 20) }).id];
+  const ids = [client.insert("note", { name: "x".repeat(3 << 20) }).id];
   const giveUp = () =>
     client.write((rows) => {
       ids.push(rows.insert("note", { name: "never" }));

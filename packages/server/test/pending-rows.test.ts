@@ -105,7 +105,7 @@ test.for(["throws", "has a getter that throws", "is too large", "is a mutator th
         then(rows);
       });
     if (way === "throws") expect(() => write(() => JSON.parse(""))).toThrow(SyntaxError);
-    else if (way === "is too large") write((rows) => rows.update("doc", { id: 1, title: "x".repeat(1 << 20) }));
+    else if (way === "is too large") write((rows) => rows.update("doc", { id: 1, title: "x".repeat(3 << 20) }));
     else if (way === "is a mutator that throws") await client.mutate.abandon({ id: 1 }).guess;
     else if (way === "cannot be guessed") write((rows) => rows.insert("doc", { id: 1 }));
     else

@@ -1,4 +1,5 @@
 /** The query language as JSON, and its form on the wire. */
+import { fromArray } from "../replica/bytes.ts";
 import { Param, valueOrReference } from "./param.ts";
 import type { Json } from "./schema.ts";
 
@@ -220,13 +221,22 @@ export const hasAssertion = (query: QueryAst): boolean =>
 /** Equal for two queries that were built in the same way, also in different processes. */
 export const queryKey = (query: QueryAst): string => JSON.stringify({ ...query, priority: undefined });
 
+function hexOf(bytes: Uint8Array): string {
+  const digits = new Uint8Array(2 * bytes.length);
+  for (let i = 0; i < digits.length; i++) {
+    const digit = (bytes[i >> 1]! >> (i & 1 ? 0 : 4)) & 15;
+    digits[i] = digit + (digit < 10 ? 48 : 87);
+  }
+  return fromArray(digits);
+}
+
 /** Spells a value as the protocol's JSON does, losing no digit. */
 export function toLiteral(value: unknown): Json {
   if (value instanceof Param) return toLiteral(valueOrReference(value));
   if (value === undefined) throw new TypeError("undefined is not a value; SQL's NULL is null");
   if (typeof value === "bigint" || (typeof value === "number" && !Number.isFinite(value))) return String(value);
   if (value instanceof Date) return value.toISOString();
-  if (value instanceof Uint8Array) return "\\x" + Array.from(value, (b) => b.toString(16).padStart(2, "0")).join("");
+  if (value instanceof Uint8Array) return "\\x" + hexOf(value);
   return Array.isArray(value) ? value.map(toLiteral) : (value as Json);
 }
 

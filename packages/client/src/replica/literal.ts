@@ -1,7 +1,7 @@
 /** From a JSON literal to a cell's bytes: exactly, or not at all. */
 import { findClaim, toLiteral } from "../query/ast.ts";
 import type { ColumnType, Json } from "../query/schema.ts";
-import { cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
+import { byteAt, cell, fromArray, fromText, varint, type Bytes } from "./bytes.ts";
 import { appValue } from "./decode.ts";
 import { withoutPadding } from "./equality.ts";
 import {
@@ -43,7 +43,8 @@ function floatBytes(value: number): Bytes {
 
 export function hexBytes(digits: string): Bytes | undefined {
   if (digits.length % 2 || /[^\da-f]/i.test(digits)) return undefined;
-  return digits.replace(/../g, (pair) => String.fromCharCode(parseInt(pair, 16)));
+  const valueAt = (at: number) => (byteAt(digits, at) & 15) + (byteAt(digits, at) > 57 ? 9 : 0);
+  return fromArray(new Uint8Array(digits.length / 2).map((_, i) => 16 * valueAt(2 * i) + valueAt(2 * i + 1)));
 }
 
 function arrayBytes(element: ColumnType, literal: Json): Bytes | undefined {

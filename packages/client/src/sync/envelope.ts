@@ -4,7 +4,7 @@ import type { WriteBody } from "../write/guess.ts";
 import { fromText } from "../replica/bytes.ts";
 import type { GroupState } from "../storage/storage.ts";
 import { latestBases } from "./basis.ts";
-import { MAX_MESSAGE_BYTES } from "./limits.ts";
+import { MAX_WRITE_MESSAGE_BYTES } from "./limits.ts";
 import { idsForWrites } from "./realids.ts";
 import { LACKS_ID, TOO_LARGE, standIn } from "./results.ts";
 
@@ -29,7 +29,7 @@ export function blocksIn(json: string, { uses = [], block }: WriteBody, { ids }:
 
 export const plainMessage = (head: Head, fields: object) => JSON.stringify({ type: "write", ...head, ...fields });
 
-const ifFits = (message: string) => fromText(message).length <= MAX_MESSAGE_BYTES && message;
+const ifFits = (message: string) => fromText(message).length <= MAX_WRITE_MESSAGE_BYTES && message;
 
 /** Puts in the real ids, with their bases. They go into the text, since a double would round them. */
 export function messageOf(head: Head, json: string, blocks: ReturnType<typeof blocksIn>, state: GroupState): string {

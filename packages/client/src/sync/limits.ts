@@ -92,7 +92,6 @@ export const MAX_AHEAD = 1_000_000;
 
 // Queries (queries.ts)
 
-export const MAX_MESSAGE_BYTES = 1_048_576; // 1 MiB
 /** Leaves room in a message of 1 MiB for its type and its numbers. */
 export const MAX_BODY_BYTES = 1_048_320; // 1 MiB, less 256 bytes
 // A node closes a socket that has more queries without an answer, or whose hello has over 16 MiB with its replica.
@@ -113,6 +112,9 @@ export const RETRY_SPACING_MS = 100;
 
 // Writes (outbox.ts)
 
+/** It has room for 1 MiB of bytes, in hexadecimal. */
+export const MAX_WRITE_MESSAGE_BYTES = 2_162_688; // 2 MiB and 64 KiB
+export const MAX_WRITE_BYTES = 2_162_432; // that, less 256 bytes for its type and its numbers
 export const MAX_IN_FLIGHT = 256;
 /** The temporary ids of so many settled writes can still be used. While writes are pending, those of `OUTCOMES_KEPT` can. */
 export const BLOCKS_KEPT = 500;

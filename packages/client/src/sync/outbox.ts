@@ -21,7 +21,7 @@ import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
 import { DAMAGED, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
 import { authorOf, launchOf } from "./launches.ts";
 import { fromText } from "../replica/bytes.ts";
-import { MAX_BODY_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
+import { MAX_WRITE_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
 
 const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
 
@@ -76,7 +76,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   /** A write that has no room for its types goes without them. */
   function jsonOf({ json, body }: PendingWrite): string {
     const typed = state.formerTypes && lacksTypes(body.ops) && withTypes(json!, state.formerTypes);
-    return typed && fromText(typed).length + 4 * idsIn(typed).length <= MAX_BODY_BYTES ? typed : json!;
+    return typed && fromText(typed).length + 4 * idsIn(typed).length <= MAX_WRITE_BYTES ? typed : json!;
   }
 
   /** Gives nothing for a write that is damaged. */

@@ -16,7 +16,7 @@ const byStandIn: Readonly<Record<string, Problem>> = {
     code: "missing_id",
     message: "it uses the id of a row that was not saved, or whose real id is no longer known",
   },
-  [TOO_LARGE]: { code: "too_large", message: "with the real ids that it uses, it has over 1 MiB" },
+  [TOO_LARGE]: { code: "too_large", message: "with the real ids that it uses, it has over 2 MiB" },
 };
 
 export const restored: Problem = { code: "restored", message: "it was settled before the device was restored" };

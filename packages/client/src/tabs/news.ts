@@ -7,7 +7,7 @@ import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
 import { OUTCOMES_KEPT, unrecorded, type News } from "../storage/storage.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
-import { MAX_MESSAGE_BYTES } from "../sync/limits.ts";
+import { MAX_WRITE_MESSAGE_BYTES } from "../sync/limits.ts";
 import type { Drained } from "./drained.ts";
 
 type Parse = (number: number, json: string | undefined) => PendingWrite;
@@ -18,7 +18,7 @@ function readWrite(fromSql: Schema, number: number, json: string | undefined): P
   try {
     const body: WriteBody = JSON.parse(json!);
     const wellFormed = json![0] === "{" && (typeof body.mutator === "string" || body.ops!.every((op) => op.row));
-    if (wellFormed && fromText(json!).length <= MAX_MESSAGE_BYTES) {
+    if (wellFormed && fromText(json!).length <= MAX_WRITE_MESSAGE_BYTES) {
       for (const { row, serial } of body.ops ?? []) if (serial) give(Number(row[serial]));
       return { number, json, body: sqlWrite(fromSql, body), seenAt };
     }

@@ -11,7 +11,7 @@ import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
 import { fromText } from "../replica/bytes.ts";
-import { MAX_BODY_BYTES } from "../sync/limits.ts";
+import { MAX_WRITE_BYTES } from "../sync/limits.ts";
 import { idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { Replica } from "../replica/replica.ts";
@@ -74,7 +74,7 @@ function addGuessed(write: PendingWrite, rows: GuessedRow[]): void {
   if (!write.open && write.body.guessed) return;
   for (const guessed of [rows, rows.map((row) => [guessedTable(row), null])]) {
     const json = JSON.stringify({ ...write.body, guessed });
-    if (fromText(json).length + 4 * idsIn(json).length <= MAX_BODY_BYTES)
+    if (fromText(json).length + 4 * idsIn(json).length <= MAX_WRITE_BYTES)
       return void Object.assign(write, { json, body: JSON.parse(json) });
   }
 }

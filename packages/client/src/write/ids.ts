@@ -105,15 +105,16 @@ export function give(id: number): number {
 }
 
 /**
- * Passes through `replace` each run of digits in some JSON that could be a temporary id. The digits of an escape do not
- * count, nor do the decimals of a number. A longer run in a string has many such parts, so there only those count that
+ * Passes through `replace` each run of digits in some JSON that could be a temporary id. The digits of an escape or of
+ * bytes do not count, nor do the decimals of a number. A longer run in a string has many such parts, so there only those count that
  * are known to be ids.
  */
 function replaceIds(json: string, replace: (id: string) => string, settled?: SettledIds): string {
   if (!/\d{16}/.test(json)) return json;
   let quoted = false;
   const put = (id: string) => (quoted ? replace(id).replaceAll('"', "") : replace(id));
-  return json.replace(/\\u....|\\.|"|\d+/g, (token, at: number) => {
+  return json.replace(/"\\\\x[\da-f]*"|\\u....|\\.|"|\d+/g, (token, at: number) => {
+    if (token.startsWith('"\\')) return token;
     if (token === '"') quoted = !quoted;
     if (/^[5-8]\d{15}$/.test(token)) return quoted || json[at - 1] !== "." ? put(token) : token;
     let [replaced, done] = ["", 0];
