@@ -75,7 +75,7 @@ func TestMigrationsReachConnectedClientsAndFailOnlyTheQueriesThatTheyBreak(t *te
 	all("ALTER TABLE note ALTER luck TYPE int8 USING 1000 - luck")
 	u.agree(lucky, "SELECT * FROM note WHERE team = 1 ORDER BY luck DESC, id LIMIT 3")
 	all("ALTER TABLE note RENAME stars TO points")
-	u.refused(starred, protocol.BadQuery, `no synced column "stars": it was renamed to "points"`)
+	u.agree(starred, "SELECT * FROM note WHERE points < 5 ORDER BY id")
 	all("ALTER TABLE note DROP luck")
 	u.refused(lucky, protocol.BadQuery, `no synced column "luck": it was dropped`)
 	err := u.write(client.Update("note", client.Values{"id": 1, "luck": 1})).Wait(w.ctx())

@@ -193,6 +193,8 @@ type Status struct {
 
 	// Unauthorized is why a node last refused the token, until the client is live again. It keeps trying, with fresh tokens.
 	Unauthorized *protocol.Error
+	// Outdated asks for a new version of the app: the node has refused a query as undeclared, and has not answered it since.
+	Outdated *protocol.Error
 }
 
 // Progress is how far a large load or change has come, in bytes of rows. It is zero while there is none.
@@ -206,6 +208,7 @@ func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Paused: c.paused, Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
+		Outdated: c.queries.outdated,
 		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},
 		Held:     c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,8 +47,10 @@ type Change struct {
 
 type queries struct {
 	driver       *driver
-	synced       *syncedRows // on which they are answered
-	retryRefused bool        // as in Config
+	synced       *syncedRows     // on which they are answered
+	undeclared   *openQuery      // the last that was refused as such, until it is complete
+	outdated     *protocol.Error // as in Status
+	retryRefused bool            // as in Config
 
 	// open is keyed by the id that Open returned. The node knows a query by that id until the query is tried again.
 	open   map[uint32]*openQuery
@@ -250,6 +253,9 @@ func (qs *queries) receiveStates(p *protocol.Patch) {
 		case q == nil || !q.alive():
 		case s.State == protocol.Complete:
 			q.enter(Complete, nil)
+			if qs.undeclared == q {
+				qs.undeclared, qs.outdated = nil, nil
+			}
 		case s.State == protocol.Refused:
 			qs.receiveRefusal(q, &protocol.Error{Code: s.Code, Message: s.Message})
 		default:
@@ -261,6 +267,9 @@ func (qs *queries) receiveStates(p *protocol.Patch) {
 // receiveRefusal plans the next try, whatever the reason: a migration, a declaration, other claims, fewer rows or another
 // node may each cure it. The node itself tries again only what it has refused as protocol.Migrating.
 func (qs *queries) receiveRefusal(q *openQuery, reason *protocol.Error) {
+	if reason.Code == protocol.Undeclared && qs.undeclared != q {
+		qs.undeclared, qs.outdated = q, cmp.Or(qs.outdated, reason)
+	}
 	if reason.Code == protocol.Overloaded && qs.retryRefused {
 		q.enter(Partial, reason)
 	} else {

@@ -279,7 +279,7 @@ func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {
 
 // HasConfirmed reports whether patches have put any row in a table.
 func (r *Replica) HasConfirmed(name string) bool {
-	t := r.schema.Table(name)
+	t := r.schema.TableCalled(name)
 	if t == nil {
 		return false
 	}

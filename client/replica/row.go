@@ -54,7 +54,7 @@ func (r Row) find(name string) int {
 			return column
 		}
 	}
-	return r.query.Table.Column(name)
+	return r.query.Table.ColumnCalled(name)
 }
 
 func (r Row) has(column int) bool {

@@ -55,7 +55,7 @@ func (tx *Tx) Query(text []byte, params Values) ([]Row, error) {
 func (tx *Tx) Apply(op protocol.Op) error {
 	r := tx.replica
 	name := op.Table()
-	t := r.whole.Table(name)
+	t := r.whole.TableCalled(name)
 	if t == nil || op.Expect != "" {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 func parseCells(t *row.Table, op protocol.Op) (cells, zoneless map[int]row.Cell, _ error) {
 	cells, zoneless = make(map[int]row.Cell, len(op.Row)), map[int]row.Cell{}
 	for name, literal := range op.Row {
-		column := t.Column(name)
+		column := t.ColumnCalled(name)
 		if column < 0 {
 			continue
 		}

@@ -71,7 +71,7 @@ func (r *Replica) hasOnlyPendingChildren(t *row.Table, q *query.Query, parent ro
 
 // noteInsert takes a row that a pending insert makes.
 func (u *unknowns) noteInsert(t *row.Table, op protocol.Op, data row.Row) {
-	if serial := t.Column(op.Serial); serial >= 0 {
+	if serial := t.ColumnCalled(op.Serial); serial >= 0 {
 		if u.temporary == nil {
 			u.temporary = map[Item]int{}
 		}
@@ -134,7 +134,12 @@ func (r *Replica) noteUnseen(t *row.Table, op protocol.Op, given map[int]row.Cel
 	}
 	u.lacks = allBut(t.Key)
 	if op.Update != "" || op.Upsert != "" && old != nil {
-		isSet := func(name string) bool { return op.Row[name] != nil && !slices.Contains(t.Key, t.Column(name)) }
+		set := map[int]bool{}
+		for name := range op.Row {
+			set[t.ColumnCalled(name)] = true
+		}
+		delete(set, -1)
+		isSet := func(name string) bool { return set[t.Column(name)] && !slices.Contains(t.Key, t.Column(name)) }
 		u.columns = slices.DeleteFunc(allColumns(t), func(column int) bool {
 			return !isSet(t.Columns[column].Name) && !slices.ContainsFunc(t.Columns[column].Sources, isSet)
 		})

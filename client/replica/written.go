@@ -25,13 +25,17 @@ func (r *Replica) noteWritten(t *row.Table, data row.Row) {
 
 // keyOf returns a row that has only the key which an operation gives, or nil if that does not fit a table.
 func (r *Replica) keyOf(op protocol.Op) (*row.Table, row.Row) {
-	t := r.whole.Table(op.Table())
+	t := r.whole.TableCalled(op.Table())
 	if t == nil {
 		return nil, nil
 	}
 	key := map[int]row.Cell{}
+	given := map[int][]byte{}
+	for name, literal := range op.Row {
+		given[t.ColumnCalled(name)] = literal
+	}
 	for _, column := range t.Key {
-		if key[column], _ = t.Type(column).ParseJSON(op.Row[t.Columns[column].Name]); key[column] == nil {
+		if key[column], _ = t.Type(column).ParseJSON(given[column]); key[column] == nil {
 			return nil, nil
 		}
 		key[column] = t.Columns[column].Fitted(key[column])
@@ -61,7 +65,7 @@ func (r *Replica) Seen(op protocol.Op, columns []string) (map[string]any, error)
 		seen[t.Columns[column].Name] = value(t.Type(column), shown.Cell(column))
 	}
 	for _, name := range columns {
-		switch column := t.Column(name); {
+		switch column := t.ColumnCalled(name); {
 		case column < 0 || name == "":
 			return nil, fmt.Errorf("%w: %s has no synced column %q", ErrNotSeen, t.Name, name)
 		case t.Families() != 0 && t.FamiliesIn(shown)&t.FamilyOf(column) == 0:

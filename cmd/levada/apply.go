@@ -19,11 +19,14 @@ func applyCommand() *cobra.Command {
 	var url, configFile string
 	var allColumns bool
 	var modules []string
+	var release releaseFlags
 	cmd := &cobra.Command{
 		Use:   "apply --upstream URL",
 		Short: "Put the configuration's tables, rules and queries in force, on every node and without a restart",
 		Long: "Check the configuration's tables, rules and queries against Postgres, and store them there. Every node takes\n" +
-			"them up at that commit. The rest of the file is read by each node when it starts.",
+			"them up at that commit. The rest of the file is read by each node when it starts.\n\n" +
+			"Older apps may still open a declared query that the file changes or lacks. So nothing is applied until you say\n" +
+			"how long to keep that query, or to withdraw it.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(modules) > 0 {
@@ -43,22 +46,28 @@ func applyCommand() *cobra.Command {
 			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
 			installation := install.New(db)
 			installation.PollForMigrations = c.PollForMigrations
-			changed, err := installation.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
+			if installation.Release, err = release.parse(); err != nil {
+				return err
+			}
+			applied, err := installation.ApplyDurably(cmd.Context(), c.CheckRules, standbyPatience)
 			switch {
 			case err != nil:
-			case len(changed) == 0:
+				return withCommands(cmd, err)
+			case len(applied.Tables) == 0:
 				fmt.Println("These tables, rules and queries were in force already.")
 			default:
 				fmt.Printf("Applied the changes to %s. New tables and columns appear once they are backfilled.\n",
-					strings.Join(changed, ", "))
+					strings.Join(applied.Tables, ", "))
 			}
-			return err
+			printRelease(applied.Changes)
+			return nil
 		},
 	}
 	cmd.Flags().StringVar(&url, "upstream", "", "the `URL` of the app's Postgres")
 	cmd.Flags().StringVar(&configFile, "config", "levada.json", "the configuration `file`")
 	cmd.Flags().StringSliceVar(&modules, "from", nil,
 		"TypeScript `modules` whose queries and rules are first written into the file, as by levada declare")
+	release.add(cmd)
 	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd

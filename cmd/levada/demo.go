@@ -36,6 +36,7 @@ type demo struct {
 	nodes, port int
 	scale       float64
 	quiet       bool
+	declared    bool
 	mutators    string
 	command     []string
 }
@@ -64,6 +65,8 @@ func demoCommand() *cobra.Command {
 	// This keeps the rows still, and is off because the demo is there to show them change. Turn it on to watch only
 	// your own writes. It has no measured gain and no journal entry.
 	flags.BoolVar(&d.quiet, "no-traffic", false, "make no writes")
+	// This lets you try a release, and is off so that levada watch takes any query. It has no measured gain and no journal entry.
+	flags.BoolVar(&d.declared, "declared-only", false, "refuse queries that are not declared, as in production")
 	flags.StringVar(&d.mutators, "mutators", "", "the `URL` of a backend for named mutators")
 	return cmd
 }
@@ -124,7 +127,7 @@ func (d *demo) options(w *workload.Workload) (o devcluster.Options, err error) {
 	}
 	settings := map[string]string{"max_connections": strconv.Itoa(100 + connectionsByNode*d.nodes)}
 	o = devcluster.Options{
-		AnyQuery: true, AdminToken: demoAdminToken, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
+		AnyQuery: !d.declared, AdminToken: demoAdminToken, Nodes: d.nodes, Postgres: localpg.Options{Settings: settings},
 		Prepare: func(ctx context.Context, url string) error { return d.seed(ctx, w, url) },
 		Tune: func(p *devcluster.Process) {
 			if p.Role != devcluster.Node {

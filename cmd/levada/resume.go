@@ -49,6 +49,7 @@ func resumeCommand() *cobra.Command {
 			}
 			if err == nil {
 				fmt.Println("Resumed, with the tables, rules and queries of " + configFile + ".")
+				printRelease(done.Queries)
 			}
 			return err
 		},

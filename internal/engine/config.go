@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm"
 	"github.com/levada-sync/levada/internal/ivm/access"
 	"github.com/levada-sync/levada/internal/ivm/rows"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -20,8 +21,9 @@ import (
 // Config is what an Engine needs. Any field may be left out.
 type Config struct {
 	Budget       Budget
-	DeclaredOnly bool // refuse the queries that the schema does not declare
-	Workers      int  // by default, one for each core
+	DeclaredOnly bool           // refuse the queries that the schema does not declare
+	KeptUsage    *declare.Usage // counts the use of kept declarations, if it is set
+	Workers      int            // by default, one for each core
 
 	Grace time.Duration // for which a closed query stays synced; zero is none
 	Delay time.Duration // the pacer's budget

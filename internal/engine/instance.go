@@ -91,7 +91,7 @@ func compilers(config Config) func(*row.Schema) *compile.Compiler {
 	var declared *declare.Set
 	return func(schema *row.Schema) *compile.Compiler {
 		compiler, declared = compile.CompilerOf(schema, compiler), declare.Of(schema, declared)
-		compiler.Policy, compiler.Zones = declared.Policy(!config.DeclaredOnly, config.Log), config.Zones
+		compiler.Policy, compiler.Zones = declared.Policy(!config.DeclaredOnly, config.KeptUsage, config.Log), config.Zones
 		return compiler
 	}
 }

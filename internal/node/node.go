@@ -33,6 +33,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/pg/zones"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/internal/session/gateway"
@@ -115,6 +116,7 @@ type Node struct {
 	placer      *place.Placer // nil if it places no clients
 	lag         *admin.Lag
 	messages    admin.Messages
+	keptUsage   declare.Usage
 	health      *health
 	silenced    chan string                   // for the balancer
 	watcher     atomic.Pointer[watch.Watcher] // the gateway's, if it has one
@@ -199,6 +201,7 @@ func (n *Node) openCopy() (err error) {
 	if n.installation, err = o.installation(); err != nil {
 		return err
 	}
+	n.installation.Release = install.Unattended(o.AnyQuery)
 	n.db = n.installation.DB
 	n.rememberTimeline()
 	logConfig := o.LogConfig()
@@ -310,8 +313,8 @@ func (n *Node) openGateway() error {
 	n.zones = zone.NewBook(zones.Source{Context: ctx, DB: n.db})
 	go n.zones.Watch(ctx, n.follower.Restart)
 	n.engine = engine.New(engine.Config{
-		DeclaredOnly: !o.AnyQuery,
-		Budget:       o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
+		DeclaredOnly: !o.AnyQuery, KeptUsage: &n.keptUsage,
+		Budget: o.Config.Budget, Grace: o.Config.Grace(), Log: o.Logger,
 		Delay: o.Hold, Behind: n.follower.Behind, Damaged: n.follower.ReportDamage, Restart: n.follower.Restart,
 		Want: n.wantIndexes, LearnedIndexes: checked.ReadFile(n.learnedFile()),
 		Load:    n.load,

@@ -385,11 +385,16 @@ func (s Shared) applyFile(ctx context.Context, in *install.Installation, databas
 			"closed", closed)
 		return nil
 	}
-	changed, err := in.Apply(ctx, s.checkRules)
-	if err == nil {
-		s.Logger.Info("applied the configuration's tables and rules", "changed", changed)
+	applied, err := in.Apply(ctx, s.checkRules)
+	if err != nil {
+		return err
 	}
-	return err
+	s.Logger.Info("applied the configuration's tables and rules", "changed", applied.Tables)
+	for _, k := range applied.Dated {
+		s.Logger.Warn("a query that the file changes or lacks is kept for older apps; levada apply --withdraw ends that",
+			"query", k.Label, "until", k.End())
+	}
+	return nil
 }
 
 // lockFolder comes before anything in the folder is opened, because the embedded log has no lock of its own.

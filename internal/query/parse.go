@@ -114,6 +114,8 @@ func (p *parser) root(text []byte) (*queryTemplate, error) {
 	tree, err := Decode(text)
 	if err != nil {
 		return nil, err
+	} else if p.schema.HasFormerNames() {
+		withPresentNames(p.schema, tree, nil)
 	}
 	root, err := p.query(tree, nil, 0)
 	if err == nil {

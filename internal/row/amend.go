@@ -18,7 +18,7 @@ type amendment struct {
 }
 
 func (s *Schema) texts() map[string]*json.RawMessage {
-	return map[string]*json.RawMessage{"rules": &s.Rules, "queries": &s.Queries, "stored": &s.Stored}
+	return map[string]*json.RawMessage{"rules": &s.Rules, "queries": &s.Queries, "kept": &s.KeptQueries, "stored": &s.Stored}
 }
 
 // TextAfter returns what Amended reads. It leaves out the tables that are the very ones of the earlier schema.

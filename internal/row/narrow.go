@@ -11,12 +11,8 @@ func (s *Schema) Has(t *Table) bool { return int(t.ID) < len(s.Tables) && s.Tabl
 
 // With returns a schema like this one, with other tables and rules. It shares the tables, and is not for plans.
 func (s *Schema) With(tables []*Table, rules json.RawMessage) *Schema {
-	with := &Schema{Tables: tables, Rules: rules, Lacks: s.Lacks, Number: s.Number, byName: map[string]*Table{}}
-	for _, t := range tables[LedgerTable+1:] {
-		if !t.Hidden {
-			with.byName[t.Name] = t
-		}
-	}
+	with := &Schema{Tables: tables, Rules: rules, Lacks: s.Lacks, Number: s.Number}
+	with.index()
 	return with
 }
 
@@ -92,12 +88,12 @@ func (t *Table) Narrow(later *Schema) *Table {
 		return nil
 	}
 	left := *t
-	left.Columns, left.References = slices.Clone(t.Columns), t.referencesKeptBy(now)
+	left.Columns, left.References, left.Reused = slices.Clone(t.Columns), t.referencesKeptBy(now), now.Reused
 	for i := range left.Columns {
 		c := &left.Columns[i]
 		place := now.Column(c.Name)
 		if place < 0 || now.Columns[place].ID != c.ID || !c.Type.admits(now.Type(place)) {
-			c.Name, c.Nullable, c.Default = "", true, nil
+			c.Name, c.Nullable, c.Default, c.Formerly = "", true, nil, nil
 		} else {
 			c.Default, c.Fit = now.Columns[place].publicDefault(), now.Columns[place].Fit // a client's next write gets these
 		}

@@ -80,7 +80,7 @@ func (p *Public) SubsetFor(id string, names ...string) Subset {
 		subset = SubsetOf(id)
 	}
 	for _, name := range names {
-		if t := p.schema.Table(name); t != nil && !t.Hidden {
+		if t := p.schema.TableCalled(name); t != nil && !t.Hidden {
 			subset = subset.With(t.ID)
 		}
 	}

@@ -112,6 +112,9 @@ type Column struct {
 	ID      uint32 `json:"id,omitempty"`
 	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
 
+	Formerly []string `json:"formerly,omitempty"` // the other names under which it has been synced; see former.go
+	Attnum   int      `json:"attnum,omitempty"`   // its number in Postgres
+
 	// Clients may write these columns less freely than others, unless the configuration lists them.
 	// A column of the table's key is never Keyed: no update can change it, and REINDEX briefly gives it a second index.
 	Keyed  bool `json:"keyed,omitempty"`  // it is in a foreign key or a unique index
@@ -181,6 +184,11 @@ type Table struct {
 	Lacks  map[string]Absence `json:"lacks,omitempty"` // columns, by name
 	// Closed says that no client may read or write it until the next levada apply, for the reason WhyClosed.
 	Closed bool `json:"closed,omitempty"`
+	// Formerly is as in Column. Reused has the names that have passed from one of its columns to another, each with a version
+	// by which it last did. Ceded is the same for those of its own names that another table has taken.
+	Formerly []string          `json:"formerly,omitempty"`
+	Reused   map[string]uint64 `json:"reused,omitempty"`
+	Ceded    map[string]uint64 `json:"ceded,omitempty"`
 	// Generation tells it from the other tables that have had its id on this node.
 	Generation int `json:"-"`
 
@@ -208,6 +216,8 @@ type Schema struct {
 	Number uint32             `json:"number,omitempty"` // counts the schemas of an epoch
 	// Queries are the declared queries, as in the configuration.
 	Queries json.RawMessage `json:"queries,omitempty"`
+	// KeptQueries are those that are kept for older apps, as a list of declare.Kept.
+	KeptQueries json.RawMessage `json:"kept,omitempty"`
 	// Applied names the configuration that it was made from, as Postgres does the one in force.
 	Applied string `json:"applied,omitempty"`
 	// Stored is that configuration, by which package install can tell that Postgres has gone back to an earlier one.
@@ -216,6 +226,8 @@ type Schema struct {
 	Letters Letters `json:"letters,omitempty"`
 
 	byName     map[string]*Table
+	formerly   map[string][]*Table // by each of their former names
+	renamed    bool                // see HasFormerNames
 	generation int
 }
 
@@ -241,6 +253,7 @@ func (s *Schema) index() {
 			s.byName[t.Name] = t
 		}
 	}
+	s.indexFormerNames()
 }
 
 // Complete readies a table that nobody uses yet. Columns without an id get one by their place. Among the indexes, the
@@ -317,10 +330,11 @@ func Ledger() *Table {
 // Public returns what clients know of a table.
 func (t *Table) Public() *Table {
 	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, References: t.References, Revision: t.Revision}
+	public.Formerly, public.Reused, public.Ceded = t.Formerly, t.Reused, t.Ceded
 	for _, c := range t.Columns {
 		told := Column{
 			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded, Default: c.publicDefault(),
-			Refers: c.Refers, Fit: c.Fit,
+			Refers: c.Refers, Fit: c.Fit, Formerly: c.Formerly,
 		}
 		for _, source := range c.Sources {
 			if t.Column(source) >= 0 {

@@ -316,6 +316,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	if err != nil {
 		return outcome{retry: err}
 	}
+	t.Premise.Safe = t.Premise.Safe && !policy.UsesReusedName(p.write.Ops)
 	o, misfit := w.runOps(ctx, t, p, policy, patient)
 	if misfit {
 		if err := w.history.confirm(ctx, p, policy); err != nil {

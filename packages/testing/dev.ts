@@ -89,6 +89,7 @@ export interface DevOptions {
   readonly nodes?: number;
   readonly scale?: number;
   readonly traffic?: boolean;
+  readonly declaredOnly?: boolean;
   /** The URL of a backend. */
   readonly mutators?: string;
 }
@@ -96,9 +97,10 @@ export interface DevOptions {
 export type Dev = Awaited<ReturnType<typeof startDev>>;
 
 /** Runs `levada demo`: a private Postgres with Tallyboard's data, and nodes. */
-export async function startDev({ nodes = 0, scale = 0.0005, traffic = false, mutators = "" }: DevOptions = {}) {
+export async function startDev(options: DevOptions = {}) {
+  const { nodes = 0, scale = 0.0005, traffic = false, mutators = "", declaredOnly = false } = options;
   const flags = [`--nodes=${nodes}`, `--scale=${scale}`, `--no-traffic=${!traffic}`, `--mutators=${mutators}`];
-  const dev = await start(binary, ["demo", "--port=0", ...flags], /Ctrl-C/);
+  const dev = await start(binary, ["demo", "--port=0", `--declared-only=${declaredOnly}`, ...flags], /Ctrl-C/);
   const greeting = dev.output();
   const files = /files +(\S+)/.exec(greeting)![1]!;
   keepLogs(files);

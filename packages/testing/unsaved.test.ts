@@ -1,15 +1,11 @@
 /** `useIsPending` and `ifUnchanged` in every binding, in a browser: through tabs, a reload and another user's change. */
-import { once } from "node:events";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import type { Client } from "@levada/client";
-import { build } from "esbuild";
-import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { afterAll, beforeAll, expect, test } from "vitest";
 import { someIssues, startRig, tokenFor, type Rig } from "../client/test/rig.ts";
 import { startChromium, texts } from "./browsers.ts";
 import { frameworks } from "./compilers.ts";
 import { root } from "./dev.ts";
-import { scratchFolder, writeFiles } from "./examples.ts";
+import { serveApp } from "./served.ts";
 
 declare const client: Client;
 declare function choose(id: number): void;
@@ -75,10 +71,7 @@ afterAll(() => Promise.all([rig.stop(), browser.close()]));
 
 test.for(frameworks.map((framework, i) => ({ ...framework, id: 100 + i })))(
   "$name shows which row is unsaved, and a stale write leaves the row alone",
-  async ({ name, home, options, id }) => {
-    const { path, remove } = await scratchFolder(home);
-    onTestFinished(remove);
-    await writeFiles(path, apps[name]!);
+  async ({ id, ...framework }) => {
     const contents = `import { createClient } from "@levada/client";
       import { q, schema } from "${root}packages/client/test/tracker.ts";
       globalThis.first = ${id};
@@ -86,18 +79,7 @@ test.for(frameworks.map((framework, i) => ({ ...framework, id: 100 + i })))(
       if (location.search) client.setOffline(true);
       globalThis.complete = client.preload(q.issue.where("project_id", "=", 1)).complete;
       import("./main");`;
-    const stdin = { contents, resolveDir: path };
-    const settings = { absWorkingDir: path, bundle: true, conditions: ["development"], ...options(false) };
-    const script = (await build({ ...settings, stdin, write: false })).outputFiles[0]!.text;
-    const server = createServer(({ url }, response) =>
-      response.end(
-        url === "/app.js" ? script : '<!doctype html><meta charset="utf-8"><body><script src="/app.js"></script>',
-      ),
-    ).listen(0, "127.0.0.1");
-    await once(server, "listening");
-    const address = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
-    const device = await browser.newDevice();
-    onTestFinished(() => device.close().then(() => server.close().closeAllConnections()));
+    const { device, address } = await serveApp(browser, framework, apps[framework.name]!, contents);
 
     const [one, other] = [await device.newTab(), await device.newTab()];
     for (const tab of [one, other]) {

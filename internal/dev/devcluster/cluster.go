@@ -238,7 +238,7 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	if err := os.Rename(next, c.ConfigFile); err != nil {
 		return err
 	}
-	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile)
+	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile, "--withdraw-all")
 }
 
 // Resume runs levada resume with the configuration file as it is.

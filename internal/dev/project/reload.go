@@ -220,9 +220,11 @@ func (r *Reloader) apply(ctx context.Context) error {
 	if err := seal.CheckInstalledIn(ctx, db); err != nil { // only the node or resume may install
 		return fmt.Errorf("waiting for a reset or a restore to end: %w", err)
 	}
-	changed, err := install.New(db).Apply(ctx, c.CheckRules)
-	if len(changed) > 0 {
-		r.Say("Applied the changes to " + strings.Join(changed, ", ") + ".")
+	installation := install.New(db)
+	installation.Release.WithdrawAll = true
+	applied, err := installation.Apply(ctx, c.CheckRules)
+	if err == nil && len(applied.Tables) > 0 {
+		r.Say("Applied the changes to " + strings.Join(applied.Tables, ", ") + ".")
 	}
 	return err
 }

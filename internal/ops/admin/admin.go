@@ -30,6 +30,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/write"
 )
@@ -43,14 +44,15 @@ type Config struct {
 	Settings string // a digest of the configuration file and its secrets
 	Token    string // opens everything but /metrics
 
-	Stats    func() map[string]int64
-	Phase    func() Phase  // must not wait for anything
-	Unfit    func() string // why other nodes would serve its clients better, or ""
-	Writes   func() write.Trouble
-	Indexes  func() []store.IndexStatus
-	CutOff   func(context.Context) []string // the nodes that are running, but no longer heard through the log
-	Lag      *Lag
-	Messages *Messages
+	Stats     func() map[string]int64
+	Phase     func() Phase  // must not wait for anything
+	Unfit     func() string // why other nodes would serve its clients better, or ""
+	Writes    func() write.Trouble
+	Indexes   func() []store.IndexStatus
+	CutOff    func(context.Context) []string // the nodes that are running, but no longer heard through the log
+	KeptUsage *declare.Usage
+	Lag       *Lag
+	Messages  *Messages
 
 	Engine       *engine.Engine
 	Installation *install.Installation

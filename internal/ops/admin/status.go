@@ -20,6 +20,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/snapshot"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/query/permit"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
@@ -62,7 +63,8 @@ type NodeStatus struct {
 	Writes   write.Trouble `json:"writes"`
 	Latest   Point         `json:"latest"`
 
-	Indexes []explain.LocalIndex `json:"indexes"` // that it has built in its own copy, or wants to
+	Indexes []explain.LocalIndex   `json:"indexes"`            // that it has built in its own copy, or wants to
+	KeptUse map[string]declare.Use `json:"kept_use,omitempty"` // by label
 }
 
 // Status is the cluster as one node finds it.
@@ -72,6 +74,7 @@ type Status struct {
 	Standbys *failover.Standbys `json:"standbys"`
 	Stream   *changelog.Stream  `json:"stream"`
 	Needs    []pg.Need          `json:"needs"` // all but the warnings are among the problems too
+	Kept     []KeptQuery        `json:"kept"`
 	Problems []string           `json:"problems"`
 }
 
@@ -82,6 +85,7 @@ func (s *Server) own() NodeStatus {
 		Name: s.config.Name, Build: Version(), Settings: s.config.Settings, Uptime: time.Since(s.started),
 		Phase: s.config.Phase(), Epoch: state.Epoch.ID, Version: state.Version, Behind: state.Behind,
 		Unfit: s.config.Unfit(), Writes: s.config.Writes(), Latest: s.history.last(), Indexes: s.history.lastIndexes(),
+		KeptUse: s.config.KeptUsage.All(),
 	}
 	if said := s.config.Messages.list(); !state.Ready && len(said) > 0 {
 		n.Said = said[len(said)-1].Text
@@ -168,6 +172,7 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 		}
 	}
 	status.judgeTables(tablesErr, s.config.Engine.State().Epoch.Schema)
+	status.addKept(s.config.Engine.State().Epoch.Schema)
 	status.judgeNodes()
 	for _, name := range cutOff {
 		status.problem("%s is running, but is cut off from the log", name)

@@ -27,6 +27,7 @@ func (s *Status) String() string {
 	table.Flush()
 	b.WriteString("\n")
 	s.writeIndexes(&b)
+	s.writeKept(&b)
 	if slot := s.Slot; slot != nil {
 		holder := "nobody reads it"
 		if slot.Owner != "" {

@@ -25,6 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/relay"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -167,16 +168,19 @@ func (in *Installation) CheckBeforeUpgrade(ctx context.Context, check func(*row.
 }
 
 // Apply stores this process's tables and rules in Postgres, if they fit the catalog and check accepts their schema.
-// Every node takes them up at that commit. It returns the names of the tables for which anything changed.
-func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error) (changed []string, err error) {
+// Every node takes them up at that commit.
+func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error) (applied Applied, err error) {
 	conn, err := in.DB.Connect(ctx, "control", nil)
 	if err != nil {
-		return nil, pg.ExplainConnect(err)
+		return applied, pg.ExplainConnect(err)
 	}
 	defer pg.HangUp(conn)
 	described, err := DescribeUninstalled(ctx, in.DB, conn) // so that a mistake installs and upgrades nothing
 	if err == nil {
 		err = check(described.Schema)
+	}
+	if err == nil {
+		_, err = planRelease(ctx, conn, in.DB.Wanted, in.Release)
 	}
 	if err == nil {
 		_, err = conn.Exec(ctx, "rollback")
@@ -188,11 +192,15 @@ func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error
 		err = schema.SetIdentities(ctx, conn, described.Notes)
 	}
 	if err != nil {
-		return nil, err
+		return applied, err
 	}
 	for { // Postgres may end it to break a deadlock with a migration, or with a tailer that begins an epoch
-		if changed, err = StoreTables(ctx, conn, in.DB.Wanted); pg.SQLState(err) != pg.DeadlockDetected {
-			return changed, err
+		err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
+			applied, err = StoreTables(ctx, conn, in.DB.Wanted, in.Release)
+			return err
+		})
+		if pg.SQLState(err) != pg.DeadlockDetected {
+			return applied, err
 		}
 	}
 }
@@ -250,6 +258,9 @@ func (in *Installation) RunInstall(ctx context.Context, conn *pgx.Conn, restored
 			err = beginSeal(ctx, conn, restored)
 		} else if err == nil && version < schema.FirstOwnOrderVersion {
 			err = upgradeTextOrder(ctx, conn, restored)
+		}
+		if err == nil && version > 0 && version < schema.FirstNamesVersion && !restored { // a restore has new notes made anyway
+			_, err = tx.Exec(ctx, schema.RenumberSQL)
 		}
 		return err
 	})
@@ -355,6 +366,8 @@ type Installation struct {
 
 	// PollForMigrations allows a new installation without event triggers. It is set before Install.
 	PollForMigrations bool
+	// Release says what Apply does with the declared queries that this process's tables lack.
+	Release declare.Release
 	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
 	MayInstall func(database string) error
 	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.

@@ -146,7 +146,7 @@ func TestIdentityOutlivesTheTablesAndTheirOrderIsNoChange(t *testing.T) {
 		before := f.Schema
 		f.Must(err)
 		f.Verify()
-		if got.Differs != differs || len(changed) > 0 != differs || f.Schema != before != differs {
+		if got.Differs != differs || len(changed.Tables) > 0 != differs || f.Schema != before != differs {
 			t.Fatalf("with %+v: differs is %v, %v changed, and the schema is %d", tables, got.Differs, changed, f.Schema.Number)
 		}
 	}

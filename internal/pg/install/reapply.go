@@ -140,16 +140,16 @@ func ClosedTables(ctx context.Context, conn *pgx.Conn) (names []string, err erro
 // ApplyDurably is Apply, but also waits until a failover could not take the configuration back. No node hears of it sooner.
 func (in *Installation) ApplyDurably(
 	ctx context.Context, check func(*row.Schema) error, patience time.Duration,
-) (changed []string, err error) {
+) (applied Applied, err error) {
 	conn, err := in.DB.Connect(ctx, "control", nil) // beforehand, so that it cannot be to the next primary
 	if err != nil {
-		return nil, pg.ExplainConnect(err)
+		return applied, pg.ExplainConnect(err)
 	}
 	defer pg.HangUp(conn)
-	if changed, err = in.Apply(ctx, check); err != nil {
-		return nil, err
+	if applied, err = in.Apply(ctx, check); err != nil {
+		return applied, err
 	}
-	return changed, awaitStandbys(ctx, conn, in.DB.FailoverMayLoseWrites, patience)
+	return applied, awaitStandbys(ctx, conn, in.DB.FailoverMayLoseWrites, patience)
 }
 
 func awaitStandbys(ctx context.Context, conn *pgx.Conn, mayLoseWrites bool, patience time.Duration) error {

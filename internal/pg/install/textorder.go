@@ -5,10 +5,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/epochs"
 	"github.com/levada-sync/levada/internal/pg/schema"
-	"github.com/levada-sync/levada/internal/row"
 )
 
 // upgradeTextOrder keeps the sorted lists of an earlier installation working: each stored table that had Levada's order
@@ -27,19 +25,6 @@ func upgradeTextOrder(ctx context.Context, conn *pgx.Conn, restored bool) error 
 			jsonb_build_object('kept_order', true, 'wanted', note->'wanted' || '{"levada_order": true}'), false)
 		from levada.synced where name = any ($1)`, lacking)
 	return err
-}
-
-// StoreTables stores a file's tables, and returns the names of the app's for which anything changed.
-func StoreTables(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable) (changed []string, _ error) {
-	tables, err := schema.WithKeptOrder(ctx, conn, file)
-	if err == nil {
-		var batch pgx.Batch // one transaction
-		batch.Queue("select array(select name from levada.want($1) name where name <> $2)", tables, row.Ledger().Name).
-			QueryRow(func(r pgx.Row) error { return r.Scan(&changed) })
-		batch.Queue(outdateStartsSQL)
-		err = conn.SendBatch(ctx, &batch).Close()
-	}
-	return changed, err
 }
 
 // endEpochOfAnotherOrder ends an epoch whose nodes and devices took the place of curly quotes from Postgres's ICU.

@@ -16,6 +16,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg/restore/idskip"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/seal"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -82,6 +83,7 @@ type Ending struct {
 type Outcome struct {
 	NewGeneration string // why one was started, or ""
 	Skipped       idskip.Report
+	Queries       declare.Changes
 }
 
 // End installs what is missing, applies the pg.DB's tables and rules, skips ids and renews the seal. It refuses a database that
@@ -98,7 +100,7 @@ func (r Ending) End(ctx context.Context, db *pg.DB) (done Outcome, err error) {
 		var why string
 		if err == nil {
 			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
-				why, err = r.renew(ctx, db, conn)
+				why, err = r.renew(ctx, db, conn, &done.Queries)
 				return err
 			})
 		}
@@ -162,7 +164,7 @@ func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found se
 }
 
 // renew is the transaction that lets writes in. It returns why it has started a generation, or "".
-func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn) (why string, _ error) {
+func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, queries *declare.Changes) (why string, _ error) {
 	if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
 		return "", err
 	}
@@ -176,7 +178,8 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn) (why strin
 			return "", err
 		}
 	}
-	if _, err := install.StoreTables(ctx, conn, db.Wanted); err != nil {
+	applied, err := install.StoreTables(ctx, conn, db.Wanted, install.Unattended(r.Reset))
+	if *queries = applied.Changes; err != nil {
 		return "", err
 	} else if onlyApplies {
 		return "", seal.Unpause(ctx, conn)
@@ -198,6 +201,9 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn) (why strin
 	}
 	if err == nil && !r.Migrated {
 		_, err = conn.Exec(ctx, install.DoubtColumnsSQL)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, schema.RenumberSQL)
 	}
 	return why, err
 }

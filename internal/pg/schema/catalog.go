@@ -196,6 +196,7 @@ func (n *Note) Reading(without []int) *Reading {
 		wanted: *n.Wanted, Shape: n.Shape, predicates: n.Predicates, Admission: n.Admission, without: without,
 	}
 	r.read()
+	n.Names.addTo(r.Table)
 	if n.Suspended && n.Blind {
 		r.Fatal.Add(`%s came from a backup: start a node that has its data folder, or apply a list of "columns"`, n.Wanted.Quoted())
 	} else if n.Suspended && n.Shape.OID != 0 {
@@ -246,7 +247,7 @@ func (r *Reading) readColumns() {
 			keysBy := func(other ColumnShape) bool { return other.Keyed && slices.Contains(other.Sources, c.Name) }
 			keyed := c.Keyed || slices.ContainsFunc(r.Shape.Columns, keysBy)
 			r.Table.Columns = append(r.Table.Columns, row.Column{
-				Name: c.Name, Type: typeOf(&r.wanted, c).Resolve(), Fit: c.Type.Fit(),
+				Name: c.Name, Attnum: c.Number, Type: typeOf(&r.wanted, c).Resolve(), Fit: c.Type.Fit(),
 				Generated: c.Generated, Sources: c.Sources, Serial: c.Serial, Refers: c.Refers, Default: r.defaultOf(c),
 				Nullable: c.Nullable || c.Generated, // it is NULL until its value follows, and in a client's pending insert
 				Keyed:    keyed && !slices.Contains(r.Shape.Key, c.Name),

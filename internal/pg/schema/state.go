@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -26,6 +27,7 @@ type Note struct {
 	Applied    string          // in the ledger's note, levada.meta.applied
 	AppliedAt  int64           `json:",omitempty"` // and levada.applied as it then was
 	AppliedIn  string          `json:",omitempty"` // and levada.place
+	Kept       []declare.Kept  `json:",omitempty"` // and the declared queries that are kept for older apps
 	Shape      TableShape
 	Predicates map[string]string
 	Exact      bool     // whatever changed in the catalog since the last note did so in this note's transaction
@@ -43,6 +45,7 @@ type Note struct {
 	// Spoiled changes for a column, by its number, when a first copy cannot read it, or a node cannot hold a row.
 	Spoiled map[int]uint64 `json:",omitempty"`
 	Admission
+	Names Names
 }
 
 // ReadNotes returns the notes of the tables that are wanted: the ledger's first, and then by name.
@@ -253,6 +256,9 @@ func (s *State) assemble() *row.Schema {
 		Number: s.Number, Stored: s.Stored, Lacks: map[string]row.Absence{},
 		Rules: s.configured().rules, Queries: s.configured().queries, Applied: s.Entries[row.Ledger().Name].Note.Applied,
 	}
+	if kept := s.Entries[row.Ledger().Name].Note.Kept; len(kept) > 0 {
+		schema.KeptQueries, _ = json.Marshal(kept) // they came out of JSON
+	}
 	for name, e := range s.Entries {
 		if e.Served == nil {
 			schema.Lacks[name] = e.Absence
@@ -263,6 +269,7 @@ func (s *State) assemble() *row.Schema {
 			put(t, s.owns(name))
 		}
 	}
+	s.explainFormerNames(schema.Lacks)
 	for id, t := range tables {
 		if t == nil {
 			vacancy := row.Vacancy()
@@ -412,10 +419,12 @@ func HiddenBirths(schema *row.Schema) (births []uint32) {
 // NextNote returns from when an entry needs another note, in Unix seconds.
 func (e *Entry) NextNote() (due int64, waits bool) {
 	switch {
-	case len(e.Doubted) > 0:
+	case len(e.Doubted) > 0, len(e.Tables()) > 0 && e.Note.Names.lackPosition():
 		return 0, true
 	case e.Note.Hurried:
 		return e.Note.At + 1, true
+	case len(e.Note.Kept) > 0:
+		return slices.MinFunc(e.Note.Kept, func(a, b declare.Kept) int { return cmp.Compare(a.Until, b.Until) }).Until, true
 	}
 	retired := e.Served != nil && slices.ContainsFunc(e.Served.Indexes, func(x *row.Index) bool { return x.Retired })
 	return e.RetiredAt + retiredFor, retired

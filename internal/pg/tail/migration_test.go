@@ -75,6 +75,8 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 		f.Exec("insert into m select i, i, i, 'glad' from generate_series(2, 40) i", "analyze m, t") // see levada.unretyped
 		for _, m := range migrations {
 			f.Log(m.sql)
+			f.AwaitSQL("not exists (select from levada.synced where note @? '$.names.reused.* ? (@ == 0)')") // whose note makes a schema
+			f.CatchUp()
 			before := f.Schema
 			f.Exec(m.sql, "update t set v = v || 'x' where id % 3 = 0")
 			if m.sql != "drop table m" {
@@ -186,7 +188,7 @@ func TestStoredConfigurationHoldsUntilAnotherIsApplied(t *testing.T) {
 		changed, err := install.New(wider).Apply(f.Ctx, func(*row.Schema) error { return nil })
 		f.Must(err)
 		f.Verify()
-		got := fmt.Sprint(changed, harness.ColumnsOf(f.Schema.Table("t")), string(f.Schema.Rules), len(f.Copy), f.Schema.Lacks)
+		got := fmt.Sprint(changed.Tables, harness.ColumnsOf(f.Schema.Table("t")), string(f.Schema.Rules), len(f.Copy), f.Schema.Lacks)
 		if got != `[m other t]id part{"other":{"read":true}}21 map[m:{it was taken out of the configuration false false}]` {
 			f.Fatal(got)
 		}

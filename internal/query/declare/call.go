@@ -244,11 +244,17 @@ type Param struct {
 func (s *Set) Names() []string { return slices.Sorted(maps.Keys(s.texts.split().byName)) }
 
 // Signature fails with ErrUndeclared for an unknown name, and otherwise if the declaration does not fit the schema.
+// A name that the configuration no longer has stands for the latest that is kept.
 func (s *Set) Signature(name string) (*Signature, error) {
 	if known, ok := s.byName.Load(name); ok {
 		return known.(*Signature), nil
 	}
 	text := s.texts.split().byName[name]
+	for _, k := range slices.Backward(KeptIn(s.schema.KeptQueries)) {
+		if text == nil && (k.Name() == name || k.Label == name) {
+			text = k.Query
+		}
+	}
 	if text == nil {
 		return nil, ErrUndeclared
 	}

@@ -35,6 +35,7 @@ type Set struct {
 	byTable sync.Map // the []*declaration for each table that a client has asked for
 	byName  sync.Map // the *Signature of each that has been called by its name
 	whole   func() *whole
+	kept    func() *Set // the schema's kept declarations, by their labels
 
 	mu          sync.RWMutex
 	cache       map[string]*candidates // by the text that a client sent
@@ -109,6 +110,13 @@ func Of(schema *row.Schema, earlier *Set) *Set {
 func newSet(schema *row.Schema, from *texts) *Set {
 	s := &Set{schema: schema, texts: from}
 	s.whole = sync.OnceValue(s.readAll)
+	s.kept = sync.OnceValue(func() *Set {
+		byLabel := map[string]json.RawMessage{}
+		for _, k := range KeptIn(schema.KeptQueries) {
+			byLabel[k.Label] = k.Query
+		}
+		return newSet(schema, newTexts([]byte(canonical(byLabel))))
+	})
 	return s
 }
 
@@ -163,7 +171,7 @@ func (s *Set) Len() int { return len(s.texts.split().byName) }
 func (s *Set) Check(text []byte, params query.Values) (name string, err error) {
 	found := s.candidatesFor(text)
 	if len(found.declarations) == 0 {
-		return "", fmt.Errorf("%w: add it to the app's declared queries, and run levada apply", ErrUndeclared)
+		return "", fmt.Errorf("%w: if it was withdrawn, update the app; otherwise declare it, and run levada apply", ErrUndeclared)
 	}
 	if found.always {
 		return found.declarations[0].name, nil

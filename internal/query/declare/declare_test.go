@@ -217,7 +217,7 @@ func TestAClientCannotMakeTheSearchLong(t *testing.T) {
 func TestPolicyLogsEachUndeclaredQueryOnceAndOnlySoMany(t *testing.T) {
 	for _, anyQuery := range []bool{false, true} {
 		var log bytes.Buffer
-		policy := declared(t, `'limit': 1`).Policy(anyQuery, slog.New(slog.NewTextHandler(&log, nil)))
+		policy := declared(t, `'limit': 1`).Policy(anyQuery, nil, slog.New(slog.NewTextHandler(&log, nil)))
 		for i := range 4 * maxLoggedQueries {
 			limit := i / 2
 			if err := policy(fmt.Appendf(nil, `{"from": "t", "limit": %d}`, limit), nil); (err == nil) != (anyQuery || limit <= 1) {

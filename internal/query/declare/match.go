@@ -14,6 +14,7 @@ const maxSteps = 10_000
 type matcher struct {
 	params     query.Values
 	anyParams  bool // the params are not known, and may be taken to have whatever value is wanted
+	declared   bool // the other side is a declaration too, and all its instances must match
 	readParams bool // some step has depended on the value of a param
 
 	// bound is what the client gave for each declared param so far. A param that is declared twice has one value.
@@ -32,7 +33,10 @@ type binding struct {
 }
 
 func (m *matcher) query(want, got *queryNode) bool {
-	if want.fixed != got.fixed || !slices.Contains(want.orders, got.orders[0]) || !m.rows(want, got) || !m.cond(want.having, got.having) {
+	unwanted := func(order string) bool { return !slices.Contains(want.orders, order) }
+	if want.fixed != got.fixed || slices.ContainsFunc(got.orders, unwanted) || got.paged && !want.paged {
+		return false
+	} else if !m.rows(want, got) || !m.cond(want.having, got.having) {
 		return false
 	} else if (want.top == nil) != (got.top == nil) || want.top != nil && !m.query(want.top, got.top) {
 		return false
@@ -63,7 +67,7 @@ func (m *matcher) rows(want, got *queryNode) bool {
 
 // cond leaves the bindings as they were if it fails.
 func (m *matcher) cond(want, got *condNode) (ok bool) {
-	if m.steps++; m.steps > maxSteps {
+	if m.steps++; m.steps > maxSteps || got.optional && !want.optional {
 		return false
 	}
 	before := len(m.bound)
@@ -154,6 +158,8 @@ func (m *matcher) bind(want, got *operand) bool {
 	}
 	if want.maxItems > 0 && int64(len(m.resolve(got).items)) > want.maxItems {
 		return false
+	} else if want.maxItems > 0 && m.declared && got.isParam && (got.maxItems == 0 || got.maxItems > want.maxItems) {
+		return false
 	}
 	if i := slices.IndexFunc(m.bound, func(b binding) bool { return b.param == want.param }); i >= 0 {
 		return m.sameValue(m.bound[i].value, got)
@@ -164,7 +170,9 @@ func (m *matcher) bind(want, got *operand) bool {
 
 // sameValue compares two operands of the client's.
 func (m *matcher) sameValue(a, b *operand) bool {
-	if a.isParam && b.isParam && (a.param == b.param || string(m.param(a.param)) == string(m.param(b.param))) {
+	if m.declared && (a.isParam || b.isParam) {
+		return a.isParam == b.isParam && a.param == b.param
+	} else if a.isParam && b.isParam && (a.param == b.param || string(m.param(a.param)) == string(m.param(b.param))) {
 		return true
 	}
 	a, b = m.resolve(a), m.resolve(b)

@@ -23,7 +23,8 @@ const (
 
 // Policy returns what a node does with each query that a client opens: it refuses the undeclared ones, unless anyQuery
 // is set. Either way it logs each undeclared text once, without its params, since those are users' data.
-func (s *Set) Policy(anyQuery bool, log *slog.Logger) func(text []byte, params query.Values) error {
+// It lets in the instances of kept declarations, and counts those in usage, which may be nil.
+func (s *Set) Policy(anyQuery bool, usage *Usage, log *slog.Logger) func(text []byte, params query.Values) error {
 	level, message := slog.LevelWarn, RefusedMessage
 	if anyQuery {
 		level, message = slog.LevelInfo, ServedMessage
@@ -52,6 +53,12 @@ func (s *Set) Policy(anyQuery bool, log *slog.Logger) func(text []byte, params q
 		err := ErrUndeclared
 		if !anyQuery || s.Len() > 0 {
 			_, err = s.Check(text, params)
+		}
+		if err != nil && len(s.schema.KeptQueries) > 0 {
+			if label, undeclared := s.kept().Check(text, params); undeclared == nil {
+				usage.note(label)
+				return nil
+			}
 		}
 		if err != nil && isNews(text) {
 			log.Log(context.Background(), level, message, "query", string(text[:min(len(text), maxLoggedBytes)]))

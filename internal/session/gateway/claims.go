@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,7 +88,7 @@ type ownReading struct {
 func (m *claimMonitor) readsOwn(schema *row.Schema) bool {
 	last := m.own.Load()
 	if last == nil || last.schema != schema {
-		last = &ownReading{schema, schema != nil && (readsOwnClaim.Match(schema.Rules) || readsOwnClaim.Match(schema.Queries))}
+		last = &ownReading{schema, schema != nil && readsOwnClaim.Match(slices.Concat(schema.Rules, schema.Queries, schema.KeptQueries))}
 		m.own.Store(last)
 	}
 	return last.reads

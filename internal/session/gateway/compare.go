@@ -30,7 +30,11 @@ func (l *latestDigests) at(state *State) []tableDigest {
 	if d == nil || d.of != state.Public {
 		d = &digests{of: state.Public}
 		for t := range state.Public.Tables() {
-			d.tables = append(d.tables, tableDigest{t.ID, protocol.Hash(0, []byte(t.Name)), digestOf(t)})
+			for _, name := range append([]string{t.Name}, t.Formerly...) {
+				if _, ceded := t.Ceded[name]; !ceded {
+					d.tables = append(d.tables, tableDigest{t.ID, protocol.Hash(0, []byte(name)), digestOf(t)})
+				}
+			}
 		}
 		l.Store(d)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -103,6 +104,11 @@ func spareFieldsOf(schema *row.Schema) map[string]spareFields {
 	_ = json.Unmarshal(schema.Queries, &declared) // the engine tells the operator of a malformed declaration
 	relations := map[string][]string{}
 	for _, q := range declared {
+		q.noteRelations(relations)
+	}
+	for _, kept := range declare.KeptIn(schema.KeptQueries) {
+		var q declaredQuery
+		_ = json.Unmarshal(kept.Query, &q) // it was a declaration
 		q.noteRelations(relations)
 	}
 	spare := map[string]spareFields{}

@@ -90,3 +90,10 @@ BEGIN
   PERFORM levada.enter(tables, types);
   RETURN pg_catalog.current_setting('search_path');
 END $$;
+-- numbers_once ends the transaction if one of these names has passed to another column. It is immutable as path_once is.
+CREATE OR REPLACE FUNCTION levada.numbers_once(written regclass, numbers jsonb) RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN levada.expect(CASE WHEN EXISTS (
+    SELECT FROM pg_attribute WHERE attrelid = written AND attnum <> (numbers->>attname)::int) THEN 'renamed' ELSE 'ok' END);
+END $$;

@@ -18,7 +18,7 @@ func (b *rowBuilder) assigned(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	var same string
 	switch t := b.table.Type(column); {
-	case t.Kind == row.JSON && slices.Contains(b.keep, b.table.Columns[column].Name):
+	case t.Kind == row.JSON && slices.Contains(b.asked.Keep, b.table.Columns[column].Name):
 		same = given + " IS NULL AND " + stored + isJSONNull
 		if t.Name == "jsonb" {
 			same += " OR " + stored + eq + given
@@ -42,7 +42,7 @@ func (b *rowBuilder) assigned(column int) string {
 func (b *rowBuilder) listsTheSame(column int) string {
 	stored, given := b.row.column(column), b.value(column)
 	element := b.table.Type(column).Elem.Name
-	if !slices.Contains(b.keep, b.table.Columns[column].Name) {
+	if !slices.Contains(b.asked.Keep, b.table.Columns[column].Name) {
 		return "pg_catalog.to_" + element + "(" + stored + ")::text" + eq + "pg_catalog.to_" + element + "(" + given + ")::text"
 	}
 	same := toJSONB(stored) + eq + toJSONB(given)

@@ -91,7 +91,7 @@ func enterSQL(tables []*row.Table, e entry) string {
 	namesJSON := namesOf(tables)
 	b := sqlBuilder{inline: true}
 	b.add(probe(tables), ",",
-		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END,",
+		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END, ", expectNumbers(tables[0]), ",",
 		" pg_catalog.set_config('search_path', levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), "), true)")
 	if !e.first {
 		b.add(" AS again")

@@ -55,7 +55,8 @@ func holdsID(t *row.Type) bool {
 
 // resolve marks those of the operation's values that are temporary ids, and then takes the value of the generated
 // column, if it names one, as a new temporary id.
-func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
+func (ids *temporaryIDs) resolve(o *operation) *protocol.Error {
+	op := o.asked
 	bad := func(format string, args ...any) *protocol.Error {
 		return RejectOp(o.number, protocol.BadWrite, format, args...)
 	}
@@ -86,7 +87,7 @@ func (ids *temporaryIDs) resolve(o *operation, op protocol.Op) *protocol.Error {
 	if ids.known == nil {
 		ids.known = map[string]bool{}
 	}
-	ids.known[temporary], ids.inserted = true, append(ids.inserted, [2]string{o.table.Name, ids.prefix + temporary})
+	ids.known[temporary], ids.inserted = true, append(ids.inserted, [2]string{op.Insert, ids.prefix + temporary})
 	o.generated = &generatedID{column, []byte(ids.prefix + temporary)}
 	o.columns, o.values = slices.Delete(o.columns, place, place+1), slices.Delete(o.values, place, place+1)
 	return nil

@@ -72,7 +72,7 @@ func (u use) confirmInert() Statement {
 func (p *Policy) SeemsInert(w *protocol.Write) bool {
 	return !slices.ContainsFunc(w.Ops, func(op protocol.Op) bool {
 		verb, name, _ := verbOf(op)
-		t := p.Schema.Table(name)
+		t := p.Schema.TableCalled(name)
 		_, active := p.active.Load(useOf(t, verb, func(column int) bool {
 			return op.Row[t.Columns[column].Name] != nil && op.Serial != t.Columns[column].Name
 		}))

@@ -22,10 +22,10 @@ type operation struct {
 	number  int
 	verb    verb
 	table   *row.Table
-	columns []int    // those given, ascending
-	values  [][]byte // for each of columns
-	keep    []string // as in protocol.Op
-	listed  []int    // the given arrays of JSON that are plain lists, which say neither their dimensions nor their JSON nulls
+	columns []int       // those given, ascending
+	values  [][]byte    // for each of columns
+	asked   protocol.Op // with today's names of columns, and the write's own of the table
+	listed  []int       // the given arrays of JSON that are plain lists, which say neither their dimensions nor their JSON nulls
 	unsure  []unsureArray
 
 	generated  *generatedID // of an insert; its column is not among columns, unless it is drawn
@@ -76,10 +76,16 @@ func (p *Policy) parse(number int, op protocol.Op, size *expansion) (*operation,
 	if !ok {
 		return bad("give exactly one of insert, update, upsert, delete and expect")
 	}
-	o := &operation{number: number, verb: verb, keep: op.Keep}
-	if o.table = p.Schema.Table(name); o.table == nil {
+	o := &operation{number: number, verb: verb}
+	if o.table = p.Schema.TableCalled(name); o.table == nil {
 		return bad("%v", p.Schema.Lacks[name].Explain(fmt.Errorf("no table %q is synced", name)))
+	} else if p.Schema.HasFormerNames() {
+		var err error
+		if op, err = withPresentNames(o.table, op); err != nil {
+			return bad("%v", err)
+		}
 	}
+	o.asked = op
 	for column := range op.Row {
 		if o.table.Column(column) < 0 {
 			return bad("%v", o.table.Lacks[column].Explain(fmt.Errorf("table %q has no synced column %q", name, column)))

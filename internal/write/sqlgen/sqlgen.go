@@ -111,7 +111,7 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 	}
 	for _, op := range ops {
 		name := op.Table()
-		t := p.Schema.Table(name)
+		t := p.Schema.TableCalled(name)
 		if t == nil {
 			if absence := p.Schema.Lacks[name]; absence.Passing {
 				return absence.Explain(fmt.Errorf("no table %q is synced", name))
@@ -127,7 +127,7 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 			return err
 		}
 	}
-	return nil
+	return p.awaitsPosition(ops)
 }
 
 // Compile returns the statements of a transaction, or why one of its writes is rejected whatever the database holds. The
@@ -198,6 +198,9 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	if len(w.Ops) == 0 && !w.Barrier {
 		return protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
 	}
+	if held := t.policy.checkNames(w.Write); held != nil {
+		return held
+	}
 	if t.sessionInDoubt {
 		t.guardSession(w.Claims)
 	}
@@ -218,7 +221,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		}
 		o, rejection := p.parse(number, types.Next(op), &size)
 		if rejection == nil {
-			rejection = ids.resolve(o, op)
+			rejection = ids.resolve(o)
 		}
 		if rejection == nil {
 			rejection = cmp.Or(p.permit(o, w.Claims), o.checkKey())

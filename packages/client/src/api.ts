@@ -158,7 +158,7 @@ export interface Status {
   readonly storage: "loading" | "device" | "memory";
   /** Why the client fell back to memory, or is syncing anew. */
   readonly storageError?: Problem;
-  /** The server's protocol or schema no longer fits this code: have the user reload the app. */
+  /** The server's protocol, schema or declared queries no longer fit this code: have the user reload the app. */
   readonly outdated?: Problem;
 }
 

@@ -130,7 +130,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection,
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
   const name = group.nextName();
-  body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
+  body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basisFor(body) };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));

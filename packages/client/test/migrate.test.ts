@@ -93,10 +93,10 @@ test("columns come and go on one socket, and only the queries that name them fai
   await expect.poll(() => issue.current.data?.title).toBe("after");
   expect([...shown]).toEqual(["stars"]);
 
-  await rig.sql("ALTER TABLE issue RENAME stars TO points");
-  await expect.poll(() => starred.current.reason?.message).toMatch(/"stars": it was renamed to "points"/);
-  // A refusal does not wait for the other queries' new views, so it may come a patch before the new schema.
-  await expect.poll(() => issue.current).toMatchObject({ data: { points: 0 }, status: "complete" });
+  await rig.sql("ALTER TABLE issue RENAME stars TO points; UPDATE issue SET points = 1 WHERE id = 100");
+  await expect.poll(() => starred.current).toMatchObject({ data: [{ stars: 1 }], status: "complete" });
+  await rig.sql("ALTER TABLE issue DROP points");
+  await expect.poll(() => starred.current.reason?.message).toMatch(/no synced column "stars"/);
   expect([people.current.status, people.current.data.length]).toEqual(["complete", 100]);
   expect([seen.sockets, seen.resets, seen.patches.includes("person ")]).toEqual([1, 1, false]);
 });

@@ -1,11 +1,10 @@
 /** The app in Chromium, and once in Firefox, against real nodes and Postgres. Each browser context is one device. */
 import { execFileSync } from "node:child_process";
-import type { BrowserContext } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, onTestFinished, test } from "vitest";
 import { click, startFirefox, texts } from "../../../../packages/testing/browsers.ts";
 import { binary, root, untilWritesAreVisible } from "../../../../packages/testing/dev.ts";
 import { startNetwork } from "../../../../packages/testing/network.ts";
-import { ada, ben, startWorld, Tab, type World } from "./world.ts";
+import { ada, ben, cutWhile, startWorld, Tab, type World } from "./world.ts";
 
 let world: World;
 
@@ -21,15 +20,6 @@ async function newDevice(options: { proxy?: { server: string } } = {}) {
   const device = await world.browser.newContext({ baseURL: world.address, reducedMotion: "reduce", ...options });
   onTestFinished(() => device.close());
   return device;
-}
-
-/** A client that gets no socket tries plain requests, so those go unanswered. */
-async function cutWhile(device: BrowserContext, isCut: () => boolean) {
-  await device.routeWebSocket(/\/sync/, (socket) => (isCut() ? socket.close() : void socket.connectToServer()));
-  await device.route(
-    (url) => url.pathname === "/sync",
-    (route) => isCut() || route.continue(),
-  );
 }
 
 /** Makes an issue of Ben's, and returns its page. */

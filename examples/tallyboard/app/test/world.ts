@@ -20,7 +20,7 @@ export type World = Awaited<ReturnType<typeof startWorld>>;
 export async function startWorld(options: DevOptions) {
   const port = await freePort();
   const address = `http://127.0.0.1:${port}`;
-  const dev = await startDev({ ...options, mutators: `${address}/api/mutate` });
+  const dev = await startDev({ mutators: `${address}/api/mutate`, ...options });
   // Vite would otherwise refuse to start while make dev is running.
   const vite = await start("npm", ["run", "dev", "--", "--port", String(port), "--bypass-lock"], /Tallyboard is at/, {
     cwd: fileURLToPath(new URL("..", import.meta.url)),
@@ -44,6 +44,15 @@ export async function startWorld(options: DevOptions) {
       await dev.stop();
     },
   };
+}
+
+/** A client that gets no socket tries plain requests, so those go unanswered. */
+export async function cutWhile(device: BrowserContext, isCut: () => boolean) {
+  await device.routeWebSocket(/\/sync/, (socket) => (isCut() ? socket.close() : void socket.connectToServer()));
+  await device.route(
+    (url) => url.pathname === "/sync",
+    (route) => isCut() || route.continue(),
+  );
 }
 
 /** A toast goes away after a few seconds, so each is noted when it comes. */

@@ -30,5 +30,6 @@ begin
       jsonb_build_object('applied', applied, 'appliedAt', applied_at, 'appliedIn', levada.place()), false)
     from levada.meta;
   end if;
+  perform levada.cede_names();
 end $$;
 

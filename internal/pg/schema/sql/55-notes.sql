@@ -63,6 +63,8 @@ declare
   horizon xid8;
   had oid[]; -- the last note's leaves
   fates jsonb;
+  admission jsonb;
+  names jsonb;
   watched_before oid[];
   watched_now oid[];
 begin
@@ -99,9 +101,17 @@ begin
   if was->'wanted' = 'null' and last->'wanted' <> 'null' and last ? 'admitted' then
     insert into levada.shelved values (of_name, last) on conflict (name) do update set note = excluded.note;
   end if;
-  update levada.synced set stamp = stamped, note = was || levada.admit(last, was->'wanted', shape) || fates
+  admission := levada.admit(last, was->'wanted', shape);
+  names := levada.names(last, was->'wanted', shape, admission->'admitted');
+  if was ? 'kept' then
+    was := jsonb_set(was, '{kept}', levada.unexpired(was->'kept'));
+  end if;
+  if was ? 'cedes' then
+    names := jsonb_set(names, '{ceded}', names->'ceded' || (was->'cedes'));
+  end if;
+  update levada.synced set stamp = stamped, note = was - 'cedes' || admission || fates
     || levada.heading(of_name, was, shape) || jsonb_build_object(
-    'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
+    'names', names, 'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
     'predicates', coalesce(predicates, was->'predicates'), 'hurried', predicates is null,
     'rewritten', (
@@ -170,3 +180,7 @@ begin
   end loop;
   perform set_config('levada.alike', jsonb_object(still_alike)::text, false);
 end $$;
+-- The ledger's note has the declared queries that are kept for older apps. Each note leaves out those whose date has come.
+create or replace function levada.unexpired(kept jsonb) returns jsonb
+language sql set search_path = pg_catalog, pg_temp
+return jsonb_path_query_array(kept, '$[*] ? (@.until > $now)', jsonb_build_object('now', extract(epoch from clock_timestamp())));

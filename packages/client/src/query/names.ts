@@ -140,22 +140,55 @@ export function reversed(schema: Schema): Schema {
   return mapValues(swap(schema), (table) => ({ ...table, columns: swap(table.columns) }));
 }
 
-/** A node may have more than the app knows of. What of that has a name that the app uses for something else loses it. */
+interface Named {
+  readonly name: string;
+  readonly formerly?: readonly string[];
+}
+
+/** The name in Postgres by which an app knows a table or a column. That is a former one if the app is older than a rename. */
+const knownAs = ({ name, formerly }: Named, known: object = {}) =>
+  (!Object.hasOwn(known, name) && formerly?.findLast((former) => Object.hasOwn(known, former))) || name;
+
+/** Whether a name that has passed on could stand for one of its earlier owners, which the app knows by no other. */
+const isContested = (name: string, parts: readonly Named[], known?: object) =>
+  parts.some((part) => part.name !== name && knownAs(part, known) === name);
+
+/**
+ * A node may have more than the app knows of. What of that has a name that the app uses for something else loses it.
+ * A name that is contested stands for nothing.
+ */
 export function appLayout(schema: Schema, tables: readonly TableLayout[]): TableLayout[] {
   const back = reversed(schema);
-  const rename = (name: string, known: { sqlName?: string } | undefined, taken: object = {}) =>
-    known?.sqlName ?? (Object.hasOwn(taken, name) ? "" : name);
+  const ceded = Object.assign({}, ...tables.map((table) => table.ceded));
+  const rename = (part: Named, parts: readonly Named[], reused = {}, known: Known = {}, taken: object = {}) => {
+    const name = knownAs(part, known);
+    if (Object.hasOwn(reused, name) && isContested(name, parts, known)) return "";
+    return own(known, name)?.sqlName ?? (Object.hasOwn(taken, name) ? "" : name);
+  };
   return tables.map((table) => {
-    const known = own(back, table.name);
-    const name = rename(table.name, known, schema);
-    const field = (column: string) => rename(column, own(known?.columns, column), own(schema, name)?.columns);
+    const name = rename(table, tables, ceded, back, schema);
+    const known = own(back, knownAs(table, back))?.columns;
+    const field = (column: Named) => rename(column, table.columns, table.reused, known, own(schema, name)?.columns);
     const columns = table.columns.map((column) => ({
       ...column,
-      name: field(column.name),
-      sources: column.sources?.map(field),
+      name: field(column),
+      sources: column.sources?.map((source) => field(table.columns.find((c) => c.name === source) ?? { name: source })),
     }));
     return { ...table, name, columns };
   });
+}
+
+type Known = Readonly<Record<string, { readonly sqlName?: string }>>;
+
+/** Whether an operation has a name that has passed on, and by which these layouts of `appLayout` show nothing. */
+export function usesContestedName(schema: Schema, tables: readonly TableLayout[], op: Op): boolean {
+  const name = tableOf(op);
+  const table = tables.find((table) => table.name === name);
+  if (!table) return tables.some(({ ceded = {} }) => Object.hasOwn(ceded, sqlTable(schema, name)));
+  const { reused = {}, columns } = table;
+  return Object.keys(op.row).some(
+    (field) => Object.hasOwn(reused, sqlColumn(schema, name, field)) && !columns.some((c) => c.name === field),
+  );
 }
 
 /** The names that queries have given to each table's relations and computed columns. A row that is saved whole has such fields. */

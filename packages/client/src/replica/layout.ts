@@ -13,6 +13,11 @@ export interface TableLayout {
   readonly columns: readonly ColumnLayout[];
   /** Its validated foreign keys, each with its columns in the order of the other table's key. */
   readonly references?: readonly { readonly table: number; readonly columns: readonly number[] }[];
+  /** The other names under which it has been synced. Another table has taken those in `ceded`. */
+  readonly formerly?: readonly string[];
+  readonly ceded?: object;
+  /** Has the names that have passed from one of its columns to another. */
+  readonly reused?: object;
 }
 
 export interface ColumnLayout {
@@ -32,6 +37,7 @@ export interface ColumnLayout {
   readonly length?: number;
   /** The columns from which Postgres generates this one. */
   readonly sources?: readonly string[] | undefined;
+  readonly formerly?: readonly string[];
 }
 
 /** Takes a replica from one position to the next. Deletes come first. */

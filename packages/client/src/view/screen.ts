@@ -6,6 +6,7 @@ import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
 import { callEach, differ, firstToHear, listen, liveRecord } from "../live.ts";
+import { usesContestedName } from "../query/names.ts";
 import { isOf } from "../sync/compare.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
@@ -19,7 +20,7 @@ import { newKeptWrites } from "./kept.ts";
 import { newWrittenRows } from "./written.ts";
 import type { StorageTransaction } from "../storage/driver.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
-import { newWatches, type Watches } from "./watches.ts";
+import { newWatches, type Shown, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
 import { inSlices } from "../slices.ts";
 import { floors, newFloor } from "./floor.ts";
@@ -79,6 +80,8 @@ function addGuessed(write: PendingWrite, rows: GuessedRow[]): void {
   }
 }
 
+const undeclared: Problem = { code: "undeclared", message: "update the app: one of its queries is not declared" };
+
 /** With a `replica`, that has the rows already. */
 type Prepared = Change & { readonly replica?: Replica };
 
@@ -106,6 +109,8 @@ export class Screen {
   readonly #app: App;
   /** How the rows' layout fits the app. */
   #fit: { subset?: boolean; misfit?: string | undefined } = {};
+  /** The key of a query that was refused as undeclared, by these verdicts or earlier ones. */
+  #undeclared: { verdicts?: object; key?: string | undefined } = {};
   readonly #floor = newFloor(this);
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
   #hadListener = false;
@@ -152,6 +157,12 @@ export class Screen {
   /** This tab's writes that are on their way into the queue. */
   unstored(): PendingWrite[] {
     return this.pending.filter((write) => write.number === undefined && !write.aside);
+  }
+
+  /** Postgres holds a write with a name that has passed on since its basis. One that this app cannot place gets the earliest. */
+  basisFor({ ops }: WriteBody, basis = this.basis): string | undefined {
+    const tables = this.replica.tables.map((table) => table.layout);
+    return ops?.some((op) => usesContestedName(this.#app.schema, tables, op)) ? basis?.replace(/\d+$/, "0") : basis;
   }
 
   /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
@@ -225,6 +236,19 @@ export class Screen {
     else if (!misfit && outdated?.code === "old_schema") this.status.set({ outdated: undefined });
   }
 
+  /** A query that the node does not have makes the app outdated, until the node answers that query. */
+  #showUndeclared(verdicts: Shown["verdicts"]): void {
+    if (verdicts === this.#undeclared.verdicts) return;
+    let { key } = this.#undeclared;
+    const all = [...this.watches.all];
+    if (all.some((watch) => watch.key === key && verdicts[watch.handle!] === true)) key = undefined;
+    key ??= all.find((watch) => Object(verdicts[watch.handle!]).code === "undeclared")?.key;
+    this.#undeclared = { verdicts, key };
+    const { outdated } = this.status.current;
+    if (key && !outdated) this.status.set({ outdated: undeclared });
+    else if (!key && outdated === undeclared) this.status.set({ outdated: undefined });
+  }
+
   #apply(change: Prepared): void {
     if (change.layout && (!this.sound || change.layout !== this.replica.layout)) {
       if (!this.sound || !this.replica.extend(change.layout))
@@ -294,6 +318,7 @@ export class Screen {
     this.#shownState = this.state;
     const verdicts = this.#floor.admit(this.sound ? this.state.verdicts : {});
     const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
+    this.#showUndeclared(verdicts);
     const outcomes = this.#outcomes.splice(0);
     this.status.set({ pendingWrites: this.pending.length });
     this.kept.update();

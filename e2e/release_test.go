@@ -1,0 +1,147 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/protocol"
+)
+
+const latestNotes = `{"from": "note", "where": ["team", "=", {"param": "team"}], "order": [["id", "desc"]]}`
+
+func declaringNotes(a app, query string) app { return a.with("queries", `{"notes": `+query+`}`) }
+
+// release runs levada apply as a person would.
+func (w *world) release(a app, flags ...string) outcome {
+	w.must(os.WriteFile(w.ConfigFile, a.configText(), 0o600))
+	return w.levada(append([]string{"apply", "--upstream", w.Upstream}, flags...)...)
+}
+
+func TestAnEditedQueryIsKeptUnderThePresentRulesUntilItsDate(t *testing.T) {
+	t.Parallel()
+	w := start(t, declaringNotes(bank, teamNotes), devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
+	old := w.connect(1, client.Options{Addrs: w.Addrs()[1:]})
+	notes := old.complete(teamNotes, old.team())
+	stricter := bank
+	stricter.config = strings.Replace(bank.config, `{"or": [["team", "in", {"auth": "guest"}], `, `{"and": [["id", "<", 50], `, 1)
+	next := declaringNotes(stricter, latestNotes)
+
+	stored := func() string { return w.value("SELECT jsonb_agg(note ORDER BY name)::text FROM levada.synced") }
+	before := stored()
+	w.release(next).want(1, "nothing was applied", "lacks: notes\n", " --keep-until 20", " --withdraw notes")
+	w.release(next, "--keep-until", "2020-01-01").want(1, "has passed")
+	w.release(next, "--keep-until", "1/6/2099").want(1, "takes a date such as")
+	if stored() != before {
+		t.Error("a refused apply has changed the configuration")
+	}
+
+	kept := w.release(next, "--keep-until", "2099-06-01")
+	kept.want(0, "former notes until 2099-06-01 23:59 UTC")
+	label := regexp.MustCompile(`notes@\w+`).FindString(kept.text)
+	old.agree(notes, "SELECT id, team, body FROM note WHERE team = 1 AND id < 50 ORDER BY id")
+	w.connect(2, client.Options{}).complete(latestNotes, client.Values{"team": 2})
+	w.release(next).want(0, "in force already")
+	used := regexp.MustCompile(label + ` +2099-06-01 23:59 UTC +1 +\w+ ago`)
+	w.until("another node's status shows its use", func() bool { return used.MatchString(w.levada("status", "--admin", w.Nodes[0].Admin).text) })
+	if old.Snapshot().Outdated != nil {
+		t.Error("an app whose query is kept is outdated")
+	}
+
+	w.release(next, "--redate", label, "--keep-until", time.Now().Add(3*time.Second).Format(time.RFC3339)).want(0, label)
+	old.refused(notes, protocol.Undeclared, "update the app")
+	old.await("it is outdated", func(s *client.Snapshot) bool { return s.Outdated != nil })
+	w.release(declaringNotes(bank, teamNotes), "--withdraw", "notes").want(0, "Withdrew notes.")
+	old.await("it is current again", func(s *client.Snapshot) bool { return s.Outdated == nil })
+}
+
+func TestAStartAndAResumeKeepTheQueriesThatTheirFileLacks(t *testing.T) {
+	t.Parallel()
+	w := start(t, declaringNotes(bank, teamNotes), devcluster.Options{})
+	w.must(w.Nodes[0].Stop())
+	w.must(os.WriteFile(w.ConfigFile, declaringNotes(bank, latestNotes).configText(), 0o600))
+	w.restart(w.Nodes[0])
+	w.must(os.WriteFile(w.ConfigFile, declaringNotes(bank, teamAccounts).configText(), 0o600))
+	w.levada("resume", "--migrated", "--upstream", w.Upstream).want(0, "Older apps may open the former notes until")
+	u := w.connect(1, client.Options{})
+	for _, query := range []string{teamAccounts, teamNotes, latestNotes} {
+		u.complete(query, u.team())
+	}
+}
+
+// The dropped column has a restore give the others new numbers.
+var renamable = app{
+	ddl: `CREATE TABLE book (id int PRIMARY KEY, gone int, title text, author text, shelf text);
+		ALTER TABLE book DROP gone; INSERT INTO book VALUES (1, 'title', 'author', 'shelf')`,
+	config: `{"tables": {"book": {"sync_new_columns": true}}, "rules": {"book": {"read": true, "write": true, ` + allColumns + `}}}`,
+}
+
+func TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore(t *testing.T) {
+	t.Parallel()
+	bin := postgresWithPgDump(t)
+	const swap = "ALTER TABLE book RENAME author TO t; ALTER TABLE book RENAME shelf TO author; ALTER TABLE book RENAME t TO shelf"
+	for _, swapped := range []string{"before the dump", "before levada resume", "at last"} {
+		t.Run(swapped, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, renamable, devcluster.Options{Postgres: localpg.Options{Bin: bin}})
+			run, d := w.postgresPrograms(bin), &device{user: &user{world: w, person: 1}, storage: client.File(w.TempDir() + "/state")}
+			d.start()
+			d.agree(d.books, "TABLE book")
+			d.setOffline(true)
+			d.await("it is offline", func(s *client.Snapshot) bool { return !s.Live })
+			retitled := d.write(client.Update("book", client.Values{"id": 1, "title": "new"}))
+			moved := d.write(client.Update("book", client.Values{"id": 1, "shelf": "new"}))
+			w.exec("ALTER TABLE book RENAME title TO name")
+			if swapped == "before the dump" {
+				w.exec(swap)
+			}
+			if w.pause(); !run(`pg_dump -Fc -f dump "$APP"`) {
+				t.FailNow()
+			}
+			w.until("the restore is through", func() bool { return run(freeSlots + afresh + byPsql) })
+			w.db.Reset()
+			if swapped == "before levada resume" {
+				w.exec("DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop, levada_rewrite;" + swap)
+			}
+			w.resume("--whole")
+			w.exec("ALTER TABLE book RENAME name TO heading")
+			if swapped == "at last" {
+				w.exec(swap)
+			}
+			d.setOffline(false)
+			w.must(retitled.Wait(w.ctx()))
+			if err := moved.Wait(w.ctx()); !errors.Is(err, client.ErrHeld) {
+				t.Errorf("a write to a swapped name gave %v", err)
+			}
+			d.untilVisible()
+			if row := w.value("SELECT book::text FROM book"); row != "(1,new,author,shelf)" {
+				t.Errorf("the row is %s", row)
+			}
+			old := d.complete(`{"from": "book", "where": ["title", "=", "new"]}`, nil)
+			if rows := d.Snapshot().Results[old.ID()].Rows; len(rows) != 1 || fmt.Sprint(rows[0].Get("title")) != "new" {
+				t.Errorf("a query by the former name gave %v", rows)
+			}
+		})
+	}
+}
+
+// After a move to a server whose positions are lower, a version from the former one would pass for a late one.
+func TestAVersionFromAnotherServerNeverPassesForOneAfterASwap(t *testing.T) {
+	t.Parallel()
+	w := start(t, renamable, devcluster.Options{})
+	w.connect(1, client.Options{}).complete(books, nil)
+	w.exec("INSERT INTO levada.fence SELECT generation || '.1.former', 1::int8 << 50 FROM levada.seal")
+	const has = "SELECT levada.has(generation || '.1.former', 1::int8 << 50)::text FROM levada.seal"
+	if w.exec("ALTER TABLE book RENAME title TO name"); w.value(has) != "true" {
+		t.Fatal("a plain rename would hold the writes from before the move")
+	}
+	w.exec("ALTER TABLE book ADD title text")
+	w.until("such writes are held", func() bool { return w.value(has) == "false" })
+}

@@ -1,0 +1,63 @@
+package install
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/levada-sync/levada/internal/pg"
+	"github.com/levada-sync/levada/internal/pg/schema"
+	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/row"
+)
+
+// Applied is what a configuration has changed.
+type Applied struct {
+	Tables []string // the names of the app's for which anything did
+	declare.Changes
+}
+
+// planRelease fails if the file would withdraw a declared query that the release says nothing of. Postgres spells both sides' JSON.
+func planRelease(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable, release declare.Release) (declare.Changes, error) {
+	var inForce, next map[string]json.RawMessage
+	var kept []declare.Kept
+	var now time.Time
+	err := conn.QueryRow(ctx, `select
+		(select jsonb_object_agg(key, value) from levada.synced, jsonb_each(note->'wanted'->'queries')),
+		(select levada.unexpired(note->'kept') from levada.synced where name = $2),
+		(select jsonb_object_agg(key, value) from jsonb_array_elements($1) t(wanted), jsonb_each(wanted->'queries')), clock_timestamp()`,
+		file, row.Ledger().Name).Scan(&inForce, &kept, &next, &now)
+	if err != nil {
+		return declare.Changes{}, err
+	}
+	return release.Plan(inForce, kept, next, now)
+}
+
+// StoreTables stores a file's tables, and the declared queries that are kept beside them. It needs a transaction.
+func StoreTables(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable, release declare.Release) (a Applied, _ error) {
+	if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
+		return a, err
+	}
+	tables, err := schema.WithKeptOrder(ctx, conn, file)
+	if err == nil {
+		a.Changes, err = planRelease(ctx, conn, file, release)
+	}
+	if err != nil {
+		return a, err
+	}
+	var batch pgx.Batch
+	batch.Queue("select array(select name from levada.want($1) name where name <> $2)", tables, row.Ledger().Name).
+		QueryRow(func(r pgx.Row) error { return r.Scan(&a.Tables) })
+	batch.Queue(`select levada.renote(name, jsonb_build_object('kept', $1::jsonb), false) from levada.synced
+		where name = $2 and coalesce(note->'kept', '[]') <> $1`, append([]declare.Kept{}, a.Kept...), row.Ledger().Name)
+	batch.Queue(outdateStartsSQL)
+	err = conn.SendBatch(ctx, &batch).Close()
+	return a, err
+}
+
+// Unattended is the release of a caller that cannot ask: it keeps every declared query for the usual time, unless no app needs that.
+func Unattended(needless bool) declare.Release {
+	return declare.Release{KeepUntil: time.Now().Add(declare.UsualKeeping), WithdrawAll: needless}
+}

@@ -1,0 +1,113 @@
+package declare
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A phone may be offline for months, so no silence shows that a declaration is unused. One that a release changes or removes
+// is therefore kept until a date, or withdrawn, as a person says. See journal/2980.
+
+// Kept is a declaration that the configuration no longer has, and that older apps may still open.
+type Kept struct {
+	Label string          `json:"label"` // "NAME@HASH", since a name may have had several
+	Query json.RawMessage `json:"query"`
+	Until int64           `json:"until"` // in Unix seconds, by Postgres's clock
+}
+
+// KeptIn reads row.Schema.KeptQueries.
+func KeptIn(text []byte) (kept []Kept) {
+	_ = json.Unmarshal(text, &kept) // there may be none
+	return kept
+}
+
+// Name returns the one that it had in the configuration.
+func (k Kept) Name() string { return k.Label[:max(strings.LastIndex(k.Label, "@"), 0)] }
+
+// End says until when it is kept.
+func (k Kept) End() string { return time.Unix(k.Until, 0).UTC().Format("2006-01-02 15:04 UTC") }
+
+// Release says what becomes of the declarations that a configuration no longer covers. The zero value allows it to have none.
+type Release struct {
+	KeepUntil time.Time
+	Redate    []string // labels of kept ones, which get that date too
+	// Withdraw has names, of those that are in force, and labels, of kept ones.
+	Withdraw    []string
+	WithdrawAll bool // the kept ones too
+}
+
+// UsualKeeping is how long a declaration is kept if nobody can be asked.
+const UsualKeeping = 90 * 24 * time.Hour
+
+// Undecided is the error that names the declarations about which a Release says nothing.
+type Undecided []string
+
+func (u Undecided) Error() string {
+	return "older apps may still open these queries, which the configuration changes or lacks: " + strings.Join(u, ", ")
+}
+
+// Changes is what a Release does.
+type Changes struct {
+	Kept      []Kept   // all that are kept afterwards
+	Dated     []Kept   // those of them that have a new date
+	Withdrawn []string // names and labels
+}
+
+// Plan takes the declarations that are in force, those that are kept, and the next configuration's.
+func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[string]json.RawMessage, now time.Time) (Changes, error) {
+	var c Changes
+	var undecided Undecided
+	covering := newSet(nil, newTexts([]byte(canonical(next))))
+	decide := func(k Kept, name string, redate bool) {
+		switch {
+		case covering.covers(k.Query):
+		case r.WithdrawAll || slices.Contains(r.Withdraw, name):
+			c.Withdrawn = append(c.Withdrawn, name)
+		case !redate:
+			c.Kept = append(c.Kept, k)
+		case r.KeepUntil.IsZero():
+			undecided = append(undecided, name)
+		default:
+			k.Until = r.KeepUntil.Unix()
+			c.Kept, c.Dated = append(c.Kept, k), append(c.Dated, k)
+		}
+	}
+	for _, k := range kept {
+		decide(k, k.Label, slices.Contains(r.Redate, k.Label))
+	}
+	for _, name := range slices.Sorted(maps.Keys(inForce)) {
+		sum := sha256.Sum256([]byte(canonical(inForce[name])))
+		decide(Kept{Label: fmt.Sprintf("%s@%x", name, sum[:4]), Query: inForce[name]}, name, true)
+	}
+	for _, label := range r.Redate {
+		if !slices.ContainsFunc(kept, func(k Kept) bool { return k.Label == label }) {
+			return c, fmt.Errorf("no query is kept as %q: levada status lists those that are", label)
+		}
+	}
+	if undecided != nil {
+		return c, undecided
+	} else if c.Dated != nil && !r.KeepUntil.After(now) {
+		return c, fmt.Errorf("%s has passed: give a later date to keep %s until", c.Dated[0].End(), c.Dated[0].Name())
+	}
+	return c, nil
+}
+
+// covers reports whether one of the Set's declarations has every instance that another declaration has, whatever its name.
+func (s *Set) covers(declared []byte) bool {
+	tree, err := decode(declared)
+	r := reader{declaration: true}
+	other := r.query(tree, true)
+	if err != nil || r.err != nil {
+		return true // it has none
+	}
+	table, _ := fieldOf(tree, "from").(string)
+	text := canonical(tree)
+	return slices.ContainsFunc(s.startingFrom(table), func(d *declaration) bool {
+		return canonical(d.tree) == text || (&matcher{declared: true}).query(d.pattern, other)
+	})
+}

@@ -1,0 +1,208 @@
+/** An app whose names are older than Postgres's. */
+import { readFileSync } from "node:fs";
+import pg from "pg";
+import { describe, expect, onTestFinished, test } from "vitest";
+import { WebSocket } from "ws";
+import { count, sum } from "../src/aggregates.ts";
+import { createClient, queries } from "../src/index.ts";
+import { codesOf } from "./memos.ts";
+import { bundleReleased, hasRelease } from "./released.ts";
+import { levada } from "./restores.ts";
+import { tokenFor } from "./rig.ts";
+import { startWorld } from "./world.ts";
+
+const tables = `CREATE TABLE job (id serial PRIMARY KEY, hours int, miles int, state text);
+  CREATE TABLE part (id int PRIMARY KEY, job_id int REFERENCES job, price int);
+  INSERT INTO job (hours, miles, state) VALUES (1, 10, 'open'), (2, 20, 'open'); INSERT INTO part VALUES (1, 1, 5)`;
+const rename = (from: string, to: string) => `ALTER TABLE job RENAME ${from} TO ${to};`;
+const swap = rename("hours", "t") + rename("miles", "hours") + rename("t", "miles");
+const reuse = `${rename("hours", "worked")} ALTER TABLE job ADD hours int;`;
+
+async function startJobs(triggers = true) {
+  const world = await startWorld(tables, ["job", "part"], { poll_for_migrations: !triggers });
+  const { rig, q } = world;
+  if (!triggers) await rig.sql("DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop CASCADE");
+  return {
+    ...world,
+    /** Runs a migration, and waits until the nodes serve all that it has left. */
+    async migrate(sql: string) {
+      await rig.sql(sql);
+      const waiting = `SELECT name FROM levada.synced WHERE note->'wanted' <> 'null' AND (note @? '$.names.*.* ? (@ == 0)'
+        OR note->'shape'->'columns' <> levada.table_shape(note->'wanted')->'columns')`;
+      await expect.poll(() => rig.sql(waiting), { timeout: 20_000 }).toEqual([]);
+      await rig.caughtUp();
+    },
+    /** The first job's values, in the order in which the columns were made. */
+    first: async (table = "job") => (await rig.saved(`SELECT t::text FROM ${table} t WHERE id = 1`))[0],
+    async offline(client = world.connect()) {
+      await client.fetch(q.job);
+      client.setOffline(true);
+      await expect.poll(() => client.status.current.connection).toBe("offline");
+      return client;
+    },
+    /** Applies the configuration with some tables under other names. */
+    async applyAs(names: Record<string, string[]>) {
+      const config = JSON.parse(readFileSync(`${rig.files}/levada.json`, "utf8"));
+      for (const part of [config.tables, config.rules])
+        for (const [former, present] of Object.entries(names)) {
+          const settings = part[former];
+          delete part[former];
+          for (const name of present) part[name] = settings;
+        }
+      await rig.ask({ do: "apply", config });
+    },
+  };
+}
+
+describe.for([true, false])("with event triggers: %s", (triggers) => {
+  test("queued writes follow two renames, and so do the old app's queries and later writes", async () => {
+    const { q, offline, migrate, first } = await startJobs(triggers);
+    const client = await offline();
+    const writes = [
+      client.update("job", { id: 1, hours: 3, state: "done" }, { ifUnchanged: ["hours"] }),
+      client.insert("job", { hours: 9 }),
+    ];
+    await migrate(rename("hours", "worked"));
+    await migrate(rename("worked", "spent") + rename("id", "number") + rename("number", "id"));
+    client.setOffline(false);
+    expect([await codesOf(writes), await first()]).toEqual([["saved", "saved"], "(1,3,10,done)"]);
+
+    const long = client.watch(q.job.where("hours", ">", 2).orderBy("hours", "desc").select("hours"));
+    long.subscribe(() => {});
+    await expect.poll(() => long.current).toMatchObject({ status: "complete", data: [{ hours: 9 }, { hours: 3 }] });
+    const later = client.update("job", { id: 2, hours: 4 });
+    expect(long.current.data).toEqual([3, 2, 1].map((id, i) => ({ id, hours: [9, 4, 3][i] })));
+    expect([await codesOf([later]), client.status.current.outdated]).toEqual([["saved"], undefined]);
+  });
+
+  test.for([
+    ["two columns swap names", swap, "(1,1,10,done)"],
+    ["a new column takes the name", reuse, "(1,1,10,done,)"],
+    ["the column is made again", "ALTER TABLE job DROP hours, ADD hours int", "(1,10,done,)"],
+  ])("a queued write is held with its contents if %s", async ([, sql, row]) => {
+    const { offline, migrate, first } = await startJobs(triggers);
+    const client = await offline();
+    const writes = [client.update("job", { id: 1, hours: 3 }), client.update("job", { id: 1, state: "done" })];
+    await migrate(sql!);
+    client.setOffline(false);
+    expect([await codesOf(writes), await first()]).toEqual([["held", "saved"], row]);
+    expect(client.keptWrites).toMatchObject([
+      { held: true, message: expect.stringContaining("job.hours"), ops: [{ row: { id: 1, hours: 3 } }] },
+    ]);
+  });
+});
+
+test("an open query of each kind keeps its answer through renames of all that it names", async () => {
+  const { q, connect, migrate, applyAs, rig } = await startJobs();
+  const client = connect();
+  const open = [
+    q.job.whereExists("parts", (p: any) => p.where("price", ">", 0)).related("parts"),
+    q.job.orderBy("hours").after({ hours: 1, id: 1 }).limit(1),
+    q.part.related("job").orderBy("job.hours").limit(5),
+    sum(q.job, "hours", { by: ["state"] } as never),
+    count(q.job.where("state", "in", ["open"])),
+  ].map((query) => client.watch(query));
+  for (const live of open) live.subscribe(() => {});
+  const statuses = () => open.map((live) => live.current.reason?.message ?? live.current.status);
+  await expect.poll(statuses).toEqual(open.map(() => "complete"));
+  const before = open.map((live) => live.current.data);
+  await migrate(`${rename("hours", "worked")} ${rename("state", "phase")} ${rename("id", "number")}
+    ALTER TABLE part RENAME job_id TO job_number; ALTER TABLE part RENAME price TO cost`);
+  await client.catchUp();
+  await expect.poll(() => open.map((live) => live.current)).toEqual(before.map((data) => ({ data, status: "complete" })));
+
+  await rig.sql("ALTER TABLE job RENAME TO task");
+  await applyAs({ job: ["task"] });
+  await client.catchUp();
+  await expect
+    .poll(() => open.map((live) => live.current), { timeout: 20_000 })
+    .toEqual(before.map((data) => ({ data, status: "complete" })));
+  expect(client.status.current.outdated).toBeUndefined();
+});
+
+test("queued writes follow a table's renames, with their temporary ids", async () => {
+  const { rig, offline, applyAs, first } = await startJobs();
+  const client = await offline();
+  const made = client.insert("job", { hours: 9 });
+  const writes = [client.update("job", { id: 1, hours: 3 }), made, client.insert("part", { id: 2, job_id: made.id })];
+  await rig.sql(`${rename("hours", "worked")} ALTER TABLE job RENAME TO task`);
+  await applyAs({ job: ["task"] });
+  await rig.sql("ALTER TABLE task RENAME TO visit; ALTER TABLE visit RENAME worked TO spent");
+  client.setOffline(false);
+  await applyAs({ task: ["visit"] });
+  expect([await codesOf(writes), await first("visit")]).toEqual([["saved", "saved", "saved"], "(1,3,10,open)"]);
+  expect(await rig.saved("SELECT spent FROM visit v JOIN part p ON p.job_id = v.id WHERE p.id = 2")).toEqual(["9"]);
+});
+
+test("a queued write is held if its table is synced under a new name, and another has the old one", async () => {
+  const { rig, offline, applyAs, first } = await startJobs();
+  const client = await offline();
+  const write = client.update("job", { id: 1, hours: 3 });
+  await rig.sql(`ALTER TABLE job RENAME TO task; CREATE TABLE job (LIKE task INCLUDING ALL); INSERT INTO job TABLE task`);
+  await applyAs({ job: ["job", "task"] });
+  await levada(rig, "resume", "--migrated");
+  client.setOffline(false);
+  expect([await codesOf([write]), await first(), await first("task")]).toEqual([["held"], "(1,1,10,open)", "(1,1,10,open)"]);
+});
+
+test("once a name has passed on, an app that knows both columns writes the new one, and an older app neither", async () => {
+  const { q, schema, connect, migrate, first } = await startJobs();
+  const { columns } = schema.job;
+  const later = { ...schema, job: { ...schema.job, columns: { ...columns, worked: columns.hours } } };
+  const [old, fresh] = [connect(), connect({ schema: later, name: "later" })];
+  await Promise.all([old.fetch(q.job), fresh.fetch((queries(later) as any).job)]);
+  await migrate(reuse);
+  await Promise.all([old.catchUp(), fresh.catchUp()]);
+  await expect.poll(() => old.status.current.outdated?.message).toBe("update the app: job.hours is not synced");
+  expect(await codesOf([old.update("job", { id: 1, hours: 3 })])).toEqual(["held"]);
+  expect(await codesOf([old.keptWrites[0].retry()])).toEqual(["held"]);
+  await expect.poll(() => fresh.status.current.outdated).toBeUndefined();
+  expect([await codesOf([fresh.update("job", { id: 1, hours: 4 })]), await first()]).toEqual([["saved"], "(1,1,10,open,4)"]);
+});
+
+test("a node that has yet to hear of a swap does not write by the names that it knows", async () => {
+  const { rig, q, connect, first } = await startJobs();
+  const client = connect();
+  await client.fetch(q.job);
+  const waiting = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'levada-write' AND wait_event = 'relation'";
+  const migration = apart(rig.upstream, `${swap} DO $$ BEGIN
+    WHILE NOT EXISTS (${waiting}) LOOP PERFORM pg_sleep(0.002), pg_stat_clear_snapshot(); END LOOP; END $$`);
+  const locked = "SELECT 1 FROM pg_locks WHERE relation = 'job'::regclass AND mode = 'AccessExclusiveLock'";
+  await expect.poll(() => rig.sql(locked)).toEqual(["1"]);
+  const write = client.update("job", { id: 1, hours: 3 });
+  await migration;
+  expect([await codesOf([write]), await first()]).toEqual([["held"], "(1,1,10,open)"]);
+});
+
+test.runIf(hasRelease)("the last release's client has its writes follow a rename, and wait after a swap", async () => {
+  const { rig, schema, offline, migrate, first } = await startJobs();
+  const script = await bundleReleased(`export * from "./src/index.ts";`, { globalName: "levada" });
+  const released: { createClient: typeof createClient } = new Function(`${script}; return levada`)();
+  const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
+  const client: any = released.createClient({ ...options, schema } as never);
+  onTestFinished(() => client.close());
+  await offline(client);
+  const write = client.update("job", { id: 1, state: "done" });
+  await migrate(rename("state", "phase") + swap);
+  client.setOffline(false);
+  expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,1,10,done)"]);
+  expect([await codesOf([client.update("job", { id: 1, hours: 11 })]), await first()]).toEqual([["saved"], "(1,1,11,done)"]);
+
+  await offline(client);
+  client.update("job", { id: 1, hours: 12 });
+  await migrate(swap);
+  client.setOffline(false);
+  await expect.poll(async () => (await stats(rig.admin)).older_clients_waiting).toBe(1);
+  expect([client.status.current.pendingWrites, await first()]).toEqual([1, "(1,1,11,done)"]);
+});
+
+async function apart(connectionString: string, sql: string): Promise<void> {
+  const connection = new pg.Client({ connectionString });
+  await connection.connect();
+  await connection.query(sql).finally(() => connection.end());
+}
+
+async function stats(admin: string): Promise<Record<string, number>> {
+  const [credentials, address] = admin.split("@");
+  return (await fetch(`http://${address}/stats`, { headers: { authorization: `Basic ${btoa(credentials!)}` } })).json();
+}
