@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -121,12 +122,14 @@ func TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore(t *testing.T) {
 				t.Errorf("a write to a swapped name gave %v", err)
 			}
 			d.untilVisible()
-			if row := w.value("SELECT book::text FROM book"); row != "(1,new,author,shelf)" {
-				t.Errorf("the row is %s", row)
+			if book := w.value("SELECT book::text FROM book"); book != "(1,new,author,shelf)" {
+				t.Errorf("the row is %s", book)
 			}
 			old := d.complete(`{"from": "book", "where": ["title", "=", "new"]}`, nil)
 			if rows := d.Snapshot().Results[old.ID()].Rows; len(rows) != 1 || fmt.Sprint(rows[0].Get("title")) != "new" {
 				t.Errorf("a query by the former name gave %v", rows)
+			} else if text := rows[0].AppendJSONForAnyApp(nil, (*row.Type).AppendJSON); !strings.Contains(string(text), `"title":"new"`) {
+				t.Errorf("a native app gets %s", text)
 			}
 		})
 	}

@@ -245,6 +245,15 @@ func (r Row) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil, (*row.Type
 
 // AppendJSON is MarshalJSON with a choice of how to write each value.
 func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []byte) []byte {
+	return r.appendJSON(dst, value, false)
+}
+
+// AppendJSONForAnyApp also gives each value under its column's former names, for an app that reads only those that it knows.
+func (r Row) AppendJSONForAnyApp(dst []byte, value func(*row.Type, []byte, row.Cell) []byte) []byte {
+	return r.appendJSON(dst, value, true)
+}
+
+func (r Row) appendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []byte, formerNames bool) []byte {
 	separator, rest := byte('{'), r.data
 	for i, column := range r.query.Table.Columns {
 		var c row.Cell
@@ -254,6 +263,11 @@ func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []by
 		}
 		dst = value(r.query.Table.Type(i), appendName(append(dst, separator), column.Name), c)
 		separator = ','
+		for _, name := range column.Formerly {
+			if formerNames && r.find(name) == i && r.Related(name) == nil {
+				dst = value(r.query.Table.Type(i), appendName(append(dst, ','), name), c)
+			}
+		}
 	}
 	for _, column := range r.query.Computed {
 		if c := r.query.Table.Computed(column); r.has(column) {
@@ -266,7 +280,7 @@ func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []by
 			if j > 0 {
 				dst = append(dst, ',')
 			}
-			dst = related.AppendJSON(dst, value)
+			dst = related.appendJSON(dst, value, formerNames)
 		}
 		dst = append(dst, ']')
 	}

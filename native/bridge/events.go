@@ -95,9 +95,10 @@ func statusEvent(now *client.Snapshot) any {
 		Progress     progress          `json:"progress"`
 		Stopped      *failure          `json:"stopped,omitempty"`
 		Unauthorized *failure          `json:"unauthorized,omitempty"`
+		Outdated     *failure          `json:"outdated,omitempty"`
 	}{
 		"status", now.Live, now.Paused, now.Pending, now.Held, now.Position, progress(now.Progress),
-		reason(now.Stopped), reason(now.Unauthorized),
+		reason(now.Stopped), reason(now.Unauthorized), reason(now.Outdated),
 	}
 }
 

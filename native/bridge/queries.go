@@ -151,7 +151,7 @@ func appendDifference(dst []byte, before, rows []client.Row) []byte {
 			dst = append(dst, ',')
 		}
 		if stretch.Count == 0 {
-			dst = rows[stretch.At].AppendJSON(dst, appendValue)
+			dst = rows[stretch.At].AppendJSONForAnyApp(dst, appendValue)
 			continue
 		}
 		dst = strconv.AppendInt(append(dst, '['), int64(stretch.From), 10)

@@ -26,6 +26,9 @@ final class SyncStatus {
   /// Why nodes refuse the user's tokens. The client goes on asking for others.
   LevadaException? get unauthorized => _event.error('unauthorized');
 
+  /// Asks for a new version of the app: nodes refuse one of its queries as undeclared.
+  LevadaException? get outdated => _event.error('outdated');
+
   /// Why the client has given up. `Levada.resume` tries again.
   LevadaException? get stopped => _event.error('stopped');
 
