@@ -39,7 +39,7 @@ func TestAFileThatChoosesNoOrderKeepsTheOneOfTheUpgrade(t *testing.T) {
 	apply := func() {
 		text, _ := json.Marshal(config)
 		w.must(os.WriteFile(filepath.Join(s.dir, "levada.json"), text, 0o600))
-		s.run("levada apply").want(0)
+		s.run("levada apply --withdraw-all").want(0)
 		w.settled()
 	}
 	const sorted = `{"from": "band", "order": [["english", "asc"]]}`
