@@ -87,7 +87,7 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 	names := slices.Sorted(maps.Keys(op.Row))
 	var casts []string
 	for _, name := range names {
-		c, err := t.Column(name)
+		c, err := t.ColumnCalled(name)
 		if err != nil {
 			return nil, err
 		}
@@ -97,7 +97,7 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 		}
 		casts = append(casts, new(translate.Translation).Arguments.Bind(text, "", c.Declared))
 		value, _ := c.Type.Literal(op.Row[name])
-		isKey := slices.Contains(t.Key, t.Position(name))
+		isKey := slices.Contains(t.Key, t.Called(name))
 		e.unique = e.unique || !isKey && !t.Rewrites && isTimeOf(w, c.Type, value) ||
 			isKey && len(t.Key) == 1 && verb == "insert" && isNewID(c.Type, value)
 	}
@@ -106,9 +106,9 @@ func (k *checker) planEffect(ctx context.Context, conn *pgx.Conn, w *write, op p
 		return nil, err
 	}
 	for i, stored := range results[0].Rows[0] {
-		e.values[t.Position(names[i])] = nil
+		e.values[t.Called(names[i])] = nil
 		if stored != nil {
-			e.values[t.Position(names[i])] = new(string(stored))
+			e.values[t.Called(names[i])] = new(string(stored))
 		}
 	}
 	for _, position := range t.Key {

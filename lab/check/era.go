@@ -49,6 +49,7 @@ func (k *checker) readEra(tx *capture.Transaction) error {
 		next := &era{from: tx.End, catalog: last.catalog, began: capture.Stamp{Version: tx.End, Micros: tx.Micros}}
 		if m := tx.Migration; m != nil {
 			next.catalog, next.altered, next.began = k.inByteOrder(m.Catalog), slices.Clone(m.Altered), m.Began
+			next.catalog.Follow(last.catalog)
 		}
 		if err := next.configure(last, stored); err != nil {
 			return err

@@ -36,6 +36,7 @@ type Column struct {
 	DefaultCollation bool
 
 	Omitted omission
+	Former  []string `json:"-"` // the names that it has had in earlier catalogs
 }
 
 func (c *Column) SQL() string { return pgx.Identifier{c.Name}.Sanitize() }
@@ -59,6 +60,36 @@ func (t *Table) Column(name string) (*Column, error) {
 		return t.Columns[i], nil
 	}
 	return nil, fmt.Errorf("table %s has no column %q", t.Name, name)
+}
+
+// Called is Position for a name in a client's query or write, which may be a former one.
+func (t *Table) Called(name string) int {
+	if i := t.Position(name); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(t.Columns, func(c *Column) bool { return slices.Contains(c.Former, name) })
+}
+
+// ColumnCalled is Column for such a name.
+func (t *Table) ColumnCalled(name string) (*Column, error) {
+	if i := t.Called(name); i >= 0 {
+		return t.Columns[i], nil
+	}
+	return t.Column(name)
+}
+
+// Follow gives each column the former names that it has by the catalog before.
+func (c Catalog) Follow(earlier Catalog) {
+	for _, t := range c {
+		was, _ := earlier.Table(t.Name)
+		for i := 0; was != nil && i < len(was.Columns); i++ {
+			old := was.Columns[i]
+			if at := slices.IndexFunc(t.Columns, func(c *Column) bool { return c.Number == old.Number && c.Name != "" }); at >= 0 {
+				t.Columns[at].Former = slices.DeleteFunc(append(slices.Clone(old.Former), old.Name),
+					func(name string) bool { return name == "" || t.Position(name) >= 0 })
+			}
+		}
+	}
 }
 
 // Stored returns the columns that Postgres's stream has.

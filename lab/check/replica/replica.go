@@ -64,7 +64,7 @@ func (t *Table) Literals(values map[string]json.RawMessage, older *Row) ([]pgdat
 		cells = older.Cells()
 	}
 	for i, c := range t.Sent {
-		if value, ok := values[c.Name]; ok {
+		if value := givenTo(c, values); value != nil {
 			var err error
 			if cells[i], err = c.Type.Literal(value); err != nil {
 				return nil, fmt.Errorf("%s.%s: %w", t.Name, c.Name, err)
@@ -72,6 +72,14 @@ func (t *Table) Literals(values map[string]json.RawMessage, older *Row) ([]pgdat
 		}
 	}
 	return cells, nil
+}
+
+func givenTo(c *pgdata.Column, values map[string]json.RawMessage) json.RawMessage {
+	value := values[c.Name]
+	for i := 0; value == nil && i < len(c.Former); i++ {
+		value = values[c.Former[i]]
+	}
+	return value
 }
 
 // RowSet copies in constant time, which is what lets every state of a client be kept.
@@ -123,7 +131,7 @@ func (s Schema) Run(ops []protocol.Op, rows *RowSet) error {
 			return err
 		}
 		place, older := t.Find(rows, cells)
-		gives := func(c *pgdata.Column) bool { return op.Row[c.Name] != nil }
+		gives := func(c *pgdata.Column) bool { return givenTo(c, op.Row) != nil }
 		var sights []pgdata.Sight
 		switch {
 		case verb == "delete":

@@ -19,7 +19,7 @@ type Total struct {
 
 // JoinColumns returns the names of a subquery's own columns in its join, in their table's order.
 func JoinColumns(q *Query, t *pgdata.Table) []string {
-	return slices.SortedFunc(maps.Keys(q.On), func(a, b string) int { return t.Position(a) - t.Position(b) })
+	return slices.SortedFunc(maps.Keys(q.On), func(a, b string) int { return t.Called(a) - t.Called(b) })
 }
 
 // aggregate returns an expression whose JSON is an answer with the totals of an aggregate. A replica has no rows for one.

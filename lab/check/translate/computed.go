@@ -79,8 +79,8 @@ func (e expression) typeIn(t *pgdata.Table) *pgdata.Type {
 	switch {
 	case e.function == "coalesce":
 		return e.args[0].typeIn(t)
-	case e.function == "col" && t.Position(e.args[0].text()) >= 0:
-		return t.Columns[t.Position(e.args[0].text())].Type
+	case e.function == "col" && t.Called(e.args[0].text()) >= 0:
+		return t.Columns[t.Called(e.args[0].text())].Type
 	}
 	return cmp.Or(resultTypes[e.function], numericType)
 }
@@ -89,10 +89,10 @@ func (e expression) typeIn(t *pgdata.Table) *pgdata.Type {
 func (q *Query) TypeOf(t *pgdata.Table, name string) *pgdata.Type {
 	if c, ok := q.Computed[name]; ok {
 		return c.Expr.typeIn(t)
-	} else if t.Position(name) < 0 {
+	} else if t.Called(name) < 0 {
 		return nil
 	}
-	return t.Columns[t.Position(name)].Type
+	return t.Columns[t.Called(name)].Type
 }
 
 // rows is Source for the table of a query.
@@ -111,7 +111,7 @@ func (x *Translation) column(s Source, name string) (*pgdata.Column, string) {
 		}
 		return &pgdata.Column{Name: name, Type: of}, sql
 	}
-	c, err := s.Table.Column(name)
+	c, err := s.Table.ColumnCalled(name)
 	if err != nil {
 		x.Fail(err)
 		c = &pgdata.Column{Type: &pgdata.Type{Kind: "text"}}
