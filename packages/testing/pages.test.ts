@@ -53,7 +53,9 @@ test("the examples pass the compiler", () => checkTypes(folder));
 
 test("the README's example reads and writes, under its own rules and queries", async () => {
   const rig = await start({ declared: true });
-  await run(binary, ["apply", "--upstream", rig.upstream, "--from", "src/readme.tsx", "--withdraw-all"], { cwd: folder });
+  await run(binary, ["apply", "--upstream", rig.upstream, "--from", "src/readme.tsx", "--withdraw-all"], {
+    cwd: folder,
+  });
   await rig.caughtUp();
   const options = JSON.stringify({ url: rig.addresses, user: 1, token: tokenFor(1) });
   const contents = `import { createClient } from "@levada/client";

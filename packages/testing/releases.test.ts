@@ -35,7 +35,7 @@ test("an app goes on through a release that renames its query's column", async (
   await rig.sql("ALTER TABLE todo RENAME title TO summary");
   const renamed = (text: string) => text.replaceAll(/\btitle\b/g, "summary");
   await writeFiles(path, Object.fromEntries(Object.entries(files).map(([name, text]) => [name, renamed(text)])));
-  expect((await release()).stdout).toContain("the former todos until 2099-06-30");
+  expect(await release()).toContain("the former todos until 2099-06-30");
   client.setOffline(false);
   expect(await write.outcome).toEqual({ status: "saved" });
   expect((await client.fetch(queries.todos))[0]).toMatchObject({ id, title: "A new title" });

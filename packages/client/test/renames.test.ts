@@ -99,7 +99,7 @@ test("an open query of each kind keeps its answer through renames of all that it
     q.job.whereExists("parts", (p: any) => p.where("price", ">", 0)).related("parts"),
     q.job.orderBy("hours").after({ hours: 1, id: 1 }).limit(1),
     q.part.related("job").orderBy("job.hours").limit(5),
-    sum(q.job, "hours", { by: ["state"] } as never),
+    (sum as any)(q.job, "hours", { by: ["state"] }),
     count(q.job.where("state", "in", ["open"])),
   ].map((query) => client.watch(query));
   for (const live of open) live.subscribe(() => {});
@@ -109,7 +109,9 @@ test("an open query of each kind keeps its answer through renames of all that it
   await migrate(`${rename("hours", "worked")} ${rename("state", "phase")} ${rename("id", "number")}
     ALTER TABLE part RENAME job_id TO job_number; ALTER TABLE part RENAME price TO cost`);
   await client.catchUp();
-  await expect.poll(() => open.map((live) => live.current)).toEqual(before.map((data) => ({ data, status: "complete" })));
+  await expect
+    .poll(() => open.map((live) => live.current))
+    .toEqual(before.map((data) => ({ data, status: "complete" })));
 
   await rig.sql("ALTER TABLE job RENAME TO task");
   await applyAs({ job: ["task"] });
@@ -138,11 +140,17 @@ test("a queued write is held if its table is synced under a new name, and anothe
   const { rig, offline, applyAs, first } = await startJobs();
   const client = await offline();
   const write = client.update("job", { id: 1, hours: 3 });
-  await rig.sql(`ALTER TABLE job RENAME TO task; CREATE TABLE job (LIKE task INCLUDING ALL); INSERT INTO job TABLE task`);
+  await rig.sql(
+    `ALTER TABLE job RENAME TO task; CREATE TABLE job (LIKE task INCLUDING ALL); INSERT INTO job TABLE task`,
+  );
   await applyAs({ job: ["job", "task"] });
   await levada(rig, "resume", "--migrated");
   client.setOffline(false);
-  expect([await codesOf([write]), await first(), await first("task")]).toEqual([["held"], "(1,1,10,open)", "(1,1,10,open)"]);
+  expect([await codesOf([write]), await first(), await first("task")]).toEqual([
+    ["held"],
+    "(1,1,10,open)",
+    "(1,1,10,open)",
+  ]);
 });
 
 test("once a name has passed on, an app that knows both columns writes the new one, and an older app neither", async () => {
@@ -157,7 +165,10 @@ test("once a name has passed on, an app that knows both columns writes the new o
   expect(await codesOf([old.update("job", { id: 1, hours: 3 })])).toEqual(["held"]);
   expect(await codesOf([old.keptWrites[0].retry()])).toEqual(["held"]);
   await expect.poll(() => fresh.status.current.outdated).toBeUndefined();
-  expect([await codesOf([fresh.update("job", { id: 1, hours: 4 })]), await first()]).toEqual([["saved"], "(1,1,10,open,4)"]);
+  expect([await codesOf([fresh.update("job", { id: 1, hours: 4 })]), await first()]).toEqual([
+    ["saved"],
+    "(1,1,10,open,4)",
+  ]);
 });
 
 test("a node that has yet to hear of a swap does not write by the names that it knows", async () => {
@@ -165,8 +176,11 @@ test("a node that has yet to hear of a swap does not write by the names that it 
   const client = connect();
   await client.fetch(q.job);
   const waiting = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'levada-write' AND wait_event = 'relation'";
-  const migration = apart(rig.upstream, `${swap} DO $$ BEGIN
-    WHILE NOT EXISTS (${waiting}) LOOP PERFORM pg_sleep(0.002), pg_stat_clear_snapshot(); END LOOP; END $$`);
+  const migration = apart(
+    rig.upstream,
+    `${swap} DO $$ BEGIN
+    WHILE NOT EXISTS (${waiting}) LOOP PERFORM pg_sleep(0.002), pg_stat_clear_snapshot(); END LOOP; END $$`,
+  );
   const locked = "SELECT 1 FROM pg_locks WHERE relation = 'job'::regclass AND mode = 'AccessExclusiveLock'";
   await expect.poll(() => rig.sql(locked)).toEqual(["1"]);
   const write = client.update("job", { id: 1, hours: 3 });
@@ -186,7 +200,10 @@ test.runIf(hasRelease)("the last release's client has its writes follow a rename
   await migrate(rename("state", "phase") + swap);
   client.setOffline(false);
   expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,1,10,done)"]);
-  expect([await codesOf([client.update("job", { id: 1, hours: 11 })]), await first()]).toEqual([["saved"], "(1,1,11,done)"]);
+  expect([await codesOf([client.update("job", { id: 1, hours: 11 })]), await first()]).toEqual([
+    ["saved"],
+    "(1,1,11,done)",
+  ]);
 
   await offline(client);
   client.update("job", { id: 1, hours: 12 });

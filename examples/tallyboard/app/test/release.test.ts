@@ -42,7 +42,8 @@ test("an older build that is offline through a rename and an edited query comes 
   const next = JSON.parse((await readFile(`${world.dev.files}/levada.json`, "utf8")).replaceAll('"status"', '"stage"'));
   next.queries.activity.related.project = { from: "project", on: { id: "project_id" } };
   await writeFile(file, JSON.stringify(next));
-  const apply = (...flags: string[]) => run(binary, ["apply", "--upstream", world.dev.upstream, "--config", file, ...flags]);
+  const apply = (...flags: string[]) =>
+    run(binary, ["apply", "--upstream", world.dev.upstream, "--config", file, ...flags]);
   await expect(apply()).rejects.toThrow(/nothing was applied.* activity, .*projectIssues/);
   await apply("--keep-until", "2099-01-01");
   const backend = createBackend(world.dev.upstream, secret);
