@@ -66,7 +66,7 @@ func runCommand() *cobra.Command {
 	flags := command.Flags()
 	shape.add(flags)
 	flags.IntVar(&options.Nodes, "nodes", 1, "how many nodes")
-	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node to so many cores, and all else off them")
+	flags.IntVar(&options.NodeCores, "node-cores", 0, "pin each node, or each of the --machines, to so many cores, and all else off them")
 	flags.IntVar(&shape.LinkPackets, "link-packets", 0,
 		"how many packets a second each node may send its clients; more are queued, and then lost")
 	flags.StringVar(&options.Fault, "fault", "",

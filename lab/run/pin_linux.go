@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strconv"
@@ -25,8 +26,8 @@ func (r *runner) pin() (unpin func() error, err error) {
 			cpus = append(cpus, cpu)
 		}
 	}
-	r.nodeCPUs = make([][]int, r.Nodes)
-	for i := range r.Nodes * r.NodeCores {
+	r.nodeCPUs = make([][]int, cmp.Or(r.Machines, r.Nodes))
+	for i := range len(r.nodeCPUs) * r.NodeCores {
 		cpu := cpus[len(cpus)-1-i%len(cpus)]
 		r.nodeCPUs[i/r.NodeCores] = append(r.nodeCPUs[i/r.NodeCores], cpu)
 		rest.Clear(cpu)
