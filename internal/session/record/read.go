@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// readPatience is short because the other way, asking the client for its keys, takes one round trip.
+	// readPatience is short because the other way, asking the client for its keys, takes one round trip. That way costs the
+	// node far more, so an answer that comes later is still used if the client has had to wait for its turn meanwhile.
 	readPatience    = 500 * time.Millisecond
 	maxWaitingReads = 8192 // beyond which a read finds nothing
 	maxReadBatch    = 256
@@ -21,12 +22,14 @@ const readSQL = `SELECT client, fence, value FROM levada.record WHERE client = A
 
 type read struct {
 	client string
+	most   int              // bytes of the value
 	answer chan storedValue // has room for it
 }
 
 type storedValue struct {
-	fence Fence
-	value []byte // nil if there is none
+	fence   Fence
+	value   []byte // nil if there is none
+	tooLong bool   // to be kept
 }
 
 // Fetched is a client's record before it has been decoded.
@@ -35,17 +38,14 @@ type Fetched struct {
 	client string
 	queued *entry
 	stored storedValue
-	later  bool // the value was too long to keep
+	answer <-chan storedValue // may still bring that
 }
 
 // Fetch waits briefly for a client's record. If that is longer than most bytes, it is fetched again when it is needed.
 func (s *Store) Fetch(ctx context.Context, client string, most int) *Fetched {
 	f := &Fetched{store: s, client: client, queued: s.queue.find(client)}
 	if f.queued == nil {
-		f.stored = s.fetch(ctx, client)
-	}
-	if len(f.stored.value) > most {
-		f.stored, f.later = storedValue{}, true
+		f.await(ctx, &read{client: client, most: most, answer: make(chan storedValue, 1)})
 	}
 	return f
 }
@@ -54,7 +54,11 @@ func (s *Store) Fetch(ctx context.Context, client string, most int) *Fetched {
 // The fence is set whenever a stored value was seen.
 func (f *Fetched) Record(ctx context.Context) (*patch.Record, Fence) {
 	s := f.store
-	if f.later {
+	select {
+	case f.stored = <-f.answer:
+	default:
+	}
+	if f.stored.tooLong {
 		f = s.Fetch(ctx, f.client, math.MaxInt)
 	}
 	if f.queued != nil {
@@ -74,25 +78,24 @@ func (f *Fetched) Record(ctx context.Context) (*patch.Record, Fence) {
 	return r, f.stored.fence
 }
 
-func (s *Store) fetch(ctx context.Context, client string) storedValue {
+func (f *Fetched) await(ctx context.Context, r *read) {
+	s := f.store
 	defer func(began time.Time) { s.fetching.Add(time.Since(began)) }(time.Now())
-	r := &read{client: client, answer: make(chan storedValue, 1)}
 	select {
 	case s.reads <- r:
+		f.answer = r.answer
 	default:
-		return storedValue{}
+		return
 	}
 	// Nobody waits for a database that is failing. The read is still made, and so finds out when it works again.
 	if s.failing.Load() {
-		return storedValue{}
+		return
 	}
 	select {
-	case stored := <-r.answer:
-		return stored
+	case f.stored = <-r.answer:
 	case <-time.After(readPatience):
 	case <-ctx.Done():
 	}
-	return storedValue{}
 }
 
 // keepConnected keeps the readers' connection open. Reads are rare until a node dies, and connecting to a busy database can
@@ -141,6 +144,10 @@ func (s *Store) answer(ctx context.Context, batch []*read) {
 		return err
 	})
 	for _, r := range batch {
-		r.answer <- values[r.client]
+		stored := values[r.client]
+		if len(stored.value) > r.most {
+			stored = storedValue{tooLong: true}
+		}
+		r.answer <- stored
 	}
 }

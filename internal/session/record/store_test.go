@@ -156,6 +156,22 @@ func TestNobodyWaitsLongForADatabaseThatHangs(t *testing.T) {
 	}
 }
 
+func TestARecordThatComesLateIsUsedByAClientThatHasWaitedMeanwhile(t *testing.T) {
+	cfg := Config{URL: pgtest.Database(t)}
+	s := open(t, cfg)
+	put(t, s, typical("c", 1), 1)
+	locker := pgtest.Connect(t, cfg.URL)
+	if _, err := locker.Exec(t.Context(), "BEGIN; LOCK levada.record"); err != nil {
+		t.Fatal(err)
+	}
+	fetched := s.Fetch(t.Context(), "c", math.MaxInt)
+	locker.Close(t.Context())
+	until(t, "the answer came", func() bool { return len(fetched.answer) > 0 })
+	if r, _ := fetched.Record(t.Context()); r == nil || !sameRecord(r, typical("c", 1)) {
+		t.Errorf("its record is %v", r)
+	}
+}
+
 func TestCloseWritesWhatIsQueued(t *testing.T) {
 	cfg := Config{URL: pgtest.Database(t)}
 	s := open(t, cfg)
