@@ -22,8 +22,8 @@ var layers = strings.Fields(`
 	internal/engine/patch internal/engine/groups internal/net/wire internal/net/egress
 	internal/session/presence internal/engine/circles internal/session/place
 	internal/session/record internal/write internal/session/auth internal/session/admit
-	internal/session/watch internal/session/spare internal/session/gateway internal/session/tunnel internal/httpapi internal/engine
-	internal/ops/explain internal/ops/admin internal/session/balance internal/ops/config internal/node`)
+	internal/session/watch internal/session/spare internal/session/balance internal/session/gateway internal/session/tunnel internal/httpapi internal/engine
+	internal/ops/explain internal/ops/admin internal/ops/config internal/node`)
 
 // layer is the place of the nearest listed folder that holds the package, or -1.
 func layer(pkg string) int {

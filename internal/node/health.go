@@ -18,12 +18,14 @@ const (
 	healthPath = "/health"
 
 	vitalsGap = 100 * time.Millisecond
-	// A node in trouble asks this many others at a time, and this often. When the log stalls, every node does.
+	// A node that hears no tailer asks this many others at a time, and this often. When the log stalls, every node does.
 	peersAsked = 3
-	// One that only lacks Postgres goes by how most others are, which needs a larger sample.
+	// One in any other trouble goes by how most others are, which needs a larger sample.
 	peersPolled = 15
 	askGap      = 500 * time.Millisecond
 	askTimeout  = 700 * time.Millisecond
+	// A node has no time to spare if its machine is so busy, whoever takes the cores. Bursts need the rest.
+	fullMachine = 0.75
 )
 
 // health is what a node knows of its own fitness and of the other nodes. Nodes ask each other on their peer ports, and
@@ -37,6 +39,7 @@ type health struct {
 	directory  balance.Directory
 	reportGap  time.Duration
 	betterPeer string // the node that was last found to be better off
+	calmHost   string // for clients, of a node that had time to spare in the last round; "" if none had
 }
 
 // ServeHTTP answers another node. It asks for no credentials, as it tells less than /ready does.
@@ -100,11 +103,11 @@ func (h *health) askAll(ctx context.Context, nodes []balance.Load, take func(bal
 // machines, some of those are asked, and their silence alone counts. The node's own peer URL tells its machine.
 func (h *health) compare(ctx context.Context, ownURL string) {
 	h.mu.Lock()
-	nodes, asked, stale := h.directory.Present(h.reportGap), peersPolled, h.fitness.Stale()
+	nodes, asked, deaf := h.directory.Present(h.reportGap), peersPolled, h.fitness.Deaf()
 	if len(nodes) == 0 { // a server of the log that is cut off with this node still brings it its own reports
 		nodes = h.directory.Missing(h.reportGap)
 	}
-	if stale {
+	if deaf {
 		asked = peersAsked
 	}
 	nodes = slices.DeleteFunc(nodes, func(l balance.Load) bool { return l.PeerURL == "" })
@@ -124,7 +127,7 @@ func (h *health) compare(ctx context.Context, ownURL string) {
 		near, far = nil, near
 	}
 	near, far = near[:min(len(near), 1)], far[:min(len(far), asked)]
-	witnessed, answers := false, map[string]balance.Health{}
+	witnessed, calmHost, answers := false, "", map[string]balance.Health{}
 	weigh := func(node string) {
 		if h.fitness.Compare(answers[node], time.Now()) {
 			h.betterPeer = node
@@ -134,18 +137,19 @@ func (h *health) compare(ctx context.Context, ownURL string) {
 		if err != nil && err != errAnotherNode {
 			return // a refused connection tells nothing either: that node may have been restarted elsewhere
 		}
-		answers[node.Node] = answer
-		if h.fitness.Hear(answer, time.Now()); stale { // one fresh node settles that, so a silent one is not waited for
+		if answers[node.Node] = answer; answer.Calm() {
+			calmHost, h.calmHost = node.Host, node.Host
+		}
+		if h.fitness.Hear(answer, time.Now()); deaf { // one fresh node settles that, so a silent one is not waited for
 			weigh(node.Node)
 		}
 		witnessed = witnessed || len(near) == 0 || node.Node != near[0].Node
 	})
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.calmHost = calmHost
 	for node := range answers {
-		if !stale {
-			weigh(node)
-		}
+		weigh(node)
 	}
 	if !witnessed {
 		h.fitness.NobodyAnswered(time.Now())
@@ -194,14 +198,15 @@ func (n *Node) watchHealth(ctx context.Context) error {
 		state, h := n.engine.State(), n.health
 		mine := balance.Vitals{
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
-			Busy: state.Overloaded || n.gateway.HasCrowd(), Stuck: state.Stuck,
+			Busy:  state.Overloaded || n.gateway.HasCrowd() || n.wholeMachine.Busy() > fullMachine,
+			Stuck: state.Stuck, HearsTailer: n.log.HearsTailer(),
 			PostgresLost: n.writer.Trouble().Unwritable(state.Behind), LogLost: n.logLost(),
 			Outdated: n.follower.Outdated(), Repairing: n.follower.Mending(),
 			Version: state.Version, GapEnd: n.follower.GapEnd(),
 		}
 		h.mu.Lock()
 		h.fitness.Observe(mine, time.Now())
-		verdict, inTrouble := h.fitness.Verdict(), h.fitness.InTrouble()
+		verdict, inTrouble, calmHost := h.fitness.Verdict(), h.fitness.InTrouble(), h.calmHost
 		h.mu.Unlock()
 
 		switch {
@@ -213,7 +218,8 @@ func (n *Node) watchHealth(ctx context.Context) error {
 			n.options.Logger.Info("this node takes clients again")
 		}
 		was = verdict
-		n.gateway.SetUnfit(verdict.Reason, verdict.HandOver)
+		n.gateway.SetUnfit(verdict.Reason, verdict.HandOver && !verdict.Gradual)
+		n.gateway.Relieve(verdict.Gradual, calmHost)
 		if inTrouble && time.Since(askedAt) >= askGap {
 			askedAt = time.Now()
 			comparing.Go(func() { h.compare(ctx, n.follower.PeerURL()) })

@@ -355,10 +355,11 @@ func (n *Node) strain() follow.Strain {
 
 func (n *Node) load() pace.Load {
 	used := pace.CoresUsed(n.gateway.Load().Busy(), cores.Most())
-	return pace.Load{
-		Cores: used, Machine: n.wholeMachine.Busy(), Link: n.gateway.LinkUse(),
-		Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait(),
+	l := pace.Load{Cores: used, Link: n.gateway.LinkUse(), Crowd: n.gateway.HasCrowd(), FirstWait: n.gateway.FirstWait()}
+	if n.options.Hold == 0 { // an operator's is the most on any machine
+		l.Machine = n.wholeMachine.Busy()
 	}
+	return l
 }
 
 type writeQueue struct{ *write.Queue }

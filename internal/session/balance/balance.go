@@ -1,9 +1,9 @@
 // Package balance decides how many clients a node should send to others, and to which: a few when it has more than its
 // share (balance.go), some of those that wait for it (surplus.go), and all when it is in trouble that the others are
-// not in (health.go).
+// not in (health.go), if need be gradually (relieve.go).
 //
 // Nodes need not agree: each decides alone, from the loads that it has heard lately, and errs towards moving nobody.
-// The package is pure, and one goroutine at a time may use each of its types.
+// But for Relieve, the package is pure. One goroutine at a time may use each of its types.
 package balance
 
 import (

@@ -26,8 +26,8 @@ const (
 	// A node that is unfit again within relapseWithin has not really caught up, and is not given briefPatience anew.
 	relapseWithin = 5 * time.Second
 	// busyPatience is how long it keeps them if the fresh nodes are busy too, as they are after the death of a machine.
-	// Each client that it sent away would only join their queues. One that has not caught up by then has more clients than
-	// it can serve.
+	// Each client that it sent away would only join their queues. One that has not caught up by then, while most others
+	// have, has more clients than it can serve.
 	busyPatience = 10 * time.Second
 	// repairPatience is how long a node keeps its clients while it has yet to cross a gap that another has crossed. Every node
 	// has to, and they do not all end at once. It leaves time to move the clients within the 30 s in which they must converge.
@@ -47,12 +47,18 @@ type Health struct {
 	GapEnd  uint64        `json:"gap_end"` // as in Vitals
 }
 
+func (h Health) fresh() bool { return h.FreshFor >= settledAfter }
+
+// Calm reports whether the node has time to spare.
+func (h Health) Calm() bool { return h.CalmFor >= settledAfter }
+
 // Vitals is what a node knows of itself at one moment.
 type Vitals struct {
 	Serving      bool          // it has a copy that has caught up once, and is not draining
 	Behind       time.Duration // the age of that copy's latest commit
-	Busy         bool          // it is short of processor time, or a crowd of clients is arriving
+	Busy         bool          // it or its machine is short of processor time, or a crowd of clients is arriving
 	Stuck        bool          // it gets no commits, or finishes no tasks
+	HearsTailer  bool          // so new commits come as far as its process
 	Repairing    bool          // it has met a gap in the log, and has yet to cross it
 	Version      uint64        // of its copy
 	GapEnd       uint64        // where the last gap ends that it has crossed after a lost slot, or 0
@@ -65,13 +71,16 @@ type Vitals struct {
 type Verdict struct {
 	Reason   string // why the node is not ready, and takes no new clients
 	HandOver bool   // it must also ask the clients that it has to move
+	// Gradual says that it only lacks time. It recovers once some have gone, and each move takes time from another node.
+	Gradual bool
 }
 
 // Fitness decides whether other nodes would serve a node's clients better. Being behind does not show that, since all
 // nodes are when Postgres or the log stalls, and moving clients then only adds to the trouble. So a node in trouble
 // asks others how they are, and is unfit once they show that the trouble is its own:
 //
-//   - It is stale while another is fresh. If it is busy, or has a gap to cross, it keeps its clients for a bounded time.
+//   - It is stale while another is fresh. If it has a gap to cross, it keeps its clients for a bounded time. If it is busy, it
+//     keeps them for as long as most nodes are stale and none has time to spare: moving clients makes no time.
 //   - It does not reach Postgres while at least half of the others do.
 //   - It reaches nothing at all.
 //
@@ -81,7 +90,6 @@ type Fitness struct {
 	freshSince, writableSince time.Time     // zero while it is not
 	regained                  bool          // as in Health
 	busyAt                    time.Time     // when it last was; it stays behind for a while after that
-	calmPeerAt                time.Time     // when another node was last found to have time to spare
 	repairLag                 time.Duration // how far behind a repair has left it; zero once it is fresh
 	gapEnd                    uint64        // of the last gap that another node has told of
 	outrun                    time.Time     // when another node was first found fresh past that gap; zero once this one is
@@ -147,7 +155,22 @@ func (f *Fitness) allowForGap(now time.Time) {
 }
 
 func (f *Fitness) anotherIsFresh() bool {
-	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.FreshFor >= settledAfter })
+	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.fresh() })
+}
+
+func (f *Fitness) anotherIsCalm() bool {
+	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.Calm() })
+}
+
+// most reports whether a test holds for at least half of the nodes that have answered lately.
+func (f *Fitness) most(test func(Health) bool) bool {
+	found := 0
+	for _, a := range f.answers {
+		if test(a.Health) {
+			found++
+		}
+	}
+	return 2*found >= len(f.answers)
 }
 
 // spared reports whether another node has reached Postgres since its start, since well before this one lost it, or for long.
@@ -156,18 +179,6 @@ func (f *Fitness) spared(other Health) bool {
 		return other.WritableFor >= settledAfter
 	}
 	return other.WritableFor >= min(f.mine.PostgresLost+settledAfter, afterSharedOutage)
-}
-
-// othersReachPostgres is false if most nodes share the trouble. An overloaded Postgres still answers a few in time, and
-// those could not take the clients of all the rest.
-func (f *Fitness) othersReachPostgres() bool {
-	writable := 0
-	for _, a := range f.answers {
-		if f.spared(a.Health) {
-			writable++
-		}
-	}
-	return 2*writable >= len(f.answers)
 }
 
 // Hear takes another node's answer, and judges nothing yet. All the answers of a round should come before any Compare.
@@ -198,8 +209,8 @@ func (v Vitals) unwritable() bool { return v.PostgresLost > troubleAfter }
 // lags leaves out what a gap accounts for.
 func (f *Fitness) lags() bool { return f.mine.Behind-f.repairLag > troubleAfter }
 
-// Stale reports whether the node is in trouble for being behind.
-func (f *Fitness) Stale() bool { return f.mine.stale() }
+// Deaf reports whether the node is behind, and hears no tailer. One fresh node then shows that the fault is its own.
+func (f *Fitness) Deaf() bool { return f.mine.stale() && !f.mine.HearsTailer }
 
 // InTrouble reports whether the node should ask others for their Health.
 func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() || f.mine.unwritable()) }
@@ -208,28 +219,32 @@ func (f *Fitness) InTrouble() bool { return f.mine.Serving && (f.mine.stale() ||
 // reaching Postgres, since a stale node settles no write either.
 func (f *Fitness) Compare(other Health, now time.Time) (better bool) {
 	f.Hear(other, now)
-	if other.CalmFor >= settledAfter {
-		f.calmPeerAt = now
-	}
 	switch behind := f.mine.Behind.Round(100 * time.Millisecond); {
-	case other.FreshFor < settledAfter:
+	case !other.fresh():
 		return false
-	case f.lags() && (f.mine.Stuck || now.Sub(f.busyAt) > busyPatience):
+	case f.lags() && (f.isBroken() || now.Sub(f.busyAt) > busyPatience):
 		f.judge(now, true, fmt.Sprintf("it is %v behind, while another node is fresh", behind))
-	case f.mine.unwritable() && f.spared(other) && f.othersReachPostgres():
+	case f.mine.unwritable() && f.spared(other) && f.most(f.spared): // an overloaded Postgres still answers a few in time
 		f.judge(now, true, "it cannot reach Postgres, while another node can")
 	case f.lags():
 		f.judge(now, false, fmt.Sprintf("it is so busy that it is %v behind, while another node is fresh", behind))
-		f.verdict.HandOver = f.outOfPatience(now)
+		if f.outOfPatience(now) {
+			f.verdict.HandOver, f.verdict.Gradual = true, true
+		}
 	default:
 		return false
 	}
 	return true
 }
 
+// isBroken is false for a node that makes no tick while most others are stale too, as behind a gap or a huge commit.
+func (f *Fitness) isBroken() bool {
+	return f.mine.Stuck && (!f.mine.HearsTailer || f.most(Health.fresh))
+}
+
 // outOfPatience goes by all recent answers, so that a busy node's does not undo the verdict that a calm node's has led to.
 func (f *Fitness) outOfPatience(now time.Time) bool {
-	return now.Sub(f.calmPeerAt) <= verdictLasts && now.Sub(f.troubled) >= briefPatience || now.Sub(f.first) >= busyPatience
+	return f.anotherIsCalm() && now.Sub(f.troubled) >= briefPatience || f.most(Health.fresh) && now.Sub(f.first) >= busyPatience
 }
 
 func (f *Fitness) judge(now time.Time, handOver bool, reason string) {
@@ -239,7 +254,7 @@ func (f *Fitness) judge(now time.Time, handOver bool, reason string) {
 	if now.Sub(f.judged) >= relapseWithin {
 		f.troubled = now
 	}
-	f.verdict, f.judged = Verdict{reason, handOver}, now
+	f.verdict, f.judged = Verdict{Reason: reason, HandOver: handOver}, now
 }
 
 // NobodyAnswered reports that none of the nodes that were asked has answered, or that none is known. A node that reaches neither them, nor the

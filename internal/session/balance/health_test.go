@@ -166,8 +166,8 @@ func TestABusyPeerDoesNotStopAHandOverToACalmOne(t *testing.T) {
 	for elapsed := time.Duration(0); elapsed < busyPatience; elapsed += time.Second / 2 {
 		now := time.Unix(1000, 0).Add(elapsed)
 		node.Observe(Vitals{Serving: true, Behind: time.Minute, Busy: true}, now)
-		node.Compare(Health{FreshFor: time.Hour, CalmFor: time.Hour}, now)
-		node.Compare(Health{FreshFor: time.Hour}, now)
+		node.Compare(Health{Node: "calm", FreshFor: time.Hour, CalmFor: time.Hour}, now)
+		node.Compare(Health{Node: "busy", FreshFor: time.Hour}, now)
 		if handsOver := node.Verdict().HandOver; handsOver != (elapsed >= briefPatience) {
 			t.Errorf("after %v, handing over is %v", elapsed, handsOver)
 		}
@@ -198,6 +198,37 @@ func TestABusyNodeLeavesTimeToAskItsClientsThoughItBrieflyCatchesUp(t *testing.T
 	}
 	if at := handOverAt(tick, 30*time.Second, 0); at < 30*time.Second+briefPatience {
 		t.Errorf("a node that had been well for long began to hand over at %v", at)
+	}
+}
+
+// After a failover or a bulk job, the nodes of full machines catch up one after another.
+func TestABusyNodeKeepsItsClientsWhileMostOthersAreBehindAndNoneHasTime(t *testing.T) {
+	busy, calm := Health{FreshFor: time.Hour}, Health{FreshFor: time.Hour, CalmFor: time.Hour}
+	kept, gradually, atOnce := Verdict{}, Verdict{HandOver: true, Gradual: true}, Verdict{HandOver: true}
+	for name, c := range map[string]struct {
+		stuck, deaf bool
+		others      [3]Health
+		want        Verdict
+	}{
+		"one has caught up":       {others: [3]Health{2: busy}, want: kept},
+		"and it makes no tick":    {stuck: true, others: [3]Health{2: busy}, want: kept},
+		"since it is cut off":     {stuck: true, deaf: true, others: [3]Health{2: busy}, want: atOnce},
+		"one has time to spare":   {others: [3]Health{2: calm}, want: gradually},
+		"most have caught up":     {others: [3]Health{1: busy, busy}, want: gradually},
+		"while it makes no ticks": {stuck: true, others: [3]Health{1: busy, busy}, want: atOnce},
+	} {
+		var f Fitness
+		for second := range int64(60) {
+			now := time.Unix(1000+second, 0)
+			f.Observe(Vitals{Serving: true, Behind: time.Minute, Busy: true, Stuck: c.stuck, HearsTailer: !c.deaf}, now)
+			for i, other := range c.others {
+				other.Node = fmt.Sprint(i)
+				f.Compare(other, now)
+			}
+		}
+		if got := f.Verdict(); got.Reason == "" || got.HandOver != c.want.HandOver || got.Gradual != c.want.Gradual {
+			t.Errorf("%s: the verdict is %+v", name, got)
+		}
 	}
 }
 

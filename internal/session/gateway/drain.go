@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/session/admit"
+	"github.com/levada-sync/levada/internal/session/balance"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -19,10 +20,8 @@ const (
 	// Its first choice may have been down, or its load balancer may not have seen yet that this node is not ready.
 	firstReminder, slowestReminder = 400 * time.Millisecond, 5 * time.Second
 
-	// An unfit node asks all its clients to move within unfitSpan. One that is only overloaded takes overloadedSpan,
-	// since it recovers once some have gone, and the others must not be swamped in turn. It has by then been
-	// unfit for 2 s of the 5 that are promised.
-	unfitSpan, overloadedSpan = 500 * time.Millisecond, 2 * time.Second
+	// An unfit node asks all its clients to move within unfitSpan.
+	unfitSpan = 500 * time.Millisecond
 )
 
 var errDraining = protocol.Errorf(protocol.Draining, "this node is handing its clients to others")
@@ -100,11 +99,13 @@ func (s *Server) evacuate(ctx context.Context, span time.Duration) {
 
 // askToMove passes over a client that is still arriving, which has no replica to keep current meanwhile. During an
 // evacuation, such a client is asked as it joins.
-func (s *Server) askToMove(c *session) {
+func (s *Server) askToMove(c *session) { s.askToMoveTo(c, "") }
+
+func (s *Server) askToMoveTo(c *session, host string) {
 	if c.joined.Load() {
-		first := "" // a client that is asked again has failed to reach its fallback
+		first := "" // a client that is asked again has failed to reach its first choice
 		if c.askedAt.Swap(int64(uptime())) == 0 {
-			first = c.seat.Fallback()
+			first = cmp.Or(host, c.seat.Fallback())
 		}
 		c.socket.Send(&protocol.Move{Try: cmp.Or(first, s.redirect(errDraining).Try), Spare: s.evacuations.Load() > 0})
 		s.counters.movesAsked.Add(1)
@@ -123,16 +124,26 @@ func (s *Server) SetUnfit(reason string, handOver bool) {
 	s.unfit.Store(&reason)
 	switch evacuating := s.stopEvacuating != nil; {
 	case handOver && !evacuating:
-		span := unfitSpan
-		if state := s.cfg.Engine.State(); state.Overloaded && !state.Stuck {
-			span = overloadedSpan
-		}
 		var ctx context.Context
 		ctx, s.stopEvacuating = context.WithCancel(s.ctx)
-		go s.evacuate(ctx, span)
+		go s.evacuate(ctx, unfitSpan)
 	case !handOver && evacuating:
 		s.stopEvacuating()
 		s.stopEvacuating = nil
+	}
+}
+
+// Relieve has a busy node ask its clients to move, as fast as other nodes take them, until it is called with false. They are
+// sent to the host, if there is one. It is for the caller of SetUnfit.
+func (s *Server) Relieve(on bool, host string) {
+	s.reliefHost.Store(&host)
+	if on && s.stopRelieving == nil {
+		var ctx context.Context
+		ctx, s.stopRelieving = context.WithCancel(s.ctx)
+		go balance.Relieve(ctx, s.sessions.appendAll, func(c *session) { s.askToMoveTo(c, *s.reliefHost.Load()) })
+	} else if !on && s.stopRelieving != nil {
+		s.stopRelieving()
+		s.stopRelieving = nil
 	}
 }
 

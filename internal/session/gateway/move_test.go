@@ -174,12 +174,26 @@ func TestAnOverloadedNodeAsksAllItsClientsToMoveWithinTwoSeconds(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.connectMany(20)
 		r.change(func(s *State) { s.Overloaded = true })
-		r.SetUnfit("it is busy", true)
+		r.Relieve(true, "")
 		time.Sleep(2 * time.Second)
 		for _, c := range r.sessions.appendAll(nil) {
 			if c.askedAt.Load() == 0 {
 				t.Fatalf("a client has not been asked: %v", r.Stats())
 			}
+		}
+	})
+}
+
+func TestABusyNodeSendsItsClientsToTheNodeThatHasTime(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		p, _ := r.connect(helloOf(1))
+		r.Relieve(true, "calm:7700")
+		if move := expect[*protocol.Move](p); move.Try != "calm:7700" || move.Spare {
+			t.Errorf("got %+v", move)
+		}
+		r.Relieve(false, "")
+		if time.Sleep(time.Minute); r.Stats()["moves_asked"] != 1 {
+			t.Errorf("it went on asking: %v", r.Stats())
 		}
 	})
 }

@@ -72,7 +72,9 @@ type Server struct {
 	punctuality    punctuality
 	unfit          atomic.Pointer[string]
 	stopEvacuating context.CancelFunc // belongs to the caller of SetUnfit; nil unless clients are being handed over
-	evacuations    atomic.Int32       // how many calls of evacuate are under way
+	stopRelieving  context.CancelFunc // likewise, for Relieve
+	reliefHost     atomic.Pointer[string]
+	evacuations    atomic.Int32 // how many calls of evacuate are under way
 
 	pools                             pools
 	unauthenticatedBytes, clientBytes budget
