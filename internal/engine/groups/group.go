@@ -190,6 +190,7 @@ func (g *Group) Leave() {
 	g.user.setBytes(g, 0)
 	h.survey.publish(g, 0)
 	h.queue.Cancel(&g.task)
+	h.queue.EndLoad(&g.opening)
 	g.rooms.Release()
 	h.patchAlarms.Clear(&g.patcher.alarm)
 	h.choreAlarms.Clear(&g.choreAlarm)

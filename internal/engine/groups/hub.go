@@ -288,6 +288,7 @@ func (h *Hub) Join(a Arrival) *Group {
 	g.place, h.all, h.groups[a.Client] = len(h.all), append(h.all, g), g
 	g.user.groups = append(g.user.groups, g)
 	h.Stats.Groups++
+	h.queue.BeginLoad(&g.opening)
 	h.startLedger(g)
 	g.Open(a.Queries)
 	g.patcher.sendSoon()

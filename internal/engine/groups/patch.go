@@ -206,6 +206,7 @@ func (p *patchStep) Finish(err error) {
 		}
 		g.arrival.endLoading()
 		if g.arrival = nil; p.patch.First {
+			h.queue.EndLoad(&g.opening)
 			g.rooms.Review(false)
 		}
 		h.Stats.countPatch(&p.patch, p.bytes)

@@ -57,6 +57,7 @@ type Fiber struct {
 	finished  bool  // the step's Run has returned
 	cancelled bool  // guarded by the owner's lock
 	wasDue    bool  // the present slice was due when it was taken
+	senior    bool  // the present slice runs in the turn of a loading client
 	mayWait   bool  // the goroutine that runs the present slice is no worker
 	waited    bool  // the present slice has waited for the disk, so how long it took says nothing of its work
 	abandoned bool  // the step is to unwind; only set while it is paused

@@ -18,7 +18,8 @@
 // counted in prices (price.go), which a Meter corrects where they are far too low.
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
-// for seconds pool some of their turns, so that they end one after another (leaders.go).
+// for seconds pool some of their turns, so that they end one after another (leaders.go). So do the loads of arriving clients
+// (loads.go), which share their turns with the client that has waited longest in debt (seniority.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
@@ -145,6 +146,8 @@ type Queue struct {
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
+	loads      loads
+	seniority  seniority
 	bulk       Bucket        // limits the bulk work that goes ahead of other work (bulk.go)
 	bulkBegan  time.Duration // when that last began after a rest
 	overdue    time.Duration // a running mean, of the tasks that have lately had their turn
@@ -193,6 +196,9 @@ func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 }
 
 func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration) time.Duration {
+	if class == Arriving && payer.advance > 0 {
+		return q.dueInLoad(payer)
+	}
 	due, b := since+classes[class].delay<<t.Size, &q.classes[class].sizes[t.Size]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
 		expected := b.expected(t.Size)
@@ -278,7 +284,12 @@ func (q *Queue) Next() *Fiber {
 		if isDue && q.putsOff(t) {
 			continue
 		}
-		q.noteWait(t)
+		senior := q.seniorIn(t)
+		if senior != nil {
+			t = senior
+		} else {
+			q.noteWait(t)
+		}
 		if leader := q.turnOf(t); leader != t {
 			t.payer.charge(q.Now, SliceTime, false, q.backlogged)
 			q.reorder(t.payer)
@@ -292,11 +303,11 @@ func (q *Queue) Next() *Fiber {
 		q.unlist(t)
 		q.fetchAhead()
 		if t.state = running; t.fiber != nil {
-			t.fiber.taken, t.fiber.slice, t.fiber.wasDue = q.Now, q.sliceFor(t.fiber), isDue
+			t.fiber.taken, t.fiber.slice, t.fiber.wasDue, t.fiber.senior = q.Now, q.sliceFor(t.fiber), isDue, senior != nil
 			return t.fiber
 		}
 		t.fiber = q.newFiber(t)
-		q.starting, t.fiber.wasDue = t.fiber, isDue
+		q.starting, t.fiber.wasDue, t.fiber.senior = t.fiber, isDue, senior != nil
 		if t.fiber.step, q.starting = t.Job.Start(), nil; t.fiber.step != nil {
 			return t.fiber
 		}
@@ -353,8 +364,11 @@ func (q *Queue) End(f *Fiber) {
 		f.rate = f.meter.rate()
 	}
 	q.chargeBulk(f)
+	q.seniority.charge(f)
 	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
-	t.payer.busyWork += f.cost
+	if t.payer.advance == 0 {
+		t.payer.busyWork += f.cost
+	}
 	q.Charge(t.payer, t.class, f.cost)
 	for _, mean := range [...]*time.Duration{&b.mean, &b.sizes[t.Size].mean} {
 		*mean += (min(f.cost, SliceTime) + TaskPrice - *mean) / 16
@@ -408,6 +422,9 @@ func (q *Queue) release(f *Fiber) {
 	} else if t.payer.tasks == 0 {
 		t.payer.busyWork = 0
 	}
+	if t.payer.place == 0 {
+		q.seniority.endWait(t.payer)
+	}
 	if q.Late() == 0 {
 		q.overdue = 0 // it has caught up
 	}
@@ -443,11 +460,13 @@ func (q *Queue) unlist(t *Task) {
 // reorder puts a client in its place among its user's, and that user among all.
 func (q *Queue) reorder(c *Client) {
 	a := c.Account
-	if t := c.next(); t != nil {
+	t := c.next()
+	if t != nil {
 		a.clients.set(&c.place, max(t.due, c.paidUntil), c)
 	} else {
 		a.clients.remove(&c.place)
 	}
+	q.seniority.reorder(c, t, q.Now)
 	switch {
 	case len(a.clients.heap) == 0, q.throttles(a):
 		q.accounts.remove(&a.place)

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package groups
 
 import (
