@@ -77,10 +77,8 @@ type Client struct {
 	place     int32            // in its account's heap, plus one; 0 while it has no task waiting
 
 	seniorPlace int32         // likewise, in the queue's seniority
-	seniorAt    time.Duration // 0 unless it has been in debt since it last had no task, or in this load
+	seniorAt    time.Duration // 0 unless it is loading, or has been in debt since it last had no task
 	loading     bool
-	// What is left of its advance, and meanwhile when its latest task was due (loads.go).
-	advance, loadDue time.Duration
 }
 
 // Prefetch starts to fetch the memory of the client's account, for a task that is about to be added.
@@ -97,9 +95,6 @@ func (c *Client) owesLess(now time.Duration, other *Client) bool {
 // charge bills the client and its user. Contended says that other users are waiting for a core, and backlogged is how many
 // users are backlogged.
 func (c *Client) charge(now, cost time.Duration, contended bool, backlogged int) {
-	if cost = c.borrow(cost); c.advance > 0 {
-		return
-	}
 	a, share, most := c.Account, cost*usersPerCore, now+mostDebt
 	if a.Heavy(now) {
 		var spent time.Duration

@@ -18,8 +18,8 @@
 // counted in prices (price.go), which a Meter corrects where they are far too low.
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
-// for seconds pool some of their turns, so that they end one after another (leaders.go). So do the loads of arriving clients
-// (loads.go), which share their turns with the client that has waited longest in debt (seniority.go).
+// for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
+// their turns with the one that has waited longest (seniority.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.
@@ -146,7 +146,6 @@ type Queue struct {
 	keepingUp  int // tasks that began in a class that KeepsUp, and have not finished
 	backlogged int // accounts, among those that have a task waiting
 	leaders    leaders
-	loads      loads
 	seniority  seniority
 	bulk       Bucket        // limits the bulk work that goes ahead of other work (bulk.go)
 	bulkBegan  time.Duration // when that last began after a rest
@@ -196,9 +195,6 @@ func (q *Queue) Add(t *Task, payer *Client, class Class, since time.Duration) {
 }
 
 func (q *Queue) dueTime(t *Task, payer *Client, class Class, since time.Duration) time.Duration {
-	if class == Arriving && payer.advance > 0 {
-		return q.dueInLoad(payer)
-	}
 	due, b := since+classes[class].delay<<t.Size, &q.classes[class].sizes[t.Size]
 	if stretch := classes[class].stretch; stretch > 0 && !payer.Heavy(q.Now) {
 		expected := b.expected(t.Size)
@@ -366,9 +362,7 @@ func (q *Queue) End(f *Fiber) {
 	q.chargeBulk(f)
 	q.seniority.charge(f)
 	f.ran += max(q.Now-f.taken, f.cost) // a simulated clock may not move during a slice
-	if t.payer.advance == 0 {
-		t.payer.busyWork += f.cost
-	}
+	t.payer.busyWork += f.cost
 	q.Charge(t.payer, t.class, f.cost)
 	for _, mean := range [...]*time.Duration{&b.mean, &b.sizes[t.Size].mean} {
 		*mean += (min(f.cost, SliceTime) + TaskPrice - *mean) / 16

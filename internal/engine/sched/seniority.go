@@ -2,10 +2,10 @@ package sched
 
 import "time"
 
-// A client whose work costs more than its user's credit and its advance is soon in debt, and each newcomer is not. On a full node there is always a
+// A client whose work costs more than its user's credit is soon in debt, and each newcomer is not. On a full node there is always a
 // newcomer, since the next is let in as the last one ends. So that work would get a 400th of a core or less for as long as others arrive.
 //
-// Instead, the client that has waited longest in debt gets as much work done as all the loading clients together. It has
+// Instead, the client that has waited longest, to load or in debt, gets as much work done as all the loading clients together. It has
 // that in their turns, so it passes nothing that they would not. It is charged as usual, and loses its seniority with its user's reserve.
 
 // seniorAfter is far longer than a load takes on a node that is not full.
@@ -15,6 +15,15 @@ const seniorAfter = time.Second
 type seniority struct {
 	clients heap[*Client] // those that have a task waiting and a reserve left, by when they become senior
 	owed    time.Duration // work that loading clients have had, and the senior has not
+}
+
+// BeginLoad says that a client has arrived, and has nothing until its tasks are done. It has none yet.
+func (q *Queue) BeginLoad(c *Client) { c.loading, c.seniorAt = true, q.Now+seniorAfter }
+
+// EndLoad says that the client has loaded or left. It may be called again.
+func (q *Queue) EndLoad(c *Client) {
+	c.loading = false
+	q.seniority.endWait(c)
 }
 
 // endWait is for a client that has no more tasks. A load goes on between its tasks.
