@@ -3,7 +3,8 @@
 // An arrival needs the cores three times: for its TLS handshake, to decode its hello, and to load. One Controller gives a
 // turn for each. No turn is kept while the node waits for the client. It keeps to three rules:
 //
-//   - Enough turns are out to keep the cores busy, and so few that connected clients never queue behind many.
+//   - Enough turns are out to keep the cores busy, and no more. Connected clients then never queue behind many, and a load
+//     ends while its rows are still in the processor's caches (journal/2901-few-loads-at-once.md).
 //   - No client is to give up and dial again, so the handshakes of a crowd come before its loading.
 //   - There are fewer turns as connected clients are served late, whatever has taken the cores or the link.
 //
@@ -26,6 +27,8 @@ const (
 	calm, strained = 30 * time.Millisecond, 130 * time.Millisecond
 	// leastShare of the turns to load is left even then, so that the few who come at ordinary times need not wait.
 	leastShare = 8
+	// Any further turn is given only while fewer than openingsPerCore views wait to be opened, as when loads wait for the disk.
+	openingsPerCore = 4
 	// Handshakes that are throttled begin trickleGap apart on each core, and so take about a twentieth of it. On a node that
 	// is only late they get a fifth, since a flood may be what makes it late, and honest dials wait among the flood's.
 	trickleGap, lateGap = 10 * time.Millisecond, 2500 * time.Microsecond
@@ -110,6 +113,7 @@ type Controller struct {
 	review         *time.Timer
 	reviewing      bool
 
+	joining   int           // turns to load whose clients the engine does not have yet
 	crowdedAt time.Time     // when HasCrowd last found one waiting
 	entered   int           // the Places that have not joined
 	behindOwn int           // those of them that wait only for other sockets of their own user
@@ -145,7 +149,15 @@ func (c *Controller) loadTurns(node Node) int {
 	if c.handshakes() > manyHandshakes {
 		spare = 0
 	}
-	return max(int(time.Duration(c.cfg.Loading)*spare/(strained-calm)), c.cfg.Loading/leastShare, 1)
+	return max(int(time.Duration(c.cfg.Loading)*spare/(strained-calm)), c.leastTurns())
+}
+
+func (c *Controller) leastTurns() int { return max(c.cfg.Loading/leastShare, 1) }
+
+// wantsLoad reports whether one more load would keep a core busy.
+func (c *Controller) wantsLoad(node Node) bool {
+	isShort := c.joining < c.quickTurns(node) && node.Opening < openingsPerCore*c.cfg.Cores
+	return isShort || c.out[load] < max(c.leastTurns(), c.cfg.Cores+1)
 }
 
 // dispatch gives out the turns that are free. The caller owns the lock.
@@ -159,7 +171,7 @@ func (c *Controller) dispatch() {
 	}
 	mayLoad := func(turns int) bool { return c.out[load] < turns && c.loads() > 0 }
 	mayShake := func() bool { return c.out[handshake] < c.quickTurns(node) && c.handshakes() > 0 }
-	for turns := c.loadTurns(node); mayLoad(turns); {
+	for turns := c.loadTurns(node); mayLoad(turns) && c.wantsLoad(node); c.joining++ {
 		c.answer(c.nextLoad(), true)
 	}
 	for gap := time.Duration(float64(handshakeGap(node)) / c.cores(node)); mayShake() && now.Sub(c.shookAt) >= gap; {

@@ -97,6 +97,42 @@ func TestArrivalsHaveFewerTurnsAsConnectedClientsAreServedLater(t *testing.T) {
 	})
 }
 
+func TestFewLoadAtOnceWhileTheEngineHasViewsToOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.become(Node{Opening: openingsPerCore})
+		if r.arrive(100); len(r.loading) != 4 {
+			t.Errorf("%d are loading beside a busy engine", len(r.loading))
+		}
+		if r.become(Node{}); len(r.loading) != 32 {
+			t.Errorf("%d are loading beside an idle one", len(r.loading))
+		}
+	})
+}
+
+func TestAFurtherTurnWaitsUntilTheEngineHasTheLastClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for range 10 {
+			place, _ := r.Enter(t.Context().Done())
+			go func() {
+				if place.Approach(new(User)) == nil && place.Load() == nil {
+					r.loading <- place
+				}
+			}()
+		}
+		if synctest.Wait(); len(r.loading) != 4 {
+			t.Fatalf("%d have a turn, though the engine has seen none of them", len(r.loading))
+		}
+		for range 4 {
+			(<-r.loading).Leave()
+		}
+		if synctest.Wait(); len(r.loading) != 1 {
+			t.Errorf("%d more have one", len(r.loading))
+		}
+	})
+}
+
 func TestACrowdsHandshakesComeBeforeItsLoading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
@@ -222,7 +258,7 @@ func TestAUsersSocketThatGivesUpLosesNoPlace(t *testing.T) {
 
 func TestAFullLineSaysWhenHalfOfItWillHaveGone(t *testing.T) {
 	r := newRig(t, func(c *Config) { c.Loading, c.Waiting = 2, 3 })
-	r.entered, r.loadTime = 3, 4*time.Second
+	r.entered, r.out[load], r.loadTime = 3, 2, 4*time.Second
 	if _, refusal := r.Enter(r.t.Context().Done()); refusal == nil || refusal.RetryMS != 3000 {
 		t.Errorf("with a line of 6 s: %+v", refusal)
 	}

@@ -31,6 +31,7 @@ type Place struct {
 	user     *User     // while it has one of that user's places
 	began    time.Time // its turn; zero unless it has one
 	overdue  *time.Timer
+	joining  bool // it counts in the Controller's
 	returned bool // it has had a turn, and stepped aside
 }
 
@@ -50,11 +51,20 @@ func (c *Controller) Enter(gone <-chan struct{}) (*Place, *protocol.Error) {
 	return &Place{c: c, gone: gone}, nil
 }
 
-// Leave ends the client's wait. Its turn lasts until Loaded.
+// Leave ends the client's wait, once the engine has it or never will. Its turn lasts until Loaded.
 func (p *Place) Leave() {
 	p.c.mu.Lock()
 	defer p.c.mu.Unlock()
 	p.c.entered--
+	p.joined()
+	p.c.dispatch()
+}
+
+func (p *Place) joined() {
+	if p.joining {
+		p.joining = false
+		p.c.joining--
+	}
 }
 
 // Refusal tells a client to come back when half of the present queue will have gone.
@@ -69,7 +79,7 @@ func (c *Controller) refusal() *protocol.Error {
 	if node.Overloaded {
 		return ErrOverloaded
 	}
-	queue := time.Duration(c.entered) * c.loadTime / time.Duration(c.loadTurns(node))
+	queue := time.Duration(c.entered) * c.loadTime / time.Duration(max(c.out[load], 1))
 	return Overloaded(min(max(queue/2, LeastRetry), mostRetry), "%d clients are waiting for this node", c.entered)
 }
 
@@ -111,7 +121,7 @@ func (p *Place) Load() *protocol.Error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.began, p.overdue = time.Now(), time.AfterFunc(c.cfg.Turn, p.review)
+	p.joining, p.began, p.overdue = true, time.Now(), time.AfterFunc(c.cfg.Turn, p.review)
 	return nil
 }
 
@@ -177,6 +187,7 @@ func (p *Place) endTurn() {
 	if !p.began.IsZero() {
 		p.overdue.Stop()
 		p.began = time.Time{}
+		p.joined()
 		p.c.out[load]--
 		p.c.dispatch()
 	}

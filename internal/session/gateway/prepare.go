@@ -33,7 +33,8 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 	if err := c.enter(); err != nil {
 		return err
 	}
-	defer func() { c.place.Leave(); c.place = nil }()
+	leave := sync.OnceFunc(c.place.Leave)
+	defer func() { leave(); c.place = nil }()
 	state, err := c.reach(m.Position, m.Line)
 	if err != nil {
 		return err
@@ -49,7 +50,7 @@ func (c *arrival) prepare(m *protocol.Hello) error {
 		Claims: c.who.Claims, Queries: m.Queries, Announced: announced,
 		Socket: p, Record: func(*patch.Record) {}, Gone: c.socket.ctx.Done(), Serial: c.serial,
 	})
-	if err != nil {
+	if leave(); err != nil {
 		return err
 	}
 	p.release, c.prepared = sync.OnceFunc(placeholder.Leave), p
