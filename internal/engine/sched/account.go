@@ -77,7 +77,7 @@ type Client struct {
 	place     int32            // in its account's heap, plus one; 0 while it has no task waiting
 
 	seniorPlace int32         // likewise, in the queue's seniority
-	seniorAt    time.Duration // 0 unless it is loading, or has been in debt since it last had no task
+	seniorAt    time.Duration // 0 unless it has been in debt since it last had no task, or in this load
 	loading     bool
 }
 

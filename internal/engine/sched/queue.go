@@ -19,7 +19,7 @@
 //
 // A task that takes long runs in slices of half a millisecond, and queues again between them. Tasks that have lasted
 // for seconds pool some of their turns, so that they end one after another (leaders.go). Clients that are loading share
-// their turns with the one that has waited longest (seniority.go).
+// their turns with the one that has waited longest in debt (seniority.go).
 //
 // The package has no clock or lock. Its owner takes one lock around every call but Fiber.Slice, which is how tasks run on
 // many cores at once.

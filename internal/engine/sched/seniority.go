@@ -5,10 +5,10 @@ import "time"
 // A client whose work costs more than its user's credit is soon in debt, and each newcomer is not. On a full node there is always a
 // newcomer, since the next is let in as the last one ends. So that work would get a 400th of a core or less for as long as others arrive.
 //
-// Instead, the client that has waited longest, to load or in debt, gets as much work done as all the loading clients together. It has
+// Instead, the client that has waited longest in debt gets as much work done as all the loading clients together. It has
 // that in their turns, so it passes nothing that they would not. It is charged as usual, and loses its seniority with its user's reserve.
 
-// seniorAfter is far longer than a load takes on a node that is not full.
+// seniorAfter is longer than the debt of an ordinary load lasts. One that is slow only because the node is gets nothing here.
 const seniorAfter = time.Second
 
 // seniority is the clients that newcomers may pass.
@@ -18,7 +18,7 @@ type seniority struct {
 }
 
 // BeginLoad says that a client has arrived, and has nothing until its tasks are done. It has none yet.
-func (q *Queue) BeginLoad(c *Client) { c.loading, c.seniorAt = true, q.Now+seniorAfter }
+func (*Queue) BeginLoad(c *Client) { c.loading = true }
 
 // EndLoad says that the client has loaded or left. It may be called again.
 func (q *Queue) EndLoad(c *Client) {
