@@ -34,6 +34,9 @@ type backend struct {
 	spare    *places      // for those of them that are offered to the backend out of turn
 	*places
 	plain sync.Map // has the name of each mutator that the backend has last called so
+
+	shapes mutator.Shapes
+	stored storedStatements
 }
 
 // unknownColumn is a backend's rejection of a row that may only be newer than the backend.
@@ -90,17 +93,17 @@ func (w *Writer) describeHinted(p pending) mutator.Tables {
 // run reports a write as saved only if the backend says that it has committed a ticket which fits no other database. Any
 // other backend that says "done" has used the id, so that the rejection returned here finds it taken; and one that forgot to
 // would otherwise run the same write again at every reconnect.
-func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.Tables, patient bool) outcome {
+func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.Tables, guard *sqlgen.Guard, patient bool) outcome {
 	var answer mutator.Answer
 	var err error
 	if kept := p.answer; kept != nil && kept.to.SamePlace(t) {
 		answer = kept.Answer
-	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted), patient); err != nil {
+	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted, guard), patient); err != nil {
 		if status, _ := errors.AsType[mutator.StatusError](err); status.Status == http.StatusRequestEntityTooLarge {
 			if shorter := *p.write; len(shorter.Guessed) > len("[]") { // the mutator is saved, though its rows match none
 				shorter.Guessed = []byte("[]")
 				p.write, t.FirstIDs = &shorter, firstIDs(&shorter)
-				return b.run(ctx, t, p, hinted, patient)
+				return b.run(ctx, t, p, hinted, guard, patient)
 			}
 		}
 		return outcome{retry: err}
@@ -110,6 +113,8 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 		return outcome{}
 	case answer.Outcome != "rejected":
 		return outcome{rejection: unclaimed}
+	case answer.Referral != nil:
+		return outcome{retry: answer.Referral}
 	}
 	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
 	if answer.Unknown != nil {
@@ -118,9 +123,11 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 	return outcome{rejection: rejection, mayLackTable: !answer.Refused}
 }
 
-func requestFor(t ticket, p pending, hinted mutator.Tables) mutator.Request {
+func requestFor(t ticket, p pending, hinted mutator.Tables, guard *sqlgen.Guard) mutator.Request {
 	t.Claims = sqlgen.ClaimsText(p.claims)
-	return mutator.NewRequest(p.write, p.claims, t.Client, t.String(), hinted)
+	request := mutator.NewRequest(p.write, p.claims, t.Client, t.String(), hinted)
+	request.Guard = guard
+	return request
 }
 
 // mostMoreBytes keeps a request for several writes below the 100 KB that frameworks commonly take.
@@ -128,7 +135,7 @@ const mostMoreBytes = 48 << 10
 
 // mutateTogether posts a batch of mutators, each of which has its own transaction. It returns how many were saved, and in
 // what time. The answer to the next, if the backend came to one, is left with that write.
-func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worked time.Duration) {
+func (w *Writer) mutateTogether(ctx context.Context, b *batch, policy *sqlgen.Policy) (saved int, worked time.Duration) {
 	if b.ticket.History == 0 || b.ticket.Ledger == 0 {
 		return 0, 0
 	}
@@ -143,7 +150,11 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 		if t.Session, err = w.sessionCall(ctx, p, false); err != nil {
 			break
 		}
-		next := requestFor(t, p, w.describeHinted(p))
+		guard, err := w.usualGuard(ctx, p, policy)
+		if err != nil {
+			break
+		}
+		next := requestFor(t, p, w.describeHinted(p), guard)
 		text, err := json.Marshal(next)
 		if bytes += len(text); err != nil || bytes > mostMoreBytes || sqlgen.CheckArgs(p.write.Args) != nil {
 			break
@@ -161,7 +172,7 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch) (saved int, worke
 		return 0, 0
 	}
 	saved = max(min(answer.Committed, 1+len(request.More)), 0)
-	if answer.Committed = 0; saved == 0 || answer.Outcome == "rejected" && saved <= len(request.More) {
+	if answer.Committed = 0; answer.Referral == nil && (saved == 0 || answer.Outcome == "rejected" && saved <= len(request.More)) {
 		b.writes[saved].answer = &keptAnswer{answer, b.ticket}
 	}
 	return saved, took

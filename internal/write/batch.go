@@ -118,7 +118,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 		s.grow()
 		return 0
 	} else if mutates && w.logQuotas.payForRow(ctx, b.ticket, first.user(), len(b.writes)) == nil {
-		saved, worked = w.mutateTogether(ctx, b)
+		saved, worked = w.mutateTogether(ctx, b, policy)
 	}
 	if saved == 0 {
 		s.reach = max(s.reach/4, 1)

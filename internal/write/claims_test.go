@@ -131,7 +131,7 @@ func TestClaimsEndWithTheirTransaction(t *testing.T) {
 	if r := w.pool.run(t.Context(), attempt{statements: []statement{{sql: setting}}}); r.err != nil || r.verdict != "" {
 		t.Errorf("the node's connection has %+v", r)
 	}
-	request := requestFor(ticket{Client: "b", ID: 1, Issued: time.Now()}, pending{write: event(1), claims: personOne}, mutator.Tables{})
+	request := requestFor(ticket{Client: "b", ID: 1, Issued: time.Now()}, pending{write: event(1), claims: personOne}, mutator.Tables{}, nil)
 	for _, end := range []string{"ROLLBACK", "COMMIT"} {
 		f.exec("BEGIN; SELECT levada.claim('" + request.Ticket + "')")
 		if got := f.value(setting); !strings.Contains(got, `"sub":1`) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 func retitleIf(id int, from, to string) string {
@@ -65,4 +66,39 @@ func TestAConditionSeesTheCommitThatItWaitedFor(t *testing.T) {
 			f.want("SELECT title = 'reopened' FROM doc WHERE id = 1", fmt.Sprint(want == ""))
 		})
 	}
+}
+
+func TestWhatATriggerMakesOfADevicesOwnWriteFailsNoCondition(t *testing.T) {
+	f := newFixture(t, `CREATE TABLE job (id int8 PRIMARY KEY, rev int8, status text, report text); INSERT INTO job VALUES (1, 1, 'open');
+		CREATE FUNCTION tidy() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  NEW.rev := OLD.rev + 1; NEW.status := lower(NEW.status); RETURN NEW; END $$;
+		CREATE TRIGGER tidy BEFORE UPDATE ON job FOR EACH ROW EXECUTE FUNCTION tidy()`)
+	w, schema := f.node(Config{}), row.NewSchema([]*row.Table{row.Ledger(), table("job", 1, "id int8", "rev int8", "status text", "report text")})
+	schema.Rules = []byte(`{"job": {` + allColumns + `, "read": true, "write": true}}`)
+	last := map[string]uint64{}
+	try := func(client, sets, saw, want string) {
+		t.Helper()
+		last[client]++
+		write := ops(last[client], `{"update": "job", "row": {"id": 1, `+sets+`}}, {"expect": "job", "row": {"id": 1, `+saw+`}}`)
+		if client == "http" {
+			write.Key = fmt.Sprintf("%032x.%032x", write.ID, 0)
+		}
+		f.runAll(w, client, schema, write)
+		f.want(fmt.Sprintf(`SELECT coalesce(jsonb_path_query_first(rejected, '$[*] ? (@.id == %d).code') #>> '{}', 'saved')
+			FROM levada.ledger WHERE client = '%s'`, write.ID, client), want)
+	}
+	const report = `"report": "x"`
+	try("a", `"status": "Begun"`, `"rev": 1, "status": "open"`, "saved")
+	try("a", report, `"rev": 1, "status": "Begun"`, "saved")
+	try("a", report, `"rev": 2, "status": "begun"`, "saved") // it has seen only the first
+	try("a", report, `"rev": 7`, "changed")
+	try("a", report, `"status": "open"`, "changed")
+	try("b", report, `"rev": 1`, "changed")
+	try("a", report, `"rev": 2`, "saved")
+	f.exec("UPDATE job SET report = 'another'")
+	try("a", report, `"rev": 2`, "changed")
+	try("a", report, `"rev": 6`, "saved")
+	try("a", report, `"rev": 2`, "changed")
+	try("http", report, `"rev": 7`, "saved")
+	try("http", report, `"rev": 7`, "changed")
 }

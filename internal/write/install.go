@@ -61,6 +61,8 @@ func Install(ctx context.Context, url string) error {
 		"{{forget_ids_every}}", strconv.Itoa(forgetIDsEvery),
 		"{{ids_per_block}}", strconv.Itoa(protocol.IDsPerBlock),
 		"{{longest_shared_row}}", strconv.Itoa(leastLogBytes),
+		"{{most_statements}}", strconv.Itoa(mostStatements),
+		"{{most_prepared}}", strconv.Itoa(maxPrepared),
 		"{{history}}", pg.HistorySQL,
 		"{{ledger}}", seal.LedgerSQL,
 	).Replace(Script())

@@ -29,7 +29,7 @@ func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	run := func(user string) outcome {
 		claims := query.Values{"sub": json.RawMessage(`"` + user + `"`)}
-		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, mutator.Tables{}, false)
+		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, mutator.Tables{}, nil, false)
 	}
 	var greedy sync.WaitGroup
 	for range cap(stuck) {
@@ -51,7 +51,7 @@ func TestARequestRepeatsLongIntegersAsText(t *testing.T) {
 		`[1234567890.123456789]`:                          `{"args":[1234567890.123456789],"claims":{"sub":1}}`,
 		`[1234567890123456789]`:                           `{"args":[1234567890123456789],"claims":{"sub":1}}`,
 	} {
-		if got := requestFor(ticket{}, pending{write: &protocol.Write{Args: json.RawMessage(args)}, claims: personOne}, mutator.Tables{}).Exact; got != want {
+		if got := requestFor(ticket{}, pending{write: &protocol.Write{Args: json.RawMessage(args)}, claims: personOne}, mutator.Tables{}, nil).Exact; got != want {
 			t.Errorf("%s gives %q", args, got)
 		}
 	}

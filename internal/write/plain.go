@@ -29,6 +29,10 @@ func (w *Writer) mutateAtOnce(ctx context.Context, b *batch, policy *sqlgen.Poli
 	for _, p := range b.writes {
 		request := mutator.NewRequest(p.write, p.claims, b.ticket.Client, "", w.describeHinted(p))
 		request.Origin, request.FirstIDs, request.JWT = ledger.OriginOf(p.write), firstIDs(p.write), string(sqlgen.ClaimsText(p.claims))
+		var err error
+		if request.Guard, err = w.usualGuard(ctx, p, policy); err != nil {
+			return 0
+		}
 		text, err := json.Marshal(request)
 		session, doubt := w.sessionCall(ctx, p, false)
 		if m.posted += len(text) + len(session); err != nil || doubt != nil || m.posted > mostMoreBytes || sqlgen.CheckArgs(p.write.Args) != nil {

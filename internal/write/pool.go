@@ -399,13 +399,17 @@ func (r *result) take(rows *pgconn.ResultReader, s statement) {
 	if rows.NextRow() {
 		verdict = string(rows.Values()[0])
 	}
-	if _, r.err = rows.Close(); r.err != nil {
-		return
+	if _, r.err = rows.Close(); r.err == nil {
+		r.note(verdict, s.partial)
 	}
+}
+
+// note takes the verdict of a statement that has succeeded.
+func (r *result) note(verdict string, partial bool) {
 	if verdict == sqlgen.VerdictTrespassed {
 		r.trespassed = append(r.trespassed, r.failed)
 	}
-	if s.partial {
+	if partial {
 		r.hidden = r.hidden || verdict == sqlgen.VerdictBlind
 	} else {
 		r.verdict, r.hidden = verdict, false

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -303,7 +302,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		if err != nil {
 			return outcome{retry: err}
 		}
-		o := w.backend.run(ctx, t, p, w.describeHinted(p), patient)
+		o := w.runMutator(ctx, t, p, schema, patient)
 		if unknown, ok := errors.AsType[unknownColumn](o.retry); ok {
 			return w.judgeUnknown(ctx, p, unknown)
 		}
@@ -318,18 +317,22 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	}
 	t.Premise.Safe = t.Premise.Safe && !policy.UsesReusedName(p.write.Ops)
 	o, misfit := w.runOps(ctx, t, p, policy, patient)
+	return w.unlessHalfRestored(ctx, p, w.confirmed(ctx, p, policy, o, misfit))
+}
+
+// confirmed has a write that may not fit the schema wait, unless the node has heard of every migration.
+func (w *Writer) confirmed(ctx context.Context, p pending, policy *sqlgen.Policy, o outcome, misfit bool) outcome {
 	if misfit {
 		if err := w.history.confirm(ctx, p, policy); err != nil {
 			return outcome{retry: err}
 		}
 	}
-	return w.unlessHalfRestored(ctx, p, o)
+	return o
 }
 
 // runOps runs a write's row operations, and again at once if another manner would tell more.
 func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen.Policy, patient bool) (o outcome, misfit bool) {
-	// An unchecked operation may be a stranger's, who must learn nothing from how often it runs or how long it waits.
-	collisions, misses := map[int]int{}, map[int]bool{} // by operation
+	tried := newTries()
 	if p.lockouts >= lockoutsBeforeLingering && w.pool.mayLinger() {
 		defer w.pool.lingering.release()
 		p.manner.LockWait = time.Second << min(p.lockouts-lockoutsBeforeLingering, 3)
@@ -341,66 +344,10 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 		}
 		r := w.logQuotas.runPaced(ctx, t, attempt{
 			statements: runnable(statements...), schema: policy.Of, patient: patient, user: p.user(), silences: p.silences,
-			lingers: p.manner.LockWait > 0, wears: p.manner.FailedOp > 0 || p.manner.DoubtedOp > 0,
+			lingers: p.manner.LockWait > 0, wears: p.manner.MayUseStandIn(),
 		})
-		if err := w.blamePartitionsRoot(ctx, r, attempt{patient: patient, user: p.user()}); err != nil {
-			return outcome{retry: err}, false
-		}
-		o = judge(statements, r)
-		if o.rejection != nil && (len(r.trespassed) > 0 || raisedVerdict(r.err) == sqlgen.VerdictRehearsed) {
-			for _, i := range r.trespassed {
-				p.manner.Omitted = append(p.manner.Omitted, statements[i].Op)
-			}
-			p.manner.Rehearsed = true
-			continue
-		}
-		var failed sqlgen.Statement
-		if o.rejection != nil && r.failed < len(statements) {
-			failed = statements[r.failed]
-		}
-		if failed.Table != nil && refusesForm(r) && !slices.Contains(p.manner.Plain, failed.Table) {
-			p.manner.Plain = append(p.manner.Plain, failed.Table)
-			continue
-		}
-		if failed.Table != nil && refusesForm(r) && !slices.Contains(p.manner.Mute, failed.Table) {
-			p.manner.Mute = append(p.manner.Mute, failed.Table)
-			continue
-		}
-		if failed.Table != nil && usesOwnTable(r.err) && !slices.Contains(p.manner.Apart, failed.Table) {
-			p.manner.Plain, p.manner.Apart = append(p.manner.Plain, failed.Table), append(p.manner.Apart, failed.Table)
-			continue
-		}
-		if failed.Op > p.manner.DoubtedOp && !r.unchecked() && !raisedByApp(r.err) {
-			doubted, err := w.mayOverwrite(ctx, failed, attempt{patient: patient, user: p.user()})
-			if err != nil {
-				return outcome{retry: err}, false
-			}
-			if doubted {
-				p.manner.DoubtedOp, p.manner.Failure = failed.Op, repeatableState(r.err)
-				continue
-			}
-		}
-		refused := o.rejection != nil && o.rejection.Code == protocol.Forbidden
-		switch {
-		case o.retry == errLapsed && !p.manner.Firm:
-			p.manner.Firm = true
-		case o.retry == errLapsed && !p.manner.BansItself:
-			p.manner.BansItself = true
-		case o.rejection != nil && lacksPrivilege(r.err) && !p.manner.Denied:
-			p.manner.Denied = true
-		case failed.Upserts && !r.unchecked() && collides(r.err) && collisions[failed.Op] < mostCollisions:
-			collisions[failed.Op]++
-		case raisedVerdict(r.err) == sqlgen.VerdictUncompared && !p.manner.Compares:
-			p.manner.Compares = true
-		case failed.Early:
-			p.manner.AtCommit = true
-		case failed.Op > 0 && p.manner.FailedOp == 0 && (r.verdict == sqlgen.VerdictUnchecked || raisedVerdict(r.err) == sqlgen.VerdictBlind):
-			p.manner.FailedOp = failed.Op
-		case (failed.Op > 0 || failed.Table != nil) && !misses[failed.Op] && mayMissPartition(failed, r):
-			misses[failed.Op] = true
-		default:
-			o.mayLackTable = o.rejection != nil && missesName(r.err)
-			return o, refused && p.manner.FailedOp > 0 || o.rejection != nil && misfits(r.err)
+		if o, misfit, again := w.revise(ctx, &p, statements, r, tried); !again {
+			return o, misfit
 		}
 	}
 }

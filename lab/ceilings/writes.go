@@ -32,6 +32,7 @@ var (
 	draggers  = flag.Int("draggers", 1, "writes: users who drag at once")
 	kindName  = flag.String("kind", "cell", "writes: cell, subquery, trigger, serial or hot")
 	drizzle   = flag.Bool("drizzle", false, "writes: the mutator uses Drizzle")
+	safe      = flag.Bool("safe", false, "writes: the mutator acts as its user, under the rules")
 	fromTS    = flag.Bool("typescript", false, "writes: also drag and queue from the TypeScript client")
 	costs     = flag.Bool("costs", false, "writes, tables: list the statements that cost Postgres most")
 	queued    = flag.Int("queue", 10_000, "writes: the length of the offline queue")
@@ -166,7 +167,7 @@ var writesApp embed.FS
 
 func (s *stack) backend(url string, offset int) *process {
 	p := s.start("backend", *levadaCPUs, "node", s.dir+"/backend.mjs", url, "m"+secret, strconv.Itoa(*basePort+offset), *isolation,
-		strconv.FormatBool(*drizzle))
+		strconv.FormatBool(*drizzle), strconv.FormatBool(*safe))
 	until(func() bool {
 		conn, err := net.Dial("tcp", addr(offset))
 		return err == nil && conn.Close() == nil

@@ -50,7 +50,7 @@ export async function checkTypes(folder: string, options: object = {}): Promise<
 /** Runs `levada init` in a new folder with a page's files, except for those that it writes itself. */
 export async function initProject(page: string, ...flags: string[]) {
   const [folder, files] = await Promise.all([scratchFolder(), readExamples(page)]);
-  const madeByInit = (file: string) => /^src\/(rules|queries)\.ts$/.test(file);
+  const madeByInit = (file: string) => /^src\/(rules|queries|mutators)\.ts$/.test(file);
   await writeFiles(folder.path, Object.fromEntries(Object.entries(files).filter(([file]) => !madeByInit(file))));
   await mkdir(join(folder.path, "src"), { recursive: true });
   await run(binary, ["init", "--sql", "schema.sql", ...flags], { cwd: folder.path });

@@ -34,7 +34,10 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 }).ParseFS(templateFiles, "templates/*"))
 
 // The modules that Init writes. The first is generated, and the others are the developer's to edit.
-const typesModule, rulesModule, queriesModule, clientModule = "schema.ts", "rules.ts", "queries.ts", "levada.ts"
+const (
+	typesModule, rulesModule, queriesModule = "schema.ts", "rules.ts", "queries.ts"
+	mutatorsModule, clientModule            = "mutators.ts", "levada.ts"
+)
 
 var (
 	// bookkeeping matches the tables of migration tools: Prisma, Drizzle, Knex, Kysely, Rails, Django, Flyway and others.
@@ -131,12 +134,12 @@ func chooseDir(given string) (string, error) {
 	}
 	for _, dir := range choices {
 		taken := func(module string) bool { return exists(path.Join(dir, module)) }
-		if !slices.ContainsFunc([]string{typesModule, rulesModule, queriesModule, clientModule}, taken) {
+		if !slices.ContainsFunc([]string{typesModule, rulesModule, queriesModule, mutatorsModule, clientModule}, taken) {
 			return dir, nil
 		}
 	}
-	return "", fmt.Errorf("%s already has a %s, %s, %s or %s: choose another folder with --dir",
-		choices[len(choices)-1], typesModule, rulesModule, queriesModule, clientModule)
+	return "", fmt.Errorf("%s already has a %s, %s, %s, %s or %s: choose another folder with --dir",
+		choices[len(choices)-1], typesModule, rulesModule, queriesModule, mutatorsModule, clientModule)
 }
 
 // chooseTables returns what to sync, and a sentence for each table or column that it leaves out.
@@ -216,7 +219,8 @@ func render(ctx context.Context, o InitOptions, dir string, tables []table, poll
 		"Dir": dir, "Tables": tables, "SQL": o.SQL, "Drizzle": o.Drizzle, "Listen": o.Listen, "Tokens": o.Tokens,
 		"Poll": poll, "Docs": DocsURL, "Extension": importExtension(),
 	}
-	for _, file := range []string{ConfigFile, path.Join(dir, rulesModule), path.Join(dir, queriesModule), path.Join(dir, clientModule)} {
+	in := func(module string) string { return path.Join(dir, module) }
+	for _, file := range []string{ConfigFile, in(rulesModule), in(queriesModule), in(mutatorsModule), in(clientModule)} {
 		var text bytes.Buffer
 		if err := templates.ExecuteTemplate(&text, path.Base(file)+".tmpl", data); err != nil {
 			return nil, err

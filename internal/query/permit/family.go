@@ -100,6 +100,11 @@ func (r *Rules) ReadColumns(t *row.Table, columns []int, claims query.Values) *q
 	return r.withFamilies(r.Read(t, claims), t, families, query.ForClaims(claims))
 }
 
+// ReadFamily returns the condition on which a user who may read a row may also read one of its columns.
+func (r *Rules) ReadFamily(t *row.Table, column int, claims query.Values) *query.Cond {
+	return r.withFamilies(query.Always, t, t.FamilyOf(column), query.ForClaims(claims))
+}
+
 // withFamilies adds to a condition that the user may read some families of the row.
 func (r *Rules) withFamilies(c *query.Cond, t *row.Table, families row.Families, b *query.Binding) *query.Cond {
 	for family := range (families & t.Guarded()).Each() {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -31,6 +32,9 @@ type Request struct {
 	Guessed json.RawMessage          `json:"guessed,omitempty"`
 	Hints   map[string]protocol.Hint `json:"hints,omitempty"`
 	Tables
+
+	// Guard lets the mutator act as its user.
+	Guard *sqlgen.Guard `json:"guard,omitempty"`
 
 	// Optional asks the backend to answer 429 unless it has connections to spare, since the write has hung before.
 	Optional bool `json:"optional,omitempty"`
@@ -104,6 +108,8 @@ type Answer struct {
 	Refused bool `json:"refused,omitempty"`
 	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
 	Unknown *UnknownField `json:"unknown,omitempty"`
+	// Referral is set if the rejection is not the last word.
+	Referral *Referral `json:"referral,omitempty"`
 	// Committed is how many writes the backend has claimed and committed, from the first. A rejection is of the next.
 	Committed int `json:"committed,omitempty"`
 	// Plain says that the request's mutator may be sent in Request.Together.

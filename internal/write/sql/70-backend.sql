@@ -38,7 +38,7 @@ DECLARE
 BEGIN
 END $$;
 
--- claim and report are all that an app's backend needs, and all that it may call.
+-- claim and report are all that an app's backend may change with Levada's rights.
 CREATE OR REPLACE FUNCTION levada.claim(ticket text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -101,7 +101,7 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
-  levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
+  levada.keep_statements, levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
   levada.refuse_cover, levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
   levada.claim_together, levada.report_together, levada.note_held, levada.note_skipped, levada.objection,
   levada.outcome_of_key, levada.take_key, levada.keep_keyed_result,

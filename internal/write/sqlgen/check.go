@@ -24,6 +24,8 @@ const (
 	remove
 )
 
+var verbNames = [...]string{insert: "insert", update: "update", upsert: "upsert", remove: "delete"}
+
 // updatedSetting has, until the transaction ends, the number of the last upsert that found its row.
 const updatedSetting = "'levada.updated'"
 
@@ -90,6 +92,22 @@ func (b *checkBuilder) lockOr(stored, missing func()) {
 
 // checkFresh adds the verdict on inserting the given values. unwanted, if set, is why their columns do not suit an insert.
 func (b *checkBuilder) checkFresh(unwanted *protocol.Error) {
+	if unwanted != nil || len(b.sequenced) == 0 {
+		b.judgeFresh(unwanted)
+		return
+	}
+	b.add("CASE")
+	for _, column := range b.sequenced {
+		id := b.value(column)
+		b.add(" WHEN coalesce(", id, builtin(">"), "0 AND ", id, builtin("<"), strconv.Itoa(LeastClientID), ", true) THEN ")
+		b.judgeFresh(b.inSequence(column))
+	}
+	b.add(" ELSE ")
+	b.judgeFresh(nil)
+	b.add(" END")
+}
+
+func (b *checkBuilder) judgeFresh(unwanted *protocol.Error) {
 	onceMade := func() { b.checkOnceMade(b.fresh, b.columns, func(int) bool { return false }, true) }
 	switch decidable := !needs(b.fresh, b.lacks); {
 	case decidable && unwanted != nil:

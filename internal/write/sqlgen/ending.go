@@ -50,23 +50,34 @@ func (t *transaction) end() []Statement {
 // nothing is left that takes time, and a last look sees the revocations that no lock keeps out. The triggers are run
 // early for that, unless they have failed so. The last look is then left to the commit, which costs planning it each time.
 func (g *grants) appendEnd(statements []Statement, more ...Statement) []Statement {
-	if len(g.relied)+len(more) == 0 {
-		return statements
+	return g.appendLastLook(slices.Insert(statements, 1, g.beginning()...), more...) // after the claim
+}
+
+// beginning returns the statements that the end needs before the first operation.
+func (g *grants) beginning() (statements []Statement) {
+	if slices.ContainsFunc(g.relied, g.looksBack) {
+		statements = append(statements, Statement{SQL: "SELECT" + mark + "levada.look_back()"})
 	}
 	if slices.ContainsFunc(g.relied, g.doubtsOwn) {
-		note := Statement{SQL: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"}
-		statements = slices.Insert(statements, 1, note) // after the claim
+		statements = append(statements, Statement{SQL: "SELECT" + mark + "pg_catalog.set_config(" + snapshotSetting + ", " + snapshot + ", true)"})
 	}
-	if slices.ContainsFunc(g.relied, g.looksBack) {
-		statements = slices.Insert(statements, 1, Statement{SQL: "SELECT" + mark + "levada.look_back()"})
+	return statements
+}
+
+func (g *grants) appendLastLook(statements []Statement, more ...Statement) []Statement {
+	if len(g.relied)+len(more) == 0 {
+		return statements
 	}
 	var last []Statement
 	for place := range g.relied {
 		last = append(last, g.judge(place))
 	}
 	revokes := strconv.FormatBool(g.revokes)
-	if g.AtCommit {
-		turn := Statement{SQL: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
+	turn := Statement{SQL: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
+	switch {
+	case g.AtCommit && g.ofBackend: // whose role cannot leave anything to the commit
+		return append(append(statements, turn), last...)
+	case g.AtCommit:
 		return append(statements, leaveToCommit(slices.Concat([]Statement{turn}, last, more)))
 	}
 	finish := Statement{SQL: "SELECT" + mark + "levada.finish(" + revokes + ")", Early: true}
@@ -84,11 +95,11 @@ func leaveToCommit(statements []Statement) Statement {
 
 // judge returns the statement that tests a rule again for each row that was noted.
 func (g *grants) judge(place int) Statement {
-	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.BansItself, inline: g.AtCommit}
+	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.BansItself, inline: g.AtCommit && !g.ofBackend}
 	defer b.returnText(b.borrowText())
 	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")
-	s := b.fromPacked(r.table, "levada.relied("+b.arg([]byte(strconv.Itoa(place)))+")", columnsRead(r.rule, r.table)...)
+	s := b.fromPacked(r.table, "levada.relied("+b.arg(g.noteName(strconv.Itoa(place)))+")", columnsRead(r.rule, r.table)...)
 	b.add(" WHERE ")
 	b.cond(r.rule, s)
 	b.add(" IS NOT TRUE) THEN '", VerdictLapsed, "' ELSE ", sqlOK, " END)")

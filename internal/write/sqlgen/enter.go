@@ -19,6 +19,8 @@ type entry struct {
 	verb   verb
 	gives  bool // as in use
 	owns   bool // as Manner.Denied
+
+	ofBackend bool // which keeps its own search path, and whose commit checks the seal
 }
 
 // enter returns the statement that comes before a series of operations with one verb on the same tables. It locks those, makes
@@ -90,6 +92,11 @@ func enterSQL(tables []*row.Table, e entry) string {
 	typesJSON, _ := json.Marshal(types) // cannot fail
 	namesJSON := namesOf(tables)
 	b := sqlBuilder{inline: true}
+	if e.ofBackend { // each of its operations may have the number and the temporary id of the one before
+		b.add(probe(tables), ", levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), ") IS NULL AS entered,",
+			" pg_catalog.set_config(", updatedSetting, ", '', true), pg_catalog.set_config('levada.ids', '', true)")
+		return string(b.text)
+	}
 	b.add(probe(tables), ",",
 		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END, ", expectNumbers(tables[0]), ",",
 		" pg_catalog.set_config('search_path', levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), "), true)")

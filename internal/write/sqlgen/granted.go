@@ -47,12 +47,25 @@ type Manner struct {
 	Omitted  []int         // the inserts that have trespassed
 }
 
+// MayUseStandIn reports whether an attempt may try a table's triggers on a temporary table.
+func (m Manner) MayUseStandIn() bool { return m.FailedOp > 0 || m.DoubtedOp > 0 }
+
 // grants is what one attempt at a write relies on.
 type grants struct {
 	Manner
 	relied  []reliance
 	pardons []string // the keys of the conditions that find pardons; see notExists
 	revokes bool     // one of its operations may take away another write's right
+
+	ofBackend bool // the statements are for a Guard
+}
+
+// noteName returns the name under which levada.rely keeps some rows.
+func (g *grants) noteName(name string) []byte {
+	if g.ofBackend {
+		name = hole + name
+	}
+	return []byte(name)
 }
 
 // reliance is a condition with a subquery, which must hold to the end for each row that has been noted in a setting.
@@ -95,7 +108,7 @@ func (b *sqlBuilder) lockingCond(rule *query.Cond, s subject) {
 
 // briefly adds a test whose locks a first attempt hardly waits for, since their holder may be waiting for one of its own.
 func (b *sqlBuilder) briefly(test func()) {
-	if b.grants.Patient || b.grants.Shared {
+	if b.grants.Patient || b.grants.Shared || b.grants.ofBackend {
 		test()
 		return
 	}
@@ -134,7 +147,7 @@ func (b *sqlBuilder) relyOn(rule *query.Cond, s subject, test func()) {
 	}
 	b.add("CASE WHEN ")
 	test()
-	b.add(" THEN levada.rely(", b.arg([]byte(strconv.Itoa(place))), ", ", b.packed(s, columnsRead(rule, s.table)), ") END")
+	b.add(" THEN levada.rely(", b.arg(b.grants.noteName(strconv.Itoa(place))), ", ", b.packed(s, columnsRead(rule, s.table)), ") END")
 }
 
 // keyOf returns a text that is the same for conditions that are alike.
@@ -229,7 +242,7 @@ func (b *sqlBuilder) pardoned(c *query.Cond, s subject) string {
 	if !slices.Contains(b.grants.pardons, key) {
 		b.grants.pardons = append(b.grants.pardons, key)
 	}
-	return b.arg([]byte("pardoned" + strconv.Itoa(slices.Index(b.grants.pardons, key))))
+	return b.arg(b.grants.noteName("pardoned" + strconv.Itoa(slices.Index(b.grants.pardons, key))))
 }
 
 // revokes reports whether an operation may make another write's rule fail, in a way that no lock of that write's prevents.

@@ -48,8 +48,7 @@ func (o *operation) use() use {
 
 // ask returns the SQL of a question to the catalog, which costs nothing once it is planned.
 func (u use) ask(function string, more ...string) string {
-	name := [...]string{insert: "insert", update: "update", upsert: "upsert", remove: "delete"}[u.verb]
-	return function + "(" + classOf(u.table) + ", '" + name + "'::pg_catalog.text" + strings.Join(more, "") + ")"
+	return function + "(" + classOf(u.table) + ", '" + verbNames[u.verb] + "'::pg_catalog.text" + strings.Join(more, "") + ")"
 }
 
 func (u use) expectInert() string {

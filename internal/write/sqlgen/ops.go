@@ -41,7 +41,10 @@ type operation struct {
 	relies    *grants // of the whole write
 	// givable says that the client could itself have given each column that it left out and that fresh reads.
 	givable bool
-	inert   bool // its table is taken to be; see inert.go
+	blank   bool // its values are holes; see guard.go
+	// sequenced has the given columns of a blank one that may not have an id which their sequence could come to.
+	sequenced []int
+	inert     bool // its table is taken to be; see inert.go
 
 	changed  []int           // the given columns that an update sets
 	fixed    []int           // those outside the key that it may not change, which must be given as they are

@@ -70,15 +70,22 @@ func (p *Policy) checkInsert(o *operation) *protocol.Error {
 		c := &o.table.Columns[column]
 		if !c.Serial || p.rules.Writes.Lists(o.table, permit.Insert, column) {
 			continue
+		} else if o.blank {
+			o.sequenced = append(o.sequenced, column)
+			continue
 		}
 		id, err := strconv.ParseInt(string(o.values[i]), 10, 64)
 		if err != nil || id > 0 && id < LeastClientID || slices.Contains(o.references, column) {
-			return RejectOp(o.number, protocol.Forbidden,
-				"column %q has a sequence: leave it out, give 2^40 or more, or list it in rules.%s.insert.columns",
-				c.Name, o.table.Name)
+			return o.inSequence(column)
 		}
 	}
 	return nil
+}
+
+func (o *operation) inSequence(column int) *protocol.Error {
+	return RejectOp(o.number, protocol.Forbidden,
+		"column %q has a sequence: leave it out, give 2^40 or more, or list it in rules.%s.insert.columns",
+		o.table.Columns[column].Name, o.table.Name)
 }
 
 func (o *operation) unwritable(verb permit.Verb, column int) *protocol.Error {

@@ -30,11 +30,14 @@ type Policy struct {
 	cascades cascades
 	active   sync.Map // has each use of a table that was found not to be inert
 	entries  sync.Map // the SQL of each entry that has been needed; the rules allow only so many
+
+	fingerprint func() []byte // of the schema
 }
 
 // NewPolicy returns the policy of a node's schema.
 func NewPolicy(schema *row.Schema) *Policy {
 	p := &Policy{Of: schema, Schema: schema.Backfilled()}
+	p.fingerprint = sync.OnceValue(func() []byte { return fingerprintOf(p.Schema) })
 	p.rules, _ = permit.RulesOf(p.Schema) // the engine tells the operator of any that do not fit
 	p.cascades, p.lookups = cascadesOf(p.Schema, p.rules.Writes), p.rules.Writes.Lookups()
 	return p
@@ -207,7 +210,8 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	var size expansion
 	var plainInserts []*operation
 	p, how, types := t.policy, t.grants.Manner, protocol.ValueTypes{}
-	if rejection := t.addConditions(w, &size); rejection != nil {
+	remembered, rejection := t.addConditions(w, &size)
+	if rejection != nil {
 		return rejection
 	}
 	for _, op := range w.Ops {
@@ -244,6 +248,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 			t.uses = append(t.uses, u)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
+		remembered.follow(o)
 		if o.makesPlainID() {
 			plainInserts = append(plainInserts, o)
 		}
@@ -251,6 +256,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	for _, o := range plainInserts {
 		t.statements = append(t.statements, o.statement((*changeBuilder).checkTold))
 	}
+	t.statements = remembered.appendNotes(t.statements)
 	return nil
 }
 

@@ -1,9 +1,9 @@
-// The mutators of writes.mjs and shared.mjs. On a device they do nothing. Started as a process, this is their backend.
+// The mutators of writes.mjs, shared.mjs and field.mjs. On a device they do nothing. Started as a process, this is their backend.
 import { createServer } from "node:http";
 import { SECRET, levada, need, sleep } from "../app.mjs";
 const { createMutatorHandler, sql, toNodeHandler, transaction } = await levada("server"),
   { poolOf } = await levada("server", "orm"),
-  { queries } = await levada("client");
+  { queries, safeMutators } = await levada("client");
 const { role, url, port, plant } = process.send ? JSON.parse(process.argv[2]) : {};
 
 const insert = ({ owner, device, tag }, part) =>
@@ -80,11 +80,13 @@ const traces = async (tx, { fails, ...t }) => {
   await tx.insert("trace", { ...t, part: fails === "constraint" ? -1 : 2 });
   return fails === "throws" ? refuse() : `${t.device} ${t.tag}`;
 };
-export const guesses = Object.fromEntries(["traces", ...Object.keys(KINDS)].map((kind) => [kind, () => {}]));
+export const guesses = Object.fromEntries(["traces", "signs", ...Object.keys(KINDS)].map((kind) => [kind, () => {}]));
 
 if (role === "backend") {
   const int = { kind: "int", name: "int4" },
     schema = {
+      crew: { key: ["id"], columns: { id: int, crew: int, person: int } },
+      card: { key: ["id"], columns: { id: { kind: "int", name: "int8", serial: true }, crew: int, person: int } },
       counter: { key: ["id"], columns: { id: int, n: int } },
       trace: {
         key: ["id"],
@@ -97,6 +99,12 @@ if (role === "backend") {
     .on("connect", (client) => client.on("error", () => {}));
   const mutators = Object.fromEntries(Object.entries(KINDS).map(([kind, [, , code]]) => [kind, code]));
   mutators.traces = traces;
+  async function signs(tx, { trace, crew }) {
+    await tx.insert("trace", trace, "trace");
+    await tx.insert("card", { crew, person: trace.owner }, "card");
+    return [...new Set((await tx.read(q.crew)).map(({ person }) => person))];
+  }
+  Object.assign(mutators, safeMutators(schema, { signs }));
   if (plant === "half-commit") mutators.commits = async (tx, t) => (await pool.query(insert(t, 1)), plain(tx, t, 2, 3));
   if (plant === "stale-read")
     mutators.counts = async (tx, t) =>

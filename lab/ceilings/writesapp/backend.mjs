@@ -1,12 +1,13 @@
 // The mutator backend of the measure "writes". It runs beside a generated schema.
 import { createServer } from "node:http";
+import { safeMutators } from "@levada/client";
 import { createMutatorHandler, toNodeHandler } from "@levada/server";
 import { ormOf } from "@levada/server/orm";
 import pg from "pg";
 import { mutators as plain } from "./mutators.mjs";
 import { schema } from "./schema.mjs";
 
-const [url, secret, port, isolation, usesDrizzle] = process.argv.slice(2);
+const [url, secret, port, isolation, usesDrizzle, isSafe] = process.argv.slice(2);
 
 const pool = new pg.Pool({ connectionString: url, max: 16 });
 
@@ -34,7 +35,8 @@ async function withDrizzle() {
   };
 }
 
-const { mutators, floor } = usesDrizzle === "true" ? await withDrizzle() : { mutators: plain };
+const own = isSafe === "true" ? safeMutators(schema, plain) : plain;
+const { mutators, floor } = usesDrizzle === "true" ? await withDrizzle() : { mutators: own };
 const handle = toNodeHandler(createMutatorHandler({ schema, mutators, pool, secret, isolation }));
 createServer((request, response) => (request.url === "/floor" ? floor : handle)(request, response)).listen(
   +port,

@@ -102,6 +102,8 @@ interface Submission {
   readonly saved?: (settlement: Extract<Settlement, { status: "saved" }>) => object | undefined;
   readonly guessed?: (value: unknown) => void;
   readonly objection?: PendingWrite["objection"];
+  /** Why the device rejects it without asking. */
+  readonly invalid?: Problem | undefined;
   /** Gives the operations again, with the conditions that the replica has now. */
   readonly restated?: (() => Op[]) | undefined;
 }
@@ -119,7 +121,11 @@ function usesOf({ screen }: Group, body: WriteBody): number[] | undefined {
   return uses.size > 0 ? [...uses] : undefined;
 }
 
-function submit(group: Group, schema: Schema, { body, saved, guessed, objection, restated }: Submission): Write {
+function submit(
+  group: Group,
+  schema: Schema,
+  { body, saved, guessed, objection, restated, invalid }: Submission,
+): Write {
   if (body.ops?.length === 0 && !body.barrier) {
     const outcome = Promise.resolve(objection).then((reason): Outcome => {
       if (!reason) return { status: "saved" };
@@ -134,7 +140,7 @@ function submit(group: Group, schema: Schema, { body, saved, guessed, objection,
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));
-  const refused = refusal(group, json);
+  const refused = invalid ?? refusal(group, json);
   if (refused) {
     const outcome = { status: "rejected", ...refused } as const;
     guessed?.(undefined);
@@ -243,7 +249,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         id === undefined ? undefined : { id: inPlaceOfId(id, ids?.[String(id)]) };
       return { ...submit(group, schema, { body, saved }), id };
     },
-    mutate: mapValues(mutators, (_, mutator) => (given: unknown) => {
+    mutate: mapValues(mutators, (run, mutator) => (given: unknown) => {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
       const args = encodeArgs(given);
@@ -256,7 +262,9 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };
-      return { ...submit(group, schema, { body, saved, guessed }), guess };
+      const message = attempt(() => (run as { objection?(args: unknown): string }).objection?.(decodeArgs(args)));
+      const invalid = message ? { code: "mutator", message } : undefined;
+      return { ...submit(group, schema, { body, saved, guessed, invalid }), guess };
     }),
     realId: (id: number | bigint) => inPlaceOfId(id, withRealIds(String(id), group.screen.state.ids)),
     async catchUp() {

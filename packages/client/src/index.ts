@@ -1,4 +1,5 @@
 export * from "./write/mutators.ts";
+export * from "./write/safe.ts";
 export type { ConditionAst, Operand, Order, QueryAst, Test } from "./query/ast.ts";
 export * from "./query/expression.ts";
 export * from "./query/query.ts";

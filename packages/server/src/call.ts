@@ -1,6 +1,7 @@
 /** Reads a node's request, without rounding its long numbers. */
 import type { Claims, Json } from "@levada/client";
 import { exactClaims, longNumber, parseJson, type GuessedRow, type Hints } from "@levada/client/internal";
+import type { Plans } from "./guard.ts";
 
 export interface Call {
   readonly mutator: string;
@@ -15,6 +16,8 @@ export interface Call {
   readonly spare?: Readonly<
     Record<string, { readonly former?: readonly string[]; readonly relations?: readonly string[] }>
   >;
+  /** The rules, for a mutator that acts as its user. A node that is too old sends none. */
+  readonly guard?: Plans;
   readonly claims: Claims;
   readonly client: string;
   readonly id: number;

@@ -34,6 +34,12 @@ export type Check = (locator: Locator) => Promise<Found>;
 
 /** The statement that makes the change, if no trigger is in the way and no stored value has to be kept. */
 export interface Change extends Statement {
+  /** By field: the values that it writes, and Postgres's input for them. */
+  readonly given: ReadonlyMap<string, unknown>;
+  readonly texts: ReadonlyMap<string, string | null>;
+  readonly locator: Locator;
+  /** Why it may not make a new row. */
+  readonly ifNew: TypeError | undefined;
   /**
    * Makes the change in any case. For an insert, it gives the row's serial column as text, if it has one.
    * Unless the transaction has `oneSnapshot`, another's change of the row does not fail it, and could pass for a trigger's.
@@ -281,5 +287,5 @@ export function change(schema: Schema, verb: Verb, table: string, row: object, p
     return (rowCount === 0 ? await judgeUnwritten(run, place) : rows[0])?.id as string | undefined;
   }
 
-  return { ...statement(sql[verb]()), make };
+  return { ...statement(sql[verb]()), given, texts, locator, ifNew, make };
 }

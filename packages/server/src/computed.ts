@@ -26,6 +26,7 @@ export function computedTypes(schema: Schema, { from, computed = {} }: QueryAst)
 export function addComputed(rows: Source, query: QueryAst, claims: Claims, parameters: Parameters): void {
   const stored = (name: string) => {
     if (!Object.hasOwn(rows.table.columns, name)) throw new TypeError(`${rows.name} has no column ${name}`);
+    rows.steering.add(name);
     return rows.type(name);
   };
   for (const [name, ast] of Object.entries(query.computed ?? {})) {

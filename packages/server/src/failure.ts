@@ -31,6 +31,23 @@ export class Mistake extends NeedsRelease {
   }
 }
 
+/** How far the statements of an operation got that a mutator made as its user. Only a node can tell what that means. */
+export interface Failure {
+  readonly shape: string;
+  readonly verdicts: readonly string[];
+  readonly [fieldOfError: string]: unknown;
+}
+
+/** The node must send other statements for the rules, and then the write again. See guard.ts. */
+export class Referral extends NeedsRelease {
+  readonly request: { readonly needs: string } | { readonly lost: true };
+
+  constructor(request: Referral["request"]) {
+    super("the mutator will run again, once the node has sent the rules for this operation");
+    this.request = request;
+  }
+}
+
 /** A row has a field that this backend's schema lacks. Only a node knows whether that is a column which has been added since. */
 export class UnknownColumn extends TypeError {
   /** The field is as the row has it. The table, and the columns that the schema has, are as Postgres names them. */
@@ -54,7 +71,7 @@ interface PostgresError extends Error {
   readonly where?: string;
 }
 
-function isPostgresError(error: unknown): error is PostgresError {
+export function isPostgresError(error: unknown): error is PostgresError {
   return error instanceof Error && "severity" in error && "code" in error && typeof error.code === "string";
 }
 

@@ -14,7 +14,8 @@ import {
   mayBeStalePlan,
   writesInReadOnly,
 } from "./failure.ts";
-import { RetryLater, RunAgain, statusOf, TableRewritten, UnknownColumn } from "./failure.ts";
+import { Referral, RetryLater, RunAgain, statusOf, TableRewritten, UnknownColumn, type Failure } from "./failure.ts";
+import { Guard } from "./guard.ts";
 import { asBackend } from "./identity.ts";
 import { expectIsolation, isolationOf } from "./isolation.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
@@ -33,7 +34,7 @@ export type { HandlerOptions };
 
 type Verdict =
   | { outcome: "done"; committed?: boolean }
-  | { outcome: "rejected"; message: string; error: unknown; refused?: boolean };
+  | { outcome: "rejected"; message: string; error: unknown; refused?: boolean; failed?: Failure | undefined };
 
 /** What the node is told. It is about the write after the `committed` ones, if it is a rejection. */
 interface Answer {
@@ -42,7 +43,10 @@ interface Answer {
   readonly message?: string;
   readonly unknown?: UnknownColumn["names"];
   readonly refused?: boolean;
+  readonly referral?: Referral["request"] | { readonly failed: Failure };
 }
+
+const referred = (referral: Answer["referral"]): Answer => ({ outcome: "rejected", committed: 0, referral });
 
 /** After this long, a request begins no more of its client's writes. */
 const longestSeriesMs = 250;
@@ -86,6 +90,7 @@ export function createMutatorHandler<S extends Schema>(
       await reserveLookout(options.pool, lockTimeoutOf(options));
       verdict = await run(false);
     } catch (error) {
+      if (error instanceof Referral) return referred(error.request);
       report(error);
       const status = used?.claimed && (!used.blameless || isTimeout(error)) ? statusOf(error, used.connected) : 503;
       // Postgres hides from the node what another role's transaction is doing.
@@ -93,6 +98,7 @@ export function createMutatorHandler<S extends Schema>(
       return { status, headers: { ...headers, ...heedsOptional }, text: "try again" };
     }
     if (verdict.outcome === "done") return { outcome: "done", committed: verdict.committed ? 1 : 0 };
+    if (verdict.failed) return referred({ failed: verdict.failed });
     if (!isRefusal(verdict.error)) report(verdict.error);
     const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
     const message = verdict.message.slice(0, longestMessage);
@@ -267,8 +273,9 @@ async function attempt<S extends Schema>(
   { early, ...circumstances }: Circumstances & { early: Set<string> },
 ): Promise<Verdict> {
   let committing = false;
+  const guard = new Guard(call.guard, session);
   try {
-    const result = await runMutator(options, call, session, trial, circumstances);
+    const result = await runMutator(options, call, session, trial, { ...circumstances, guard });
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
@@ -276,6 +283,7 @@ async function attempt<S extends Schema>(
     if (stored && new TextEncoder().encode(stored).length > mostResultBytes)
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
     const last = asBackend(claimed, stored && reportStatement(call.ticket, stored));
+    await guard.end();
     await rewrites.failAsCommitDid();
     if (claimed.look) await lookAgain(options.pool, claimed.look, early, lockTimeoutOf(options));
     committing = true;
@@ -290,6 +298,13 @@ async function attempt<S extends Schema>(
     const reason = isRefusal(error) ? error : (session.lastError ?? error);
     await rewrites.rollBackAndCheck(claimed, committing ? error : undefined);
     await session.fit.confirm(options.schema, reason);
-    return { outcome: "rejected", message: explain(reason), error, refused: judgesWrite(reason) };
+    const failed = committing ? guard.failedAtCommit(reason) : session.failure;
+    return {
+      outcome: "rejected",
+      message: explain(reason),
+      error,
+      refused: judgesWrite(reason),
+      failed,
+    };
   }
 }

@@ -1,11 +1,10 @@
 /** Lets Drizzle, Kysely, Prisma and any other library that takes a `pg.Pool` work inside a mutator's transaction. */
 import { EventEmitter } from "node:events";
-import type { Schema, Transaction } from "@levada/client";
 import pg from "pg";
 import type { Calls } from "./calls.ts";
 import type { Borrower } from "./nested.ts";
 import type { QueryConfig } from "./session.ts";
-import { onBackend } from "./transaction.ts";
+import { onBackend, type Trusted } from "./transaction.ts";
 
 /** A library that takes the pool for `pg`'s options calls this in place of connecting, as the option `Client` or `stream`. */
 function refuseToConnect(): never {
@@ -14,8 +13,6 @@ function refuseToConnect(): never {
       "run `npm ls pg`, and install the version that the library uses",
   );
 }
-
-type Tx = Pick<Transaction<Schema>, "location">;
 
 function newPool(calls: Calls, borrow: () => Borrower): pg.Pool {
   /** Whoever gives a callback looks at no promise, and would wait until the time is up. */
@@ -40,7 +37,7 @@ function newPool(calls: Calls, borrow: () => Borrower): pg.Pool {
  * Returns a pool that runs every statement in this mutator's transaction, and none after the mutator has returned.
  * It opens no connection, and need not be ended. For an ORM, use `ormOf`.
  */
-export function poolOf(tx: Tx): pg.Pool {
+export function poolOf(tx: Trusted): pg.Pool {
   return newPool(onBackend(tx, "poolOf"), () => ({}));
 }
 
@@ -101,9 +98,9 @@ function batchByTurn(calls: Calls, { _requestHandler: handler }: { _requestHandl
  * Makes a Drizzle, Kysely or Prisma object that runs every statement in this mutator's transaction. Whatever the callback of one of
  * its transactions calls is inside that transaction, even through `tx` or the outer object. The mutator's other parts wait meanwhile.
  *
- *     const db = ormOf(tx, (pool) => drizzle(pool, { schema: tables }));
+ *     const db = ormOf(tx.trusted, (pool) => drizzle(pool, { schema: tables }));
  */
-export function ormOf<T extends object>(tx: Tx, make: (pool: pg.Pool) => T): T {
+export function ormOf<T extends object>(tx: Trusted, make: (pool: pg.Pool) => T): T {
   const calls = onBackend(tx, "ormOf");
   let accounted = false;
   const orm = make(newPool(calls, () => ({ accounted })));

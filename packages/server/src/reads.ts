@@ -7,7 +7,7 @@ import type { Claims, ColumnType, Json, QueryAst, Schema } from "@levada/client"
 import type { Found, Locator, Verb } from "./change.ts";
 import { ownRow } from "./change.ts";
 import { RunAgain, StaleRead } from "./failure.ts";
-import { readable, rowsIn, select } from "./select.ts";
+import { readable, rowsIn, select, type Sights } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
 import { literal, Source, type Statement } from "./statement.ts";
 import { readCell } from "./values.ts";
@@ -41,7 +41,8 @@ export type Ask = (statement: Statement, sources: Source[]) => Promise<QueryResu
 type Cells = Map<string, string>;
 
 interface Table {
-  readonly queries: Set<QueryAst>;
+  /** Each with what limited it, if it was read as the user. */
+  readonly queries: Map<QueryAst, Sights | undefined>;
   readonly columns: Set<string>;
   /** By key, each value as it was first read. */
   readonly rows: Map<string, Cells>;
@@ -77,18 +78,19 @@ export class Reads {
   }
 
   /** The answer itself is read without locks, since a policy may let a role read rows that it cannot lock. */
-  async read(query: QueryAst, sources: Source[], answer: () => Promise<Json>): Promise<Json> {
+  async read(query: QueryAst, sources: Source[], answer: () => Promise<Json>, sights?: Sights): Promise<Json> {
     const lockable = new Set<string>();
     for (const { name, qualified } of sources)
       if (this.#contested.tables.has(name) && (await this.#mayLock(qualified))) lockable.add(name);
     for (const [key, { table, lock }] of this.#contested.entered)
       if (lockable.has(table) && !this.has(table) && (await this.#ask(lock, []))[0]) this.#held.add(key);
-    const locked = lockable.size > 0 ? await this.#rowsOf(query, lockable) : [];
+    const locked = lockable.size > 0 ? await this.#rowsOf(query, sights, lockable) : [];
     for (const { table, key } of locked)
       if (lockable.has(table) && !this.#tables.get(table)?.rows.has(key)) this.#held.add(key);
 
     const given = await answer();
-    for (const { name } of sources) this.#table(name).queries.add(query);
+    for (const { queries } of sources.map(({ name }) => this.#table(name)))
+      if (!sights || !queries.has(query)) queries.set(query, sights);
     for (const { table, key, cells } of this.#parse(query, given)) {
       const { rows, columns } = this.#table(table);
       rows.set(key, new Map([...cells, ...(rows.get(key) ?? [])]));
@@ -133,7 +135,8 @@ export class Reads {
   /** Whether a row that the mutator did not see has come into one of its queries since. */
   async #wouldRead({ queries }: Table, key: string): Promise<boolean> {
     if (this.#held.has(key)) return false;
-    for (const query of queries) if ((await this.#rowsOf(query)).some((row) => row.key === key)) return true;
+    for (const [query, sights] of queries)
+      if ((await this.#rowsOf(query, sights)).some((row) => row.key === key)) return true;
     return false;
   }
 
@@ -165,8 +168,8 @@ export class Reads {
     return rows[0]!.may === true;
   }
 
-  async #rowsOf(query: QueryAst, locks?: Set<string>) {
-    const { sources, ...statement } = select(this.#schema, query, this.#claims, locks);
+  async #rowsOf(query: QueryAst, sights: Sights | undefined, locks?: Set<string>) {
+    const { sources, ...statement } = select(this.#schema, query, this.#claims, locks, sights);
     return this.#parse(query, JSON.parse((await this.#ask(statement, sources))[0]!.answer as string));
   }
 
@@ -181,7 +184,7 @@ export class Reads {
   }
 
   #table(name: string): Table {
-    if (!this.#tables.has(name)) this.#tables.set(name, { queries: new Set(), columns: new Set(), rows: new Map() });
+    if (!this.#tables.has(name)) this.#tables.set(name, { queries: new Map(), columns: new Set(), rows: new Map() });
     return this.#tables.get(name)!;
   }
 }

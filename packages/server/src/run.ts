@@ -4,6 +4,7 @@ import type { Call } from "./call.ts";
 import type { Conduct } from "./conduct.ts";
 import { explainClaim, NeedsRelease, TookTooLong } from "./failure.ts";
 import { Fit } from "./fit.ts";
+import { Guard } from "./guard.ts";
 import type { Identity } from "./identity.ts";
 import { isolationOf, type Isolation, type IsolationOptions } from "./isolation.ts";
 import { reportIds } from "./made.ts";
@@ -111,6 +112,8 @@ export interface Circumstances {
   readonly concealed?: Set<string>;
   readonly conduct?: Conduct | undefined;
   readonly contested?: Contested;
+  /** Is given by whoever will end it, and then commit. */
+  readonly guard?: Guard;
 }
 
 /** Returns the text for `levada.report`, if there is anything to report. */
@@ -119,7 +122,12 @@ export async function runMutator<S extends Schema>(
   call: Call,
   session: Session,
   trial: Trial,
-  { concealed = new Set(), conduct, contested = new Contested() }: Circumstances = {},
+  {
+    concealed = new Set(),
+    conduct,
+    contested = new Contested(),
+    guard = new Guard(call.guard, session),
+  }: Circumstances = {},
 ): Promise<string | undefined> {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
   const tx = new PostgresTransaction(options.schema, session, call.claims, {
@@ -129,10 +137,13 @@ export async function runMutator<S extends Schema>(
     report: reportOf(options, call),
     contested,
     conduct,
+    guard,
   });
+  if (call.guard?.begin) await guard.begin();
   const args = decodeArgs(call.args);
   conceal(args, concealed);
   const { made, value } = await tx.run(() => options.mutators[call.mutator]!(tx as never, args as never));
+  if (session.failure) throw new Error("the mutator has caught the refusal of an operation");
   if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
   if (value === undefined && made.length === 0) return undefined;
   return JSON.stringify({ ...reportIds(call.guessed, made), value });
@@ -160,7 +171,7 @@ export async function claim<S extends Schema>(
   const locks = freezes ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; ${freezes}` : "";
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
-  session.fit = new Fit(session);
+  [session.fit, session.prepared, session.failure] = [new Fit(session), new Set(), undefined];
   const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation);
   const hasSnapshot = isolation !== "read committed";
   const count = hasSnapshot ? `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; ` : "";

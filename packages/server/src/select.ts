@@ -3,7 +3,6 @@ import {
   average,
   checkComparison,
   checkJoin,
-  checkSearch,
   checkSortedRelation,
   checkTest,
   checkUse,
@@ -20,25 +19,37 @@ import {
   takesElements,
   totalOrder,
   trimScale,
-  words,
 } from "@levada/client/internal";
 import type { Claims, ColumnType, ConditionAst, Json, Operand, QueryAst, Schema, Test } from "@levada/client";
 import { checkAggregate } from "@levada/client/aggregates";
 import { addComputed, computedTypes } from "./computed.ts";
+import type { Sight } from "./guard.ts";
+import { searchTest } from "./search.ts";
 import { Parameters, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
-/** The statement gives one row, whose `answer` is for `readAnswer`. It locks the rows that it shows of the tables in `locks`. */
+/** Says what the user may read of one use of a table. */
+export type Sights = (rows: Source) => Sight;
+
+/**
+ * The statement gives one row, whose `answer` is for `readAnswer`. It locks the rows that it shows of the tables in `locks`.
+ * With `sights`, it has only the rows in which the user may read all that the query goes by, as a node's answer does.
+ */
 export function select(
   schema: Schema,
   query: QueryAst,
   claims: Claims,
   locks?: ReadonlySet<string>,
+  sights?: Sights,
 ): Statement & { sources: Source[] } {
-  const compiler = new Compiler(schema, claims, locks);
-  const text = `SELECT ${compiler.answer(query)}::text AS answer`;
+  const compiler = new Compiler(schema, claims, locks, sights);
+  const text = `SELECT ${compiler.restrict(compiler.answer(query))}::text AS answer`;
   return { text, values: compiler.parameters.values, sources: compiler.sources };
 }
+
+/** No value is read as an object. */
+const hiddenCell = "'{}'::json";
+const isHidden = (cell: Json) => !!cell && typeof cell === "object" && !Array.isArray(cell);
 
 /** The columns that a query's rows have, in the schema's order. */
 function shownColumns(schema: Schema, { from, select, order }: QueryAst): string[] {
@@ -57,7 +68,7 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
     Object.fromEntries([
       ...columns.flatMap((name, i) => {
         const type = schema[query.from]!.columns[name]!;
-        return fieldsOf(name, type, ...readCell(type, cells[i]!));
+        return isHidden(cells[i]!) ? [] : fieldsOf(name, type, ...readCell(type, cells[i]!));
       }),
       ...computed.map(([name, type], i) => [name, fromJson(type, cells[columns.length + related.length + i]!)]),
       ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
@@ -73,7 +84,11 @@ export function rowsIn(schema: Schema, query: QueryAst, answer: Json): ShownRow[
   if (query.aggregate) return [];
   const columns = shownColumns(schema, query);
   return (answer as Json[][]).flatMap((cells) => [
-    { table: query.from, columns, cells },
+    {
+      table: query.from,
+      columns: columns.filter((_, i) => !isHidden(cells[i]!)),
+      cells: cells.filter((cell) => !isHidden(cell)),
+    },
     ...Object.values(query.related ?? {}).flatMap((child, i) => rowsIn(schema, child, cells[columns.length + i]!)),
   ]);
 }
@@ -151,19 +166,42 @@ class Compiler {
   readonly #schema: Schema;
   readonly #claims: Claims;
   readonly #locks: ReadonlySet<string> | undefined;
+  readonly #sights: Sights | undefined;
 
-  constructor(schema: Schema, claims: Claims, locks: ReadonlySet<string> | undefined) {
+  constructor(schema: Schema, claims: Claims, locks: ReadonlySet<string> | undefined, sights: Sights | undefined) {
+    this.#sights = sights;
     this.#locks = locks;
     this.#schema = schema;
     this.#claims = claims;
+  }
+
+  /** Stands for the test of whether the user may read a row, which depends on all the uses of its columns. No name has a NUL. */
+  #visible(rows: Source): string[] {
+    return this.#sights ? [`\0${this.sources.indexOf(rows)}\0`] : [];
+  }
+
+  /** Puts those tests in their places. */
+  restrict(sql: string): string {
+    // oxlint-disable-next-line no-control-regex -- see #visible
+    return sql.replace(/\0(\d+)\0/g, (_, place: string) => {
+      const rows = this.sources[Number(place)]!;
+      const sight = this.#sights!(rows);
+      return [...new Set([sight.rows, ...Array.from(rows.steering, sight.column)])].filter(Boolean).join(" AND ");
+    });
+  }
+
+  #shown(rows: Source, column: string, sight: Sight | undefined): string {
+    const [cell, test] = [rows.showing(column, () => readable(rows, column)), sight?.column(column)];
+    return test ? `CASE WHEN ${test} THEN ${cell} ELSE ${hiddenCell} END` : cell;
   }
 
   answer(query: QueryAst, parent?: Source): string {
     const rows = this.#source(query);
     if (query.aggregate ?? query.group ?? query.top) return this.#aggregate(query, rows, parent);
     query.select?.forEach((name) => rows.type(name)); // which throws if there is no such column
+    const sight = this.#sights?.(rows);
     const cells = [
-      ...shownColumns(this.#schema, query).map((name) => readable(rows, name)),
+      ...shownColumns(this.#schema, query).map((name) => this.#shown(rows, name, sight)),
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
       ...Object.keys(query.computed ?? {}).map((name) => readable(rows, name)),
     ];
@@ -195,7 +233,8 @@ class Compiler {
     if (query.via) throw new TypeError("a many-to-many relation cannot be ordered by a further relation");
     const far = this.#source({ ...relation, computed: undefined });
     checkSortedRelation(field!, relation, far.table.key);
-    const sql = `(SELECT ${far.column(column!)} FROM ${far} WHERE ${this.#joins(relation, far, rows).join(" AND ")})`;
+    const tests = [...this.#joins(relation, far, rows), ...this.#visible(far)];
+    const sql = `(SELECT ${far.column(column!)} FROM ${far} WHERE ${tests.join(" AND ")})`;
     rows.derived.set(name, { type: far.type(column!), sql });
   }
 
@@ -249,7 +288,7 @@ class Compiler {
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
     const tests = this.#tests(query, rows);
-    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests].join(" AND ")}`;
+    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests, ...this.#visible(rows)].join(" AND ")}`;
   }
 
   #tests(query: QueryAst, rows: Source): string[] {
@@ -268,7 +307,11 @@ class Compiler {
     if (via) {
       if (!parent) throw new TypeError("only a subquery has a junction");
       const junction = this.#source(via);
-      const joins = [...this.#joins(via, junction, parent), ...this.#joins(query, rows, junction)];
+      const joins = [
+        ...this.#joins(via, junction, parent),
+        ...this.#joins(query, rows, junction),
+        ...this.#visible(junction),
+      ];
       return [`EXISTS (SELECT FROM ${junction} WHERE ${joins.join(" AND ") || "true"})`];
     }
     return Object.entries(query.on ?? {}).map(([column, other]) => {
@@ -321,7 +364,8 @@ class Compiler {
       const column = checkComparison(subject, test, other, (name) => rows.type(name));
       return `(${compareColumns(rows, column, test, other)})`;
     }
-    if (test === "search") return `(${this.#search(rows, [subject].flat(), operand)})`;
+    if (test === "search")
+      return `(${searchTest(rows, [subject].flat(), (type) => this.#resolve(type, operand), this.parameters)})`;
     const [column, ...path] = [subject].flat() as [string, ...string[]];
     const checked = ofCursor ? rows.type(column) : checkTest(subject, rows.type(column), test, operand);
     const type = test.endsWith("like") ? { ...checked, fold: rows.type(column).fold } : checked;
@@ -332,41 +376,6 @@ class Compiler {
     if (column === subject && !takesElements(test)) return `(${this.#test(rows, column, type, test, literal)})`;
     const part = [rows.column(column), ...path.map((key) => `${this.parameters.add(key)}::text`)].join(" -> ");
     return `(${this.#partTest(`nullif(${part}, 'null')`, test, literal)})`;
-  }
-
-  /** The SQL of docs/search.md, but lowercasing only the letters of the search, so that it needs no collation. */
-  #search(rows: Source, columns: string[], operand: Operand): string {
-    const type = checkSearch(columns, (column) => rows.type(column));
-    const search = toText(type, this.#resolve(type, operand));
-    if (search === null) return "NULL::bool";
-    const needles = words.needles(search);
-    const text = (value: string) => `${this.parameters.add(value)}::text`;
-    // Postgres spells some escapes in another way.
-    const pattern = ({ source }: RegExp) =>
-      text(source.replace(/\\u\{(\w+)\}|\\x(\w\w)/g, (_, a, b) => "\\U" + (a ?? b).padStart(8, "0")));
-    const replace = (given: string, found: RegExp, by: string) =>
-      `regexp_replace(${given}, ${pattern(found)}, ${text(by)}, 'g')`;
-    const [capitals, smalls] = fold(needles.join("") + Object.keys(words.respelled).join(""));
-
-    let has = `concat(' ', concat_ws(' ', ${columns.map((column) => rows.column(column)).join(", ")}), ' ') COLLATE "C"`;
-    const runs = pattern(new RegExp(`([^${words.rare.source.slice(1)}*)(${words.rare.source}*)`, "u"));
-    const plain = `translate(normalize(${replace("run[1]", /[^ -~]/, "\\&\u034f")}, NFKD), ${text(capitals)}, ${text(smalls)})`;
-    const rare = `translate(run[2], ${foldRare(needles.join("")).map(text).join(", ")})`;
-    has = replace(has, words.signs, " \\& ");
-    has = `regexp_matches(${replace(has, words.separators, " ")}, ${runs}, 'g') WITH ORDINALITY runs(run, place)`;
-    has = replace(
-      `(SELECT string_agg(${plain} || ${rare}, '' ORDER BY place) FROM ${has}) COLLATE "C"`,
-      words.accents,
-      "",
-    );
-    for (const [letter, plain] of Object.entries(words.respelled)) has = `replace(${has}, '${letter}', '${plain}')`;
-    has = replace(replace(has, words.ideographs, " \\& "), words.separators, " ");
-    return `${has} LIKE ALL (${this.parameters.add(
-      arrayText(
-        type,
-        needles.map((needle) => `%${needle}%`),
-      ),
-    )}::text[])`;
   }
 
   #arrayTest(array: string, element: ColumnType, test: Test, literal: Json): string {
@@ -454,24 +463,3 @@ class Compiler {
     }
   }
 }
-
-/** Unicode's simple mapping: only the full one gives a second character. */
-const lower = (character: string) => String.fromCodePoint(character.toLowerCase().codePointAt(0)!);
-
-const lastCased = 0x1ffff;
-
-/** Makes a function that lists the capitals of a text's letters, because Postgres's `lower` depends on the locale. */
-function folding(lower: (character: string) => string): (text: string) => [from: string, to: string] {
-  let capitals: [capital: string, small: string][] | undefined;
-  return (text) => {
-    capitals ??= Array.from({ length: lastCased }, (_, point) => String.fromCodePoint(point))
-      .filter((character) => lower(character) !== character)
-      .map((capital) => [capital, lower(capital)]);
-    const pattern = Array.from(text, lower).join("");
-    const pairs = capitals.filter(([, small]) => pattern.includes(small));
-    return [pairs.map((pair) => pair[0]).join(""), pairs.map((pair) => pair[1]).join("")];
-  };
-}
-
-const fold = folding(lower);
-const foldRare = folding(words.lowerRare);

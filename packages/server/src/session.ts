@@ -1,5 +1,6 @@
 /** One borrowed connection, for one write. */
 import { followsFailure, isMomentary, isOfLevada, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
+import type { Failure } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import type { Baseline } from "./settings.ts";
 
@@ -37,6 +38,9 @@ export function hasRoom(pool: Pool): boolean {
   return max - totalCount + idleCount - waitingCount > Math.max(6, max / 4);
 }
 
+const wear = new WeakMap<Connection, number>();
+const mostWear = 64;
+
 const now = performance.now.bind(performance);
 
 /** A borrowed connection that breaks ends the process unless someone listens. Its statements fail all the same. */
@@ -69,6 +73,12 @@ export class Session {
   connected = true;
   /** That of the present transaction. */
   fit = new Fit(this);
+  /** The statements of the rules that the present transaction has prepared. */
+  prepared = new Set<string>();
+  /** One of those has failed in the present transaction, which rejects the write even if the mutator catches that. */
+  failure: Failure | undefined;
+  /** They are run one at a time. */
+  stepwise = false;
   #began = now();
   /** The time that the statements which have ended took, and when the one that is running began. */
   #busyMs = 0;
@@ -90,6 +100,11 @@ export class Session {
   /** Runs a statement that the mutator has asked for, or one that sets off the app's deferred constraints. */
   forApp(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
     return this.#inTurn(() => this.#run(query, values, false));
+  }
+
+  /** Runs statements of the rules, in which one of Levada's functions fails to give a verdict. */
+  forRules(script: string): Promise<QueryResult> {
+    return this.#inTurn(() => this.#run(script, undefined, "rules"));
   }
 
   /** Runs statements of Levada's own and a COMMIT in one round trip. Only a failure before the COMMIT leaves a transaction open. */
@@ -119,7 +134,7 @@ export class Session {
   async #run(
     query: string | QueryConfig,
     values: unknown[] | undefined,
-    isOwn: boolean | ((connection: Connection) => Promise<boolean>),
+    isOwn: boolean | "rules" | ((connection: Connection) => Promise<boolean>),
   ): Promise<QueryResult> {
     const connection = this.#connection;
     if (!connection) throw new RetryLater("the transaction has ended");
@@ -129,10 +144,11 @@ export class Session {
       this.lastError = undefined;
       return result;
     } catch (error) {
-      const own = typeof isOwn === "boolean" ? isOwn : this.#connection !== undefined && (await isOwn(connection));
+      const own =
+        typeof isOwn === "function" ? this.#connection !== undefined && (await isOwn(connection)) : isOwn === true;
       this.lastError ??= error;
       this.skippedStatement ||= !own && followsFailure(error);
-      if (own ? !followsFailure(error) : isOfLevada(error)) this.fail(error);
+      if (own ? !followsFailure(error) : isOwn !== "rules" && isOfLevada(error)) this.fail(error);
       this.doubtsTypes ||= mayBeStaleType(error);
       if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;
@@ -153,8 +169,14 @@ export class Session {
     return 2 * (this.#busyMs + at - (this.#busySince ?? at)) > at - this.#began;
   }
 
+  /** Notes a run of which Postgres keeps something for as long as the connection lasts. */
+  wear(): void {
+    if (this.#connection) wear.set(this.#connection, (wear.get(this.#connection) ?? 0) + 1);
+  }
+
   /** Only a connection that is known to be outside a transaction may be used again. */
-  end(clean: boolean): void {
+  end(outside: boolean): void {
+    const clean = outside && !(wear.get(this.#connection!)! >= mostWear);
     this.#connection?.release(!clean);
     // A pool would raise a discarded connection's last words, such as Postgres's own timeout, as an error of its own.
     if (!clean) this.#connection?.removeAllListeners("error").on("error", ignore);

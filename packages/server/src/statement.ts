@@ -32,6 +32,8 @@ export class Source {
   styled = false;
   /** The columns that have been named. */
   readonly used = new Set<string>();
+  /** Those of them that decide which rows an answer has, in what order, or what is computed. */
+  readonly steering = new Set<string>();
   /** Its computed columns, and those of relations that its rows are ordered by, under their names in the query. */
   readonly derived = new Map<string, { readonly type: ColumnSchema; readonly sql: string }>();
 
@@ -72,7 +74,16 @@ export class Source {
   }
 
   column(column: string): string {
-    return this.derived.get(column)?.sql ?? `${this.alias}.${this.bare(column)}`;
+    if (this.derived.has(column)) return this.derived.get(column)!.sql;
+    this.steering.add(column);
+    return `${this.alias}.${this.bare(column)}`;
+  }
+
+  /** Spells a column that is only shown. */
+  showing(column: string, spell: () => string): string {
+    const [steers, sql] = [this.steering.has(column), spell()];
+    if (!steers) this.steering.delete(column);
+    return sql;
   }
 
   /** A column as Levada tests it for equality: text by its bytes, whatever its collation, and citext by those of its lower case. */

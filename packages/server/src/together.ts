@@ -5,6 +5,7 @@
 import type { Schema } from "@levada/client";
 import type { Call } from "./call.ts";
 import { Conduct, type Reputations, type Written } from "./conduct.ts";
+import { Guard } from "./guard.ts";
 import { isolationOf } from "./isolation.ts";
 import { Rewrites } from "./rewrites.ts";
 import { claim, inSession, reportStatement, runMutator, timeoutOf, type HandlerOptions } from "./run.ts";
@@ -34,19 +35,22 @@ export async function runTogether<S extends Schema>(
   const options = { ...given, timeoutMs: Math.min(timeoutOf(given), longestMs) };
   const written = new Map<string, Written & { by: Set<string> }>();
   const results: object[] = [];
+  const guards: Guard[] = [];
   let jwt: string | undefined;
 
   /** A run that strays cannot be stopped. So this throws, and its connection is closed under it. */
   async function runOne(call: Call, session: Session): Promise<boolean> {
     if (call.jwt !== jwt)
       await session.query("SELECT set_config('request.jwt.claims', $1, true)", [(jwt = call.jwt) ?? ""]);
+    const guard = new Guard(call.guard, session, guards.length);
+    guards.push(guard);
     let conduct!: Conduct;
     const ran = await new Promise<{ result: string | undefined } | undefined>((resolve, reject) => {
       conduct = new Conduct(() => {
         reputations.note(call.mutator, false);
         reject(new Error("the mutator is not plain"));
       }, Date.now() + longestRunMs);
-      runMutator(given, call, session, new Trial(), { conduct }).then(
+      runMutator(given, call, session, new Trial(), { conduct, guard }).then(
         (result) => resolve({ result }),
         () => resolve(undefined),
       );
@@ -74,6 +78,7 @@ export async function runTogether<S extends Schema>(
     const report = reportStatement(ticket, JSON.stringify({ written: [...written.values()], results }));
     const rewrites = new Rewrites(session, options.isolation !== "read committed");
     try {
+      await Guard.endAll(guards, session);
       await rewrites.commit(claimed, report, "inert");
       return true;
     } catch (error) {

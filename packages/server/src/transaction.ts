@@ -1,16 +1,19 @@
-/** A mutator's `tx` on the backend. It sees every row: neither read rules nor write rules apply. */
+/** A mutator's `tx` on the backend. The trusted one sees every row. The user's is the same transaction, under the rules. */
 import { encodeArgs, type AnyQuery, type Claims, type Json, type Schema, type Transaction } from "@levada/client";
+import type { UserTransaction } from "@levada/client";
 import { MAX_IDS, serialColumn, writtenFields, type NewRow } from "@levada/client/internal";
 import { Calls, type CallOptions } from "./calls.ts";
 import { change, type Locator, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
+import { unfitRole, type Guard } from "./guard.ts";
+import { guardedChange } from "./guarded.ts";
 import type { Isolation } from "./isolation.ts";
 import { describeRow, refuseRepeat, type MadeRow } from "./made.ts";
 import type { Borrower } from "./nested.ts";
 import type { PassedRows } from "./passed.ts";
 import { Reads, type Contested } from "./reads.ts";
-import { readAnswer, select } from "./select.ts";
+import { readAnswer, select, type Sights } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
 import { Source, type Statement } from "./statement.ts";
 import { fromJson } from "./values.ts";
@@ -18,6 +21,7 @@ import { fromJson } from "./values.ts";
 interface Options extends CallOptions {
   readonly passed: PassedRows;
   readonly contested: Contested;
+  readonly guard: Guard;
 }
 
 const leftOut = (row: object, column: string) => (row as Record<string, unknown>)[column] === undefined;
@@ -35,6 +39,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #schema: Schema;
   readonly #session: Session;
   readonly #passed: PassedRows;
+  readonly #guard: Guard;
   readonly #conduct: Conduct | undefined;
   /** At the other levels, Postgres itself fails a write to a row that has changed. */
   readonly #reads: Reads | undefined;
@@ -45,6 +50,7 @@ export class PostgresTransaction implements Transaction<Schema> {
     this.#schema = schema;
     this.#session = session;
     this.#passed = options.passed;
+    this.#guard = options.guard;
     this.#conduct = options.conduct;
     this.claims = claims;
     this.isolation = options.isolation;
@@ -61,14 +67,39 @@ export class PostgresTransaction implements Transaction<Schema> {
     return { made: this.#ids, value: value === undefined ? undefined : encodeArgs(value) };
   }
 
-  read<Data>({ ast }: AnyQuery<Data>): Promise<Data> {
-    const { sources, ...statement } = select(this.#schema, ast, this.claims);
+  /** Gives `safeMutators` the user's `tx`. */
+  [Symbol.for("levada.asUser")](): UserTransaction<Schema> {
+    const sights: Sights = (rows) => this.#guard.sight(this.#schema, rows);
+    return {
+      location: this.location,
+      claims: this.claims,
+      trusted: this,
+      read: (query) => this.#read(query, sights),
+      insert: (table, row, label?: unknown) => this.#insert(table, row, label, true),
+      update: this.#operation("update", true),
+      upsert: this.#operation("upsert", true),
+      delete: this.#operation("delete", true),
+    };
+  }
+
+  read<Data>(query: AnyQuery<Data>): Promise<Data> {
+    return this.#read(query);
+  }
+
+  #read<Data>({ ast }: AnyQuery<Data>, sights?: Sights): Promise<Data> {
+    const { sources, ...statement } = select(this.#schema, ast, this.claims, undefined, sights);
     this.#session.fit.note(sources);
     const answer = async () => JSON.parse((await this.#printed(statement, sources))[0]!.answer as string);
     return this.calls.operate(async () => {
       try {
-        return readAnswer(this.#schema, ast, await (this.#reads?.read(ast, sources, answer) ?? answer())) as Data;
+        return readAnswer(
+          this.#schema,
+          ast,
+          await (this.#reads?.read(ast, sources, answer, sights) ?? answer()),
+        ) as Data;
       } catch (error) {
+        const unfit = sights && unfitRole(error);
+        if (unfit) throw (this.#session.trouble = unfit);
         throw error instanceof OutOfStep ? this.#session.fail(error) : error;
       }
     });
@@ -104,7 +135,12 @@ export class PostgresTransaction implements Transaction<Schema> {
     return rows.map((row) => row.before);
   }
 
-  readonly insert = (table: string, row: object, label?: unknown): Promise<never> => {
+  readonly insert = (table: string, row: object, label?: unknown) => this.#insert(table, row, label, false);
+  readonly update = this.#operation("update", false);
+  readonly upsert = this.#operation("upsert", false);
+  readonly delete = this.#operation("delete", false);
+
+  #insert(table: string, row: object, label: unknown, asUser: boolean): Promise<never> {
     const serial = serialColumn(this.#schema, table);
     // The mutator may have changed the object by the time that it is inserted.
     const made = serial && leftOut(row, serial) ? describeRow(this.#schema, table, row, label) : undefined;
@@ -112,28 +148,37 @@ export class PostgresTransaction implements Transaction<Schema> {
       if (made && this.#ids.length < MAX_IDS) this.#ids.push({ ...made, id: id! });
       return (serial && fromJson(this.#schema[table]!.columns[serial]!, id!)) as never;
     };
-    return this.#change("insert", table, row, read, made);
-  };
-  readonly update = this.#operation("update");
-  readonly upsert = this.#operation("upsert");
-  readonly delete = this.#operation("delete");
+    return this.#change("insert", table, row, asUser, read, made);
+  }
 
-  #operation(verb: Verb) {
-    return (table: string, row: object): Promise<void> => this.#change(verb, table, row, ignore);
+  #operation(verb: Verb, asUser: boolean) {
+    return (table: string, row: object): Promise<void> => this.#change(verb, table, row, asUser, ignore);
   }
 
   /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */
-  #change<T>(verb: Verb, table: string, row: object, read: (id: string | undefined) => T, made?: NewRow): Promise<T> {
+  #change<T>(
+    verb: Verb,
+    table: string,
+    row: object,
+    asUser: boolean,
+    read: (id: string | undefined) => T,
+    made?: NewRow,
+  ): Promise<T> {
     const target = new Source(this.#schema, table);
     this.#session.fit.note([target.using(writtenFields(target.table, verb, row).map(([field]) => field))]);
-    const { make } = change(this.#schema, verb, table, row, this.#passed);
+    const scene = { schema: this.#schema, guard: this.#guard, session: this.#session };
+    const { make } = asUser
+      ? guardedChange(scene, verb, table, row, this.#passed)
+      : change(this.#schema, verb, table, row, this.#passed);
     this.#conduct?.written.push({ table: target.qualified, deletes: verb === "delete" });
     const run = (statement: Statement) => this.#generated(statement, [target]);
     const check = (locator: Locator) => this.#reads!.check(verb, table, locator);
     return this.calls.operate(async () => {
       if (made) refuseRepeat(this.#ids, made); // only now, since a rollback frees a label
       try {
-        return read(await make(run, !this.#reads, this.#reads?.has(table) ? check : undefined));
+        const id = await make(run, !this.#reads, this.#reads?.has(table) ? check : undefined);
+        if (asUser) await this.#session.fit.check([target]);
+        return read(id);
       } catch (error) {
         this.#session.mayHaveRaced ||= verb === "upsert" && mayBeLostRace(error);
         throw error;
@@ -142,7 +187,12 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 }
 
+/** The `tx` of `safeMutators` is not one, but its `trusted` is. */
+export type Trusted = Pick<Transaction<Schema>, "location"> & { readonly trusted?: undefined };
+
 export function onBackend(tx: object, caller: string): Calls {
+  if ("trusted" in tx && tx.trusted instanceof PostgresTransaction)
+    throw tx.trusted.calls.mistake(`no rule can guard ${caller}, so give it tx.trusted`);
   if (!(tx instanceof PostgresTransaction)) throw new TypeError(`${caller} needs the tx of a mutator on the backend`);
   return tx.calls;
 }
@@ -150,13 +200,9 @@ export function onBackend(tx: object, caller: string): Calls {
 /**
  * Runs any SQL in a mutator's transaction, for what only the backend does: locks, outboxes, tables that are not synced.
  *
- *     await sql(tx, "INSERT INTO outbox (email) VALUES ($1)", [email]);
+ *     await sql(tx.trusted, "INSERT INTO outbox (email) VALUES ($1)", [email]);
  */
-export function sql<R = Record<string, unknown>>(
-  tx: Pick<Transaction<Schema>, "location">,
-  text: string,
-  values: unknown[] = [],
-): Promise<R[]> {
+export function sql<R = Record<string, unknown>>(tx: Trusted, text: string, values: unknown[] = []): Promise<R[]> {
   return onBackend(tx, "sql").sql(text, values) as Promise<R[]>;
 }
 
@@ -170,7 +216,7 @@ export function transaction<Tx extends Pick<Transaction<Schema>, "location">, T>
   tx: Tx,
   work: (tx: Tx) => T,
 ): Promise<Awaited<T>> {
-  const calls = onBackend(tx, "transaction");
+  const calls = onBackend((tx as { trusted?: object }).trusted ?? tx, "transaction");
   const own: Borrower = {};
   return calls.takeTurn(async (): Promise<Awaited<T>> => {
     await calls.query("BEGIN", undefined, own);

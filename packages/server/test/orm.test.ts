@@ -140,7 +140,7 @@ describe.each(Object.entries(orms))("%s", (name, open) => {
     await rig.sql(`INSERT INTO todo VALUES ('${mine}', 1, 'a'), ('${twin}', 1, 'a'), ('${theirs}', 2, 'b')`);
     const { call } = connect({ it: backendMutators.finish });
     expect(await call({ id: mine })).toEqual(saved);
-    expect(await call({ id: theirs })).toEqual(rejected("That is not your todo"));
+    expect(await call({ id: theirs })).toMatchObject({ status: "rejected", code: "not_found" });
     expect(await call({ id: twin })).toEqual(rejected('it violates the constraint "outbox_message_key"'));
     expect(await outbox()).toEqual(["Finished: a"]);
     expect(await rig.saved("SELECT id FROM todo WHERE done")).toEqual([mine]);

@@ -74,7 +74,7 @@ export type Mutator<S extends Schema, Args = never> = (tx: Transaction<S>, args:
 
 export type Mutators<S extends Schema> = Readonly<Record<string, Mutator<S>>>;
 
-/** Types the `tx` of each mutator, and keeps the types of their arguments and results for `client.mutate`. */
+/** Defines mutators that are trusted throughout: no rule guards their `tx`. Prefer `safeMutators`. */
 export function defineMutators<S extends Schema, M extends Mutators<S>>(_schema: S, mutators: M): M {
   return mutators;
 }
