@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/session/balance"
+	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 const (
@@ -25,7 +26,8 @@ const (
 	askGap      = 500 * time.Millisecond
 	askTimeout  = 700 * time.Millisecond
 	// A node has no time to spare if its machine is so busy, whoever takes the cores. Bursts need the rest.
-	fullMachine = 0.75
+	busyMachine = 0.75
+	fullMachine = 0.9 // see cores.MachineIsFull
 )
 
 // health is what a node knows of its own fitness and of the other nodes. Nodes ask each other on their peer ports, and
@@ -195,10 +197,11 @@ func (n *Node) watchHealth(ctx context.Context) error {
 			return nil
 		case <-ticks:
 		}
+		cores.MachineIsFull(n.wholeMachine.Busy() > fullMachine)
 		state, h := n.engine.State(), n.health
 		mine := balance.Vitals{
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
-			Busy:  state.Overloaded || n.gateway.HasCrowd() || n.wholeMachine.Busy() > fullMachine,
+			Busy:  state.Overloaded || n.gateway.HasCrowd() || n.wholeMachine.Busy() > busyMachine,
 			Stuck: state.Stuck, HearsTailer: n.log.HearsTailer(),
 			PostgresLost: n.writer.Trouble().Unwritable(state.Behind), LogLost: n.logLost(),
 			Outdated: n.follower.Outdated(), Repairing: n.follower.Mending(),
