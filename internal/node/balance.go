@@ -30,6 +30,8 @@ const (
 	looksInRound = 8
 	// A node that is found so far behind, or short of its link, asks for no clients for a while. Machines differ.
 	strainedBehind, strainLasts = 400 * time.Millisecond, 10 * time.Second
+	// How far behind it is on average goes by about so many looks, each of which counts for at most freshEnough.
+	behindLooks = 4 * looksInRound
 )
 
 // balancer belongs to the goroutine of Node.balance.
@@ -42,6 +44,8 @@ type balancer struct {
 	overflowing   bool
 	steered       int64 // up to the last round
 	strainedUntil time.Time
+	behind        time.Duration // this and the next are as in a Load
+	yields        float64
 	started       time.Time
 	noneHadCopy   time.Time // when no other node last had a copy; zero once that outage is over
 }
@@ -136,14 +140,22 @@ func (b *balancer) look(now time.Time, round bool) {
 	if round && (state.Ready && state.Behind > strainedBehind || b.gateway.Crowded()) {
 		b.strainedUntil = now.Add(strainLasts)
 	}
+	if state.Ready {
+		b.behind += (min(state.Behind, freshEnough) - b.behind) / behindLooks
+	}
 	mine := balance.Load{
 		Node: b.health.id, Name: b.name(), PeerURL: b.follower.PeerURL(), Leaving: b.draining.Load(),
 		Host: b.advertised(), Machine: b.machine(), Clients: int(stats["sockets"]), Waiting: int(stats["clients_waiting"]),
 		Limit: b.gateway.Limit(), Pace: int(stats["burst_pace"]),
-		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready,
+		Strained: now.Before(b.strainedUntil), HasCopy: state.Ready, Behind: b.behind, Yields: b.yields,
 	}
 	mine.Open = state.Ready && state.Behind < freshEnough && !mine.Leaving && b.gateway.Unfit() == "" &&
 		!b.options.NoBalance
+	if round {
+		b.yields = b.peers.Yield(mine)
+		mine.Yields = b.yields
+		b.gateway.SetSlow(b.yields > 0)
+	}
 	// The others' lines are as they stood a look ago, and in a storm all grow by hundreds in that time.
 	past := mine
 	past.Waiting, b.waiting = min(mine.Waiting, b.waiting), mine.Waiting

@@ -43,6 +43,9 @@ type Load struct {
 	Strained bool   `json:"strained,omitempty"` // it can hardly serve the clients that it has
 	HasCopy  bool   `json:"has_copy,omitempty"` // it can serve clients, if perhaps not well
 	Open     bool   `json:"open"`               // it is ready, fresh and not draining
+
+	Behind time.Duration `json:"behind_ns,omitempty"` // a running mean
+	Yields float64       `json:"yields,omitempty"`    // the part of an equal share that it leaves to others, for being slow
 }
 
 // room returns how many more clients the node may be sent.

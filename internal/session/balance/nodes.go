@@ -16,7 +16,8 @@ func (p *Peers) Nodes(mine Load, now time.Time) []place.Node {
 		}
 	}
 	node := func(l Load, open bool) place.Node {
-		n := place.Node{ID: l.Node, Host: l.Host, Machine: l.Machine, Open: open, Slow: l.Strained && 3*strained <= len(p.heard)}
+		slow := l.Strained && 3*strained <= len(p.heard) || l.Yields > 0 && l.Clients > shares.of(l)
+		n := place.Node{ID: l.Node, Host: l.Host, Machine: l.Machine, Open: open, Slow: slow}
 		if open && !n.Slow && l.Waiting <= longQueue && (l.Limit == 0 || float64(l.Clients) < nearlyFull*float64(l.Limit)) {
 			n.Appetite = appetite(l.Clients, shares.of(l))
 		}

@@ -42,9 +42,9 @@ func (p *Peers) shares(mine Load) shares {
 
 func (s shares) weight(l Load) float64 {
 	if reach := float64(l.Pace) * fanOutTime.Seconds(); l.Pace > 0 && reach < s.equal {
-		return max(reach/s.equal, leastWeight)
+		return max(min(reach/s.equal, 1-l.Yields), leastWeight)
 	}
-	return 1
+	return 1 - l.Yields
 }
 
 func (s shares) of(l Load) int {

@@ -177,7 +177,7 @@ func TestOnlyArrivalsThatHaveAChoiceAreSteered(t *testing.T) {
 	})
 }
 
-func TestNobodyInACrowdIsSteered(t *testing.T) {
+func TestNobodyInACrowdIsSteeredButByASlowNode(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		r.SendTo(func() string { return "other" })
 		for user := 0; !r.admission.HasCrowd(); user++ {
@@ -187,6 +187,8 @@ func TestNobodyInACrowdIsSteered(t *testing.T) {
 		movable := helloOf(1000)
 		movable.Movable = true
 		expect[*protocol.Welcome](r.greet(movable))
+		r.SetSlow(true)
+		r.greet(movable).expectError(protocol.Draining)
 	}, func(cfg *Config) { cfg.Limits.Loading, cfg.patience.turn = 1, time.Hour })
 }
 

@@ -156,10 +156,16 @@ func (s *Server) Shed(n int) { s.toShed.Store(int64(n)) }
 // Steer sends the next n arrivals that have a choice of nodes to others. It replaces any earlier call.
 func (s *Server) Steer(n int) { s.toSteer.Store(int64(n)) }
 
-// steer returns nil for a client that is to stay. So do all of a crowd: each has had its handshake, and the other nodes, which
-// have crowds too, would have to make it wait for a second one.
+// SetSlow says whether the node is slower than most others.
+func (s *Server) SetSlow(slow bool) { s.slow.Store(slow) }
+
+// keepsArrivals is true beside a crowd: each has had its handshake, and the other nodes, which have crowds too, would have to
+// make it wait for a second one. But a slow node's crowd is its own, and would never end.
+func (s *Server) keepsArrivals() bool { return !s.slow.Load() && s.HasCrowd() }
+
+// steer returns nil for a client that is to stay.
 func (s *Server) steer(hello *protocol.Hello) *protocol.Error {
-	if !hello.Movable || s.HasCrowd() || s.toSteer.Add(-1) < 0 {
+	if !hello.Movable || s.keepsArrivals() || s.toSteer.Add(-1) < 0 {
 		return nil
 	}
 	reason := s.redirect(errDraining)

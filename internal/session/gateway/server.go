@@ -67,6 +67,7 @@ type Server struct {
 	accepted    atomic.Uint64
 	toSteer     atomic.Int64
 	toShed      atomic.Int64
+	slow        atomic.Bool
 	elsewhere   atomic.Pointer[func() string]
 
 	punctuality    punctuality
