@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/session/balance"
-	"github.com/levada-sync/levada/internal/sys/cores"
 )
 
 const (
@@ -26,8 +25,7 @@ const (
 	askGap      = 500 * time.Millisecond
 	askTimeout  = 700 * time.Millisecond
 	// A node has no time to spare if its machine is so busy, whoever takes the cores. Bursts need the rest.
-	busyMachine = 0.75
-	fullMachine = 0.9 // see cores.MachineIsFull
+	fullMachine = 0.75
 )
 
 // health is what a node knows of its own fitness and of the other nodes. Nodes ask each other on their peer ports, and
@@ -197,11 +195,10 @@ func (n *Node) watchHealth(ctx context.Context) error {
 			return nil
 		case <-ticks:
 		}
-		cores.MachineIsFull(n.wholeMachine.Busy() > fullMachine)
 		state, h := n.engine.State(), n.health
 		mine := balance.Vitals{
 			Serving: state.Ready && !n.draining.Load(), Behind: state.Behind,
-			Busy:  state.Overloaded || n.gateway.HasCrowd() || n.wholeMachine.Busy() > busyMachine,
+			Busy:  state.Overloaded || n.gateway.HasCrowd() || n.wholeMachine.Busy() > fullMachine,
 			Stuck: state.Stuck, HearsTailer: n.log.HearsTailer(),
 			PostgresLost: n.writer.Trouble().Unwritable(state.Behind), LogLost: n.logLost(),
 			Outdated: n.follower.Outdated(), Repairing: n.follower.Mending(),

@@ -25,7 +25,6 @@ const (
 var (
 	most   = runtime.GOMAXPROCS(0)
 	unused atomic.Int32 // how many fewer than the most the process runs on
-	full   atomic.Bool
 	rushes = make(chan struct{}, 1)
 )
 
@@ -34,10 +33,6 @@ func Most() int { return most }
 
 // InUse returns how many cores the process runs on at present.
 func InUse() int { return most - int(unused.Load()) }
-
-// MachineIsFull says whether the machine has lately had no idle core. More threads would then only take turns on the same
-// cores, and so make the work dearer just when there is too much of it (journal/2902-a-crowd-on-a-full-machine.md).
-func MachineIsFull(is bool) { full.Store(is) }
 
 // Rush says that work for every core is about to start.
 func Rush() {
@@ -67,7 +62,6 @@ func Govern(ctx context.Context) {
 	alarm := time.NewTimer(lookEvery)
 	defer alarm.Stop()
 	for due := lookEvery; most > 1; {
-		plan.full = full.Load()
 		select {
 		case <-ctx.Done():
 			return

@@ -27,9 +27,6 @@ func slacken() {
 // is, and gains most.
 const gatherRest = 7
 
-// It waits for a crowd of clients, which causes many page faults, but not for one that lasts. That needs the gain most.
-const longestGatherWait = 10 * time.Second
-
 // gatherHeap has the kernel put Go's heap in huge pages. Each view and socket that a commit reaches lies in a
 // page of its own, and in a virtual machine finding a small page takes longer than reading from it.
 //
@@ -45,11 +42,11 @@ func gatherHeap() {
 
 func gather(start, end uintptr) {
 	resident := make([]byte, mapped.HugePage/os.Getpagesize())
-	started, worked := time.Now(), time.Duration(0)
+	var worked time.Duration
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
 		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
-			for isCrowded() && time.Since(started) < longestGatherWait { // page faults wait while a page is collapsed
+			for isCrowded() { // page faults wait while a page is collapsed, and a crowd of clients causes many
 				time.Sleep(idleLook)
 			}
 			began := time.Now()

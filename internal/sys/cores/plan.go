@@ -31,8 +31,6 @@ type plan struct {
 	leastEnds time.Duration // when one fewer is tried again
 	calmAt    time.Duration
 	waitsPaid time.Duration // when the waits so far will have been forgiven
-	full      bool          // the machine has no idle core, so a rush gets only mostSpare more
-	rushed    bool          // and has not been calm since
 
 	busy     float64 // cores, as a running mean
 	at, used time.Duration
@@ -41,13 +39,9 @@ type plan struct {
 func newPlan(most int) *plan { return &plan{most: most, now: most, least: 1, busy: float64(most)} }
 
 func (p *plan) rush(now time.Duration) int {
-	if p.now, p.calmAt, p.rushed = p.most, now+calm, true; p.full {
-		p.now = min(p.needed()+mostSpare, p.most)
-	}
+	p.now, p.calmAt = p.most, now+calm
 	return p.now
 }
-
-func (p *plan) needed() int { return max(int(math.Ceil(p.busy/workPerCore)), 1) }
 
 // look takes how long work has just had to wait, and the processor time that has been used in all.
 func (p *plan) look(now, waited, used time.Duration) int {
@@ -57,20 +51,20 @@ func (p *plan) look(now, waited, used time.Duration) int {
 	if now >= p.leastEnds && p.least > 1 {
 		p.least, p.leastEnds = p.least-1, now+notTried
 	}
-	needed := p.needed()
+	needed := max(int(math.Ceil(p.busy/workPerCore)), 1)
 	p.least = min(p.least, needed+mostSpare)
 	switch enough := max(needed, p.least); {
 	case waited > longestWait:
 		p.blame(now)
 		return p.rush(now)
-	case now >= p.calmAt && (p.rushed || enough < p.now):
-		p.now, p.rushed = min(enough, p.most), false
+	case now >= p.calmAt && (p.now == p.most || enough < p.now):
+		p.now = min(enough, p.most)
 	}
 	return p.now
 }
 
 func (p *plan) blame(now time.Duration) {
-	if p.rushed || p.now == p.most {
+	if p.now == p.most {
 		return
 	}
 	if p.waitsPaid = max(p.waitsPaid, now) + waitEvery; p.waitsPaid > now+waitsAllowed*waitEvery {

@@ -53,19 +53,6 @@ func TestWaitsThatNoCoreEndsDoNotKeepThemAll(t *testing.T) {
 	}
 }
 
-func TestARushOnAFullMachineGetsOnlyOneCoreMoreThanIsUsed(t *testing.T) {
-	m := &machine{plan: newPlan(8)}
-	m.full = true
-	for _, c := range []struct {
-		load float64
-		want int
-	}{{0.8, 2}, {2.9, 4}, {7.9, 8}} {
-		if _, share := m.run(time.Minute, c.load, 9); share[c.want] < 0.8 {
-			t.Errorf("using %v cores while work always waits, it ran on %v", c.load, share)
-		}
-	}
-}
-
 func TestARushGetsEveryCoreAndThenGivesThemBack(t *testing.T) {
 	m := &machine{plan: newPlan(8)}
 	m.run(time.Minute, 0.5, 1)
