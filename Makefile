@@ -1,8 +1,8 @@
 # Each target installs what it needs. Only Go and Node have to be there.
 
 .PHONY: build native packages prepare dev release lint known mutants soak soak-engine check upgrade browser docs postgres programs
-.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-native test-dart test-release
-.PHONY: phone-dart
+.PHONY: ci test test-ts test-e2e test-huge test-lab test-upstream test-timed test-busy test-go test-native test-dart test-kotlin test-release
+.PHONY: native-jvm kotlin-guests phone-dart phone-kotlin
 .PHONY: race prepare-race race-upstream race-timed race-busy race-go race-lab race-write race-follow
 
 # Only the race detector and the native core need a C compiler.
@@ -16,6 +16,10 @@ build:
 # The core of the native clients, as bin/liblevada.so. It needs a C compiler. See native/README.md.
 native:
 	native/build.sh
+# The same with JNI, for Kotlin on a desktop. CPATH, unlike a flag, lets Go reuse the SQLite that it has compiled.
+native-jvm:
+	java=$$(readlink -f "$$(scripts/toolchain.sh kotlin)/java") && headers="$${java%/bin/java}/include" && \
+		CPATH="$$headers:$$headers/$$(go env GOOS)" TAGS=jni native/build.sh bin/jvm/liblevada.$(if $(filter Darwin,$(shell uname)),dylib,so)
 
 # The compiler would leave what it made of a source file that has since been removed.
 packages: node_modules
@@ -46,7 +50,7 @@ prepare-race:
 # Each stage is a target, with the cores that it gets to itself. The longest come first. One whose tests have real
 # timeouts gets more cores than it can keep busy, so that it passes on a slower machine too. See journal/1201.
 STAGES = race-busy:5 test-ts:10 test-busy:5 test-e2e:7 race-upstream:5 known:4 test-timed:3 test-upstream:5 test-lab:5 \
-	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-native:3 test-dart:4 test-go:3 lint:2 test-huge:3 upgrade:3
+	race-timed:3 test-release:3 race-go:3 race-write:3 race-lab:3 race-follow:4 test-kotlin:4 test-native:3 test-dart:4 test-go:3 lint:2 test-huge:3 upgrade:3
 RACE_STAGES = $(filter race-%,$(STAGES))
 SIDE_BY_SIDE = PREPARED=1 go run ./lab/stages
 
@@ -94,15 +98,20 @@ NATIVE = ./client/sqlite/... ./native/...
 test-native: prepare
 	@$(HAS_CC) >/dev/null || echo "NOT TESTED: the native core, which needs a C compiler"
 	! $(HAS_CC) >/dev/null || { export CGO_ENABLED=1; go vet $(NATIVE) && go tool staticcheck $(NATIVE) && $(TEST_ENV) $(GO_TEST) $(NATIVE); }
-# The package for phones, with its lint. Without a C compiler or a way to get the toolchain, it is left out.
-CAN_TEST_PHONES = { $(HAS_CC) && { command -v micromamba || command -v mamba || command -v conda; }; } >/dev/null
-WHY_NO_PHONES = which needs a C compiler, and micromamba, mamba or conda
-test-dart: prepare
-	@if $(CAN_TEST_PHONES); then $(MAKE) --no-print-directory phone-dart; else echo "NOT TESTED: Dart, $(WHY_NO_PHONES)"; fi
+# The packages for phones, each with its lint.
+HAS_CONDA = command -v micromamba || command -v mamba || command -v conda
+test-dart test-kotlin: test-%: prepare
+	@if { $(HAS_CC) && { $(HAS_CONDA) || scripts/toolchain.sh $*; }; } >/dev/null; then $(MAKE) --no-print-directory phone-$*; \
+		else echo "NOT TESTED: the package for $*, which needs a C compiler and its toolchain"; fi
 phone-dart: native
 	dart="$$(scripts/toolchain.sh dart)/dart" && cd packages/dart && \
-		"$$dart" format --output none --set-exit-if-changed . && "$$dart" analyze --fatal-infos lib tool
+		"$$dart" format --output none --set-exit-if-changed lib test tool example/main.dart && "$$dart" analyze --fatal-infos lib tool
 	$(TEST_ENV) $(GO_TEST) ./e2e -run '^TestPhoneInDart'
+phone-kotlin: kotlin-guests
+	ktlint="$$(scripts/toolchain.sh kotlin)/ktlint" && cd packages/kotlin && "$$ktlint" --relative '**/*.kt' '!**/Schema.kt'
+	$(TEST_ENV) $(GO_TEST) ./e2e -run '^TestPhoneInKotlin'
+kotlin-guests: native-jvm
+	PATH="$$(scripts/toolchain.sh kotlin):$$PATH" packages/kotlin/build.sh bin/kotlin-guests packages/kotlin/tool
 test-e2e: prepare
 	$(TEST_ENV) $(GO_TEST) -parallel $(call at_least,6,2 * $(CORES)) ./e2e -skip '$(HUGE)|^TestPhone'
 # In these Postgres prints gigabytes, for which it needs a whole core.
@@ -195,7 +204,7 @@ docs: node_modules
 	npm run --silent build
 	node scripts/reference.mjs
 
-SHELL_SCRIPTS = .ci/run lab/blackbox/run $$(find scripts lab native -name '*.sh')
+SHELL_SCRIPTS = .ci/run lab/blackbox/run $$(find scripts lab native packages/kotlin -name '*.sh')
 lint: node_modules
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)); \
 		test -z "$$unformatted" || { echo "run gofmt -w on: $$unformatted"; exit 1; }

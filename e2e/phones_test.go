@@ -23,11 +23,11 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
-// These tests need the native library and a toolchain, so they have a stage of their own: make test-dart.
+// These tests need the native library and a toolchain, so they have stages of their own: make test-dart test-kotlin.
 
 // phone is a language whose package wraps the native core. Each command runs in a copy of its folder in packages/.
 type phone struct {
-	name string
+	name, library string
 	// The tests' types and the manual's examples are written to two files, and then all is built.
 	types, manual, build string
 	manualFrame          string // the text around those examples
@@ -35,7 +35,7 @@ type phone struct {
 }
 
 var dart = phone{
-	name: "dart", types: "test/schema.dart", manual: "test/manual.dart",
+	name: "dart", library: "bin/liblevada.so", types: "test/schema.dart", manual: "test/manual.dart",
 	build:    "dart pub get --offline && dart analyze --fatal-infos test",
 	runTests: "dart test/main.dart", runManual: "dart test/manual.dart",
 	manualFrame: `// ignore_for_file: type=lint
@@ -50,6 +50,26 @@ var dart = phone{
 		}`,
 }
 
+var kotlin = phone{
+	name: "kotlin", library: "bin/jvm/liblevada.so", types: "test/Schema.kt", manual: "test/Manual.kt",
+	build:    "sh build.sh build test",
+	runTests: "java -Xcheck:jni -cp 'build/*' MainKt", runManual: "java -cp 'build/*' manual.ManualKt",
+	manualFrame: `package manual
+		import fetchToken
+		import kotlinx.coroutines.*
+		import levada.*
+		import schema.*
+		fun main(args: Array<String>): Unit = runBlocking {
+			val (url, directory, userId) = Triple(args[0], java.io.File(args[1]), "1")
+			val scope = this
+			%s
+		}`,
+}
+
+func TestPhoneInKotlin(t *testing.T)                            { kotlin.testPackage(t) }
+func TestPhoneInKotlinFollowsTheDemoThroughADeath(t *testing.T) { kotlin.testExample(t) }
+func TestPhoneInKotlinIsCheckedThroughFaults(t *testing.T)      { kotlin.testGuests(t) }
+
 func TestPhoneInDart(t *testing.T)                            { dart.testPackage(t) }
 func TestPhoneInDartFollowsTheDemoThroughADeath(t *testing.T) { dart.testExample(t) }
 
@@ -59,9 +79,9 @@ func TestPhoneInDartIsCheckedThroughFaults(t *testing.T) { dart.testGuests(t) }
 func (p phone) install(w *world) *shell {
 	programs, err := exec.Command("../scripts/toolchain.sh", p.name).Output()
 	w.must(err)
-	library, err := os.ReadFile("../bin/liblevada.so")
+	library, err := os.ReadFile("../" + p.library)
 	if err != nil {
-		w.Fatalf("run make native: %v", err)
+		w.Fatalf("run make test-%s: %v", p.name, err)
 	}
 	s := w.shell()
 	w.must(os.CopyFS(s.dir, os.DirFS("../packages/"+p.name)))
@@ -71,11 +91,13 @@ func (p phone) install(w *world) *shell {
 	return s
 }
 
+// mustRun has no limit of its own, as a compiler takes what it takes.
 func (s *shell) mustRun(script string) {
 	s.Helper()
-	s.must(os.WriteFile(filepath.Join(s.dir, "script.sh"), []byte(script), 0o644))
-	if o := s.run("sh -e script.sh"); o.status != 0 {
-		s.Fatalf("%s\nended with status %d:\n%s", script, o.status, o.text)
+	cmd := exec.CommandContext(s.Context(), "sh", "-ec", script)
+	cmd.Dir, cmd.Env = s.dir, s.env
+	if text, err := cmd.CombinedOutput(); err != nil {
+		s.Fatalf("%s\nended with %v:\n%s", script, err, text)
 	}
 }
 
@@ -160,7 +182,8 @@ func (p phone) testExample(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t}
 	s := p.install(w)
-	greeting := run(t, "demo", "--port", "0", "--scale", "0.001", "--nodes", "3", "--no-traffic").readUntil("Ctrl-C")
+	demo := exec.Command(clustertest.Binary(t), "demo", "--port", "0", "--scale", "0.001", "--nodes", "3", "--no-traffic")
+	greeting := background(t, demo).readUntil("Ctrl-C")
 	upstream := find(greeting, `postgres +(\S+)`)[0]
 	s.dir = filepath.Join(s.dir, "example")
 	s.env = append(s.env, "POSTGRES="+upstream, "FILES="+find(greeting, `files +(\S+)`)[0],

@@ -19,11 +19,11 @@ import (
 )
 
 func generateCommand() *cobra.Command {
-	var url, configFile, out, openAPI, dart string
+	var url, configFile, out, openAPI, dart, kotlin, kotlinPackage string
 	var check bool
 	cmd := &cobra.Command{
-		Use:   "generate [--upstream URL] [--out FILE | --openapi FILE | --dart FILE]",
-		Short: "Write the TypeScript schema of the synced tables",
+		Use:   "generate [--upstream URL] [--out FILE | --openapi FILE | --dart FILE | --kotlin FILE]",
+		Short: "Write the types of the synced tables, for TypeScript, Dart, Kotlin or OpenAPI",
 		Long: "Write the TypeScript schema of the synced tables, with a relation each way for every foreign key:\n" +
 			"comment.issue_id gives comment.issue and issue.comments, and\n" +
 			"issue.assignee_id gives issue.assignee and person.issues_by_assignee.\n" +
@@ -43,15 +43,17 @@ func generateCommand() *cobra.Command {
 				}
 				defer release()
 			}
-			if file := cmp.Or(openAPI, dart); file != "" {
+			if file := cmp.Or(openAPI, dart, kotlin); file != "" {
 				catalog, declared, err := readApp(cmd.Context(), url, configFile)
 				var text []byte
 				switch {
 				case err != nil:
 				case openAPI != "":
 					text, err = httpapi.OpenAPI(catalog.Schema, declared)
-				default:
+				case dart != "":
 					text, err = bindings.Dart(catalog, declared)
+				default:
+					text, err = bindings.Kotlin(catalog, declared, kotlinPackage)
 				}
 				if err != nil {
 					return err
@@ -86,10 +88,12 @@ func generateCommand() *cobra.Command {
 	flags.StringVar(&out, "out", "", "the `file` to write (default: the project's types, or with --upstream standard output)")
 	flags.StringVar(&openAPI, "openapi", "", "write this `file` instead, with the OpenAPI description of the HTTP API")
 	flags.StringVar(&dart, "dart", "", "write this `file` instead, with the Dart types of the tables and the declared queries")
+	flags.StringVar(&kotlin, "kotlin", "", "write this `file` instead, with the same for Kotlin")
+	flags.StringVar(&kotlinPackage, "kotlin-package", "schema", "the `name` of that file's package")
 	// This finds a stale file, and is off because the command's job is to write it. Turn it on in CI. It has no
 	// measured gain and no journal entry.
 	flags.BoolVar(&check, "check", false, "write nothing, and fail if the file is out of date")
-	cmd.MarkFlagsMutuallyExclusive("out", "openapi", "dart")
+	cmd.MarkFlagsMutuallyExclusive("out", "openapi", "dart", "kotlin")
 	return cmd
 }
 

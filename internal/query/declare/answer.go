@@ -94,6 +94,9 @@ func answerOf(q *query.Query) *Answer {
 	}
 	for _, related := range q.Related {
 		a.Relations = append(a.Relations, relationOf(related))
+		if i := slices.IndexFunc(a.Fields, func(f Field) bool { return f.Name == related.Name }); i >= 0 { // which it hides
+			a.Fields, a.Whole = slices.Delete(a.Fields, i, i+1), false
+		}
 	}
 	return a
 }

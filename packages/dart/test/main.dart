@@ -209,6 +209,7 @@ Future<void> spellsAwkwardNames() async {
     ),
   ]);
   awaitSql(r'''SELECT "名" = 'e' AND "a $b ""c"" \d" = 'f' AND "%" = 'g' FROM "Order Line"''');
+  same((await levada.get(Queries.hiding())).first.issueId?.title, 'Fix the login');
   final line = (await levada.get(Queries.class_())).single;
   same([line.n2nd, line.class_, line.in_, line.int_, line.toString_, line.has_, line.aBCD], '[1, a, b, 2, c, d, f]');
   await levada.close();

@@ -144,6 +144,7 @@ final class Guest {
   void take(Fields order) => work = work.then((_) async {
     if (random.nextInt(relaunchOneIn) == 0) {
       events.add('was relaunched');
+      await client.pause(); // or else the history would lack the frames that came last
       await client.close();
       await launch();
       offlineFor = 0;
