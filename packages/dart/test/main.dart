@@ -367,6 +367,13 @@ Future<void> refusesClearly() async {
   await fails('bad_request', () => Levada.open(urls: [], directory: null));
   final levada = await open(store: directory);
   await fails('in_use', () => open(store: directory));
+  for (var tries = 0; tries < 2; tries++) {
+    await fails(
+      'mine',
+      () => levada.get(Query('{"from": "Order Line"}', (_) => throw const LevadaException('mine', ''))),
+    );
+    await levada.catchUp();
+  }
   await fails('bad_request', () => levada.get(Query('{', SyncedRow.new)));
   await fails('bad_query', () => levada.get(Query(jsonEncode({'from': 'nothing'}), SyncedRow.new)));
   await levada.close();

@@ -155,7 +155,8 @@ class Levada private constructor(
         var id: Long? = null
 
         fun apply(event: Fields) {
-            val result = query.apply(event, rows)
+            // The app's own class of rows may throw, which must stop no other event.
+            val result = runCatching { query.apply(event, rows) }.onFailure(results::close).getOrNull() ?: return
             tracer?.see?.invoke(event, result)
             rows = result.rows
             results.trySend(result)

@@ -372,6 +372,10 @@ private suspend fun logsOut(): Unit = with(open(File(directory, "logout"))) {
 private suspend fun refusesClearly(): Unit = with(open(directory)) {
     fails("bad_request") { Levada.open(emptyList(), null) }
     fails("in_use") { open(directory) }
+    repeat(2) {
+        fails("mine") { get(Query<SyncedRow>("""{"from": "Order Line"}""", { throw LevadaException("mine", "") })) }
+        catchUp()
+    }
     fails("bad_request") { get(Query("{", ::SyncedRow)) }
     fails("bad_query") { get(Query("""{"from": "nothing"}""", ::SyncedRow)) }
     close()

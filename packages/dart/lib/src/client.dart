@@ -174,11 +174,19 @@ final class Levada {
 
   void _follow<R extends SyncedRow>(Query<R> query, MultiStreamController<QueryResult<R>> listener) {
     final results = Latest<QueryResult<R>>();
+    void apply(Fields event, List<R> before) {
+      try {
+        results.value = query.apply(event, before);
+      } catch (error) {
+        results.close(error); // the app's own class of rows has thrown, which must stop no other event
+      }
+    }
+
     final opened = _worker.call(query.request, (first) {
       _trace?.call(first);
-      results.value = query.apply(first, const []);
+      apply(first, const []);
       _queries[first.count('query')] = (
-        apply: (event) => results.value = query.apply(event, results.value.rows),
+        apply: (event) => results.isClosed ? null : apply(event, results.value.rows),
         close: results.close,
       );
       return first.count('query');

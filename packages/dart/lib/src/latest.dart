@@ -4,7 +4,7 @@ import 'dart:async';
 final class Latest<T extends Object> {
   T? _value;
   final _listeners = <MultiStreamController<T>, T?>{}; // with what each was last given
-  var _isClosed = false;
+  var isClosed = false;
 
   T get value => _value!;
 
@@ -24,12 +24,12 @@ final class Latest<T extends Object> {
         return onCancel?.call();
       };
     _catchUp(listener);
-    if (_isClosed) unawaited(listener.close());
+    if (isClosed) unawaited(listener.close());
   }
 
   void close([Object? error]) {
-    if (_isClosed) return;
-    _isClosed = true;
+    if (isClosed) return;
+    isClosed = true;
     for (final listener in _listeners.keys.toList()) {
       _catchUp(listener, isLast: true);
       if (error != null) listener.addError(error);
