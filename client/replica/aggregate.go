@@ -57,6 +57,9 @@ func (e *evaluation) totals(q *query.Query, parent row.Row) totals {
 	if answered && len(e.replica.undo) == 0 {
 		return ts
 	}
+	if a := q.Aggregate; sent > 0 && a.Function == query.Count && a.Top == nil && q.Limit == query.NoLimit && subqueriesOf(q.Where) == nil {
+		return e.recount(ts, q, parent)
+	}
 	added, removed := e.replica.matching(q, parent), map[string]bool{}
 	var held map[string]bool
 	if answered && ts.mayLackGroups(q) && e.holdsEveryRow(q) {
@@ -134,7 +137,7 @@ func isFinite(numeric row.Cell) bool { return numeric[len(numeric)-1] <= '9' }
 
 // isUnasked reports whether a pending write has brought in a parent that may have rows in Postgres.
 func (e *evaluation) isUnasked(q *query.Query, parent row.Row) bool {
-	if parent == nil || slices.ContainsFunc(q.On, func(join query.Join) bool { return parent.Cell(join.Parent) == nil }) {
+	if parent == nil || joinsNothing(q, parent) {
 		return false
 	}
 	return !e.replica.hasOnlyPendingChildren(parentOf(e.query.root, q).Table, q, parent) && !e.isConfirmed(q, parent)
@@ -210,29 +213,36 @@ func (e *evaluation) sentTotals(q *query.Query, parent row.Row) (ts totals, rows
 // matching returns the set of a query's own rows for a parent, without those whose group is not known yet.
 func (r *Replica) matching(q *query.Query, parent row.Row) map[string]bool {
 	rows := map[string]bool{}
-	for _, candidate := range r.joined(q, parent) {
-		unknown := func(column int) bool { return r.absent.isUnknown(q.Table, candidate, column) }
-		if r.isListed(q, candidate) && !slices.ContainsFunc(q.Table.Stored(q.Aggregate.Group...), unknown) {
-			rows[string(r.absent.known(q.Table, candidate))] = true
-		}
-	}
+	r.candidates(q, parent, func(candidate row.Row) bool { return r.addMatching(rows, q, candidate) })
 	return rows
 }
 
-// withoutPending returns a replica of the confirmed rows, for reading only.
-func (r *Replica) withoutPending() *Replica {
-	if r.confirmed == nil {
-		c := &Replica{schema: r.schema, whole: r.whole, tables: make([]table, len(r.tables)), undo: r.undo, CompleteQueries: r.CompleteQueries}
-		for id, t := range r.tables {
-			c.tables[id] = table{rows: t.rows, joined: t.joined}
-			if slices.ContainsFunc(r.undo, func(e edit) bool { return int(e.table) == id }) {
-				c.tables[id] = table{rows: maps.Clone(t.rows), joined: maps.Clone(t.joined)}
-			}
-		}
-		c.Rewind()
-		r.confirmed = c
+// addMatching takes a row that joins the parent.
+func (r *Replica) addMatching(rows map[string]bool, q *query.Query, data row.Row) bool {
+	r.read++
+	unknown := func(column int) bool { return r.absent.isUnknown(q.Table, data, column) }
+	matches := r.isListed(q, data) && !slices.ContainsFunc(q.Table.Stored(q.Aggregate.Group...), unknown)
+	if matches {
+		rows[string(r.absent.known(q.Table, data))] = true
 	}
-	return r.confirmed
+	return matches
+}
+
+// recount is totals for a plain count that the node has answered, to which only the rows of the pending writes matter.
+func (e *evaluation) recount(ts totals, q *query.Query, parent row.Row) totals {
+	confirmed, added, removed := e.replica.withoutPending(), map[string]bool{}, map[string]bool{}
+	o := confirmed.overlays[q.Table.ID]
+	if o == nil || joinsNothing(q, parent) {
+		return ts
+	}
+	columns, key := appendJoinKey(nil, nil, q, parent)
+	for _, was := range o.groups(q.Table, columns)[string(key)] {
+		confirmed.addMatching(removed, q, was)
+	}
+	for _, now := range o.made.groups(q.Table, columns)[string(key)] {
+		e.replica.addMatching(added, q, now)
+	}
+	return ts.addRows(q, added, 1).addRows(q, removed, -1)
 }
 
 func (t *total) add(q *query.Query, data row.Row, sign int) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 )
 
 // Values are the params of a query or the claims of a token, by name.
@@ -62,24 +63,26 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 	if len(q.root.Related) == 0 {
 		return rows
 	}
-	earlier := make(map[*byte][][]Row, len(before)) // a row that has not changed has the very same bytes
-	for _, shown := range before {
-		earlier[&shown.data[0]] = shown.related
-	}
 	var reaches []func(parent row.Row) bool
 	for _, child := range q.root.Related {
 		reaches = append(reaches, r.touched.reach(child.Query))
 	}
+	earlier := finder{rows: before}
 	for i := range rows {
-		data := rows[i].data
-		kept := earlier[&data[0]]
-		rows[i].related = make([][]Row, len(reaches))
+		data, shared := rows[i].data, false
+		if at := earlier.find(data); at >= 0 && len(r.touched) <= mostTouches {
+			rows[i].related, shared = before[at].related, true
+		} else {
+			rows[i].related = make([][]Row, len(reaches))
+		}
+		kept := shared
 		for j, child := range q.root.Related {
-			if kept != nil && len(r.touched) <= mostTouches && !reaches[j](data) {
-				rows[i].related[j] = kept[j]
-			} else {
-				rows[i].related[j] = e.answer(child.Query, r.absent.known(q.root.Table, data))
+			if kept && !reaches[j](data) {
+				continue
+			} else if shared {
+				rows[i].related, shared = slices.Clone(rows[i].related), false
 			}
+			rows[i].related[j] = e.answer(child.Query, r.absent.known(q.root.Table, data))
 		}
 	}
 	return rows
@@ -89,29 +92,48 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 // after the last that was shown, so it reads the table only if too few rows are left up to there, or a subquery may have turned.
 func (r *Replica) relist(of *Query, before []Row) []Row {
 	q := of.root
-	if q.Assertion != nil || q.Ranking != nil || slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
+	if q.Assertion != nil || q.Ranking != nil || len(r.touched) > bulkTouches ||
+		slices.ContainsFunc(r.touched, func(t touch) bool { return subqueryReads(q.Where, t) }) {
 		return r.list(of, q, row.Row(nil))
 	}
-	rows, held, key := make([]Row, 0, len(before)+2), r.rowsOf(q.Table), row.Row(nil)
-	consider := func(was row.Row) {
-		key = q.Table.AppendKey(key[:0], was)
-		if now := held[string(key)]; now != nil && r.matches(q, now) {
-			rows = append(rows, Row{query: q, data: now})
-		}
+	place := func(data row.Row) (int, bool) {
+		return slices.BinarySearchFunc(before, data, func(shown Row, data row.Row) int { return q.Table.Compare(q.Order, shown.data, data) })
 	}
-	for _, shown := range before {
-		consider(shown.data)
-	}
+	var stale []int
+	var fresh []Row
 	for _, t := range r.touched {
-		if t.table == q.Table.ID {
-			consider(t.row)
+		if t.table != q.Table.ID {
+			continue
+		}
+		now := r.get(q.Table, q.Table.AppendKey(nil, t.row))
+		for _, version := range []row.Row{t.row, now} {
+			if version == nil {
+				continue
+			} else if at, shown := place(version); shown {
+				stale = append(stale, at)
+			}
+		}
+		if r.read++; now != nil && r.matches(q, now) {
+			fresh = append(fresh, Row{query: q, data: now})
 		}
 	}
-	if rows = r.first(of, q, rows); len(before) != q.Limit {
-		return rows
+	slices.Sort(stale)
+	rows, next := make([]Row, 0, len(before)+len(fresh)), 0
+	keepUntil := func(end int) {
+		for ; len(stale) > 0 && stale[0] < end; stale = stale[1:] {
+			rows, next = append(rows, before[min(next, stale[0]):stale[0]]...), stale[0]+1
+		}
+		rows, next = append(rows, before[next:end]...), end
 	}
-	end := func(full []Row) []byte { return r.appendSortKey(nil, of, q, full[q.Limit-1].data) }
-	if len(rows) < q.Limit || bytes.Compare(end(rows), end(before)) > 0 {
+	for _, added := range r.first(of, q, fresh) {
+		at, _ := place(added.data)
+		keepUntil(at)
+		rows = append(rows, added)
+	}
+	if keepUntil(len(before)); q.Limit != query.NoLimit && len(rows) > q.Limit {
+		rows = slices.Clone(rows[:q.Limit])
+	}
+	if len(before) == q.Limit && (len(rows) < q.Limit || q.Table.Compare(q.Order, rows[q.Limit-1].data, before[q.Limit-1].data) > 0) {
 		return r.list(of, q, row.Row(nil))
 	}
 	return rows
@@ -176,14 +198,30 @@ func (r *Replica) shown(of *Query, q *query.Query, parent row.Row) (*query.Query
 
 // list returns the own rows of q, a part of a query, that belong to any of the parents, each once and in order.
 func (r *Replica) list(of *Query, q *query.Query, parents ...row.Row) []Row {
+	rows := r.listOnce(of, q, parents)
+	if invariants.Enabled && !r.indexesAll && len(rows) > 0 {
+		read := r.read
+		r.indexesAll = true
+		byIndex := r.listOnce(of, q, parents)
+		if r.read, r.indexesAll = read, false; !slices.EqualFunc(rows, byIndex, func(a, b Row) bool { return bytes.Equal(a.data, b.data) }) {
+			panic("an index gives another list than its table")
+		}
+	}
+	return rows
+}
+
+func (r *Replica) listOnce(of *Query, q *query.Query, parents []row.Row) []Row {
 	var rows []Row
 	excludes := r.exclusion(of, q)
 	for _, parent := range parents {
-		for _, candidate := range r.joined(q, parent) {
-			if r.isListed(q, candidate) && !excludes(candidate) && r.isRanked(of, q, candidate) {
+		r.candidates(q, parent, func(candidate row.Row) bool {
+			r.read++
+			passes := r.isListed(q, candidate) && !excludes(candidate) && r.isRanked(of, q, candidate)
+			if passes {
 				rows = append(rows, Row{query: q, data: candidate})
 			}
-		}
+			return passes
+		})
 	}
 	return r.first(of, q, rows)
 }
@@ -280,20 +318,28 @@ func (r *Replica) holds(c *query.Cond, t *row.Table, data row.Row) bool {
 func (r *Replica) joined(q *query.Query, parent row.Row) []row.Row {
 	if joinsOnKey(q) {
 		key := make(row.Row, 0, 64).Append(parent.Cell(q.On[0].Parent))
-		if found := r.rowsOf(q.Table)[string(key)]; found != nil {
+		if found := r.get(q.Table, key); found != nil {
 			return []row.Row{found}
 		}
 		return nil
 	}
-	columns, key := make([]int, 0, 8), make([]byte, 0, 64)
-	for _, join := range q.On {
-		cell := parent.Cell(join.Parent)
-		if cell == nil {
-			return nil
-		}
-		columns, key = append(columns, join.Child), q.Table.Type(join.Child).AppendSortKey(key, cell, false)
+	if joinsNothing(q, parent) {
+		return nil
 	}
-	return r.groups(q.Table, columns)[string(key)]
+	columns, key := appendJoinKey(make([]int, 0, 8), make([]byte, 0, 64), q, parent)
+	return r.group(q.Table, columns, key)
+}
+
+func joinsNothing(q *query.Query, parent row.Row) bool {
+	return slices.ContainsFunc(q.On, func(join query.Join) bool { return parent.Cell(join.Parent) == nil })
+}
+
+// appendJoinKey returns the arguments of group for a parent's rows.
+func appendJoinKey(columns []int, key []byte, q *query.Query, parent row.Row) ([]int, []byte) {
+	for _, join := range q.On {
+		columns, key = append(columns, join.Child), q.Table.Type(join.Child).AppendSortKey(key, parent.Cell(join.Parent), false)
+	}
+	return columns, key
 }
 
 // joinsOnKey reports whether the parent's cell is the child's key, byte for byte, so that no index is needed.

@@ -83,7 +83,7 @@ func compareWithFreshAnswers(t *testing.T, b board) {
 		unindexed := *b.Replica
 		unindexed.tables = slices.Clone(b.tables)
 		for i := range unindexed.tables {
-			unindexed.tables[i].indexes = nil
+			unindexed.tables[i].indexes, unindexed.tables[i].sorted = nil, nil
 		}
 		if b.Affects(b.query) {
 			answer = b.Answer(b.query, answer)

@@ -86,7 +86,7 @@ func (r *Replica) isAsserted(of *Query, q *query.Query) bool {
 // statements returns the rows of row.Aggregates that have one cell row.AggregateOf.
 func (r *Replica) statements(of row.Cell) []row.Row {
 	key := row.Aggregates.Type(row.AggregateOf).AppendSortKey(nil, of, false)
-	return r.groups(row.Aggregates, []int{row.AggregateOf})[string(key)]
+	return r.group(row.Aggregates, []int{row.AggregateOf}, key)
 }
 
 // asserts reports whether the node has listed the row with this one's key.

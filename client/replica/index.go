@@ -13,14 +13,13 @@ type index struct {
 	groups  map[string][]row.Row
 }
 
-func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
-	t := &r.tables[of.ID]
+func (t *table) groups(of *row.Table, columns []int) map[string][]row.Row {
 	for _, x := range t.indexes {
 		if slices.Equal(x.columns, columns) {
 			return x.groups
 		}
 	}
-	groups, rows := map[string][]row.Row{}, r.rowsOf(of)
+	groups, rows := map[string][]row.Row{}, t.visible(of)
 	if len(columns) == 0 {
 		groups[""] = slices.AppendSeq(make([]row.Row, 0, len(rows)), maps.Values(rows))
 	} else {
@@ -38,6 +37,14 @@ func (r *Replica) groups(of *row.Table, columns []int) map[string][]row.Row {
 // instead, since finding a row in it costs as much as making it anew.
 func (t *table) reindex(of *row.Table, was, now row.Row) {
 	t.indexes = slices.DeleteFunc(t.indexes, func(x index) bool { return len(x.columns) == 0 })
+	for _, x := range t.sorted {
+		if was != nil {
+			x.rows.Delete(was)
+		}
+		if now != nil {
+			x.rows.Set(now)
+		}
+	}
 	for _, x := range t.indexes {
 		if was != nil {
 			key := string(appendGroupKey(nil, of, x.columns, was))

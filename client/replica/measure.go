@@ -47,9 +47,8 @@ func (r *Replica) measure(of *Query, q, m *query.Query, data row.Row) measured {
 	if known {
 		return found
 	}
-	joinsNothing := slices.ContainsFunc(m.On, func(join query.Join) bool { return parent.Cell(join.Parent) == nil })
 	switch e.query.totalInDoubt = false; {
-	case !r.isAsserted(of, q) || e.listedJoins(q, m)[name.join] || joinsNothing:
+	case !r.isAsserted(of, q) || e.listedJoins(q, m)[name.join] || joinsNothing(m, parent):
 		found.answer = e.totals(m, parent).answer(m)
 	case e.holdsEveryRow(m):
 		found.answer = totals{}.addRows(m, r.matching(m, parent), 1).answer(m)
@@ -66,9 +65,9 @@ func (ts totals) answer(q *query.Query) row.Row { return row.Row{}.Append(ts.of(
 func (e *measuring) listedJoins(q, m *query.Query) map[string]bool {
 	if e.listed[m] == nil {
 		e.listed[m] = map[string]bool{}
-		confirmed := e.replica.withoutPending().rowsOf(q.Table)
+		confirmed := e.replica.withoutPending()
 		for _, assertion := range e.replica.statements(q.Assertion.Name()) {
-			if data := confirmed[string(assertion.Cell(row.AggregateGroup))]; data != nil {
+			if data := confirmed.get(q.Table, assertion.Cell(row.AggregateGroup)); data != nil {
 				e.listed[m][string(m.AppendOf(nil, nil, data))] = true
 			}
 		}

@@ -26,12 +26,12 @@ func wholeSchema(sent *row.Schema) (*row.Schema, error) {
 	return sent.With(tables, nil), nil
 }
 
-// rowsOf returns the rows of a table that queries read, by key.
-func (r *Replica) rowsOf(t *row.Table) map[string]row.Row {
-	if t.Families() != 0 {
-		return r.tables[t.ID].joined
+// visible returns the rows that queries read, by key.
+func (t *table) visible(of *row.Table) map[string]row.Row {
+	if of.Families() != 0 {
+		return t.joined
 	}
-	return r.tables[t.ID].rows
+	return t.rows
 }
 
 func pieceKey(key string, family row.Families) string {

@@ -166,6 +166,9 @@ func isSingle(q *query.Query) bool {
 // holdsList reports whether the device has all of q's rows for a parent, whichever query has brought them.
 func (e *reach) holdsList(above, q *query.Query, parent row.Row) bool {
 	holds := above == nil && e.coverageOf(nil, q).all || above != nil && e.holdsAllChildren(above.Table, q, parent)
+	if subqueriesOf(q.Where) == nil && measuresOf(q) == nil {
+		return holds
+	}
 	return holds && !slices.ContainsFunc(e.replica.joined(q, parent), func(data row.Row) bool {
 		return !e.isCertain(e.replica, q, data) || !e.knowsMeasures(q, data)
 	})

@@ -38,13 +38,19 @@ type Replica struct {
 	confirmedDigest uint32 // of the rows without the pending writes
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
+	overlays  map[uint32]*overlay // are set only in such a replica, by table id
+
+	// For tests: the rows that lists and totals have looked at, and whether small tables are indexed too.
+	read       int
+	indexesAll bool
 }
 
 type table struct {
 	rows map[string]row.Row // by key, as patches have them
 	// joined has, if the table has column families, the pieces of each row put together (pieces.go). Queries read those.
 	joined  map[string]row.Row
-	indexes []index // made when a query or a write first needs them
+	indexes []index   // made when a query or a write first needs them
+	sorted  []*sorted // likewise, in the order of their last use
 }
 
 type edit struct {
@@ -145,6 +151,9 @@ func (r *Replica) set(id uint32, key string, to row.Row) (old row.Row) {
 	}
 	if len(r.touched) > bulkTouches {
 		t.indexes = slices.DeleteFunc(t.indexes, func(x index) bool { return len(x.groups)*longGroup < len(t.rows) })
+	}
+	if len(r.touched) > max(bulkTouches, len(t.rows)/2) { // sorting anew is then cheaper
+		t.sorted = nil
 	}
 	t.reindex(r.whole.Tables[id], was, now)
 	for _, data := range []row.Row{was, now} {

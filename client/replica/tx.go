@@ -148,9 +148,9 @@ func allColumns(t *row.Table) []int {
 // find returns the row whose key equals that of another row, or nil.
 func (r *Replica) find(t *row.Table, like row.Row) row.Row {
 	if !slices.ContainsFunc(t.Key, func(column int) bool { return !t.Type(column).Canonical() }) {
-		return r.rowsOf(t)[string(t.AppendKey(nil, like))]
+		return r.get(t, t.AppendKey(nil, like))
 	}
-	if same := r.groups(t, t.Key)[string(appendGroupKey(nil, t, t.Key, like))]; len(same) > 0 {
+	if same := r.group(t, t.Key, appendGroupKey(nil, t, t.Key, like)); len(same) > 0 {
 		return same[0]
 	}
 	return nil
