@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // The saved state can also be stored in parts, so that a save costs as much as has changed. The entries are what cannot be
@@ -30,15 +31,16 @@ type Entry struct {
 
 // StoredRow is one row of the replica. A store keeps it by its table and its key.
 type StoredRow struct {
-	Table int64
+	Table uint32
 	Key   string
-	Data  []byte // nil removes the row
+	Data  protocol.Items // has one; nil removes the row
 }
 
 // Delta is what has changed since the last. A store applies all of it or none.
 type Delta struct {
 	Entries []Entry
-	NewRows bool // every stored row is removed first
+	NewRows bool   // every stored row is removed first
+	Schema  []byte // if set, replaces the stored one
 	Rows    []StoredRow
 }
 
@@ -50,20 +52,17 @@ func (d *Delta) HasWrites() bool {
 // Parts is what a store has.
 type Parts struct {
 	Entries []Entry // each list in the order of its slots
-	// Rows yields tables and data, in the order of the tables, and may end early if the rest is damaged. It may reuse the bytes.
-	Rows iter.Seq2[int64, []byte]
+	// Replica returns the stored schema and the rows' Data, of which any number may be joined. Some may be lost to damage.
+	Replica func() (schema []byte, rows iter.Seq[protocol.Items])
 }
 
-const (
-	headList, sumList, pendingList, keptWritesList, untoldList, idList = "head", "sum", "pending", "kept", "untold", "ids"
-
-	schemaTable = -1 // has the schema as its one row
-)
+const headList, sumList, pendingList, keptWritesList, untoldList, idList = "head", "sum", "pending", "kept", "untold", "ids"
 
 // head is the saved state without its lists, its schema and its rows.
 type head struct {
 	saved
-	SchemaHash uint64 `json:"schema_hash"`
+	SchemaHash uint64         `json:"schema_hash"`
+	Sizes      map[uint32]int `json:"sizes,omitempty"`
 }
 
 // stored is what a Core knows of its store, as of the last Delta.
@@ -161,7 +160,11 @@ func (c *Core) Delta(outcomes []Outcome) (d Delta) {
 	update(&d, idList, &st.ids, s.MadeIDs, len(s.MadeIDs), wholeID)
 	c.writes.unrevised = len(s.Pending)
 	s.Pending, s.Kept, s.Untold, s.MadeIDs, s.Schema = nil, nil, nil, nil, nil
-	update(&d, headList, &st.head, []head{{s, st.schemaHash}}, 0, onlyHead)
+	h := head{saved: s, SchemaHash: st.schemaHash}
+	if st.replica != nil {
+		h.Sizes = st.replica.Sizes()
+	}
+	update(&d, headList, &st.head, []head{h}, 0, onlyHead)
 	if len(d.Entries) > 0 {
 		d.Entries = append(d.Entries, st.sum())
 	}
@@ -184,22 +187,23 @@ func (st *stored) follow(rows *replica.Replica) {
 }
 
 func (st *stored) updateRows(d *Delta, synced *syncedRows) {
-	put := func(item replica.Item, data []byte) {
-		d.Rows = append(d.Rows, StoredRow{int64(item.Table), item.Key, data})
-	}
 	if d.NewRows = st.replica == nil || synced.replica == nil; synced.replica == nil {
 		st.follow(nil)
 		return
 	}
 	if hash := xxhash.Sum64(synced.schema.text); st.replica != synced.replica && (d.NewRows || hash != st.schemaHash) {
-		d.Rows, st.schemaHash = append(d.Rows, StoredRow{Table: schemaTable, Data: synced.schema.text}), hash
+		d.Schema, st.schemaHash = synced.schema.text, hash
 	}
 	changed := st.edited
 	if st.replica != synced.replica {
 		changed = replica.Difference(st.replica, synced.replica, slices.Collect(maps.Keys(st.edited)))
 	}
 	for _, item := range slices.SortedFunc(maps.Keys(changed), compareItems) {
-		put(item, changed[item])
+		stored := StoredRow{Table: item.Table, Key: item.Key}
+		if data := changed[item]; data != nil {
+			stored.Data = stored.Data.Append(item.Table, data)
+		}
+		d.Rows = append(d.Rows, stored)
 	}
 	st.follow(synced.replica)
 }
@@ -225,31 +229,17 @@ func RestoreParts(config Config, now time.Time, parts Parts) (*Core, error) {
 	if err := s.check(); err != nil {
 		return nil, err
 	}
-	c, err := restore(config, now, s, func() (*replica.Replica, json.RawMessage) { return readRows(parts.Rows, heads[0]) })
+	c, err := restore(config, now, s, func() (*replica.Replica, json.RawMessage) {
+		schema, rows := parts.Replica()
+		if xxhash.Sum64(schema) != heads[0].SchemaHash {
+			return nil, nil
+		}
+		return replica.Load(schema, rows, heads[0].Sizes, s.Digest), schema
+	})
 	if err != nil {
 		return nil, err
 	}
 	c.stored, st.schemaHash = st, heads[0].SchemaHash
 	st.follow(c.synced.replica)
 	return c, nil
-}
-
-// readRows returns nil unless all rows are there, and whole.
-func readRows(rows iter.Seq2[int64, []byte], h head) (_ *replica.Replica, schema json.RawMessage) {
-	var loader *replica.Loader
-	for table, data := range rows {
-		switch {
-		case loader != nil && table >= 0:
-			loader.Add(uint32(table), data)
-		case table == schemaTable && xxhash.Sum64(data) == h.SchemaHash:
-			schema = slices.Clone(data)
-			loader = replica.NewLoader(schema)
-		default:
-			return nil, nil
-		}
-	}
-	if loader == nil {
-		return nil, nil
-	}
-	return loader.Finish(h.Digest), schema
 }

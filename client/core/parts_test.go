@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"testing"
@@ -17,9 +18,11 @@ type entryKey struct {
 }
 
 type rowKey struct {
-	table int64
+	table uint32
 	key   string
 }
+
+var schemaKey = rowKey{key: "schema"}
 
 // memoryStore is a store of parts.
 type memoryStore struct {
@@ -32,6 +35,9 @@ type memoryStore struct {
 func (m *memoryStore) apply(d Delta) {
 	if m.last = d; d.NewRows {
 		clear(m.rows)
+	}
+	if d.Schema != nil {
+		m.rows[schemaKey] = d.Schema
 	}
 	for _, e := range d.Entries {
 		if m.entries[entryKey{e.List, e.Slot}] = e; e.Text == nil {
@@ -48,12 +54,14 @@ func (m *memoryStore) apply(d Delta) {
 func (m *memoryStore) load() Parts {
 	return Parts{
 		Entries: slices.SortedFunc(maps.Values(m.entries), func(a, b Entry) int { return cmp.Compare(a.Slot, b.Slot) }),
-		Rows: func(yield func(int64, []byte) bool) {
-			for _, k := range slices.SortedFunc(maps.Keys(m.rows), func(a, b rowKey) int { return cmp.Compare(a.table, b.table) }) {
-				if !yield(k.table, m.rows[k]) {
-					return
+		Replica: func() ([]byte, iter.Seq[protocol.Items]) {
+			var rows []protocol.Items
+			for at, data := range m.rows {
+				if at != schemaKey {
+					rows = append(rows, data)
 				}
 			}
+			return m.rows[schemaKey], slices.Values(rows)
 		},
 	}
 }

@@ -137,11 +137,7 @@ func Restore(config Config, now time.Time, state []byte) (*Core, error) {
 		return nil, err
 	}
 	return restore(config, now, s, func() (*replica.Replica, json.RawMessage) {
-		loader := replica.NewLoader(s.Schema)
-		for table, data := range s.Rows.All() {
-			loader.Add(table, data)
-		}
-		return loader.Finish(s.Digest), s.Schema
+		return replica.Load(s.Schema, slices.Values([]protocol.Items{s.Rows}), nil, s.Digest), s.Schema
 	})
 }
 

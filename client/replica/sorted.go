@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -54,20 +55,18 @@ func (t *table) sortedBy(of *row.Table, start []row.Sort) *sorted {
 	return t.sorted[len(t.sorted)-1]
 }
 
-// newSorted sorts by the start of each row's sort key, as two numbers, which seldom leaves a row itself to be compared.
+// keyed is a row's place in a list, with the start of its sort key as two numbers, which seldom leaves the row to be compared.
+type keyed struct {
+	high, low uint64
+	at        int
+}
+
+// newSorted sorts a large table in a few parts side by side, since an app's first rows wait for it.
 func newSorted(of *row.Table, order []row.Sort, rows map[string]row.Row) *sorted {
-	type keyed struct {
-		high, low uint64
-		at        int
-	}
+	const rowsPerPart, mostParts = 8192, 4
 	x := &sorted{table: of, order: order}
-	all, starts := make([]row.Row, 0, len(rows)), make([]keyed, 0, len(rows))
-	key := make([]byte, 0, 64)
-	for _, data := range rows {
-		key = append(of.AppendKeyStart(key[:0], order, data, 16), make([]byte, 16)...)
-		all, starts = append(all, data), append(starts, keyed{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:]), len(all)})
-	}
-	slices.SortFunc(starts, func(a, b keyed) int {
+	all := slices.AppendSeq(make([]row.Row, 0, len(rows)), maps.Values(rows))
+	compare := func(a, b keyed) int {
 		switch {
 		case a.high != b.high:
 			return cmp.Compare(a.high, b.high)
@@ -77,6 +76,17 @@ func newSorted(of *row.Table, order []row.Sort, rows map[string]row.Row) *sorted
 			return -1
 		}
 		return 1
+	}
+	parts := make([][]keyed, min(1+len(all)/rowsPerPart, mostParts))
+	sideBySide(len(parts), func(part int) {
+		first, end, key := len(all)*part/len(parts), len(all)*(part+1)/len(parts), make([]byte, 0, 64)
+		sorted := make([]keyed, 0, end-first)
+		for at := first; at < end; at++ {
+			key = append(of.AppendKeyStart(key[:0], order, all[at], 16), make([]byte, 16)...)
+			sorted = append(sorted, keyed{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:]), at})
+		}
+		slices.SortFunc(sorted, compare)
+		parts[part] = sorted
 	})
 	var last row.Row // is known to come after all others, which spares the tree its comparisons
 	x.rows = btree.NewBTreeGOptions(func(a, b row.Row) bool {
@@ -85,10 +95,33 @@ func newSorted(of *row.Table, order []row.Sort, rows map[string]row.Row) *sorted
 		}
 		return x.less(a, b)
 	}, btree.Options{NoLocks: true})
-	for _, start := range starts {
-		last = all[start.at]
+	for range all {
+		least := -1
+		for i, part := range parts {
+			if len(part) > 0 && (least < 0 || compare(part[0], parts[least][0]) < 0) {
+				least = i
+			}
+		}
+		last, parts[least] = all[parts[least][0].at], parts[least][1:]
 		x.rows.Load(last)
 	}
 	last = nil
 	return x
+}
+
+// sideBySide passes on a panic to its caller, who may recover from it.
+func sideBySide(n int, work func(i int)) {
+	panics := make(chan any, n)
+	for i := 1; i < n; i++ {
+		go func() {
+			defer func() { panics <- recover() }()
+			work(i)
+		}()
+	}
+	work(0)
+	for range n - 1 {
+		if p := <-panics; p != nil {
+			panic(p)
+		}
+	}
 }

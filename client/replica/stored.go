@@ -2,61 +2,53 @@ package replica
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Loader makes a replica of stored rows, and trusts none of them.
-type Loader struct {
-	replica *Replica    // nil once anything is wrong
-	rows    [][]row.Row // by table id; a map that is made at its final size fills in half the time
-}
-
-// NewLoader takes the stored schema.
-func NewLoader(schemaText []byte) *Loader {
+// Load makes a replica of stored rows, or returns nil unless they all fit the schema and have this digest. It keeps their bytes,
+// which saves a copy of each. So a batch stays in memory until its last row has changed.
+// Sizes is what the method of that name gave, or nil.
+func Load(schemaText []byte, batches iter.Seq[protocol.Items], sizes map[uint32]int, digest uint32) *Replica {
 	r, err := New(schemaText)
 	if err != nil {
-		return new(Loader)
-	}
-	return &Loader{replica: r, rows: make([][]row.Row, len(r.tables))}
-}
-
-// Add copies a row.
-func (l *Loader) Add(table uint32, data []byte) {
-	if r := l.replica; r == nil || !r.hasTable(table) || !validRow(r.schema.Tables[table], data) {
-		l.replica = nil
-		return
-	}
-	l.rows[table], l.replica.digest = append(l.rows[table], bytes.Clone(data)), l.replica.digest+protocol.Hash(table, data)
-}
-
-// Finish returns the replica, or nil unless its rows have this digest.
-func (l *Loader) Finish(digest uint32) *Replica {
-	r := l.replica
-	if r == nil || r.digest != digest {
 		return nil
 	}
-	r.confirmedDigest = digest
 	var key row.Row
-	for id, rows := range l.rows {
-		if len(rows) == 0 {
-			continue
-		}
-		t, whole := &r.tables[id], r.whole.Tables[id]
-		t.rows = make(map[string]row.Row, len(rows))
-		for _, data := range rows {
-			key = r.schema.Tables[id].AppendKey(key[:0], data)
+	loaded := 0
+	for batch := range batches {
+		for id, data := range batch.All() {
+			if !r.hasTable(id) || !validRow(r.schema.Tables[id], data) {
+				return nil
+			}
+			t, whole := &r.tables[id], r.whole.Tables[id]
+			if t.rows == nil {
+				t.rows = make(map[string]row.Row, sizes[id]) // which then fills in half the time
+			}
+			key, loaded, r.digest = r.schema.Tables[id].AppendKey(key[:0], data), loaded+1, r.digest+protocol.Hash(id, data)
 			if t.rows[string(key)] = data; whole.Families() != 0 {
 				t.join(whole, string(key[:len(key)-familyCellSize]))
 			}
 		}
-		if len(t.rows) != len(rows) {
-			return nil
-		}
+	}
+	if r.confirmedDigest = digest; r.digest != digest || r.Len() != loaded {
+		return nil
 	}
 	return r
+}
+
+// Sizes returns about how many rows each large table has, by its id.
+func (r *Replica) Sizes() map[uint32]int {
+	sizes := map[uint32]int{}
+	for id := range r.tables {
+		if n := len(r.tables[id].rows); n >= leastIndexed {
+			sizes[uint32(id)] = n
+		}
+	}
+	return sizes
 }
 
 // Digest returns that of the confirmed rows.

@@ -9,10 +9,13 @@
 package sqlite
 
 import (
+	"bytes"
 	"context"
 	"database/sql"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -23,6 +26,7 @@ import (
 	"github.com/mattn/go-sqlite3"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // storeFormat numbers the tables. The entries in them have the format of the Go client's state.
@@ -36,7 +40,7 @@ const (
 	settings = `PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON;
 		PRAGMA journal_size_limit = 4194304; PRAGMA cache_size = -1024; PRAGMA temp_store = MEMORY; PRAGMA cell_size_check = ON`
 	tables = `CREATE TABLE entry (list TEXT, slot INTEGER, text BLOB NOT NULL, PRIMARY KEY (list, slot)) WITHOUT ROWID;
-		CREATE TABLE replica (tab INTEGER, key BLOB, data BLOB NOT NULL, PRIMARY KEY (tab, key)) WITHOUT ROWID`
+		CREATE TABLE replica (key BLOB PRIMARY KEY, data BLOB NOT NULL) WITHOUT ROWID`
 )
 
 // ErrDiskFull is wrapped by the error of a save for which there was no room.
@@ -148,7 +152,7 @@ func (s *Store) Load() (core.Parts, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	entries, err := s.entries()
-	return core.Parts{Entries: entries, Rows: s.rows}, explain(err)
+	return core.Parts{Entries: entries, Replica: s.replica}, explain(err)
 }
 
 func (s *Store) entries() (all []core.Entry, err error) {
@@ -170,21 +174,59 @@ func (s *Store) entries() (all []core.Entry, err error) {
 	return all, found.Err()
 }
 
-// rows just ends at an error, since the client checks what it has got against a digest.
-func (s *Store) rows(yield func(table int64, data []byte) bool) {
+// replica reads the rows ahead of the caller, on another core.
+func (s *Store) replica() (schema []byte, rows iter.Seq[protocol.Items]) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found, err := s.conn.QueryContext(context.Background(), "SELECT tab, data FROM replica ORDER BY tab, key")
-	if err != nil {
-		s.unsound = isCorrupt(err)
-		return
+	s.unsound = isCorrupt(s.conn.QueryRowContext(context.Background(), "SELECT data FROM replica WHERE key = ?", schemaKey).Scan(&schema))
+	return schema, func(yield func(protocol.Items) bool) {
+		batches := make(chan protocol.Items, 64)
+		go s.readRows(batches)
+		defer func() {
+			for range batches { // so that the reader ends
+			}
+		}()
+		for batch := range batches {
+			if !yield(batch) {
+				return
+			}
+		}
 	}
-	defer found.Close()
-	var table int64
-	var data sql.RawBytes
-	for found.Next() && found.Scan(&table, &data) == nil && yield(table, data) {
+}
+
+// readRows just ends at an error, since the client checks what it has got against a digest. It has SQLite join the rows,
+// because a call for each would cost more than reading them.
+func (s *Store) readRows(batches chan<- protocol.Items) {
+	defer close(batches)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next, err := s.statement(`SELECT max(key), CAST(group_concat(data, '') AS BLOB)
+		FROM (SELECT key, data FROM replica WHERE key > ? ORDER BY key LIMIT 256)`)
+	for after := schemaKey; err == nil; {
+		var last []byte
+		var batch joinedRows
+		if err = next.QueryRow(after).Scan(&last, &batch); bytes.Compare(last, after) <= 0 {
+			break
+		}
+		batches <- protocol.Items(batch)
+		after = last
 	}
-	s.unsound = isCorrupt(found.Err())
+	s.unsound = s.unsound || isCorrupt(err)
+}
+
+// joinedRows keeps the bytes that it scans, which the driver has already copied.
+type joinedRows []byte
+
+func (j *joinedRows) Scan(value any) error {
+	*j, _ = value.([]byte)
+	return nil
+}
+
+// A row's key is its table's number and its own key. The schema is stored before all rows.
+var schemaKey = []byte{0}
+
+func keyOf(r core.StoredRow) []byte {
+	return append(binary.AppendUvarint(nil, uint64(r.Table)+1), r.Key...)
 }
 
 // Apply implements client.Store.
@@ -206,7 +248,7 @@ func (s *Store) Apply(d core.Delta) error {
 }
 
 func (s *Store) commit(d core.Delta) (err error) {
-	if len(d.Entries)+len(d.Rows) == 0 && !d.NewRows {
+	if len(d.Entries)+len(d.Rows)+len(d.Schema) == 0 && !d.NewRows {
 		return nil
 	}
 	run := func(text string, args ...any) {
@@ -217,11 +259,15 @@ func (s *Store) commit(d core.Delta) (err error) {
 	if run("BEGIN"); d.NewRows {
 		run("DELETE FROM replica")
 	}
+	const putRow = "REPLACE INTO replica VALUES (?, ?)"
+	if d.Schema != nil {
+		run(putRow, schemaKey, d.Schema)
+	}
 	for _, r := range d.Rows {
-		if key := append([]byte{}, r.Key...); r.Data == nil {
-			run("DELETE FROM replica WHERE tab = ? AND key = ?", r.Table, key)
+		if r.Data == nil {
+			run("DELETE FROM replica WHERE key = ?", keyOf(r))
 		} else {
-			run("REPLACE INTO replica VALUES (?, ?, ?)", r.Table, key, r.Data)
+			run(putRow, keyOf(r), []byte(r.Data))
 		}
 	}
 	for _, e := range d.Entries {
@@ -238,15 +284,22 @@ func (s *Store) commit(d core.Delta) (err error) {
 	return err
 }
 
-func (s *Store) exec(text string, args ...any) (err error) {
-	statement := s.prepared[text]
-	if statement == nil {
-		if statement, err = s.conn.PrepareContext(context.Background(), text); err != nil {
-			return err
+func (s *Store) statement(text string) (*sql.Stmt, error) {
+	if s.prepared[text] == nil {
+		statement, err := s.conn.PrepareContext(context.Background(), text)
+		if err != nil {
+			return nil, err
 		}
 		s.prepared[text] = statement
 	}
-	_, err = statement.Exec(args...)
+	return s.prepared[text], nil
+}
+
+func (s *Store) exec(text string, args ...any) error {
+	statement, err := s.statement(text)
+	if err == nil {
+		_, err = statement.Exec(args...)
+	}
 	return err
 }
 
