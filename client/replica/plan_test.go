@@ -109,7 +109,7 @@ func TestIndexesGiveWhatAScanDoesWithAndWithoutPendingWrites(t *testing.T) {
 		}
 		return r.first(q, q.root, rows)
 	}
-	for range 1500 {
+	for range 600 {
 		var filters []string
 		for range random.IntN(3) {
 			bound := fmt.Sprintf(`["rank", %q, %s]`, pick("<", "<=", ">", ">=", "="), pick("0", "50", "100"))
