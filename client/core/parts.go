@@ -56,13 +56,51 @@ type Parts struct {
 	Replica func() (schema []byte, rows iter.Seq[protocol.Items])
 }
 
-const headList, sumList, pendingList, keptWritesList, untoldList, idList = "head", "sum", "pending", "kept", "untold", "ids"
+// The lists of entries.
+const (
+	headList       = "head"
+	sumList        = "sum"
+	pendingList    = "pending"
+	keptWritesList = "kept"
+	untoldList     = "untold"
+	idList         = "ids"
+	queryList      = "queries"
+)
 
 // head is the saved state without its lists, its schema and its rows.
 type head struct {
 	saved
 	SchemaHash uint64         `json:"schema_hash"`
 	Sizes      map[uint32]int `json:"sizes,omitempty"`
+	Record     *record        `json:"record,omitempty"`
+}
+
+// record is a tracker, which lets the next run resume by keys. By content, that takes 4 bytes and a hash for each row.
+type record struct {
+	Since uint64         `json:"since"`
+	Moved protocol.Items `json:"moved,omitempty"`
+}
+
+// record returns nil if there is none, or if it would make each save long.
+func (t *tracker) record() *record {
+	const mostMoved = 128
+	if !t.recorded || len(t.moved) > mostMoved {
+		return nil
+	}
+	r := &record{Since: t.since}
+	for _, item := range slices.SortedFunc(maps.Keys(t.moved), replica.Item.Compare) {
+		r.Moved = r.Moved.Append(item.Table, []byte(item.Key))
+	}
+	return r
+}
+
+// tracker takes each key as moved at the latest step that it can have.
+func (r *record) tracker(step uint64) tracker {
+	t := tracker{since: r.Since, recorded: true, moved: map[replica.Item]uint64{}}
+	for table, key := range r.Moved.All() {
+		t.moved[replica.Item{Table: table, Key: string(key)}] = step
+	}
+	return t
 }
 
 // stored is what a Core knows of its store, as of the last Delta.
@@ -72,6 +110,7 @@ type stored struct {
 	kept    storedList[uint64]
 	untold  storedList[uint64]
 	ids     storedList[madeID]
+	queries storedList[uint64] // are not in the sum, since damage to them loses nothing
 
 	replica    *replica.Replica        // whose rows it has; nil if they are unknown
 	edited     map[replica.Item][]byte // in that replica since then
@@ -131,7 +170,8 @@ func read[T any, K comparable](entries []Entry, name string, l *storedList[K], i
 	for _, e := range entries {
 		var item T
 		if e.List == name && json.Unmarshal(e.Text, &item) == nil { // the sum tells if one is lost
-			items, l.slots, l.sum = append(items, item), append(l.slots, slot[K]{identify(&item), e.Slot, e.hash()}), l.sum+e.hash()
+			l.slots, l.sum = append(l.slots, slot[K]{identify(&item), e.Slot, e.hash()}), l.sum+e.hash()
+			items = append(items, item)
 		}
 	}
 	return items
@@ -158,11 +198,13 @@ func (c *Core) Delta(outcomes []Outcome) (d Delta) {
 	update(&d, keptWritesList, &st.kept, s.Kept, len(s.Kept), refOfKept)
 	update(&d, untoldList, &st.untold, s.Untold, len(s.Untold), refOfUntold)
 	update(&d, idList, &st.ids, s.MadeIDs, len(s.MadeIDs), wholeID)
+	open := c.queries.toStore()
+	update(&d, queryList, &st.queries, open, len(open), hashOfAsked)
 	c.writes.unrevised = len(s.Pending)
 	s.Pending, s.Kept, s.Untold, s.MadeIDs, s.Schema = nil, nil, nil, nil, nil
 	h := head{saved: s, SchemaHash: st.schemaHash}
 	if st.replica != nil {
-		h.Sizes = st.replica.Sizes()
+		h.Sizes, h.Record = st.replica.Sizes(), c.synced.tracker.record()
 	}
 	update(&d, headList, &st.head, []head{h}, 0, onlyHead)
 	if len(d.Entries) > 0 {
@@ -198,7 +240,7 @@ func (st *stored) updateRows(d *Delta, synced *syncedRows) {
 	if st.replica != synced.replica {
 		changed = replica.Difference(st.replica, synced.replica, slices.Collect(maps.Keys(st.edited)))
 	}
-	for _, item := range slices.SortedFunc(maps.Keys(changed), compareItems) {
+	for _, item := range slices.SortedFunc(maps.Keys(changed), replica.Item.Compare) {
 		stored := StoredRow{Table: item.Table, Key: item.Key}
 		if data := changed[item]; data != nil {
 			stored.Data = stored.Data.Append(item.Table, data)
@@ -240,6 +282,12 @@ func RestoreParts(config Config, now time.Time, parts Parts) (*Core, error) {
 		return nil, err
 	}
 	c.stored, st.schemaHash = st, heads[0].SchemaHash
+	if open := read(parts.Entries, queryList, &st.queries, hashOfAsked); c.synced.replica != nil {
+		c.queries.inherit(open)
+	}
+	if r := heads[0].Record; r != nil && c.synced.replica != nil {
+		c.synced.tracker = r.tracker(c.position.Step)
+	}
 	st.follow(c.synced.replica)
 	return c, nil
 }

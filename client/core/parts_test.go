@@ -159,6 +159,9 @@ func TestDamagedPartsLoseNoWriteUnnoticed(t *testing.T) {
 		}
 	}
 	for at := range stored().parts.entries {
+		if at.list == queryList {
+			continue
+		}
 		for _, lost := range []bool{false, true} {
 			h := stored()
 			text := h.parts.entries[at].Text
@@ -169,5 +172,49 @@ func TestDamagedPartsLoseNoWriteUnnoticed(t *testing.T) {
 				t.Errorf("with damage to %v: %v", at, err)
 			}
 		}
+	}
+}
+
+func TestTheQueriesOfTheLastRunAreInTheHelloUntilAFirstPatch(t *testing.T) {
+	const some = `{"from":"note","limit":1}`
+	h := liveHarness(t)
+	h.open(some)
+	h.take()
+	h.patch(protocol.Patch{Queries: complete(2)}, nil)
+	asks := func(hello *protocol.Hello, want string) {
+		t.Helper()
+		var got []string
+		for _, q := range hello.Queries {
+			got = append(got, fmt.Sprintf("%d %s %t", q.ID, q.Query, q.MayLoad))
+		}
+		if fmt.Sprint(got) != want {
+			t.Fatalf("the hello has %s, want %s", got, want)
+		}
+	}
+	h.crashToParts()
+	h.write(`{"delete": "note", "row": {"id": 9}}`) // which stores them again, offline
+	h.crashToParts()
+	asks(h.connect(), `[1 `+allNotes+` false 2 `+some+` false]`)
+	asks(h.reconnect(), `[1 `+allNotes+` false 3 `+some+` false]`)
+	h.patch(protocol.Patch{First: true, Reset: true, Queries: append(complete(1), complete(3)...)}, map[int64]string{1: "a"})
+	h.sent(`{"type":"close","ids":[3]}; write 1 settled 0`)
+	h.crashToParts()
+	asks(h.connect(), `[1 `+allNotes+` false]`)
+}
+
+func TestTheNextRunResumesByKeys(t *testing.T) {
+	h, notes := liveHarness(t), map[int64]string{}
+	for id := range int64(200) {
+		notes[id] = "text"
+	}
+	h.patch(protocol.Patch{}, notes)
+	h.say(&protocol.Stored{Step: h.position.Step})
+	h.patch(protocol.Patch{}, map[int64]string{5: "", 6: "other", 300: "new"})
+	before := h.reconnect()
+	h.crashToParts()
+	hello := h.connect()
+	if hello.Held == nil || fmt.Sprint(ids(hello.Held.Gained), ids(hello.Held.Lost)) != "[300] [5]" ||
+		hello.Held.Digest != before.Held.Digest || *hello.Held.Rows != *before.Held.Rows {
+		t.Errorf("the hello has %+v, and the last run's had %+v", hello.Held, before.Held)
 	}
 }

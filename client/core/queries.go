@@ -61,6 +61,8 @@ type queries struct {
 	unsent  []uint32 // open, and unknown to the present socket
 	waiting []uint32 // open, refused, and not yet tried again
 	closing []uint32 // closed, and open on the present socket; these are the node's ids
+
+	inherited []asked // from the last run, until a first patch
 }
 
 // A refused query is tried again after a random delay that doubles each time, between these bounds. The delay does
@@ -88,8 +90,9 @@ type openQuery struct {
 	forgotten bool      // the node has refused it and does not keep it
 	retryAt   time.Time // set while it is in queries.waiting
 
-	preload bool // its rows are not listed
-	inDoubt bool // the answer depends on something that the pending writes leave unknown
+	asked   *asked // once it has been stored
+	preload bool   // its rows are not listed
+	inDoubt bool   // the answer depends on something that the pending writes leave unknown
 }
 
 // These leave room in a message for its type and its numbers.
@@ -178,7 +181,7 @@ func (qs *queries) forHello() (list []protocol.Query, rest []uint32) {
 			}
 		}
 	}
-	return list, rest
+	return qs.withInherited(list, room, protocol.MaxHelloBytes/2-bytes), rest
 }
 
 // room returns how many of the unsent queries may be sent now.
@@ -242,6 +245,7 @@ func (qs *queries) empty() {
 func (qs *queries) receiveStates(p *protocol.Patch) {
 	if p.First {
 		qs.patched = true
+		qs.closeInherited()
 		for id, q := range qs.byWire {
 			if !slices.ContainsFunc(p.Queries, func(s protocol.QueryState) bool { return s.ID == id }) {
 				q.awaitAnswer()

@@ -79,6 +79,7 @@ func (c *Core) receiveMessage(frame []byte) error {
 		}
 	case *protocol.Stored:
 		c.synced.tracker.stored(m.Step, c.position.Step)
+		c.driver.out.Save = c.driver.out.Save || c.stored != nil
 	case *protocol.Error:
 		c.writes.early.refused = c.writes.early.refused || c.writes.early.sending
 		if c.receiveError(m); m.NoSession {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"encoding/json"
 	"iter"
 	"maps"
@@ -46,10 +45,6 @@ func (t *tracker) stored(step, present uint64) {
 	t.since, t.recorded = step, true
 }
 
-func compareItems(a, b replica.Item) int {
-	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
-}
-
 // syncedRows is the replica, with what lets a node resume it.
 type syncedRows struct {
 	driver   *driver
@@ -81,29 +76,39 @@ func (h *syncedRows) offer() (*protocol.Held, protocol.Content) {
 	if h.replica == nil || h.distrust {
 		return nil, nil
 	}
-	content := h.content(h.driver.link.Brief(false))
-	if len(content) > maxContentBytes {
-		return nil, nil
+	if held := h.held(); held != nil {
+		return held, nil
 	}
-	if !h.tracker.recorded {
+	if content := h.content(h.driver.link.Brief(false)); len(content) <= maxContentBytes {
 		return nil, content
 	}
-	held, lost := &protocol.Held{Rows: new(uint32)}, maps.Clone(h.tracker.moved)
-	for item, data := range h.confirmed() {
-		*held.Rows += protocol.Hash(item.Table, data)
+	return nil, nil
+}
+
+// held describes the replica by how it differs from the node's record. It returns nil if its content is shorter.
+func (h *syncedRows) held() *protocol.Held {
+	contentSize := protocol.ContentSize(h.replica.Len(), h.driver.link.Brief(false))
+	if !h.tracker.recorded || contentSize > maxContentBytes {
+		return nil
+	}
+	held, gained := &protocol.Held{Rows: new(h.replica.Digest())}, map[replica.Item]bool{}
+	for item := range h.replica.Unordered {
 		held.Digest += protocol.Hash(item.Table, []byte(item.Key))
-		if _, moved := lost[item]; moved {
-			held.Gained = held.Gained.Append(item.Table, []byte(item.Key))
-			delete(lost, item)
+		if _, moved := h.tracker.moved[item]; moved {
+			gained[item] = true
 		}
 	}
-	for _, item := range slices.SortedFunc(maps.Keys(lost), compareItems) {
-		held.Lost = held.Lost.Append(item.Table, []byte(item.Key))
+	for _, item := range slices.SortedFunc(maps.Keys(h.tracker.moved), replica.Item.Compare) {
+		if gained[item] {
+			held.Gained = held.Gained.Append(item.Table, []byte(item.Key))
+		} else {
+			held.Lost = held.Lost.Append(item.Table, []byte(item.Key))
+		}
 	}
-	if len(held.Gained)+len(held.Lost) > protocol.ContentSize(h.replica.Len(), h.driver.link.Brief(false)) {
-		return nil, content
+	if len(held.Gained)+len(held.Lost) > contentSize {
+		return nil
 	}
-	return held, nil
+	return held
 }
 
 // showsAnyOf reports false if the replica has no row that could be in a query's answer.

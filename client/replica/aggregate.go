@@ -231,7 +231,7 @@ func (r *Replica) addMatching(rows map[string]bool, q *query.Query, data row.Row
 // recount is totals for a plain count that the node has answered, to which only the rows of the pending writes matter.
 func (e *evaluation) recount(ts totals, q *query.Query, parent row.Row) totals {
 	confirmed, added, removed := e.replica.withoutPending(), map[string]bool{}, map[string]bool{}
-	o := confirmed.overlays[q.Table.ID]
+	o := confirmed.beneath[q.Table.ID]
 	if o == nil || joinsNothing(q, parent) {
 		return ts
 	}

@@ -154,7 +154,7 @@ func (r *Replica) readIndex(q *query.Query, parent row.Row, take func(row.Row) b
 	if p.walks {
 		order, limit = append(order, p.rest...), q.Limit
 	}
-	overlay := r.overlays[t.ID]
+	overlay := r.beneath[t.ID]
 	for cells := range p.eachPrefix {
 		prefix := merge(t, nil, cells)
 		p.walk(r.tables[t.ID].sortedBy(t, order), prefix, limit, func(data row.Row) bool { return !overlay.hides(data) && take(data) })

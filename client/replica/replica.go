@@ -6,6 +6,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -38,7 +39,8 @@ type Replica struct {
 	confirmedDigest uint32 // of the rows without the pending writes
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.
 	confirmed *Replica
-	overlays  map[uint32]*overlay // are set only in such a replica, by table id
+	overlays  overlays            // from which that is made
+	beneath   map[uint32]*overlay // is set only in that replica
 
 	// For tests: the rows that lists and totals have looked at, and whether small tables are indexed too.
 	read       int
@@ -71,6 +73,11 @@ type Item struct {
 	Key   string
 }
 
+// Compare orders items by their tables, and then by their keys' bytes.
+func (a Item) Compare(b Item) int {
+	return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Key, b.Key))
+}
+
 // New returns an empty replica for the schema of a welcome.
 func New(schemaText []byte) (*Replica, error) {
 	schema, err := row.ParseSchema(schemaText)
@@ -95,37 +102,49 @@ func New(schemaText []byte) (*Replica, error) {
 // Inherit fills a new replica with the confirmed rows that a patch keeps of one under another schema. A patch by content
 // names them. Any other keeps the tables that have not changed.
 func (r *Replica) Inherit(old *Replica, p *protocol.Patch) {
-	keeps := old.keptBy(p)
-	for item, data := range old.Confirmed() {
+	dropped := old.droppedBy(p)
+	for item, data := range old.Unordered {
 		was := old.schema.Tables[item.Table]
 		t := r.schema.Table(was.Name)
 		if (!p.ByContent || was.ID == row.AggregateTable) && r.hasTable(was.ID) {
 			t = r.schema.Tables[was.ID]
 		}
 		unchanged := t != nil && t.ID == was.ID && t.Revision == was.Revision
-		if t != nil && (p.ByContent || unchanged) && keeps(was.ID, data) && validRow(t, data) {
+		if t != nil && (p.ByContent || unchanged) && !dropped[item] && validRow(t, data) {
 			r.set(t.ID, string(t.AppendKey(nil, data)), data)
 		}
 	}
 }
 
-// Fingerprints describes the confirmed rows, for a node that cannot trust their version.
-func (r *Replica) Fingerprints() (fingerprints []uint64) {
-	for item, data := range r.Confirmed() {
-		fingerprints = append(fingerprints, r.Salt.Fingerprint(r.schema.Tables[item.Table].Name, data))
+// Fingerprints describes the confirmed rows, for a node that cannot trust their version. They are in no order.
+func (r *Replica) Fingerprints() []uint64 {
+	fingerprints := make([]uint64, 0, r.Len())
+	for item, data := range r.Unordered {
+		fingerprints = append(fingerprints, r.fingerprint(item, data))
 	}
 	return fingerprints
 }
 
-// keptBy returns the test of which confirmed rows outlast a patch, its deletes and puts aside.
-func (r *Replica) keptBy(p *protocol.Patch) func(table uint32, data []byte) bool {
+func (r *Replica) fingerprint(item Item, data []byte) uint64 {
+	return r.Salt.Fingerprint(r.schema.Tables[item.Table].Name, data)
+}
+
+// droppedBy returns the confirmed rows that do not outlast a patch, its deletes and puts aside.
+func (r *Replica) droppedBy(p *protocol.Patch) map[Item]bool {
 	if !p.ByContent {
-		return func(uint32, []byte) bool { return true }
+		return nil
 	}
-	content, _ := protocol.NewContent(r.Fingerprints(), p.Brief).Index()
-	return func(table uint32, data []byte) bool {
-		return p.Keeps(content, r.Salt.Fingerprint(r.schema.Tables[table].Name, data))
+	items, fingerprints, dropped := make([]Item, 0, r.Len()), make([]uint64, 0, r.Len()), map[Item]bool{}
+	for item, data := range r.Unordered {
+		items, fingerprints = append(items, item), append(fingerprints, r.fingerprint(item, data))
 	}
+	content, _ := protocol.NewContent(fingerprints, p.Brief).Index()
+	for i, item := range items {
+		if !p.Keeps(content, fingerprints[i]) {
+			dropped[item] = true
+		}
+	}
+	return dropped
 }
 
 // Taking a row out of an index searches its group. So past bulkTouches in one step, an index whose groups have over longGroup
@@ -185,7 +204,9 @@ func (r *Replica) rewind(n int) {
 	for _, e := range slices.Backward(r.undo[n:]) {
 		r.set(e.table, e.key, e.old)
 	}
-	r.undo = r.undo[:n]
+	if r.undo = r.undo[:n]; n < r.overlays.edits {
+		r.overlays = overlays{}
+	}
 	r.touched = append(r.touched, r.absent.rewind(n)...)
 }
 
@@ -234,13 +255,8 @@ func (r *Replica) editAll(p *protocol.Patch) error {
 	if err := p.Expand(r.held); err != nil {
 		return err
 	}
-	if p.ByContent {
-		keeps := r.keptBy(p)
-		for item, data := range r.Confirmed() {
-			if !keeps(item.Table, data) {
-				r.edit(item.Table, item.Key, nil)
-			}
-		}
+	for item := range r.droppedBy(p) {
+		r.edit(item.Table, item.Key, nil)
 	}
 	for id, key := range p.Deletes.All() {
 		if !r.hasTable(id) {
@@ -269,19 +285,32 @@ func (r *Replica) hasTable(id uint32) bool {
 // Confirmed yields the rows that patches put there, without pending writes, in the order of their tables and key bytes.
 func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {
 	return func(yield func(Item, []byte) bool) {
-		for id, t := range r.tables {
-			rows := make(map[string]row.Row, len(t.rows))
-			maps.Copy(rows, t.rows)
-			for _, e := range slices.Backward(r.undo) {
-				if int(e.table) == id {
-					rows[e.key] = e.old
-				}
+		rows := maps.Collect(r.Unordered)
+		for _, item := range slices.SortedFunc(maps.Keys(rows), Item.Compare) {
+			if !yield(item, rows[item]) {
+				return
 			}
-			for _, key := range slices.Sorted(maps.Keys(rows)) {
-				if rows[key] != nil && !yield(Item{uint32(id), key}, rows[key]) {
-					return
-				}
+		}
+	}
+}
+
+// Unordered is Confirmed in any order, which copies and sorts nothing. The replica must not change meanwhile.
+func (r *Replica) Unordered(yield func(Item, []byte) bool) {
+	replaced := map[Item]row.Row{}
+	for _, e := range slices.Backward(r.undo) {
+		replaced[Item{e.table, e.key}] = e.old
+	}
+	for id := range r.tables {
+		for key, data := range r.tables[id].rows {
+			item := Item{uint32(id), key}
+			if _, pending := replaced[item]; !pending && !yield(item, data) {
+				return
 			}
+		}
+	}
+	for item, data := range replaced {
+		if data != nil && !yield(item, data) {
+			return
 		}
 	}
 }

@@ -59,12 +59,12 @@ func (r *Replica) Digest() uint32 { return r.confirmedDigest }
 func Difference(former, r *Replica, unsure []Item) map[Item][]byte {
 	had, changed := map[Item][]byte{}, map[Item][]byte{}
 	if former != nil {
-		maps.Insert(had, former.Confirmed())
+		maps.Insert(had, former.Unordered)
 	}
 	for _, item := range unsure {
 		had[item] = nil
 	}
-	for item, data := range r.Confirmed() {
+	for item, data := range r.Unordered {
 		if !bytes.Equal(had[item], data) {
 			changed[item] = data
 		}

@@ -175,7 +175,7 @@ func (a *app) open(options object) *app {
 	return a
 }
 
-// offline are the options of a client that reaches no node, since it is never given a token.
+// openOffline opens a client that reaches no node, since it is never given a token.
 func (a *app) openOffline() *app {
 	a.Helper()
 	a.lifetime = 0
@@ -277,14 +277,18 @@ func code(reply object) any {
 	return failure["code"]
 }
 
+func (w *world) token(lifetime time.Duration) string {
+	token, err := auth.Sign(auth.Config{Secret: secret}, query.Values{"sub": []byte("1")}, time.Now().Add(lifetime))
+	w.must(err)
+	return token
+}
+
 func (a *app) until(what string, holds func() bool) {
 	a.Helper()
 	for deadline := time.After(patience); !holds(); {
 		if a.wantsToken && a.lifetime > 0 {
-			token, err := auth.Sign(auth.Config{Secret: secret}, query.Values{"sub": []byte("1")}, time.Now().Add(a.lifetime))
-			a.must(err)
 			a.wantsToken, a.tokens = false, a.tokens+1
-			a.call(`{"do": "token", "token": %q}`, token)
+			a.call(`{"do": "token", "token": %q}`, a.token(a.lifetime))
 		} else {
 			a.next(deadline, what)
 		}

@@ -73,6 +73,28 @@ func BenchmarkDevice(b *testing.B) {
 	report("levada_open", opens)
 	report("levada_open and the first rows", firsts)
 
+	var withToken, lives, stalls []time.Duration
+	for range 5 {
+		a := w.launch()
+		a.try("open {}")
+		began := time.Now()
+		took := a.open(object{"token": a.token(time.Hour)}).took
+		q := a.watch(fmt.Sprintf(shapes[0].query, 0))
+		withToken = append(withToken, took+a.took)
+		var longest time.Duration
+		for ; a.results[q].state != "complete"; time.Sleep(time.Millisecond) {
+			a.call(`{"do": "is_pending", "table": "issue", "key": {"id": 1}}`)
+			longest = max(longest, a.took)
+		}
+		lives, stalls = append(lives, time.Since(began)), append(stalls, longest)
+		a.complete(fmt.Sprint(a.call(preload, "issue")["query"]))
+		a.complete(fmt.Sprint(a.call(preload, "person")["query"]))
+		a.kill()
+	}
+	report("the same, while it connects", withToken)
+	report("until those are complete", lives)
+	report("the longest call meanwhile", stalls)
+
 	a = online()
 	for _, shape := range shapes {
 		var times []time.Duration

@@ -81,3 +81,19 @@ func TestAFullDiskIsReportedAndLosesNoWrite(t *testing.T) {
 	w.expect("some were written", written > 5, true)
 	w.expect("writes saved", w.value("SELECT count(*) - 2 FROM note"), written)
 }
+
+func TestALaunchKeepsTheRowsOfQueriesThatItHasYetToOpenAndStoresOnlyAChange(t *testing.T) {
+	w := notes(t)
+	file, content := stored(w)
+	w.exec("UPDATE note SET body = 'changed' WHERE id = 1000")
+	a := w.launch().open(nil)
+	a.catchUp()
+	q := a.watch(allNotes)
+	w.expect("the rows on the device", a.column(q, "body"), w.value(bodies))
+	a.complete(q)
+	log, err := os.ReadFile(file + "-wal")
+	w.must(err)
+	if written, all := bytes.Count(log, []byte("note ")), bytes.Count(content, []byte("note ")); all < 1990 || written > all/4 {
+		t.Errorf("the pages that were written have %d notes of %d", written, all)
+	}
+}
