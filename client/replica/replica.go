@@ -204,8 +204,8 @@ func (r *Replica) rewind(n int) {
 	for _, e := range slices.Backward(r.undo[n:]) {
 		r.set(e.table, e.key, e.old)
 	}
-	if r.undo = r.undo[:n]; n < r.overlays.edits {
-		r.overlays = overlays{}
+	if n < len(r.undo) { // even a row that comes back is joined anew
+		r.undo, r.overlays = r.undo[:n], overlays{}
 	}
 	r.touched = append(r.touched, r.absent.rewind(n)...)
 }
