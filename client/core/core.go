@@ -110,7 +110,7 @@ type schema struct {
 
 // New returns the client of a new group.
 func New(config Config, now time.Time) *Core {
-	c := &Core{config: config, driver: driver{now: now, random: config.Rand, link: link.New(config.Addrs, config.Rand, now)}}
+	c := &Core{config: config, driver: driver{now: now, stored: config.Stored, random: config.Rand, link: link.New(config.Addrs, config.Rand, now)}}
 	d := &c.driver
 	c.synced = syncedRows{driver: d, salt: protocol.Salt(config.Rand.Uint64() | 1)}
 	d.link.EarlyHello = config.EarlyHello

@@ -13,6 +13,7 @@ type driver struct {
 	now    time.Time // of the latest input
 	random *rand.Rand
 	link   *link.Link
+	stored bool    // as in Config
 	out    Effects // since the last Take
 }
 

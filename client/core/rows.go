@@ -173,7 +173,7 @@ func (h *syncedRows) apply(w *protocol.Welcome, p *protocol.Patch) error {
 	if err != nil {
 		return err
 	}
-	if fresh.Salt = h.salt; !p.Reset {
+	if fresh.Salt, fresh.Indexed = h.salt, h.driver.stored; !p.Reset {
 		fresh.Inherit(h.replica, p)
 	}
 	if _, err := fresh.Apply(&protocol.Patch{Deletes: p.Deletes, Puts: p.Puts, Digest: p.Digest}); err != nil {

@@ -183,7 +183,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 		}
 	}
 	if restored, text := rows(); restored != nil {
-		restored.Salt = c.synced.salt
+		restored.Salt, restored.Indexed = c.synced.salt, config.Stored
 		c.synced.replica, c.synced.schema = restored, schema{s.SchemaID, text}
 	}
 	c.writes.replay()

@@ -35,7 +35,10 @@ func (r *Replica) withoutPending() *Replica {
 		for ; r.overlays.edits < len(r.undo); r.overlays.edits++ {
 			r.overlay(r.undo[r.overlays.edits])
 		}
-		r.confirmed = &Replica{schema: r.schema, whole: r.whole, tables: r.tables, CompleteQueries: r.CompleteQueries, beneath: r.overlays.byTable}
+		r.confirmed = &Replica{
+			schema: r.schema, whole: r.whole, tables: r.tables, beneath: r.overlays.byTable,
+			CompleteQueries: r.CompleteQueries, Indexed: r.Indexed,
+		}
 	}
 	return r.confirmed
 }

@@ -117,7 +117,8 @@ func (p *plan) eachPrefix(yield func(map[int]row.Cell) bool) {
 // candidates offers take all rows of q's table that may be in its list for a parent, some perhaps twice. Take reports whether
 // the row passes. Once enough have passed for the list's limit, those that come after them may be left out.
 func (r *Replica) candidates(q *query.Query, parent row.Row, take func(row.Row) bool) {
-	if len(r.tables[q.Table.ID].visible(q.Table)) < leastIndexed && !r.indexesAll || !r.readIndex(q, parent, take) {
+	indexed := r.indexesAll || r.Indexed && len(r.tables[q.Table.ID].visible(q.Table)) >= leastIndexed
+	if !indexed || !r.readIndex(q, parent, take) {
 		for _, data := range r.joined(q, parent) {
 			take(data)
 		}

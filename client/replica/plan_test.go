@@ -33,6 +33,7 @@ func tasks(t testing.TB, n int) *Replica {
 	if r == nil {
 		t.Fatal("the rows were not loaded")
 	}
+	r.Indexed = true
 	return r
 }
 

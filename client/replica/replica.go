@@ -23,6 +23,9 @@ type Replica struct {
 	Salt protocol.Salt
 	// CompleteQueries returns the open queries that a node has answered.
 	CompleteQueries func() []*Query
+	// Indexed has large tables sorted for each shape of query. That repays a replica which lasts, but not one that is read once,
+	// and takes memory. See journal/2961.
+	Indexed bool
 	// Confirm, if set, is told of each row that a patch has changed. Its data is nil if it has left.
 	Confirm func(item Item, data []byte)
 

@@ -73,27 +73,34 @@ func BenchmarkDevice(b *testing.B) {
 	report("levada_open", opens)
 	report("levada_open and the first rows", firsts)
 
-	var withToken, lives, stalls []time.Duration
-	for range 5 {
-		a := w.launch()
-		a.try("open {}")
-		began := time.Now()
-		took := a.open(object{"token": a.token(time.Hour)}).took
-		q := a.watch(fmt.Sprintf(shapes[0].query, 0))
-		withToken = append(withToken, took+a.took)
-		var longest time.Duration
-		for ; a.results[q].state != "complete"; time.Sleep(time.Millisecond) {
-			a.call(`{"do": "is_pending", "table": "issue", "key": {"id": 1}}`)
-			longest = max(longest, a.took)
+	launches := func(name string) {
+		var firsts, lives, stalls []time.Duration
+		for range 3 {
+			a := w.launch()
+			a.try("open {}")
+			began := time.Now()
+			took := a.open(object{"token": a.token(time.Hour)}).took
+			q := a.watch(fmt.Sprintf(shapes[0].query, 0))
+			firsts = append(firsts, took+a.took)
+			var longest time.Duration
+			for ; a.results[q].state != "complete"; time.Sleep(time.Millisecond) {
+				a.call(`{"do": "is_pending", "table": "issue", "key": {"id": 1}}`)
+				longest = max(longest, a.took)
+			}
+			lives, stalls = append(lives, time.Since(began)), append(stalls, longest)
+			a.complete(fmt.Sprint(a.call(preload, "issue")["query"]))
+			a.complete(fmt.Sprint(a.call(preload, "person")["query"]))
+			a.kill()
 		}
-		lives, stalls = append(lives, time.Since(began)), append(stalls, longest)
-		a.complete(fmt.Sprint(a.call(preload, "issue")["query"]))
-		a.complete(fmt.Sprint(a.call(preload, "person")["query"]))
-		a.kill()
+		report("the same, while it resumes by "+name, firsts)
+		report("  until those are complete", lives)
+		report("  the longest call meanwhile", stalls)
 	}
-	report("the same, while it connects", withToken)
-	report("until those are complete", lives)
-	report("the longest call meanwhile", stalls)
+	launches("content")
+	a = online()
+	time.Sleep(8 * time.Second) // a node stores its record of a device's keys after 5 s
+	a.kill()
+	launches("keys")
 
 	a = online()
 	for _, shape := range shapes {
@@ -111,8 +118,7 @@ func BenchmarkDevice(b *testing.B) {
 		a.complete(q)
 	}
 	next := 0
-	writes := func(name string, settles bool) {
-		var times []time.Duration
+	writes := func(settles bool) (times []time.Duration) {
 		for range 100 {
 			next++
 			for _, op := range []string{
@@ -129,15 +135,17 @@ func BenchmarkDevice(b *testing.B) {
 				}
 			}
 		}
-		report(name, times)
+		return times
 	}
-	writes("a write, under four open queries", true)
+	report("a write, under four open queries", writes(true))
 	long := a.watch(`{"from": "issue", "where": {"and": [["project", "=", 0], ["status", "=", 1]]}, "order": [["updated", "desc"]]}`)
-	writes(fmt.Sprintf("the same, and a list of %d rows", len(a.complete(long))), true)
+	report(fmt.Sprintf("the same, and a list of %d rows", len(a.complete(long))), writes(true))
 	a.call(`{"do": "close", "query": %s}`, long)
 	a.call(`{"do": "pause"}`)
-	for pending := 300; pending <= 3000; pending += 300 {
-		writes(fmt.Sprintf("a write offline, with up to %d pending", pending), false)
+	for pending := 300; pending <= 9900; pending += 300 {
+		if times := writes(false); pending == 300 || pending%3300 == 0 {
+			report(fmt.Sprintf("a write offline, with up to %d pending", pending), times)
+		}
 	}
 	began = time.Now()
 	a.call(`{"do": "resume"}`)
