@@ -63,7 +63,7 @@ func (qs *queries) toStore() (list []asked) {
 // inherit takes the stored queries, but for any that damage has made unfit for a hello.
 func (qs *queries) inherit(stored []asked) {
 	qs.inherited = slices.DeleteFunc(stored, func(a asked) bool {
-		_, err := measure(a)
+		_, err := measure(a, maxBodyBytes)
 		return err != nil || a.Query == nil
 	})
 }
