@@ -93,7 +93,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the nodes, the slot and the log",
 		Long: "Show the slot, the log, every node that answers through the log, and the indexes that those have built.\n" +
-			"A node that is down is not listed. The exit status is 1 if anything is amiss.",
+			"A node that has died is listed for ten minutes. The exit status is 1 if anything else is amiss.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var status admin.Status
@@ -116,7 +116,8 @@ func explainCommand() *cobra.Command {
 		Use:   "explain [QUERY [PARAM=VALUE ...]]",
 		Short: "Show a query's plan and cost, or why a user waited",
 		Long: "Open a query on a node's copy, as one user, and show its plan, the rows that it reads and holds,\n" +
-			"whether its view is shared, and the indexes that the node has built or would build. QUERY is as for watch.\n" +
+			"whether its view is shared, and the indexes that the node has built or would build. QUERY is as for watch,\n" +
+			"or the name of any query that is declared or kept on that node.\n" +
 			"The exit status is 1 if it would be refused.\n\n" +
 			"Without QUERY, show why the user of --user is waiting on that node, or last waited there.\n" +
 			"Without --user too, list the users who have waited for a second or more.",
@@ -150,13 +151,18 @@ func explainCommand() *cobra.Command {
 }
 
 func explainQuestion(args []string, configFile, token string, claims []string) ([]byte, error) {
-	spec, err := parseSpec(args[0], args[1:], configFile)
-	if err != nil {
+	var question explain.Question
+	spec, guessed, err := parseSpec(args[0], args[1:], configFile)
+	if guessed {
+		question.Name = args[0]
+	} else if err != nil {
 		return nil, err
 	}
-	question := explain.Question{Query: []byte(spec.Query)}
-	if err := json.Unmarshal(question.Query, new(any)); err != nil {
-		return nil, fmt.Errorf("the query is not JSON: %w", err)
+	if err == nil {
+		question.Query = []byte(spec.Query)
+		if err := json.Unmarshal(question.Query, new(any)); err != nil {
+			return nil, fmt.Errorf("the query is not JSON: %w", err)
+		}
 	}
 	if question.Params, err = parseValues(args[1:]); err != nil {
 		return nil, err

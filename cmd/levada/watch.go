@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -58,7 +59,7 @@ func watchCommand() *cobra.Command {
 }
 
 func (w *watch) run(ctx context.Context, text string, pairs []string) error {
-	spec, err := parseSpec(text, pairs, w.configFile)
+	spec, _, err := parseSpec(text, pairs, w.configFile)
 	if err != nil {
 		return err
 	}
@@ -131,37 +132,49 @@ func (w *watch) show(ctx context.Context, c *client.Client, q *client.Query, los
 // shutOut counts a refused token as final, since the person who gave it is waiting to hear.
 func shutOut(s *client.Snapshot) *protocol.Error { return cmp.Or(s.Stopped, s.Unauthorized) }
 
-func parseSpec(text string, pairs []string, configFile string) (client.Spec, error) {
-	spec := client.Spec{Query: text, Params: client.Values{}}
+// errUnknownName is for a name that nothing on this machine gives a query for.
+var errUnknownName = errors.New("give a query's JSON, or with --config the name of a declared query")
+
+// parseSpec also says whether the query is only a guess at what a name means, which a node's declarations should overrule.
+func parseSpec(text string, pairs []string, configFile string) (spec client.Spec, guessed bool, _ error) {
+	spec = client.Spec{Query: text, Params: client.Values{}}
 	values, err := parseValues(pairs)
 	if err != nil {
-		return spec, err
+		return spec, false, err
 	}
 	for name, value := range values {
 		spec.Params[name] = value
 	}
+	instantiate := func(declaration []byte, guessed bool) (client.Spec, bool, error) {
+		instance, _, err := declare.Instantiate(declaration, declare.Call{Params: values})
+		spec.Query = string(instance)
+		return spec, guessed, err
+	}
 	if strings.HasPrefix(strings.TrimSpace(text), "{") {
-		return spec, nil
+		return spec, false, nil
 	}
 	if configFile != "" || project.Here() {
 		c, err := config.LoadWithoutSecrets(cmp.Or(configFile, project.ConfigFile))
 		if err != nil {
-			return spec, err
+			return spec, false, err
 		} else if c.Queries[text] != nil {
-			instance, _, err := declare.Instantiate(c.Queries[text], declare.Call{Params: values})
-			spec.Query = string(instance)
-			return spec, err
+			return instantiate(c.Queries[text], false)
 		}
 		spec.Query = fmt.Sprintf(`{"from": %q, "limit": 20}`, text)
-		return spec, nil
+		if _, isTable := c.Tables[text]; !isTable {
+			return spec, true, fmt.Errorf("%w: %s", errUnknownName, strings.Join(slices.Sorted(maps.Keys(c.Queries)), ", "))
+		}
+		return spec, true, nil
 	}
 	demo, err := workload.Load(tallyboard.Workload())
 	if err != nil {
-		return spec, err
+		return spec, false, err
 	}
-	if spec.Query = string(demo.Queries[text]); spec.Query == "" {
-		return spec, fmt.Errorf(`give a query such as '{"from": %q, "limit": 20}', or one of the demo's: %s`,
-			text, strings.Join(slices.Sorted(maps.Keys(demo.Queries)), ", "))
+	declared := tallyboard.Declared().Queries
+	if declared[text] != nil {
+		return instantiate(declared[text], true)
+	} else if spec.Query = string(demo.Queries[text]); spec.Query == "" {
+		return spec, true, fmt.Errorf("%w, or one of the demo's: %s", errUnknownName, strings.Join(slices.Sorted(maps.Keys(declared)), ", "))
 	}
-	return spec, nil
+	return spec, true, nil
 }

@@ -15,7 +15,7 @@ import (
 func (n *Node) startAdmin(s *workerGroup) {
 	server := admin.New(admin.Config{
 		Name: n.name(), Settings: n.options.Config.Digest(), Token: n.options.AdminToken, Stats: n.Stats, Phase: n.phase,
-		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, CutOff: n.health.cutOff, Indexes: n.indexes,
+		Unfit: n.gateway.Unfit, Writes: n.writer.Trouble, Failures: n.writer.Failures, Missing: n.health.missing, Indexes: n.indexes,
 		KeptUsage: &n.keptUsage, Lag: n.lag, Messages: &n.messages, Engine: n.engine, Installation: n.installation, Log: n.log,
 	})
 	s.start(server.Watch)

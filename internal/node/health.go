@@ -163,18 +163,22 @@ func hostOf(address string) string {
 	return ""
 }
 
-// cutOff returns the names of the nodes that no longer report through the log, but still answer when asked directly.
-func (h *health) cutOff(ctx context.Context) (names []string) {
+// missing returns the names of the nodes that no longer report through the log: those that still answer when asked directly,
+// and the others.
+func (h *health) missing(ctx context.Context) (cutOff, down []string) {
 	h.mu.Lock()
 	missing := h.directory.Missing(h.reportGap)
 	h.mu.Unlock()
 	h.askAll(ctx, missing, func(node balance.Load, _ balance.Health, err error) {
 		if err == nil {
-			names = append(names, node.Name)
+			cutOff = append(cutOff, node.Name)
+		} else {
+			down = append(down, node.Name)
 		}
 	})
-	slices.Sort(names)
-	return names
+	slices.Sort(cutOff)
+	slices.Sort(down)
+	return cutOff, slices.Compact(down)
 }
 
 // logLost does not count a server that is cut off together with this node. If the node carries one, so do its peers, and

@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 	"slices"
 	"sync"
@@ -70,6 +71,14 @@ type pending struct {
 }
 
 func (p pending) user() string { return string(p.claims["sub"]) }
+
+// name is the user as a person would type it.
+func (p pending) name() (name string) {
+	if json.Unmarshal(p.claims["sub"], &name) != nil {
+		return p.user()
+	}
+	return name
+}
 
 func (p pending) of(client string) sqlgen.Write {
 	return sqlgen.Write{Write: p.write, Claims: p.claims, Client: client, Origin: ledger.OriginOf(p.write)}

@@ -23,6 +23,7 @@ import (
 	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/mutator"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
+	"github.com/levada-sync/levada/internal/write/unsaved"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -67,7 +68,8 @@ type Config struct {
 
 // Writer runs the writes of all of a node's sockets.
 type Writer struct {
-	Keeper ledger.Keeper // says which clients may connect
+	Keeper   ledger.Keeper // says which clients may connect
+	Failures *unsaved.Log
 
 	config    Config
 	log       *slog.Logger
@@ -109,6 +111,7 @@ func New(config Config) (*Writer, error) {
 func newWriter(config Config, pool *pool) *Writer {
 	w := &Writer{config: config, log: cmp.Or(config.Log, slog.Default()), pool: pool, backlog: newBacklog(pool, config.Behind)}
 	w.history = historyGuard{pool: pool, ledgerOID: config.Ledger, reached: config.Reached}
+	w.Failures = unsaved.New(w.log)
 	w.issues.tried, w.issues.doubted = make(chan struct{}), make(chan struct{}, 1)
 	w.logQuotas = logQuotas{pool: pool, paced: &w.paced}
 	if config.History != nil {
@@ -201,8 +204,13 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			o = w.retryOrGiveUp(ctx, &failed, t, p, o.retry)
 		}
 		p.earlier = failed.shown
-		if o.rejection != nil {
-			o = w.reject(ctx, t, o.rejection, attempt{patient: patient, user: p.user()})
+		if why := o.rejection; why != nil {
+			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user()})
+			if o.ledger == verdictOK {
+				w.Failures.Add(p.name(), p.write, schema, why.Code)
+			} else if o.ledger == ledger.VerdictHeld && t.Holds {
+				w.Failures.Add(p.name(), p.write, schema, protocol.WriteHeld)
+			}
 		} else if o == (outcome{}) {
 			w.saved.Add(1)
 			return nil

@@ -1,5 +1,6 @@
 /** A node's own page, in a real browser. */
 import { spawnSync } from "node:child_process";
+import { readFile } from "node:fs/promises";
 import { expect, onTestFinished, test } from "vitest";
 import { binary, launchChromium, start, startDev } from "./dev.js";
 
@@ -24,6 +25,7 @@ test("the admin page follows its node, and shows what clients sent as text", asy
   spawnSync(binary, ["watch", "--addrs", addr, `{"from": "<b>bold</b>"}`]);
   await shown(".plot:has-text('Clients') b").toBe("1");
   await shown("#shapes").toContain("issue where project_id = ? order by updated_at desc limit 50");
+  await shown("#shapes").toContain("workload_recent(project)");
   await shown("#refusals").toContain("<b>bold</b>");
   await shown(".plot:has-text('WAL') p").toMatch(/iB\s*kept/);
   await shown("#nodes").toContain(addr.split(":")[1]);
@@ -33,4 +35,30 @@ test("the admin page follows its node, and shows what clients sent as text", asy
 
   process.kill(pid, "SIGKILL");
   await shown("#phase").toBe("no answer");
+});
+
+test("the page shows the cluster's failed writes, a dead node and a silent Postgres", async () => {
+  const [dev, browser] = await Promise.all([startDev({ nodes: 2 }), launchChromium()]);
+  onTestFinished(async () => void (await Promise.all([browser.close(), dev.stop()])));
+  const page = await browser.newPage();
+  await page.goto(/sync +(http\S+)/.exec(dev.output())![1]!);
+  const { addr, pid } = dev.nodes[1]!;
+  const token = spawnSync(binary, ["token", "--user", "<b>7</b>"], { encoding: "utf8" }).stdout.trim();
+  const headers = { authorization: `Bearer ${token}`, "content-type": "application/json", "idempotency-key": "one" };
+  const body = JSON.stringify({ ops: [{ update: "project", row: { id: 1, headline: "confidential" } }] });
+  await fetch(`http://${addr}/write`, { method: "POST", headers, body });
+  const shown = (selector: string) => expect.poll(() => page.locator(selector).allInnerTexts());
+  await shown("#failed tr:has(td)").toEqual([expect.stringMatching(/^<b>7<\/b>\s+update project\s+forbidden\s+1\s/)]);
+  expect(await page.content()).not.toContain("confidential");
+
+  process.kill(pid, "SIGKILL");
+  await shown("#nodes .bad").toEqual([expect.stringContaining(addr.split(":")[1]!), "down"]);
+  await shown("#phase:not(.bad)").toEqual(["serving"]);
+
+  const postmaster = Number.parseInt(await readFile(`${dev.files}/postgres/postmaster.pid`, "utf8"));
+  process.kill(postmaster, "SIGSTOP");
+  onTestFinished(() => void process.kill(postmaster, "SIGCONT"));
+  await shown("#phase.bad").toEqual(["Postgres does not answer"]);
+  process.kill(postmaster, "SIGCONT");
+  await shown("#phase:not(.bad)").toEqual(["serving"]);
 });

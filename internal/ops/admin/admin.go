@@ -33,6 +33,7 @@ import (
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/write"
+	"github.com/levada-sync/levada/internal/write/unsaved"
 )
 
 //go:embed page
@@ -44,12 +45,14 @@ type Config struct {
 	Settings string // a digest of the configuration file and its secrets
 	Token    string // opens everything but /metrics
 
-	Stats     func() map[string]int64
-	Phase     func() Phase  // must not wait for anything
-	Unfit     func() string // why other nodes would serve its clients better, or ""
-	Writes    func() write.Trouble
-	Indexes   func() []store.IndexStatus
-	CutOff    func(context.Context) []string // the nodes that are running, but no longer heard through the log
+	Stats   func() map[string]int64
+	Phase   func() Phase  // must not wait for anything
+	Unfit   func() string // why other nodes would serve its clients better, or ""
+	Writes  func() write.Trouble
+	Indexes func() []store.IndexStatus
+	// Missing gives the nodes that are no longer heard through the log, though they have not left.
+	Missing   func(context.Context) (cutOff, down []string)
+	Failures  *unsaved.Log
 	KeptUsage *declare.Usage
 	Lag       *Lag
 	Messages  *Messages

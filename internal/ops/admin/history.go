@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/engine/views"
 	"github.com/levada-sync/levada/internal/engine/waits"
 	"github.com/levada-sync/levada/internal/ops/explain"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -31,10 +32,12 @@ type Point map[string]float64
 
 // Shape is what the queries of one plan cost a node.
 type Shape struct {
-	Name    string `json:"name"`
-	Views   int64  `json:"views"`
-	Size    int64  `json:"size"` // in bytes
-	Refused int64  `json:"refused"`
+	Name string `json:"name"`
+	// Declared has the declared queries that it was first opened for, each with its params, as in "issues(project, words)".
+	Declared []string `json:"declared"`
+	Views    int64    `json:"views"`
+	Size     int64    `json:"size"` // in bytes
+	Refused  int64    `json:"refused"`
 
 	// These are for one second, lately. Work is in rows read and changes looked at.
 	Hydrations    float64 `json:"hydrations"`
@@ -172,8 +175,15 @@ func (s *Server) recent(after float64) Recent {
 		return cmp.Or(cmp.Compare(b.HydrationWork+b.RepairWork, a.HydrationWork+a.RepairWork), cmp.Compare(b.Size, a.Size))
 	})
 	r.Shapes = r.Shapes[:min(len(r.Shapes), shownShapes)]
-	for i := range r.Shapes {
-		r.Shapes[i].Name = fmt.Sprintf("%.*s", longestName, explain.Shape(r.Shapes[i].cost.Form))
+	schema := s.config.Engine.State().Epoch.Schema
+	if schema == nil {
+		r.Shapes = nil
+		return r
+	}
+	declared := declare.Of(schema, nil)
+	for i, shape := range r.Shapes {
+		r.Shapes[i].Name = fmt.Sprintf("%.*s", longestName, explain.Shape(shape.cost.Form))
+		r.Shapes[i].Declared = explain.Declarations(declared, shape.cost.Form)
 	}
 	return r
 }

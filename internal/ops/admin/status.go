@@ -25,6 +25,7 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/write"
+	"github.com/levada-sync/levada/internal/write/unsaved"
 )
 
 const (
@@ -63,19 +64,23 @@ type NodeStatus struct {
 	Writes   write.Trouble `json:"writes"`
 	Latest   Point         `json:"latest"`
 
-	Indexes []explain.LocalIndex   `json:"indexes"`            // that it has built in its own copy, or wants to
-	KeptUse map[string]declare.Use `json:"kept_use,omitempty"` // by label
+	Indexes  []explain.LocalIndex   `json:"indexes"`            // that it has built in its own copy, or wants to
+	KeptUse  map[string]declare.Use `json:"kept_use,omitempty"` // by label
+	Failures []unsaved.Failure      `json:"failures,omitempty"` // only between nodes
 }
 
 // Status is the cluster as one node finds it.
 type Status struct {
-	Nodes    []NodeStatus       `json:"nodes"`
-	Slot     *inspect.Slot      `json:"slot"`
-	Standbys *failover.Standbys `json:"standbys"`
-	Stream   *changelog.Stream  `json:"stream"`
-	Needs    []pg.Need          `json:"needs"` // all but the warnings are among the problems too
-	Kept     []KeptQuery        `json:"kept"`
-	Problems []string           `json:"problems"`
+	Nodes        []NodeStatus       `json:"nodes"`
+	Down         []string           `json:"down"` // the nodes that have fallen silent in the last ten minutes, without having left
+	PostgresDown bool               `json:"postgres_down"`
+	FailedWrites []FailedWrite      `json:"failed_writes"`
+	Slot         *inspect.Slot      `json:"slot"`
+	Standbys     *failover.Standbys `json:"standbys"`
+	Stream       *changelog.Stream  `json:"stream"`
+	Needs        []pg.Need          `json:"needs"` // all but the warnings are among the problems too
+	Kept         []KeptQuery        `json:"kept"`
+	Problems     []string           `json:"problems"`
 }
 
 // own never waits for the engine, so a node that is stuck still answers.
@@ -98,10 +103,16 @@ func (s *Server) own() NodeStatus {
 	return n
 }
 
+func (s *Server) ownInFull() NodeStatus {
+	n := s.own()
+	n.Failures = s.config.Failures.Latest()
+	return n
+}
+
 func (s *Server) answerPeers() (stop func() error, err error) {
 	subscription, err := s.config.Log.Bus().Subscribe(statusSubject, func(question *nats.Msg) {
-		text, _ := json.Marshal(s.own()) // cannot fail
-		_ = question.Respond(text)       // the asker then goes without
+		text, _ := json.Marshal(s.ownInFull()) // cannot fail
+		_ = question.Respond(text)             // the asker then goes without
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen for questions about this node: %w", err)
@@ -153,12 +164,16 @@ func (s *Server) gather(ctx context.Context) (*Status, error) {
 	})
 	var cutOff []string
 	if s.config.Log.Shared() {
-		asking.Go(func() { cutOff = s.config.CutOff(ctx) })
+		asking.Go(func() { cutOff, status.Down = s.config.Missing(ctx) })
 		status.Nodes = s.askPeers(ctx)
 	}
 	asking.Wait()
-	status.Nodes = append(status.Nodes, s.own())
+	status.Nodes = append(status.Nodes, s.ownInFull())
 	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Name, b.Name) })
+	status.Down = slices.DeleteFunc(status.Down, func(name string) bool { // it has been started again
+		return slices.Contains(cutOff, name) || slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return n.Name == name })
+	})
+	status.gatherFailures()
 	status.judgeSources(postgresErr, logErr)
 	if obstaclesLate {
 		status.problem("Postgres did not say in time whether a backfill is stuck, so problems may be missing here; ask again")
@@ -187,6 +202,7 @@ func (s *Status) problem(format string, args ...any) {
 func (s *Status) judgeSources(postgresErr, logErr error) {
 	switch slot := s.Slot; {
 	case postgresErr != nil:
+		s.PostgresDown = true
 		s.problem("Postgres does not answer: %s", OneLine(postgresErr))
 	case slot == nil || slot.Lost:
 		s.problem("there is no usable slot: a tailer will make one, once Postgres's open transactions, index builds and VACUUMs have ended")

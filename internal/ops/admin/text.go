@@ -24,6 +24,9 @@ func (s *Status) String() string {
 			n.Name, n.Phase, n.Uptime.Round(time.Second), lag, p["clients"], p["queries"], p["views"], 100*p["busy"],
 			Bytes(int64(p["copy_bytes"])), n.Settings, n.Build)
 	}
+	for _, name := range s.Down {
+		fmt.Fprintf(table, "%s\tdown%s\n", name, strings.Repeat("\t-", 9))
+	}
 	table.Flush()
 	b.WriteString("\n")
 	s.writeIndexes(&b)
@@ -55,7 +58,7 @@ func (s *Status) String() string {
 			b.WriteString("\nWarning: " + need.String())
 		}
 	}
-	if len(s.Problems) == 0 && len(s.Needs) > 0 {
+	if len(s.Problems) == 0 && len(s.Needs)+len(s.Down) > 0 {
 		b.WriteString("\nAll is well otherwise.")
 	} else if len(s.Problems) == 0 {
 		b.WriteString("\nAll is well.")

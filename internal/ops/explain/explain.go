@@ -14,6 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/compile"
+	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/row/zone"
 	"github.com/levada-sync/levada/internal/store"
@@ -21,13 +22,16 @@ import (
 
 // Question is a query as one user would open it.
 type Question struct {
-	Query  json.RawMessage `json:"query"`
+	Name   string          `json:"name,omitempty"` // of a declared query, which takes the place of Query if the node has it
+	Query  json.RawMessage `json:"query,omitempty"`
 	Params query.Values    `json:"params"`
 	Claims query.Values    `json:"claims"`
 }
 
 // Report is the answer to a Question.
 type Report struct {
+	Declared []string `json:"declared"` // the declarations that have the query's shape, with their params
+
 	Gates []Gate `json:"gates"`
 	Parts []Part `json:"parts"` // none if no row can pass, whatever the data
 
@@ -79,6 +83,10 @@ func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Que
 			r, err = nil, fmt.Errorf("explaining failed, which is a bug: %v", p)
 		}
 	}()
+	declared := declare.Of(compiler.Schema(), nil)
+	if err := q.resolve(declared); err != nil {
+		return nil, err
+	}
 	request, err := compiler.Request(query.WithAssertions(q.Query), q.Params)
 	if err != nil {
 		return nil, err
@@ -95,7 +103,7 @@ func Run(compiler *compile.Compiler, snapshot store.Snapshot, env ivm.Env, q Que
 	defer func() { err = errors.Join(err, reader.Close()) }()
 	env.Advisor, env.Rows = nil, rows.NewTable(env.Hasher) // asking must not build anything, nor leave any row
 	defer env.Rows.Close()
-	r, began := new(Report), time.Now()
+	r, began := &Report{Declared: withParams(declared, declared.NamesOf(q.Query))}, time.Now()
 	defer func() { r.Took = time.Since(began) }()
 
 	var facts []compile.Fact

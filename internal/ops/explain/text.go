@@ -13,6 +13,9 @@ func (r *Report) String() string {
 	var b strings.Builder
 	say := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 
+	if r.Declared != nil {
+		say("Declared as %s.\n", strings.Join(r.Declared, " and as "))
+	}
 	say("%7s %7s %7s", "lookups", "read", "found")
 	for _, gate := range r.Gates {
 		verdict := "finds none"

@@ -121,6 +121,7 @@ func (r Request) Tables() []*row.Table { return r.template.Tables }
 type compilation struct {
 	query.Binding
 	rules *permit.Book
+	of    *query.Template
 	size  int // about the bytes of its forms
 }
 
@@ -131,6 +132,7 @@ type outcome struct {
 }
 
 func (c *compilation) run(t *template) (*outcome, error) {
+	c.of = t.Template
 	q, err := c.Query(t.Template)
 	if err != nil {
 		return nil, err

@@ -42,6 +42,8 @@ type Form struct {
 	Kind   Kind
 	Gather int           // the column whose values a ValueSet gathers
 	Zones  []*zone.Rules // that its clients are sent with its rows
+	// Of is the query that it was compiled from. Others may have the same Key.
+	Of *query.Template
 
 	roots  []*query.Query // generic, and shared by many forms
 	secret permit.Secrets
@@ -56,7 +58,7 @@ type openForm struct {
 // form takes, for a common view, its granted tokens.
 func (c *compilation) form(kind Kind, roots []*query.Query, gather int, granted ...traced.Value) openForm {
 	shape, args, tables := query.Dissect(binary.AppendVarint([]byte{byte(kind)}, int64(gather)), granted, roots)
-	f := Form{Kind: kind, Gather: gather, roots: roots, secret: c.rules.Secrets(tables)}
+	f := Form{Kind: kind, Gather: gather, Of: c.of, roots: roots, secret: c.rules.Secrets(tables)}
 	if kind == SharedRows || kind == CommonRows {
 		f.Zones = c.NamedZones
 	}

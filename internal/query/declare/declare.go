@@ -186,6 +186,18 @@ func (s *Set) Check(text []byte, params query.Values) (name string, err error) {
 		ErrUndeclared, found.declarations[0].name)
 }
 
+// NamesOf returns the declarations of which a query is an instance for some params, or else the labels of such kept ones.
+func (s *Set) NamesOf(text []byte) (names []string) {
+	found := s.candidatesFor(text).declarations
+	if found == nil {
+		found = s.kept().candidatesFor(text).declarations
+	}
+	for _, d := range found {
+		names = append(names, d.name)
+	}
+	return names
+}
+
 func (s *Set) candidatesFor(text []byte) *candidates {
 	s.mu.RLock()
 	found := s.cache[string(text)]

@@ -103,7 +103,7 @@ function showShapes(shapes) {
   table(
     "shapes",
     [
-      "shape",
+      "query",
       "",
       el("span", "water", "to hydrate"),
       el("span", "earth", "to repair"),
@@ -113,7 +113,7 @@ function showShapes(shapes) {
       "refused",
     ],
     shapes.map((s) => [
-      el("code", "", s.name),
+      el("div", "", ...(s.declared ?? []).map((name) => el("b", "", name)), el("code", "", s.name)),
       el("div", "bar", part("water", s.hydration_work), part("earth", s.repair_work)),
       ...[s.hydration_work, s.repair_work, s.hydrations, s.views].map(count),
       bytes(s.size),
@@ -144,13 +144,11 @@ function showUsers(users) {
         bytes(u.bytes),
       ];
     });
-  $("users").parentElement.hidden = rows.length === 0;
-  table("users", ["user", "when", "waited", "for", "cause", "queries", "size"], rows);
+  tableIfAny("users", ["user", "when", "waited", "for", "cause", "queries", "size"], rows);
 }
 
 function showIndexes(indexes) {
-  $("indexes").parentElement.hidden = indexes.length === 0;
-  table(
+  tableIfAny(
     "indexes",
     ["index", "state", "size", "built in"],
     indexes.map((x) => [
@@ -162,9 +160,40 @@ function showIndexes(indexes) {
   );
 }
 
+let postgresDown = false;
+
 function showPhase(phase) {
-  $("phase").textContent = phase;
-  $("phase").classList.toggle("bad", phase !== "serving");
+  $("phase").textContent = phase === "serving" && postgresDown ? "Postgres does not answer" : phase;
+  $("phase").classList.toggle("bad", $("phase").textContent !== "serving");
+}
+
+/** For a section that is hidden while it has no rows. */
+function tableIfAny(id, headings, rows) {
+  $(id).parentElement.hidden = rows.length === 0;
+  table(id, headings, rows);
+}
+
+function showFailedWrites(writes) {
+  tableIfAny(
+    "failed",
+    ["user", "write", "code", "times", "last", "node"],
+    writes.map((w) => [
+      el("code", "", w.user),
+      w.what,
+      pill(w.code),
+      count(w.count),
+      new Date(w.time).toLocaleString(),
+      w.node,
+    ]),
+  );
+}
+
+function showKept(queries) {
+  tableIfAny(
+    "kept",
+    ["query", "until", "opened", "last"],
+    queries.map((q) => [q.label, q.until, count(q.opened), q.last ? new Date(q.last * 1000).toLocaleString() : "–"]),
+  );
 }
 
 let points = [];
@@ -187,8 +216,13 @@ function showRecent(recent) {
   list("messages", (recent.messages ?? []).map(line));
 }
 
-function showStatus({ nodes, slot, stream, problems }) {
-  $("problems").replaceChildren(...(problems ?? []).map((text) => el("li", "", text)));
+function showStatus({ nodes, slot, stream, problems, ...status }) {
+  const down = status.down ?? [];
+  const trouble = [...down.map((name) => `${name} is down`), ...(problems ?? [])];
+  $("problems").replaceChildren(...trouble.map((text) => el("li", "", text)));
+  postgresDown = status.postgres_down;
+  showFailedWrites(status.failed_writes ?? []);
+  showKept(status.kept ?? []);
   $("sources").textContent = [
     slot?.holder && `the slot is read from ${slot.holder}`,
     stream &&
@@ -199,18 +233,20 @@ function showStatus({ nodes, slot, stream, problems }) {
   table(
     "nodes",
     ["node", "state", "up", "worst lag", "clients", "queries", "views", "busy", "copy", "config"],
-    nodes.map(({ latest: p, ...n }) => [
-      n.name,
-      pill(n.phase, n.phase === "serving"),
-      time(n.uptime_ns / 1e9),
-      n.epoch ? time(p?.lag_worst) : "–",
-      count(p?.clients),
-      count(p?.queries),
-      count(p?.views),
-      percent(p?.busy),
-      bytes(p?.copy_bytes),
-      el("code", "", n.settings),
-    ]),
+    nodes
+      .map(({ latest: p, ...n }) => [
+        n.name,
+        pill(n.phase, n.phase === "serving"),
+        time(n.uptime_ns / 1e9),
+        n.epoch ? time(p?.lag_worst) : "–",
+        count(p?.clients),
+        count(p?.queries),
+        count(p?.views),
+        percent(p?.busy),
+        bytes(p?.copy_bytes),
+        el("code", "", n.settings),
+      ])
+      .concat(down.map((name) => [el("span", "bad", name), pill("down"), ...Array(8).fill("–")])),
   );
 }
 
