@@ -11,7 +11,7 @@ import (
 func TestSupportLearnsWhoseWritesFailedButNotTheirValues(t *testing.T) {
 	t.Parallel()
 	w := start(t, declaringNotes(bank, teamNotes), devcluster.Options{Nodes: 2, LogServers: 1, Tailers: 1})
-	u := w.connect(17, client.Options{Addrs: w.Addrs()[1:]})
+	u := w.connect(17, client.Options{Addrs: w.Addrs()[1:], Storage: client.File(w.TempDir() + "/state")})
 	u.complete(teamNotes, u.team())
 	for _, op := range []client.Op{
 		client.Insert("note", note(1001, 2, "confidential")),
@@ -50,7 +50,7 @@ func TestExplainAndWatchTakeTheNamesOfDeclaredQueries(t *testing.T) {
 	explain := func(args ...string) outcome { // which has no file, as on an operator's machine
 		return w.levada(append([]string{"explain", "--config=", "--admin", w.Nodes[0].Admin}, args...)...)
 	}
-	explain("notes", "team=1").want(0, "Declared as notes(team).", "100 rows")
+	explain("notes", "team=1").want(0, "Declared as notes(team).", "to send 100")
 	explain(teamNotes, "team=1").want(0, "Declared as notes(team).")
 	explain("notes").want(1, `give the param "team"`)
 	explain("nots").want(1, `no query is declared as "nots"`, "one of: notes")

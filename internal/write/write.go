@@ -206,11 +206,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		p.earlier = failed.shown
 		if why := o.rejection; why != nil {
 			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user()})
-			if o.ledger == verdictOK {
-				w.Failures.Add(p.name(), p.write, schema, why.Code)
-			} else if o.ledger == ledger.VerdictHeld && t.Holds {
-				w.Failures.Add(p.name(), p.write, schema, protocol.WriteHeld)
-			}
+			w.noteFailure(t, p, why, o)
 		} else if o == (outcome{}) {
 			w.saved.Add(1)
 			return nil
@@ -240,6 +236,15 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 			return nil
 		case <-time.After(wait/2 + rand.N(wait)):
 		}
+	}
+}
+
+// noteFailure tells the operator of a rejection, if that is what has settled the write.
+func (w *Writer) noteFailure(t ticket, p pending, why *protocol.Error, o outcome) {
+	if o.ledger == verdictOK {
+		w.Failures.Add(p.name(), p.write, p.schema(), why.Code)
+	} else if o.ledger == ledger.VerdictHeld && t.Holds {
+		w.Failures.Add(p.name(), p.write, p.schema(), protocol.WriteHeld)
 	}
 }
 

@@ -1,6 +1,6 @@
 /** A node's own page, in a real browser. */
 import { spawnSync } from "node:child_process";
-import { readFile } from "node:fs/promises";
+import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { binary, launchChromium, start, startDev } from "./dev.js";
 
@@ -55,7 +55,10 @@ test("the page shows the cluster's failed writes, a dead node and a silent Postg
   await shown("#nodes .bad").toEqual([expect.stringContaining(addr.split(":")[1]!), "down"]);
   await shown("#phase:not(.bad)").toEqual(["serving"]);
 
-  const postmaster = Number.parseInt(await readFile(`${dev.files}/postgres/postmaster.pid`, "utf8"));
+  const db = new pg.Client(dev.upstream);
+  await db.connect();
+  const { rows } = await db.query("SELECT pg_read_file('postmaster.pid') AS text").finally(() => db.end());
+  const postmaster = Number.parseInt(rows[0].text);
   process.kill(postmaster, "SIGSTOP");
   onTestFinished(() => void process.kill(postmaster, "SIGCONT"));
   await shown("#phase.bad").toEqual(["Postgres does not answer"]);

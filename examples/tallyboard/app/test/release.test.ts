@@ -43,7 +43,7 @@ test("an older build that is offline through a rename and an edited query comes 
   next.queries.activity.related.project = { from: "project", on: { id: "project_id" } };
   await writeFile(file, JSON.stringify(next));
   const apply = (...flags: string[]) =>
-    run(binary, ["apply", "--upstream", world.dev.upstream, "--config", file, ...flags]);
+    run(binary, ["apply", "--upstream", world.dev.upstream, "--config", file, ...flags], { cwd: world.dev.files });
   await expect(apply()).rejects.toThrow(/nothing was applied.* activity, .*projectIssues/);
   await apply("--keep-until", "2099-01-01");
   const backend = createBackend(world.dev.upstream, secret);
