@@ -195,11 +195,15 @@ func (b *changeBuilder) upsert() {
 // checkFound is checkStored for an upsert's change. It tells checkAfter, if there will be one, which row it has found, and
 // that the rule for updates applies.
 func (b *changeBuilder) checkFound() {
-	if !b.readsOwnTable() {
+	if !b.readsOwnTable() && !b.blank { // a backend asks too
 		b.checkStored(sqlForbidden)
 		return
 	}
-	b.add("CASE WHEN pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)", ne, "'' AND ", b.noteKey(), " IS NOT NULL THEN ")
+	b.add("CASE WHEN pg_catalog.set_config(", updatedSetting, ", ", b.numberArg(), ", true)", ne, "''")
+	if b.readsOwnTable() {
+		b.add(" AND ", b.noteKey(), " IS NOT NULL")
+	}
+	b.add(" THEN ")
 	b.checkStored(sqlForbidden)
 	b.add(" END")
 }

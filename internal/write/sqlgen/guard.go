@@ -130,6 +130,8 @@ func (p *Policy) compileShape(number int, t *row.Table, s shape, claims query.Va
 	statements := o.appendStatements([]Statement{{SQL: p.entrySQL(o.tables(), entry{ofBackend: true}), Op: number, Enters: true}})
 	if o.generated != nil {
 		statements = append(statements, Statement{SQL: "SELECT" + mark + "levada.real_id('0')::text", Op: number})
+	} else if o.verb == upsert {
+		statements = append(statements, Statement{SQL: "SELECT" + mark + "(" + notedUpdate + ne + "'')::text", Op: number})
 	}
 	return statements, nil
 }

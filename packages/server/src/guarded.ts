@@ -2,6 +2,7 @@
 import type { Schema } from "@levada/client";
 import { holdsJson, originOf, serialColumn, spelledArray, writtenLiteral } from "@levada/client/internal";
 import { change, type Change, type Verb } from "./change.ts";
+import { StaleRead } from "./failure.ts";
 import type { Guard, Shape } from "./guard.ts";
 import type { PassedRows } from "./passed.ts";
 import type { Session } from "./session.ts";
@@ -34,16 +35,13 @@ export function guardedChange(
   const shape: Shape = { verb, table, columns: fields.map(sqlName), keep, listed, serial: made };
 
   return {
-    async make(run, _oneSnapshot, check) {
-      const isMissing = verb !== "insert" && (await check?.(locator)) === "none";
-      if (verb === "upsert" && ifNew && (await run(locator.stored("", "FOR NO KEY UPDATE"))).rowCount === 0)
-        throw ifNew;
-      // An upsert would overwrite a row that another inserts just now, although the mutator's read has found it missing.
-      const inserts = verb === "upsert" && isMissing;
-      const last = await guard.change(inserts ? { ...shape, verb: "insert" } : shape, values).catch((error) => {
-        session.mayHaveRaced ||= inserts && session.failure?.code === "23505";
-        throw error;
-      });
+    // Nothing but the node's statements may decide on a row that is hidden, or the outcome would tell it from a missing one.
+    async make(_run, _oneSnapshot, check) {
+      const wasMissing = verb !== "insert" && (await check?.(locator)) === "none";
+      const last = await guard.change(shape, values);
+      if (verb === "upsert" && last === "true" && wasMissing)
+        throw session.fail(new StaleRead(`a row of ${name} has come since the mutator read it`));
+      if (verb === "upsert" && last === "false" && ifNew) throw ifNew;
       return made === undefined ? (texts.get(serial!) ?? undefined) : last;
     },
   };

@@ -9,7 +9,7 @@ import { plus } from "../../client/src/expressions.ts";
 import { claim, col } from "../../client/src/index.ts";
 import { tokenFor } from "../../client/test/rig.ts";
 import { schema as tracker } from "../../client/test/tracker.ts";
-import { sql, transaction } from "../src/index.ts";
+import { sql, transaction, type Isolation, type Pool } from "../src/index.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 const rows = `TRUNCATE member, ban, job, part, note RESTART IDENTITY;
@@ -55,7 +55,7 @@ const rules = {
 type Op = [verb: string, table: string, row: object];
 type Body = (tx: any, args: any) => unknown;
 
-async function start(more: Record<string, Body> = {}, poolFor?: Parameters<typeof startWorldWithBackend>[4]) {
+async function start(more: Record<string, Body> = {}, poolFor?: (pool: pg.Pool) => Pool, isolation?: Isolation) {
   const mutators = safeMutators({} as never, {
     async ops(tx: any, ops: Op[]) {
       for (const [verb, table, row] of ops) await tx[verb](table, row);
@@ -63,7 +63,7 @@ async function start(more: Record<string, Body> = {}, poolFor?: Parameters<typeo
     ...more,
   });
   const names = ["member", "ban", "job", "part", "note"];
-  const world = await startWorldWithBackend(tables + rows, names, mutators, { rules }, poolFor);
+  const world = await startWorldWithBackend(tables + rows, names, mutators, { rules }, poolFor, isolation);
   const guesses = Object.fromEntries(Object.keys(mutators).map((name) => [name, () => {}]));
   const as = (user: number) => world.connect({ user, token: tokenFor(user), mutators: guesses });
   const dump = () =>
@@ -208,6 +208,7 @@ test("tx.trusted is the way out, and a refusal cannot be caught", async () => {
 test("the rules are those of now, and a revocation or a ban stops a write that is under way", async () => {
   let midway = async () => {};
   const { rig, as } = await start({
+    forget: (tx) => sql(tx.trusted, "DEALLOCATE ALL"),
     async slow(tx, title: string) {
       await tx.insert("job", { team: 1, title }, "job");
       await midway();
@@ -218,9 +219,12 @@ test("the rules are those of now, and a revocation or a ban stops a write that i
   expect(await retitle()).toBe("saved");
   await rig.apply({}, { job: { ...rules.job, update: { before: inTeam, columns: ["team"] } } });
   expect(await verdict(client.mutate.ops([["update", "job", { id: 1, title: "newer" }]]))).toBe("forbidden");
-  await rig.sql("TRUNCATE levada.statement");
   await rig.apply({}, {});
   expect(await retitle()).toBe("saved");
+  await rig.sql("TRUNCATE levada.statement");
+  expect(await verdict(client.mutate.forget())).toBe("saved");
+  expect(await retitle()).toBe("saved");
+  expect(await rig.sql("SELECT count(*) > 0 FROM levada.statement")).toEqual(["t"]);
 
   midway = async () => void (await rig.sql("INSERT INTO ban VALUES (1) ON CONFLICT DO NOTHING"));
   expect(await verdict(client.mutate.slow("banned"))).toBe("forbidden");
@@ -264,6 +268,46 @@ test("a mutator runs again if a row that it has read changes before it writes th
   expect(await verdict(as(1).mutate.more())).toBe("saved");
   expect(await rig.saved("SELECT quantity FROM part WHERE id = 1")).toEqual(["51"]);
 });
+
+test("an upsert after a read overwrites no row that has come since, and tells no hidden row from a missing one", async () => {
+  const { rig, q, as } = await start({
+    async first(tx, id: number) {
+      if (!(await tx.read(q.part.where("id", "=", id).one()))) await tx.upsert("part", { id, job: 1, quantity: 1 });
+    },
+    claim: (tx, id: number) => tx.read(q.job).then(() => tx.upsert("job", { id, team: 2 })),
+  });
+  const client = as(1);
+  const [hidden, missing] = await Promise.all([3, 9].map((id) => client.mutate.claim(id).outcome));
+  expect(hidden).toMatchObject({ code: "forbidden" });
+  expect(missing).toEqual(hidden);
+
+  const id = 2 ** 30;
+  await rig.apply({}, { part: { ...rules.part, insert: { columns: ["id", "job", "quantity"] } } });
+  const other = new pg.Client(rig.upstream).on("error", () => {});
+  await other.connect();
+  await other.query(`BEGIN; INSERT INTO part VALUES (${id}, 1, 77)`);
+  const write = verdict(client.mutate.first(id));
+  await expect
+    .poll(() => rig.sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid'"))
+    .toEqual(["1"]);
+  await other.query("COMMIT");
+  await other.end();
+  expect(await write).toBe("saved");
+  expect(await rig.saved(`SELECT quantity FROM part WHERE id = ${id}`)).toEqual(["77"]);
+});
+
+test.for(["repeatable read", "serializable"] as const)(
+  "at %s, the rules hold and outlast a migration",
+  async (level) => {
+    const { rig, as, errors } = await start({}, undefined, level);
+    const client = as(1);
+    const add = (job: number, quantity = 1) => verdict(client.mutate.ops([["insert", "part", { job, quantity }]]));
+    expect([await add(1), await add(3), await add(1, 0)]).toEqual(["saved", "forbidden", "constraint"]);
+    await rig.sql("ALTER TABLE part ALTER quantity TYPE bigint");
+    expect([await add(1, 2 ** 31 - 1), await add(3)]).toEqual(["saved", "forbidden"]);
+    expect(errors).toEqual([]);
+  },
+);
 
 test("a backend's role needs no further grant of Levada's, and one that cannot see a ban saves nothing", async () => {
   let own: pg.Pool | undefined;

@@ -7,7 +7,7 @@ import { onTestFinished } from "vitest";
 import { secret } from "../../client/test/rig.ts";
 import { startWorld } from "../../client/test/world.ts";
 import { freePort } from "../../testing/dev.ts";
-import { createMutatorHandler, toNodeHandler } from "../src/index.ts";
+import { createMutatorHandler, toNodeHandler, type Isolation } from "../src/index.ts";
 import type { Pool } from "../src/session.ts";
 
 export async function startWorldWithBackend(
@@ -16,6 +16,7 @@ export async function startWorldWithBackend(
   mutators: Record<string, (tx: any, args: any) => any>,
   config: object = {},
   poolFor: (pool: pg.Pool) => Pool = (pool) => pool,
+  isolation: Isolation = "read committed",
 ) {
   const port = await freePort();
   const world = await startWorld(sql, tables, { ...config, mutators: { url: `http://127.0.0.1:${port}`, secret } });
@@ -27,7 +28,7 @@ export async function startWorldWithBackend(
       mutators,
       pool: poolFor(pool),
       secret,
-      isolation: "read committed",
+      isolation,
       onError: (error) => errors.push(error),
     });
   let handler = handlerFor(world.schema);
