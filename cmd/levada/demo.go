@@ -173,6 +173,7 @@ func (d *demo) config(w *workload.Workload) ([]byte, error) {
 	for name, query := range w.Queries { // for levada watch and levada explain
 		app.Queries["workload_"+name] = query
 	}
+	settings["tables"].(map[string]any)["attachment"] = struct{}{} // the workload lacks it
 	settings["rules"], settings["queries"] = app.Rules, app.Queries
 	if d.mutators != "" {
 		settings["mutators"] = map[string]string{"url": d.mutators, "secret": demoSecret}

@@ -21,12 +21,15 @@ func Workload() fs.FS {
 // Demo returns the workload with names, titles and dates that a person would want to read. It is not for measuring.
 func Demo() fs.FS { return demo{Workload()} }
 
-// demo continues each file of the workload with the file of the same name in the folder demo.
+// demo continues each file of the workload with the file of the same name in the folder demo. A write's script is replaced.
 type demo struct{ fs.FS }
 
 func (d demo) ReadFile(name string) ([]byte, error) {
 	text, err := fs.ReadFile(d.FS, name)
 	more, _ := files.ReadFile(path.Join("demo", name)) // most files have no sequel
+	if len(more) > 0 && path.Dir(name) == "writes" {
+		return more, err
+	}
 	return slices.Concat(text, more), err
 }
 

@@ -19,6 +19,8 @@ export default defineConfig({
   plugins: [react(), backend],
   define: { LEVADA_ADDRS: JSON.stringify(addrs.split(",")) },
   server: { host: "127.0.0.1", strictPort: true },
+  // Servers that start together, as the tests' do, would replace each other's bundled dependencies.
+  cacheDir: process.env.VITE_CACHE_DIR,
   clearScreen: false,
   logLevel: "warn",
 });

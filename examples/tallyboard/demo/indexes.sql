@@ -17,3 +17,8 @@ WHERE person_id IN (SELECT id FROM demo_person);
 
 -- New issues get numbers that are short enough to say.
 SELECT setval('new_id', issues() * 2);
+
+UPDATE notification n SET (actor_id, comment_id) = (
+  SELECT author_id, id FROM comment WHERE issue_id = n.issue_id ORDER BY created_at DESC LIMIT 1)
+WHERE person_id IN (SELECT id FROM demo_person);
+DELETE FROM notification WHERE person_id IN (SELECT id FROM demo_person) AND comment_id IS NULL;

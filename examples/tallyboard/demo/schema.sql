@@ -61,3 +61,19 @@ CREATE OR REPLACE FUNCTION past(r float8) RETURNS timestamptz STABLE RETURN now(
 -- The people as whom the app signs in. The first three share their projects, and only the first is an admin.
 CREATE VIEW demo_person (id, name) AS
 VALUES (1, 'Ada Okafor'), (2, 'Ben Lindqvist'), (3, 'Carmen Silva'), (people() / 5, 'Dev Rahman');
+
+-- A notification says who did what: wrote a comment, or else assigned the issue.
+ALTER TABLE notification ADD actor_id bigint, ADD comment_id bigint;
+
+-- Devices sync an attachment's row. Its file is the backend's, which in a real app would be an object store's.
+CREATE TABLE attachment (
+  id         bigint PRIMARY KEY,
+  issue_id   bigint NOT NULL,
+  author_id  bigint NOT NULL,
+  created_at timestamptz NOT NULL DEFAULT now(),
+  file       uuid NOT NULL,
+  name       text NOT NULL,
+  type       text NOT NULL
+);
+CREATE INDEX ON attachment (issue_id);
+CREATE TABLE stored_file (key uuid PRIMARY KEY, owner_id bigint NOT NULL, type text NOT NULL, contents bytea NOT NULL);

@@ -1,6 +1,6 @@
 -- Keeps the demo's background traffic from looking like lost data. Its sessions set demo.traffic, and every other session
 -- is a visitor's. The traffic's whole write is refused if it changes anything that a visitor has written, or if it acts
--- as one of the demo's people. An issue counts as one thing with its comments, labels and watchers.
+-- as one of the demo's people. An issue counts as one thing with its comments, labels, watchers and files.
 CREATE SCHEMA demo;
 CREATE TABLE demo.visited (thing text, id bigint, PRIMARY KEY (thing, id));
 
@@ -32,6 +32,8 @@ CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON issue_label
   FOR EACH ROW EXECUTE FUNCTION demo.guard('issue', 'issue_id');
 CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON watcher
   FOR EACH ROW EXECUTE FUNCTION demo.guard('issue', 'issue_id', 'person_id');
+CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON attachment
+  FOR EACH ROW EXECUTE FUNCTION demo.guard('issue', 'issue_id');
 CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON person
   FOR EACH ROW EXECUTE FUNCTION demo.guard('person', 'id', 'id');
 CREATE TRIGGER guard AFTER INSERT OR UPDATE OR DELETE ON member

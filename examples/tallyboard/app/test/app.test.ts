@@ -86,7 +86,8 @@ test("two users see each other's work", async () => {
   await his.page.getByRole("link", { name: "Inbox" }).click();
   await hers.pick(/^Assignee/, "Ben Lindqvist");
   await hers.comment("They look thirsty");
-  await expect.poll(() => his.page.getByText("Ada Okafor: They look thirsty").count()).toBe(2);
+  for (const text of ["Ada Okafor assigned this to you", "Ada Okafor: They look thirsty"])
+    await his.page.getByText(text).waitFor();
   const unread = () => world.sql("SELECT count(*) FROM notification WHERE person_id = 2 AND NOT read");
   const badge = () => his.page.getByRole("link", { name: "Inbox" }).locator(".badge").innerText();
   await expect.poll(async () => (await badge()) === (await unread())[0].count).toBe(true);
@@ -322,7 +323,9 @@ test("a rejected write is taken back, and never shows again", async () => {
   await sibling.page.close();
   await cutWhile(device, () => true);
   await tab.page.addInitScript(() => {
-    const note = () => (sessionStorage.shown += document.body?.textContent);
+    // The list of rejected changes has their texts.
+    const note = () =>
+      document.querySelectorAll("main, .company").forEach((part) => (sessionStorage.shown += part.textContent));
     new MutationObserver(note).observe(document, { subtree: true, childList: true, characterData: true });
   });
   await tab.page.reload();
@@ -338,7 +341,7 @@ test("held and rejected writes wait in every tab, to be retried or discarded", a
   const device = await newDevice();
   const tab = await Tab.open(device, ben, path);
   await tab.button("Try a forbidden write").click();
-  await expect.poll(tab.kept).toEqual(["Rejectedupdate project"]);
+  await expect.poll(tab.kept).toEqual(["RejectedHeadline “Everyone gets Friday off”"]);
   await tab.button("Go offline").click();
   await expect.poll(tab.panel).toMatch(/^Offline/);
   await tab.comment("Held back");
@@ -348,7 +351,7 @@ test("held and rejected writes wait in every tab, to be retried or discarded", a
   for (const command of [["pause"], ["resume", "--rows-only", "--skip-ids", "0"]])
     execFileSync(binary, [...command, ...flags], { stdio: "pipe" });
   await tab.button("Go online").click();
-  await expect.poll(tab.kept).toEqual(["Rejectedupdate project", expect.stringMatching(/^Held/)]);
+  await expect.poll(tab.kept).toEqual(["RejectedHeadline “Everyone gets Friday off”", expect.stringMatching(/^Held/)]);
   await expect.poll(tab.comments).toEqual([]);
 
   const sibling = await Tab.open(device, ben, path);

@@ -27,6 +27,7 @@ export async function startWorld(options: DevOptions) {
     env: {
       ...process.env,
       NODE_ENV: "development",
+      VITE_CACHE_DIR: `${dev.files}/node_modules/.vite`,
       LEVADA_ADDRS: dev.nodes.map(({ addr }) => addr).join(),
       LEVADA_UPSTREAM: dev.upstream,
       LEVADA_SECRET: secret,
@@ -112,14 +113,17 @@ export class Tab {
 
   readonly comments = () => this.page.locator(".comment p").allTextContents();
   readonly panel = () => this.page.getByRole("region", { name: "Sync" }).innerText();
-  readonly kept = () => this.page.locator(".kept header").allTextContents();
+  readonly kept = () =>
+    this.page
+      .locator(".kept > div")
+      .evaluateAll((all) => all.map((one) => one.children[0]!.textContent + one.children[1]!.textContent));
   /** All since the page was loaded, in no order. */
   readonly toasts = () => this.page.evaluate<string[]>("[...toasts].map((toast) => toast.textContent)");
   readonly headline = () => this.page.locator(".company p").textContent();
 
   /** The ids of the issues that are listed, in order. */
   issues(within: Page | Locator = this.page) {
-    return within.locator("a.cover").evaluateAll((links) => links.map((a) => a.getAttribute("href")!.split("/")[2]));
+    return within.locator("a.cover").evaluateAll((links) => links.map((a) => a.getAttribute("href")!.split(/[/?]/)[2]));
   }
 
   /** The panel counts a write as pending from when it is made, which is a moment before it would survive a reload. */

@@ -4,24 +4,11 @@ import { schema } from "./schema.ts";
 
 declare const LEVADA_ADDRS: string[];
 
-// Each tab keeps its own user, so that two people can be tried side by side.
+// Each tab has its own user, so that two people can be tried side by side. The app's own addresses all name it.
 const asked = new URLSearchParams(location.search).get("user");
 if (asked && /^\d+$/.test(asked)) sessionStorage.setItem("user", asked);
 
 export const me = BigInt(sessionStorage.getItem("user") ?? 1);
-
-export const client = createClient({
-  url: LEVADA_ADDRS,
-  app: "tallyboard",
-  schema,
-  mutators,
-  user: me,
-  token: () => api(`token?user=${me}`).then((response) => response.text()),
-});
-
-// The switch stands for a lost network, which a reload does not bring back.
-if (sessionStorage.getItem("offline") === String(me)) client.setOffline(true);
-client.status.subscribe(({ connection }) => sessionStorage.setItem("offline", connection === "offline" ? `${me}` : ""));
 
 export async function api(path: string): Promise<Response> {
   const response = await fetch(`/api/${path}`);
@@ -29,7 +16,34 @@ export async function api(path: string): Promise<Response> {
   return response;
 }
 
+export async function token(): Promise<string> {
+  const response = await api(`token?user=${me}`);
+  localStorage.setItem("clock", String(Number(response.headers.get("now")) - Date.now()));
+  return response.text();
+}
+
+/** The time by the backend's clock, as this device last heard it. Its own may be a day off. */
+export const now = () => new Date(Date.now() + Number(localStorage.getItem("clock")));
+
+export const client = createClient({ url: LEVADA_ADDRS, app: "tallyboard", schema, mutators, user: me, token });
+
+// The switch stands for a lost network, which a reload does not bring back.
+if (sessionStorage.getItem("offline") === String(me)) client.setOffline(true);
+client.status.subscribe(({ connection }) => sessionStorage.setItem("offline", connection === "offline" ? `${me}` : ""));
+
 export function switchUser(user: bigint): void {
-  sessionStorage.setItem("user", String(user));
-  location.assign(location.pathname);
+  location.assign(`${location.pathname}?user=${user}`);
+}
+
+/** What the keys of this user's unsent texts begin with, in `localStorage`. */
+export const drafts = `draft of ${me} `;
+
+// Another of the user's tabs has wiped the device, and the demo has no page for signing in again.
+const stopFollowingWipes = client.status.subscribe(({ error }) => error?.code === "logged_out" && location.reload());
+
+export async function wipe(): Promise<void> {
+  stopFollowingWipes();
+  for (const key of Object.keys(localStorage)) if (key.startsWith(drafts)) localStorage.removeItem(key);
+  await client.logout();
+  switchUser(me);
 }

@@ -3,6 +3,18 @@ import { defineSchema } from "@levada/client";
 
 // prettier-ignore
 export const schema = defineSchema({
+  attachment: {
+    key: ["id"],
+    columns: {
+      id: { kind: "int", name: "int8" },
+      issue_id: { kind: "int", name: "int8" },
+      author_id: { kind: "int", name: "int8" },
+      created_at: { kind: "timestamp", name: "timestamptz", default: true },
+      file: { kind: "uuid", name: "uuid" },
+      name: { kind: "text", name: "text", collated: true },
+      type: { kind: "text", name: "text", collated: true },
+    },
+  },
   comment: {
     key: ["id"],
     columns: {
@@ -68,6 +80,8 @@ export const schema = defineSchema({
       issue_id: { kind: "int", name: "int8" },
       created_at: { kind: "timestamp", name: "timestamptz", default: true },
       read: { kind: "bool", name: "bool", default: { value: false } },
+      actor_id: { kind: "int", name: "int8", nullable: true },
+      comment_id: { kind: "int", name: "int8", nullable: true },
     },
   },
   person: {

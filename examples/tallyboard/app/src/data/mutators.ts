@@ -30,7 +30,7 @@ export const mutators = safeMutators(schema, {
     await tx.update("issue", { id: issue.id, updated_at: created_at });
     const watchers = issue.watchers.map((watcher) => watcher.person_id);
     if (!watchers.includes(me)) await tx.upsert("watcher", { issue_id: issue.id, person_id: me });
-    await notify(tx, issue.id, [issue.assignee_id, ...watchers]);
+    await notify(tx, issue.id, [issue.assignee_id, ...watchers], id);
   }),
 
   assign: withArgs(object({ issueId: id, personId: nullable(id), at: time }), async (tx, { issueId, personId, at }) => {
@@ -48,6 +48,8 @@ export const mutators = safeMutators(schema, {
       await tx.trusted.delete("comment", row);
     for (const row of await tx.read(q.issue_label.where("issue_id", "=", issue.id)))
       await tx.trusted.delete("issue_label", row);
+    for (const row of await tx.read(q.attachment.where("issue_id", "=", issue.id)))
+      await tx.trusted.delete("attachment", row);
     for (const row of issue.watchers) await tx.trusted.delete("watcher", row);
     await tx.trusted.delete("issue", { id: issue.id });
   }),
@@ -79,11 +81,12 @@ async function roleOf(tx: Tx, person: bigint, project: bigint) {
 }
 
 /** Other people's inboxes are never on this device, so there is nothing to guess. */
-async function notify(tx: Tx, issue_id: bigint, people: (bigint | null)[]) {
+async function notify(tx: Tx, issue_id: bigint, people: (bigint | null)[], comment_id?: bigint) {
   if (tx.location === "client") return;
+  const actor_id = BigInt(tx.claims.sub);
   for (const person_id of new Set(people)) {
-    if (person_id === null || person_id === BigInt(tx.claims.sub)) continue;
-    await tx.trusted.insert("notification", { id: newId(), person_id, issue_id });
+    if (person_id === null || person_id === actor_id) continue;
+    await tx.trusted.insert("notification", { id: newId(), person_id, issue_id, actor_id, comment_id });
   }
 }
 

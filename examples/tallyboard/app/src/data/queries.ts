@@ -11,6 +11,7 @@ const me = claim("sub");
 
 /** What the filter bar can ask for. A filter that is left out does not apply. */
 export interface IssueFilters {
+  id?: bigint;
   words?: string;
   statuses?: number[];
   priorities?: number[];
@@ -29,6 +30,7 @@ export const queries = defineQueries(schema, (q) => {
 
   const matching = (p: Params<IssueFilters>) =>
     q.issue
+      .whereGiven("id", "=", p.id)
       .whereGiven("title", "search", p.words)
       .whereGiven("status", "in", p.statuses.max(20))
       .whereGiven("priority", "in", p.priorities.max(20))
@@ -49,11 +51,9 @@ export const queries = defineQueries(schema, (q) => {
     unreadCount: count(inbox.where("read", "=", false)),
     unread: inbox.where("read", "=", false).limit(100),
     inbox: inbox
-      .related("issue", (issue) =>
-        issue
-          .related("project")
-          .related("comments", (comments) => comments.orderBy("created_at", "desc").related("author").one()),
-      )
+      .related("issue", (issue) => issue.related("project"))
+      .related("actor")
+      .related("comment")
       .paged(30),
 
     person: (p: Params<{ id: bigint }>) => q.person.where("id", "=", p.id).one(),
@@ -128,6 +128,7 @@ export const queries = defineQueries(schema, (q) => {
 
     issue: (p: Params<{ id: bigint }>) => shown(q.issue).where("id", "=", p.id).related("creator").one(),
     watchers: (p: Params<{ issue: bigint }>) => q.watcher.where("issue_id", "=", p.issue).related("person"),
+    attachments: (p: Params<{ issue: bigint }>) => q.attachment.where("issue_id", "=", p.issue).orderBy("created_at"),
     comments: (p: Params<{ issue: bigint }>) =>
       q.comment.where("issue_id", "=", p.issue).orderBy("created_at", "desc").related("author").paged(30),
   };

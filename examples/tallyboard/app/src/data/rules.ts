@@ -10,7 +10,7 @@ type WithMembers = "project" | "member" | "label" | "milestone" | "issue" | "com
 const inProject = <T extends WithMembers>(c: Conditions<Schema, T>): ConditionAst =>
   (c as Conditions<Schema, "issue">).exists("members", (members) => members.where("person_id", "=", me));
 
-const ofMyIssue = <T extends "issue_label" | "watcher">(c: Conditions<Schema, T>): ConditionAst =>
+const ofMyIssue = <T extends "issue_label" | "watcher" | "attachment">(c: Conditions<Schema, T>): ConditionAst =>
   (c as Conditions<Schema, "watcher">).exists("issue", (issue) => issue.where(inProject));
 
 export const rules = defineRules(schema, {
@@ -39,6 +39,12 @@ export const rules = defineRules(schema, {
     read: ofMyIssue,
     write: (c) => c.and(c.test("person_id", "=", me), ofMyIssue(c)),
     insert: { columns: [] },
+    update: false,
+  },
+  attachment: {
+    read: ofMyIssue,
+    write: (c) => c.and(c.test("author_id", "=", me), ofMyIssue(c)),
+    insert: { columns: ["issue_id", "author_id", "created_at", "file", "name", "type"] },
     update: false,
   },
   notification: {

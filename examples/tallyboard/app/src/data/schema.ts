@@ -40,7 +40,12 @@ export const schema = withRelations(tables, {
     members,
   },
   watcher: { issue, person: { table: "person", on: { id: "person_id" }, one: true } },
-  notification: { issue },
+  notification: {
+    issue,
+    actor: { table: "person", on: { id: "actor_id" }, one: true },
+    comment: { table: "comment", on: { id: "comment_id" }, one: true },
+  },
+  attachment: { issue },
 });
 
 /** For mutators, which may read anything. Components open the queries of queries.ts. */
@@ -53,6 +58,11 @@ export type Project = Row<Schema, "project">;
 
 export const statuses = ["To do", "In progress", "In review", "Done"];
 export const priorities = ["No priority", "Low", "Medium", "High", "Urgent"];
+
+export const isPicture = (type: string) => /^image\/(png|jpeg|gif|webp|avif)$/.test(type);
+
+/** People read and type an issue's id, so it has only eight digits. If two devices ever draw the same, the second is rejected. */
+export const newIssueId = () => 50_000_000n + (newId() % 50_000_000n);
 
 /** An id that a device can make while offline: random, and above all that Postgres hands out. */
 export function newId(): bigint {

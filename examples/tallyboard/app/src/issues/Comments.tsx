@@ -1,12 +1,14 @@
 import { usePages } from "@levada/react";
 import { Trash2 } from "lucide-react";
 import { useState, type ReactNode } from "react";
-import { client, me } from "../data/client.ts";
+import { client, drafts, me, now } from "../data/client.ts";
 import { queries } from "../data/queries.ts";
 import { newId, type Person } from "../data/schema.ts";
 import { Ago } from "../ui/Ago.tsx";
 import { Avatar } from "../ui/badges.tsx";
+import { confirmed } from "../ui/clicks.ts";
 import { Endless } from "../ui/Endless.tsx";
+import { Unsaved } from "../ui/Unsaved.tsx";
 import { Viewers } from "./Viewers.tsx";
 
 export function Comments({ issueId }: { issueId: bigint }) {
@@ -29,6 +31,7 @@ interface CommentProps {
 }
 
 export function Comment({ comment: { id, author_id, author, body, created_at }, children }: CommentProps) {
+  const remove = () => confirmed("Delete this comment?") && client.delete("comment", { id });
   return (
     <li className="comment">
       <Avatar person={author} size={28} />
@@ -37,8 +40,9 @@ export function Comment({ comment: { id, author_id, author, body, created_at }, 
           <strong>{author?.name}</strong>
           {children}
           <Ago time={created_at} />
+          <Unsaved table="comment" id={id} />
           {author_id === me && (
-            <button className="tool" aria-label="Delete comment" onClick={() => client.delete("comment", { id })}>
+            <button className="tool" aria-label="Delete comment" onClick={remove}>
               <Trash2 />
             </button>
           )}
@@ -49,11 +53,22 @@ export function Comment({ comment: { id, author_id, author, body, created_at }, 
   );
 }
 
+/** A text that is still there after the user has left the page. */
+function useDraft(name: string) {
+  const [text, setText] = useState(() => localStorage.getItem(drafts + name) ?? "");
+  const set = (next: string) => {
+    setText(next);
+    if (next) localStorage.setItem(drafts + name, next);
+    else localStorage.removeItem(drafts + name);
+  };
+  return [text, set] as const;
+}
+
 function Composer({ issueId }: { issueId: bigint }) {
-  const [body, setBody] = useState("");
+  const [body, setBody] = useDraft(`comment on ${issueId}`);
   const send = () => {
     if (!body.trim()) return;
-    client.mutate.comment({ id: newId(), issueId, body: body.trim(), at: new Date().toISOString() });
+    client.mutate.comment({ id: newId(), issueId, body: body.trim(), at: now().toISOString() });
     setBody("");
   };
   return (

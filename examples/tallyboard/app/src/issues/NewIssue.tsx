@@ -8,6 +8,7 @@ import { queries } from "../data/queries.ts";
 import { priorities, statuses } from "../data/schema.ts";
 import { createIssue } from "../data/writes.ts";
 import { Avatar, Emblem, PriorityIcon, StatusIcon } from "../ui/badges.tsx";
+import { ignoreRestOfDoubleClick } from "../ui/clicks.ts";
 import { Menu, Picker } from "../ui/Picker.tsx";
 import { PersonMenu, PriorityMenu, StatusMenu } from "./menus.tsx";
 
@@ -31,17 +32,6 @@ function useCurrentProject(): bigint | undefined {
   const [, page, id] = /^\/(project|issue)\/(\d{1,18})\b/.exec(path) ?? [];
   const { data: issue } = useQuery(page === "issue" ? queries.issue({ id: BigInt(id!) }) : undefined);
   return page === "project" ? BigInt(id!) : issue?.project_id;
-}
-
-/** The dialog closes at the first click of a double click, and the second would land on what was behind it. */
-function ignoreRestOfDoubleClick() {
-  const done = new AbortController();
-  const ignore = (event: MouseEvent) => {
-    if (event.detail < 2) return done.abort();
-    event.preventDefault();
-    event.stopPropagation();
-  };
-  addEventListener("click", ignore, { capture: true, signal: done.signal });
 }
 
 function Form({ firstStatus, onDone }: { firstStatus: number; onDone(): void }) {

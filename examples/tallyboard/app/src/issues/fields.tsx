@@ -71,9 +71,6 @@ export function Labels({ issue }: Props) {
   return issue.labels.map(({ label }) => label && <LabelChip key={label.id} label={label} />);
 }
 
-/** An id made on a device has sixteen digits, of which a person needs only the last few. */
 export function IssueKey({ issue }: { issue: { id: bigint; project: Project | undefined } }) {
-  return (
-    <span className="key">{`${issue.project?.name.slice(0, 3).toUpperCase() ?? ""}-${issue.id % 1_000_000n}`}</span>
-  );
+  return <span className="key">{`${issue.project?.name.slice(0, 3).toUpperCase() ?? ""}-${issue.id}`}</span>;
 }

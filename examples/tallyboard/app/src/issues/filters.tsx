@@ -35,8 +35,10 @@ export function useIssueFilters(): IssueFilters {
   const { text, status, priority, label, assignee } = useFilters();
   const unlessEmpty = <T,>(list: T[]) => (list.length > 0 ? list : undefined);
   const people = assignee.filter((id) => id !== null);
+  const key = /^\s*\p{L}{1,3}-(\d{1,18})\s*$/u.exec(text)?.[1];
   return {
-    words: text || undefined,
+    id: key ? BigInt(key) : undefined,
+    words: (!key && text) || undefined,
     statuses: unlessEmpty(status),
     priorities: unlessEmpty(priority),
     labels: unlessEmpty(label),
@@ -85,7 +87,7 @@ export function Filters({ project, board }: { project?: bigint; board?: boolean 
         <Search />
         <input
           type="search"
-          aria-label="Search titles"
+          aria-label="Search titles and keys"
           placeholder="Search"
           maxLength={64}
           value={text}

@@ -3,9 +3,11 @@ import type { Query } from "@levada/client";
 import { usePages } from "@levada/react";
 import { memo, useLayoutEffect, useRef } from "react";
 import { Link } from "wouter";
+import { now } from "../data/client.ts";
 import type { ShownIssue } from "../data/queries.ts";
 import { Ago } from "../ui/Ago.tsx";
 import { Endless } from "../ui/Endless.tsx";
+import { Unsaved } from "../ui/Unsaved.tsx";
 import { AssigneeField, IssueKey, Labels, PriorityField, StatusField } from "./fields.tsx";
 
 export const draggedIssue = "application/x-tallyboard-issue";
@@ -14,7 +16,7 @@ export const draggedIssue = "application/x-tallyboard-issue";
 function useFlash(changedAt: string | undefined) {
   const item = useRef<HTMLLIElement>(null);
   useLayoutEffect(() => {
-    const old = changedAt !== undefined && Date.now() - Date.parse(changedAt) > 1500;
+    const old = changedAt !== undefined && now().getTime() - Date.parse(changedAt) > 1500;
     if (old || matchMedia("(prefers-reduced-motion)").matches) return;
     const element = item.current!;
     element.animate({ backgroundColor: "var(--accent-wash)", offset: 0 }, { duration: 1600, easing: "ease-in" });
@@ -34,6 +36,7 @@ export const IssueCard = memo(function IssueCard({ issue }: { issue: ShownIssue 
     >
       <header>
         <IssueKey issue={issue} />
+        <Unsaved table="issue" id={issue.id} />
         <Ago time={issue.updated_at} />
         <AssigneeField issue={issue} />
       </header>
@@ -57,6 +60,7 @@ const IssueRow = memo(function IssueRow({ issue }: { issue: ShownIssue }) {
       <Link className="cover grow clip" href={`/issue/${issue.id}`}>
         {issue.title}
       </Link>
+      <Unsaved table="issue" id={issue.id} />
       <Labels issue={issue} />
       <AssigneeField issue={issue} />
       <Ago time={issue.updated_at} />

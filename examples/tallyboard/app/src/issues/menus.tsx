@@ -36,6 +36,7 @@ export function PersonMenu({ project, ...props }: Props<bigint | null> & { proje
     name: person.id === me ? `${person.name} (you)` : person.name,
     value: person.id,
     icon: <Avatar person={person} />,
+    found: true,
   }));
   const nobody = { name: "Nobody", value: null, icon: <Avatar person={null} /> };
   return <Menu placeholder="Person…" choices={[nobody, ...choices]} onSearch={setSearch} {...props} />;

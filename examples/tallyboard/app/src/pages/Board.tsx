@@ -7,7 +7,7 @@ import { editIssue } from "../data/writes.ts";
 import { draggedIssue, IssueCard } from "../issues/items.tsx";
 import { OpenNewIssue } from "../issues/NewIssue.tsx";
 import { StatusIcon } from "../ui/badges.tsx";
-import { Endless } from "../ui/Endless.tsx";
+import { Endless, useCutOff } from "../ui/Endless.tsx";
 
 interface BoardProps {
   project: bigint;
@@ -26,7 +26,9 @@ export function Board({ project, filters }: BoardProps) {
 
 function Column({ project, filters, status }: BoardProps & { status: number }) {
   const pages = usePages(queries.projectIssues({ ...filters, project, status, pageSize: 25 }));
-  const { data: counts } = useQuery(queries.boardCounts({ ...filters, project }));
+  const counts = useQuery(queries.boardCounts({ ...filters, project }));
+  const count = counts.data.find((group) => group.status === status)?.count ?? 0;
+  const cutOff = useCutOff(counts);
   const openNewIssue = use(OpenNewIssue);
   const [target, setTarget] = useState(false);
 
@@ -51,7 +53,9 @@ function Column({ project, filters, status }: BoardProps & { status: number }) {
       <header>
         <StatusIcon status={status} />
         <h2>{statuses[status]}</h2>
-        <span className="grow faint">{counts.find((group) => group.status === status)?.count ?? 0}</span>
+        <span className="grow faint" aria-busy={counts.status === "partial"}>
+          {cutOff ? `${count} on this device` : count}
+        </span>
         <button className="tool" aria-label="Add an issue" onClick={() => openNewIssue(status)}>
           <Plus />
         </button>

@@ -1,3 +1,4 @@
+import type { Answer } from "@levada/client";
 import { usePages, useQuery } from "@levada/react";
 import { CheckCheck, Mail, MailOpen } from "lucide-react";
 import { Link } from "wouter";
@@ -7,6 +8,14 @@ import { IssueKey } from "../issues/fields.tsx";
 import { Ago } from "../ui/Ago.tsx";
 import { StatusIcon } from "../ui/badges.tsx";
 import { Endless } from "../ui/Endless.tsx";
+
+type Note = Answer<typeof queries.inbox>[number];
+
+function describe({ actor, comment, comment_id }: Pick<Note, "actor" | "comment" | "comment_id">): string {
+  if (!actor) return "Something has changed";
+  if (comment) return `${actor.name}: ${comment.body}`;
+  return comment_id ? `${actor.name} wrote a comment, which has been deleted` : `${actor.name} assigned this to you`;
+}
 
 export function Inbox() {
   const pages = usePages(queries.inbox);
@@ -27,16 +36,14 @@ export function Inbox() {
       <div className="scroll">
         <Endless pages={pages} empty="You are all caught up">
           {pages.data.map(
-            ({ id, read, issue, created_at }) =>
+            ({ id, read, issue, created_at, ...event }) =>
               issue && (
                 <li key={id} className={read ? "row note read" : "row note"}>
                   <span className="unread" />
                   <StatusIcon status={issue.status} />
                   <Link className="cover grow" href={`/issue/${issue.id}`} onClick={() => read || mark(id, true)}>
                     <strong className="clip">{issue.title}</strong>
-                    <span className="clip">
-                      {issue.comments ? `${issue.comments.author?.name}: ${issue.comments.body}` : "No comments yet"}
-                    </span>
+                    <span className="clip">{describe(event)}</span>
                   </Link>
                   <IssueKey issue={issue} />
                   <Ago time={created_at} />

@@ -1,28 +1,44 @@
 import { useQuery } from "@levada/react";
 import { Bell, BellOff, ChevronRight, Tag, Trash2 } from "lucide-react";
+import { useSyncExternalStore } from "react";
 import { Link, useLocation } from "wouter";
 import { client, me } from "../data/client.ts";
+import { files } from "../data/files.ts";
 import { queries, type ShownIssue } from "../data/queries.ts";
 import { editIssue } from "../data/writes.ts";
 import { Comments } from "../issues/Comments.tsx";
 import { AssigneeField, IssueKey, Labels, PriorityField, StatusField } from "../issues/fields.tsx";
+import { Files } from "../issues/Files.tsx";
 import { LabelMenu } from "../issues/menus.tsx";
 import { Ago } from "../ui/Ago.tsx";
 import { Avatar, Emblem } from "../ui/badges.tsx";
+import { confirmed } from "../ui/clicks.ts";
 import { Editable } from "../ui/Editable.tsx";
 import { Nothing } from "../ui/Endless.tsx";
 import { Picker } from "../ui/Picker.tsx";
+import { Unsaved } from "../ui/Unsaved.tsx";
+
+const phone = matchMedia("(width < 800px)");
+
+function followWidth(listener: () => void) {
+  phone.addEventListener("change", listener);
+  return () => phone.removeEventListener("change", listener);
+}
 
 /** The list that led here has already brought the issue's row, so the page draws before the node has heard of it. */
 export function IssuePage({ id }: { id: bigint }) {
   const result = useQuery(queries.issue({ id }));
   const [, navigate] = useLocation();
+  const narrow = useSyncExternalStore(followWidth, () => phone.matches);
   const issue = result.data;
   if (!issue) return <Nothing result={result} empty="This issue was deleted, or you are not in its project" />;
 
   const board = `/project/${issue.project_id}/board`;
   const remove = () => {
-    if (!confirm("Delete this issue and its comments?")) return;
+    if (!confirmed("Delete this issue, with its comments and files?")) return;
+    // Otherwise the deletion would wait for their uploads.
+    for (const { file } of client.watch(queries.attachments({ issue: id })).current.data)
+      void files.get(file)?.cancel();
     client.mutate.deleteIssue({ issueId: id });
     navigate(board);
   };
@@ -38,6 +54,7 @@ export function IssuePage({ id }: { id: bigint }) {
         )}
         <ChevronRight />
         <IssueKey issue={issue} />
+        <Unsaved table="issue" id={id} />
         <span className="grow" />
         <button className="tool" aria-label="Delete issue" title="Delete issue" onClick={remove}>
           <Trash2 />
@@ -56,11 +73,13 @@ export function IssuePage({ id }: { id: bigint }) {
               <Avatar person={issue.creator} />
               <strong>{issue.creator?.name}</strong> opened this <Ago time={issue.created_at} />
             </p>
+            {narrow && <Properties issue={issue} />}
+            <Files issueId={id} />
             <h2>Comments</h2>
             <Comments issueId={id} />
           </article>
         </div>
-        <Properties issue={issue} />
+        {!narrow && <Properties issue={issue} />}
       </div>
     </>
   );

@@ -9,6 +9,7 @@ import { IssuePage } from "../pages/IssuePage.tsx";
 import { MyIssues } from "../pages/MyIssues.tsx";
 import { ProjectPage } from "../pages/ProjectPage.tsx";
 import { Nothing } from "../ui/Endless.tsx";
+import { whatFailed, whyFailed } from "./failures.ts";
 import { Header } from "./Header.tsx";
 import { Sidebar } from "./Sidebar.tsx";
 
@@ -17,10 +18,11 @@ export function App() {
   const [menu, setMenu] = useState(false);
   const { data: memberships } = useQuery(queries.myProjects);
 
-  useFailedWrites(({ status, code, message }) => {
-    const unsure = code === "held" ? "Your change is held" : "Your change may not have been saved";
-    toast.error(status === "rejected" ? "Your change was rejected" : unsure, {
-      description: code === "forbidden" ? "You are not allowed to do that, so it has been taken back." : message,
+  useFailedWrites((write) => {
+    if (write.code === "cancelled") return; // the user has removed its file
+    const unsure = write.code === "held" ? "is held" : "may not have been saved";
+    toast.error(`${whatFailed(write)} ${write.status === "rejected" ? "was not saved" : unsure}`, {
+      description: whyFailed(write),
     });
   });
 

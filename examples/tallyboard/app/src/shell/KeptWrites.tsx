@@ -1,38 +1,62 @@
-import type { KeptWrite } from "@levada/client";
 import { useKeptWrites } from "@levada/react";
+import { useAttachments } from "@levada/react/attachments";
+import type { ReactNode } from "react";
+import { ignoreRestOfDoubleClick } from "../ui/clicks.ts";
+import { whatFailed, whyFailed } from "./failures.ts";
 
-/** Names a write by its mutator, or by its first operation, such as "update project". */
-function describe({ mutator, ops }: KeptWrite): string {
-  const first = Object(ops?.[0]);
-  const verb = ["insert", "update", "upsert", "delete"].find((name) => name in first);
-  return mutator ?? (verb ? `${verb} ${first[verb]}` : "a change");
-}
-
-/** The changes that were held or rejected. They stay on the device until the user has decided on each. */
+/** The changes that were held or rejected, and the files that were refused. They stay on the device until the user decides. */
 export function KeptWrites() {
   const writes = useKeptWrites();
-  if (writes.length === 0) return null;
+  const refused = useAttachments().filter(({ status }) => status === "failed");
+  if (writes.length + refused.length === 0) return null;
   return (
-    <section className="panel kept" aria-label="Unsaved changes">
+    <section className="panel kept" aria-label="Unsaved changes" onClick={ignoreRestOfDoubleClick}>
       {writes.map((write) => (
-        <div key={write.id}>
-          <header>
-            <span className={write.held ? "light" : "light bad"} />
-            <strong>{write.held ? "Held" : "Rejected"}</strong>
-            <span className="clip faint">{describe(write)}</span>
-          </header>
-          <p>
-            {write.message}
-            {write.maybeSaved && " It may be saved already, so look before you retry."}
-          </p>
-          <button className="action" onClick={() => write.retry()}>
-            Retry
-          </button>
-          <button className="action" onClick={() => write.discard()}>
-            Discard
-          </button>
-        </div>
+        <Entry
+          key={write.id}
+          state={write.held ? "Held" : "Rejected"}
+          what={whatFailed(write)}
+          again={write.code === "changed" ? "Keep mine" : "Retry"}
+          onRetry={() => write.retry({ anyway: write.code === "changed" })}
+          onDiscard={() => write.discard()}
+        >
+          {whyFailed(write)}
+          {write.maybeSaved && " It may be saved already, so look before you retry."}
+        </Entry>
+      ))}
+      {refused.map(({ key, name, error, retry, cancel }) => (
+        <Entry key={key} state="Rejected" what={`File “${name}”`} again="Retry" onRetry={retry} onDiscard={cancel}>
+          {error}
+        </Entry>
       ))}
     </section>
+  );
+}
+
+interface EntryProps {
+  state: "Held" | "Rejected";
+  what: string;
+  again: string;
+  onRetry(): unknown;
+  onDiscard(): unknown;
+  children: ReactNode;
+}
+
+function Entry({ state, what, again, onRetry, onDiscard, children }: EntryProps) {
+  return (
+    <div>
+      <header>
+        <span className={state === "Held" ? "light" : "light bad"} />
+        <strong>{state}</strong>
+      </header>
+      <h3>{what}</h3>
+      <p>{children}</p>
+      <button className="action" onClick={() => onRetry()}>
+        {again}
+      </button>
+      <button className="action" onClick={() => onDiscard()}>
+        Discard
+      </button>
+    </div>
   );
 }

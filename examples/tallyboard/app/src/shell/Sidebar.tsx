@@ -2,7 +2,7 @@ import { useQuery } from "@levada/react";
 import { ChevronsUpDown, CircleUser, Eraser, Inbox, SquarePen } from "lucide-react";
 import { use, useEffect, useState } from "react";
 import { Link, useLocation } from "wouter";
-import { api, client, me, switchUser } from "../data/client.ts";
+import { api, client, me, switchUser, wipe } from "../data/client.ts";
 import { queries } from "../data/queries.ts";
 import { OpenNewIssue } from "../issues/NewIssue.tsx";
 import { Avatar, Emblem } from "../ui/badges.tsx";
@@ -73,10 +73,9 @@ export function Sidebar({ open, onLeave }: { open: boolean; onLeave(): void }) {
 }
 
 async function wipeCopy() {
-  const unsaved = client.status.current.pendingWrites > 0;
+  const unsaved = client.status.current.pendingWrites + client.keptWrites.length > 0;
   if (unsaved && !confirm("Some of your changes are not saved yet, and will be lost. Wipe them too?")) return;
-  await client.logout();
-  switchUser(me);
+  await wipe();
 }
 
 function UserMenu() {
@@ -86,11 +85,11 @@ function UserMenu() {
   }, []);
   const { data: people } = useQuery(queries.people({ ids }));
   const choices = people.map((person) => ({ name: person.name, value: person.id, icon: <Avatar person={person} /> }));
-  const wipe = { name: "Wipe this device’s copy", value: null, icon: <Eraser className="faint" /> };
+  const wiping = { name: "Wipe this device’s copy", value: null, icon: <Eraser className="faint" /> };
   return (
     <Menu
       placeholder="Switch to…"
-      choices={[...choices, wipe]}
+      choices={[...choices, wiping]}
       chosen={[me]}
       onChoose={(user) => (user === null ? wipeCopy() : switchUser(user))}
     />

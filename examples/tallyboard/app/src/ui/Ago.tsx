@@ -1,4 +1,5 @@
 import { useSyncExternalStore } from "react";
+import { now } from "../data/client.ts";
 
 const listeners = new Set<() => void>();
 setInterval(() => listeners.forEach((listener) => listener()), 5000);
@@ -11,7 +12,7 @@ function everyFewSeconds(listener: () => void) {
 export const day = new Intl.DateTimeFormat("en", { month: "short", day: "numeric" });
 
 function ago(time: Date): string {
-  const minutes = Math.floor((Date.now() - time.getTime()) / 60_000);
+  const minutes = Math.floor((now().getTime() - time.getTime()) / 60_000);
   // Any member can write a time that a Date cannot hold, such as "infinity", and formatting that would throw.
   if (Number.isNaN(minutes)) return "some time";
   if (minutes < 1) return "just now";
@@ -22,7 +23,7 @@ function ago(time: Date): string {
 
 /** A row whose insert is pending has no time yet. */
 export function Ago({ time }: { time: string | undefined }) {
-  const text = useSyncExternalStore(everyFewSeconds, () => ago(new Date(time ?? Date.now())));
+  const text = useSyncExternalStore(everyFewSeconds, () => ago(new Date(time ?? now())));
   return (
     <time dateTime={time} title={time}>
       {text}

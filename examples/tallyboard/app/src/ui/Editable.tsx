@@ -1,4 +1,4 @@
-import { useState } from "react";
+import { useEffect, useEffectEvent, useState } from "react";
 
 interface EditableProps {
   label: string;
@@ -7,9 +7,23 @@ interface EditableProps {
   onSave(value: string): void;
 }
 
-/** Text that follows its row until the user types, and is saved when they leave it. Escape drops the draft. */
+/** Text that follows its row until the user types, and is saved when they leave it or its page. Escape drops the draft. */
 export function Editable({ label, className, value, onSave }: EditableProps) {
   const [draft, setDraft] = useState<string>();
+  const edited = !!draft?.trim() && draft !== value;
+  const save = () => {
+    if (edited) onSave(draft!.trim());
+    setDraft(undefined);
+  };
+  const leave = useEffectEvent(save);
+  useEffect(() => () => leave(), []);
+  useEffect(() => {
+    if (!edited) return;
+    // A page that is closing has no time to store a write.
+    const warn = (event: Event) => event.preventDefault();
+    addEventListener("beforeunload", warn);
+    return () => removeEventListener("beforeunload", warn);
+  }, [edited]);
   return (
     <textarea
       aria-label={label}
@@ -24,10 +38,7 @@ export function Editable({ label, className, value, onSave }: EditableProps) {
         event.preventDefault();
         event.currentTarget.blur();
       }}
-      onBlur={() => {
-        if (draft?.trim() && draft !== value) onSave(draft.trim());
-        setDraft(undefined);
-      }}
+      onBlur={save}
     />
   );
 }

@@ -2,6 +2,7 @@ import type { PagedResult, Result } from "@levada/client";
 import { useStatus } from "@levada/react";
 import { CircleCheck, CloudOff, TriangleAlert } from "lucide-react";
 import { useEffect, useRef, type ReactNode } from "react";
+import { useKeptScroll } from "./scroll.ts";
 
 interface EndlessProps {
   pages: PagedResult<unknown> & { loadMore: () => void };
@@ -13,6 +14,7 @@ interface EndlessProps {
 export function Endless({ pages, empty, children }: EndlessProps) {
   const end = useRef<HTMLDivElement>(null);
   const { data, status, hasMore, loadMore } = pages;
+  useKeptScroll(end);
   useEffect(() => {
     if (!hasMore || status !== "complete") return;
     const observer = new IntersectionObserver((entries) => entries.at(-1)!.isIntersecting && loadMore(), {
@@ -31,16 +33,19 @@ export function Endless({ pages, empty, children }: EndlessProps) {
   );
 }
 
+/** Whether an answer is only what the device has, and no more is on its way. */
+export function useCutOff({ status }: Result<unknown>): boolean {
+  const { connection, error } = useStatus();
+  return status === "partial" && (connection === "offline" || !!error);
+}
+
 function Unsynced({ result }: { result: Result<unknown> }) {
-  const { connection } = useStatus();
-  return (
-    result.status === "partial" && connection === "offline" && <p className="footnote">That is all on this device.</p>
-  );
+  return useCutOff(result) && <p className="footnote">That is all on this device.</p>;
 }
 
 /** Says why there are no rows. Only a complete answer may claim that there are none. */
 export function Nothing({ result, empty }: { result: Result<unknown>; empty: string }) {
-  const { connection, error } = useStatus();
+  const cutOff = useCutOff(result);
   if (result.reason)
     return (
       <div className="empty">
@@ -55,7 +60,7 @@ export function Nothing({ result, empty }: { result: Result<unknown>; empty: str
         {empty}
       </div>
     );
-  if (connection === "offline" || error)
+  if (cutOff)
     return (
       <div className="empty">
         <CloudOff />

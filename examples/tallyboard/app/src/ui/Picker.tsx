@@ -2,11 +2,14 @@ import * as Popover from "@radix-ui/react-popover";
 import { Command } from "cmdk";
 import { Check } from "lucide-react";
 import { createContext, use, useRef, useState, type ReactNode } from "react";
+import { ignoreRestOfDoubleClick } from "./clicks.ts";
 
 export interface Choice<T> {
   value: T;
   name: string;
   icon?: ReactNode;
+  /** A query has found it by the search, so the menu does not test it again. */
+  found?: boolean;
 }
 
 interface PickerProps {
@@ -71,6 +74,8 @@ interface MenuProps<T> {
   staysOpen?: boolean;
 }
 
+const folded = (text: string) => text.normalize("NFD").replaceAll(/\p{M}/gu, "").toLowerCase().trim();
+
 export function Menu<T>({ placeholder, choices, chosen, onChoose, onSearch, staysOpen }: MenuProps<T>) {
   const [search, setSearch] = useState("");
   const close = use(Close);
@@ -79,7 +84,10 @@ export function Menu<T>({ placeholder, choices, chosen, onChoose, onSearch, stay
     onSearch?.(text);
   };
   const choose = (value: T) => {
-    if (!staysOpen) close();
+    if (!staysOpen) {
+      ignoreRestOfDoubleClick();
+      close();
+    }
     onChoose(value);
   };
   return (
@@ -88,7 +96,7 @@ export function Menu<T>({ placeholder, choices, chosen, onChoose, onSearch, stay
       <Command.List>
         <Command.Empty>Nothing matches</Command.Empty>
         {choices
-          .filter(({ name }) => name.toLowerCase().includes(search.toLowerCase()))
+          .filter(({ name, found }) => found || folded(name).includes(folded(search)))
           .map((choice) => (
             <Command.Item key={String(choice.value)} value={String(choice.value)} onSelect={() => choose(choice.value)}>
               {choice.icon}

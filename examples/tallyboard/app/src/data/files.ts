@@ -1,0 +1,38 @@
+/** Files wait on the device, and go to the backend when there is a network. Their rows follow by themselves. */
+import { startAttachments, UploadRefused, type Upload } from "@levada/client/attachments";
+import { client, me, now, token } from "./client.ts";
+import { newId } from "./schema.ts";
+
+export const fileUrl = (key: string) => `/api/files/${key}`;
+
+/** Unlike `fetch`, this kind of request tells how much it has sent. */
+async function upload({ key, blob, signal, onProgress }: Upload): Promise<void> {
+  const [body, bearer] = await Promise.all([blob(), token()]);
+  signal.throwIfAborted();
+  const request = new XMLHttpRequest();
+  request.open("PUT", fileUrl(key));
+  request.setRequestHeader("authorization", `Bearer ${bearer}`);
+  request.upload.onprogress = ({ loaded }) => onProgress(loaded);
+  signal.onabort = () => request.abort();
+  await new Promise((ended) => {
+    request.onloadend = ended;
+    request.send(body);
+  });
+  if (request.status === 403 || request.status === 413) throw new UploadRefused(request.responseText);
+  if (request.status !== 204) throw new Error("The upload failed, and will be tried again.");
+}
+
+export const files = startAttachments(client, { upload });
+
+export function attach(issue_id: bigint, file: File) {
+  const { name, type } = file;
+  return client.insert("attachment", {
+    id: newId(),
+    issue_id,
+    author_id: me,
+    created_at: now(),
+    file: files.add(file),
+    name,
+    type,
+  });
+}
