@@ -154,7 +154,7 @@ type patience struct {
 	write           time.Duration // for a client to take writeChunk bytes
 	delayed         time.Duration // for frames to leave a starved node, after which their client is sent elsewhere
 	linger          time.Duration // for a client to read the last message and hang up
-	drain           time.Duration // over which a draining node sends its clients away, at most
+	drain           time.Duration // over which a draining node sends its clients away, at most, if others keep up
 }
 
 var defaultPatience = patience{

@@ -15,6 +15,8 @@ import (
 const (
 	longestDrainGap = 2 * time.Millisecond // between two sockets, so that a node with few is done soon
 	shedGap         = 20 * time.Millisecond
+	// While it has time, a drain waits if so many are on their way. They are then no crowd, even if all go to one node.
+	mostMoving = 48
 
 	// A client that has been asked to move and is still here is asked again, after a pause that doubles between these.
 	// Its first choice may have been down, or its load balancer may not have seen yet that this node is not ready.
@@ -36,12 +38,14 @@ func (s *Server) Drain(ctx context.Context) {
 	s.spares.table.Close()
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
+	longest := s.cfg.patience.drain
 	if deadline, ok := ctx.Deadline(); ok {
-		span = min(span, time.Until(deadline)/2) // the last to be asked may yet have to wait in a queue
+		longest = time.Until(deadline) / 2 // the last to be asked may yet have to wait in a queue
+		span = min(span, longest)
 		defer time.AfterFunc(time.Until(deadline)*9/10, stopAsking).Stop()
 	}
 	if s.awaitPeer(asking) {
-		go s.evacuate(asking, span)
+		go s.evacuate(asking, span, longest)
 		for s.sessions.size() > 0 && s.awaitPeer(asking) && pause(asking, 10*time.Millisecond) {
 		}
 		stopAsking()
@@ -80,19 +84,23 @@ func (s *Server) forEachSession(ctx context.Context, span time.Duration, visit f
 	}
 }
 
-// evacuate asks every client to move, for the first time within span, and again and again until ctx ends. Those that
-// wait in the queue are sent on, or they would be loaded only to move.
-func (s *Server) evacuate(ctx context.Context, span time.Duration) {
+// evacuate asks every client to move, and again and again until ctx ends. The first time takes span, or up to longest if other
+// nodes take them more slowly. Those that wait in the queue are sent on, or they would be loaded only to move.
+func (s *Server) evacuate(ctx context.Context, span, longest time.Duration) {
 	s.evacuations.Add(1)
 	defer s.evacuations.Add(-1)
 	for reminder := firstReminder; ctx.Err() == nil; reminder = min(2*reminder, slowestReminder) {
 		s.SendOn(math.MaxInt)
+		began, had, asked := time.Now(), max(s.sessions.size(), 1), 0
 		s.forEachSession(ctx, span, func(c *session) {
-			if ctx.Err() == nil {
+			latest := began.Add(longest / time.Duration(had) * time.Duration(asked))
+			for asked-(had-s.sessions.size()) >= mostMoving && time.Now().Before(latest) && pause(ctx, longestDrainGap) {
+			}
+			if asked++; ctx.Err() == nil {
 				s.askToMove(c)
 			}
 		})
-		span = reminder / 4
+		span, longest = reminder/4, 0
 		pause(ctx, reminder-span)
 	}
 }
@@ -126,7 +134,7 @@ func (s *Server) SetUnfit(reason string, handOver bool) {
 	case handOver && !evacuating:
 		var ctx context.Context
 		ctx, s.stopEvacuating = context.WithCancel(s.ctx)
-		go s.evacuate(ctx, unfitSpan)
+		go s.evacuate(ctx, unfitSpan, 0)
 	case !handOver && evacuating:
 		s.stopEvacuating()
 		s.stopEvacuating = nil

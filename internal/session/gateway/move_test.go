@@ -73,6 +73,33 @@ func TestADrainServesAClientThatStaysUntilItsTimeIsNearlyUp(t *testing.T) {
 	}
 }
 
+func TestADrainAsksNoFasterThanOtherNodesTakeItsClientsWhileItHasTime(t *testing.T) {
+	simulated(t, func(t *testing.T, r *rig) {
+		const clients = 4 * mostMoving
+		r.connectMany(clients)
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		var draining sync.WaitGroup
+		defer draining.Wait()
+		draining.Go(func() { r.Drain(ctx) })
+		askedAfter := func(wait time.Duration) int64 { time.Sleep(wait); return r.Stats()["moves_asked"] }
+		if asked := askedAfter(500 * time.Millisecond); asked != mostMoving {
+			t.Errorf("%d were asked while none had left", asked)
+		}
+		for _, c := range r.sessions.appendAll(nil) {
+			if c.askedAt.Load() != 0 {
+				c.socket.Evict()
+			}
+		}
+		if asked := askedAfter(500 * time.Millisecond); asked != 2*mostMoving {
+			t.Errorf("%d were asked once those had", asked)
+		}
+		if asked := askedAfter(3 * time.Second); asked != clients {
+			t.Errorf("%d were asked in half of the time", asked)
+		}
+	}, withPeers)
+}
+
 func TestADrainEndsOnceNoOtherNodeIsLeft(t *testing.T) {
 	for absence, want := range map[time.Duration]time.Duration{time.Second: 54 * time.Second, time.Hour: 12 * time.Second} {
 		var gone atomic.Bool
