@@ -252,7 +252,7 @@ func (l *Link) Receive(now time.Time, message protocol.Message) {
 		l.watch.node = m.Node
 		l.present.phase, l.present.deadline = Loading, now.Add(l.patience())
 	case *protocol.Beat:
-		l.watch.rest = millis(m.RestMS, 0, time.Hour)
+		l.takeRest(now, millis(m.RestMS, 0, time.Hour))
 		if l.Heard(now, l.present.number); m.Idle {
 			l.spare.suspectAt = time.Time{}
 		}

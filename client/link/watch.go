@@ -15,6 +15,7 @@ type watch struct {
 	node   string        // as the welcome named it
 	rest   time.Duration // the longest silence while the socket rests; otherwise 0
 	tellAt time.Time     // when to tell the node that nobody watches it
+	lost   bool          // a spare that was kept is gone, and the node has not been told
 }
 
 func (l *Link) send(now time.Time, m protocol.Message) {
@@ -39,7 +40,7 @@ func (l *Link) spareQuery() string {
 func (l *Link) invited(now time.Time) {
 	if l.present.phase == Live && (l.spare.phase == Waiting || l.spare.watches) {
 		l.dropSpare()
-		l.spare.watches, l.watch.tellAt = true, time.Time{}
+		l.spare.watches, l.watch.tellAt, l.watch.lost = true, time.Time{}, false
 		l.dialSpare(now, "")
 		l.idleDials++
 	}
@@ -69,13 +70,22 @@ func (l *Link) heardWatcher(now time.Time, message protocol.Message) {
 // only after a while, but soon enough for the client to notice a silence within the usual time.
 func (l *Link) unwatch(now time.Time) {
 	if l.spare.isKept() {
-		l.watch.tellAt = now.Add(l.beat/2 + l.upTo(l.beat*2/5))
+		l.watch.tellAt, l.watch.lost = now.Add(l.beat/2+l.upTo(l.beat*2/5)), true
 	} else if l.spare.watches {
 		l.watch.tellAt = now
 	}
 }
 
+// takeRest takes a heartbeat's. A node that gives no long one counts on no spare, and so need not hear that it is lost.
+func (l *Link) takeRest(now time.Time, rest time.Duration) {
+	if l.watch.rest = rest; l.watch.lost && rest <= l.beat {
+		l.watch.tellAt = time.Time{}
+	} else if l.watch.lost && l.watch.tellAt.IsZero() {
+		l.watch.tellAt = now
+	}
+}
+
 func (l *Link) tellWatcher(now time.Time, by string) {
-	l.watch.tellAt = time.Time{}
+	l.watch.tellAt, l.watch.lost = time.Time{}, false
 	l.send(now, &protocol.Watched{By: by})
 }

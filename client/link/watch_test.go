@@ -111,6 +111,20 @@ func TestAClientThatLosesItsSpareStillLeavesASilentNodeInTime(t *testing.T) {
 	}
 }
 
+func TestANodeHearsOfALostSpareOnlyIfItCountsOnIt(t *testing.T) {
+	r := restingRig(t, "a", "b")
+	r.Disconnected(r.now, r.last.Spare, io.EOF)
+	r.say(&protocol.Beat{Idle: true, RestMS: 3000})
+	if wait := r.Deadline(true).Sub(r.now); wait != 4800*time.Millisecond {
+		t.Errorf("beside a node that knows, it has something to do after %v", wait)
+	}
+	r.say(rest)
+	if wait := r.until(func(e Effects) bool { return e.Send != nil }); wait != 0 {
+		t.Errorf("it took a long rest for %v", wait)
+	}
+	r.wantSent(r.last, &protocol.Watched{})
+}
+
 func TestASpareThatIsRefusedIsNotDialedAgainUninvited(t *testing.T) {
 	r := restingRig(t, "a", "b", "c")
 	first := r.say(&protocol.Invite{})

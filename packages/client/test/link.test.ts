@@ -293,6 +293,16 @@ test("a client that loses its spare says so, and still leaves a silent node in t
   expect([first.sent.at(-1), sockets[2]!.url]).toEqual(['{"type":"watched"}', expect.stringMatching(/\?spare=mine$/)]);
 });
 
+test("a node hears of a lost spare only if it counts on it", () => {
+  const { first, spare } = resting();
+  spare.onclose!();
+  first.onmessage!({ data: "idle" });
+  vi.advanceTimersByTime(4000);
+  expect(first.sent).not.toContain('{"type":"watched"}');
+  first.onmessage!({ data: "rest" });
+  expect(timeUntil(() => first.sent.at(-1) === '{"type":"watched"}')).toBeLessThan(100);
+});
+
 test("a hand-over uses the spare that is kept, unless another node is meant", () => {
   const { link, spare, spareSays, ends } = resting();
   link.move("elsewhere:1", true);

@@ -288,6 +288,7 @@ export function newLink(addresses: readonly string[], means: Means, listener: Li
     markBeat(idle = false, rest = 0): void {
       next.idle = idle;
       restMs = clamp(rest, 0, LONGEST_BEAT_MS);
+      spare.rested(restMs);
     },
 
     /** The frame that is being handled came ahead of a patch. */

@@ -62,6 +62,8 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
   let failures = 0;
   /** When to tell the present node that nobody watches it. */
   let tellAt = Infinity;
+  /** A spare that was kept is gone, and that node has not been told. */
+  let lost = false;
 
   const isKept = () => watches && !!spare.socket?.keptMs;
 
@@ -85,11 +87,16 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
 
   /** A spare that was kept may have died with thousands of others, so the node is told only after a while. */
   function unwatch(): void {
-    if (watches) tellAt = performance.now() + (isKept() ? between(0.5, 0.9) * owner().beatMs : 0);
+    if (watches) tellAt = performance.now() + ((lost = isKept()) ? between(0.5, 0.9) * owner().beatMs : 0);
+  }
+
+  function tellNothing(): void {
+    tellAt = Infinity;
+    lost = false;
   }
 
   function tell(by?: string): void {
-    tellAt = Infinity;
+    tellNothing();
     owner().send(JSON.stringify({ type: "watched", by }));
   }
 
@@ -121,8 +128,15 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
 
     invited(): void {
       if (spare.socket && !watches) return;
-      tellAt = Infinity;
+      tellNothing();
       dial(true, true);
+    },
+
+    /** A node that gives no long rest counts on no spare, and so need not hear that it is lost. */
+    rested(ms: number): void {
+      if (!lost) return;
+      if (ms <= owner().beatMs) tellAt = Infinity;
+      else if (tellAt === Infinity) tellAt = performance.now();
     },
 
     /** A node has named the client's two nodes anew. */
@@ -202,7 +216,7 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
       drop();
       spare.racing = false;
       failures = 0;
-      tellAt = Infinity;
+      tellNothing();
     },
   };
   return spare;
