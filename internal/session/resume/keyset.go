@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -39,15 +40,18 @@ const (
 // A client can choose keys whose protocol.Hash is the same, so the table has a secret hash of its own.
 var keySeed, tableFactor = maphash.MakeSeed(), rand.Uint64() | 1
 
+// Beside a crowd garbage is not collected, so each new table would be in pages that the kernel has yet to find.
+var spareKeys = sync.Pool{New: func() any { return new(Keys) }}
+
 // Amend returns the keys of a record with those that the client has gained and lost since. The record may be newer than the
 // client knows, and so may already have some of those changes. What came from a client may be junk, which is only deleted.
 func Amend(recorded, gained, gone protocol.Items) *Keys {
 	n, _ := recorded.Count()
 	more, _ := gained.Count()
-	s := &Keys{
-		keys: make([]keyEntry, 0, n+more), slots: make([]uint32, 2<<bits.Len(uint(n+more))),
-		bytes: make([]byte, 0, len(recorded)+len(gained)),
-	}
+	s, slots := spareKeys.Get().(*Keys), 2<<bits.Len(uint(n+more))
+	s.keys, s.bytes = slices.Grow(s.keys[:0], n+more), slices.Grow(s.bytes[:0], len(recorded)+len(gained))
+	s.slots = slices.Grow(s.slots[:0], slots)[:slots]
+	clear(s.slots)
 	s.add(recorded)
 	for table, key := range gone.All() {
 		if k := s.find(table, key); k != nil {

@@ -10,7 +10,7 @@
 // Both are only what the client claims. A lie can cost that client rows, but never brings it a row that it may not read,
 // because only needed rows are ever compared or sent.
 //
-// The package has no state of its own. A Replica is made on the socket's goroutine, and then belongs to the group's.
+// A Replica is made on the socket's goroutine, and then belongs to the group's.
 package resume
 
 import (
@@ -78,7 +78,18 @@ func (h *byKeys) Shows(t *row.Table, r row.Row) bool {
 	return k != nil && k.state != lost
 }
 
+// release follows the last use of the keys.
+func (h *byKeys) release() {
+	spareKeys.Put(h.keys)
+	h.keys = nil
+}
+
 func (h *byKeys) Finish(p *protocol.Patch) int {
+	defer h.release()
+	return h.deleteRest(p)
+}
+
+func (h *byKeys) deleteRest(p *protocol.Patch) int {
 	p.Deletes, p.DeleteCount = nil, 0
 	for i := range h.keys.keys {
 		if k := &h.keys.keys[i]; k.state == unclaimed {
@@ -91,7 +102,7 @@ func (h *byKeys) Finish(p *protocol.Patch) int {
 // Verifiable is a Replica that may take one row for another.
 type Verifiable interface {
 	Replica
-	// Verify returns, after Finish, the message by which the client can tell whether it has. It is nil if it has not.
+	// Verify returns, once and after Finish, the message by which the client can tell whether it has. It is nil if it has not.
 	Verify() *protocol.Verify
 }
 
@@ -116,8 +127,11 @@ func (h *byDigest) Has(t *row.Table, r row.Row, changed uint64) bool {
 	return has
 }
 
+func (h *byDigest) Finish(p *protocol.Patch) int { return h.deleteRest(p) }
+
 // Verify must ask if any row is replaced or deleted, since only the client knows what that row adds to its digest.
 func (h *byDigest) Verify() *protocol.Verify {
+	defer h.release()
 	if h.sum == h.digest || !h.keepsAny {
 		return nil
 	}
