@@ -21,7 +21,7 @@ const (
 	// ReadBytes take a usual message in one read.
 	ReadBytes      = 4 << 10
 	writeChunk     = 32 << 10
-	maxLingerBytes = 1 << 20 // that a client may still send after the last message
+	maxLingerBytes = 3 << 20 // that a client may still send after the last message; more than the longest write
 )
 
 // Stream is what a Conn needs of a *net.TCPConn. Tests on a simulated clock have one in memory.
