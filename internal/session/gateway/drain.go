@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/levada-sync/levada/internal/session/admit"
@@ -91,12 +92,16 @@ func (s *Server) evacuate(ctx context.Context, span, longest time.Duration) {
 	defer s.evacuations.Add(-1)
 	for reminder := firstReminder; ctx.Err() == nil; reminder = min(2*reminder, slowestReminder) {
 		s.SendOn(math.MaxInt)
-		began, had, asked := time.Now(), max(s.sessions.size(), 1), 0
+		latest, gap := time.Now(), longest/time.Duration(max(s.sessions.size(), 1))
+		var moving []*session
 		s.forEachSession(ctx, span, func(c *session) {
-			latest := began.Add(longest / time.Duration(had) * time.Duration(asked))
-			for asked-(had-s.sessions.size()) >= mostMoving && time.Now().Before(latest) && pause(ctx, longestDrainGap) {
+			for len(moving) >= mostMoving && time.Now().Before(latest) {
+				moving = slices.DeleteFunc(moving, func(c *session) bool { return c.socket.isClosed() })
+				if len(moving) >= mostMoving && !pause(ctx, longestDrainGap) {
+					return
+				}
 			}
-			if asked++; ctx.Err() == nil {
+			if latest, moving = latest.Add(gap), append(moving, c); ctx.Err() == nil {
 				s.askToMove(c)
 			}
 		})
