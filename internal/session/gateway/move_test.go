@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -82,7 +83,7 @@ func TestADrainAsksNoFasterThanOtherNodesTakeItsClientsWhileItHasTime(t *testing
 		var draining sync.WaitGroup
 		defer draining.Wait()
 		draining.Go(func() { r.Drain(ctx) })
-		askedAfter := func(wait time.Duration) int64 { time.Sleep(wait); return r.Stats()["moves_asked"] }
+		askedAfter := func(wait time.Duration) int64 { time.Sleep(wait); synctest.Wait(); return r.Stats()["moves_asked"] }
 		if asked := askedAfter(500 * time.Millisecond); asked != mostMoving {
 			t.Errorf("%d were asked while none had left", asked)
 		}
