@@ -44,6 +44,7 @@ func (p *pass) runMeasures(of *Node) {
 
 func (measure) apply(s *stage, changes []*store.Change) {
 	if s.beginCounting(); !s.fresh && !s.reread {
+		s.Work += s.totals.byJoin.Own() / 2
 		s.counter.takeIn(changes)
 	}
 	if s.reread {
@@ -55,7 +56,7 @@ func (measure) apply(s *stage, changes []*store.Change) {
 // measuredTotal is counter.totalOf for a measure.
 func (k *counter) measuredTotal(cells row.Row) *tally.Total {
 	_, joins := k.stage.hashJoin(k.node, cells, false)
-	t := k.totals.byJoin[string(k.stage.key)]
+	t := k.totals.byJoin.Get(k.stage.key)
 	if !joins || t == nil || t.AtLeast {
 		return nil
 	} else if len(t.Touched) == 0 {
@@ -89,9 +90,13 @@ func (s *stage) totalFor(n *Node, parent row.Row) *tally.Group {
 		return nil
 	}
 	l := &s.lists[n.number]
-	t := l.totals.byJoin[string(s.key)]
+	t, borrowed := l.totals.byJoin.Get(s.key), false
 	if t == nil {
-		t = l.totals.addForJoin(s.key)
+		t = s.in.Loans[n].Copy(s.key)
+		if borrowed = t != nil; !borrowed {
+			t = new(tally.Total)
+		}
+		l.totals.byJoin.Add(s.key, t, &l.totals.Sizes)
 		s.router.WatchJoin(&n.routing, parent)
 	} else if !t.AtLeast {
 		return &t.Whole
@@ -99,12 +104,14 @@ func (s *stage) totalFor(n *Node, parent row.Row) *tally.Group {
 	began, reading := s.Work, &s.pass.reading
 	*reading = stage{pass: s.pass, list: l, node: n}
 	reading.counter = counter{stage: reading, node: n, totals: l.totals}
-	reading.counter.readTotal(parent, t)
+	if !borrowed {
+		reading.counter.readTotal(parent, t)
+	}
 	t.Settle(nil)
 	l.totals.Resize(t)
 	l.fillWork, s.measuring = int32(min(int(l.fillWork)+s.Work-began, access.All)), s.measuring+s.Work-began
 	if s.fresh {
-		l.totals.firstJoins = len(l.totals.byJoin)
+		l.totals.firstJoins = l.totals.byJoin.Len()
 	}
 	return &t.Whole
 }

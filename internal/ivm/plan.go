@@ -19,6 +19,7 @@ import (
 	"sync"
 
 	"github.com/levada-sync/levada/internal/ivm/access"
+	"github.com/levada-sync/levada/internal/ivm/byrow"
 	"github.com/levada-sync/levada/internal/ivm/routing"
 	"github.com/levada-sync/levada/internal/ivm/rows"
 	"github.com/levada-sync/levada/internal/query"
@@ -36,6 +37,8 @@ type Plan struct {
 	Lists []*Node
 	// Routing has the templates of every route that a view of this plan may register.
 	Routing *routing.Plan
+	// Pieces has the forms in which its views keep rows.
+	Pieces []byrow.Piece
 
 	zones       []*zone.Rules // whose rows each view shows
 	gather      int           // the column whose values a ValueSet gathers

@@ -20,7 +20,6 @@ import (
 type swapping struct {
 	table *row.Table
 	moves store.Columns // on which it depends which rows a view has, and where
-	kept  []byrow.Piece
 }
 
 func (p *Plan) swappingOf(t *row.Table) *swapping {
@@ -45,8 +44,8 @@ func (p *Plan) planSwaps(n *Node) {
 		}
 	}
 	for _, families := range slices.AppendSeq([]row.Families{q.Families}, q.Families.Each()) { // an entry, and evidence
-		if !n.Hidden && !slices.ContainsFunc(s.kept, func(k byrow.Piece) bool { return k.Families == families }) {
-			s.kept = append(s.kept, byrow.Piece{Table: q.Table, Families: families, Columns: columnsIn(q.Table, families)})
+		if !n.Hidden && !slices.ContainsFunc(p.Pieces, func(k byrow.Piece) bool { return k.Table == q.Table && k.Families == families }) {
+			p.Pieces = append(p.Pieces, byrow.Piece{Table: q.Table, Families: families, Columns: columnsIn(q.Table, families)})
 		}
 	}
 }
@@ -77,8 +76,10 @@ var (
 func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change) (out Output, grown int, ok bool) {
 	most := 0
 	for _, c := range changes {
-		if s := plan.swappingOf(c.Table); s != nil {
-			most += len(s.kept) * len(c.New.Row)
+		for i := range plan.Pieces {
+			if plan.Pieces[i].Table == c.Table {
+				most += len(c.New.Row)
+			}
 		}
 	}
 	if f.bundle == (rows.Bundle{}) || len(changes)+most/bytesPerWork > sliceWork || last.Rows.Bytes()+most > env.MaxBytes {
@@ -125,73 +126,21 @@ func (f *Frozen) Swap(env *Env, plan *Plan, last Result, changes []*store.Change
 	return out, grown, true
 }
 
-// Kept is the rows that a view keeps between two passes. The zero Kept is that of a view which has given up.
-type Kept struct {
-	table  *rows.Table
-	sent   rows.Set
-	unsent []rows.Row
-}
-
 // Kept is valid until the view's next pass.
-func (v *View) Kept() Kept {
+func (v *View) Kept() byrow.Kept {
 	if v.lists == nil {
-		return Kept{}
+		return byrow.Kept{}
 	}
-	return Kept{v.retained.table, v.result.Rows, v.retained.rows}
+	return byrow.Kept{Table: v.retained.table, Sent: v.result.Rows, Unsent: v.retained.rows}
 }
 
 // Kept is View.Kept, without a thaw.
-func (f *Frozen) Kept() Kept {
+func (f *Frozen) Kept() byrow.Kept {
 	if f.bundle == (rows.Bundle{}) {
-		return Kept{}
+		return byrow.Kept{}
 	}
 	sets, unsent, _ := f.bundle.Contents()
-	return Kept{f.bundle.Table(), sets[0], unsent}
-}
-
-// hasOutdated reports whether a change that moves no row alters a piece that the view has.
-func (k *Kept) hasOutdated(piece *byrow.Piece, c *store.Change) bool {
-	if !piece.IsAlteredBy(c) {
-		return false
-	}
-	var room [64]byte
-	key := piece.AppendKey(room[:0], c.New.Row)
-	return !k.sent.Find(c.Table.ID, key).IsZero() || k.table.IsAmong(k.unsent, c.Table.ID, key)
-}
-
-// mostUnsent bounds the rows that MayKeep passes over, which takes about as long as the Filter.
-var mostUnsent = threshold.New("rows that a view keeps unsent", 512, 2)
-
-// MayKeep is the Filter for a change that moves no row. It goes by the row's key alone, and so reads little of a wide one. The view
-// may be at any earlier tick, if its next repair has all its other changes: it then gets the latest version of each row that it gains.
-func (k *Kept) MayKeep(p *Plan, c *store.Change) bool {
-	s := p.swappingOf(c.Table)
-	if k.table == nil || s != nil && mostUnsent.ExceededBy(len(k.unsent)) {
-		return true
-	}
-	for i := 0; s != nil && i < len(s.kept); i++ {
-		if k.hasOutdated(&s.kept[i], c) {
-			return true
-		}
-	}
-	return false
-}
-
-// AppendUpdated is MayKeep the other way round: it adds the places of a tick's updates of the view's rows, and returns its lookups.
-func (k *Kept) AppendUpdated(changes []int32, p *Plan, tick *byrow.Index) (_ []int32, sought int) {
-	for _, s := range p.swappings {
-		for i := range s.kept {
-			updates := tick.Updates(&s.kept[i])
-			if updates.IsEmpty() {
-				continue
-			}
-			for page := range k.sent.Pages() {
-				changes = updates.AppendOf(changes, page)
-			}
-			changes, sought = updates.AppendOf(changes, k.unsent), sought+k.sent.Len()+len(k.unsent)
-		}
-	}
-	return changes, sought
+	return byrow.Kept{Table: f.bundle.Table(), Sent: sets[0], Unsent: unsent}
 }
 
 func byKey(a, b rows.Row) int { return cmp.Compare(a.Key, b.Key) }
@@ -201,11 +150,10 @@ func (f *Frozen) newVersions(fresh []rows.Row, table *rows.Table, plan *Plan, ch
 	kept, scratch := f.Kept(), freezers.Get().(*freezer)
 	defer freezers.Put(scratch)
 	for _, c := range slices.Backward(changes) {
-		s := plan.swappingOf(c.Table)
 		work++
-		for i := 0; s != nil && i < len(s.kept); i++ {
-			piece, of, cells := &s.kept[i], c.Table, c.New.Row
-			if !kept.hasOutdated(piece, c) {
+		for i := range plan.Pieces {
+			piece, of, cells := &plan.Pieces[i], c.Table, c.New.Row
+			if !kept.HasOutdated(piece, c) {
 				continue
 			} else if piece.Families != 0 {
 				cells = of.AppendPiece(scratch.out[:0], cells, piece.Families)

@@ -13,25 +13,15 @@ type totals struct {
 	admitted admitted                // of sums
 
 	// Of a measure:
-	byJoin     map[string]*tally.Total // one that is AtLeast is not kept current, and has to be read again
-	firstJoins int                     // how many it had after hydration
-	moved      []movedTotal            // by this pass
-	lost       bool                    // this pass has given up all its totals
-}
-
-func (ts *totals) addForJoin(key []byte) *tally.Total {
-	const perKey = 48
-	if ts.byJoin == nil {
-		ts.byJoin = map[string]*tally.Total{}
-	}
-	t := new(tally.Total)
-	ts.byJoin[string(key)], ts.Bytes = t, ts.Bytes+perKey+len(key)
-	return t
+	byJoin     tally.ByJoin // one that is AtLeast is not kept current, and has to be read again
+	firstJoins int          // how many it had after hydration
+	moved      []movedTotal // by this pass
+	lost       bool         // this pass has given up all its totals
 }
 
 // overgrown reports whether a measure has gained so many totals that most may be of rows that have gone.
 func (ts *totals) overgrown(slack int) bool {
-	return ts != nil && len(ts.byJoin) > 2*ts.firstJoins+slack
+	return ts != nil && ts.byJoin.Len() > 2*ts.firstJoins+slack
 }
 
 // eachRow visits the rows that the groups show, in any order.

@@ -83,6 +83,7 @@ type Input struct {
 	Final    []*store.Change // further ones, of other rows, which no later tick up to the snapshot has changed again
 	Feeds    []rows.Set      // for a personal part: its shared part's Exports at that tick, or nil if they are the same
 	Steps    []*FeedChange   // optional: how those came about, in order; their sets must be retained
+	Loans    Loans           // optional, for Hydrate
 	// Pause, if set, is called after each slice of work, with the work done so far. It returns false to abandon the pass.
 	Pause func(work int) bool
 }

@@ -27,6 +27,23 @@ func Generic(trees []*Query, firstArg int32) (roots []*Query) {
 	return roots
 }
 
+// AppendName adds the shape of a generic query without subqueries or relations, and the values that some args give its tests.
+// Queries with one name are about the same rows.
+func (q *Query) AppendName(name []byte, args row.Row) []byte {
+	name, _, _ = Dissect(name, nil, []*Query{q})
+	var add func(c *Cond)
+	add = func(c *Cond) {
+		if c.hasValues() {
+			name = row.Row(name).Append(args.Cell(int(c.slot)))
+		}
+		for _, part := range c.Parts {
+			add(part)
+		}
+	}
+	add(q.Where)
+	return name
+}
+
 // Subquery returns the number of an Exists or NotExists in a generic form. They count from 0, parents first.
 func (c *Cond) Subquery() int { return int(c.slot) }
 

@@ -52,6 +52,16 @@ type Sum struct {
 	nans, infinities, minusInfinities int
 }
 
+// Clone returns a sum that shares nothing with this one.
+func (s *Sum) Clone() *Sum {
+	out := *s
+	out.parts = slices.Clone(s.parts)
+	for i, part := range s.parts {
+		out.parts[i].digits = new(big.Int).Set(part.digits)
+	}
+	return &out
+}
+
 // scaled is the number digits / 10^scale, which is the sum of so many terms.
 type scaled struct {
 	digits       *big.Int

@@ -25,6 +25,7 @@ func (d *device) openAsSent(text string, param any) (answer func() string) {
 	return func() string {
 		compiled, err := d.replica.Compile(q.Query, q.Params, d.claims)
 		d.must(err)
+		compiled.Complete = d.states[id].State == protocol.Complete
 		rows, err := json.Marshal(d.replica.Answer(compiled, nil))
 		d.must(err)
 		return string(rows)

@@ -249,6 +249,9 @@ func (g *Group) RowsChanged(view views.ID, news views.News, arrived time.Duratio
 	}
 }
 
+// Views implements views.Lender.
+func (g *Group) Views() []views.ID { return g.patcher.slots.ids }
+
 // PausedAt implements views.Subscriber.
 func (g *Group) PausedAt() (tick int64, paused bool) {
 	t := &g.patcher.timer

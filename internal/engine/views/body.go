@@ -2,6 +2,7 @@ package views
 
 import (
 	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/byrow"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/threshold"
 )
@@ -63,7 +64,7 @@ func (b *body) cool(before body, at *tick, swaps bool) (places int) {
 }
 
 // kept is ivm.View.Kept.
-func (b *body) kept() ivm.Kept {
+func (b *body) kept() byrow.Kept {
 	if b.running != nil {
 		return b.running.Kept()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/ivm"
+	"github.com/levada-sync/levada/internal/ivm/byrow"
 	"github.com/levada-sync/levada/internal/ivm/route"
 	"github.com/levada-sync/levada/internal/store"
 	"github.com/levada-sync/levada/internal/sys/mapped"
@@ -130,9 +131,9 @@ func (s *step) unpackLists() {
 }
 
 // seek adds a hit for each of a tick's updates of the view's own rows.
-func (s *step) seek(plan *ivm.Plan, kept *ivm.Kept, t *tick) {
+func (s *step) seek(plan *ivm.Plan, kept *byrow.Kept, t *tick) {
 	var room [64]int32
-	found, sought := kept.AppendUpdated(room[:0], plan, t.byRow)
+	found, sought := kept.AppendUpdated(room[:0], plan.Pieces, t.byRow)
 	s.fiber.Spent(time.Duration(sought) * seekPrice)
 	for _, change := range found {
 		mapped.Prefetch(&t.Changes[change], 2)
@@ -140,14 +141,14 @@ func (s *step) seek(plan *ivm.Plan, kept *ivm.Kept, t *tick) {
 	}
 }
 
-func (s *step) mayConcern(plan *ivm.Plan, kept *ivm.Kept, c *store.Change) bool {
+func (s *step) mayConcern(plan *ivm.Plan, kept *byrow.Kept, c *store.Change) bool {
 	switch v := s.view; {
 	case v.plan.registry.config.Unfiltered:
 		return true
 	case plan.MovesRows(c):
 		return s.filter.MayConcern(plan, v.Key().ArgsRow(), nil, c)
 	}
-	return kept.MayKeep(plan, c)
+	return kept.MayHave(plan.Pieces, c)
 }
 
 // fetchAhead starts to fetch what the later changes of a list will need. A large tick's rows are in no cache, and to find a cell

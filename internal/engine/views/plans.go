@@ -37,9 +37,10 @@ type plan struct {
 
 	sharing sharing // for a common view: how well those of this shape have lately paid off
 	// tooBroad counts, for a ValueSet, how many views in a row have given up.
-	tooBroad int
-	retired  bool
-	unused   bool // it is among plans.unused
+	tooBroad    int
+	retired     bool
+	hasMeasures bool
+	unused      bool // it is among plans.unused
 }
 
 // plans has the plan of every view, and some that were used lately.
@@ -53,7 +54,8 @@ var mostUnusedPlans = threshold.New("unused plans", 512, 1, 2)
 func (ps *plans) use(form compile.Form, r *Registry) *plan {
 	p := ps.byShape[form.Key.Shape]
 	if p == nil {
-		p = &plan{registry: r, Cost: Cost{Form: form}, build: sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })}
+		p = &plan{registry: r, Cost: Cost{Form: form}, hasMeasures: form.HasMeasure()}
+		p.build = sync.OnceValue(func() *ivm.Plan { return ivm.NewPlan(form) })
 		ps.byShape[form.Key.Shape] = p
 	}
 	if p.Views++; p.Views == 1 {

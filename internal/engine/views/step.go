@@ -66,6 +66,9 @@ func (v *View) Start() sched.Step {
 		s.in.Feeds = base.resultAt(at.number).Exports
 		feedAfter(v, at)
 	}
+	if s.first {
+		s.borrow()
+	}
 	if s.pinned, v.reached = v.pinned, s.tick.number; s.hydrates {
 		r.queue.PriceBy(&v.task, &v.plan.hydrating)
 	} else {

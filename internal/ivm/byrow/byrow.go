@@ -23,7 +23,7 @@ type Index struct {
 	byName places
 
 	mu      sync.Mutex
-	updates []*Updates
+	updates []*updates
 }
 
 // New reads nothing yet.
@@ -76,45 +76,46 @@ type Piece struct {
 	Columns  store.Columns // of those families
 }
 
-// IsAlteredBy reports whether an update of the table gives the piece a new version.
-func (p *Piece) IsAlteredBy(c *store.Change) bool { return p.Families == 0 || c.Alters(p.Columns) }
+// isAlteredBy reports whether an update gives the piece a new version.
+func (p *Piece) isAlteredBy(c *store.Change) bool {
+	return c.Table == p.Table && (p.Families == 0 || c.Alters(p.Columns))
+}
 
-// AppendKey adds the key cells that the piece of a row has in a rows.Table.
-func (p *Piece) AppendKey(key []byte, of row.Row) []byte {
+// appendKey adds the key cells that the piece of a row has in a rows.Table.
+func (p *Piece) appendKey(key []byte, of row.Row) []byte {
 	if key = p.Table.AppendKey(key, of); p.Families != 0 {
 		key = row.Row(key).Append(row.Cell{byte(p.Families)})
 	}
 	return key
 }
 
-// Updates is the updates that alter one Piece.
-type Updates struct {
+// updates is those that alter one Piece.
+type updates struct {
 	table    *row.Table
 	families row.Families
-	rows     *rows.Table
 	made     sync.Once
 	byClass  places
 }
 
-// Updates returns those of a piece.
-func (x *Index) Updates(of *Piece) *Updates {
-	u := x.updatesOf(of)
+// updatesOf returns the places of the changes that update a piece, by its rows.Table.Class. It returns nil if there are none.
+func (x *Index) updatesOf(piece *Piece) places {
+	u := x.entryOf(piece)
 	u.made.Do(func() {
 		var key []byte
 		for i := range x.changes {
-			if c := x.fetched(i); c.Table == of.Table && c.Old.Row != nil && c.New.Row != nil && of.IsAlteredBy(c) {
+			if c := x.fetched(i); c.Old.Row != nil && c.New.Row != nil && piece.isAlteredBy(c) {
 				if u.byClass == nil {
 					u.byClass = newPlaces(len(x.changes) - i)
 				}
-				key = of.AppendKey(key[:0], c.New.Row)
-				u.byClass.add(uint32(x.rows.Class(of.Table.ID, key)), i)
+				key = piece.appendKey(key[:0], c.New.Row)
+				u.byClass.add(uint32(x.rows.Class(piece.Table.ID, key)), i)
 			}
 		}
 	})
-	return u
+	return u.byClass
 }
 
-func (x *Index) updatesOf(piece *Piece) *Updates {
+func (x *Index) entryOf(piece *Piece) *updates {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, u := range x.updates {
@@ -122,19 +123,8 @@ func (x *Index) updatesOf(piece *Piece) *Updates {
 			return u
 		}
 	}
-	x.updates = append(x.updates, &Updates{table: piece.Table, families: piece.Families, rows: x.rows})
+	x.updates = append(x.updates, &updates{table: piece.Table, families: piece.Families})
 	return x.updates[len(x.updates)-1]
-}
-
-// IsEmpty reports whether there are none.
-func (u *Updates) IsEmpty() bool { return u.byClass == nil }
-
-// AppendOf adds the places of the updates of some rows, and rarely of others. There must be updates.
-func (u *Updates) AppendOf(changes []int32, kept []rows.Row) []int32 {
-	for _, r := range kept {
-		changes = u.byClass.find(changes, uint32(u.rows.ClassOf(r)))
-	}
-	return changes
 }
 
 // places is a hash table with linear probing, which is never over half full. A hash may have several places.

@@ -96,6 +96,9 @@ func (f Form) NamesUser() bool {
 	return slices.ContainsFunc(f.roots, func(q *query.Query) bool { return q.Where.AllClaims()&query.FromSubject != 0 })
 }
 
+// HasMeasure reports whether a root of the form is ordered or filtered by a total.
+func (f Form) HasMeasure() bool { return slices.ContainsFunc(f.roots, (*query.Query).HasMeasure) }
+
 // Reads reports whether the form tests, joins or orders by a column for which the function reports true.
 func (f Form) Reads(column func(*row.Table, int) bool) bool {
 	return f.Kind == ValueSet && column(f.roots[0].Table, f.Gather) ||

@@ -43,12 +43,14 @@ func gatherHeap() {
 func gather(start, end uintptr) {
 	resident := make([]byte, mapped.HugePage/os.Getpagesize())
 	var worked time.Duration
+	var chore Chore
 	for at := (start + mapped.HugePage - 1) &^ (mapped.HugePage - 1); at+mapped.HugePage <= end; at += mapped.HugePage {
 		_, _, errno := unix.Syscall(unix.SYS_MINCORE, at, mapped.HugePage, uintptr(unsafe.Pointer(&resident[0])))
 		if errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/16 {
 			for isCrowded() { // page faults wait while a page is collapsed, and a crowd of clients causes many
 				time.Sleep(idleLook)
 			}
+			chore.Pause(func() bool { return false })
 			began := time.Now()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, mapped.HugePage, unix.MADV_COLLAPSE) // without it, only slower
 			if worked += time.Since(began); worked > time.Millisecond {
