@@ -33,7 +33,7 @@ Postgres remembers 64 gaps for each launch, so origins take a new launch after 6
 
 Letting all pass is wrong: an edit of the new row is rejected as `not_found`, and a deleted photo comes back. Holding all that touch the same row is wrong too: a job's status would wait for its cover photo.
 A later write waits if the order matters: it sets the same column, needs the new row, or deletes the row. A mutator is judged by its arguments and by what its guess did, which cannot see what only the backend does.
-A delete that undoes a lone insert cancels it, so a photo that the user has removed is never uploaded.
+A delete that undoes a lone insert cancels it, and calls off its upload.
 
 ## Measured
 

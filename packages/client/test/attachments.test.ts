@@ -378,6 +378,20 @@ test("a close stores a file that is being copied, another name's logout spares i
   expect([upload.signal.aborted, files.current, db.prepare("SELECT * FROM levada").all()]).toEqual([true, [], []]);
 });
 
+test("a write follows a rename that comes while it waits", async () => {
+  const server = newServer();
+  const { client, attach } = load(onFile(new DatabaseSync(":memory:")), server.upload);
+  await client.fetch(q.job);
+  const photo = attach();
+  const upload = await server.nth(photo.key);
+  await rig.sql("ALTER TABLE photo RENAME file TO object");
+  onTestFinished(async () => void (await rig.sql("ALTER TABLE photo RENAME object TO file")));
+  await client.catchUp();
+  upload.end();
+  expect(await photo.outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT object FROM photo")).toEqual([photo.key]);
+});
+
 test("a write that was made before a restore is held, however late its upload ends, and its retry runs once", async () => {
   const server = newServer();
   const { client, files, attach } = load(onFile(new DatabaseSync(":memory:")), server.upload);

@@ -54,4 +54,24 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("a full quota in $name"
     await (await load(page)).evaluate(() => tab.client.catchUp());
     expect(await applied()).toEqual(ids.map(String));
   });
+
+  test("has its attachments uploaded, and their rows saved once, by the next load at the latest", async () => {
+    const page = await blank();
+    if (platform.limitStorage) await limitStorage(page, QUOTA_KB << 10);
+    await drained(await load(page, { attachments: true }));
+    await setOffline(page, true);
+    const attach = (id: number) => {
+      const noise = Array.from({ length: 10 }, () => crypto.getRandomValues(new Uint8Array(65_536)));
+      return tab.comment(id, 100, tab.files.add(new Blob(noise)));
+    };
+    for (const id of [1, 2]) expect(await page.evaluate(attach, id)).toBe(true);
+    expect(await page.evaluate(fillQuota)).toBe("QuotaExceededError");
+    await page.evaluate(() => void (tab.upload = ({ bytes }) => bytes()));
+    await setOffline(page, false);
+    await expect
+      .poll(() => page.evaluate(() => tab.files.current.filter(({ status }) => status !== "uploaded").length))
+      .toBe(0);
+    await (await load(page, { attachments: true })).evaluate(() => tab.client.catchUp());
+    expect((await applied()).sort()).toEqual(["1", "2"]);
+  });
 });
