@@ -5,6 +5,7 @@ package bridge
 import (
 	"encoding/json"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,7 +48,7 @@ var handlers = map[string]handler{
 	"catch_up": with(func(s *session, _ request) (any, error) { return queued(s.client.Barrier()) }),
 	"new_id":   plain(func(*session) any { return map[string]any{"id": client.NewTemporaryID()} }),
 	"kept":     plain(func(s *session) any { return keptEvent(s.client.KeptWrites()) }),
-	"pause":    plain(func(s *session) any { s.acknowledge(); s.client.Pause(); return nil }),
+	"pause":    plain((*session).pause),
 	"resume":   plain(func(s *session) any { s.client.Resume(); return nil }),
 	"network":  plain(func(s *session) any { s.client.NetworkChanged(); return nil }),
 }
@@ -64,6 +65,14 @@ func (s *session) call(text []byte) (any, error) {
 		return nil, ended
 	}
 	return handle(s, text)
+}
+
+// pause also gives back memory, since a phone ends the largest apps in its background first.
+func (s *session) pause() any {
+	s.acknowledge()
+	s.client.Pause()
+	go debug.FreeOSMemory()
+	return nil
 }
 
 type queuedWrite struct {

@@ -98,7 +98,7 @@ func BenchmarkDevice(b *testing.B) {
 	}
 	launches("content")
 	a = online()
-	time.Sleep(8 * time.Second) // a node stores its record of a device's keys after 5 s
+	time.Sleep(12 * time.Second) // a node stores its record of a device's keys within 10 s
 	a.kill()
 	launches("keys")
 
@@ -141,7 +141,10 @@ func BenchmarkDevice(b *testing.B) {
 	long := a.watch(`{"from": "issue", "where": {"and": [["project", "=", 0], ["status", "=", 1]]}, "order": [["updated", "desc"]]}`)
 	report(fmt.Sprintf("the same, and a list of %d rows", len(a.complete(long))), writes(true))
 	a.call(`{"do": "close", "query": %s}`, long)
+	busy := a.memory()
 	a.call(`{"do": "pause"}`)
+	time.Sleep(time.Second)
+	fmt.Printf("resident memory with three indexes: %d MB, and %d MB when paused\n", busy, a.memory())
 	for pending := 300; pending <= 9900; pending += 300 {
 		if times := writes(false); pending == 300 || pending%3300 == 0 {
 			report(fmt.Sprintf("a write offline, with up to %d pending", pending), times)
