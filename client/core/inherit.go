@@ -76,11 +76,13 @@ func (qs *queries) withInherited(list []protocol.Query, room, bytes int) []proto
 	own := qs.ownAsked()
 	for i := range qs.inherited {
 		a := &qs.inherited[i]
-		if a.id = 0; room == 0 || a.size > bytes || slices.ContainsFunc(own, func(o asked) bool { return o.hash == a.hash }) {
+		if room == 0 || a.size > bytes || slices.ContainsFunc(own, func(o asked) bool { return o.hash == a.hash }) {
 			continue
 		}
-		qs.lastID++
-		a.id, room, bytes = qs.lastID, room-1, bytes-a.size
+		if room, bytes = room-1, bytes-a.size; a.id == 0 { // it keeps its id, which any socket's first patch can then close
+			qs.lastID++
+			a.id = qs.lastID
+		}
 		list = append(list, protocol.Query{ID: a.id, Query: a.Query, Params: a.Params, MayLoad: !qs.synced.showsAnyOf(a.Query)})
 	}
 	return list

@@ -195,9 +195,9 @@ func TestTheQueriesOfTheLastRunAreInTheHelloUntilAFirstPatch(t *testing.T) {
 	h.write(`{"delete": "note", "row": {"id": 9}}`) // which stores them again, offline
 	h.crashToParts()
 	asks(h.connect(), `[1 `+allNotes+` false 2 `+some+` false]`)
-	asks(h.reconnect(), `[1 `+allNotes+` false 3 `+some+` false]`)
-	h.patch(protocol.Patch{First: true, Reset: true, Queries: append(complete(1), complete(3)...)}, map[int64]string{1: "a"})
-	h.sent(`{"type":"close","ids":[3]}; write 1 settled 0`)
+	asks(h.reconnect(), `[1 `+allNotes+` false 2 `+some+` false]`)
+	h.patch(protocol.Patch{First: true, Reset: true, Queries: append(complete(1), complete(2)...)}, map[int64]string{1: "a"})
+	h.sent(`{"type":"close","ids":[2]}; write 1 settled 0`)
 	h.crashToParts()
 	asks(h.connect(), `[1 `+allNotes+` false]`)
 }
