@@ -15,7 +15,7 @@ And to judge whether an answer is complete, a write copied each table that it to
 - **A change is merged into the last answer** by binary search. A plain count looks only at the pending rows.
 
 A query takes 0.05 to 0.5 ms. A write under four queries takes 1.0 to 1.2 ms, with a p99 of 1.9 to 2.3, so the tail misses the bound. These three were measured only together.
-Half of a write's time goes to judging completeness, which lists the query again with and without the pending writes. SQLite takes under a tenth.
+Most of a write's time goes to judging completeness, which lists the query again with and without the pending writes. SQLite takes under a tenth.
 The view was first made anew at each write, which took 1.5 ms with 3,000 pending. Extended in place, it takes 0.6 to 0.9 ms with up to 9,900.
 
 With the tag `invariants`, every list is also read through an index, whatever its size, and the two are compared. So the whole simulation tests the indexes. That cost `TestRandomCases` nothing: 60 s of CPU either way.

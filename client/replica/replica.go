@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -288,9 +287,17 @@ func (r *Replica) hasTable(id uint32) bool {
 // Confirmed yields the rows that patches put there, without pending writes, in the order of their tables and key bytes.
 func (r *Replica) Confirmed() iter.Seq2[Item, []byte] {
 	return func(yield func(Item, []byte) bool) {
-		rows := maps.Collect(r.Unordered)
-		for _, item := range slices.SortedFunc(maps.Keys(rows), Item.Compare) {
-			if !yield(item, rows[item]) {
+		type held struct {
+			item Item
+			data []byte
+		}
+		rows := make([]held, 0, r.Len())
+		for item, data := range r.Unordered {
+			rows = append(rows, held{item, data})
+		}
+		slices.SortFunc(rows, func(a, b held) int { return a.item.Compare(b.item) })
+		for _, next := range rows {
+			if !yield(next.item, next.data) {
 				return
 			}
 		}
