@@ -41,10 +41,10 @@ They get no sorted index, since an HTTP request reads its replica once. With 700
 |---|---|---|
 | A patch | 34 to 37 µs, 11.6 KB allocated | 19 to 26 µs, 5.6 KB |
 | Describing the replica for a hello | 197 to 227 µs | 91 to 99 µs |
-| Memory | 184.9 KB | 185.1 KB |
-| Starting, with a first patch | 4.1 to 4.8 ms | 4.7 to 5.4 ms |
+| Memory | 185.0 KB | 185.4 KB |
+| Starting, with a first patch, on one core | 6.4 to 7.6 ms | 7.1 to 7.6 ms |
 
-The last row is a loss, in a test whose time goes mostly to making its own rows. It was not traced.
+The last row is within the noise of that machine.
 
 ## What stands in the way
 
