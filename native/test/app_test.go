@@ -39,12 +39,12 @@ type object = map[string]any
 // hostCommand builds the C program. LEVADA_NATIVE may name a folder with another liblevada.so, which CC must then fit, and
 // LEVADA_NATIVE_RUN a command that runs such programs.
 var hostCommand = sync.OnceValues(func() ([]string, error) {
-	folder, _ := filepath.Abs(cmp.Or(os.Getenv("LEVADA_NATIVE"), "../../bin"))
+	folder, _ := filepath.Abs(cmp.Or(os.Getenv("LEVADA_NATIVE"), "../../bin/native-test")) // other tests build and load bin's own meanwhile
 	host, compiler := filepath.Join(folder, "native-host"), cmp.Or(os.Getenv("LEVADA_NATIVE_CC"), "cc")
 	steps := []*exec.Cmd{exec.Command(compiler, "-O2", "-Wall", "-Wextra", "-Werror", "-I..", "-o", host, "testdata/host.c",
 		"-L"+folder, "-Wl,-rpath,"+folder, "-llevada", "-lpthread")}
 	if os.Getenv("LEVADA_NATIVE") == "" {
-		steps = append([]*exec.Cmd{exec.Command("../build.sh")}, steps...)
+		steps = append([]*exec.Cmd{exec.Command("../build.sh", filepath.Join(folder, "liblevada.so"))}, steps...)
 	}
 	for _, step := range steps {
 		if output, err := step.CombinedOutput(); err != nil {

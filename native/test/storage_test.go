@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
 const pageBytes = 4096
@@ -95,5 +97,38 @@ func TestALaunchKeepsTheRowsOfQueriesThatItHasYetToOpenAndStoresOnlyAChange(t *t
 	w.must(err)
 	if written, all := bytes.Count(log, []byte("note ")), bytes.Count(content, []byte("note ")); all < 1990 || written > all/4 {
 		t.Errorf("the pages that were written have %d notes of %d", written, all)
+	}
+}
+
+func TestTheStoreFollowsMigrationsAndColumnFamilies(t *testing.T) {
+	t.Parallel()
+	rules := object{"note": object{"read": true, "write": true, "insert": object{"columns": "all"}, "update": object{"columns": "all"},
+		"families": []any{object{"columns": []string{"parent"}}}}}
+	w := start(t, devcluster.Options{}, notesDDL+`; INSERT INTO note (body, parent) SELECT 'note ' || n, n % 2 + 1 FROM generate_series(3, 2000) n;
+		ALTER TABLE note ADD COLUMN stars int DEFAULT 5`,
+		object{"rules": rules}, "note")
+	const newest = `{"from": "note", "where": ["parent", "=", 1], "order": [["id", "desc"]], "limit": 3}`
+	for _, migration := range []string{
+		"DELETE FROM note WHERE id = 2000", "ALTER TABLE note ALTER COLUMN stars TYPE numeric USING stars + 0.5", "ALTER TABLE note DROP COLUMN stars",
+	} {
+		a := w.launch().open(nil)
+		a.complete(fmt.Sprint(a.call(`{"do": "open", "preload": true, "query": %s}`, allNotes)["query"]))
+		q := a.watch(newest)
+		w.exec(migration)
+		want := w.value(`SELECT string_agg(id || ' ' || coalesce(to_jsonb(n)->>'stars', '<nil>'), ', ')
+			FROM (SELECT * FROM note WHERE parent = 1 ORDER BY id DESC LIMIT 3) n`)
+		shown := func() string {
+			var rows []string
+			for _, row := range a.results[q].rows {
+				rows = append(rows, fmt.Sprint(row["id"], " ", fmt.Sprint(row["stars"])))
+			}
+			return strings.Join(rows, ", ")
+		}
+		a.until(migration, func() bool { return shown() == want })
+		a.kill()
+		a = w.launch().openOffline()
+		q = a.watch(newest)
+		w.expect("offline, after "+migration, shown(), want)
+		a.kill()
 	}
 }
