@@ -134,12 +134,8 @@ func (r *Replica) noteUnseen(t *row.Table, op protocol.Op, given map[int]row.Cel
 	}
 	u.lacks = allBut(t.Key)
 	if op.Update != "" || op.Upsert != "" && old != nil {
-		set := map[int]bool{}
-		for name := range op.Row {
-			set[t.ColumnCalled(name)] = true
-		}
-		delete(set, -1)
-		isSet := func(name string) bool { return set[t.Column(name)] && !slices.Contains(t.Key, t.Column(name)) }
+		set := row.ByColumn(t, op.Row)
+		isSet := func(name string) bool { return set[t.Column(name)] != nil && !slices.Contains(t.Key, t.Column(name)) }
 		u.columns = slices.DeleteFunc(allColumns(t), func(column int) bool {
 			return !isSet(t.Columns[column].Name) && !slices.ContainsFunc(t.Columns[column].Sources, isSet)
 		})

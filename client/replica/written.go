@@ -30,10 +30,7 @@ func (r *Replica) keyOf(op protocol.Op) (*row.Table, row.Row) {
 		return nil, nil
 	}
 	key := map[int]row.Cell{}
-	given := map[int][]byte{}
-	for name, literal := range op.Row {
-		given[t.ColumnCalled(name)] = literal
-	}
+	given := row.ByColumn(t, op.Row)
 	for _, column := range t.Key {
 		if key[column], _ = t.Type(column).ParseJSON(given[column]); key[column] == nil {
 			return nil, nil

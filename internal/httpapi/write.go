@@ -63,11 +63,12 @@ func (s *Server) write(q *request) error {
 func leaveIDsToPostgres(schema *row.Schema, ops []protocol.Op) {
 	temporary := core.FirstTemporaryID(mathrand.Uint64())
 	for i, op := range ops {
-		t := schema.Table(op.Insert)
+		t := schema.TableCalled(op.Insert)
 		if t == nil || op.Serial != "" {
 			continue
 		}
-		at := slices.IndexFunc(t.Key, func(column int) bool { return op.Row[t.Columns[column].Name] == nil })
+		given := row.ByColumn(t, op.Row)
+		at := slices.IndexFunc(t.Key, func(column int) bool { return given[column] == nil })
 		if at >= 0 && t.Type(t.Key[at]).Kind == row.Int {
 			if op.Row == nil {
 				ops[i].Row = map[string]json.RawMessage{}

@@ -17,6 +17,17 @@ func (t *Table) ColumnCalled(name string) int {
 	return slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name != "" && slices.Contains(c.Formerly, name) })
 }
 
+// ByColumn returns values by their columns' places, given those by names that may be former ones.
+func ByColumn[V any](t *Table, byName map[string]V) map[int]V {
+	values := make(map[int]V, len(byName))
+	for name, value := range byName {
+		if column := t.ColumnCalled(name); column >= 0 {
+			values[column] = value
+		}
+	}
+	return values
+}
+
 // TableCalled is ColumnCalled for the served tables.
 func (s *Schema) TableCalled(name string) *Table {
 	if t := s.byName[name]; t != nil {

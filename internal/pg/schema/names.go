@@ -32,6 +32,17 @@ func (n *Names) addTo(t *row.Table) {
 	t.Formerly, t.Reused, t.Ceded = n.Tables, n.Reused, n.Ceded
 }
 
+// withFormer has whatever uses a column's former name wait for that column, while it is away for the moment.
+func (n *Names) withFormer(lacks map[string]row.Absence) map[string]row.Absence {
+	all := maps.Clone(lacks)
+	for _, pair := range n.Former {
+		if _, reused := n.Reused[pair[0]]; lacks[pair[1]].Passing && !reused {
+			all[pair[0]] = lacks[pair[1]]
+		}
+	}
+	return all
+}
+
 // explainFormerNames has whatever uses a table's former name wait for that table, while it is away for the moment.
 func (s *State) explainFormerNames(lacks map[string]row.Absence) {
 	for _, e := range s.Entries {

@@ -263,7 +263,7 @@ func (s *State) assemble() *row.Schema {
 		if e.Served == nil {
 			schema.Lacks[name] = e.Absence
 		} else if s.owns(name) {
-			e.Served.Lacks = e.Lacks
+			e.Served.Lacks = e.Note.Names.withFormer(e.Lacks)
 		}
 		for _, t := range e.Tables() {
 			put(t, s.owns(name))

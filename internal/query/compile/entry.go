@@ -52,6 +52,7 @@ type RoomGate struct {
 
 // RoomGate returns the gate for a table's row. Its errors depend on no row, and are for clients.
 func (u *User) RoomGate(table string, key query.Values) (RoomGate, error) {
+	table = u.schema.PresentName(table)
 	t := u.schema.Table(table)
 	c := u.withoutRequest()
 	rule, err := u.rules.Room(table, &c.Binding)
@@ -59,8 +60,9 @@ func (u *User) RoomGate(table string, key query.Values) (RoomGate, error) {
 		return RoomGate{}, err
 	}
 	name, tests := append([]byte(t.Name), 0), []*query.Cond{rule}
+	given := row.ByColumn(t, key)
 	for _, column := range t.Key {
-		value, err := t.Type(column).ParseJSON(key[t.Columns[column].Name])
+		value, err := t.Type(column).ParseJSON(given[column])
 		if err != nil || value == nil || len(key) != len(t.Key) {
 			return RoomGate{}, fmt.Errorf("a room of %s is named by the row's primary key alone, in which %s is a valid %s",
 				t.Name, t.Columns[column].Name, t.Type(column).Name)

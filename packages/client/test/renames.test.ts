@@ -92,6 +92,19 @@ describe.for([true, false])("with event triggers: %s", (triggers) => {
   });
 });
 
+test("a query by a former name waits while its column is backfilled, and so is never called bad", async () => {
+  const { q, connect, migrate } = await startJobs(false);
+  const live = connect().watch(q.job.where("hours", ">", 1));
+  const codes = new Set<string>();
+  live.subscribe(({ reason }: any) => reason && codes.add(reason.code));
+  await expect.poll(() => live.current.status).toBe("complete");
+  for (const sql of [rename("hours", "worked"), rename("worked", "spent")]) await migrate(sql);
+  await migrate("UPDATE job SET spent = 7 WHERE id = 2");
+  await expect.poll(() => live.current).toMatchObject({ status: "complete", data: [{ hours: 7 }] });
+  codes.delete("migrating");
+  expect([...codes]).toEqual([]);
+});
+
 test("an open query of each kind keeps its answer through renames of all that it names", async () => {
   const { q, connect, migrate, applyAs, rig } = await startJobs();
   const client = connect();
@@ -175,6 +188,7 @@ test("a node that has yet to hear of a swap does not write by the names that it 
   const { rig, q, connect, first } = await startJobs();
   const client = connect();
   await client.fetch(q.job);
+  for (let i = 0; i < 8; i++) await client.update("job", { id: 1, hours: 1 }).outcome; // so that its statements are prepared
   const waiting = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'levada-write' AND wait_event = 'relation'";
   const migration = apart(
     rig.upstream,
