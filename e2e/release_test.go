@@ -84,10 +84,11 @@ var renamable = app{
 	config: `{"tables": {"book": {"sync_new_columns": true}}, "rules": {"book": {"read": true, "write": true, ` + allColumns + `}}}`,
 }
 
+const swap = "ALTER TABLE book RENAME author TO t; ALTER TABLE book RENAME shelf TO author; ALTER TABLE book RENAME t TO shelf"
+
 func TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore(t *testing.T) {
 	t.Parallel()
 	bin := postgresWithPgDump(t)
-	const swap = "ALTER TABLE book RENAME author TO t; ALTER TABLE book RENAME shelf TO author; ALTER TABLE book RENAME t TO shelf"
 	for _, swapped := range []string{"before the dump", "before levada resume", "at last"} {
 		t.Run(swapped, func(t *testing.T) {
 			t.Parallel()
@@ -147,4 +148,32 @@ func TestAVersionFromAnotherServerNeverPassesForOneAfterASwap(t *testing.T) {
 	}
 	w.exec("ALTER TABLE book ADD title text")
 	w.until("such writes are held", func() bool { return w.value(has) == "false" })
+}
+
+// A prepared statement takes its snapshot before it waits for the migration's lock, and is planned again under that.
+func TestAPreparedWriteThatWaitsForASwapSeesIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, renamable, devcluster.Options{})
+	w.connect(1, client.Options{}).save(client.Update("book", client.Values{"id": 1, "shelf": "new"}))
+	writer, err := w.db.Acquire(w.ctx())
+	w.must(err)
+	defer writer.Release()
+	enter := func() error {
+		return writer.QueryRow(w.ctx(), `WITH unread AS (SELECT shelf FROM book)
+			SELECT levada.numbers_once('book'::regclass, '{"shelf": 5}')`).Scan(nil)
+	}
+	w.must(enter())
+	migration, err := w.db.Begin(w.ctx())
+	w.must(err)
+	_, err = migration.Exec(w.ctx(), swap)
+	w.must(err)
+	entered := make(chan error)
+	go func() { entered <- enter() }()
+	w.until("it waits", func() bool {
+		return w.value("SELECT count(*) FROM pg_locks WHERE relation = 'book'::regclass AND NOT granted AND pid = $1", writer.Conn().PgConn().PID()) == "1"
+	})
+	w.must(migration.Commit(w.ctx()))
+	if err := <-entered; err == nil || !strings.Contains(err.Error(), "renamed") {
+		t.Errorf("the check gave %v", err)
+	}
 }

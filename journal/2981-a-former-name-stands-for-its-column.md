@@ -28,7 +28,8 @@ Only names under which something was synced count. The record is in the dump, an
 - **Another server.** A dump can go to a server with lower positions, where an old version would pass for a late one. So filling in a position deletes the fences that are ahead of the WAL, and writes from before the move are held.
 - **A restore renumbers.** Our first version lost a rename that came just after `levada resume`, since the note still had the former database's OID. Resume now notes every table. A column that was migrated before that is not followed: its writes are rejected, or held if the name has moved, which its place in the restored order shows.
 - **A node that lags.** Its SQL names columns, so a swap that commits while the write waits for the table's lock would misdirect it. Each write now checks the columns' numbers, when its statement is planned, so that costs nothing while the table is unchanged.
-- **A table between names.** From its rename until the apply, it is in no schema. Our first version rejected writes by its name before last; they now wait too.
+  The first check read the catalog under the statement's snapshot, which a prepared statement takes before it waits. A test of that race passed all the same, and the black-box scene `releases` then misdirected one write in 565. The check now has its own snapshot.
+- **A table between names.** From its rename until the apply, it is in no schema. Our first version rejected writes by its name before last; they now wait too. So does a query by a former name whose column is being backfilled, as after each rename without event triggers; the scene found that refused.
 
 A table that is replaced by a copy goes by names, as `levada resume --migrated` promises.
 

@@ -90,10 +90,18 @@ BEGIN
   PERFORM levada.enter(tables, types);
   RETURN pg_catalog.current_setting('search_path');
 END $$;
--- numbers_once ends the transaction if one of these names has passed to another column. It is immutable as path_once is.
-CREATE OR REPLACE FUNCTION levada.numbers_once(written regclass, numbers jsonb) RETURNS text
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+-- expect_numbers ends the transaction if one of these names has passed to another column. It is volatile, and so has a new
+-- snapshot. A prepared statement's own is from before it waited for a migration's lock.
+CREATE OR REPLACE FUNCTION levada.expect_numbers(written regclass, numbers jsonb) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN levada.expect(CASE WHEN EXISTS (
     SELECT FROM pg_attribute WHERE attrelid = written AND attnum <> (numbers->>attname)::int) THEN 'renamed' ELSE 'ok' END);
+END $$;
+
+-- numbers_once is to that as path_once is to enter.
+CREATE OR REPLACE FUNCTION levada.numbers_once(written regclass, numbers jsonb) RETURNS text
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN levada.expect_numbers(written, numbers);
 END $$;
