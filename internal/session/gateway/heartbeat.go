@@ -130,7 +130,8 @@ func (l *heartbeatLoop) awaitSlice() bool {
 	}
 	l.cpu.noteWake(l.now)
 	if l.HasCrowd() {
-		cores.Crowded()
+		line := l.admission.Counts()
+		cores.Crowded(line.Handshakes + line.Waiting)
 	}
 	l.outbox.FreeUnsent(l.sockets)
 	return true

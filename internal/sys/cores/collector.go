@@ -53,18 +53,25 @@ func SpaceCollections() {
 	runtime.AddCleanup(new(*int), func(struct{}) { SpaceCollections() }, struct{}{})
 }
 
+// pacing keeps an older pace from replacing a newer one.
+var pacing sync.Mutex
+
 func setPace() {
+	pacing.Lock()
+	defer pacing.Unlock()
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	const leastHeap = 4 << 20 // the runtime's own, which it scales by the percentage
 	heap := max(live[0].Value.Uint64(), leastHeap)
 	served, spare := uint64(clients.Load()), sync.OnceValue(mapped.Room)
-	lent.Store(loan(heap, served, false, spare))
+	crowd := crowdAllowed()
+	lentFor.Store(crowd)
+	lent.Store(loan(heap, served, 0, spare))
 	var toCommit uint64
 	if inLargeCommit() && !isCrowded() {
 		toCommit = commitLoan(served, spare)
 	}
-	debug.SetGCPercent(int(100 * (runtimeRoom(heap, governed.Load()) + loan(heap, served, isCrowded(), spare) + toCommit) / heap))
+	debug.SetGCPercent(int(100 * (runtimeRoom(heap, governed.Load()) + loan(heap, served, uint64(crowd), spare) + toCommit) / heap))
 	lentToCommit.Store(toCommit)
 }
 

@@ -48,15 +48,15 @@ func TestANodeAtWorkNeverStopsToGiveMuchMemoryBack(t *testing.T) {
 func TestGarbageIsLentMemoryForClientsAndCrowdsOnlyAsFarAsThatIsSpare(t *testing.T) {
 	const live, mib = 300 << 20, 1 << 20
 	for _, c := range []struct {
-		clients uint64
-		crowded bool
-		spare   int64
-		want    uint64
+		clients, crowd uint64
+		spare          int64
+		want           uint64
 	}{
-		{0, false, 64 << 30, 0}, {10 << 10, false, 64 << 30, 120 * mib}, {10 << 10, true, 64 << 30, 120*mib + 3*live},
-		{10 << 10, false, 80 * mib, 10 * mib}, {10 << 10, true, 800 * mib, 100 * mib}, {10 << 10, true, -mib, 0},
+		{0, 0, 64 << 30, 0}, {10 << 10, 0, 64 << 30, 120 * mib},
+		{10 << 10, 256, 64 << 30, 145 * mib}, {10 << 10, 20_000, 64 << 30, 120*mib + 3*live},
+		{10 << 10, 0, 80 * mib, 10 * mib}, {10 << 10, 20_000, 800 * mib, 100 * mib}, {10 << 10, 20_000, -mib, 0},
 	} {
-		if got := loan(live, c.clients, c.crowded, func() int64 { return c.spare }); got != c.want {
+		if got := loan(live, c.clients, c.crowd, func() int64 { return c.spare }); got != c.want {
 			t.Errorf("%+v: it lends %d MiB", c, got/mib)
 		}
 	}
