@@ -17,6 +17,7 @@ import (
 //
 // A device shows its pending writes, but not what triggers will make of them. So Postgres remembers which values a client may
 // still show for the columns of a condition, for as long as nobody else writes the row. An inert table has no such triggers.
+// See journal/2990.
 
 // conditions are those of one write whose cells are remembered, by rowName.
 type conditions map[string][]*condition

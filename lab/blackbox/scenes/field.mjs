@@ -63,8 +63,7 @@ await stage({
     const [crews, visits] = [new Set(), new Map()];
     s.figures.shared_by_mutators = 0;
     for (const { changes } of commits) {
-      if (new Set(changes.flatMap(([table, , row]) => (table === "card" ? row.person : []))).size > 1)
-        s.figures.shared_by_mutators++;
+      if (changes.filter(([table]) => table === "card").length > 1) s.figures.shared_by_mutators++;
       for (const [table, old, row] of changes) {
         if (table === "crew") row ? crews.add(row.id) : crews.delete(old.id);
         if (table === "card" && !crews.has(place(row.crew, row.person)))
