@@ -216,7 +216,7 @@ func (in *instance) runWorker() {
 			in.guard(func() { in.hub.End(fiber) })
 			batch[i] = nil
 		}
-		if jammed && !in.stopped.Load() && in.turnstile.sendsAway(in.now(), in.awake) {
+		if jammed && !in.stopped.Load() && in.turnstile.sendsAway(in.now(), in.awake, in.hub.Queue().Waiting(sched.Arriving) > 0) {
 			since = in.rest(since)
 		}
 	}

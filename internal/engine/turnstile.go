@@ -18,6 +18,8 @@ type turnstile struct {
 const (
 	// fewestWorkers are always let through, so that one long slice keeps no other task waiting.
 	fewestWorkers = 2
+	// Only about a quarter of a load is under the lock. So many workers meet there often, but none is in vain.
+	fewestForLoads = 4
 	// boundFor is how long a bound lasts. The next tasks may be of another kind.
 	boundFor = 5 * time.Millisecond
 )
@@ -33,8 +35,8 @@ func (t *turnstile) pass(mu *spinLock) (jammed bool) {
 }
 
 // sendsAway reports whether a worker that has met a jam is to wait for work, as if there were none. The one behind it goes on.
-func (t *turnstile) sendsAway(now time.Duration, awake int) bool {
-	if awake <= fewestWorkers {
+func (t *turnstile) sendsAway(now time.Duration, awake int, loadsWait bool) bool {
+	if awake <= fewestWorkers || loadsWait && awake <= fewestForLoads {
 		return false
 	}
 	t.most, t.until = awake-1, now+boundFor

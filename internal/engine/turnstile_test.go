@@ -33,7 +33,13 @@ func TestAJamBoundsTheWorkersForAMoment(t *testing.T) {
 	var gate turnstile
 	const now, workers = time.Second, 8
 	awake := workers
-	for gate.sendsAway(now, awake) {
+	for gate.sendsAway(now, awake, true) {
+		awake--
+	}
+	if awake != fewestForLoads {
+		t.Errorf("%d stayed awake for loads", awake)
+	}
+	for gate.sendsAway(now, awake, false) {
 		awake--
 	}
 	if during, after := gate.admits(now, workers), gate.admits(now+boundFor, workers); awake != fewestWorkers || during != awake || after != workers {
