@@ -1,6 +1,6 @@
 # 2683. A load that every newcomer passes
 
-**Seniority was taken out again** after its runs on five machines ([2681](2681-the-target-with-placement-and-spares.md)). It is in `55e6068b`, and the bug is SV1.
+**Seniority was taken out** after its runs on five machines ([2681](2681-the-target-with-placement-and-spares.md)), and came back in a narrower form ([2901](2901-few-loads-at-once.md)).
 
 **The problem.** After a machine's death, 99% of 36,283 clients were current in 15.7 s, and the last in 28. About 30 had been welcomed at 3 s, and were done at 17 to 28 s, when the run's load stopped. Their nodes went on loading 100 new clients a second.
 

@@ -16,7 +16,7 @@ const (
 )
 
 // Yield returns the next round's Load.Yields. A node cannot know what its host or its neighbours will leave it, so it finds
-// out how many clients it can serve as well as the others do. See journal/2903-a-slow-machine.md.
+// out how many clients it can serve as well as the others do. See journal/2902-a-slow-machine.md.
 func (p *Peers) Yield(mine Load) float64 {
 	var behind []time.Duration
 	for _, r := range p.heard {
