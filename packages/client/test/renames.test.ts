@@ -177,6 +177,8 @@ test("once a name has passed on, an app that knows both columns writes the new o
   await expect.poll(() => old.status.current.outdated?.message).toBe("update the app: job.hours is not synced");
   expect(await codesOf([old.update("job", { id: 1, hours: 3 })])).toEqual(["held"]);
   expect(await codesOf([old.keptWrites[0].retry()])).toEqual(["held"]);
+  const installed = connect({ name: "installed" });
+  expect(await codesOf([installed.update("job", { id: 1, hours: 3 })])).toEqual(["held"]);
   await expect.poll(() => fresh.status.current.outdated).toBeUndefined();
   expect([await codesOf([fresh.update("job", { id: 1, hours: 4 })]), await first()]).toEqual([
     ["saved"],

@@ -51,6 +51,8 @@ export interface StoredWrites {
   isGone(number: number): boolean;
   /** Whether, by the stored rows and layout, any of a write's assumed defaults is out of date. */
   misassumes(ops: readonly Op[]): boolean;
+  /** As the screen's. */
+  basisFor(body: WriteBody, basis: string): string | undefined;
 }
 
 export type Outbox = ReturnType<typeof newOutbox>;
@@ -98,8 +100,10 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   const isTraced = ({ body }: PendingWrite) => !!(body.traced && originOf(body));
 
   /** A barrier changes nothing, so it is never held. */
-  function basisFor(number: number, { basis, barrier }: WriteBody): string | undefined {
-    return barrier ? undefined : (basis ?? (state.bases?.find(([last]) => number <= last)?.[1] || undefined));
+  function basisFor(number: number, body: WriteBody): string | undefined {
+    if (body.barrier) return undefined;
+    const first = state.bases?.find(([last]) => number <= last)?.[1];
+    return body.basis ?? (first ? writes.basisFor(body, first) : undefined);
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */

@@ -214,6 +214,7 @@ export function newTrader(
       isGone: home.isGone,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
+      basisFor: (body, basis) => screen.basisFor(body, basis),
       misassumes: (ops) =>
         sqlWrite(reversed(config.schema), { ops }).ops.some((op) => repeatsFormerDefault(screen.replica, op)),
     });
