@@ -19,6 +19,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -56,9 +57,11 @@ type Store struct {
 	prepared map[string]*sql.Stmt
 	unsound  bool // a read has met a damaged page of the replica
 
+	count     atomic.Uint64 // of the commits that have added writes; see witness.go
 	unflushed atomic.Bool
-	flushing  sync.Mutex // guards log
+	flushing  sync.Mutex // guards what follows
 	log       *os.File
+	witnessed uint64
 }
 
 // Open opens or makes the store of a user, which is "" for none. It fails with ErrInUse if the store is open already, in any
@@ -152,6 +155,9 @@ func (s *Store) Load() (core.Parts, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	entries, err := s.entries()
+	if err == nil {
+		entries, err = s.takeCount(entries)
+	}
 	return core.Parts{Entries: entries, Replica: s.replica}, explain(err)
 }
 
@@ -270,6 +276,11 @@ func (s *Store) commit(d core.Delta) (err error) {
 			run(putRow, keyOf(r), []byte(r.Data))
 		}
 	}
+	count := s.count.Load()
+	if d.HasWrites() {
+		count++
+		d.Entries = append(slices.Clip(d.Entries), core.Entry{List: countList, Text: encodeCount(count)})
+	}
 	for _, e := range d.Entries {
 		if e.Text == nil {
 			run("DELETE FROM entry WHERE list = ? AND slot = ?", e.List, e.Slot)
@@ -279,6 +290,8 @@ func (s *Store) commit(d core.Delta) (err error) {
 	}
 	if run("COMMIT"); err != nil {
 		_ = s.exec("ROLLBACK") // which some errors have done already
+	} else {
+		s.count.Store(count)
 	}
 	s.unflushed.Store(true)
 	return err
@@ -313,6 +326,7 @@ func (s *Store) salvage() error {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
 	next, fresh := s.path()+".next", new(Store)
+	fresh.count.Store(s.count.Load())
 	if err = removeFiles(next, next+"-wal"); err == nil {
 		err = fresh.connect(next)
 	}
@@ -343,6 +357,7 @@ func (s *Store) Flush() (err error) {
 	} else if !s.unflushed.Swap(false) {
 		return nil
 	}
+	count := s.count.Load()
 	if s.log == nil { // SQLite has no lock on this file, which closing it would release
 		if s.log, err = os.OpenFile(s.path()+"-wal", os.O_RDWR, 0); err == nil {
 			err = s.folder.sync()
@@ -353,6 +368,9 @@ func (s *Store) Flush() (err error) {
 	}
 	if err != nil {
 		s.unflushed.Store(true)
+	} else if count > s.witnessed {
+		s.folder.witness(count)
+		s.witnessed = count
 	}
 	return explain(err)
 }

@@ -6,8 +6,10 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
@@ -18,6 +20,7 @@ const pageBytes = 4096
 func stored(w *world) (file string, content []byte) {
 	w.exec("INSERT INTO note (body) SELECT 'note ' || n FROM generate_series(3, 2000) n")
 	a := w.launch().open(nil)
+	a.catchUp()
 	a.complete(a.watch(allNotes))
 	a.call(`{"do": "pause"}`)
 	a.write(insertNote, "unsent")
@@ -68,6 +71,36 @@ func TestADamagedQueueOrALaterFormatIsRefused(t *testing.T) {
 		w.expect("pending after a reset", a.open(object{"reset_if_damaged": true}).status("pending"), 0)
 		a.call("close")
 	}
+}
+
+func TestWritesThatDamageCutsFromTheLogAreReported(t *testing.T) {
+	w := notes(t)
+	a := w.launch().open(nil)
+	a.complete(a.watch(allNotes))
+	a.call(`{"do": "pause"}`)
+	a.write(insertNote, "unsent")
+	file := w.storeFile()
+	for flushed := []byte(nil); len(flushed) == 0; time.Sleep(time.Millisecond) {
+		flushed, _ = os.ReadFile(filepath.Join(filepath.Dir(file), "flushed"))
+	}
+	a.kill()
+	a = w.launch().openOffline()
+	w.expect("pending without damage", a.status("pending"), 1)
+	a.kill()
+	log, err := os.ReadFile(file + "-wal")
+	w.must(err)
+	log[bytes.Index(log, []byte("unsent"))] ^= 1
+	w.must(os.WriteFile(file+"-wal", log, 0o600))
+	a = w.launch()
+	w.expect("a damaged log", code(a.tryOpen(nil)), "damaged")
+	w.expect("pending after a reset", a.open(object{"reset_if_damaged": true}).status("pending"), 0)
+}
+
+func TestACatchUpThatWaitsDoesNotStopALogout(t *testing.T) {
+	w := notes(t)
+	a := w.launch().openOffline()
+	a.call(`{"do": "catch_up"}`)
+	w.expect("the error", code(a.try(`{"do": "logout"}`)), nil)
 }
 
 // A limit on the size of files stands in for the disk.

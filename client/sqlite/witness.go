@@ -1,0 +1,56 @@
+//go:build cgo
+
+package sqlite
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/levada-sync/levada/client/core"
+)
+
+// SQLite takes a damaged page of its log for the log's end, and drops all later commits without an error. So the database
+// counts the commits that add writes, and a file beside it, the witness, has a count that is known to be on the disk.
+// The witness is written after a flush and is never flushed itself. It may be behind or unreadable, but is never ahead.
+
+const (
+	witnessName = "flushed"
+	countList   = "count" // of the entry that has the count, which the client never sees
+)
+
+// encodeCount adds the complement, by which damage to a count is known.
+func encodeCount(count uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, count), ^count)
+}
+
+// decodeCount returns 0 for damage.
+func decodeCount(text []byte) uint64 {
+	if len(text) < 8 || !bytes.Equal(text, encodeCount(binary.BigEndian.Uint64(text))) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(text)
+}
+
+// takeCount returns the client's entries, or ErrDamaged if the database has lost a write that was flushed.
+func (s *Store) takeCount(entries []core.Entry) ([]core.Entry, error) {
+	if at := slices.IndexFunc(entries, func(e core.Entry) bool { return e.List == countList }); at >= 0 {
+		s.count.Store(decodeCount(entries[at].Text))
+		entries = slices.Delete(entries, at, at+1)
+	}
+	if text, _ := os.ReadFile(filepath.Join(s.folder.path, witnessName)); decodeCount(text) > s.count.Load() {
+		return nil, fmt.Errorf("%w: its latest writes are missing", core.ErrDamaged)
+	}
+	return entries, nil
+}
+
+// witness may fail, as on a full disk, and the witness is then behind.
+func (f *folder) witness(count uint64) {
+	if file, err := os.OpenFile(filepath.Join(f.path, witnessName), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_, _ = file.Write(encodeCount(count))
+		_ = file.Close()
+	}
+}
