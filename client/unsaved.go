@@ -49,3 +49,10 @@ func (c *Client) IsPending(table string, key Values) (pending bool) {
 	}
 	return pending
 }
+
+// HasUnsaved reports whether to delete the client's storage would lose a write. It also answers once the client has ended.
+func (c *Client) HasUnsaved() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.core.HasUnsaved()
+}

@@ -178,6 +178,11 @@ func (ws *writes) full() bool { return len(ws.pending)+ws.kept.held >= MaxPendin
 // unsaved reports whether the client has writes that only their own user may send.
 func (ws *writes) unsaved() bool { return len(ws.pending)+ws.kept.held > 0 }
 
+// HasUnsaved reports whether a pending or held write would change anything, which a barrier does not.
+func (c *Core) HasUnsaved() bool {
+	return c.writes.kept.held > 0 || slices.ContainsFunc(c.writes.pending, func(w pendingWrite) bool { return !w.Barrier })
+}
+
 // admit returns why a write cannot be queued.
 func (c *Core) admit(w *pendingWrite) error {
 	if c.stopped != nil && c.stopped.Code == protocol.WrongUser { // it would join the other user's writes

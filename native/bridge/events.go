@@ -134,7 +134,8 @@ func keptEvent(kept []client.KeptWrite) any {
 	}
 	writes := make([]write, len(kept))
 	for i, k := range kept {
-		writes[i] = write{k.Ref, k.Ops, k.Mutator, k.RawArgs, reason(k.Reason), k.Held, k.MaybeSaved}
+		ops := slices.DeleteFunc(slices.Clone(k.Ops), func(op protocol.Op) bool { return op.Expect != "" }) // conditions
+		writes[i] = write{k.Ref, ops, k.Mutator, k.RawArgs, reason(k.Reason), k.Held, k.MaybeSaved}
 	}
 	return map[string]any{"event": "kept", "writes": writes}
 }

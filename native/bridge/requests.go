@@ -199,12 +199,12 @@ func (s *session) token(r struct {
 	return nil, nil
 }
 
-// logout cannot miss a write, since only a call makes one, and a write that is settled meanwhile only lowers the count.
+// logout cannot miss a write, since only a call makes one, and a write that is settled meanwhile is no loss.
 func (s *session) logout(r struct {
 	request
 	Discard bool `json:"discard"`
 }) (any, error) {
-	if now := s.client.Snapshot(); now.Pending+now.Held > 0 && !r.Discard {
+	if !r.Discard && s.client.HasUnsaved() {
 		return nil, failure{"unsaved", "some writes are not saved: wait for them, or log out with discard to lose them"}
 	}
 	s.loggedOut = true
