@@ -27,6 +27,7 @@ Future<void> main(List<String> args) async {
     callsMutators,
     retriesAndDiscardsFailedWrites,
     preloadsAndUpdatesConditionally,
+    keepsAnOutcomeUntilTheAppHasIt,
     renewsTokens,
     logsOut,
     refusesClearly,
@@ -326,9 +327,29 @@ Future<void> preloadsAndUpdatesConditionally() async {
   same(await levada.isPending('issue', {'id': issue.id}), true);
   await levada.resume();
   same((await write.outcome as Rejected).error.code, 'changed');
+  same(levada.failedWrites.single.ops.single.kind, OpKind.update);
   same(await (await levada.failedWrites.single.retry(anyway: true)).outcome is Saved, true);
   await preloaded.cancel();
   await levada.close();
+}
+
+Future<void> keepsAnOutcomeUntilTheAppHasIt() async {
+  final (store, afterAKill) = ('$directory/untold', '$directory/untold-copy');
+  final levada = await open(
+    store: store,
+    told: (_) {
+      sleep(const Duration(milliseconds: 100)); // in which the worker could go on
+      Process.runSync('cp', ['-R', store, afterAKill]);
+    },
+  );
+  final write = await levada.write([IssueTable.insert(projectId: 12, title: 'Untold')]);
+  while (levada.status.pendingWrites > 0) {
+    await Future.wait([for (var i = 0; i < 100; i++) levada.temporaryId()]);
+  }
+  await levada.close();
+  final told = <int>[];
+  await (await open(store: afterAKill, told: (outcome) => told.add(outcome.write))).close();
+  same(told, [write.id]);
 }
 
 Future<void> renewsTokens() async {

@@ -5,6 +5,7 @@ import kotlin.coroutines.AbstractCoroutineContextElement
 import kotlin.coroutines.CoroutineContext
 import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.ExperimentalCoroutinesApi
 import kotlinx.coroutines.Job
@@ -63,7 +64,7 @@ class Levada private constructor(
         query.request + ("preload" to true),
     )
 
-    /** Waits for the first complete result, which may be the one that the device has stored. See [catchUp]. */
+    /** Waits for a complete result, which only a node can give. Offline, take the first result of [watch]. */
     suspend fun <R : SyncedRow> get(query: Query<R>): List<R> =
         when (val result = watch(query).firstOrNull { it !is QueryResult.Partial }) {
             null -> throw closedError()
@@ -196,7 +197,8 @@ class Levada private constructor(
 
     private fun settle(outcome: Outcome) {
         writes.remove(outcome.write)?.complete(outcome)
-        scope.launch { onOutcome(outcome) }
+        // The core forgets an outcome at the next call, so the app must have heard of it by then.
+        scope.launch(start = CoroutineStart.UNDISPATCHED) { onOutcome(outcome) }
     }
 
     private fun askForToken(): Job? {
@@ -206,9 +208,7 @@ class Levada private constructor(
             val asked = runCatching { withContext(Dispatchers.IO) { token.invoke() } }
             ensureActive() // a cancellation of the function's own, such as its timeout, is a failure like any other
             val told = runCatching { tell("do" to "token", "token" to asked.getOrNull()) }
-            if (native !=
-                null
-            ) {
+            if (native != null) {
                 latestStatus.update { it.copy(tokenError = asked.exceptionOrNull() ?: told.exceptionOrNull()) }
             }
         }

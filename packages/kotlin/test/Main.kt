@@ -20,6 +20,7 @@ import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.last
 import kotlinx.coroutines.flow.onEach
+import kotlinx.coroutines.joinAll
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withContext
@@ -45,6 +46,7 @@ fun main(args: Array<String>): Unit = runBlocking {
     callsMutators()
     retriesAndDiscardsFailedWrites()
     preloadsAndUpdatesConditionally()
+    keepsAnOutcomeUntilTheAppHasIt()
     renewsTokens()
     logsOut()
     refusesClearly()
@@ -333,7 +335,19 @@ private suspend fun preloadsAndUpdatesConditionally() = withClient {
     same(all(before, isPending("issue", mapOf("id" to issue.id))), all(false, true))
     resume()
     same((write.outcome() as Outcome.Rejected).error.code, "changed")
+    same(failedWrites.value.single().ops.map { it.kind }, all(Op.Kind.UPDATE))
     check(failedWrites.value.single().retry(anyway = true).outcome() is Outcome.Saved)
+}
+
+private suspend fun keepsAnOutcomeUntilTheAppHasIt() = coroutineScope {
+    val (store, afterAKill) = File(directory, "untold") to File(directory, "untold-copy")
+    val levada = open(store, told = { ProcessBuilder("cp", "-R", "$store", "$afterAKill").start().waitFor() })
+    val write = levada.write(IssueTable.insert(projectId = 12, title = "Untold"))
+    List(100) { launch { while (levada.status.value.pendingWrites > 0) levada.temporaryId() } }.joinAll()
+    levada.close()
+    val told = mutableListOf<Long>()
+    open(afterAKill, told = { told += it.write }).close()
+    same(told, all(write.id))
 }
 
 private suspend fun renewsTokens() {

@@ -76,7 +76,7 @@ final class Levada {
   /// Is [watch] for rows that the device should have for offline use. Its results list none.
   Stream<QueryResult<R>> preload<R extends SyncedRow>(Query<R> query) => watch(query.preloading);
 
-  /// Waits for the first complete result, which may be the one that the device has stored. See [catchUp].
+  /// Waits for a complete result, which only a node can give. Offline, take the first result of [watch].
   Future<List<R>> get<R extends SyncedRow>(Query<R> query) async {
     await for (final result in watch(query)) {
       switch (result) {

@@ -10,7 +10,9 @@ import 'native.dart';
 typedef _Message = ({Fields? reply, List<Object?> events});
 
 /// Orders besides requests. An isolate that dies can send only such plain values.
-const _eventsApplied = 1, _close = 2;
+const _eventsApplied = 1, _outcomesTold = 2, _close = 3, _ownerDied = 4;
+
+bool _hasOutcomes(List<Object?> events) => events.cast<Fields>().any((event) => event['event'] == 'outcome');
 
 /// Runs the native client in an isolate of its own, so that the app's never waits for the disk, a lock or a parser.
 /// Requests are carried out in order, and replies and events arrive in the order in which the core gave them.
@@ -73,6 +75,8 @@ final class Worker {
         message.events.cast<Fields>().forEach(_onEvent);
         finish?.call();
         if (message.reply == null) _orders!.send(_eventsApplied);
+        // The app's callbacks run as microtasks, and so before a timer.
+        if (_hasOutcomes(message.events)) Timer.run(() => _orders!.send(_outcomesTold));
         if (!_started.isCompleted) _started.complete();
       case [final error, final stack]:
         ended = LevadaException('internal', '$error\n$stack');
@@ -99,17 +103,32 @@ final class Worker {
 }
 
 /// At most one list that nobody asked for is on its way. While the app is busy, the core merges what follows.
+/// The core forgets a list's outcomes at its next call, so none is made until the app has been told of them.
 void _serve((Isolate, SendPort, String?, String) start) {
   final (owner, app, library, options) = start;
   late final NativeClient client;
-  var (woken, unapplied) = (true, false);
-  void passOn() {
-    if (!woken || unapplied) return;
-    (woken, unapplied) = (false, true);
-    app.send((reply: null, events: client.events()));
+  final (orders, requests) = (RawReceivePort(), Queue<String>());
+  var (woken, unapplied, untold, closing) = (true, false, false, false);
+  void send(Fields? reply) {
+    final events = client.events();
+    untold = _hasOutcomes(events);
+    app.send((reply: reply, events: events));
   }
 
-  final orders = RawReceivePort();
+  void work() {
+    while (!untold && requests.isNotEmpty) {
+      send(client.call(requests.removeFirst()));
+    }
+    if (untold) return;
+    if (closing) {
+      client.close();
+      orders.close();
+    } else if (woken && !unapplied) {
+      (woken, unapplied) = (false, true);
+      send(null);
+    }
+  }
+
   try {
     client = NativeClient(library, options, orders.sendPort);
   } on LevadaException catch (error) {
@@ -119,19 +138,22 @@ void _serve((Isolate, SendPort, String?, String) start) {
   orders.handler = (Object? order) {
     switch (order) {
       case String():
-        app.send((reply: client.call(order), events: client.events()));
+        requests.add(order);
       case null:
         woken = true;
-        passOn();
       case _eventsApplied:
         unapplied = false;
-        passOn();
+      case _outcomesTold:
+        untold = false;
       case _close:
-        client.close();
-        orders.close();
+        closing = true;
+      case _ownerDied:
+        requests.clear();
+        (untold, closing) = (false, true);
     }
+    work();
   };
-  owner.addOnExitListener(orders.sendPort, response: _close);
+  owner.addOnExitListener(orders.sendPort, response: _ownerDied);
   app.send(orders.sendPort);
-  passOn();
+  work();
 }
