@@ -13,4 +13,6 @@ It steers its arrivals even in a crowd, and is nobody's new home or fallback. No
 
 Once it keeps up, its share grows by 0.25% a second. With a plain flag it would be the emptiest node as soon as that was cleared, and be filled at five times its usual rate.
 
-In a simulation of ten nodes of 8,000 clients, two of which bear only 6,000, those are within 5% of that after 70 s, and stay between 4,800 and 6,300. Nodes that are all behind keep equal shares. **It has not yet been run on separate machines.**
+In a simulation of ten nodes of 8,000 clients, two of which bear only 6,000, those are within 5% of that after 70 s, and stay between 5,750 and 6,050. Nodes that are all behind keep equal shares. **It has not yet been run on separate machines.**
+
+The 12% were at first counted from an equal share. But what a node yields raises all shares, so it asked for only 6% less, which is too little to steer for. It came to rest at 6,320 clients, still slow, and the test passed in 3 runs of 30.

@@ -25,10 +25,11 @@ func (p *Peers) Yield(mine Load) float64 {
 		}
 	}
 	slices.Sort(behind)
-	equal := p.shares(mine).equal
-	hasFew := float64(mine.Clients) <= leastWeight*equal // so they are not why
-	if len(behind) == 0 || equal == 0 || hasFew || mine.Behind <= max(slowBehind, slowerBy*behind[len(behind)/2]) {
+	shares := p.shares(mine)
+	hasFew := float64(mine.Clients) <= leastWeight*shares.equal // so they are not why
+	if len(behind) == 0 || shares.equal == 0 || hasFew || mine.Behind <= max(slowBehind, slowerBy*behind[len(behind)/2]) {
 		return max(mine.Yields-weightRegained, 0)
 	}
-	return min(max(mine.Yields, 1-(1-slowMargin)*float64(mine.Clients)/equal), 1-leastWeight)
+	// What it yields raises every weight's worth, its own too.
+	return min(max(mine.Yields, 1-(1-slowMargin)*float64(mine.Clients)/shares.perWeight), 1-leastWeight)
 }
