@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+	"encoding/json"
 	"reflect"
 	"strings"
 	"testing"
@@ -80,5 +82,16 @@ func TestTheLengthOfAnEarlyHelloTellsNothingOfItsToken(t *testing.T) {
 	const guess, other = "abcdefghijklmnopqrstuvwxyz0123456789", "9876543210zyxwvutsrqponmlkjihgfedcba"
 	if right, wrong := offer(guess, guess), offer(other, guess); len(right) != len(wrong) {
 		t.Errorf("a right guess makes %d bytes, and a wrong one %d", len(right), len(wrong))
+	}
+}
+
+// A total is named by its query's text as json.Marshal gives it, and a write's limit counts its bytes.
+func TestAQueryKeepsItsEscapesAndAWriteGetsNone(t *testing.T) {
+	text := json.RawMessage(`["<",">","&"]`)
+	escaped, _ := json.Marshal(text)
+	for m, want := range map[Message][]byte{&Open{Queries: []Query{{Query: text}}}: escaped, &Write{Args: text}: text} {
+		if got, err := Marshal(m); err != nil || !bytes.Contains(got, want) {
+			t.Errorf("%s lacks %s: %v", got, want, err)
+		}
 	}
 }

@@ -258,3 +258,15 @@ func TestANodeThatIsLastToReachPostgresAgainKeepsItsClientsForAWhile(t *testing.
 		t.Errorf("one that never reaches it handed its clients over at %v", first)
 	}
 }
+
+func TestANodeOfANewClusterDoesNotTakeItsPeersStartForASharedOutage(t *testing.T) {
+	var node, peer Fitness
+	start := time.Unix(1000, 0)
+	now := start.Add(freshWithin + settledAfter + time.Second)
+	peer.Observe(Vitals{Serving: true}, start)
+	peer.Observe(Vitals{Serving: true}, now)
+	node.Observe(Vitals{Serving: true, PostgresLost: now.Sub(start)}, now)
+	if node.Compare(peer.Health("peer", now), now); !node.Verdict().HandOver {
+		t.Errorf("cut off since its start, its verdict is %+v", node.Verdict())
+	}
+}
