@@ -87,7 +87,9 @@ export function newSpare(nodes: Nodes, owner: () => Owner, events: Events) {
 
   /** A spare that was kept may have died with thousands of others, so the node is told only after a while. */
   function unwatch(): void {
-    if (watches) tellAt = performance.now() + ((lost = isKept()) ? between(0.5, 0.9) * owner().beatMs : 0);
+    if (!watches) return;
+    lost = isKept();
+    tellAt = performance.now() + (lost ? between(0.5, 0.9) * owner().beatMs : 0);
   }
 
   function tellNothing(): void {
