@@ -28,6 +28,7 @@ func TestAConditionUsesEachTypesOwnEquality(t *testing.T) {
 		{"int[]", "'[0:1]={1,2}'", "'[0:1]={1,2}'", "'{2,1}'"},
 		{"bytea", `'\x00ff'`, `'\x00ff'`, `'\x00'`},
 		{"point", "'(1,2)'", "'(1.0,2.0)'", "'(2,1)'"},
+		{"xml", `'<?xml version="1.0"?><a/>'`, `'<?xml version="1.0"?><a/>'`, "'<b/>'"},
 		{"interval", "'1 day'", "'P1D'", "'2 days'"},
 	}
 	ddl := "CREATE EXTENSION citext; CREATE TABLE sample (id int PRIMARY KEY, n int"
@@ -107,4 +108,34 @@ func TestAConditionNeedsWhatTheUserSees(t *testing.T) {
 	}
 	c.want(guess("c", `"name": "Bobby"`), 409, "changed")
 	c.want(guess("d", `"name": "Bob"`), 200, "position")
+}
+
+func TestAnEditOnTopOfADoomedOneFailsItsConditionToo(t *testing.T) {
+	t.Parallel()
+	w := start(t, openTables(`CREATE TABLE gate (id int PRIMARY KEY);
+		CREATE TABLE doc (id int PRIMARY KEY, body text, version int NOT NULL DEFAULT 0);
+		CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; RETURN NEW; END';
+		CREATE TRIGGER bump BEFORE UPDATE ON doc FOR EACH ROW EXECUTE FUNCTION bump();
+		INSERT INTO doc VALUES (1), (2)`, "doc", "gate"), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	docs := u.complete(`{"from": "doc"}`, nil)
+	edit := func(id int, body string) *client.Write {
+		return u.write(client.Update("doc", client.Values{"id": id, "body": body}).IfUnchanged("version"))
+	}
+	lock, err := w.db.Begin(w.ctx())
+	w.must(err)
+	_, err = lock.Exec(w.ctx(), "INSERT INTO gate VALUES (1)")
+	w.must(err)
+	u.write(client.Insert("gate", client.Values{"id": 1}))
+	writes := []*client.Write{edit(1, "mine"), edit(2, "mine")}
+	w.exec("UPDATE doc SET body = 'theirs' WHERE id = 1")
+	w.until("the new version has come", func() bool { return docs.Result().Rows[0].Get("version") == int64(1) })
+	writes = append(writes, edit(1, "more"), edit(2, "more"))
+	w.must(lock.Rollback(w.ctx()))
+	for i, want := range []protocol.Code{protocol.Changed, "", protocol.Changed, ""} {
+		if err := writes[i].Wait(w.ctx()); codeOf(err) != want {
+			t.Errorf("write %d got %v", i, err)
+		}
+	}
+	w.must(edit(1, "seen").Wait(w.ctx()))
 }

@@ -36,7 +36,7 @@ type Replica struct {
 	absent   absences
 	unknowns unknowns
 	touched  touches
-	written  map[Item]bool // the rows that pending writes name; see written.go
+	written  map[Item]premises // the rows that pending writes name; see written.go
 
 	confirmedDigest uint32 // of the rows without the pending writes
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.

@@ -19,6 +19,7 @@ type Tx struct {
 
 	replica *Replica
 	claims  Values
+	sets    map[writtenCell]bool
 }
 
 // Try lays a pending write on the rows shown. If it fails or panics, nothing of it is shown.
@@ -56,7 +57,10 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	r := tx.replica
 	name := op.Table()
 	t := r.whole.TableCalled(name)
-	if t == nil || op.Expect != "" {
+	if t == nil {
+		return nil
+	} else if op.Expect != "" {
+		tx.notePremises(op)
 		return nil
 	}
 	given, zoneless, err := parseCells(t, op)
@@ -70,7 +74,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	}
 	next := merge(t, nil, given)
 	old := r.find(t, next)
-	r.noteWritten(t, next)
+	tx.noteWritten(t, next, op, given)
 	known := func(data row.Row) row.Row {
 		if data == nil {
 			return nil

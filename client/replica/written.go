@@ -16,11 +16,53 @@ func writtenItem(t *row.Table, data row.Row) Item {
 	return Item{t.ID, string(appendGroupKey(nil, t, t.Key, data))}
 }
 
-func (r *Replica) noteWritten(t *row.Table, data row.Row) {
+// premises are the values that pending writes expect of a row, in the columns that they leave alone. Those writes hide what
+// others have done to the row since, so a newer version under them is none that the user has seen.
+type premises map[int]row.Cell
+
+type writtenCell struct {
+	Item
+	column int
+}
+
+func (tx *Tx) noteWritten(t *row.Table, data row.Row, op protocol.Op, given map[int]row.Cell) {
+	r, item := tx.replica, writtenItem(t, data)
 	if r.written == nil {
-		r.written = map[Item]bool{}
+		r.written = map[Item]premises{}
 	}
-	r.written[writtenItem(t, data)] = true
+	if _, has := r.written[item]; !has || op.Insert != "" || op.Delete != "" {
+		r.written[item] = nil
+	}
+	if op.Insert != "" {
+		return
+	} else if tx.sets == nil {
+		tx.sets = map[writtenCell]bool{}
+	}
+	for column := range given {
+		delete(r.written[item], column)
+		tx.sets[writtenCell{item, column}] = true
+	}
+}
+
+// notePremises takes a condition, which follows the other operations of its write.
+func (tx *Tx) notePremises(op protocol.Op) {
+	r := tx.replica
+	t, key := r.keyOf(op)
+	if key == nil {
+		return
+	}
+	item := writtenItem(t, key)
+	if known, written := r.written[item]; !written {
+		return
+	} else if known == nil {
+		r.written[item] = premises{}
+	}
+	expected, _, _ := parseCells(t, op) // one that no longer fits its table gives none
+	for column, cell := range expected {
+		if !tx.sets[writtenCell{item, column}] {
+			r.written[item][column] = cell
+		}
+	}
 }
 
 // keyOf returns a row that has only the key which an operation gives, or nil if that does not fit a table.
@@ -43,11 +85,15 @@ func (r *Replica) keyOf(op protocol.Op) (*row.Table, row.Row) {
 // IsWritten reports whether a pending write names the row that an operation does, be that held or not.
 func (r *Replica) IsWritten(op protocol.Op) bool {
 	t, key := r.keyOf(op)
-	return key != nil && r.written[writtenItem(t, key)]
+	if key == nil {
+		return false
+	}
+	_, written := r.written[writtenItem(t, key)]
+	return written
 }
 
 // Seen returns the key and some columns of the row that an operation names, as Row.Get gives them. A pending row has the
-// constant defaults that it was left to.
+// constant defaults that it was left to, and its premises.
 func (r *Replica) Seen(op protocol.Op, columns []string) (map[string]any, error) {
 	var shown row.Row
 	t, key := r.keyOf(op)
@@ -70,7 +116,11 @@ func (r *Replica) Seen(op protocol.Op, columns []string) (map[string]any, error)
 		case r.absent.isUnknown(t, shown, column):
 			return nil, fmt.Errorf("%w: Postgres has yet to make %s.%s", ErrNotSeen, t.Name, name)
 		default:
-			seen[name] = value(t.Type(column), shown.Cell(column))
+			cell, expected := r.written[writtenItem(t, key)][column]
+			if !expected {
+				cell = shown.Cell(column)
+			}
+			seen[name] = value(t.Type(column), cell)
 		}
 	}
 	return seen, nil

@@ -166,6 +166,8 @@ func (c *condition) check(b *changeBuilder) {
 func (b *rowBuilder) isOtherThanSeen(column int) string {
 	b.given[column] = b.rounded(column)
 	switch stored, t := b.row.column(column), b.table.Type(column); {
+	case t.Kind == row.Other && t.Name == "xml": // its cast to text keeps a declaration that clients are not sent
+		return distinct("pg_catalog.textin(pg_catalog.xml_out("+stored+"))", "pg_catalog.textin(pg_catalog.xml_out("+b.value(column)+"))")
 	case t.Kind == row.Other:
 		return distinct(textOf(stored), textOf(b.value(column)))
 	case t.Kind == row.Array && t.Elem.Kind == row.JSON: // differs would take SQL's NULL in it for JSON's

@@ -15,7 +15,7 @@ import { mapValues } from "./query/ast.ts";
 import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import { tableOf, type Op } from "./write/op.ts";
-import { conditionOf } from "./write/conditions.ts";
+import { columnsOf, conditionOf } from "./write/conditions.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
@@ -105,7 +105,7 @@ interface Submission {
   /** Why the device rejects it without asking. */
   readonly invalid?: Problem | undefined;
   /** Gives the operations again, with the conditions that the replica has now. */
-  readonly restated?: (() => Op[]) | undefined;
+  readonly restated?: ((before: readonly PendingWrite[]) => Op[]) | undefined;
 }
 
 /** The blocks whose ids a write uses. This is known now; later, a forgotten id would pass for any other number. */
@@ -159,7 +159,7 @@ function submit(
     }),
   };
   function restate(pending: PendingWrite): void {
-    const ops = attempt(restated!);
+    const ops = attempt(() => restated!(group.screen.pending.slice(0, group.screen.pending.indexOf(pending))));
     if (!ops) return;
     pending.json = JSON.stringify(sqlWrite(schema, { ...pending.body, ops: withoutRepeatedTypes(ops) }));
     Object.assign(pending, { body: { ...pending.body, ops: JSON.parse(JSON.stringify(withoutRepeatedTypes(ops))) } });
@@ -190,7 +190,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
-    const [ops, conditions, block] = [[] as Op[], [] as (() => Op)[], newBlock()];
+    const [ops, conditions, block] = [[] as Op[], [] as ((before: readonly PendingWrite[]) => Op)[], newBlock()];
     let over = false;
     const { replica } = group.screen;
     const rows = rowWriter(schema, replica, idsOf({ block }), (make, options) => {
@@ -199,10 +199,9 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         throw new TypeError(late.message);
       }
       const op = replica.shown(make);
-      const columns = (options as WriteConditions | undefined)?.ifUnchanged;
-      if (columns && !op.update && !op.delete) throw new TypeError("only an update or a delete can have ifUnchanged");
+      const columns = columnsOf(options, op);
       const scene = { schema, replica, ids: group.screen.state.ids };
-      if (columns?.length) conditions.push(conditionOf.bind(null, scene, tableOf(op), op.row, [...columns]));
+      if (columns.length > 0) conditions.push(conditionOf.bind(null, scene, tableOf(op), op.row, columns));
       ops.push(op);
       return insertedId(schema, op);
     });
@@ -216,12 +215,15 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       over = true;
     }
     const body = {
-      ops: [...ops, ...conditions.map((condition) => replica.shown(condition))],
+      ops: [...ops, ...conditions.map((condition) => replica.shown(() => condition(group.screen.pending)))],
       block: ops.some((op) => op.serial) ? block : undefined,
     };
     if (!conditions[0] || !group.screen.replaying) return { body };
     const copies: Op[] = JSON.parse(JSON.stringify(ops));
-    return { body, restated: () => [...copies, ...conditions.map((condition) => condition())] };
+    return {
+      body,
+      restated: (before: readonly PendingWrite[]) => [...copies, ...conditions.map((condition) => condition(before))],
+    };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object, conditions?: WriteConditions) =>
     submit(

@@ -1,5 +1,6 @@
 /** `ifUnchanged` and `isPending`, against a real node. */
 import { expect, test } from "vitest";
+import { startAttachments } from "../src/attachments.ts";
 import { startWorld } from "./world.ts";
 
 const sql = `CREATE EXTENSION citext;
@@ -68,6 +69,8 @@ test("the device's own pending writes fail no condition, and what it cannot know
   expect(on(id, "twice")).toThrow(expect.objectContaining({ code: "not_seen" }));
   expect(on(77, "status")).toThrow("no such row");
   expect(on(1, "statsu")).toThrow("no synced column statsu");
+  for (const ifUnchanged of [true, { status: "open" }, new Set(["status"]), "status"])
+    expect(() => client.delete("job", { id: 1 }, { ifUnchanged })).toThrow("takes an array of columns");
   expect(() => client.upsert("job", { id: 1 }, onStatus)).toThrow("only an update or a delete");
   const pending = () => [1, id, client.realId(id)].map((id) => client.isPending("job", { id }));
   expect(pending()).toEqual([false, true, true]);
@@ -95,4 +98,29 @@ test("a mutator's rows are pending, and a condition that is made in the same tur
   await client.mutate.begin(1).guess;
   expect(client.inspect().writes[1].ops[1]).toEqual({ expect: "job", row: { id: 2, status: "begun" } });
   expect([heard, client.isPending("job", { id: 1 })]).toEqual([[true, true], true]);
+});
+
+test("an edit on top of one that is about to be rejected is rejected too, whatever version has come meanwhile", async () => {
+  const { rig, q, connect } = await startWorld(
+    `CREATE TABLE doc (id int PRIMARY KEY, body text, file text, version int NOT NULL DEFAULT 0);
+    CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; RETURN NEW; END';
+    CREATE TRIGGER bump BEFORE UPDATE ON doc FOR EACH ROW EXECUTE FUNCTION bump();
+    INSERT INTO doc VALUES (1), (2)`,
+    ["doc"],
+  );
+  const client = connect();
+  let finish!: () => void;
+  const uploaded = new Promise<void>((resolve) => (finish = resolve));
+  const file = startAttachments(client, { upload: () => uploaded }).add(new Uint8Array(1));
+  await client.preload(q.doc).complete;
+  const edit = (id: number, row: object) => client.update("doc", { id, ...row }, { ifUnchanged: ["version"] });
+  const writes = [1, 2].map((id) => edit(id, { body: "mine", file }));
+  await rig.sql("UPDATE doc SET body = 'theirs' WHERE id = 1");
+  await client.catchUp();
+  expect(await client.fetch(q.doc.where("id", "=", 1))).toMatchObject([{ body: "mine", version: 1 }]);
+  writes.push(...[1, 2].map((id) => edit(id, { body: "mine, and more" })));
+  finish();
+  expect(await codes(writes)).toEqual(["changed", "saved", "changed", "saved"]);
+  expect(await rig.saved("SELECT body FROM doc ORDER BY id")).toEqual(["theirs", "mine, and more"]);
+  expect(await codes([edit(1, { body: "seen" })])).toEqual(["saved"]);
 });

@@ -152,7 +152,11 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   #operation(verb: Verb, asUser: boolean) {
-    return (table: string, row: object): Promise<void> => this.#change(verb, table, row, asUser, ignore);
+    return (table: string, row: object, options?: unknown): Promise<void> => {
+      if (Object(options).ifUnchanged)
+        throw new TypeError("a mutator cannot use ifUnchanged: read the row, and compare");
+      return this.#change(verb, table, row, asUser, ignore);
+    };
   }
 
   /** A mistake in the row is thrown at once, so that it fails the mutator even without an `await`. */

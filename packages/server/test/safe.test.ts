@@ -367,3 +367,8 @@ test("the types of tx and of the arguments are inferred", () => {
   expectTypeOf(mutators.rename).returns.resolves.toEqualTypeOf<string>();
   expect(Object.keys(mutators)).toEqual(["rename", "remove"]);
 });
+
+test("a mutator that gives a condition fails, and does not run without it", async () => {
+  const { as } = await start({ rename: (tx) => tx.update("job", { id: 1, title: "new" }, { ifUnchanged: ["title"] }) });
+  expect(await as(1).mutate.rename().outcome).toMatchObject({ status: "rejected", code: "mutator" });
+});
