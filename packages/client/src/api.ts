@@ -43,7 +43,7 @@ export interface ClientOptions<S extends Schema, M extends Mutators<S> = {}> {
   readonly fetch?: typeof fetch | false;
 }
 
-/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `late_operation`, `not_seen`, `cancelled`, `no_room`. */
+/** Why something failed. The codes are the protocol's, and `no_token`, `storage`, `logged_out`, `closed`, `on_server`, `too_many_writes`, `missing_id`, `not_kept`, `late_operation`, `not_seen`, `cancelled`, `no_room`, `upload`. */
 export interface Problem {
   readonly code: string;
   readonly message: string;

@@ -8,7 +8,7 @@
 import { LevadaError, type Client, type Live } from "./api.ts";
 import { openDesk, type Desk } from "./attach/desk.ts";
 import { keysIn, newKey } from "./attach/keys.ts";
-import type { FileInfo } from "./attach/shelf.ts";
+import { wantedKeys, type FileInfo } from "./attach/shelf.ts";
 import type { Upload } from "./attach/upload.ts";
 import { newUrls } from "./attach/urls.ts";
 import type { Source } from "./binding.ts";
@@ -61,8 +61,10 @@ const started = new WeakMap<object, Attachments>();
 function statesOf({ screen }: Group, desk: Desk): Map<string, State> {
   const states = new Map<string, State>();
   for (const { store, progress } of desk.places()) {
+    const wanted = wantedKeys(store.shelf);
     for (const { key, name, type, size, state, error } of store.shelf.files) {
-      if (state === "copying") continue;
+      // A failed file whose write is kept is retried or discarded with that write.
+      if (state === "copying" || (state === "failed" && !wanted.has(key))) continue;
       const now = state === "waiting" ? progress[key] : undefined;
       const status = now?.sent === undefined ? state : "uploading";
       const sent = state === "uploaded" ? size : (now?.sent ?? 0);

@@ -25,7 +25,7 @@ const refused = (outcome: Outcome): Write => ({ queued: Promise.resolve(false), 
  */
 function retried<Body extends WriteBody>(body: Body, { held, origin, maybeSaved }: Listed, fresh: WriteBody): Body {
   const again = held ? { origin, unsure: maybeSaved || undefined } : undefined;
-  return { ...body, assumed: undefined, ...fresh, again };
+  return { ...body, assumed: undefined, refused: undefined, ...fresh, again };
 }
 
 function retry(group: Group, kept: Listed, anyway?: boolean): Write {

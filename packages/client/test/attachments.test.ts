@@ -7,7 +7,7 @@ import { WebSocket } from "ws";
 import { binary } from "../../testing/dev.ts";
 import { PART_BYTES } from "../src/attach/parts.ts";
 import { startAttachments, UploadRefused, type Upload } from "../src/attachments.ts";
-import { createClient, defineMutators, defineSchema, queries, type StorageDriver } from "../src/index.ts";
+import { createClient, defineMutators, defineSchema, queries, type StorageDriver, type Write } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { faultyDisk } from "./disk.ts";
 import { startRig, tokenFor, type Rig } from "./rig.ts";
@@ -21,7 +21,7 @@ const schema = defineSchema({
   scan: { key: ["id"], columns: { id: int, file: text, caption: text } },
   mark: {
     key: ["id"],
-    columns: { id: int, scan_id: int },
+    columns: { id: int, scan_id: int, file: text },
     relations: { scan: { table: "scan", on: { id: "scan_id" }, one: true } },
   },
 });
@@ -36,7 +36,7 @@ beforeAll(async () => {
   const sql = `CREATE TABLE job (id serial PRIMARY KEY, title text, cover text);
     CREATE TABLE photo (id serial PRIMARY KEY, job_id int NOT NULL REFERENCES job, file text, caption text);
     CREATE TABLE scan (id int PRIMARY KEY, file text, caption text);
-    CREATE TABLE mark (id int PRIMARY KEY, scan_id int NOT NULL REFERENCES scan);
+    CREATE TABLE mark (id int PRIMARY KEY, scan_id int NOT NULL REFERENCES scan ON DELETE CASCADE, file text);
     SELECT setval('job_id_seq', 100), setval('photo_id_seq', 100)`;
   rig = await startRig({ sql, more: Object.keys(schema) });
 });
@@ -53,6 +53,8 @@ const onFile = (db: Database) => sqliteStorage((sql, params) => db.prepare(sql).
 const partsIn = (db: Database) =>
   db.prepare("SELECT 1 FROM levada WHERE store = 'meta' AND key BETWEEN 3 AND 1e17").all();
 const savedFiles = () => rig.saved("SELECT file FROM photo ORDER BY id");
+const codes = async (writes: Write[]) =>
+  (await Promise.all(writes.map(({ outcome }) => outcome))).map((one) => ("code" in one ? one.code : one.status));
 
 function withResolvers<T>() {
   let ends!: { resolve(value: T): void; reject(error: Error): void };
@@ -202,6 +204,50 @@ describe.each(["the device", "memory"])("in %s", (where) => {
     await files.get(photo.key)!.retry();
     (await server.nth(photo.key, 3)).end();
     expect(await photo.outcome).toMatchObject({ status: "saved" });
+  });
+
+  test("a refused file that is replaced or deleted holds up nothing, and its write is kept", async () => {
+    const { server, client, files } = await start();
+    const [large, small, scan] = [1, 2, 3].map(() => files.add(randomBytes(1))) as [string, string, string];
+    const writes: Write[] = [client.update("job", { id: 1, title: "report", cover: large })];
+    (await server.nth(large)).end(new UploadRefused("too large"));
+    await expect.poll(() => files.get(large)?.status).toBe("failed");
+    writes.push(client.update("job", { id: 1, cover: small }));
+    (await server.nth(small)).end();
+    writes.push(client.write((rows) => [7, 8].map((id) => rows.insert("scan", { id, file: id === 7 ? scan : null }))));
+    writes.push(client.delete("scan", { id: 7 }));
+    (await server.nth(scan)).end(new UploadRefused("too large"));
+    expect(await codes(writes)).toEqual(["upload", "saved", "upload", "saved"]);
+    expect(await rig.saved("SELECT title || cover FROM job UNION SELECT file FROM scan")).toEqual([`boiler${small}`]);
+
+    await expect.poll(() => files.current).toEqual([]);
+    const retry = client.keptWrites[0]!.retry();
+    (await server.nth(large, 2)).end();
+    expect(await codes([retry])).toEqual(["saved"]);
+    expect(await rig.saved("SELECT title || cover FROM job")).toEqual([`report${large}`]);
+  });
+
+  test("a condition keeps no write from being kept, and no delete from calling off an upload", async () => {
+    const { client, files, attach } = await start();
+    const cover = files.add(randomBytes(1));
+    client.update("job", { id: 1, cover });
+    const report = client.update("job", { id: 1, title: "report" }, { ifUnchanged: ["title", "cover"] });
+    const { id } = attach();
+    await report.queued;
+    await files.get(cover)!.cancel();
+    const removal = client.delete("photo", { id }, { ifUnchanged: ["file"] });
+    expect(await codes([report, removal])).toEqual(["changed", "saved"]);
+    expect(client.keptWrites).toMatchObject([{ ops: [{ row: { title: "report" } }, {}] }]);
+  });
+
+  test("the delete of a row follows a waiting write that refers to that row", async () => {
+    const { server, client, files } = await start();
+    await client.insert("scan", { id: 7 }).outcome;
+    const file = files.add(randomBytes(1));
+    const writes = [client.insert("mark", { id: 1, scan_id: 7, file }), client.delete("scan", { id: 7 })];
+    await client.catchUp();
+    (await server.nth(file)).end();
+    expect(await codes(writes)).toEqual(["saved", "saved"]);
   });
 
   test("a rejected write keeps its file, which its retry uploads again, and which a discard deletes", async () => {

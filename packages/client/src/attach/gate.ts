@@ -8,8 +8,9 @@ import type { Settlement } from "../storage/storage.ts";
 import type { Group } from "../tabs/group.ts";
 import { loggedOut } from "../tabs/logout.ts";
 import type { PendingWrite } from "../view/screen.ts";
+import { unconditional } from "../write/conditions.ts";
 import { newLaunch } from "../write/launch.ts";
-import { keysIn } from "./keys.ts";
+import { keysIn, keysInValue } from "./keys.ts";
 import { newOrder } from "./order.ts";
 import type { Contents } from "./parts.ts";
 import {
@@ -90,10 +91,11 @@ export function newGate(group: Group, host: GateHost) {
     screen.settle((other) => (other === write ? outcome : undefined));
   }
 
-  /** A retry uploads its files again, since a backend may delete those that no row names. */
+  /** A retry uploads its files again, since a backend may delete those that no row names. A condition stores no key. */
   function awaitedFiles(write: PendingWrite): string[] {
     const shelf = host.store()?.shelf;
-    return keysIn(write).filter((key) => {
+    const keys = write.body.ops ? [...new Set(keysInValue(unconditional(write.body).ops))] : keysIn(write);
+    return keys.filter((key) => {
       const file = shelf && fileOf(shelf, key);
       if (file) return file.state !== "uploaded" || !!write.takes;
       return drafts.has(key) || refused.has(key) || (shelf && fateOf(shelf, key) === "cancelled");
@@ -109,7 +111,17 @@ export function newGate(group: Group, host: GateHost) {
     const root = before.find((waiting) => order.isWithin(write, waiting));
     const idOf = (waiting: PendingWrite) => asides.get(waiting)!.id;
     const [after, within, undoes] = [before.map(idOf), root && idOf(root), root && order.undoes(write, root)];
-    asides.set(write, { id: nextOrigin(), json: write.json!, files, after, within, undoes });
+    const removes = before.flatMap((waiting) => order.removes(write, waiting));
+    const json = write.json!;
+    asides.set(write, {
+      id: nextOrigin(),
+      json,
+      files,
+      after,
+      within,
+      undoes,
+      removes: removes[0] ? removes : undefined,
+    });
     return (write.aside = true);
   }
 
@@ -120,7 +132,7 @@ export function newGate(group: Group, host: GateHost) {
   }
 
   async function shelve({ takes }: PendingWrite, aside: Aside, store: Store): Promise<void> {
-    const { id, json, files, after, within, undoes = false } = aside;
+    const { id, json, files, after, within, removes, undoes = false } = aside;
     await store.change(async (shelf, takeKept) => {
       if (shelf.writes.some((other) => other.id === id) || fateOf(shelf, id)) return;
       check(aside);
@@ -129,7 +141,7 @@ export function newGate(group: Group, host: GateHost) {
       if (files.some((key) => drafts.has(key) && !fileOf(shelf, key))) throw new Error("it was removed meanwhile");
       if (takes && !(await takeKept(takes))) throw notKept;
       for (const file of shelf.files) if (takes && files.includes(file.key)) file.state = "waiting";
-      addWrite(shelf, { id, json, files, after, within }, undoes);
+      addWrite(shelf, { id, json, files, after, within, removes }, undoes);
     });
     aside.since ??= store.shelf.revision;
   }
@@ -178,13 +190,18 @@ export function newGate(group: Group, host: GateHost) {
     released.add(write);
     // The queue has it under a number, unless it has been settled since.
     const queued = screen.pending.find(({ number }) => number === fate);
-    const now = fate === "queued" ? {} : { number: fate, json: queued?.json, body: queued?.body ?? write.body };
+    const inMemory = typeof fate !== "number";
+    const now = inMemory ? {} : { number: fate, json: queued?.json, body: queued?.body ?? write.body };
     Object.assign(write, now, { aside: false });
+    if (fate === "refused") {
+      const json = JSON.stringify({ ...JSON.parse(write.json!), refused: true });
+      Object.assign(write, { json, body: { ...write.body, refused: true } });
+    }
     const place = ({ number }: PendingWrite) => number ?? Number.MAX_SAFE_INTEGER;
     const others = screen.pending.filter((other) => other !== write && other !== queued);
     screen.pending = [...others, write].sort((a, b) => place(a) - place(b));
     screen.replica.rebase();
-    if (fate === "queued") group.wake();
+    if (inMemory) group.wake();
   }
 
   /** Makes the screen's writes agree with a shelf. It is called in `idle`, before `show`. */

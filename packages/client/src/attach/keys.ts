@@ -11,6 +11,8 @@ export function newKey(): string {
   return globalThis.crypto?.randomUUID?.() ?? "xxxxxxxx-xxxx-4xxx-yxxx-xxxxxxxxxxxx".replace(/[xy]/g, digit);
 }
 
+export const keysInValue = (value: unknown): readonly string[] => JSON.stringify(value)?.match(UUIDS) ?? [];
+
 const found = new WeakMap<object, readonly string[]>();
 
 /** What could be keys in a write. A long queue is asked often, so the answer is kept. */

@@ -5,8 +5,10 @@
 import { own } from "../query/ast.ts";
 import type { Json, Schema } from "../query/schema.ts";
 import type { PendingWrite } from "../view/screen.ts";
+import { unconditional } from "../write/conditions.ts";
 import { needsOf, withRealIds, type SettledIds } from "../write/ids.ts";
 import { tableOf, type Op } from "../write/op.ts";
+import { keysInValue } from "./keys.ts";
 
 const opsOf = ({ body, did }: PendingWrite) => body.ops ?? did ?? [];
 
@@ -45,6 +47,8 @@ export function newOrder(schema: Schema, ids: SettledIds | undefined) {
     );
   }
 
+  const deletesParent = (op: Op, child: Op) => !!op.delete && refersTo(child, op);
+
   function hasKeyAmongArgs({ body }: PendingWrite, target: Op): boolean {
     const args = body.mutator ? scalarsIn(body.args).map(textOf) : [];
     return keyOf(target).every((column) => args.includes(textOf(own(target.row, column))));
@@ -54,7 +58,7 @@ export function newOrder(schema: Schema, ids: SettledIds | undefined) {
     if (needsOf(later).includes(waiting.body.block!)) return true;
     return opsOf(waiting).some(
       (first) =>
-        opsOf(later).some((op) => collide(op, first)) ||
+        opsOf(later).some((op) => collide(op, first) || deletesParent(op, first)) ||
         (makesRow(first) && (hasKeyAmongArgs(later, first) || opsOf(later).some((op) => refersTo(op, first)))),
     );
   }
@@ -66,9 +70,20 @@ export function newOrder(schema: Schema, ids: SettledIds | undefined) {
 
   /** Whether the two together do nothing. The retry of a held insert may be in Postgres already. */
   function undoes(later: PendingWrite, waiting: PendingWrite): boolean {
-    const [ops, { body }] = [opsOf(later), waiting];
+    const [{ ops = [] }, { body }] = [unconditional(later.body), waiting];
     return body.ops?.length === 1 && !body.again && ops.length === 1 && !!ops[0]!.delete && isWithin(later, waiting);
   }
 
-  return { mustFollow, isWithin, undoes };
+  /** The keys that the waiting write puts in rows, and that the later one takes out again. */
+  function removes(later: PendingWrite, waiting: PendingWrite): string[] {
+    const gone = (op: Op, first: Op) => {
+      if (deletesParent(op, first) || (op.delete && sameRow(op, first))) return keysInValue(first.row);
+      if (op.expect || !sameRow(op, first)) return [];
+      const [before, after] = [Object.keys(op.row).map((column) => own(first.row, column)), keysInValue(op.row)];
+      return keysInValue(before).filter((key) => !after.includes(key));
+    };
+    return opsOf(waiting).flatMap((first) => (first.expect ? [] : opsOf(later).flatMap((op) => gone(op, first))));
+  }
+
+  return { mustFollow, isWithin, undoes, removes };
 }

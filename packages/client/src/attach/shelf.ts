@@ -34,13 +34,15 @@ export interface WaitingWrite {
   readonly after: readonly string[];
   /** The one among those whose new rows it edits, if it does nothing else. */
   readonly within?: string | undefined;
+  /** The files of those that it replaces, or whose rows it deletes. */
+  readonly removes?: readonly string[] | undefined;
 }
 
 /**
- * What became of a write that has left: its number in the queue, or `queued` if that is a tab's own. A delete is `needless`
- * if its row was never sent. The key of a file is `cancelled` too.
+ * What became of a write that has left: its number in the queue, or `queued` or `refused` if that is a tab's own. A delete is
+ * `needless` if its row was never sent. The key of a file is `cancelled` too.
  */
-export type Fate = number | "queued" | "cancelled" | "needless";
+export type Fate = number | "queued" | "refused" | "cancelled" | "needless";
 
 export interface Shelf {
   /** It rises with each change. */
@@ -104,14 +106,21 @@ export function leave(shelf: Shelf, id: string, fate: Fate): void {
   shelf.left.push([id, fate]);
 }
 
-/** The writes that no longer wait for anything, in order. */
-export function readyWrites({ files, writes }: Shelf): WaitingWrite[] {
+/**
+ * The writes that no longer wait for anything, in order. A failed file waits for a person, but nobody sees one that a later
+ * write has removed. Its writes leave as `refused`, to be rejected and kept.
+ */
+export function readyWrites({ files, writes }: Shelf): (WaitingWrite & { refused: true | undefined })[] {
+  const removed = new Set(writes.flatMap(({ removes = [] }) => removes));
+  const forsaken = new Set(files.flatMap(({ key, state }) => (state === "failed" && removed.has(key) ? key : [])));
   const unsent = new Set(files.flatMap(({ key, state }) => (state === "uploaded" ? [] : key)));
   const staying = new Set<string>();
-  return writes.filter(({ id, files, after }) => {
-    const stays = files.some((key) => unsent.has(key)) || after.some((other) => staying.has(other));
-    if (stays) staying.add(id);
-    return !stays;
+  return writes.flatMap((write) => {
+    const refused = write.files.some((key) => forsaken.has(key)) || undefined;
+    const uploading = !refused && write.files.some((key) => unsent.has(key));
+    if (!uploading && !write.after.some((other) => staying.has(other))) return { ...write, refused };
+    staying.add(write.id);
+    return [];
   });
 }
 

@@ -62,9 +62,9 @@ export function deviceStore(device: Device, host: StoreHost) {
     host.willQueue();
     let last = Math.max(Number(await tx.get("meta", "last")) || 0, (await readState(tx)).settled);
     last = (await tx.range("writes", last, KEPT)).at(-1)?.[0] ?? last;
-    for (const { id, json } of ready) {
+    for (const { id, json, refused } of ready) {
       const body: WriteBody = JSON.parse(json);
-      const queued = { ...body, name: launch.name(), traced: true, again: body.again ?? { origin: id } };
+      const queued = { ...body, name: launch.name(), traced: true, again: body.again ?? { origin: id }, refused };
       tx.put("writes", ++last, JSON.stringify(queued));
       leave(shelf, id, last);
     }
@@ -142,7 +142,7 @@ export function memoryStore(changed: () => void): Store {
 
   async function change<T>(edit: Edit<T>): Promise<T> {
     const value = await edit(shelf, async () => true);
-    for (const { id } of readyWrites(shelf)) leave(shelf, id, "queued");
+    for (const { id, refused } of readyWrites(shelf)) leave(shelf, id, refused ? "refused" : "queued");
     for (const key of files.keys()) if (!fileOf(shelf, key)) files.delete(key);
     advance(shelf);
     changed();

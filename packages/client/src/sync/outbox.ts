@@ -18,7 +18,7 @@ import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../sto
 import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
-import { DAMAGED, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
+import { DAMAGED, LACKS_FILE, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
 import { authorOf, launchOf } from "./launches.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_WRITE_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
@@ -136,6 +136,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       basis: write && basisFor(number, body),
     };
     if (!write) return plainMessage(head, standIn(DAMAGED));
+    if (body.refused) return plainMessage(head, standIn(LACKS_FILE));
     if (state.unsure?.includes(number)) return plainMessage(head, { hold: MAYBE_SAVED });
     if (awaitsId(number, readIds(body.guessed).map(blockOf))) return undefined;
     const json = withReadIds(jsonOf(write), body.guessed, state.ids);

@@ -9,6 +9,7 @@ import type { Settlement } from "../storage/storage.ts";
 export const standIn = (reason: string) => ({ ops: [{ delete: reason, row: {} }] });
 export const DAMAGED = "(a write that was damaged on the device)";
 export const LACKS_ID = "(a write that lacks an id)";
+export const LACKS_FILE = "(a write whose file was refused)";
 export const TOO_LARGE = "(a write that has grown too large)";
 
 const byStandIn: Readonly<Record<string, Problem>> = {
@@ -16,6 +17,7 @@ const byStandIn: Readonly<Record<string, Problem>> = {
     code: "missing_id",
     message: "it uses the id of a row that was not saved, or whose real id is no longer known",
   },
+  [LACKS_FILE]: { code: "upload", message: "its file was refused, and a later write has removed that file" },
   [TOO_LARGE]: { code: "too_large", message: "with the real ids that it uses, it has over 2 MiB" },
 };
 

@@ -24,9 +24,10 @@ async function upload({ key, blob, signal, onProgress }: Upload): Promise<void> 
 
 export const files = startAttachments(client, { upload });
 
-export function attach(issue_id: bigint, file: File) {
+/** Until the file has been copied, which can take seconds, leaving the page would lose it. */
+export function attach(issue_id: bigint, file: File): void {
   const { name, type } = file;
-  return client.insert("attachment", {
+  const { queued } = client.insert("attachment", {
     id: newId(),
     issue_id,
     author_id: me,
@@ -35,4 +36,7 @@ export function attach(issue_id: bigint, file: File) {
     name,
     type,
   });
+  const warn = (event: Event) => event.preventDefault();
+  addEventListener("beforeunload", warn);
+  void queued.then(() => removeEventListener("beforeunload", warn));
 }
