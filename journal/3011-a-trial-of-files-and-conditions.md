@@ -17,6 +17,8 @@ Online that window is a round trip. Behind an upload it is minutes.
 
 The TypeScript and Go clients now do that, and the same run saved 150. The price is that a device which lost stays rejected until it pauses for a round trip: in that run one device saved all 150.
 
+That does not cover a version which the app raises itself. Two devices both make it 2, and the loser's second edit expects 2, which Postgres has. For a `status` the same outcome is wanted, and the client cannot tell the two apart. So the manual says to use a trigger.
+
 ## A refused file that nobody sees
 
 A user picks a cover, the server refuses it, and she picks another. The second write waited behind the first, and the first for a person, who now saw only the second file. Both waited for ever. So did a delete behind a mutator's photo.
