@@ -108,7 +108,7 @@ var (
 		`from only ` + tableName + ` t where t\.ctid >= pages\.first and t\.ctid < pages\.past and age\(t\.xmin\) [^"]+ offset 0\) r\) ` +
 		`to stdout \(format binary\)$`)
 	lostKeys = regexp.MustCompile(`^select [^()]+ from only ` + tableName + ` t where ` +
-		`exists \(select from unnest\([^()]+\) k\([^()]+\) where .+\)$`)
+		`exists \(select from unnest\([^()]+\) k\([^()]+\) where (?:t\."[^"]+"::[^()]+ operator\(\S+\.=\) k\."[^"]+"(?: and )?)+\)$`)
 )
 
 // copyOfPages is a first copy's statement, and vacuumLock a lock that only such a copy takes.

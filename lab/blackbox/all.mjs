@@ -157,6 +157,7 @@ const SCENE_PLANTS = {
   "lost-mark": ["feed --seconds 6", "one-version"],
   "late-detach": ["shapes --seconds 15", "one-version"],
   withdrawn: ["releases --seconds 4 --faults release", "no-needless-refusal"],
+  "copied-swap": ["releases --seconds 4 --faults swap", "follows-renames"],
   "new-columns": ["columns --seconds 4 --faults add", "only-named-columns"],
   "early-resume": ["dumps --seconds 4", "writes-wait", "17"],
   "old-sequence": ["dumps --seconds 4", "fresh-ids", "17"],

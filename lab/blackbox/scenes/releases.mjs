@@ -4,6 +4,9 @@ import { flags, stage } from "../stage.mjs";
 
 const columns = ["a", "b", "x", "y"], jobs = (column) => ({ from: "job", where: [column, "!=", ""] });
 const declared = (column) => ({ vault: { from: "vault" }, trace: { from: "trace" }, jobs: jobs(column) });
+/** To a device this looks like a swap of names, but Levada cannot know it, so queued writes reach the other letter's column. */
+const copiedSwap = ([x, y]) => `alter table job drop constraint job_x_check, drop constraint job_y_check; update job set x = y, y = x;
+  alter table job add check (x like '${x}%'), add check (y like '${y}%')`;
 
 await stage({
   sql: `create table job (id int primary key, ${columns.map((c) => `${c} text not null default '${c}' check (${c} like '${c}%')`)});
@@ -13,7 +16,7 @@ await stage({
   cluster: { anyQuery: false, settings: { queries: declared("a") } },
 
   async play(s) {
-    const { c, q } = s, names = { a: "a", b: "b" }, outcomes = {};
+    const { c, q } = s, names = { a: "a", b: "b" }, letters = ["x", "y"], outcomes = {};
     let releases = 0;
     for (let user = 0; user < 8; user++) {
       const d = s.device(user), { live } = d.follow("jobs", q.job.where("a", "!=", ""), () => {});
@@ -34,7 +37,7 @@ await stage({
     const alter = (...changes) => c.sql(changes.map((change) => `alter table job rename ${change}`).join(";"), "app").then(() => changes.join("; "));
     await s.strike("rename release swap kill-node rename swap kill-tailer release crash-postgres", {
       rename: () => alter(...Object.keys(names).map((name) => `${names[name]} to ${(names[name] = `${name}${s.struck}`)}`)),
-      swap: () => alter("x to t", "y to x", "t to y"),
+      swap: () => (flags.plant === "copied-swap" ? c.sql(copiedSwap(letters.reverse()), "app") : alter("x to t", "y to x", "t to y")),
       release: () => c.applying(async () => {
         const file = `${c.dir}/release.json`, queries = declared(names.a);
         queries.jobs.limit = 1000 - ++releases;

@@ -95,6 +95,7 @@ test("columns come and go on one socket, and only the queries that name them fai
 
   await rig.sql("ALTER TABLE issue RENAME stars TO points; UPDATE issue SET points = 1 WHERE id = 100");
   await expect.poll(() => starred.current).toMatchObject({ data: [{ stars: 1 }], status: "complete" });
+  await expect.poll(() => issue.current).toMatchObject({ data: { stars: 1 }, status: "complete" });
   await rig.sql("ALTER TABLE issue DROP points");
   await expect.poll(() => starred.current.reason?.message).toMatch(/no synced column "stars"/);
   expect([people.current.status, people.current.data.length]).toEqual(["complete", 100]);
