@@ -10,17 +10,27 @@ Four equal nodes differed by up to 3% from their mean. Each figure below is from
 A node runs on as few cores as it can, since each hand-over between goroutines wakes an idle one ([172](0172-fewer-cores.md)). It took one more for good whenever its work had waited 12 ms a few times, and gave one back every 10 s.
 We logged that number. **A node that used 0.8 of a core ran on five to nine.** Its waits came from the machine's own queue, which more threads only lengthen. So the saving was off just where it was needed.
 
-A node also woke a worker for each 300 µs of backlog. About half of a small patch is made under the engine's lock, so in a burst most of them only spun.
-
 | | cores | ran mostly on | open: median; p99, ms |
 |---|--:|--:|--:|
 | before | 1 | 5 to 9 | 12; 491 |
 | at most one core more than the work needs | 0.94 | 2, and 9 for a third of the time | 15; 518 |
 | … and all cores only after a wait of 25 ms, or for a backlog of 20 | 0.89 | 2 | 17; 509 |
-| … and a worker that meets a jam at the lock goes back to sleep | 0.84 | 1 | 26; 582 |
 
-The last step is not all the workers' doing: that node also came to run on one core. Its spinning fell from 1.0% to 0.2%. A hot row, a large commit and a crowd still get every core at once.
+With a wait of 40 ms, a node stayed on one core and took 0.86. A hot row, a large commit and a crowd still get every core at once.
 We had dropped "calling for all cores later" in [2741](2741-what-is-left-in-a-node.md). That trial switched every 10 s, which is too soon for the number to come down.
+
+## A wrong turn: fewer workers at the lock
+
+About half of a small patch is made under the engine's lock, so in a burst most workers only spin. For a while, a worker that had waited for the lock with another behind it went back to sleep.
+That node took 0.84, and we kept the rule. But its spinning had fallen only from 1.0% to 0.2%: the rest was that it had come to run on one core, and its median open took 26 ms. We had not measured a node with cores to spare, and the rule then held a crowd to two workers.
+
+| `go test ./internal/engine -bench ingViews -cpu 8`, thousands of views a second | opened | repaired |
+|---|--:|--:|
+| without the rule | 35; 30; 32 | 113; 110; 136 |
+| with it | 16; 16; 19 | 80; 94; 103 |
+| … only while workers spin for half as long as they work | 18; 25; 27 | 92; 108; 123 |
+
+It is taken out again.
 
 ## A longer delay
 
@@ -31,7 +41,7 @@ The node's own use cannot tell: each of the target's takes an eighth of its core
 
 ## Both, on an idle machine
 
-Five nodes with 40,000 clients shared five cores, and all else had 26 others. Tallyboard was at scale 0.2, with 800 commits a second and TLS. Three runs of 30 s each, in turn.
+Five nodes with 40,000 clients shared five cores, and all else had 26 others. Tallyboard was at scale 0.2, with 800 commits a second and TLS. Three runs of 30 s each, in turn. The later build still had that rule.
 
 | | `ebb8d252` | `f16e54b1` |
 |---|--:|--:|
@@ -43,7 +53,7 @@ Five nodes with 40,000 clients shared five cores, and all else had 26 others. Ta
 | open, p99 | 131; 143; 120 | 112; 117; 103 |
 | the hot row, median | 404; 354; 332 | 354; 378; 347 |
 
-**That is 8% by the medians, where the two tables above promise 23.** This machine was only 72% busy, and 66% afterwards, so the delay grew by less than half. The hot row did not change: it needs the same writes on the same cores.
+**That is 8% by the medians, where the two tables above promise 18.** This machine was only 72% busy, and 66% afterwards, so the delay grew by less than half. The hot row did not change: it needs the same writes on the same cores.
 
 ## What gained nothing
 

@@ -48,7 +48,6 @@ type instance struct {
 	roundOver sync.Cond
 	awake     int // workers that are not waiting for work, or have been told to stop waiting
 	unsure    int // those of them whose batch may take a whole slice
-	turnstile turnstile
 	alarm     *time.Timer
 	alarmAt   time.Duration
 	busy      time.Duration // all the time that workers have been awake
@@ -160,8 +159,7 @@ func (in *instance) dispatch() {
 	if backlog == 0 && !in.env.Rows.HasGarbage() {
 		return
 	}
-	most := in.turnstile.admits(queue.Now, in.config.Workers)
-	for wanted := min(in.unsure+1+int(backlog/wakeTime), most); in.awake < wanted; in.awake++ {
+	for wanted := min(in.unsure+1+int(backlog/wakeTime), in.config.Workers); in.awake < wanted; in.awake++ {
 		in.work.Signal()
 	}
 	if backlog > rushTime || in.hub.Views().IsMatching() {
@@ -187,7 +185,9 @@ func (in *instance) runWorker() {
 		}
 		if len(batch) == 0 && in.hub.Queue().Idle() && !in.env.Rows.CanSweep() { // whoever ends a turn looks again
 			if in.dispatch(); !in.stopped.Load() {
-				since = in.rest(since)
+				in.busy, in.awake = in.busy+in.now()-since, in.awake-1
+				in.work.Wait()
+				since = in.now()
 			}
 			continue
 		}
@@ -198,13 +198,13 @@ func (in *instance) runWorker() {
 		in.mu.Unlock()
 		batch = slices.DeleteFunc(batch, in.stepsAside)
 		turn.End()
-		crash, jammed := in.sweep(), false
+		crash := in.sweep()
 		if now := in.now(); now-since > workerTurn(time.Duration(in.late.Load())) {
 			runtime.Gosched() // the follower and the sockets share the cores with the workers
 			in.mu.Lock()
 			in.busy, since = in.busy+now-since, in.now()
 		} else {
-			jammed = in.turnstile.pass(&in.mu)
+			in.mu.Lock()
 		}
 		if crash != nil {
 			in.abandon(crash)
@@ -216,17 +216,7 @@ func (in *instance) runWorker() {
 			in.guard(func() { in.hub.End(fiber) })
 			batch[i] = nil
 		}
-		if jammed && !in.stopped.Load() && in.turnstile.sendsAway(in.now(), in.awake, in.hub.Queue().Waiting(sched.Arriving) > 0) {
-			since = in.rest(since)
-		}
 	}
-}
-
-// rest has a worker wait to be woken. It takes since when that has been awake, and returns the same for next time.
-func (in *instance) rest(since time.Duration) time.Duration {
-	in.busy, in.awake = in.busy+in.now()-since, in.awake-1
-	in.work.Wait()
-	return in.now()
 }
 
 // sweep returns the panic by which a double release shows, or nil.
