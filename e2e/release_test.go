@@ -50,6 +50,7 @@ func TestAnEditedQueryIsKeptUnderThePresentRulesUntilItsDate(t *testing.T) {
 	old.agree(notes, "SELECT id, team, body FROM note WHERE team = 1 AND id < 50 ORDER BY id")
 	w.connect(2, client.Options{}).complete(latestNotes, client.Values{"team": 2})
 	w.release(next).want(0, "in force already")
+	w.release(next, "--withdraw", "notes").want(0, "no former query to withdraw as notes", "give --withdraw "+label)
 	used := regexp.MustCompile(label + ` +2099-06-01 23:59 UTC +1 +\w+ ago`)
 	w.until("another node's status shows its use", func() bool { return used.MatchString(w.levada("status", "--admin", w.Nodes[0].Admin).text) })
 	if old.Snapshot().Outdated != nil {
@@ -175,5 +176,24 @@ func TestAPreparedWriteThatWaitsForASwapSeesIt(t *testing.T) {
 	w.must(migration.Commit(w.ctx()))
 	if err := <-entered; err == nil || !strings.Contains(err.Error(), "renamed") {
 		t.Errorf("the check gave %v", err)
+	}
+}
+
+// The second way gives no basis, as the last release's Go client never does.
+func TestAWriteFromBeforeTheFirstRowsIsHeldIfItsColumnIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	w := start(t, renamable, devcluster.Options{})
+	for _, comeBack := range []func(*device){func(d *device) { d.setOffline(false) }, (*device).comeBack} {
+		d := &device{user: &user{world: w, person: 1}, storage: client.File(w.TempDir() + "/state"), offline: true}
+		d.start()
+		d.retitle(1, "new")
+		w.exec("ALTER TABLE book DROP title, ADD title text DEFAULT 'made again'")
+		w.settled()
+		comeBack(d)
+		d.await("its queue is settled", func(s *client.Snapshot) bool { return s.Live && s.Pending == 0 })
+		d.keeps("h")
+		if title := w.value("SELECT title FROM book"); title != "made again" {
+			t.Errorf("the new column has %q", title)
+		}
 	}
 }

@@ -95,4 +95,10 @@ func printRelease(c declare.Changes) {
 	if c.Withdrawn != nil {
 		fmt.Printf("Withdrew %s.\n", strings.Join(c.Withdrawn, ", "))
 	}
+	for _, name := range c.Missed {
+		fmt.Printf("There is no former query to withdraw as %s.\n", name)
+	}
+	for _, k := range c.Spared {
+		fmt.Printf("An earlier %s is still served until %s. To end that, give --withdraw %s.\n", k.Name(), k.End(), shellWord(k.Label))
+	}
 }

@@ -66,7 +66,7 @@ type page declare.Page
 
 func (p *page) cursorAt(last replica.Row) string {
 	fieldsOf := func(r replica.Row) (fields map[string]json.RawMessage) {
-		_ = json.NewDecoder(bytes.NewReader(r.AppendJSON(nil, appendValue))).Decode(&fields) // it is an object
+		_ = json.NewDecoder(bytes.NewReader(r.AppendJSONForAnyApp(nil, appendValue))).Decode(&fields) // the order may have former names
 		return fields
 	}
 	own, cursor := fieldsOf(last), map[string]json.RawMessage{}

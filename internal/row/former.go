@@ -53,14 +53,13 @@ func (s *Schema) renamedFrom(name string) *Table {
 	return s.formerly[name][0]
 }
 
-// Ceded reports whether a name has passed from one of the tables to another, and the position by which it last did.
+// Ceded reports whether a name has passed from one table to another, and the position by which it last did.
 func (s *Schema) Ceded(name string) (position uint64, ceded bool) {
-	for _, t := range s.formerly[name] {
-		if at, has := t.Ceded[name]; has && at == Unplaced {
+	for _, t := range s.ceders[name] {
+		if t.Ceded[name] == Unplaced {
 			return Unplaced, true
-		} else if has {
-			position, ceded = max(position, at), true
 		}
+		position, ceded = max(position, t.Ceded[name]), true
 	}
 	return position, ceded
 }
@@ -69,12 +68,15 @@ func (s *Schema) Ceded(name string) (position uint64, ceded bool) {
 func (s *Schema) HasFormerNames() bool { return s.renamed }
 
 func (s *Schema) indexFormerNames() {
-	s.formerly, s.renamed = map[string][]*Table{}, false
+	s.formerly, s.ceders, s.renamed = map[string][]*Table{}, map[string][]*Table{}, false
 	for _, t := range s.Tables {
 		for _, name := range t.Formerly {
 			s.formerly[name] = append(s.formerly[name], t)
 		}
-		s.renamed = s.renamed || len(t.Formerly)+len(t.Reused) > 0 ||
+		for name := range t.Ceded {
+			s.ceders[name] = append(s.ceders[name], t)
+		}
+		s.renamed = s.renamed || len(t.Formerly)+len(t.Reused)+len(t.Ceded) > 0 ||
 			slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Formerly != nil })
 	}
 }

@@ -185,7 +185,7 @@ type Table struct {
 	// Closed says that no client may read or write it until the next levada apply, for the reason WhyClosed.
 	Closed bool `json:"closed,omitempty"`
 	// Formerly is as in Column. Reused has the names that have passed from one of its columns to another, each with a version
-	// by which it last did. Ceded is the same for those of its own names that another table has taken.
+	// by which it last did. Ceded is the same for those of its own names that have passed to or from another table.
 	Formerly []string          `json:"formerly,omitempty"`
 	Reused   map[string]uint64 `json:"reused,omitempty"`
 	Ceded    map[string]uint64 `json:"ceded,omitempty"`
@@ -227,6 +227,7 @@ type Schema struct {
 
 	byName     map[string]*Table
 	formerly   map[string][]*Table // by each of their former names
+	ceders     map[string][]*Table // by each name in their Ceded
 	renamed    bool                // see HasFormerNames
 	generation int
 }

@@ -20,6 +20,7 @@ type Names struct {
 	Reused map[string]uint64 `json:"reused,omitempty"`
 	Tables []string          `json:"tables,omitempty"`
 	Ceded  map[string]uint64 `json:"ceded,omitempty"`
+	Taken  map[string]uint64 `json:"taken,omitempty"`
 }
 
 // addTo tells a table and its columns of their former names.
@@ -30,6 +31,10 @@ func (n *Names) addTo(t *row.Table) {
 		}
 	}
 	t.Formerly, t.Reused, t.Ceded = n.Tables, n.Reused, n.Ceded
+	if len(n.Taken) > 0 {
+		t.Ceded = maps.Clone(n.Taken)
+		maps.Copy(t.Ceded, n.Ceded) // a table can cede a name only after it has taken it
+	}
 }
 
 // withFormer has whatever uses a column's former name wait for that column, while it is away for the moment.
@@ -56,5 +61,7 @@ func (s *State) explainFormerNames(lacks map[string]row.Absence) {
 
 // lackPosition reports whether the table needs another note, to fill in when one of its names passed on.
 func (n *Names) lackPosition() bool {
-	return slices.Contains(slices.AppendSeq(slices.Collect(maps.Values(n.Reused)), maps.Values(n.Ceded)), row.Unplaced)
+	return slices.ContainsFunc([]map[string]uint64{n.Reused, n.Ceded, n.Taken}, func(positions map[string]uint64) bool {
+		return slices.Contains(slices.Collect(maps.Values(positions)), row.Unplaced)
+	})
 }

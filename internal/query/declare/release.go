@@ -56,6 +56,9 @@ type Changes struct {
 	Kept      []Kept   // all that are kept afterwards
 	Dated     []Kept   // those of them that have a new date
 	Withdrawn []string // names and labels
+	// Missed are the names and labels that were to be withdrawn, and stand for nothing. That is no error, since a script may run twice.
+	Missed []string
+	Spared []Kept // those that stay kept though their name was to be withdrawn
 }
 
 // Plan takes the declarations that are in force, those that are kept, and the next configuration's.
@@ -84,6 +87,8 @@ func (r Release) Plan(inForce map[string]json.RawMessage, kept []Kept, next map[
 		sum := sha256.Sum256([]byte(canonical(inForce[name])))
 		decide(Kept{Label: fmt.Sprintf("%s@%x", name, sum[:4]), Query: inForce[name]}, name, true)
 	}
+	c.Missed = slices.DeleteFunc(slices.Clone(r.Withdraw), func(name string) bool { return slices.Contains(c.Withdrawn, name) })
+	c.Spared = slices.DeleteFunc(slices.Clone(c.Kept), func(k Kept) bool { return !slices.Contains(r.Withdraw, k.Name()) })
 	for _, label := range r.Redate {
 		if !slices.ContainsFunc(kept, func(k Kept) bool { return k.Label == label }) {
 			return c, fmt.Errorf("no query is kept as %q: levada status lists those that are", label)

@@ -55,6 +55,9 @@ func TestAKeptQuerysDateChangesOnlyIfItsLabelIsGiven(t *testing.T) {
 	kept := plan(Release{KeepUntil: time.Unix(2000, 0)}, one, nil, two, 2000)
 	plan(Release{KeepUntil: time.Unix(1, 0)}, two, kept, two, 2000)
 	plan(Release{Withdraw: []string{"q"}}, two, kept, three, 2000)
+	if c, _ := (Release{Withdraw: []string{"q"}}).Plan(two, kept, two, now); !slices.Equal(c.Missed, []string{"q"}) || len(c.Spared) != 1 {
+		t.Errorf("a name that withdraws nothing gave %+v", c)
+	}
 	plan(Release{Withdraw: []string{kept[0].Label}}, two, kept, two)
 	plan(Release{KeepUntil: time.Unix(1500, 0), Redate: []string{kept[0].Label}}, two, kept, two, 1500)
 	kept = plan(Release{KeepUntil: time.Unix(3000, 0)}, two, kept, three, 2000, 3000)

@@ -179,6 +179,7 @@ func (r *Rules) addVerb(schema *row.Schema, t *row.Table, verb Verb, tree any) (
 }
 
 // parseColumns passes over a listed column that a migration has taken away, since the others are no less safe to write.
+// One that has only been renamed stays listed, or its writes would be rejected until the next apply.
 func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool, error) {
 	names, ok := tree.([]any)
 	if !ok {
@@ -190,6 +191,8 @@ func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool,
 			columns[column] = true
 		} else if !r.stored {
 			return nil, fmt.Errorf("%s: %w", path, err)
+		} else if former, _ := name.(string); former != "" && t.ColumnCalled(former) >= 0 {
+			columns[t.ColumnCalled(former)] = true
 		}
 	}
 	return columns, nil

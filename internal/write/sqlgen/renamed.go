@@ -78,11 +78,11 @@ func (p *Policy) awaitsPosition(ops []protocol.Op) error {
 }
 
 // checkNames returns why a write is held, if it cannot be known what it means by a name. A request of the HTTP API, which has a key,
-// was not queued. An earlier Go client gives no basis, so its writes are held only while another column could be meant.
+// was not queued. Any other write without a basis, as from an earlier Go client, may be of any age.
 func (p *Policy) checkNames(w *protocol.Write) *protocol.Error {
 	for _, r := range p.reusesIn(w.Ops) {
 		_, version, hasBasis := protocol.SplitBasis(w.Basis)
-		if r.vacant && r.rivalled || hasBasis && version < r.position || !hasBasis && w.Key == "" && r.rivalled {
+		if r.vacant && r.rivalled || hasBasis && version < r.position || !hasBasis && w.Key == "" {
 			return protocol.Errorf(protocol.WriteHeld,
 				"a migration has given the name %s to something else, so it is not known which the write meant", r.name)
 		}

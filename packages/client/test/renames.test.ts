@@ -18,8 +18,8 @@ const rename = (from: string, to: string) => `ALTER TABLE job RENAME ${from} TO 
 const swap = rename("hours", "t") + rename("miles", "hours") + rename("t", "miles");
 const reuse = `${rename("hours", "worked")} ALTER TABLE job ADD hours int;`;
 
-async function startJobs(triggers = true) {
-  const world = await startWorld(tables, ["job", "part"], { poll_for_migrations: !triggers });
+async function startJobs(triggers = true, config = {}) {
+  const world = await startWorld(tables, ["job", "part"], { poll_for_migrations: !triggers, ...config });
   const { rig, q } = world;
   if (!triggers) await rig.sql("DROP EVENT TRIGGER levada_ddl, levada_start, levada_drop CASCADE");
   return {
@@ -50,6 +50,16 @@ async function startJobs(triggers = true) {
           for (const name of present) part[name] = settings;
         }
       await rig.ask({ do: "apply", config });
+    },
+    /** Applies a configuration with just these tables beside the tracker's, and says that no row was lost. */
+    async list(...names: string[]) {
+      const config = JSON.parse(readFileSync(`${rig.files}/levada.json`, "utf8"));
+      for (const part of [config.tables, config.rules]) {
+        for (const name of ["job", "task"]) delete part[name];
+        for (const name of names) part[name] = part.part;
+      }
+      await rig.ask({ do: "apply", config });
+      await levada(rig, "resume", "--migrated");
     },
   };
 }
@@ -164,6 +174,83 @@ test("a queued write is held if its table is synced under a new name, and anothe
     "(1,1,10,open)",
     "(1,1,10,open)",
   ]);
+});
+
+const makeTask = "CREATE TABLE task (id int PRIMARY KEY, hours int); INSERT INTO task VALUES (1, 100);";
+const makeJob = makeTask.replaceAll("task", "job");
+const toTask = "ALTER TABLE job RENAME TO task;";
+
+test.for<[string, ...string[][]]>([
+  [
+    "that was synced by another",
+    [makeTask, "job", "task"],
+    ["DROP TABLE job CASCADE; ALTER TABLE task RENAME TO job", "job"],
+  ],
+  ["that is made in a later release", ["DROP TABLE job CASCADE"], [makeJob, "job"]],
+  ["and the renamed one is then retired", [toTask + makeJob, "job", "task"], ["DROP TABLE task CASCADE", "job"]],
+])("a queued write is held if its table's name goes to one %s", async ([, ...releases]) => {
+  const { rig, offline, list, first } = await startJobs();
+  const client = await offline();
+  const write = client.update("job", { id: 1, hours: 3 });
+  for (const [sql, ...names] of releases) {
+    await rig.sql(sql!);
+    await list(...names);
+  }
+  client.setOffline(false);
+  expect([await codesOf([write]), await first()]).toEqual([["held"], "(1,100)"]);
+  await client.catchUp();
+  expect([await codesOf([client.keptWrites[0].retry()]), await first()]).toEqual([["saved"], "(1,3)"]);
+});
+
+test("a queued write is saved in a table that is listed again, renamed back, or replaced by a copy", async () => {
+  const { rig, offline, list, first } = await startJobs();
+  const client = await offline();
+  const write = client.update("job", { id: 1, hours: 3 });
+  await list();
+  await list("job");
+  await rig.sql(toTask);
+  await list("task");
+  await rig.sql("ALTER TABLE task RENAME TO job");
+  await list("job");
+  await rig.sql("ALTER TABLE job RENAME TO old; CREATE TABLE job (LIKE old INCLUDING ALL); INSERT INTO job TABLE old");
+  await list("job");
+  client.setOffline(false);
+  expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,3,10,open)"]);
+});
+
+test("a list of columns follows a rename until it is applied again, and gains nothing by that", async () => {
+  const job = { read: true, write: true, insert: false, update: { columns: ["hours"] } };
+  const { offline, migrate, first } = await startJobs(true, { rules: { job, part: { read: true } } });
+  const client = await offline();
+  const writes = [client.update("job", { id: 1, hours: 3 }), client.update("job", { id: 1, miles: 3 })];
+  await migrate(rename("hours", "worked") + rename("miles", "driven"));
+  client.setOffline(false);
+  expect([await codesOf(writes), await first()]).toEqual([["saved", "forbidden"], "(1,3,10,open)"]);
+});
+
+test("the pages of a plain request go on through the rename of their order's column", async () => {
+  const jobs = { from: "job", order: [["hours", "asc"]], limit: 1, paged: true };
+  const { rig, migrate } = await startJobs(true, { queries: { jobs } });
+  await migrate(rename("hours", "worked"));
+  const headers = { authorization: `Bearer ${tokenFor(1)}` };
+  const page = async (options = "") =>
+    (await fetch(`http://${rig.addresses[0]}/query/jobs${options}`, { headers })).json();
+  expect((await page(`?_after=${(await page()).next}`)).rows).toMatchObject([{ id: 2, worked: 2 }]);
+});
+
+test("a write from before a device's first rows is held if the device was offline, or its app is the older", async () => {
+  const { connect, migrate, first } = await startJobs();
+  const away = connect();
+  away.setOffline(true);
+  const writes = [away.update("job", { id: 1, hours: 3 }), away.update("job", { id: 1, state: "done" })];
+  await migrate(swap);
+  away.setOffline(false);
+  expect([await codesOf(writes), await first()]).toEqual([["held", "saved"], "(1,1,10,done)"]);
+  expect(await codesOf([connect().update("job", { id: 1, hours: 11 })])).toEqual(["saved"]);
+
+  await migrate(reuse);
+  const write = connect().update("job", { id: 1, hours: 3 });
+  expect([await codesOf([write]), await first()]).toEqual([["held"], "(1,1,11,done,)"]);
 });
 
 test("once a name has passed on, an app that knows both columns writes the new one, and an older app neither", async () => {

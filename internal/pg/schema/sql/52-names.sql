@@ -4,6 +4,7 @@
 --   reused  for each name that has passed to another column, a position in the WAL by which it last did
 --   tables  the names by which the configuration has known this very table
 --   ceded   the same as reused, for those of its names that another table has taken
+--   taken   the same, for the names that it has taken from another table, since that table's note may go
 --   place   the levada.catalog_name under which the note's OID and numbers hold
 -- A position is 0 until a later transaction fills it in, since no transaction knows where it will commit.
 
@@ -66,6 +67,20 @@ begin
   return case when last ? 'admitted' then last else (select note from levada.shelved where name = wanted->>'name') end;
 end $$;
 
+-- Whether a table comes to a name that another had last, and is no copy that replaces the other: the configuration has lacked
+-- the name in between, or has known the table by another. "own" is the note from which its names go on.
+create or replace function levada.takes_name(last jsonb, own jsonb, wanted jsonb, relation oid) returns boolean
+language plpgsql set search_path = pg_catalog, pg_temp as $$
+declare
+  unlisted constant boolean := coalesce(last->'wanted', 'null') = 'null';
+begin
+  if unlisted then
+    last := (select note from levada.shelved where name = wanted->>'name');
+  end if;
+  return (coalesce(last->'shape'->>'oid', last->'known'->>'oid')::oid <> relation
+    and (unlisted or own->'wanted'->'name' <> wanted->'name')) is true;
+end $$;
+
 -- That field for a table's next note, given its last one, and its next configuration, shape and admitted columns.
 create or replace function levada.names(last jsonb, wanted jsonb, shape jsonb, admitted jsonb) returns jsonb
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -75,6 +90,8 @@ declare
   successors jsonb;
   former jsonb;
   reused jsonb;
+  own jsonb;
+  taken jsonb;
   committed boolean;
 begin
   if had is distinct from (shape->>'oid')::oid and last->'names'->'place' = place and levada.is_table(had) then
@@ -84,7 +101,11 @@ begin
   if not shape ? 'columns' then
     return last->'names';
   elsif had is distinct from (shape->>'oid')::oid then
-    last := levada.predecessor(last, wanted, (shape->>'oid')::oid, place);
+    own := levada.predecessor(last, wanted, (shape->>'oid')::oid, place);
+    if levada.takes_name(last, own, wanted, (shape->>'oid')::oid) then
+      taken := jsonb_build_object(wanted->>'name', 0);
+    end if;
+    last := own;
   end if;
   successors := levada.successors(coalesce(nullif(last->'shape', '{}'), last->'known'), shape, last->'names'->'place' <> place);
   with holders(name, now) as (
@@ -97,16 +118,23 @@ begin
   committed := last->>'writer' is distinct from pg_current_xact_id()::text;
   return jsonb_build_object('place', place, 'former', coalesce(former, '[]'), 'tables', coalesce(last->'names'->'tables', '[]'),
     'reused', levada.positioned(last->'names'->'reused', committed) || coalesce(reused, '{}'),
-    'ceded', levada.positioned(last->'names'->'ceded', committed));
+    'ceded', levada.positioned(last->'names'->'ceded', committed),
+    'taken', levada.positioned(last->'names'->'taken', committed) || coalesce(taken, '{}'));
 end $$;
 
--- Notes each former name of a table that the configuration now has for another.
+-- Notes, for both tables, each former name of one that the configuration now has for another.
 create or replace function levada.cede_names() returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  t record;
 begin
-  perform levada.renote(name, jsonb_build_object('cedes', names), false) from (
-    select s.name, jsonb_object_agg(former, 0) as names from levada.synced s, jsonb_array_elements_text(s.note->'names'->'tables') former
+  for t in
+    select s.name, former from levada.synced s, jsonb_array_elements_text(s.note->'names'->'tables') former
     where s.note->'wanted' <> 'null' and not s.note->'names'->'ceded' ? former
       and (select note->'wanted' <> 'null' from levada.synced where name = former)
-    group by s.name order by s.name) ceding;
+    order by s.name, former
+  loop
+    perform levada.renote(t.name, jsonb_build_object('cedes', t.former), false);
+    perform levada.renote(t.former, jsonb_build_object('cedes', t.former), false);
+  end loop;
 end $$;

@@ -107,7 +107,7 @@ begin
     was := jsonb_set(was, '{kept}', levada.unexpired(was->'kept'));
   end if;
   if was ? 'cedes' then
-    names := jsonb_set(names, '{ceded}', names->'ceded' || (was->'cedes'));
+    names := jsonb_set(names, array[case when was->>'cedes' = of_name then 'taken' else 'ceded' end, was->>'cedes'], '0');
   end if;
   update levada.synced set stamp = stamped, note = was - 'cedes' || admission || fates
     || levada.heading(of_name, was, shape) || jsonb_build_object(

@@ -15,6 +15,7 @@ import type { PendingWrite } from "../view/screen.ts";
 import type { Kept } from "../storage/kept.ts";
 import { END } from "../storage/log.ts";
 import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
+import { earliest } from "./basis.ts";
 import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
@@ -60,6 +61,7 @@ export type Outbox = ReturnType<typeof newOutbox>;
 /** It changes `state`, which is the session's. */
 export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schema) {
   let sentHere = 0;
+  let wasAway = false;
   /** `state.ids` as `forgetOldIds` left it. */
   let pruned = state.ids;
   /** A held write is still pending until its outcome is stored, and only then on the list. */
@@ -283,14 +285,18 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     /**
      * A socket has had its first patch. If that is the device's first, it is the basis of the writes that have none. But one
      * from before this tab started may have come from a backup, and have been saved in an earlier generation.
+     * If the device has been away, they may be from before any migration.
      */
     restart(): void {
       sentHere = 0;
       state.bases ??= [
         [writes.inherited, ""],
-        [END, basisOf(state) ?? ""],
+        [END, (wasAway ? earliest(basisOf(state)) : basisOf(state)) ?? ""],
       ];
     },
+
+    /** The device is offline, or has failed to connect. */
+    noteAway: () => void (wasAway = true),
 
     /** Takes the ledger that the first patch will have. Returns whether writes can go on from it: it has none but the group's own. */
     foresee(ledger: Ledger): boolean {

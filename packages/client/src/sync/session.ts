@@ -130,13 +130,9 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   function report(): void {
-    const connection = stopped
-      ? "stopped"
-      : offline
-        ? "offline"
-        : link.online && stored.commits >= onlineFrom
-          ? "online"
-          : "connecting";
+    if (offline || problem) outbox.noteAway();
+    const online = link.online && stored.commits >= onlineFrom;
+    const connection = stopped ? "stopped" : offline ? "offline" : online ? "online" : "connecting";
     // A node that has caught up and is busy sends no beat to say so, so an old one no longer counts.
     const behindMs = beat && performance.now() - beat.at <= link.patienceMs ? beat.behindMs : 0;
     host.report({ connection, error: problem, behindMs, progress: ahead.progress });
