@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -183,15 +184,19 @@ func TestAPreparedWriteThatWaitsForASwapSeesIt(t *testing.T) {
 func TestAWriteFromBeforeTheFirstRowsIsHeldIfItsColumnIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	w := start(t, renamable, devcluster.Options{})
-	for _, comeBack := range []func(*device){func(d *device) { d.setOffline(false) }, (*device).comeBack} {
+	for kept, comeBack := range map[string]func(*device){"h": func(d *device) { d.setOffline(false) }, "m": (*device).comeBack} {
 		d := &device{user: &user{world: w, person: 1}, storage: client.File(w.TempDir() + "/state"), offline: true}
-		d.start()
+		failed := make(chan struct{})
+		tell := sync.OnceFunc(func() { close(failed) })
+		observer := client.Observer{Disconnected: func(string, error) { tell() }}
+		d.user = w.connect(1, client.Options{Storage: d.storage, Dial: d.dial, Observer: observer})
 		d.retitle(1, "new")
+		<-failed
 		w.exec("ALTER TABLE book DROP title, ADD title text DEFAULT 'made again'")
 		w.settled()
 		comeBack(d)
 		d.await("its queue is settled", func(s *client.Snapshot) bool { return s.Live && s.Pending == 0 })
-		d.keeps("h")
+		d.keeps(kept)
 		if title := w.value("SELECT title FROM book"); title != "made again" {
 			t.Errorf("the new column has %q", title)
 		}

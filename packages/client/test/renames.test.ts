@@ -271,6 +271,12 @@ test("once a name has passed on, an app that knows both columns writes the new o
     ["saved"],
     "(1,1,10,open,4)",
   ]);
+
+  await migrate(`${rename("worked", "a")} ALTER TABLE job ADD worked int`);
+  const a = { ...schema, job: { ...schema.job, columns: { id: columns.id, worked: columns.hours, a: columns.hours } } };
+  await migrate(rename("a", "b"));
+  const rows = await connect({ schema: a, name: "third" }).fetch((queries(a) as any).job);
+  expect(rows[0]).toMatchObject({ a: 1, worked: null });
 });
 
 test("a node that has yet to hear of a swap does not write by the names that it knows", async () => {

@@ -146,12 +146,17 @@ interface Named {
 }
 
 /** The name in Postgres by which an app knows a table or a column. That is a former one if the app is older than a rename. */
-const knownAs = ({ name, formerly }: Named, known: object = {}) =>
-  (!Object.hasOwn(known, name) && formerly?.findLast((former) => Object.hasOwn(known, former))) || name;
+function knownAs({ name, formerly = [] }: Named, known: object = {}, reused: object = {}): string {
+  const names = Object.hasOwn(known, name) ? [] : formerly.filter((former) => Object.hasOwn(known, former));
+  return names.find((former) => !Object.hasOwn(reused, former)) ?? names[0] ?? name;
+}
 
-/** Whether a name that has passed on could stand for one of its earlier owners, which the app knows by no other. */
-const isContested = (name: string, parts: readonly Named[], known?: object) =>
-  parts.some((part) => part.name !== name && knownAs(part, known) === name);
+/** Whether a name that has passed on could stand for one of its earlier owners, which the app knows only by such names. */
+const isContested = (name: string, parts: readonly Named[], known: object, reused: object) =>
+  parts.some((part) => {
+    const as = knownAs(part, known, reused);
+    return as !== part.name && Object.hasOwn(reused, as) && part.formerly!.includes(name);
+  });
 
 /**
  * A node may have more than the app knows of. What of that has a name that the app uses for something else loses it.
@@ -161,13 +166,13 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
   const back = reversed(schema);
   const ceded = Object.assign({}, ...tables.map((table) => table.ceded));
   const rename = (part: Named, parts: readonly Named[], reused = {}, known: Known = {}, taken: object = {}) => {
-    const name = knownAs(part, known);
-    if (Object.hasOwn(reused, name) && isContested(name, parts, known)) return "";
+    const name = knownAs(part, known, reused);
+    if (Object.hasOwn(reused, name) && isContested(name, parts, known, reused)) return "";
     return own(known, name)?.sqlName ?? (Object.hasOwn(taken, name) ? "" : name);
   };
   return tables.map((table) => {
     const name = rename(table, tables, ceded, back, schema);
-    const known = own(back, knownAs(table, back))?.columns;
+    const known = own(back, knownAs(table, back, ceded))?.columns;
     const field = (column: Named) => rename(column, table.columns, table.reused, known, own(schema, name)?.columns);
     const columns = table.columns.map((column) => ({
       ...column,
