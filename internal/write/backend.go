@@ -84,10 +84,10 @@ type keptAnswer struct {
 // describeHinted leaves out the tables of a write's hints if the node cannot tell of them.
 func (w *Writer) describeHinted(p pending) mutator.Tables {
 	policy, err := w.policyFor(p.schema())
-	if len(p.write.Hints) == 0 || err != nil {
+	if len(p.write.Hints)+len(p.write.Guessed) == 0 || err != nil {
 		return mutator.Tables{}
 	}
-	return w.describer.Describe(policy.Schema, p.write.Hints)
+	return w.describer.Describe(policy.Schema, p.write)
 }
 
 // run reports a write as saved only if the backend says that it has committed a ticket which fits no other database. Any

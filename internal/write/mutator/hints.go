@@ -17,12 +17,14 @@ type Tables struct {
 	// newer than itself from one that is gone.
 	Synced map[string][]string    `json:"synced,omitempty"`
 	Spare  map[string]spareFields `json:"spare,omitempty"`
+	// Called has, by their present names, the former ones under which the device has guessed new rows of renamed tables.
+	Called map[string]string `json:"called,omitempty"`
 }
 
 // Describe leaves out a table of which it cannot tell.
-func (d *Describer) Describe(schema *row.Schema, hints map[string]protocol.Hint) Tables {
+func (d *Describer) Describe(schema *row.Schema, write *protocol.Write) Tables {
 	synced, spare := map[string][]string{}, map[string]spareFields{}
-	for name, hint := range hints {
+	for name, hint := range write.Hints {
 		t := schema.Table(name)
 		if t == nil || len(hint.Unchanged)+len(hint.Related) == 0 {
 			continue
@@ -39,7 +41,20 @@ func (d *Describer) Describe(schema *row.Schema, hints map[string]protocol.Hint)
 			}
 		}
 	}
-	return Tables{synced, spare}
+	return Tables{synced, spare, calledBy(schema, write)}
+}
+
+func calledBy(schema *row.Schema, write *protocol.Write) map[string]string {
+	if !schema.HasFormerNames() {
+		return nil
+	}
+	called := map[string]string{}
+	for _, guessed := range protocol.GuessedRows(write.Guessed) {
+		if present := schema.PresentName(guessed.Table); present != guessed.Table {
+			called[present] = guessed.Table
+		}
+	}
+	return called
 }
 
 // UnknownField is a field of a row that the backend's schema lacks.

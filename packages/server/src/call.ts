@@ -8,6 +8,8 @@ export interface Call {
   readonly args?: Json;
   /** The rows that the device has shown under temporary ids. */
   readonly guessed?: readonly GuessedRow[];
+  /** The names by which `guessed` has tables that have been renamed, by their present ones. */
+  readonly called?: Readonly<Record<string, string>>;
   /** What the device says of the fields in `args`. */
   readonly hints?: Hints;
   /** For the tables in `hints`, the columns that are synced, as far as the node can tell. */

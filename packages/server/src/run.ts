@@ -1,5 +1,6 @@
 /** The steps of one transaction, whether it has one write or several. */
 import { decodeArgs, type Schema } from "@levada/client";
+import { own } from "@levada/client/internal";
 import type { Call } from "./call.ts";
 import type { Conduct } from "./conduct.ts";
 import { explainClaim, NeedsRelease, TookTooLong } from "./failure.ts";
@@ -146,7 +147,8 @@ export async function runMutator<S extends Schema>(
   if (session.failure) throw new Error("the mutator has caught the refusal of an operation");
   if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
   if (value === undefined && made.length === 0) return undefined;
-  return JSON.stringify({ ...reportIds(call.guessed, made), value });
+  const asGuessed = made.map((row) => ({ ...row, table: own(call.called, row.table) ?? row.table }));
+  return JSON.stringify({ ...reportIds(call.guessed, asGuessed), value });
 }
 
 /** Its identity is the backend's own, which may use the schema `levada`. */

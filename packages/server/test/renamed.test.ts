@@ -1,6 +1,8 @@
 /** The backend is released after the migration, so for a while its schema has a column under its old name. */
+import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { startHandler } from "./handle.ts";
+import { startWorldWithBackend } from "./world-backend.ts";
 
 test("a mutator that moves a row loses no value of a column that was renamed", async () => {
   const ddl = "CREATE TABLE doc (id int PRIMARY KEY, body text); INSERT INTO doc VALUES (1, 'the only copy')";
@@ -12,4 +14,22 @@ test("a mutator that moves a row loses no value of a column that was renamed", a
   });
   expect(outcome).toBe(503);
   expect(await mutate((tx) => tx.read(q.doc.select("id")))).toEqual({ outcome: "done", value: [{ id: 1 }] });
+});
+
+test("a queued mutator's new row keeps its temporary id through the rename of its table", async () => {
+  const ddl = "CREATE TABLE job (id serial PRIMARY KEY, title text)";
+  const { rig, q, schema, connect, releaseWith } = await startWorldWithBackend(ddl, ["job"], {
+    add: (tx) => tx.insert("job", { title: "new" }),
+  });
+  const client = connect();
+  await client.fetch(q.job);
+  client.setOffline(true);
+  const update = client.update("job", { id: await client.mutate.add().guess, title: "edited" });
+  await rig.sql("ALTER TABLE job RENAME TO task");
+  const config = JSON.parse(readFileSync(`${rig.files}/levada.json`, "utf8").replaceAll('"job"', '"task"'));
+  await rig.ask({ do: "apply", config });
+  releaseWith({ ...schema, job: { ...schema.job, sqlName: "task" } });
+  client.setOffline(false);
+  expect(await update.outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT title FROM task")).toEqual(["edited"]);
 });

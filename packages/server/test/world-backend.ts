@@ -40,5 +40,6 @@ export async function startWorldWithBackend(
   }
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
-  return { ...world, errors, release, connect: (options = {}) => world.connect({ mutators, ...options }) };
+  const releaseWith = (schema: Schema) => void (handler = handlerFor(schema));
+  return { ...world, errors, release, releaseWith, connect: (options = {}) => world.connect({ mutators, ...options }) };
 }
