@@ -6,7 +6,6 @@ import (
 	"os"
 	"regexp"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -186,12 +185,13 @@ func TestAWriteFromBeforeTheFirstRowsIsHeldIfItsColumnIsMadeAgain(t *testing.T) 
 	w := start(t, renamable, devcluster.Options{})
 	for kept, comeBack := range map[string]func(*device){"h": func(d *device) { d.setOffline(false) }, "m": (*device).comeBack} {
 		d := &device{user: &user{world: w, person: 1}, storage: client.File(w.TempDir() + "/state"), offline: true}
-		failed := make(chan struct{})
-		tell := sync.OnceFunc(func() { close(failed) })
-		observer := client.Observer{Disconnected: func(string, error) { tell() }}
-		d.user = w.connect(1, client.Options{Storage: d.storage, Dial: d.dial, Observer: observer})
+		d.start()
 		d.retitle(1, "new")
-		<-failed
+		w.until("a dial has failed", func() bool {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			return len(d.closes) > 0
+		})
 		w.exec("ALTER TABLE book DROP title, ADD title text DEFAULT 'made again'")
 		w.settled()
 		comeBack(d)

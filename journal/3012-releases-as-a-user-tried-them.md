@@ -7,7 +7,7 @@ Somebody who had not built [2980](2980-a-person-says-how-long-a-query-is-kept.md
 | what the user did | what happened | cause, and fix |
 |---|---|---|
 | Gave a table's name to another synced table, or to a new one in a later release. | The queued write was **saved in the other table**. | Only the former owner's note recorded that, and it went with that table. The taker's note now records it too. A copy that replaces a listed table still goes by names. |
-| Wrote at an old TypeScript app's first launch, after a rename and a new column of the old name. | It was **saved in the new column**, though the app said that it was outdated. | The test for a contested name ran when the write was made, before there was a schema. It now also runs when such a write is sent. |
+| Wrote at an old TypeScript app's first launch, after a rename and a new column of the old name. | It was **saved in the new column**, though the app said that it was outdated. | The test for a contested name ran when the write was made, before there was a schema. The builder found this too, and it now also runs when such a write is sent. |
 | Wrote offline on a device that had never synced; then two columns swapped. | It was **saved in the other column**. | It took the first patch's version, from after the swap. It now takes the version 0 if the client has been away. |
 | Queued a write in `cfea3f0c`'s Go client; then its column was dropped and added, as Prisma does for some changes of type. | It was **saved in the new column**, as 2981 admitted. | See below. |
 | Renamed a column that `update.columns` lists, and applied a moment later. | Writes that came between were **rejected** as forbidden. | A stored list passed over a name that was gone. It now follows a name that only one column has had. The builders' tests all said `"all"`. |
@@ -41,6 +41,7 @@ So only a client that has been offline, or has failed to connect, does that. The
 
 ## What goes by names still
 
+- **An older app that has synced since a swap** (RN1). It sends the same bytes as the newer app, and `cfea3f0c` did the same. To hold both would stop the newer app for good. Only a release number, compiled into each app and recorded by `levada apply`, could tell them apart.
 - **Rules after a swap.** A rule that names `hours` is about whichever column has that name, until the next apply.
 - **Enum labels.** After `done` became `closed` and `open` became `done`, a queued `done` was saved as that text, and a queued `open` was rejected. A plain backend does the same. The manual now says so.
 - **HTTP** has the present names in its rows, and the latest declaration of a name.
