@@ -37,7 +37,13 @@ So only a client that has been offline, or has failed to connect, does that. The
 - Swaps, double swaps, shifts, drop and add, expand and contract, a key's name that passes on, a rename with a new type, and any of these while the table was unlisted or between names. Conditional updates and deletes were held with the rest.
 - A former name got past no list of columns, family or secret, by a socket or by HTTP. A table whose rule had the former name stayed closed, and its writes waited for the apply.
 - On three nodes, with the client's node dead during two concurrent applies and again at the date: the kept query ran under the new rules, and then was refused.
+- Writes queued in `cfea3f0c`'s TypeScript client, through an upgrade of the node and then a rename and a swap: the first followed, and the second waited.
 - Neither the logs nor the status had a rejected value. A mutator's name with markup, an escape and a newline was quoted in the log.
+
+## A moment without the column
+
+A node takes a renamed column away from a connected client at once, and sends the table again about a second later. Meanwhile the TypeScript app is outdated (RN2).
+Keeping the column would break the protocol's rule that a replica has no column which Postgres has renamed. The schema would instead have to say that a column is only away, as it also is during a backfill. That is not built.
 
 ## What goes by names still
 
