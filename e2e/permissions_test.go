@@ -181,7 +181,9 @@ const colleaguesIssue = `INSERT INTO member VALUES (2, 1), (2, 2);
 
 func TestTallyboardsMembersCannotForgeAnIssue(t *testing.T) {
 	t.Parallel()
-	w := start(t, exampleApp(t, "tallyboard", tallyboard.Declared().Rules, colleaguesIssue), devcluster.Options{})
+	rules := tallyboard.Declared().Rules
+	delete(rules, "attachment") // only the demo has that table
+	w := start(t, exampleApp(t, "tallyboard", rules, colleaguesIssue), devcluster.Options{})
 	u := w.connect(1, client.Options{})
 	issue := func(creator, assignee any) client.Op {
 		return client.Insert("issue", client.Values{

@@ -59,7 +59,7 @@ func (f *Filter) concerns(v *View, n *Node, c *store.Change) bool {
 	}
 	has := f.passes(n, c.New.Row)
 	had := has
-	if c.Alters(n.tested) {
+	if c.Alters(n.tested) || n.shortcut != nil && c.Alters(n.decides) { // the shortcut reads some of the latter
 		had = f.passes(n, c.Old.Row)
 	}
 	switch {
