@@ -41,5 +41,5 @@ The schema tells clients the former names, and each shows a column under the one
 ## What is left
 
 - The last release's clients cannot hold a write, so theirs waits for their upgrade. Its TypeScript client does not read former names, so its rows have the new ones.
-- Its Go client gives no basis. Its writes to a reused name wait for its upgrade. At first they went to the present column unless the earlier one was synced; see [3012](3012-releases-as-a-user-tried-them.md).
+- Its Go client gives no basis. Its writes to a reused name wait for its upgrade. At first they went to the present column unless the earlier one was synced; see [3012](3012-releases-tried-from-the-manual.md).
 - A mutator's arguments are the backend's to read.

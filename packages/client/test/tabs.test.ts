@@ -43,8 +43,7 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
   });
 
   test("show a refusal steadily, also while one takes over, until its cause has passed", async () => {
-    const rename = (from: string, to: string) => rig().sql(`ALTER TABLE issue RENAME ${from} TO ${to}`);
-    await rename("title", "name");
+    await rig().sql("CREATE TABLE titles AS SELECT id, title FROM issue; ALTER TABLE issue DROP title");
     await rig().caughtUp();
     const pages = [await open(), await open(), await open()];
     const seen = (page: Tab) => page.evaluate(() => [...tab.everShown].filter((text) => /^\d+ is /.test(text)));
@@ -59,7 +58,9 @@ describe.each<Platform<BrowserTab>>([chromium, firefox])("tabs in $name", (platf
     }
     await pages.shift()!.close();
     await expect.poll(() => Promise.all(pages.map(leads))).toContain(true);
-    await rename("name", "title");
+    await rig()
+      .sql(`ALTER TABLE issue ADD title text; UPDATE issue SET title = t.title FROM titles t WHERE t.id = issue.id;
+      ALTER TABLE issue ALTER title SET NOT NULL; DROP TABLE titles`);
     for (const page of pages) await expect.poll(() => seen(page)).toEqual(["1 is refused", "2 is complete"]);
   });
 

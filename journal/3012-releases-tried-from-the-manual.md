@@ -1,16 +1,16 @@
-# Releases, as a user tried them
+# Releases, tried from the manual
 
-Somebody who had not built [2980](2980-a-person-says-how-long-a-query-is-kept.md) or [2981](2981-a-former-name-stands-for-its-column.md) ran about fifty migrations against a device with queued writes, most of them with and without event triggers, and read each row back from Postgres.
+An independent test of [2980](2980-a-person-says-how-long-a-query-is-kept.md) and [2981](2981-a-former-name-stands-for-its-column.md) ran about 35 kinds of release against a device with queued writes, half of them also without event triggers, and read each row back from Postgres.
 
 ## What was wrong
 
-| what the user did | what happened | cause, and fix |
+| what was done | what happened | cause, and fix |
 |---|---|---|
 | Gave a table's name to another synced table, or to a new one in a later release. | The queued write was **saved in the other table**. | Only the former owner's note recorded that, and it went with that table. The taker's note now records it too. A copy that replaces a listed table still goes by names. |
-| Wrote at an old TypeScript app's first launch, after a rename and a new column of the old name. | It was **saved in the new column**, though the app said that it was outdated. | The test for a contested name ran when the write was made, before there was a schema. The builder found this too, and it now also runs when such a write is sent. |
+| Wrote at an old TypeScript app's first launch, after a rename and a new column of the old name. | It was **saved in the new column**, though the app said that it was outdated. | The test for a contested name ran when the write was made, before there was a schema. It now also runs when such a write is sent. |
 | Wrote offline on a device that had never synced; then two columns swapped. | It was **saved in the other column**. | It took the first patch's version, from after the swap. It now takes the version 0 if the client has been away. |
 | Queued a write in `cfea3f0c`'s Go client; then its column was dropped and added, as Prisma does for some changes of type. | It was **saved in the new column**, as 2981 admitted. | See below. |
-| Renamed a column that `update.columns` lists, and applied a moment later. | Writes that came between were **rejected** as forbidden. | A stored list passed over a name that was gone. It now follows a name that only one column has had. The builders' tests all said `"all"`. |
+| Renamed a column that `update.columns` lists, and applied a moment later. | Writes that came between were **rejected** as forbidden. | A stored list passed over a name that was gone. It now follows a name that only one column has had. The earlier tests all said `"all"`. |
 | Paged by HTTP through a declared query whose order's column had been renamed. | The cursor had `null` for that column, so **pages were skipped**. | It was read from the row by the declaration's name. |
 | Queued a mutator that inserts a row, and a write to that row; then renamed the table. | The second write was **rejected**. | The backend matched guessed rows by their table's name. The node now tells it the device's name. |
 | Renamed `worked` to `a`, added `worked`, and renamed `a` again. | An app from between the renames was outdated. | Of two former names, the client took the last in the alphabet. It now takes one that has not passed on. |
