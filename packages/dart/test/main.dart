@@ -397,6 +397,9 @@ Future<void> refusesClearly() async {
   }
   await fails('bad_request', () => levada.get(Query('{', SyncedRow.new)));
   await fails('bad_query', () => levada.get(Query(jsonEncode({'from': 'nothing'}), SyncedRow.new)));
+  same(levada.status.outdated, null);
+  await fails('undeclared', () => levada.get(Query('{"from": "watcher"}', SyncedRow.new)));
+  same(levada.status.outdated?.code, 'undeclared');
   await levada.close();
 }
 

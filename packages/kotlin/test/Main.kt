@@ -392,6 +392,9 @@ private suspend fun refusesClearly(): Unit = with(open(directory)) {
     }
     fails("bad_request") { get(Query("{", ::SyncedRow)) }
     fails("bad_query") { get(Query("""{"from": "nothing"}""", ::SyncedRow)) }
+    same(status.value.outdated, null)
+    fails("undeclared") { get(Query("""{"from": "watcher"}""", ::SyncedRow)) }
+    same(status.first { it.outdated != null }.outdated?.code, "undeclared")
     close()
 }
 
