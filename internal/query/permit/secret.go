@@ -24,6 +24,11 @@ func (b *Book) Secrets(tables []*row.Table) Secrets {
 	return s
 }
 
+// IsSecret reports whether no query may be steered by a column.
+func (r *Rules) IsSecret(t *row.Table, column int) bool {
+	return slices.Contains(r.secret[t.ID], column)
+}
+
 func (s Secrets) parse(t *row.Table, tree any) error {
 	names, ok := tree.([]any)
 	if !ok && tree != nil {

@@ -22,6 +22,7 @@ import (
 // Guard is what a backend needs to run one write's mutator as the user.
 type Guard struct {
 	Shapes   map[string]Plan `json:"shapes,omitempty"` // it lacks those that the rules forbid outright
+	Locks    []string        `json:"locks,omitempty"`  // statements that must come before the transaction's snapshot
 	Begin    []Step          `json:"begin,omitempty"`
 	End      []Step          `json:"end,omitempty"`
 	Stepwise bool            `json:"stepwise,omitempty"` // a run has failed, so the next must be able to say where
@@ -45,6 +46,7 @@ type Plan struct {
 	Rows    []string            `json:"rows,omitempty"`
 	Columns map[string][]string `json:"columns,omitempty"` // those that a rule may hide
 	Lacks   []string            `json:"lacks,omitempty"`   // those that are not synced
+	Secret  []string            `json:"secret,omitempty"`  // those that no query may go by
 }
 
 // shape is an operation without its values.
@@ -53,6 +55,7 @@ type shape struct {
 	Columns             []string
 	Keep                []string // as in protocol.Op
 	Listed              []string // as in operation
+	Snapshot            bool     // its transaction sees nothing that commits after it has begun
 }
 
 // hole begins what stands for something that the backend fills in. No client can guess it.
@@ -62,19 +65,31 @@ var hole = rand.Text()
 func (p *Policy) Guard(shapes []string, claims query.Values, how Manner) *Guard {
 	g := &Guard{Shapes: map[string]Plan{}, Texts: map[string]string{}, Statements: map[string][]Statement{}, Refusals: map[string]*protocol.Error{}}
 	relies := &grants{Manner: how, ofBackend: true}
+	parsed := make([]*shape, len(shapes))
 	for i, key := range shapes {
-		var s shape
-		if json.Unmarshal([]byte(key), &s) != nil {
+		if s := new(shape); json.Unmarshal([]byte(key), s) == nil {
+			parsed[i] = s
+		}
+	}
+	hasSnapshot := slices.ContainsFunc(parsed, func(s *shape) bool { return s != nil && s.Snapshot })
+	relies.Firm = relies.Firm || hasSnapshot
+	var written []*row.Table
+	for i, key := range shapes {
+		if s := parsed[i]; s == nil {
 			g.Shapes[key] = Plan{Waits: "the node does not know this kind of operation"}
-		} else if t, err := p.tableFor(s); err != nil {
+		} else if t, err := p.tableFor(*s); err != nil {
 			g.Shapes[key] = Plan{Waits: err.Error()}
 		} else if s.Verb == "read" {
-			g.Shapes[key] = p.planRead(t, s, claims)
-		} else if statements, refusal := p.compileShape(i+1, t, s, claims, relies); refusal != nil {
+			g.Shapes[key] = p.planRead(t, *s, claims)
+		} else if statements, refusal := p.compileShape(i+1, t, *s, claims, relies); refusal != nil {
 			g.Refusals[key] = refusal
 		} else {
 			g.Shapes[key], g.Statements[key] = Plan{Steps: p.steps(g, statements)}, statements
+			written = append(written, t)
 		}
+	}
+	if hasSnapshot {
+		g.Locks = relies.lockBans(written)
 	}
 	var end []Statement
 	if how.Compares {
@@ -83,6 +98,24 @@ func (p *Policy) Guard(shapes []string, claims query.Values, how Manner) *Guard 
 	end = relies.appendLastLook(end)
 	g.Begin, g.End, g.Statements[""] = p.steps(g, relies.beginning()), p.steps(g, end), end
 	return g
+}
+
+// lockBans takes the place of the last look, which sees no revocation from inside a snapshot. A firm write locks the rows that
+// grant it, and Postgres fails it if one has changed since the snapshot. These statements keep out what a not exists would find.
+func (g *grants) lockBans(written []*row.Table) (locks []string) {
+	var tables []*row.Table
+	for _, r := range g.relied {
+		tables = appendTablesRead(tables, r.rule)
+	}
+	for _, t := range tables {
+		mode := "SHARE"
+		if slices.Contains(written, t) { // two that shared the lock would deadlock
+			mode = "SHARE ROW EXCLUSIVE"
+		}
+		locks = append(locks, "LOCK "+tableName(t)+" IN "+mode+" MODE")
+	}
+	slices.Sort(locks)
+	return locks
 }
 
 // tableFor fails if the backend's schema and the node's are out of step, or a migration has broken the table's rules.
@@ -180,10 +213,16 @@ func (p *Policy) planRead(t *row.Table, s shape, claims query.Values) Plan {
 	}
 	plan := Plan{Rows: spell(p.rules.Read(t, claims)), Columns: map[string][]string{}}
 	for _, name := range s.Columns {
-		if column := t.Column(name); name == "" || column < 0 {
+		column := t.Column(name)
+		if name == "" || column < 0 {
 			plan.Lacks = append(plan.Lacks, name)
-		} else if t.Columns[column].Guarded {
+			continue
+		}
+		if t.Columns[column].Guarded {
 			plan.Columns[name] = spell(p.rules.ReadFamily(t, column, claims))
+		}
+		if p.rules.IsSecret(t, column) {
+			plan.Secret = append(plan.Secret, name)
 		}
 	}
 	return plan

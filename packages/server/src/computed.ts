@@ -67,10 +67,9 @@ function write(part: Part, rows: Source, zone: string | null, parameters: Parame
       return `(${number(part.args[0]!)} / nullif(${number(part.args[1]!)}, 0))`;
     case "bucket": {
       const time = sql(part.arg);
-      const local =
-        part.arg.type.name === "timestamptz"
-          ? `timezone(${parameters.add(zone)}::text, ${time})`
-          : `${time}::timestamp`;
+      const named = part.arg.type.name === "timestamptz" && `${parameters.add(zone)}::text`;
+      if (named) rows.zones.push(named);
+      const local = named ? `timezone(${named}, ${time})` : `${time}::timestamp`;
       const inRange = `${time} >= '0001-01-01 00:00Z' AND ${time} < '10000-01-01 00:00Z' OR NOT isfinite(${time})`;
       return `(CASE WHEN ${inRange} THEN date_trunc('${part.unit}', ${local})::date END)`;
     }

@@ -129,7 +129,8 @@ export function explainClaim(error: unknown): never {
   const grants =
     "GRANT USAGE ON SCHEMA levada TO backend; " +
     "GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO backend";
-  throw new Error(`${error.message}: as Levada's role, and with this backend's role for "backend", run ${grants}`);
+  const fix = `as Levada's role, and with this backend's role for "backend", run ${grants}`;
+  throw new Error(`${error.message}: ${fix}. If a table is named, grant UPDATE on that, so that it can be locked`);
 }
 
 /**

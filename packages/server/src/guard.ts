@@ -25,11 +25,13 @@ interface Plan {
   readonly rows?: readonly string[];
   readonly columns?: Readonly<Record<string, readonly string[]>>;
   readonly lacks?: readonly string[];
+  readonly secret?: readonly string[];
 }
 
 /** As in a node's request. */
 export interface Plans {
   readonly shapes?: Readonly<Record<string, Plan>>;
+  readonly locks?: readonly string[];
   readonly begin?: readonly Step[];
   readonly end?: readonly Step[];
   readonly stepwise?: boolean;
@@ -44,12 +46,15 @@ export interface Shape {
   readonly keep?: readonly string[] | undefined;
   readonly listed?: readonly string[] | undefined;
   readonly serial?: string | undefined;
+  readonly snapshot?: true | undefined;
 }
 
 /** The SQL conditions on which the user may read a row, and one of its columns. The second gives nothing if it needs no test. */
 export interface Sight {
   readonly rows: string;
   column(name: string): string | undefined;
+  /** The same for a column that the query goes by. It throws for a secret. */
+  steering(name: string): string | undefined;
 }
 
 const verdictOf = (error: unknown) =>
@@ -94,14 +99,16 @@ export class Guard {
     const { sqlName: table = name, columns } = schema[name]!;
     const sqlName = (field: string) => columns[field]!.sqlName ?? field;
     const plan = this.#planOf(JSON.stringify({ verb: "read", table, columns: Object.keys(columns).map(sqlName) }));
-    return {
-      rows: plan.rows!.join(alias),
-      column: (field) => {
-        const column = sqlName(field);
-        if (plan.lacks?.includes(column)) throw this.#session.fail(misfit(`${table}.${column} is not synced`));
-        return Object.hasOwn(plan.columns ?? {}, column) ? plan.columns![column]!.join(alias) : undefined;
-      },
+    const column = (field: string) => {
+      const column = sqlName(field);
+      if (plan.lacks?.includes(column)) throw this.#session.fail(misfit(`${table}.${column} is not synced`));
+      return Object.hasOwn(plan.columns ?? {}, column) ? plan.columns![column]!.join(alias) : undefined;
     };
+    function steering(field: string) {
+      if (!plan.secret?.includes(sqlName(field))) return column(field);
+      throw new TypeError(`${name}.${field} is secret, so only tx.trusted may test it, join on it or order by it`);
+    }
+    return { rows: plan.rows!.join(alias), column, steering };
   }
 
   /** Comes before the mutator, where no rollback of a part of it reaches. The writes of one transaction need each step once. */
@@ -143,10 +150,16 @@ export class Guard {
 
   #execute([name, ...args]: Step, values: readonly (string | null)[]): string {
     const texts = args.map((arg) => {
-      const text = typeof arg === "number" ? values[arg]! : Array.isArray(arg) ? `${this.#place}_${arg[0]}` : arg;
+      const text = typeof arg === "number" ? values[arg]! : Array.isArray(arg) ? this.#note(arg[0]) : arg;
       return text === null ? "NULL" : literal(text);
     });
     return `EXECUTE "${name.replace(/\W/g, "")}"${args.length > 0 ? `(${texts})` : ""}`;
+  }
+
+  #note(name: string): string {
+    const own = `${this.#place}_${name}`;
+    this.#session.notes.add(own);
+    return own;
   }
 
   #script(steps: readonly Step[], values: readonly (string | null)[]): string {

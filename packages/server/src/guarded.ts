@@ -36,9 +36,9 @@ export function guardedChange(
 
   return {
     // Nothing but the node's statements may decide on a row that is hidden, or the outcome would tell it from a missing one.
-    async make(_run, _oneSnapshot, check) {
+    async make(_run, oneSnapshot, check) {
       const wasMissing = verb !== "insert" && (await check?.(locator)) === "none";
-      const last = await guard.change(shape, values);
+      const last = await guard.change({ ...shape, snapshot: oneSnapshot || undefined }, values);
       if (verb === "upsert" && last === "true" && wasMissing)
         throw session.fail(new StaleRead(`a row of ${name} has come since the mutator read it`));
       if (verb === "upsert" && last === "false" && ifNew) throw ifNew;

@@ -159,7 +159,7 @@ async function decide<S extends Schema>(
 ): Promise<Verdict> {
   const isolation = isolationOf(options, call.mutator);
   const rewrites = new Rewrites(session, isolation !== "read committed");
-  const early = new Set<string>();
+  const early = new Set(call.guard?.locks);
   const contested = new Contested();
   let conflict: unknown;
   let races = 0;

@@ -173,7 +173,8 @@ export async function claim<S extends Schema>(
   const locks = freezes ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; ${freezes}` : "";
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
   session.claimed = false;
-  [session.fit, session.prepared, session.failure] = [new Fit(session), new Set(), undefined];
+  [session.fit, session.failure] = [new Fit(session), undefined];
+  [session.prepared, session.notes] = [new Set(), new Set()];
   const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation);
   const hasSnapshot = isolation !== "read committed";
   const count = hasSnapshot ? `BEGIN; SELECT (${catalogueReads})::text AS reads; COMMIT; ` : "";

@@ -43,7 +43,10 @@ export function select(
   sights?: Sights,
 ): Statement & { sources: Source[] } {
   const compiler = new Compiler(schema, claims, locks, sights);
-  const text = `SELECT ${compiler.restrict(compiler.answer(query))}::text AS answer`;
+  const answer = compiler.restrict(compiler.answer(query));
+  // An unknown zone must fail before any row is met. Otherwise the failure would tell of a hidden row that passed the other tests.
+  const zones = compiler.sources.flatMap((rows) => rows.zones.map((zone) => `timezone(${zone}, now())`));
+  const text = `SELECT ${answer}::text AS answer${zones.length > 0 ? ` WHERE num_nulls(${zones}) >= 0` : ""}`;
   return { text, values: compiler.parameters.values, sources: compiler.sources };
 }
 
@@ -186,7 +189,7 @@ class Compiler {
     return sql.replace(/\0(\d+)\0/g, (_, place: string) => {
       const rows = this.sources[Number(place)]!;
       const sight = this.#sights!(rows);
-      return [...new Set([sight.rows, ...Array.from(rows.steering, sight.column)])].filter(Boolean).join(" AND ");
+      return [...new Set([sight.rows, ...Array.from(rows.steering, sight.steering)])].filter(Boolean).join(" AND ");
     });
   }
 

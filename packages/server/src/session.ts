@@ -75,7 +75,9 @@ export class Session {
   fit = new Fit(this);
   /** The statements of the rules that the present transaction has prepared. */
   prepared = new Set<string>();
-  /** One of those has failed in the present transaction, which rejects the write even if the mutator catches that. */
+  /** The names under which those note rows, for the rules' last look. */
+  notes = new Set<string>();
+  /** One of the statements has failed in the present transaction, which rejects the write even if the mutator catches that. */
   failure: Failure | undefined;
   /** They are run one at a time. */
   stepwise = false;

@@ -40,6 +40,12 @@ const ofApp = `SELECT body FROM (${functions}) f WHERE NOT own`;
 const ofLevada = `SELECT 'levada.' || split_part(rest, '''', 1) FROM (${functions}) f,
   unnest((string_to_array(body, '(''levada.'))[2:]) rest WHERE own`;
 
+/** The settings that the statements of the rules make, and those in which `levada.rely` keeps the notes that are named in $2. */
+const ofRules = `SELECT 'levada.' || split_part(rest, '''', 1) FROM pg_catalog.pg_prepared_statements,
+    unnest((string_to_array(statement, '(''levada.'))[2:]) rest WHERE name = ANY($3::text[])
+  UNION SELECT unnest(ARRAY['levada.page_' || note, 'levada.relied_' || note || '_' || page]) FROM unnest($2::text[]) note,
+    generate_series(1, coalesce(nullif(current_setting('levada.page_' || note, true), ''), '1')::int) page`;
+
 /** Postgres lists only its own settings. Those of the transaction itself are neither reset nor can they be set. */
 const listed = `SELECT lower(name) AS name FROM pg_catalog.pg_show_all_settings()
   WHERE source = 'session' AND name !~ '^transaction_(isolation|read_only|deferrable)$'`;
@@ -160,7 +166,9 @@ export class Settings {
   /** Ends all that has been set since `read` gave these values. */
   async restore(outer: Values): Promise<void> {
     const { values, greeting } = this.#session.baseline!;
-    const { rows } = await this.#session.query(valuesOf("SELECT unnest($1::text[])"), [this.#own]);
+    const { notes, prepared } = this.#session;
+    const [more, names] = prepared.size > 0 ? [` UNION ${ofRules}`, [[...notes], [...prepared]]] : ["", []];
+    const { rows } = await this.#session.query(valuesOf(`SELECT unnest($1::text[])${more}`), [this.#own, ...names]);
     const kept = [...outer, ...toValues(rows)].filter(([name]) => !identity.includes(name));
     const keep = setAll(new Map(kept), "local");
     // The login has the rights with which the connection got its settings. A function may have left the mutator one that the

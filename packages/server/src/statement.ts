@@ -34,6 +34,8 @@ export class Source {
   readonly used = new Set<string>();
   /** Those of them that decide which rows an answer has, in what order, or what is computed. */
   readonly steering = new Set<string>();
+  /** The SQL of the time zones that its computed columns use. */
+  readonly zones: string[] = [];
   /** Its computed columns, and those of relations that its rows are ordered by, under their names in the query. */
   readonly derived = new Map<string, { readonly type: ColumnSchema; readonly sql: string }>();
 

@@ -67,7 +67,8 @@ export async function runTogether<S extends Schema>(
   }
 
   async function runAll(session: Session): Promise<boolean> {
-    const claimed = await claim(options, ticket, session, { lockTimeoutMs }).catch(() => undefined);
+    const held = [...new Set(calls.flatMap(({ guard }) => guard?.locks ?? []))].join("; ");
+    const claimed = await claim(options, ticket, session, { lockTimeoutMs, held }).catch(() => undefined);
     if (!claimed) return false;
     for (const [before, call] of calls.entries()) {
       const began = Date.now();

@@ -61,18 +61,26 @@ function complaint({ issues }: Validation<unknown>): string | undefined {
 /**
  * Gives a mutator a schema for its arguments, and the type that this implies. A write that fails it is rejected as `mutator`:
  * at once on the device, and in any case on the backend. The schema gets the arguments as they are sent, so a `Date` is a string.
+ * A call without any gives it `null`, and `undefined` if it refuses that.
  */
 export function withArgs<Tx, Input, Output, Value>(
   schema: StandardSchema<Input, Output>,
   run: (tx: Tx, args: Output) => Value,
 ): (tx: Tx, args: Input) => Promise<Awaited<Value>> {
+  function validate(args: unknown) {
+    const { "~standard": standard } = schema;
+    const orMissing = (result: Validation<Output>) =>
+      result.issues && args === null ? standard.validate(undefined) : result;
+    const result = standard.validate(args);
+    return "then" in result ? result.then(orMissing) : orMissing(result);
+  }
   async function validated(tx: Tx, args: Input): Promise<Awaited<Value>> {
-    const result = await schema["~standard"].validate(args);
+    const result = await validate(args);
     if (result.issues) throw new Error(complaint(result));
     return await run(tx, result.value);
   }
   function objection(args: unknown): string | undefined {
-    const result = schema["~standard"].validate(args);
+    const result = validate(args);
     return "then" in result ? void result.catch(() => {}) : complaint(result);
   }
   return Object.assign(validated, { objection });
