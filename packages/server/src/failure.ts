@@ -130,7 +130,7 @@ export function explainClaim(error: unknown): never {
     "GRANT USAGE ON SCHEMA levada TO backend; " +
     "GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO backend";
   const fix = `as Levada's role, and with this backend's role for "backend", run ${grants}`;
-  throw new Error(`${error.message}: ${fix}. If a table is named, grant UPDATE on that, so that it can be locked`);
+  throw new Error(`${error.message}: to lock a table, the backend's role needs UPDATE on it. Otherwise, ${fix}`);
 }
 
 /**
