@@ -38,6 +38,7 @@ Of 160 inserts by four users at `repeatable read`, the 120 that were allowed sti
 - A hidden row and a missing one gave the same message, also with a malformed value or a guessed hidden one.
 - Rules that changed while mutators were queued, and renames of a rule's column, for which the write waits.
 - Founding a team and leaving one with `tx.trusted`; parallel and unawaited operations; a nested rollback.
+- A column that `apply` had stopped syncing could be neither read, tested nor written. A role that may not lock a table of bans makes the write wait, and is told so.
 - Transforms ran once on each side, and asynchronous schemas worked.
 - With a node of `cfea3f0c`, a mutator that uses the user's `tx` waits and changes nothing, even if it catches the error.
 
