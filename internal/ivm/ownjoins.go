@@ -98,6 +98,9 @@ type FeedChange struct {
 	diffs   []subtotalDiff
 }
 
+// RetainIn keeps the rows that the change leads to. Those that it starts from are its reader's feeds, or an earlier change's.
+func (c *FeedChange) RetainIn(r *rows.Retainer) { r.Retain(c.after...) }
+
 // IsLarge reports whether taking the change in may be much work for each personal part.
 func (c *FeedChange) IsLarge() bool { return c != nil && c.tooMany }
 
