@@ -37,9 +37,14 @@ test("an attachment is uploaded though a page of rows is malformed", async () =>
   await first.insert("comment", { id: 110, issue_id: 110, author_id: 1, body }).queued;
   await first.close();
   const damaged = readFileSync(file);
+  // A free page may have the same text, and would go unnoticed.
+  const inUse = db
+    .prepare("SELECT pageno FROM dbstat WHERE name = 'levada' AND pagetype = 'overflow' ORDER BY path")
+    .all();
   db.close();
-  const at = damaged.indexOf("issue 7");
-  writeFileSync(file, damaged.fill(255, at - (at % PAGE), at - (at % PAGE) + PAGE));
+  const pages = inUse.map(({ pageno }: any) => damaged.subarray((pageno - 1) * PAGE, pageno * PAGE));
+  pages.find((page) => page.includes("issue 7"))!.fill(255);
+  writeFileSync(file, damaged);
 
   const [next, uploaded] = [new DatabaseSync(file), [] as boolean[]];
   const client = load(newDevice(next)());
