@@ -20,6 +20,7 @@ var (
 	mediumRows   = flag.Int("medium", 20_000, "bulk: rows in each of five commits that change every reader's list")
 	jobs         = flag.String("jobs", "batches-1000,batches-10000,medium,unsynced,insert,one", "bulk: the jobs to run")
 
+	readsLog       = flag.Bool("read-log", true, "bulk: also time a reader of the log, whose format must be this program's")
 	decodingMemory = flag.String("decoding-memory", "", "bulk: logical_decoding_work_mem for every role; by default what Levada chooses")
 )
 

@@ -58,6 +58,9 @@ func (s *stack) bareReader(memory string) (finish func() *waits) {
 // logReader reads the log as a node does, and does nothing with the rows. It times every commit, so its waits are Postgres's, the
 // tailer's and the log's. The function that it returns waits for all commits so far.
 func (s *stack) logReader() (finish func() *waits) {
+	if !*readsLog {
+		return func() *waits { return new(waits) }
+	}
 	const position = "select pg_current_wal_insert_lsn() - '0/0'"
 	log := must(changelog.Connect(changelog.Config{URLs: "nats://" + addr(2), Secret: "c" + secret}))
 	reader := log.Read(scalar[string](s, "select id from levada.epoch"), scalar[uint64](s, position), time.Time{}, s.dir)
