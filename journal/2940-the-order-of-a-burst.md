@@ -57,7 +57,7 @@ Smaller ones, not timed alone: a row's tests and members are worked out once if 
 
 ## What stands in the way
 
-**The p99 of 250 ms is still missed.** On that machine Postgres alone takes up to 220 ms of it for Hawserline, and the node cannot start sooner without streaming open transactions ([1300](1300-reading-only-committed-transactions.md)).
+**The p99 of 250 ms is still missed** ([2942](2942-any-app-against-the-release.md)). On that machine Postgres alone takes up to 220 ms of it for Hawserline, and the node cannot start sooner without streaming open transactions ([1300](1300-reading-only-committed-transactions.md)).
 The node then does four times the least work, and no part is over a fifth. Patches, sending and the lock are 690 ms by themselves, and grow with the clients and not with the job. Only more cores, or fewer clients a node, would bring both apps within the bound.
 
 | weighed, and not built | why not |
