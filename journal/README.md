@@ -353,6 +353,57 @@ Fixing bugs one at a time kept making new ones ([850](0850-a-third-round-of-test
 - **Choice.** A computed column is treated like any other by filters, orders, groups and indexes. Only Postgres's time zone data counts, and nodes send it to devices as a row. A list that totals order is one that the node asserts.
 - **The price.** The node keeps a total for every candidate of such a list. ([2820](2820-computed-columns.md), [2821](2821-whose-time-zones.md), [2841](2841-a-list-is-chosen-by-totals.md))
 
+## Full machines, phones and apps in the field
+
+### 48. A full machine gets fewer threads, and no more work
+
+- **Problem.** On the target, a little more load fed itself. Nodes handed clients to others that were just as full, and took more threads for waits that only the machine's own queue caused.
+- **Choice.** A node looks at how busy its whole machine is. On a full one it keeps few threads and delays changes longer. It hands clients only to a node that has time, and a slow node takes no arrivals.
+- **Numbers.** 8% more clients a core on one machine. The price is that a busy node on a full cluster keeps its clients for longer than promise 34 allows.
+- **Wrong guess.** We sent workers away from the engine's lock, and measured a gain that came from something else. It halved a large node's opens. ([2900](2900-moving-clients-makes-no-time.md), [2902](2902-a-slow-machine.md), [2920](2920-a-node-on-a-full-machine.md))
+
+### 49. A crowd loads a dozen clients at a time
+
+- **Problem.** With 96 loads taking turns, each client's data had left the processor's cache before its next step.
+- **Numbers.** A resume costs 18% less. A further turn is given only while the engine runs short of work.
+- **Wrong guess.** We first had the scheduler end one load before the next, which gained 3%. ([2901](2901-few-loads-at-once.md))
+
+### 50. A view looks for its own rows among a job's updates
+
+- **Problem.** A nightly job's 14,000 updates were paired with every view on their routes, though most moved no row.
+- **Choice.** The route only marks the view, which then looks up its few rows. Views that thousands share are repaired first.
+- **Wrong guess.** A small shortcut beside it skipped a test of the old row, and left a row in a search's list. The random cases found that. ([2940](2940-the-order-of-a-burst.md))
+
+### 51. Dart and Kotlin run the Go client
+
+- **Problem.** Each further client would repeat 13,000 lines, and their bugs.
+- **Choice.** Five C functions pass JSON to the Go client, which stores only what changed in SQLite. The one callback says that there is news, so no app's code runs on Go's threads.
+- **The price.** The library has 12 MB, and keeps the replica in memory. A mutator's guess cannot read. ([2960](2960-the-go-client-behind-five-functions.md), [2961](2961-a-large-replica-on-a-device.md), [2970](2970-thin-packages-for-dart-and-kotlin.md))
+
+### 52. Only a person can say that a query is unused
+
+- **Problem.** Editing a declared query blanked older apps. Sockets, counters and records can prove that a query is used, but none can prove that it is not.
+- **Choice.** `levada apply` asks for a date. A renamed column keeps its former names, and a write is held if its name has passed to another column.
+- **What is left.** Nothing tells an app's age, so after a swap of names an older app that has synced uses the other column. ([2980](2980-a-person-says-how-long-a-query-is-kept.md), [2981](2981-a-former-name-stands-for-its-column.md), [3012](3012-releases-tried-from-the-manual.md))
+
+### 53. A safe mutator runs the node's own statements
+
+- **Problem.** Mutators were trusted, so apps wrote each permission twice. The rules' meaning is thousands of lines of Go, and a copy in TypeScript would differ.
+- **Choice.** The node compiles the SQL of each kind of operation, with holes for values. The backend runs that, and judges nothing.
+- **Wrong guess.** A nested transaction reset the settings in which the rules noted what to check again, so a ban could be missed. ([2991](2991-a-mutator-runs-the-nodes-statements.md), [3013](3013-a-safe-mutator-under-test.md))
+
+### 54. A condition is an operation, and a photo's write waits beside the queue
+
+- **Problem.** A stale offline write could reopen an invoiced job, and a write could not carry a photo.
+- **Choice.** A condition is a fifth verb, because an older node would ignore a new field and run the bare update. A write that names a file waits on a shelf, and joins the queue in the transaction that marks its upload.
+- **Wrong guess.** An edit on top of a doomed edit passed its condition, and lost updates. ([2990](2990-a-condition-is-an-operation.md), [3000](3000-a-write-waits-on-a-shelf.md), [3011](3011-a-trial-of-files-and-conditions.md))
+
+### 55. The manual has the ordinary jobs, and a specification the rare cases
+
+- **Problem.** The manual had 68,000 words. Nearly every sentence was a fact, so little could be cut.
+- **Choice.** About 21,000 words moved, unchanged, to `spec/` and to the pages of the lab and the node. Each is linked from where a reader would meet it.
+- **The price.** The project has no fewer words, and a rare case is one more click away.
+
 ## Glossary
 
 The older entries use words of their own, most of which the code has since given up for the field's usual ones. [The architecture](../docs/architecture.md) has today's.
@@ -930,3 +981,28 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2861](2861-expressions-and-totals-on-trial.md) Expressions and totals on trial
 - [2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md) An outside check of repairs, shared writes, spares and placement
 - [2890](2890-a-trial-of-http.md) A trial of the HTTP API and of the fallback
+- [2895](2895-the-release-on-the-same-machines.md) The release on the same machines
+- [2896](2896-the-target-on-full-machines.md) The target on full machines
+- [2900](2900-moving-clients-makes-no-time.md) Moving clients makes no time
+- [2901](2901-few-loads-at-once.md) Few loads at once
+- [2902](2902-a-slow-machine.md) A slow machine
+- [2920](2920-a-node-on-a-full-machine.md) A node on a full machine
+- [2921](2921-what-a-crowd-is-lent.md) What a crowd is lent
+- [2922](2922-three-handshakes.md) Three handshakes, and what we had lost
+- [2940](2940-the-order-of-a-burst.md) The order of a burst, and updates that move no row
+- [2941](2941-pages-of-a-ranked-list.md) The pages of a ranked list
+- [2942](2942-any-app-against-the-release.md) Any app and bulk jobs, against the release
+- [2960](2960-the-go-client-behind-five-functions.md) The Go client behind five functions
+- [2961](2961-a-large-replica-on-a-device.md) A large replica on a device
+- [2970](2970-thin-packages-for-dart-and-kotlin.md) Thin packages for Dart and Kotlin
+- [2980](2980-a-person-says-how-long-a-query-is-kept.md) A person says how long a former query is kept
+- [2981](2981-a-former-name-stands-for-its-column.md) A former name stands for its column, until another takes it
+- [2990](2990-a-condition-is-an-operation.md) A condition is an operation
+- [2991](2991-a-mutator-runs-the-nodes-statements.md) A mutator runs the node's statements
+- [3000](3000-a-write-waits-on-a-shelf.md) A write waits for its file on a shelf
+- [3001](3001-a-write-has-room-for-a-mebibyte-of-bytes.md) A write has room for a mebibyte of bytes
+- [3002](3002-the-demos-traffic-leaves-visitors-alone.md) The demo's traffic leaves visitors alone
+- [3010](3010-a-trial-of-dart-and-kotlin.md) A trial of the native core, through Dart and Kotlin
+- [3011](3011-a-trial-of-files-and-conditions.md) A trial of files and conditions
+- [3012](3012-releases-tried-from-the-manual.md) Releases, tried from the manual
+- [3013](3013-a-safe-mutator-under-test.md) What a mutator that acts as its user could still do
