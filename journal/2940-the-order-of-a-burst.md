@@ -55,6 +55,9 @@ Now the route only marks the view, and the view looks for its own few rows in a 
 
 Smaller ones, not timed alone: a row's tests and members are worked out once if the update leaves their columns alone; a commit starts early from 1 MiB, where it was 2; and the heap is not gathered into huge pages during a burst, which was 100 ms of one in Murmurwell.
 
+**The first of those gave wrong answers,** from `2d07c16e` until `e38c4682`, which no release had. A view's filter took the old row's verdict from the new row unless a tested column had changed.
+But beside a search or a pattern it also asks the read rule, so a row that left by that rule's column stayed in its list. The random searches and the whole node under load both show it. We had run only some kinds of random case before that commit, and not those.
+
 ## What stands in the way
 
 **The p99 of 250 ms is still missed** ([2942](2942-any-app-against-the-release.md)). On that machine Postgres alone takes up to 220 ms of it for Hawserline, and the node cannot start sooner without streaming open transactions ([1300](1300-reading-only-committed-transactions.md)).
