@@ -147,7 +147,7 @@ func (r *liveRun) commit(ops []cases.Op, by *liveClient) {
 		case c.New == nil:
 			write = append(write, client.Delete(c.Table.Name, cases.KeyOf(c.Table, c.Old.Values)))
 		case c.Old == nil || maps.Equal(cases.KeyOf(c.Table, c.Old.Values), cases.KeyOf(c.Table, c.New.Values)):
-			write = append(write, client.Upsert(c.Table.Name, c.New.Values))
+			write = append(write, client.Upsert(c.Table.Name, asGoValues(c.Table, c.New.Values)))
 		}
 		if r.Rules[c.Table.Name] == nil {
 			by = nil
@@ -167,6 +167,17 @@ func (r *liveRun) commit(ops []cases.Op, by *liveClient) {
 		cases.Must(r.conn.QueryRow(r.ctx, sql, s.Client, s.LastWrite).Scan(&visible))
 	}
 	r.locked(func() { r.Counts["writes"]++ })
+}
+
+// asGoValues gives each JSON string as the Go client asks for it.
+func asGoValues(t *cases.Table, values object) object {
+	values = maps.Clone(values)
+	for _, column := range t.Columns {
+		if text, isString := values[column.Name].(string); isString && column.Type == "jsonb" {
+			values[column.Name] = cases.Encode(text)
+		}
+	}
+	return values
 }
 
 // calm waits until every client has every commit, every query and its claims.
