@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/levada-sync/levada/internal/dev/localpg"
@@ -140,16 +141,23 @@ func (r *randomRun) record(end func() error) error {
 }
 
 func (r *randomRun) read(table string, into digests) error {
-	results, err := r.oracle.PgConn().Exec(r.Ctx, "lock "+table+" in access share mode nowait; table "+table).ReadAll()
+	var fields []pgconn.FieldDescription // a Result has none if the table is empty
+	var rows [][][]byte
+	results := r.oracle.PgConn().Exec(r.Ctx, "lock "+table+" in access share mode nowait; table "+table)
+	for results.NextResult() {
+		fields = slices.Clone(results.ResultReader().FieldDescriptions())
+		rows = results.ResultReader().Read().Rows
+	}
+	err := results.Close()
 	if pg.SQLState(err) == pg.LockNotAvailable {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	columns, all := []row.Column{}, make([]row.Row, len(results[1].Rows))
-	for i, field := range results[1].FieldDescriptions {
+	columns, all := []row.Column{}, make([]row.Row, len(rows))
+	for i, field := range fields {
 		columns = append(columns, row.Column{Name: field.Name})
-		for j, values := range results[1].Rows {
+		for j, values := range rows {
 			if field.DataTypeOID != pgtype.Int4OID {
 				all[j] = all[j].Append(values[i])
 			} else if all[j], err = cell.AppendText(all[j], &row.Type{Kind: row.Int}, values[i]); err != nil {
