@@ -14,7 +14,7 @@ const WORDS =
   );
 /** Every body has this word, so a socket shows whether it carries one. */
 const IN_BODY = "herewith";
-const FUNCTIONS = /```sql\n(CREATE FUNCTION.*?)```/s.exec(readFileSync("docs/search.md", "utf8"))[1];
+const FUNCTIONS = /```sql\n(CREATE FUNCTION.*?)```/s.exec(readFileSync("spec/queries.md", "utf8"))[1];
 
 await stage({
   sql: `${FUNCTIONS}
