@@ -3,7 +3,7 @@
 **The problem.** Bulkhaven's p99 was 412 to 480 ms, and one run of Quaydesk had stalled for 5 s. We suspected a long hold of the engine's lock, or a periodic pass over all views.
 
 A private build logged each hold of over 4 ms, the time of each plan's steps, and every 50 ms the queue, the cores and the collector. Each figure is from one run, without the checker.
-*Quiet* runs have 3 cores for the node and the clients of [the figures](../docs/figures.md#three-hard-apps). *Small* ones have a third or a fifth of those on one busy core, so only their processor time means anything.
+*Quiet* runs have 3 cores for the node and the clients of [the figures](../docs/figures.md). *Small* ones have a third or a fifth of those on one busy core, so only their processor time means anything.
 
 ## Quaydesk
 

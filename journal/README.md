@@ -986,9 +986,11 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [2900](2900-moving-clients-makes-no-time.md) Moving clients makes no time
 - [2901](2901-few-loads-at-once.md) Few loads at once
 - [2902](2902-a-slow-machine.md) A slow machine
+- [2903](2903-the-crashes-against-the-release.md) The crashes against the release
 - [2920](2920-a-node-on-a-full-machine.md) A node on a full machine
 - [2921](2921-what-a-crowd-is-lent.md) What a crowd is lent
 - [2922](2922-three-handshakes.md) Three handshakes, and what we had lost
+- [2923](2923-a-steady-node-beside-its-limit.md) A steady node beside its limit
 - [2940](2940-the-order-of-a-burst.md) The order of a burst, and updates that move no row
 - [2941](2941-pages-of-a-ranked-list.md) The pages of a ranked list
 - [2942](2942-any-app-against-the-release.md) Any app and bulk jobs, against the release
@@ -1006,3 +1008,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3011](3011-a-trial-of-files-and-conditions.md) A trial of files and conditions
 - [3012](3012-releases-tried-from-the-manual.md) Releases, tried from the manual
 - [3013](3013-a-safe-mutator-under-test.md) What a mutator that acts as its user could still do
+- [3020](3020-an-outside-check-of-releases-files-and-phones.md) An outside check of releases, files and phones
