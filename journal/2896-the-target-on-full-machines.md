@@ -37,6 +37,6 @@ The check with SQL had 45,176 questions for the first run, and answered ten a se
 ## What it showed
 
 - **The delay made a seventh fewer patches, and saved almost no cores:** 24.0, against 24.6. One machine had promised 8 to 18%. The median rose by 126 ms, of which the delay is 44 and Postgres 60.
-- **Most of a node's cost does not go with its clients.** 130,000 took 21 cores, and 200,000 took 24. Twenty-five nodes that each follow 3,000 commits a second, and repair the same shared views, are the larger part. One node on each machine would pay that five times, and 20,000 files a process forbid it here.
-- **The dozen loads of [2901](2901-few-loads-at-once.md) are not what slows a recovery here.** In the last run, two survivors had that rule and two lacked it. Nine in ten of their clients were current after 11.1 and 10.0 s with it, and 8.9 and 9.5 s without. But the same pairs of machines had differed as much before, with one build, and all four were over 85% busy.
+- **Most of a node's cost does not go with its clients.** 130,000 took 21 cores, and 200,000 took 24. We infer that the larger part is 25 nodes that each follow 3,000 commits a second, and repair the same shared views. One node on each machine would pay that five times, and 20,000 files a process forbid it here.
+- **The dozen loads of [2901](2901-few-loads-at-once.md) are not what slows a recovery here.** In the last run, two survivors had that rule and two lacked it. Nine in ten of their clients were current after 11.1 and 10.0 s with it, and 8.9 and 9.5 s without. But those machines had differed as much in the run before, with one build, and all four were over 85% busy.
 - **With no idle cores there is no recovery.** At 200,000 clients the survivors were seconds behind, and admitted about 1,100 clients a second, where 1,000 new ones arrive anyway. The old build's 20 s in 2681 was with less stolen. We ran no earlier build on these VMs, so a regression in such an overload is not ruled out.
