@@ -45,6 +45,12 @@ So only a client that has been offline, or has failed to connect, does that. The
 A node takes a renamed column away from a connected client at once, and sends the table again about a second later. Meanwhile the TypeScript app is outdated (RN2).
 Keeping the column would break the protocol's rule that a replica has no column which Postgres has renamed. The schema would instead have to say that a column is only away, as it also is during a backfill. That is not built.
 
+## A backend that knows of a rename before the node
+
+The node tells the backend the device's name for a table only once it has heard of the rename's apply. A backend that was released sooner saved the mutator with its rows unmatched, and the next write to one was rejected. A loaded machine showed that by chance, and a test that applies after the backend's first answer shows it every time.
+
+To make sure of the schema before each mutator with guessed rows would cost them all a wait for the log. Only the backend can see that a name is strange, so it refers such a write back before running it. The node then waits as it would for a row write. If nothing was renamed, it sends the write again and the backend runs it.
+
 ## What goes by names still
 
 - **An older app that has synced since a swap** (RN1). It sends the same bytes as the newer app, and `cfea3f0c` did the same. To hold both would stop the newer app for good. Only a release number, compiled into each app and recorded by `levada apply`, could tell them apart.

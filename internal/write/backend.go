@@ -84,10 +84,23 @@ type keptAnswer struct {
 // describeHinted leaves out the tables of a write's hints if the node cannot tell of them.
 func (w *Writer) describeHinted(p pending) mutator.Tables {
 	policy, err := w.policyFor(p.schema())
-	if len(p.write.Hints)+len(p.write.Guessed) == 0 || err != nil {
-		return mutator.Tables{}
+	var tables mutator.Tables
+	if len(p.write.Hints)+len(p.write.Guessed) > 0 && err == nil {
+		tables = w.describer.Describe(policy.Schema, p.write)
 	}
-	return w.describer.Describe(policy.Schema, p.write)
+	tables.Unsure = len(p.write.Guessed) > len("[]") && !p.named
+	return tables
+}
+
+// confirmNames returns nil if the policy has the present name of each table in which a write has guessed rows. Until then the
+// backend could not match those rows, and the writes that use their temporary ids would be rejected.
+func (w *Writer) confirmNames(ctx context.Context, p pending, policy *sqlgen.Policy) error {
+	for _, guessed := range protocol.GuessedRows(p.write.Guessed) {
+		if absence := policy.Schema.Lacks[guessed.Table]; absence.Passing && policy.Schema.TableCalled(guessed.Table) == nil {
+			return absence.Explain(fmt.Errorf("no table %q is synced", guessed.Table))
+		}
+	}
+	return w.history.confirm(ctx, p, policy)
 }
 
 // run reports a write as saved only if the backend says that it has committed a ticket which fits no other database. Any

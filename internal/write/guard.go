@@ -105,6 +105,11 @@ func (w *Writer) runMutator(ctx context.Context, t ticket, p pending, schema *ro
 			if o, again := w.judgeFailure(ctx, &p, policy, guard, referral.Failed, tried); !again {
 				return o
 			}
+		case referral.Names:
+			if err := w.confirmNames(ctx, p, policy); err != nil {
+				return outcome{retry: err}
+			}
+			p.named = true
 		case referral.Lost:
 			w.backend.stored.forget()
 		case needs == mutator.MostShapes:

@@ -66,6 +66,7 @@ type pending struct {
 	earlier  shown
 	answer   *keptAnswer
 	gone     goneTables // as they were after its last attempt
+	named    bool       // the node has made sure of the names of its guessed rows' tables, in this attempt
 	lockouts int        // how often an attempt at it has given up on a lock
 	silences int        // how often an attempt at it has been cut off as silent
 }

@@ -19,6 +19,8 @@ type Tables struct {
 	Spare  map[string]spareFields `json:"spare,omitempty"`
 	// Called has, by their present names, the former ones under which the device has guessed new rows of renamed tables.
 	Called map[string]string `json:"called,omitempty"`
+	// Unsure says that Called may lack a rename, and allows Referral.Names.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // Describe leaves out a table of which it cannot tell.
@@ -41,7 +43,7 @@ func (d *Describer) Describe(schema *row.Schema, write *protocol.Write) Tables {
 			}
 		}
 	}
-	return Tables{synced, spare, calledBy(schema, write)}
+	return Tables{Synced: synced, Spare: spare, Called: calledBy(schema, write)}
 }
 
 func calledBy(schema *row.Schema, write *protocol.Write) map[string]string {

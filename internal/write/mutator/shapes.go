@@ -50,10 +50,11 @@ func (s *Shapes) Add(mutator, shape string, now time.Time) {
 	s.known[mutator] = append(known[max(len(known)+1-MostShapes/2, 0):], neededShape{shape, now})
 }
 
-// Referral is a backend's answer that the node must go on from. It has one of its first three fields.
+// Referral is a backend's answer that the node must go on from. It has one of its fields.
 type Referral struct {
 	Needs  string   `json:"needs"` // a shape that the request's guard lacks
 	Lost   bool     `json:"lost"`  // Postgres lacks a statement of the guard
+	Names  bool     `json:"names"` // the backend lacks a table of the guessed rows, which may have been renamed
 	Failed *Failure `json:"failed"`
 }
 

@@ -10,6 +10,8 @@ export interface Call {
   readonly guessed?: readonly GuessedRow[];
   /** The names by which `guessed` has tables that have been renamed, by their present ones. */
   readonly called?: Readonly<Record<string, string>>;
+  /** The node has not made sure that it has heard of every rename, and will if it is asked to. */
+  readonly unsure?: boolean;
   /** What the device says of the fields in `args`. */
   readonly hints?: Hints;
   /** For the tables in `hints`, the columns that are synced, as far as the node can tell. */

@@ -38,9 +38,9 @@ export interface Failure {
   readonly [fieldOfError: string]: unknown;
 }
 
-/** The node must send other statements for the rules, and then the write again. See guard.ts. */
+/** The node must send other statements for the rules, or make sure of its tables' names, and then the write again. See guard.ts. */
 export class Referral extends NeedsRelease {
-  readonly request: { readonly needs: string } | { readonly lost: true };
+  readonly request: { readonly needs: string } | { readonly lost: true } | { readonly names: true };
 
   constructor(request: Referral["request"]) {
     super("the mutator will run again, once the node has sent the rules for this operation");

@@ -1,9 +1,9 @@
 /** The steps of one transaction, whether it has one write or several. */
 import { decodeArgs, type Schema } from "@levada/client";
-import { own } from "@levada/client/internal";
+import { guessedTable, own } from "@levada/client/internal";
 import type { Call } from "./call.ts";
 import type { Conduct } from "./conduct.ts";
-import { explainClaim, NeedsRelease, TookTooLong } from "./failure.ts";
+import { explainClaim, NeedsRelease, Referral, TookTooLong } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import { Guard } from "./guard.ts";
 import type { Identity } from "./identity.ts";
@@ -117,6 +117,14 @@ export interface Circumstances {
   readonly guard?: Guard;
 }
 
+const guessedName = (call: Call, table: string) => own(call.called, table) ?? table;
+
+/** Whether the device has guessed a row of a table that this backend lacks, or has under a newer name than the node. */
+function guessesStranger(schema: Schema, call: Call): boolean {
+  const known = new Set(Object.entries(schema).map(([name, table]) => guessedName(call, table.sqlName ?? name)));
+  return (call.guessed ?? []).some((row) => !known.has(guessedTable(row)));
+}
+
 /** Returns the text for `levada.report`, if there is anything to report. */
 export async function runMutator<S extends Schema>(
   options: HandlerOptions<S>,
@@ -131,6 +139,7 @@ export async function runMutator<S extends Schema>(
   }: Circumstances = {},
 ): Promise<string | undefined> {
   if (!Object.hasOwn(options.mutators, call.mutator)) throw new Error(`there is no mutator called ${call.mutator}`);
+  if (call.unsure && guessesStranger(options.schema, call)) throw session.fail(new Referral({ names: true }));
   const tx = new PostgresTransaction(options.schema, session, call.claims, {
     isolation: isolationOf(options, call.mutator),
     timeoutMs: timeoutOf(options),
@@ -147,7 +156,7 @@ export async function runMutator<S extends Schema>(
   if (session.failure) throw new Error("the mutator has caught the refusal of an operation");
   if (trial.wanted) throw new TypeError("the mutator has caught the refusal of a field that has yet to be judged");
   if (value === undefined && made.length === 0) return undefined;
-  const asGuessed = made.map((row) => ({ ...row, table: own(call.called, row.table) ?? row.table }));
+  const asGuessed = made.map((row) => ({ ...row, table: guessedName(call, row.table) }));
   return JSON.stringify({ ...reportIds(call.guessed, asGuessed), value });
 }
 

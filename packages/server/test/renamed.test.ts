@@ -16,9 +16,10 @@ test("a mutator that moves a row loses no value of a column that was renamed", a
   expect(await mutate((tx) => tx.read(q.doc.select("id")))).toEqual({ outcome: "done", value: [{ id: 1 }] });
 });
 
-test("a queued mutator's new row keeps its temporary id through the rename of its table", async () => {
+/** Queues a mutator and a write to its new row, renames the table, and releases the backend. */
+async function renameUnderQueue() {
   const ddl = "CREATE TABLE job (id serial PRIMARY KEY, title text)";
-  const { rig, q, schema, connect, releaseWith } = await startWorldWithBackend(ddl, ["job"], {
+  const { rig, q, schema, connect, releaseWith, answered } = await startWorldWithBackend(ddl, ["job"], {
     add: (tx) => tx.insert("job", { title: "new" }),
   });
   const client = connect();
@@ -27,9 +28,36 @@ test("a queued mutator's new row keeps its temporary id through the rename of it
   const update = client.update("job", { id: await client.mutate.add().guess, title: "edited" });
   await rig.sql("ALTER TABLE job RENAME TO task");
   const config = JSON.parse(readFileSync(`${rig.files}/levada.json`, "utf8").replaceAll('"job"', '"task"'));
-  await rig.ask({ do: "apply", config });
   releaseWith({ ...schema, job: { ...schema.job, sqlName: "task" } });
+  return { rig, client, update, answered, apply: () => rig.ask({ do: "apply", config }) };
+}
+
+test("a queued mutator's new row keeps its temporary id through the rename of its table", async () => {
+  const { rig, client, update, apply } = await renameUnderQueue();
+  await apply();
   client.setOffline(false);
   expect(await update.outcome).toMatchObject({ status: "saved" });
   expect(await rig.saved("SELECT title FROM task")).toEqual(["edited"]);
+});
+
+test("it keeps that id though the backend gets the mutator before the node knows the table's new name", async () => {
+  const { rig, client, update, answered, apply } = await renameUnderQueue();
+  client.setOffline(false);
+  await expect.poll(() => answered).toContain("add");
+  await apply();
+  expect(await update.outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT title FROM task")).toEqual(["edited"]);
+});
+
+test("a mutator is saved though its device has guessed a row of a table that the backend lacks", async () => {
+  const ddl = "CREATE TABLE job (id serial PRIMARY KEY); CREATE TABLE log (id serial PRIMARY KEY)";
+  const { rig, q, schema, connect, releaseWith } = await startWorldWithBackend(ddl, ["job", "log"], {
+    add: (tx) => tx.insert("job", {}),
+  });
+  releaseWith({ job: schema.job! });
+  const add = async (tx: any) => (await tx.insert("log", {}), tx.insert("job", {}));
+  const client = connect({ mutators: { add } });
+  await client.fetch(q.job);
+  expect(await client.mutate.add().outcome).toMatchObject({ status: "saved" });
+  expect(await rig.saved("SELECT count(*) FROM job")).toEqual(["1"]);
 });

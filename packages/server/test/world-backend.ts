@@ -32,7 +32,14 @@ export async function startWorldWithBackend(
       onError: (error) => errors.push(error),
     });
   let handler = handlerFor(world.schema);
-  const server = createServer(toNodeHandler((request) => handler(request)));
+  /** The mutator of each request that has had its answer. */
+  const answered: string[] = [];
+  const server = createServer(
+    toNodeHandler(async (request) => {
+      const { mutator } = (await request.clone().json()) as { mutator: string };
+      return handler(request).finally(() => answered.push(mutator));
+    }),
+  );
   /** Stands for the backend's next release, whose schema has other columns in one table. */
   function release(table: string, columns: (old: TableSchema["columns"]) => TableSchema["columns"]) {
     const old: TableSchema = world.schema[table]!;
@@ -41,5 +48,6 @@ export async function startWorldWithBackend(
   await once(server.listen(port, "127.0.0.1"), "listening");
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
   const releaseWith = (schema: Schema) => void (handler = handlerFor(schema));
-  return { ...world, errors, release, releaseWith, connect: (options = {}) => world.connect({ mutators, ...options }) };
+  const connect = (options = {}) => world.connect({ mutators, ...options });
+  return { ...world, errors, answered, release, releaseWith, connect };
 }
