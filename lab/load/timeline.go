@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/protocol"
@@ -41,6 +42,7 @@ type timeline struct {
 	large   []int32 // in commits
 	touches []touch
 	layouts []part.Layout
+	reuses  capture.Reuses
 	tables  map[string][]part.Table // in order
 	cells   []part.Content          // of the touches
 	latest  map[part.RowID]int32    // in touches
@@ -143,7 +145,7 @@ func (t *timeline) add(batch []part.Commit) {
 		if large {
 			t.large = append(t.large, index)
 		}
-		t.layouts = append(t.layouts, c.Layouts...)
+		t.layouts, t.reuses = append(t.layouts, c.Layouts...), append(t.reuses, c.Reuses...)
 		for _, table := range c.Tables {
 			t.tables[table.Name] = append(t.tables[table.Name], table)
 		}
