@@ -609,3 +609,16 @@ At a load of 25 to 60, seven of them held. Seed 2874 broke `within-a-second` aga
 
 The scene `presence`, seed 2906, broke **`moves-in-time`** with a p99 of 121 ms against 100, and again with 125 ms. The loads were 57 and 34. Neither miss was traced, or tried on an idle machine.
 [2870](2870-an-outside-check-of-repairs-shared-writes-and-spares.md) has the trials beside this pass.
+
+## Seed 302100 at `fbcc9556`: 49 of 61 runs held
+
+No answer was wrong, and no write was lost. The machine was never idle.
+
+Of the 41 scenes, 39 held. `presence` (302138) broke **`moves-in-time`** with a p99 of 106 ms, at a load of 96. `search` could not start, since its SQL had moved to another page. It held once that was mended.
+
+Of the other 20 runs, ten held, and 302151 was stopped before its end. Seeds 302101, 302105 to 302108, 302110 and 302112 broke **`convergence`**. Seeds 302105 to 302107, 302109 and 302111 broke **`within-a-second`**.
+The load reached 220, partly because we ran seven at once. In 302105 to 302107 and 302110 to 302112, the clients' own loop had a p99 of 0.3 to 2.5 s. The last three of those also ran in a second process a little later, and held. They still count as broken.
+
+**302101 and 302108 are not explained,** since that loop's p99 was only 65 and 47 ms. In 302101, ten devices were still late 60 s after `roll-back-postgres`. Those that we looked at had tokens of a few seconds or reloaded often, and no node had a line. That resembles seed 1700108. Both are owed a run on an idle machine.
+
+Five planted bugs were tried, and caught: `withdrawn`, `copied-swap`, `no-upload`, `no-condition` and `any-crew`. [3020](3020-an-outside-check-of-releases-files-and-phones.md) has the checks beside this pass.

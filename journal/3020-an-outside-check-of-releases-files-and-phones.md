@@ -30,6 +30,8 @@ Promise 19 changed as planned, for attachments. **Promise 34 had become weaker, 
 - **A wrong sum** beside a search, at `199b5f83`. It was the bug in the views' filter that `e38c4682` had just fixed.
 - **A slow node stopped shedding too soon.** Its test failed in 27 of 30 runs. See [2902](2902-a-slow-machine.md).
 - The random test of a whole node gave the Go client a bare string for a JSON column, which is rightly rejected. That was a fault of the test.
+- The random test of transactions took an empty table for a locked one. It now compares that too.
+- The scene `search` could not start, since its SQL had moved to another page.
 
 The first two came from 6,600 new seeds of one test, of which CI runs the same 660 each time. So new seeds are worth running after every change to the engine.
 
@@ -39,3 +41,9 @@ The first two came from 6,600 new seeds of one test, of which CI runs the same 6
 
 | run | commit | result |
 |---|---|---|
+| `make upgrade` | `84f7b626` | Passed from both releases. |
+| `make mutants`, seed 302, stopped before its end | `199b5f83` | 33 of 58 were caught on all three seeds, and 23 did not finish. `node-reads-released-mentions` met the test's own JSON fault on one seed. **`room-is-made-with-room-to-spare` never fired,** which was not traced. |
+| its trials without a bug | `199b5f83` | 18 of 21 passed. The others found the use after free, the wrong sum and the JSON fault. The long lives also panicked once, with a row at two versions, and once ran out of time. Each of those seeds passes on the mended code. |
+| the oracle's random tests, on 2,000 seeds from 3050000 | `3dd9ae08` | 15 of 16 passed. `TestRandomLongLives` was stopped before its end. |
+| the soak's random transactions, 60 seeds from 3020 | `5deec23f` | 59 passed. Seed 3020 had the empty table, failed again, and passes since that was mended. |
+| the soak's `migrate` on Tallyboard | `5deec23f` | **Failed,** with no wrong answer: three recoveries took 35 to 44 s, at a load of up to 195. We stopped the next run, and made no other. |
