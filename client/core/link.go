@@ -17,7 +17,7 @@ func (c *Core) Connected(now time.Time, socket uint64) {
 
 // Disconnected reports that a dial failed or a socket broke.
 func (c *Core) Disconnected(now time.Time, socket uint64, reason error) {
-	c.driver.now, c.writes.wasAway = now, true
+	c.driver.now = now
 	c.driver.link.Disconnected(now, socket, reason)
 	c.followLink()
 }

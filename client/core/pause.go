@@ -15,7 +15,7 @@ var (
 
 // Pause hangs up, and neither dials nor asks for a token until Resume.
 func (c *Core) Pause(now time.Time) {
-	c.paused, c.writes.wasAway = true, true
+	c.paused = true
 	c.startOver(now, errPaused)
 }
 

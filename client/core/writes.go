@@ -59,7 +59,6 @@ type writes struct {
 	unrevised int  // so many are as in the last Delta, if they were in it
 	unshown   bool // a patch has taken their guesses off the replica
 	sentHere  int  // so many were sent on the present socket
-	wasAway   bool // this run has been paused, or has lost a socket or a dial
 
 	early early
 
@@ -226,17 +225,13 @@ func (c *Core) queue(w pendingWrite) (ref uint64) {
 func (ws *writes) basis() string { return protocol.Basis(ws.line, ws.at) }
 
 // moveTo notes a patch. The first becomes the basis of the writes that this run has made before it. Those of an earlier
-// run stay without one, since a copy of the saved state may have sent them long ago. A run that has been away may have
-// made them before any migration, so they get the earliest version.
+// run stay without one, since a copy of the saved state may have sent them long ago.
 func (ws *writes) moveTo(line string, at protocol.Position) {
 	isFirst := ws.line == "" && ws.at.History == ""
 	if line != ws.line && protocol.GenerationOf(line) != protocol.GenerationOf(ws.line) {
 		ws.kept.changed = true // in MaybeSaved
 	}
 	ws.line, ws.at = line, at
-	if ws.wasAway {
-		at.Version = 0
-	}
 	for i := ws.restored; isFirst && i < len(ws.pending); i++ {
 		if w := &ws.pending[i]; !w.Barrier {
 			w.Basis = protocol.Basis(line, at)

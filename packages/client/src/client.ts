@@ -136,7 +136,7 @@ function submit(
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
   const name = group.nextName();
-  body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basisFor(body) };
+  body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));

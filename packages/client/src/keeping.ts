@@ -36,7 +36,7 @@ function retry(group: Group, kept: Listed, anyway?: boolean): Write {
   const full = !kept.held && queueFull(group);
   if (full) return refused({ status: "rejected", ...full });
   const name = group.nextName();
-  const fresh = { name, traced: !!name || undefined, basis: screen.basisFor(kept.body) };
+  const fresh = { name, traced: !!name || undefined, basis: screen.basis };
   const unhide = screen.kept.hide(kept);
   const promises = {} as NonNullable<PendingWrite["promises"]>;
   const write: Write = {

@@ -4,7 +4,7 @@ import pg from "pg";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { count, sum } from "../src/aggregates.ts";
-import { createClient, queries } from "../src/index.ts";
+import { createClient } from "../src/index.ts";
 import { codesOf } from "./memos.ts";
 import { bundleReleased, hasRelease } from "./released.ts";
 import { levada } from "./restores.ts";
@@ -238,45 +238,14 @@ test("the pages of a plain request go on through the rename of their order's col
   expect((await page(`?_after=${(await page()).next}`)).rows).toMatchObject([{ id: 2, worked: 2 }]);
 });
 
-test("a write from before a device's first rows is held if the device was offline, or its app is the older", async () => {
+test("a write from before a device's first rows is saved, though its column was once dropped and added", async () => {
   const { connect, migrate, first } = await startJobs();
+  await migrate("ALTER TABLE job DROP hours, ADD hours int");
   const away = connect();
   away.setOffline(true);
-  const writes = [away.update("job", { id: 1, hours: 3 }), away.update("job", { id: 1, state: "done" })];
-  await migrate(swap);
+  const write = away.update("job", { id: 1, hours: 3 });
   away.setOffline(false);
-  expect([await codesOf(writes), await first()]).toEqual([["held", "saved"], "(1,1,10,done)"]);
-  expect(await codesOf([connect().update("job", { id: 1, hours: 11 })])).toEqual(["saved"]);
-
-  await migrate(reuse);
-  const write = connect().update("job", { id: 1, hours: 3 });
-  expect([await codesOf([write]), await first()]).toEqual([["held"], "(1,1,11,done,)"]);
-});
-
-test("once a name has passed on, an app that knows both columns writes the new one, and an older app neither", async () => {
-  const { q, schema, connect, migrate, first } = await startJobs();
-  const { columns } = schema.job;
-  const later = { ...schema, job: { ...schema.job, columns: { ...columns, worked: columns.hours } } };
-  const [old, fresh] = [connect(), connect({ schema: later, name: "later" })];
-  await Promise.all([old.fetch(q.job), fresh.fetch((queries(later) as any).job)]);
-  await migrate(reuse);
-  await Promise.all([old.catchUp(), fresh.catchUp()]);
-  await expect.poll(() => old.status.current.outdated?.message).toBe("update the app: job.hours is not synced");
-  expect(await codesOf([old.update("job", { id: 1, hours: 3 })])).toEqual(["held"]);
-  expect(await codesOf([old.keptWrites[0].retry()])).toEqual(["held"]);
-  const installed = connect({ name: "installed" });
-  expect(await codesOf([installed.update("job", { id: 1, hours: 3 })])).toEqual(["held"]);
-  await expect.poll(() => fresh.status.current.outdated).toBeUndefined();
-  expect([await codesOf([fresh.update("job", { id: 1, hours: 4 })]), await first()]).toEqual([
-    ["saved"],
-    "(1,1,10,open,4)",
-  ]);
-
-  await migrate(`${rename("worked", "a")} ALTER TABLE job ADD worked int`);
-  const a = { ...schema, job: { ...schema.job, columns: { id: columns.id, worked: columns.hours, a: columns.hours } } };
-  await migrate(rename("a", "b"));
-  const rows = await connect({ schema: a, name: "third" }).fetch((queries(a) as any).job);
-  expect(rows[0]).toMatchObject({ a: 1, worked: null });
+  expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,10,open,3)"]);
 });
 
 test("a node that has yet to hear of a swap does not write by the names that it knows", async () => {

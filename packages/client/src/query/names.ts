@@ -146,34 +146,25 @@ interface Named {
 }
 
 /** The name in Postgres by which an app knows a table or a column. That is a former one if the app is older than a rename. */
-function knownAs({ name, formerly = [] }: Named, known: object = {}, reused: object = {}): string {
-  const names = Object.hasOwn(known, name) ? [] : formerly.filter((former) => Object.hasOwn(known, former));
-  return names.find((former) => !Object.hasOwn(reused, former)) ?? names[0] ?? name;
+function knownAs({ name, formerly = [] }: Named, siblings: readonly Named[], known: object = {}): string {
+  if (Object.hasOwn(known, name)) return name;
+  // A stored layout may list a former name that another has taken since.
+  return formerly.find((former) => Object.hasOwn(known, former) && !siblings.some((s) => s.name === former)) ?? name;
 }
 
-/** Whether a name that has passed on could stand for one of its earlier owners, which the app knows only by such names. */
-const isContested = (name: string, parts: readonly Named[], known: object, reused: object) =>
-  parts.some((part) => {
-    const as = knownAs(part, known, reused);
-    return as !== part.name && Object.hasOwn(reused, as) && part.formerly!.includes(name);
-  });
+type Known = Readonly<Record<string, { readonly sqlName?: string }>>;
 
-/**
- * A node may have more than the app knows of. What of that has a name that the app uses for something else loses it.
- * A name that is contested stands for nothing.
- */
+/** A node may have more than the app knows of. What of that has a name that the app uses for something else loses it. */
 export function appLayout(schema: Schema, tables: readonly TableLayout[]): TableLayout[] {
   const back = reversed(schema);
-  const ceded = Object.assign({}, ...tables.map((table) => table.ceded));
-  const rename = (part: Named, parts: readonly Named[], reused = {}, known: Known = {}, taken: object = {}) => {
-    const name = knownAs(part, known, reused);
-    if (Object.hasOwn(reused, name) && isContested(name, parts, known, reused)) return "";
+  const rename = (part: Named, siblings: readonly Named[], known: Known = {}, taken: object = {}) => {
+    const name = knownAs(part, siblings, known);
     return own(known, name)?.sqlName ?? (Object.hasOwn(taken, name) ? "" : name);
   };
   return tables.map((table) => {
-    const name = rename(table, tables, ceded, back, schema);
-    const known = own(back, knownAs(table, back, ceded))?.columns;
-    const field = (column: Named) => rename(column, table.columns, table.reused, known, own(schema, name)?.columns);
+    const name = rename(table, tables, back, schema);
+    const known = own(back, knownAs(table, tables, back))?.columns;
+    const field = (column: Named) => rename(column, table.columns, known, own(schema, name)?.columns);
     const columns = table.columns.map((column) => ({
       ...column,
       name: field(column),
@@ -181,19 +172,6 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
     }));
     return { ...table, name, columns };
   });
-}
-
-type Known = Readonly<Record<string, { readonly sqlName?: string }>>;
-
-/** Whether an operation has a name that has passed on, and by which these layouts of `appLayout` show nothing. */
-export function usesContestedName(schema: Schema, tables: readonly TableLayout[], op: Op): boolean {
-  const name = tableOf(op);
-  const table = tables.find((table) => table.name === name);
-  if (!table) return tables.some(({ ceded = {} }) => Object.hasOwn(ceded, sqlTable(schema, name)));
-  const { reused = {}, columns } = table;
-  return Object.keys(op.row).some(
-    (field) => Object.hasOwn(reused, sqlColumn(schema, name, field)) && !columns.some((c) => c.name === field),
-  );
 }
 
 /** The names that queries have given to each table's relations and computed columns. A row that is saved whole has such fields. */

@@ -13,11 +13,8 @@ export interface TableLayout {
   readonly columns: readonly ColumnLayout[];
   /** Its validated foreign keys, each with its columns in the order of the other table's key. */
   readonly references?: readonly { readonly table: number; readonly columns: readonly number[] }[];
-  /** The other names under which it has been synced. Another table has taken those in `ceded`. */
+  /** The former names that still stand for it. */
   readonly formerly?: readonly string[];
-  readonly ceded?: object;
-  /** Has the names that have passed from one of its columns to another. */
-  readonly reused?: object;
 }
 
 export interface ColumnLayout {

@@ -16,6 +16,3 @@ export function latestBases(bases: readonly string[]): string[] {
   }
   return Array.from(latest, ([line, version]) => `${line}:${version}`);
 }
-
-/** The same line's, from before any migration. */
-export const earliest = (basis: string | undefined) => basis?.replace(/\d+$/, "0");

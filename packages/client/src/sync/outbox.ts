@@ -15,7 +15,6 @@ import type { PendingWrite } from "../view/screen.ts";
 import type { Kept } from "../storage/kept.ts";
 import { END } from "../storage/log.ts";
 import { basisOf, OUTCOMES_KEPT, type GroupState, type Settlement } from "../storage/storage.ts";
-import { earliest } from "./basis.ts";
 import { blocksIn, messageOf, plainMessage, type Head } from "./envelope.ts";
 import type { Ledger } from "./patch.ts";
 import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
@@ -52,8 +51,6 @@ export interface StoredWrites {
   isGone(number: number): boolean;
   /** Whether, by the stored rows and layout, any of a write's assumed defaults is out of date. */
   misassumes(ops: readonly Op[]): boolean;
-  /** As the screen's. */
-  basisFor(body: WriteBody, basis: string): string | undefined;
 }
 
 export type Outbox = ReturnType<typeof newOutbox>;
@@ -61,7 +58,6 @@ export type Outbox = ReturnType<typeof newOutbox>;
 /** It changes `state`, which is the session's. */
 export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schema) {
   let sentHere = 0;
-  let wasAway = false;
   /** `state.ids` as `forgetOldIds` left it. */
   let pruned = state.ids;
   /** A held write is still pending until its outcome is stored, and only then on the list. */
@@ -105,7 +101,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   function basisFor(number: number, body: WriteBody): string | undefined {
     if (body.barrier) return undefined;
     const first = state.bases?.find(([last]) => number <= last)?.[1];
-    return body.basis ?? (first ? writes.basisFor(body, first) : undefined);
+    return body.basis ?? (first || undefined);
   }
 
   /** Whether a write uses a temporary id of an earlier one that is not yet settled. */
@@ -285,18 +281,14 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     /**
      * A socket has had its first patch. If that is the device's first, it is the basis of the writes that have none. But one
      * from before this tab started may have come from a backup, and have been saved in an earlier generation.
-     * If the device has been away, they may be from before any migration.
      */
     restart(): void {
       sentHere = 0;
       state.bases ??= [
         [writes.inherited, ""],
-        [END, (wasAway ? earliest(basisOf(state)) : basisOf(state)) ?? ""],
+        [END, basisOf(state) ?? ""],
       ];
     },
-
-    /** The device is offline, or has failed to connect. */
-    noteAway: () => void (wasAway = true),
 
     /** Takes the ledger that the first patch will have. Returns whether writes can go on from it: it has none but the group's own. */
     foresee(ledger: Ledger): boolean {

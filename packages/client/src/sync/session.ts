@@ -130,7 +130,6 @@ export function newSession(config: SessionConfig, start: SessionStart) {
   }
 
   function report(): void {
-    if (offline || problem) outbox.noteAway();
     const online = link.online && stored.commits >= onlineFrom;
     const connection = stopped ? "stopped" : offline ? "offline" : online ? "online" : "connecting";
     // A node that has caught up and is busy sends no beat to say so, so an old one no longer counts.

@@ -120,7 +120,7 @@ export function newTrader(
 
   /** A write that was made before the tab showed any rows gets the stored ones' basis. One that was offered must stay as it is. */
   function giveBasis(write: PendingWrite): void {
-    const basis = !write.body.basis && !write.waits && screen.basisFor(write.body, basisOf(screen.state));
+    const basis = !write.body.basis && !write.waits && (basisOf(screen.state) ?? screen.basis);
     if (!basis) return;
     write.json = JSON.stringify({ ...JSON.parse(write.json!), basis });
     Object.assign(write, { body: { ...write.body, basis } });
@@ -214,7 +214,6 @@ export function newTrader(
       isGone: home.isGone,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
-      basisFor: (body, basis) => screen.basisFor(body, basis),
       misassumes: (ops) =>
         sqlWrite(reversed(config.schema), { ops }).ops.some((op) => repeatsFormerDefault(screen.replica, op)),
     });

@@ -6,8 +6,6 @@ import type { FailedWrite, Problem, Status } from "../api.ts";
 import type { App } from "./app.ts";
 import { contentsOf, guess, nameOf, type Guessable, type WriteBody } from "../write/guess.ts";
 import { callEach, differ, firstToHear, listen, liveRecord } from "../live.ts";
-import { usesContestedName } from "../query/names.ts";
-import { earliest } from "../sync/basis.ts";
 import { isOf } from "../sync/compare.ts";
 import { findMisfit, guessLayout, type Change } from "../replica/layout.ts";
 import type { Claims } from "../write/mutators.ts";
@@ -158,12 +156,6 @@ export class Screen {
   /** This tab's writes that are on their way into the queue. */
   unstored(): PendingWrite[] {
     return this.pending.filter((write) => write.number === undefined && !write.aside);
-  }
-
-  /** Postgres holds a write with a name that has passed on since its basis. One that this app cannot place gets the earliest. */
-  basisFor({ ops }: WriteBody, basis = this.basis): string | undefined {
-    const tables = this.replica.tables.map((table) => table.layout);
-    return ops?.some((op) => usesContestedName(this.#app.schema, tables, op)) ? earliest(basis) : basis;
   }
 
   /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
