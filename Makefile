@@ -191,7 +191,7 @@ check: node_modules
 	node lab/blackbox/all.mjs $(SEED)
 
 # Upgrades a real cluster and its devices from older commits, by default the last two releases. See lab/upgrade/README.md.
-FROM ?= cfea3f0c ba107268
+FROM ?= f8299e67 cfea3f0c
 upgrade: prepare
 	for from in $(FROM); do $(IN_SCRATCH) lab/upgrade/run.sh $$from || exit; done
 
