@@ -32,6 +32,8 @@ export class Build {
   readonly early: boolean;
   /** Its clients say what each write was made on. Those of earlier builds are told to upgrade. */
   readonly sendsBases: boolean;
+  /** Its clients keep a write that is held. On those of earlier builds it waits for an upgrade. */
+  readonly holds: boolean;
   /** Those that have `levada setup` need it before their first start. */
   readonly hasSetup: boolean;
   /** Set by `configure`, unless the build is early. */
@@ -42,6 +44,7 @@ export class Build {
     this.root = root;
     this.early = !existsSync(this.clientFile("sqlite.js"));
     this.sendsBases = existsSync(`${root}/protocol/basis.go`);
+    this.holds = existsSync(`${root}/internal/write/held.go`);
     this.hasSetup = existsSync(`${root}/cmd/levada/setup.go`);
   }
 

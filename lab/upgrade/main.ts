@@ -161,11 +161,12 @@ async function comeBackLate(closed: Closed): Promise<Device> {
   return reopen(NEW, await close(device));
 }
 
-/** Its queue has slept through the upgrade and a restore. The old app must send none of it, and the new one holds it all. */
+/** Its queue has slept through the upgrade and a restore. The old app must save none of it, and the new one has it all held. */
 async function comeBackAfterRestore([closed, queue]: readonly [Closed, Made[]]): Promise<void> {
   if (before.version >= FIRST_ROLLING) {
     const old = await reopen(OLD, closed);
-    await (OLD.sendsBases ? until("the old app's write to wait", waitingClient) : toldToUpgrade(old));
+    if (OLD.holds) await catchUp(old);
+    else await (OLD.sendsBases ? until("the old app's write to wait", waitingClient) : toldToUpgrade(old));
     await old.app.close();
   }
   const device = await open(NEW, closed);
