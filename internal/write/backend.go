@@ -128,6 +128,8 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 		return outcome{rejection: unclaimed}
 	case answer.Referral != nil:
 		return outcome{retry: answer.Referral}
+	case answer.Unfit:
+		return outcome{rejection: protocol.Errorf(protocol.BadWrite, "%s", answer.Message)}
 	}
 	rejection := protocol.Errorf(protocol.Mutator, "%s", answer.Message)
 	if answer.Unknown != nil {

@@ -106,6 +106,8 @@ type Answer struct {
 	Message string `json:"message"`
 	// Refused says that the mutator or a constraint has judged the write, and that nothing has merely failed.
 	Refused bool `json:"refused,omitempty"`
+	// Unfit says that the mutator gave a row a value for which a row write is rejected as protocol.BadWrite.
+	Unfit bool `json:"unfit,omitempty"`
 	// Unknown is set if the reason for a rejection is a row with a column that the backend's schema lacks.
 	Unknown *UnknownField `json:"unknown,omitempty"`
 	// Referral is set if the rejection is not the last word.

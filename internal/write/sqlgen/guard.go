@@ -41,6 +41,8 @@ type Step []any
 type Plan struct {
 	Steps []Step `json:"steps,omitempty"`
 	Waits string `json:"waits,omitempty"`
+	// Pads has the n of each of the shape's arrays of char(n), which the backend needs to bound its values as expansion does.
+	Pads map[string]int `json:"pads,omitempty"`
 
 	// These are for a read. Each condition is cut where the row's alias belongs.
 	Rows    []string            `json:"rows,omitempty"`
@@ -84,7 +86,7 @@ func (p *Policy) Guard(shapes []string, claims query.Values, how Manner) *Guard 
 		} else if statements, refusal := p.compileShape(i+1, t, *s, claims, relies); refusal != nil {
 			g.Refusals[key] = refusal
 		} else {
-			g.Shapes[key], g.Statements[key] = Plan{Steps: p.steps(g, statements)}, statements
+			g.Shapes[key], g.Statements[key] = Plan{Steps: p.steps(g, statements), Pads: padsOf(t, *s)}, statements
 			written = append(written, t)
 		}
 	}
@@ -98,6 +100,16 @@ func (p *Policy) Guard(shapes []string, claims query.Values, how Manner) *Guard 
 	end = relies.appendLastLook(end)
 	g.Begin, g.End, g.Statements[""] = p.steps(g, relies.beginning()), p.steps(g, end), end
 	return g
+}
+
+func padsOf(t *row.Table, s shape) map[string]int {
+	pads := map[string]int{}
+	for _, name := range s.Columns {
+		if width := t.Type(t.Column(name)).ElemWidth; width > 0 {
+			pads[name] = width
+		}
+	}
+	return pads
 }
 
 // lockBans takes the place of the last look, which sees no revocation from inside a snapshot. A firm write locks the rows that

@@ -58,6 +58,7 @@ func growth(text []byte) (digits, ofDoubles int) {
 }
 
 // expansion adds up what a write's values take as they were sent, and what Postgres will add to that.
+// A mutator's values never pass a node, so packages/server/src/expansion.ts does the same for those.
 type expansion struct{ sent, grown, ofDoubles, padded int }
 
 func (e *expansion) addJSON(text []byte) {

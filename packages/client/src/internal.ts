@@ -2,6 +2,7 @@
 import * as words from "./view/words.ts";
 
 export {
+  conjuncts,
   nullsFirst,
   otherColumn,
   own,
@@ -23,7 +24,7 @@ export {
   checkUse,
   takesElements,
 } from "./replica/equality.ts";
-export { literalText, longNumber, parseJson, spelledArray } from "./replica/json.ts";
+export { literalText, longNumber, parseJson, replaceNumbers, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";
 export { claimLiterals, exactClaims, notValid, writtenLiteral } from "./replica/literal.ts";
 export { formatTime, parseTime } from "./replica/time.ts";

@@ -1,6 +1,13 @@
 /** Reads a node's request, without rounding its long numbers. */
 import type { Claims, Json } from "@levada/client";
-import { exactClaims, longNumber, parseJson, type GuessedRow, type Hints } from "@levada/client/internal";
+import {
+  exactClaims,
+  longNumber,
+  parseJson,
+  replaceNumbers,
+  type GuessedRow,
+  type Hints,
+} from "@levada/client/internal";
 import type { Plans } from "./guard.ts";
 
 export interface Call {
@@ -46,8 +53,8 @@ export function readCall(text: string, shared = false): Call | undefined {
   try {
     const call = JSON.parse(text) as Call;
     if (typeof call.mutator !== "string" || (!shared && typeof call.ticket !== "string")) return undefined;
-    const exact = call.exact ?? (shared || call.more ? "" : text); // a node sends `exact` wherever it is needed
-    if (!/\d[\d.]{15}(?![\da-f.]*@)|\d[eE][+-]?\d{3,}\s*[,\]}]/.test(exact)) return call; // a ticket's digits end in "@"
+    const { exact } = call;
+    if (exact === undefined) return call;
     const { claims, bigints } = parse(exact, (digits) => `"${digits}"`);
     exactClaims.set(Object(claims), Object(parseJson(exact)).claims);
     const isDouble = (digits: string) => !bigints && String(Number(digits)) === digits;
@@ -75,5 +82,5 @@ const whole = ($number: string) => (longNumber({ $number }) ? JSON.stringify({ $
 function parse(text: string, long: (digits: string) => string, other = (token: string) => token): Call {
   const exactly = (token: string) =>
     !/^-?\d+$/.test(token) ? other(token) : Number.isSafeInteger(Number(token)) ? token : long(token);
-  return JSON.parse(text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, exactly));
+  return JSON.parse(replaceNumbers(text, exactly));
 }

@@ -5,7 +5,7 @@ import { mayBeLostRace, UnknownColumn } from "./failure.ts";
 import { PassedRows } from "./passed.ts";
 import { readable } from "./select.ts";
 import type { QueryResult } from "./session.ts";
-import { Parameters, Source, type Statement } from "./statement.ts";
+import { ownRow, Parameters, Source, type Statement } from "./statement.ts";
 import { keepsSpaces, storedIn, writtenText } from "./values.ts";
 
 export type Verb = "insert" | "update" | "upsert" | "delete";
@@ -46,10 +46,6 @@ export interface Change extends Statement {
    */
   make(run: Run, oneSnapshot: boolean, check?: Check): Promise<string | undefined>;
 }
-
-/** A row that can be seen while its writer is still in progress is this transaction's own. */
-export const ownRow = `CASE WHEN age(xmin) <= 0
-  THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
 
 /** Tests whether a table has a trigger that could skip a new row, or has partitions, which may. */
 const hasSkipper = (name: string) => `(SELECT relkind = 'p' OR EXISTS (

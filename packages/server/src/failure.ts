@@ -59,6 +59,9 @@ export class UnknownColumn extends TypeError {
   }
 }
 
+/** A row has a value for which a row write would be rejected as `bad_write`. Its message quotes only the app's own names. */
+export class BadValue extends TypeError {}
+
 const regenerate = 'run "levada generate" and release the backend, for which the write waits';
 
 interface PostgresError extends Error {
@@ -82,10 +85,11 @@ export const followsFailure = (error: unknown) => isPostgresError(error) && erro
  * One of Levada's functions has failed, such as the ledger's trigger, which runs among the app's deferred ones. That trigger
  * also has one verdict on the write, which is no failure: that it uses the id of a row that a restore has lost.
  */
-export const isOfLevada = (error: unknown) =>
-  isPostgresError(error) &&
-  error.constraint !== "levada_row_lost_in_restore" &&
-  /(^|\n)[^"'\n]* levada\.\w+\([^"'\n]*$/.test(error.where ?? "");
+export function isOfLevada(error: unknown): boolean {
+  if (!isPostgresError(error) || error.constraint === "levada_row_lost_in_restore") return false;
+  const outermost = error.where?.split("\n").at(-1) ?? "";
+  return !/["']/.test(outermost) && / levada\.\w+\(/.test(outermost);
+}
 
 /** Running the transaction again at once is likely to work. */
 export function isConflict(error: unknown): boolean {
@@ -199,12 +203,14 @@ export function isMomentary(error: unknown): boolean {
   if (error.routine === "CheckTableNotInUse") return false; // the mutator's own session is using that table
   if (error.routine === "PreventCommandIfReadOnly") return false; // the claim could write, so the mutator has set that mode
   if (isUnreadable(error)) return false;
+  if (error.message.startsWith("invalid memory alloc request size")) return false; // a value of over 1 GB
   return momentary.test(error.code) || isKeyless(error) || error.severity === "FATAL";
 }
 
 /** The mutator said no. Anything else is a bug or a constraint, and its text may quote rows or code. */
 export function isRefusal(error: unknown): error is Error {
-  return error instanceof LevadaError || (error instanceof Error && error.constructor === Error && !("code" in error));
+  if (error instanceof LevadaError || error instanceof BadValue) return true;
+  return error instanceof Error && error.constructor === Error && !("code" in error);
 }
 
 /** The mutator, a value's type, a constraint or a trigger said no. Any other failure may be for want of a dropped table. */

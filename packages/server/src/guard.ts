@@ -22,6 +22,7 @@ type Step = readonly [name: string, ...args: (string | null | number | readonly 
 interface Plan {
   readonly steps?: readonly Step[];
   readonly waits?: string;
+  readonly pads?: Readonly<Record<string, number>>;
   readonly rows?: readonly string[];
   readonly columns?: Readonly<Record<string, readonly string[]>>;
   readonly lacks?: readonly string[];
@@ -115,6 +116,11 @@ export class Guard {
   async begin(): Promise<void> {
     const steps = this.#plans?.begin?.filter(([name]) => !this.#session.prepared.has(name)) ?? [];
     if (steps.length > 0) await this.#session.query(this.#script(steps, [])).catch((error) => this.#refer(error));
+  }
+
+  /** The n of each of a shape's arrays of `char(n)`, by Postgres's name for the column. */
+  padsOf(shape: Shape): Readonly<Record<string, number>> {
+    return this.#planOf(JSON.stringify(shape)).pads ?? {};
   }
 
   /** Makes one operation, and returns the first cell of its last statement. */

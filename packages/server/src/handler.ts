@@ -4,6 +4,7 @@ import { lookAgain, reserveLookout } from "./bans.ts";
 import { readCall, readTogether, type Call } from "./call.ts";
 import { Conduct, Reputations } from "./conduct.ts";
 import {
+  BadValue,
   explain,
   isConflict,
   isDeadlock,
@@ -43,6 +44,7 @@ interface Answer {
   readonly message?: string;
   readonly unknown?: UnknownColumn["names"];
   readonly refused?: boolean;
+  readonly unfit?: boolean;
   readonly referral?: Referral["request"] | { readonly failed: Failure };
 }
 
@@ -102,7 +104,8 @@ export function createMutatorHandler<S extends Schema>(
     if (!isRefusal(verdict.error)) report(verdict.error);
     const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
     const message = verdict.message.slice(0, longestMessage);
-    return { outcome: "rejected", message, unknown, refused: verdict.refused || undefined, committed: 0 };
+    const unfit = verdict.error instanceof BadValue || undefined;
+    return { outcome: "rejected", message, unknown, unfit, refused: verdict.refused || undefined, committed: 0 };
   }
 
   const respond: Responder = async (authorization, read) => {

@@ -1,25 +1,26 @@
 /**
- * Keeps `tx` from losing another's change at read committed. `tx.read` remembers its rows, and a write of `tx` first locks its row
- * and compares the two. If the row has changed, gone or newly come, the mutator runs again, and its reads then lock that table's rows.
- * A change counts as the mutator's own only if the row, or its whole table, has been locked since the read.
+ * Keeps `tx` from losing another's change at read committed. `tx.read` remembers the version of each row, and a write of `tx` first
+ * locks its row and compares the two. If the row has changed, gone or newly come, the mutator runs again, and its reads then lock
+ * that table's rows. A change counts as the mutator's own only if the row, or its whole table, has been locked since the read.
  */
 import type { Claims, ColumnType, Json, QueryAst, Schema } from "@levada/client";
 import type { Found, Locator, Verb } from "./change.ts";
-import { ownRow } from "./change.ts";
-import { RunAgain, StaleRead } from "./failure.ts";
-import { readable, rowsIn, select, type Sights } from "./select.ts";
+import { lacksPrivilege, RunAgain, StaleRead } from "./failure.ts";
+import { readable, rowsIn, select, type Selected, type Sights } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
-import { literal, Source, type Statement } from "./statement.ts";
+import { literal, rowVersion, Source, type Statement } from "./statement.ts";
 import { readCell } from "./values.ts";
 
 /** What the earlier runs of one write have met. */
 export class Contested {
   /** Reads lock the rows of these. */
   readonly tables = new Set<string>();
-  /** The rows that had changed, as they had been read. If one changes so again, a row lock may be unable to help. */
+  /** The keys of the rows that had changed. If one changes again, a row lock may be unable to help. */
   readonly rows = new Set<string>();
   /** By key, the rows that had come into a query, perhaps for the mutator's own changes to other rows. Its first read locks them too. */
   readonly entered = new Map<string, { readonly table: string; readonly lock: Statement }>();
+  /** By key, the rows whose own change the mutator had read and then undone. They are locked before it begins, where no rollback reaches. */
+  readonly undone = new Map<string, Statement>();
   /** These are locked whole before the mutator begins, each with a role that may do so. */
   readonly frozen = new Map<string, { readonly qualified: string; readonly role: string }>();
 
@@ -37,16 +38,25 @@ export class Contested {
 /** Runs a statement that was made from the schema, with values printed as for clients. */
 export type Ask = (statement: Statement, sources: Source[]) => Promise<QueryResult["rows"]>;
 
-/** A row's values by their columns, in a form that is equal if they are. */
-type Cells = Map<string, string>;
+/** An answer, and the age of the oldest transaction that it may have missed. */
+interface Answered {
+  readonly text: string;
+  readonly horizon: number;
+}
 
 interface Table {
   /** Each with what limited it, if it was read as the user. */
   readonly queries: Map<QueryAst, Sights | undefined>;
-  readonly columns: Set<string>;
-  /** By key, each value as it was first read. */
-  readonly rows: Map<string, Cells>;
+  /** The first answers of those that go by rows of this table without listing them, as a count or an `exists` does. */
+  readonly unlisted: Map<QueryAst, Answered>;
+  /** By key, each row's version as it was first read. It is null if the role may not see that. */
+  readonly rows: Map<string, string | null>;
 }
+
+const isOwn = (version: string | null | undefined) => !!version?.endsWith("*");
+
+/** The schemas whose mutators have read by a role that has only some columns of a table, and so cannot see its versions. */
+const narrowRoles = new WeakSet<Schema>();
 
 /** A time is printed in the session's zone. */
 const spell = (type: ColumnType, cell: Json) =>
@@ -77,26 +87,35 @@ export class Reads {
     return () => [...this.#held].slice(size).forEach((key) => this.#held.delete(key));
   }
 
+  /** Comes before the mutator. */
+  async begin(): Promise<void> {
+    for (const [key, lock] of this.#contested.undone) if ((await this.#ask(lock, []))[0]) this.#held.add(key);
+  }
+
   /** The answer itself is read without locks, since a policy may let a role read rows that it cannot lock. */
-  async read(query: QueryAst, sources: Source[], answer: () => Promise<Json>, sights?: Sights): Promise<Json> {
+  async read(query: QueryAst, selected: Selected, sights?: Sights): Promise<Json> {
     const lockable = new Set<string>();
-    for (const { name, qualified } of sources)
+    for (const { name, qualified } of selected.sources)
       if (this.#contested.tables.has(name) && (await this.#mayLock(qualified))) lockable.add(name);
     for (const [key, { table, lock }] of this.#contested.entered)
       if (lockable.has(table) && !this.has(table) && (await this.#ask(lock, []))[0]) this.#held.add(key);
-    const locked = lockable.size > 0 ? await this.#rowsOf(query, sights, lockable) : [];
+    const locked = lockable.size > 0 ? this.#parse(query, await this.#answer(query, sights, lockable)) : [];
     for (const { table, key } of locked)
       if (lockable.has(table) && !this.#tables.get(table)?.rows.has(key)) this.#held.add(key);
 
-    const given = await answer();
-    for (const { queries } of sources.map(({ name }) => this.#table(name)))
+    const answer = await this.#answer(query, sights, undefined, selected);
+    for (const { name, shown } of selected.sources) {
+      const { queries, unlisted } = this.#table(name);
       if (!sights || !queries.has(query)) queries.set(query, sights);
-    for (const { table, key, cells } of this.#parse(query, given)) {
-      const { rows, columns } = this.#table(table);
-      rows.set(key, new Map([...cells, ...(rows.get(key) ?? [])]));
-      for (const column of cells.keys()) columns.add(column);
+      if (!shown && !unlisted.has(query)) unlisted.set(query, answer);
     }
-    return given;
+    for (const { table, key, version } of this.#parse(query, answer)) {
+      const { rows } = this.#table(table);
+      if (rows.has(key)) continue;
+      rows.set(key, version);
+      if (isOwn(version)) this.#held.add(key);
+    }
+    return JSON.parse(answer.text);
   }
 
   has(table: string): boolean {
@@ -107,48 +126,67 @@ export class Reads {
   async check(verb: Verb, name: string, locator: Locator): Promise<Found> {
     const table = this.#table(name);
     const source = new Source(this.#schema, name);
-    const look = async (columns: readonly string[], statement: (list: string) => Statement) => {
-      const cells = `to_json(ARRAY[${columns.map((column) => readable(source, column))}])::text AS cells`;
-      const [row] = await this.#ask(statement(cells), [source]);
-      return row && { own: row.own, ...this.#row(name, columns, JSON.parse(row.cells as string)) };
+    const cells = `to_json(ARRAY[${source.table.key.map((column) => readable(source, column))}])::text AS cells`;
+    const look = async (statement: Statement) => {
+      const [row] = await this.#ask(statement, [source]);
+      if (!row) return undefined;
+      return {
+        key: this.#keyOf(name, JSON.parse(row.cells as string)),
+        version: row.version as string,
+        age: Number(row.age),
+      };
     };
-    const columns = [...new Set([...source.table.key, ...table.columns])];
-    const find = (lock: string) => look(columns, (cells) => locator.stored(`${cells}, ${ownRow} AS own`, lock));
+    const find = (lock: string) =>
+      look(locator.stored(`${cells}, ${rowVersion} AS version, age(xmin)::text AS age`, lock));
     const mayLock = verb !== "delete" || (await this.#mayLock(source.qualified));
     const locked = mayLock && (await find("FOR NO KEY UPDATE"));
     const now = locked || (verb === "delete" && (await find("")));
 
     if (!now) {
-      const key = table.rows.size > 0 && (await look(source.table.key, locator.given))!.key;
+      const key = table.rows.size > 0 && (await look(locator.given(cells)))!.key;
       if (key && table.rows.has(key)) await this.#spoil(source, key);
       return "none";
     }
-    const read = table.rows.get(now.key);
-    const differs = read && [...read].some(([column, value]) => now.cells.get(column) !== value);
-    const entered = !read && verb === "upsert" && !now.own && (await this.#wouldRead(table, now.key));
-    if (entered) this.#contested.entered.set(now.key, { table: name, lock: locator.stored("", "FOR NO KEY UPDATE") });
-    if (differs || entered) await this.#spoil(source, now.key);
+    const [read, lock] = [table.rows.get(now.key), locator.stored("", "FOR NO KEY UPDATE")];
+    if (read === undefined) {
+      const mayHaveCome = verb === "upsert" && !isOwn(now.version) && !this.#held.has(now.key);
+      const listed = mayHaveCome && (await this.#wouldList(table, now.key));
+      if (listed || (mayHaveCome && (await this.#mayHaveCounted(table, now.age)))) {
+        this.#contested.entered.set(now.key, { table: name, lock });
+        await this.#spoil(source, now.key, listed ? undefined : name);
+      }
+    } else if (read !== now.version) {
+      if (isOwn(read) && locked) this.#contested.undone.set(now.key, lock);
+      await this.#spoil(source, now.key);
+    }
     if (locked) this.#held.add(now.key);
-    return now.own ? "own" : "another's";
+    return isOwn(now.version) ? "own" : "another's";
   }
 
-  /** Whether a row that the mutator did not see has come into one of its queries since. */
-  async #wouldRead({ queries }: Table, key: string): Promise<boolean> {
-    if (this.#held.has(key)) return false;
+  /** Whether a row that the mutator did not see has come into one of its lists since. */
+  async #wouldList({ queries }: Table, key: string): Promise<boolean> {
     for (const [query, sights] of queries)
-      if ((await this.#rowsOf(query, sights)).some((row) => row.key === key)) return true;
+      if (!query.aggregate && this.#parse(query, await this.#answer(query, sights)).some((row) => row.key === key))
+        return true;
     return false;
   }
 
-  async #spoil({ name, qualified }: Source, key: string): Promise<void> {
+  /** Whether a row of some age may have come after a total or an `exists` over its table, whose answer is now another. */
+  async #mayHaveCounted({ queries, unlisted }: Table, age: number): Promise<boolean> {
+    for (const [query, { text, horizon }] of unlisted)
+      if (age <= horizon && (await this.#answer(query, queries.get(query))).text !== text) return true;
+    return false;
+  }
+
+  /** If `what` has spoiled an earlier run too, no lock on a row helps. */
+  async #spoil({ name, qualified }: Source, key: string, what = key): Promise<void> {
     const { tables, rows, frozen } = this.#contested;
     if (this.#held.has(key) || frozen.has(name)) return;
-    const asRead = JSON.stringify([key, ...(this.#table(name).rows.get(key) ?? [])]);
-    const role = rows.has(asRead) && (await this.#roleToFreeze(qualified));
+    const role = rows.has(what) && (await this.#roleToFreeze(qualified));
     if (role) frozen.set(name, { qualified, role });
     const Failure = role || !tables.has(name) ? RunAgain : StaleRead;
     tables.add(name);
-    rows.add(asRead);
+    rows.add(what);
     throw this.#session.fail(new Failure(`a row of ${name} has changed since the mutator read it`));
   }
 
@@ -168,23 +206,49 @@ export class Reads {
     return rows[0]!.may === true;
   }
 
-  async #rowsOf(query: QueryAst, sights: Sights | undefined, locks?: Set<string>) {
-    const { sources, ...statement } = select(this.#schema, query, this.#claims, locks, sights);
-    return this.#parse(query, JSON.parse((await this.#ask(statement, sources))[0]!.answer as string));
+  /** `usual` is the statement that has the versions of all rows. */
+  async #answer(query: QueryAst, sights: Sights | undefined, locks?: Set<string>, usual?: Selected): Promise<Answered> {
+    const make = (versioned: (table: string) => boolean) =>
+      select(this.#schema, query, this.#claims, { sights, locks, versioned });
+    let selected = usual ?? make(() => true);
+    const asksFirst = narrowRoles.has(this.#schema);
+    if (asksFirst) {
+      const narrow = await this.#withoutVersions(selected.sources);
+      selected = make((table) => !narrow.has(table));
+    }
+    try {
+      const [row] = await this.#ask(selected, selected.sources);
+      return { text: row!.answer as string, horizon: Number(row!.horizon) };
+    } catch (error) {
+      if (asksFirst || !lacksPrivilege(error)) throw error;
+      narrowRoles.add(this.#schema);
+      throw this.#session.fail(new RunAgain("the role may lack the versions of a table's rows"));
+    }
   }
 
-  #parse(query: QueryAst, answer: Json) {
-    return rowsIn(this.#schema, query, answer).map(({ table, columns, cells }) => this.#row(table, columns, cells));
+  async #withoutVersions(sources: Source[]): Promise<Set<string>> {
+    const { rows } = await this.#session.forApp(
+      `SELECT name FROM unnest($1::text[], $2::text[]) AS t (name, qualified)
+       WHERE NOT has_column_privilege(to_regclass(qualified), 'xmin', 'SELECT')`,
+      [sources.map(({ name }) => name), sources.map(({ qualified }) => qualified)],
+    );
+    return new Set(rows.map(({ name }) => name as string));
   }
 
-  #row(table: string, names: readonly string[], values: Json[]) {
+  #parse(query: QueryAst, { text }: Answered) {
+    return rowsIn(this.#schema, query, JSON.parse(text)).map((row) => ({
+      ...row,
+      key: this.#keyOf(row.table, row.key),
+    }));
+  }
+
+  #keyOf(table: string, cells: Json[]): string {
     const { columns, key } = this.#schema[table]!;
-    const cells: Cells = new Map(names.map((name, i) => [name, spell(columns[name]!, values[i]!)]));
-    return { table, cells, key: `${table} ${key.map((column) => cells.get(column))}` };
+    return `${table} ${key.map((column, i) => spell(columns[column]!, cells[i]!))}`;
   }
 
   #table(name: string): Table {
-    if (!this.#tables.has(name)) this.#tables.set(name, { queries: new Map(), columns: new Set(), rows: new Map() });
+    if (!this.#tables.has(name)) this.#tables.set(name, { queries: new Map(), unlisted: new Map(), rows: new Map() });
     return this.#tables.get(name)!;
   }
 }

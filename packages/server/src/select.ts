@@ -7,6 +7,7 @@ import {
   checkTest,
   checkUse,
   claimLiterals,
+  conjuncts,
   longNumber,
   measuresOf,
   fieldsOf,
@@ -25,28 +26,31 @@ import { checkAggregate } from "@levada/client/aggregates";
 import { addComputed, computedTypes } from "./computed.ts";
 import type { Sight } from "./guard.ts";
 import { searchTest } from "./search.ts";
-import { Parameters, Source, type Statement } from "./statement.ts";
+import { Parameters, rowVersion, Source, type Statement } from "./statement.ts";
 import { arrayText, fromJson, ignoresCase, readCell, readingCast, toText } from "./values.ts";
 
 /** Says what the user may read of one use of a table. */
 export type Sights = (rows: Source) => Sight;
 
-/**
- * The statement gives one row, whose `answer` is for `readAnswer`. It locks the rows that it shows of the tables in `locks`.
- * With `sights`, it has only the rows in which the user may read all that the query goes by, as a node's answer does.
- */
-export function select(
-  schema: Schema,
-  query: QueryAst,
-  claims: Claims,
-  locks?: ReadonlySet<string>,
-  sights?: Sights,
-): Statement & { sources: Source[] } {
-  const compiler = new Compiler(schema, claims, locks, sights);
+export interface SelectOptions {
+  /** With these, the answer has only the rows in which the user may read all that the query goes by, as a node's does. */
+  readonly sights?: Sights | undefined;
+  /** The rows that it shows of these tables are locked. */
+  readonly locks?: ReadonlySet<string> | undefined;
+  /** Says which tables' rows end with their `rowVersion`. The statement then has a `horizon` too: no row that it missed is older. */
+  readonly versioned?: ((table: string) => boolean) | undefined;
+}
+
+export type Selected = Statement & { readonly sources: Source[] };
+
+/** The statement gives one row, whose `answer` is for `readAnswer`. */
+export function select(schema: Schema, query: QueryAst, claims: Claims, options: SelectOptions = {}): Selected {
+  const compiler = new Compiler(schema, claims, options);
   const answer = compiler.restrict(compiler.answer(query));
   // An unknown zone must fail before any row is met. Otherwise the failure would tell of a hidden row that passed the other tests.
   const zones = compiler.sources.flatMap((rows) => rows.zones.map((zone) => `timezone(${zone}, now())`));
-  const text = `SELECT ${answer}::text AS answer${zones.length > 0 ? ` WHERE num_nulls(${zones}) >= 0` : ""}`;
+  const horizon = options.versioned ? ", age(pg_snapshot_xmin(pg_current_snapshot())::xid)::text AS horizon" : "";
+  const text = `SELECT ${answer}::text AS answer${horizon}${zones.length > 0 ? ` WHERE num_nulls(${zones}) >= 0` : ""}`;
   return { text, values: compiler.parameters.values, sources: compiler.sources };
 }
 
@@ -80,18 +84,15 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
   return query.one ? rows[0] : rows;
 }
 
-type ShownRow = { readonly table: string; readonly columns: string[]; readonly cells: Json[] };
+type ShownRow = { readonly table: string; readonly key: Json[]; readonly version: string | null };
 
-/** Lists the rows of an answer, at any depth. */
+/** Lists the rows of an answer that has versions, at any depth. */
 export function rowsIn(schema: Schema, query: QueryAst, answer: Json): ShownRow[] {
   if (query.aggregate) return [];
   const columns = shownColumns(schema, query);
+  const key = schema[query.from]!.key.map((column) => columns.indexOf(column));
   return (answer as Json[][]).flatMap((cells) => [
-    {
-      table: query.from,
-      columns: columns.filter((_, i) => !isHidden(cells[i]!)),
-      cells: cells.filter((cell) => !isHidden(cell)),
-    },
+    { table: query.from, key: key.map((at) => cells[at]!), version: cells.at(-1) as string | null },
     ...Object.values(query.related ?? {}).flatMap((child, i) => rowsIn(schema, child, cells[columns.length + i]!)),
   ]);
 }
@@ -168,12 +169,14 @@ class Compiler {
   readonly sources: Source[] = [];
   readonly #schema: Schema;
   readonly #claims: Claims;
-  readonly #locks: ReadonlySet<string> | undefined;
+  readonly #options: SelectOptions;
   readonly #sights: Sights | undefined;
+  /** How many tests have been spelled that do more than compare stored columns. */
+  #intricate = 0;
 
-  constructor(schema: Schema, claims: Claims, locks: ReadonlySet<string> | undefined, sights: Sights | undefined) {
-    this.#sights = sights;
-    this.#locks = locks;
+  constructor(schema: Schema, claims: Claims, options: SelectOptions) {
+    this.#sights = options.sights;
+    this.#options = options;
     this.#schema = schema;
     this.#claims = claims;
   }
@@ -208,14 +211,17 @@ class Compiler {
       ...Object.values(query.related ?? {}).map((child) => this.answer(child, rows)),
       ...Object.keys(query.computed ?? {}).map((name) => readable(rows, name)),
     ];
+    const { versioned } = this.#options;
+    if (versioned) cells.push(versioned(query.from) ? `to_json(${rowVersion})` : "NULL");
+    rows.shown = true;
     for (const [name, , relation] of measuresOf(query)) {
       const terms = this.#source(relation);
       const { type, sql } = totalOf(relation, terms);
       rows.derived.set(name, { type, sql: `(SELECT ${sql} ${this.#from(relation, terms, rows)})` });
     }
-    for (const [name] of query.order ?? []) this.#relate(query, rows, name);
+    for (const field of sortedRelations(query)) this.#relate(query, rows, field);
     const body = this.#ordered(query, rows, this.#from(query, rows, parent));
-    const lock = this.#locks?.has(query.from) ? " FOR NO KEY UPDATE" : "";
+    const lock = this.#options.locks?.has(query.from) ? " FOR NO KEY UPDATE" : "";
     return `to_json(ARRAY(SELECT to_json(ARRAY[${cells.join(", ")}]) ${body}${lock}))`;
   }
 
@@ -229,16 +235,22 @@ class Compiler {
     return `${from} ORDER BY ${order.join(", ")}${this.#limit(query)}`;
   }
 
-  /** Gives the rows a relation's column, if a name in the order is that of one. */
-  #relate(query: QueryAst, rows: Source, name: string): void {
-    const [field, relation, column] = relatedSort(query, name) ?? [];
-    if (!relation || relation.aggregate) return;
+  /** Gives the rows the columns of a relation that are in the order. If the user may not read one of them, all are NULL. */
+  #relate(query: QueryAst, rows: Source, field: string): void {
+    const relation = query.related![field]!;
+    if (relation.aggregate) return;
     if (query.via) throw new TypeError("a many-to-many relation cannot be ordered by a further relation");
     const far = this.#source({ ...relation, computed: undefined });
-    checkSortedRelation(field!, relation, far.table.key);
-    const tests = [...this.#joins(relation, far, rows), ...this.#visible(far)];
-    const sql = `(SELECT ${far.column(column!)} FROM ${far} WHERE ${tests.join(" AND ")})`;
-    rows.derived.set(name, { type: far.type(column!), sql });
+    checkSortedRelation(field, relation, far.table.key);
+    const tests = [...this.#joins(relation, far, rows), ...this.#visible(far)].join(" AND ");
+    for (const [name] of query.order!) {
+      const [of, , column] = relatedSort(query, name) ?? [];
+      if (of !== field) continue;
+      rows.derived.set(name, {
+        type: far.type(column!),
+        sql: `(SELECT ${far.column(column!)} FROM ${far} WHERE ${tests})`,
+      });
+    }
   }
 
   #aggregate(query: QueryAst, rows: Source, parent?: Source): string {
@@ -273,7 +285,13 @@ class Compiler {
       return `${sql} AS c${i}`;
     });
     const all = `FROM (SELECT ${each} AS answer, ${columns.join(", ")} ${from}) AS ${groups.alias}`;
-    return `to_json(ARRAY(SELECT answer ${this.#ordered(top, groups, `${all} WHERE ${this.#tests(top, groups).join(" AND ")}`)}))`;
+    return `to_json(ARRAY(SELECT answer ${this.#ordered(
+      top,
+      groups,
+      `${all} WHERE ${this.#tests(top, groups)
+        .map(({ sql }) => sql)
+        .join(" AND ")}`,
+    )}))`;
   }
 
   #source(query: QueryAst): Source {
@@ -291,19 +309,30 @@ class Compiler {
 
   #from(query: QueryAst, rows: Source, parent?: Source): string {
     const tests = this.#tests(query, rows);
-    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...tests, ...this.#visible(rows)].join(" AND ")}`;
+    const [visible] = this.#visible(rows);
+    const guarded = visible
+      ? tests.map((test) => (test.plain ? test.sql : `CASE WHEN ${visible} THEN ${test.sql} END`))
+      : tests.map(({ sql }) => sql);
+    return `FROM ${rows} WHERE ${[...this.#joins(query, rows, parent), ...guarded, ...this.#visible(rows)].join(" AND ") || "true"}`;
   }
 
-  #tests(query: QueryAst, rows: Source): string[] {
+  /**
+   * Postgres may run a test before the read rule, and one that fails on a hidden row would tell of that row. So only the
+   * `plain` ones, which compare stored columns, are left for it to place.
+   */
+  #tests(query: QueryAst, rows: Source): { sql: string; plain: boolean }[] {
     const { where = true, having, after, start, through = [] } = query;
     if (start && after) throw new TypeError("give either after or start");
     const order = totalOrder(query.order, rows.table.key);
     return [
-      this.#condition(where, rows),
-      ...(having === undefined ? [] : [this.#condition(having, rows)]),
-      this.#cursor(order, start ?? after ?? {}, start !== undefined, rows),
-      ...through.map((end) => this.#cursor(order.map(backwards), end, true, rows)),
-    ];
+      ...conjuncts(where).map((part) => () => this.#condition(part, rows)),
+      ...(having === undefined ? [] : [() => this.#condition(having, rows)]),
+      () => this.#cursor(order, start ?? after ?? {}, start !== undefined, rows),
+      ...through.map((end) => () => this.#cursor(order.map(backwards), end, true, rows)),
+    ].map((spell) => {
+      const before = this.#intricate;
+      return { sql: spell(), plain: this.#intricate === before };
+    });
   }
 
   #joins({ via, ...query }: QueryAst, rows: Source, parent?: Source): string[] {
@@ -363,6 +392,8 @@ class Compiler {
     }
     const [subject, test, operand] = condition;
     const other = ofCursor ? undefined : otherColumn(operand);
+    const isStored = (name: unknown) => typeof name === "string" && !rows.derived.has(name);
+    if (!isStored(subject) || !isStored(other ?? subject) || /like|search/.test(test)) this.#intricate++;
     if (other !== undefined) {
       const column = checkComparison(subject, test, other, (name) => rows.type(name));
       return `(${compareColumns(rows, column, test, other)})`;

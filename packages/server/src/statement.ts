@@ -15,6 +15,13 @@ export const literal = (text: unknown) => `E'${String(text).replace(/['\\]/g, "$
 /** The same for a long text with many quotes. */
 export const longLiteral = (text: string) => (text.includes("$q") ? literal(text) : `$q$${text}$q$`);
 
+/** A row that can be seen while its writer is still in progress is this transaction's own. */
+export const ownRow = `CASE WHEN age(xmin) <= 0
+  THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
+
+/** Names the version of a row by its writer. That of this transaction's own ends in a star. */
+export const rowVersion = `concat(xmin, CASE WHEN ${ownRow} THEN '*' END)`;
+
 export class Parameters {
   readonly values: (string | null)[] = [];
 
@@ -30,6 +37,8 @@ export class Source {
   readonly alias: string;
   /** Some column has been used whose text may depend on the session's styles and time zone, as an interval's or a range's does. */
   styled = false;
+  /** The answer lists its rows. Otherwise they are only counted, tested or sorted by. */
+  shown = false;
   /** The columns that have been named. */
   readonly used = new Set<string>();
   /** Those of them that decide which rows an answer has, in what order, or what is computed. */

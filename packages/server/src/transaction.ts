@@ -5,6 +5,7 @@ import { MAX_IDS, serialColumn, writtenFields, type NewRow } from "@levada/clien
 import { Calls, type CallOptions } from "./calls.ts";
 import { change, type Locator, type Verb } from "./change.ts";
 import type { Conduct } from "./conduct.ts";
+import { Expansion } from "./expansion.ts";
 import { lacksArbiter, mayBeLostRace, OutOfStep, outOfStep } from "./failure.ts";
 import { unfitRole, type Guard } from "./guard.ts";
 import { guardedChange } from "./guarded.ts";
@@ -43,6 +44,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   readonly #conduct: Conduct | undefined;
   /** At the other levels, Postgres itself fails a write to a row that has changed. */
   readonly #reads: Reads | undefined;
+  readonly #expansion = new Expansion();
   /** The rows whose ids Postgres has made. */
   readonly #ids: MadeRow[] = [];
 
@@ -63,6 +65,7 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   async run(mutator: () => unknown): Promise<{ made: MadeRow[]; value: Json | undefined }> {
+    await this.#reads?.begin();
     const value = await this.calls.run(mutator);
     return { made: this.#ids, value: value === undefined ? undefined : encodeArgs(value) };
   }
@@ -87,16 +90,12 @@ export class PostgresTransaction implements Transaction<Schema> {
   }
 
   #read<Data>({ ast }: AnyQuery<Data>, sights?: Sights): Promise<Data> {
-    const { sources, ...statement } = select(this.#schema, ast, this.claims, undefined, sights);
-    this.#session.fit.note(sources);
-    const answer = async () => JSON.parse((await this.#printed(statement, sources))[0]!.answer as string);
+    const selected = select(this.#schema, ast, this.claims, { sights, versioned: this.#reads && (() => true) });
+    this.#session.fit.note(selected.sources);
+    const answer = async () => JSON.parse((await this.#printed(selected, selected.sources))[0]!.answer as string);
     return this.calls.operate(async () => {
       try {
-        return readAnswer(
-          this.#schema,
-          ast,
-          await (this.#reads?.read(ast, sources, answer, sights) ?? answer()),
-        ) as Data;
+        return readAnswer(this.#schema, ast, await (this.#reads?.read(ast, selected, sights) ?? answer())) as Data;
       } catch (error) {
         const unfit = sights && unfitRole(error);
         if (unfit) throw (this.#session.trouble = unfit);
@@ -170,10 +169,11 @@ export class PostgresTransaction implements Transaction<Schema> {
   ): Promise<T> {
     const target = new Source(this.#schema, table);
     this.#session.fit.note([target.using(writtenFields(target.table, verb, row).map(([field]) => field))]);
-    const scene = { schema: this.#schema, guard: this.#guard, session: this.#session };
-    const { make } = asUser
+    const scene = { schema: this.#schema, guard: this.#guard, session: this.#session, expansion: this.#expansion };
+    const { make, texts } = asUser
       ? guardedChange(scene, verb, table, row, this.#passed)
       : change(this.#schema, verb, table, row, this.#passed);
+    this.#expansion.add(Array.from(texts, ([field, text]) => [target.table.columns[field]!, text]));
     this.#conduct?.written.push({ table: target.qualified, deletes: verb === "delete" });
     const run = (statement: Statement) => this.#generated(statement, [target]);
     const check = (locator: Locator) => this.#reads!.check(verb, table, locator);

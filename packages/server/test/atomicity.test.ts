@@ -332,12 +332,9 @@ describe("long integers reach the mutator exactly", () => {
   const fields = `${long}, "args": [1234567890123456789, 1700000000000000000, 0.12345678901234568]`;
   const rounded = JSON.stringify({ ...JSON.parse(`{${fields}}`), exact: `{${fields}}` }).slice(1, -1);
 
-  test.each([
-    ["from the request's text", fields],
-    ["after a framework has parsed it", rounded],
-  ])("%s", async (_, text) => {
+  test("even after a framework has parsed the request", async () => {
     let seen;
-    await post((tx, args) => void (seen = [tx.claims, args]), {}, text);
+    await post((tx, args) => void (seen = [tx.claims, args]), {}, rounded);
     expect(seen).toEqual([
       { sub: "1234567890123456789", teams: [7, "-9007199254740993"], note: '"9007199254740993' },
       [1234567890123456789n, 1.7e18, 0.12345678901234568],

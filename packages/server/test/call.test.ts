@@ -7,5 +7,6 @@ test.each([
   ["0.30000000000000004", 0.30000000000000004],
   ['"1.234567890123456789"', "1.234567890123456789"],
 ])("the argument %s keeps its value", (sent, read) => {
-  expect(readCall(`{"mutator":"it","args":[${sent}],"claims":{},"ticket":"t"}`)!.args).toEqual([read]);
+  const exact = `{"args":[${sent}],"claims":{}}`;
+  expect(readCall(JSON.stringify({ ...JSON.parse(exact), mutator: "it", ticket: "t", exact }))!.args).toEqual([read]);
 });

@@ -2,6 +2,7 @@
 import { queries } from "@levada/client";
 import type { Pool } from "pg";
 import { expect, onTestFinished, test } from "vitest";
+import { count } from "../../client/src/aggregates.ts";
 import { sql } from "../src/index.ts";
 import { readCommitted, startBackend } from "./backend.ts";
 import { undone } from "./undone.ts";
@@ -199,11 +200,11 @@ test("a second read, the mutator's own SQL, a rollback or another time zone hide
   expect((await pool.query("SELECT n FROM day")).rows).toEqual([{ n: 11 }]);
 });
 
-test("it runs once for its own writes, and for changes to what it did not read", async () => {
+test("it runs once for its own writes, and for changes to rows that it did not read", async () => {
   const { effect } = await start();
   const outcome = await effect(async (tx, meanwhile) => {
     await tx.read(q.counter.where("id", "=", 1).select("n"));
-    await meanwhile("UPDATE counter SET other = 1; INSERT INTO counter VALUES (2, 0)");
+    await meanwhile("INSERT INTO counter VALUES (2, 0)");
     for (const n of [1, 2]) for (const id of [1, 2, 3]) await tx.upsert("counter", { id, n });
     await tx.delete("counter", { id: 1 });
     await tx.upsert("counter", { id: 1, n: 3 });
@@ -221,7 +222,8 @@ test("it is saved although its own cascade changes a row that it has read, also 
     await tx.delete("coupon", { id: uuid });
   };
   expect(await effect(cascading("NONE"))).toBe("done in 2: ");
-  expect(await effect(cascading("pg_monitor"))).toBe("done in 3: ");
+  // One of these runs learns that the role cannot see the versions of days.
+  expect(await effect(cascading("pg_monitor"))).toBe("done in 4: ");
 });
 
 test("or although its own change brings the row that it upserts into a query, and it may not lock the table", async () => {
@@ -238,13 +240,47 @@ test("or although its own change brings the row that it upserts into a query, an
   expect(outcome).toBe("done in 2: 9,6");
 });
 
-test("or although it has read its own change, which a rollback has undone", async () => {
+test("or although it has read its own change, which a rollback has undone, and a trigger differs in each run", async () => {
+  const { pool, effect } = await start();
+  await pool.query(`CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.other := random() * 1e9; RETURN NEW; END';
+    CREATE TRIGGER touch BEFORE INSERT OR UPDATE ON counter FOR EACH ROW EXECUTE FUNCTION touch()`);
+  const tried = (change: string, id: number) => async (tx: any, meanwhile: Function) => {
+    const { n } = await undone(tx, () => sql(tx, change).then(() => counter(tx, id)));
+    await sql(tx, "SELECT");
+    await meanwhile("UPDATE counter SET n = n + 100");
+    await tx.upsert("counter", { id, n });
+  };
+  expect(await effect(tried(addTen, 1))).toBe("done in 2: 110");
+  expect(await effect(tried(insertTwo, 2))).toBe("done in 3: 100,0");
+});
+
+test("it runs again for a change of a column that its read did not show", async () => {
   const { effect } = await start();
-  const outcome = await effect(async (tx) => {
-    await undone(tx, () => sql(tx, addTen).then(() => counter(tx, 1)));
-    await tx.update("counter", { id: 1, n: 1 });
-  });
-  expect(outcome).toBe("done in 3: 1");
+  for (const take of ["update", "upsert", "delete"]) {
+    const outcome = await effect(async (tx, meanwhile) => {
+      const free = await tx.read(q.counter.where("n", "=", 0).select("id").one());
+      await meanwhile(addTen);
+      if (free) await tx[take]("counter", { id: free.id, n: 1 });
+    });
+    expect(outcome, take).toBe("done in 2: 10");
+  }
+});
+
+test("an upsert overwrites no row that a count or an exists had found missing", async () => {
+  const { effect } = await start();
+  const two = q.counter.where("id", "=", 2);
+  for (const isMissing of [
+    async (tx: any) => (await tx.read(count(two))) === 0,
+    async (tx: any) => (await tx.read({ ast: { from: "day", where: { not: { exists: two.ast } } } })).length > 0,
+  ]) {
+    const fill = (other: string) => async (tx: any, meanwhile: Function) => {
+      const missing = await isMissing(tx);
+      await meanwhile(other);
+      if (missing) await tx.upsert("counter", { id: 2, n: 1 });
+    };
+    expect(await effect(fill("SELECT"))).toBe("done in 1: 0,1");
+    expect(await effect(fill("INSERT INTO counter VALUES (2, 10)"))).toBe("done in 2: 0,10");
+  }
 });
 
 test("many clients that count in one new row lose nothing, and each runs at most three times", async () => {

@@ -156,6 +156,14 @@ test("a read has the rows and columns of the user's own query", async () => {
     with_(q.job, { related: parts }),
     with_(q.part, { related: job }),
     with_(q.part, { related: job, order: [["job_.cost", "desc"]] }),
+    with_(q.part, {
+      related: job,
+      order: [
+        ["job_.title", "asc"],
+        ["job_.cost", "asc"],
+      ],
+    }),
+    q.job.where("title", "like", "%s").where("team", "=", 1),
     q.job.compute("twice", plus(col("cost"), col("cost"))),
     with_(q.person.limit(3), { where: { exists: { from: "job", on: { owner: "id" } } } }),
     with_(q.person.limit(3), {
