@@ -26,6 +26,7 @@ type Unresolved struct {
 	Guessed json.RawMessage `json:"guessed,omitempty"`
 	Block   int64           `json:"block,omitempty"`
 	Tables  []string        `json:"tables,omitempty"`
+	As      string          `json:"as,omitempty"`
 	// Uses has the blocks of those ids, each divided by IDsPerBlock.
 	Uses []int64 `json:"uses,omitempty"`
 }

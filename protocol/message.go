@@ -133,6 +133,8 @@ type Write struct {
 	Origin string `json:"origin,omitempty"`
 	// Run is the RUN of the write's origin, whether or not that is sent. See Ledger.Runs.
 	Run string `json:"run,omitempty"`
+	// As names the write for Op.After, in the form of an origin. All its tries have the same, under any client id.
+	As string `json:"as,omitempty"`
 	// Basis names the rows that the device had when the write was made.
 	Basis string `json:"basis,omitempty"`
 	// Bases are those of the patches that brought the real ids in the write. Postgres must have these too.
@@ -175,6 +177,8 @@ type Op struct {
 	// field of an update, so that a node or a stored queue which does not know it cannot run the update without it.
 	Expect string                     `json:"expect,omitempty"`
 	Row    map[string]json.RawMessage `json:"row"`
+	// After has the names of the writes to a condition's row that were shown as pending, but for those that one of them names.
+	After []string `json:"after,omitempty"`
 	// Serial names a key column of an insert that Postgres is to fill in. Its value in Row is a temporary id.
 	Serial string `json:"serial,omitempty"`
 	// Keep names the columns whose JSON may have been respelled since it was read, so a stored value that it stands for stays.

@@ -33,6 +33,7 @@ const (
 type Queue struct {
 	writer *Writer
 	socket Socket
+	owner  string // of its tickets
 
 	// Only the goroutine that runs the writes uses these.
 	admittedLaunch string // the last that awaitLaunch let in
@@ -59,6 +60,7 @@ type pending struct {
 	queue          *Queue
 	admittedLaunch *string // its queue's
 	launchBefore   string  // as in its ticket
+	owner          string  // likewise
 	premise        ledger.Premise
 	hold           *protocol.Error // why it is held without being run
 
@@ -82,7 +84,7 @@ func (p pending) name() (name string) {
 }
 
 func (p pending) of(client string) sqlgen.Write {
-	return sqlgen.Write{Write: p.write, Claims: p.claims, Client: client, Origin: ledger.OriginOf(p.write)}
+	return sqlgen.Write{Write: p.write, Claims: p.claims, Client: client, Origin: ledger.OriginOf(p.write), Owner: p.owner}
 }
 
 // Socket is whose writes a Queue runs.
@@ -97,13 +99,14 @@ type Socket struct {
 
 // Open makes the queue of a socket.
 func (w *Writer) Open(socket Socket) *Queue {
-	return &Queue{writer: w, socket: socket, stride: stride{reach: firstReach}}
+	return &Queue{writer: w, socket: socket, owner: ledger.OwnerOf(socket.User), stride: stride{reach: firstReach}}
 }
 
 // Submit adds a write, to be checked against these claims. It never blocks.
 func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	p := pending{write: write, claims: claims, schema: q.socket.Schema, bytes: size(write), queue: q, admittedLaunch: &q.admittedLaunch}
 	p.premise, p.hold = ledger.PremiseOf(write)
+	p.premise, p.owner = p.premise.Saving(q.owner, write), q.owner
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes
@@ -130,7 +133,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 // size estimates the memory that a write retains.
 func size(write *protocol.Write) int {
 	const perOp, perColumn = 400, 50
-	n := len(write.Origin) + len(write.Run) + len(write.Basis) + len(write.Hold) + len(write.Key) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
+	n := len(write.Origin) + len(write.As) + len(write.Run) + len(write.Basis) + len(write.Hold) + len(write.Key) + len(write.Mutator) + len(write.Args) + 8*len(write.Lacks)
 	if u := write.Unresolved; u != nil {
 		n += size(withBody(*write, u)) + 8*len(u.Uses)
 	}
@@ -154,7 +157,7 @@ func size(write *protocol.Write) int {
 		for name, label := range op.Types {
 			n += perColumn + len(name) + len(label)
 		}
-		for _, name := range op.Keep {
+		for _, name := range slices.Concat(op.Keep, op.After) {
 			n += perColumn + len(name)
 		}
 	}

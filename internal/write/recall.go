@@ -82,7 +82,7 @@ func labelParts(label []any, earlier int) (parts []any) {
 func withBody(write protocol.Write, u *protocol.Unresolved) *protocol.Write {
 	write.Ops, write.Mutator, write.Args, write.Hints = u.Ops, u.Mutator, u.Args, u.Hints
 	write.Block, write.Tables, write.Unresolved, write.Lacks = u.Block, u.Tables, nil, nil
-	write.Guessed = u.Guessed
+	write.Guessed, write.As = u.Guessed, u.As
 	return &write
 }
 

@@ -205,7 +205,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		}
 		p.earlier = failed.shown
 		if why := o.rejection; why != nil {
-			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user()})
+			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user(), statements: w.notesOnRejection(t, p)})
 			w.noteFailure(t, p, why, o)
 		} else if o == (outcome{}) {
 			w.saved.Add(1)
@@ -365,15 +365,24 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 	}
 }
 
-// reject records a rejection, unless another node's attempt has used the id since ours was rolled back.
+func (w *Writer) notesOnRejection(t ticket, p pending) []statement {
+	policy, err := w.policyFor(p.schema())
+	if err != nil {
+		return nil // so the write has no rows
+	}
+	return runnable(policy.NoteRejected(p.of(t.Client))...)
+}
+
+// reject records a rejection after the attempt's statements, unless another node's attempt has used the id since ours was
+// rolled back.
 func (w *Writer) reject(ctx context.Context, t ticket, why *protocol.Error, a attempt) outcome {
 	if err := w.logQuotas.payForRejection(ctx, t, why); err != nil {
 		return outcome{retry: err}
 	}
-	a.statements, a.history = []statement{ofLedger(t.Reject(why))}, t.History
+	a.statements, a.history = append(a.statements, ofLedger(t.Reject(why))), t.History
 	r := w.pool.run(ctx, a)
 	if untranslatable(r.err) {
-		a.statements = []statement{ofLedger(t.Reject(protocol.Errorf(why.Code, "%s", strings.Map(toASCII, why.Message))))}
+		a.statements[len(a.statements)-1] = ofLedger(t.Reject(protocol.Errorf(why.Code, "%s", strings.Map(toASCII, why.Message))))
 		r = w.pool.run(ctx, a)
 	}
 	switch {

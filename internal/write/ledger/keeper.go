@@ -120,6 +120,9 @@ func (k Keeper) Collect(ctx context.Context) error {
 	if err := k.collectKeys(ctx); err != nil {
 		return err
 	}
+	if err := k.collectNotes(ctx); err != nil {
+		return err
+	}
 	return k.inBatches(ctx, Statement{SQL: fmt.Sprintf(`WITH gone AS (DELETE FROM levada.ledger WHERE client IN (
 		SELECT client FROM levada.ledger WHERE touched < (SELECT at FROM levada.horizon) LIMIT %d FOR UPDATE SKIP LOCKED
 	) RETURNING client), their_ids AS (DELETE FROM levada.made WHERE client = ANY(ARRAY(TABLE gone)))

@@ -26,6 +26,8 @@ type Premise struct {
 	Safe bool `json:"safe,omitempty"`
 	// Key is as in protocol.Write: the write runs only if no other has had it.
 	Key string `json:"key,omitempty"`
+	// Saves has the names that the claim notes as saved.
+	Saves []names `json:"saves,omitempty"`
 }
 
 type basis struct {
@@ -77,6 +79,7 @@ func (p Premise) needsOwnClaim() bool { return p.Retry || p.Key != "" }
 // and returns a premise that holds only if both do, for writes that share a transaction. None of those needs its own claim.
 func (p Premise) and(other Premise) Premise {
 	p.Unseen, p.Bases = p.Unseen || other.Unseen, slices.Clone(p.Bases)
+	p.Saves = joinNames(p.Saves, other.Saves)
 	for _, b := range other.Bases {
 		if i := slices.IndexFunc(p.Bases, b.sharesFence); i >= 0 {
 			p.Bases[i].Version = max(p.Bases[i].Version, b.Version)
@@ -94,7 +97,7 @@ func (b basis) sharesFence(other basis) bool {
 
 // text returns nil for a premise that always holds.
 func (p Premise) text() []byte {
-	if len(p.Bases) == 0 && !p.Unseen && !p.needsOwnClaim() {
+	if len(p.Bases)+len(p.Saves) == 0 && !p.Unseen && !p.needsOwnClaim() {
 		return nil
 	}
 	text, _ := json.Marshal(p) // cannot fail

@@ -76,10 +76,13 @@ var ErrRestored = protocol.Errorf(protocol.Restored,
 // ErrHeld settles a write whose premise fails.
 var ErrHeld = protocol.Errorf(protocol.WriteHeld, "it was made on rows that a restore of the database may have lost")
 
-var wellFormedOrigin = regexp.MustCompile(`^\w{1,16}\.\d{1,18}$`)
-
 // OriginOf returns a write's origin, or "" for a damaged one, which must not stop the client for good.
-func OriginOf(write *protocol.Write) string { return wellFormedOrigin.FindString(write.Origin) }
+func OriginOf(write *protocol.Write) string {
+	if protocol.IsName(write.Origin) {
+		return write.Origin
+	}
+	return ""
+}
 
 var wellFormedLaunch = regexp.MustCompile(`^\w{1,16}$`)
 
@@ -139,7 +142,8 @@ func (t *Ticket) Add(write *protocol.Write) bool {
 		return false
 	}
 	premise, hold := PremiseOf(write)
-	if hold != nil || premise.needsOwnClaim() || t.Premise.needsOwnClaim() {
+	premise = premise.Saving(t.Owner, write)
+	if hold != nil || premise.needsOwnClaim() || t.Premise.needsOwnClaim() || !t.Premise.precedes(premise) {
 		return false
 	}
 	t.Premise = t.Premise.and(premise)

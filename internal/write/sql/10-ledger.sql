@@ -308,6 +308,9 @@ BEGIN
       RETURN 'held';
     END IF;
   END IF;
+  IF rejection IS NULL AND premise ? 'saves' THEN
+    PERFORM levada.note_saved(premise->'saves');
+  END IF;
   IF premise ? 'retry' THEN
     DELETE FROM levada.held h WHERE owner = whose AND h.origin = advance_from.origin;
   END IF;
@@ -377,6 +380,9 @@ BEGIN
     EXIT WHEN unused <> 'ok';
     advanced := advanced + 1;
   END LOOP;
+  IF premise ? 'saves' THEN
+    PERFORM levada.note_saved(premise->'saves');
+  END IF;
   RETURN CASE WHEN advanced = cardinality(whos) THEN 'ok' ELSE 'write_gap' END;
 END $$;
 

@@ -1,44 +1,174 @@
--- A trigger can change a column of a conditional write's row, as one that keeps updated_at does. The device's next writes were made
--- before it could know. So this has the hashes of the values that one client may show for one cell, while the row is as that client
--- has left it. See sqlgen/condition.go.
-CREATE TABLE IF NOT EXISTS levada.own_cell (
-  cell bytea PRIMARY KEY, version xid NOT NULL, shown int8[] NOT NULL, touched timestamptz NOT NULL DEFAULT now());
-DO $$
+-- The notes by which conditions are judged; sqlgen/condition.go has the rule. To lose a note can only reject a write.
+
+-- The names of a user's saved writes, by their run. The ledger soon forgets a write's outcome, and knows no retry.
+CREATE TABLE IF NOT EXISTS levada.saved (
+  owner text COLLATE "C", run text COLLATE "C", numbers int8multirange NOT NULL, touched timestamptz NOT NULL,
+  PRIMARY KEY (owner, run));
+
+-- note_saved is part of a claim, so it commits with the writes. Each of the names is [OWNER, RUN, FIRST, LAST].
+CREATE OR REPLACE FUNCTION levada.note_saved(names jsonb) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  whose text;
+  maker text;
+  more  int8multirange;
+  bytes int;
 BEGIN
-  IF to_regclass('levada.own_cell_touched') IS NULL THEN -- IF NOT EXISTS would wait for the table's writers
-    CREATE INDEX own_cell_touched ON levada.own_cell (touched);
-  END IF;
+  FOR i IN 0..jsonb_array_length(names) - 1 LOOP
+    whose := names->i->>0;
+    maker := names->i->>1;
+    more := int8multirange(int8range((names->i->2)::bigint, (names->i->3)::bigint, '[]'));
+    UPDATE levada.saved SET numbers = numbers + more, touched = now() WHERE owner = whose AND run = maker
+    RETURNING pg_column_size(numbers + more) INTO bytes;
+    IF NOT FOUND THEN
+      INSERT INTO levada.saved AS s VALUES (whose, maker, more, now())
+      ON CONFLICT (owner, run) DO UPDATE SET numbers = s.numbers + more;
+      IF hashtext(maker) % 16 = 0 THEN -- it reads all of the user's runs
+        DELETE FROM levada.saved WHERE owner = whose AND run = ANY(ARRAY(
+          SELECT run FROM levada.saved WHERE owner = whose AND run = ANY(ARRAY(
+            SELECT run FROM levada.saved WHERE owner = whose ORDER BY touched DESC OFFSET {{most_saved_runs}}))
+          FOR UPDATE SKIP LOCKED));
+      END IF;
+    ELSIF bytes > 32 * {{most_saved_ranges}} THEN -- each write that was not saved leaves a gap
+      UPDATE levada.saved SET numbers = more + (
+        SELECT range_agg(r) FROM (SELECT r FROM unnest(numbers) r ORDER BY 1 DESC LIMIT {{most_saved_ranges}}) latest)
+      WHERE owner = whose AND run = maker;
+    END IF;
+  END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION levada.cell_hash(name text) RETURNS bytea LANGUAGE sql STABLE RETURN sha256(convert_to(name, 'UTF8'));
+CREATE OR REPLACE FUNCTION levada.were_saved(whose text, names text[]) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+  RETURN NOT EXISTS (SELECT FROM unnest(names) name WHERE (
+    SELECT numbers @> split_part(name, '.', 2)::bigint FROM levada.saved WHERE owner = whose AND run = split_part(name, '.', 1))
+    IS NOT TRUE);
+END $$;
+
+-- A row's trail says how one user's latest writes have led to those of its values that triggers made. "cells" has, by column,
+-- {"value": HASH, "steps": [[NAME, HASH], …]}: the value that they left, and in their order each write with the value that it
+-- found. A write that set the column or had it in its condition has null there, and is the first. "lsn" is the latest write's.
+CREATE TABLE IF NOT EXISTS levada.trail (
+  id bytea PRIMARY KEY, owner text NOT NULL, cells jsonb NOT NULL, lsn bigint NOT NULL, touched timestamptz NOT NULL);
+
+CREATE OR REPLACE FUNCTION levada.row_hash(name text) RETURNS bytea LANGUAGE sql STABLE
+RETURN substr(sha256(convert_to(name, 'UTF8')), 1, 16);
 CREATE OR REPLACE FUNCTION levada.value_hash(value text) RETURNS int8 LANGUAGE sql IMMUTABLE
 RETURN hashtextextended(quote_nullable(value) COLLATE "C", 0);
+CREATE OR REPLACE FUNCTION levada.present_lsn() RETURNS int8 LANGUAGE sql RETURN pg_current_wal_insert_lsn() - '0/0';
 
--- review_cell forgets a cell whose row has had another writer since.
-CREATE OR REPLACE FUNCTION levada.review_cell(name text, writer xid) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
-BEGIN
-  DELETE FROM levada.own_cell WHERE cell = levada.cell_hash(name) AND NOT version = writer;
-END $$;
-
-CREATE OR REPLACE FUNCTION levada.may_show(name text, value text) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM levada.own_cell WHERE cell = levada.cell_hash(name) AND levada.value_hash(value) = ANY(shown));
-END $$;
-
--- note_cell follows a write. If that has given the cell a value, the device shows no earlier one any more.
-CREATE OR REPLACE FUNCTION levada.note_cell(name text, writer xid, on_device text, stored text, given boolean) RETURNS void
+-- leave_trail follows a write, whose transaction has the row's lock. It takes hashes by column: of what the write has given or
+-- expected, of what it has found, and of what is stored. Any may be NULL. A write may call it several times for one row.
+-- Whoever names this write no longer names those beneath it, so it takes their place. "seen" is the version of its basis.
+CREATE OR REPLACE FUNCTION levada.leave_trail(row_name text, whose text, name text, beneath text[], seen bigint,
+  columns text[], given int8[], earlier int8[], stored int8[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
-  earlier CONSTANT int8[] := (SELECT shown[cardinality(shown) - 999:] FROM levada.own_cell WHERE cell = levada.cell_hash(name) AND NOT given);
-  latest  CONSTANT int8[] := ARRAY[levada.value_hash(on_device), levada.value_hash(stored)];
+  was     jsonb;
+  at      bigint;
+  next    jsonb;
+  cell    jsonb;
+  steps   jsonb;
+  initial int8;
 BEGIN
-  IF earlier IS NULL AND latest[1] = latest[2] THEN
-    RETURN;
+  SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = levada.row_hash(row_name) AND owner = whose;
+  next := coalesce(was, '{}');
+  FOR i IN 1..cardinality(columns) LOOP
+    initial := coalesce(given[i], earlier[i]);
+    CONTINUE WHEN (initial <> stored[i] OR given[i] = stored[i] AND next ? columns[i]) IS NOT TRUE;
+    cell := next->columns[i];
+    IF given[i] IS NOT NULL THEN
+      steps := jsonb_build_array(jsonb_build_array(name, NULL));
+    ELSIF (cell->'value')::int8 = initial THEN
+      -- A device that has seen the last step shows none of them as pending. The few that stay are for other tabs and retries.
+      steps := jsonb_path_query_array(cell->'steps', '$[last - $more to last]',
+        jsonb_build_object('more', CASE WHEN at <= seen THEN 2 ELSE {{most_steps}} - 2 END))
+        || jsonb_build_array(jsonb_build_array(name, initial));
+    ELSIF (cell->'value')::int8 = stored[i] AND cell->'steps'->-1->>0 = name THEN
+      CONTINUE;
+    ELSE
+      steps := jsonb_build_array(jsonb_build_array(name, initial));
+    END IF;
+    next := next || jsonb_build_object(columns[i], jsonb_build_object('value', stored[i], 'steps', steps));
+  END LOOP;
+  IF was IS NOT NULL AND cardinality(beneath) > 0 THEN
+    next := (
+      SELECT jsonb_object_agg(key, jsonb_set(value, '{steps}', (
+        SELECT jsonb_agg(CASE WHEN step->>0 = ANY(beneath) THEN jsonb_build_array(name, step->1) ELSE step END ORDER BY place)
+        FROM jsonb_array_elements(value->'steps') WITH ORDINALITY AS s (step, place))))
+      FROM jsonb_each(next));
   END IF;
-  INSERT INTO levada.own_cell VALUES (levada.cell_hash(name), writer, array_remove(array_remove(earlier, latest[1]), latest[2]) || latest)
-  ON CONFLICT (cell) DO UPDATE SET (version, shown, touched) = (excluded.version, excluded.shown, excluded.touched);
-  DELETE FROM levada.own_cell WHERE cell = ANY(ARRAY(
-    SELECT cell FROM levada.own_cell WHERE touched < now() - interval '30 days' ORDER BY touched LIMIT 2 FOR UPDATE SKIP LOCKED));
+  IF next <> coalesce(was, '{}') THEN
+    INSERT INTO levada.trail VALUES (levada.row_hash(row_name), whose, next, levada.present_lsn(), now())
+    ON CONFLICT (id) DO UPDATE SET (owner, cells, lsn, touched) = (whose, next, excluded.lsn, now());
+  END IF;
 END $$;
+
+-- leads_to says whether only the named writes have taken a cell from the value that a device showed to the stored one.
+CREATE OR REPLACE FUNCTION levada.leads_to(row_name text, whose text, beneath text[], of_column text, shown int8, stored int8)
+RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+  steps CONSTANT jsonb := (SELECT cells->of_column->'steps' FROM levada.trail
+    WHERE id = levada.row_hash(row_name) AND owner = whose AND (cells->of_column->'value')::int8 = stored);
+BEGIN
+  FOR i IN REVERSE coalesce(jsonb_array_length(steps), 0) - 1..0 LOOP
+    EXIT WHEN (steps->i->>0 = ANY(beneath)) IS NOT TRUE;
+    IF coalesce((steps->i->>1)::int8, shown) = shown THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
+-- run_deferred has the app's deferred triggers run before a write leaves its trails.
+CREATE OR REPLACE FUNCTION levada.run_deferred(patient boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF patient THEN
+    SET LOCAL lock_timeout TO DEFAULT; -- as in levada.finish
+  END IF;
+  SET CONSTRAINTS ALL IMMEDIATE;
+END $$;
+
+-- The rows and the contents of the rejected writes that had no name; see sqlgen/nameless.go.
+CREATE TABLE IF NOT EXISTS levada.unsaved (id bytea PRIMARY KEY, lsn bigint NOT NULL, touched timestamptz NOT NULL);
+
+CREATE OR REPLACE FUNCTION levada.note_unsaved(ids bytea[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO levada.unsaved SELECT DISTINCT unnest(ids), 0, now() ORDER BY 1 ON CONFLICT DO NOTHING;
+  UPDATE levada.unsaved SET lsn = levada.present_lsn(), touched = now() WHERE id = ANY(ids);
+END $$;
+
+-- unsaved_since disregards a note from beyond the end of the log, which a restore has brought from another server.
+CREATE OR REPLACE FUNCTION levada.unsaved_since(what bytea, seen bigint) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM levada.unsaved WHERE id = what AND lsn > seen AND lsn <= levada.present_lsn());
+END $$;
+
+-- pending_of_run returns the writes of one run on a row's trail, if a device at a version has yet to see the last of them.
+CREATE OR REPLACE FUNCTION levada.pending_of_run(row_name text, run text, seen bigint, contents bytea) RETURNS text[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT name #>> '{}' FROM levada.trail, jsonb_path_query(cells, 'strict $.*.steps[*][0]') name
+    WHERE id = levada.row_hash(row_name) AND lsn > seen AND split_part(name #>> '{}', '.', 1) = run
+      AND NOT levada.unsaved_since(contents, 0));
+END $$;
+
+-- A node of installation 42 calls these while others are upgraded. With them it compares only values.
+CREATE OR REPLACE FUNCTION levada.may_show(name text, value text) RETURNS boolean LANGUAGE sql STABLE RETURN false;
+CREATE OR REPLACE FUNCTION levada.review_cell(name text, writer xid) RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+CREATE OR REPLACE FUNCTION levada.note_cell(name text, writer xid, on_device text, stored text, given boolean) RETURNS void
+LANGUAGE plpgsql AS 'BEGIN END';
+
+-- Nothing reads the table, so it may stay if a pg_dump has its lock.
+DO $$
+DECLARE
+  patience CONSTANT text := current_setting('lock_timeout');
+BEGIN
+  SET LOCAL lock_timeout = '200ms';
+  DROP TABLE IF EXISTS levada.own_cell;
+  PERFORM set_config('lock_timeout', patience, true);
+EXCEPTION WHEN lock_not_available THEN
+  NULL;
+END $$;
+DROP FUNCTION IF EXISTS levada.cell_hash(text);

@@ -104,5 +104,5 @@ REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levad
   levada.keep_statements, levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
   levada.refuse_cover, levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,
   levada.claim_together, levada.report_together, levada.note_held, levada.note_skipped, levada.objection,
-  levada.outcome_of_key, levada.take_key, levada.keep_keyed_result,
+  levada.note_saved, levada.leave_trail, levada.note_unsaved, levada.outcome_of_key, levada.take_key, levada.keep_keyed_result,
   levada.advance_all, levada.keep_results, levada.remember_ids, levada.forget_ids, levada.recall_ids, levada.claim(text), levada.report FROM PUBLIC;

@@ -58,6 +58,9 @@ func (o *operation) appendStatements(statements []Statement) []Statement {
 	if o.makesPlainID() {
 		steps = append(steps, (*changeBuilder).doubtID)
 	}
+	if o.trace != nil {
+		steps = slices.Insert(steps, 1, o.trace.noteFound)
+	}
 	for _, step := range steps {
 		statements = append(statements, o.statement(step))
 	}

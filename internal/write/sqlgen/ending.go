@@ -39,9 +39,14 @@ func (t *transaction) end() []Statement {
 	ifCodeRan := "CASE WHEN " + strings.Join(questions, " OR ") + " THEN "
 	if !g.AtCommit {
 		last.SQL, last.Early = last.SQL+", "+ifCodeRan+"levada.finish_sealed() END", true
+		if len(t.traces) > 0 {
+			deferred := "levada.run_deferred(" + strconv.FormatBool(len(g.relied) > 0) + ") END"
+			statements = append(append(statements, Statement{SQL: "SELECT" + mark + ifCodeRan + deferred, Early: true}), t.trails()...)
+		}
 		return append(g.appendEnd(statements), last)
 	}
-	return append(g.appendEnd(statements, Statement{SQL: "SELECT" + mark + ifCodeRan + "levada.expect_tables(true) END"}), last)
+	sealed := Statement{SQL: "SELECT" + mark + ifCodeRan + "levada.expect_tables(true) END"}
+	return append(g.appendEnd(statements, append(t.trails(), sealed)...), last)
 }
 
 // appendEnd adds the statements that judge the rules again. Under Manner.AtCommit, the commit also runs some more.

@@ -44,7 +44,8 @@ type operation struct {
 	blank   bool // its values are holes; see guard.go
 	// sequenced has the given columns of a blank one that may not have an id which their sequence could come to.
 	sequenced []int
-	inert     bool // its table is taken to be; see inert.go
+	inert     bool   // its table is taken to be; see inert.go
+	trace     *trace // set if its trail needs the values that it finds
 
 	changed  []int           // the given columns that an update sets
 	fixed    []int           // those outside the key that it may not change, which must be given as they are

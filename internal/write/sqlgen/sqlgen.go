@@ -49,6 +49,7 @@ type Write struct {
 	Claims query.Values
 	Client string
 	Origin string // as the ticket has it
+	Owner  string // likewise
 }
 
 // Statement is SQL with its arguments in text form. Its first cell, if it returns any, is its verdict.
@@ -190,6 +191,8 @@ type transaction struct {
 	last       *operation
 	entered    []*row.Table // nil while the search path is the trusted one
 	uses       []use
+	traces     []*trace
+	followed   int  // so many of those are of operations
 	timed      bool // the deadline has been looked at since the last operation
 
 	guarded        bool // there is a session rule
@@ -210,8 +213,7 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	var size expansion
 	var plainInserts []*operation
 	p, how, types := t.policy, t.grants.Manner, protocol.ValueTypes{}
-	remembered, rejection := t.addConditions(w, &size)
-	if rejection != nil {
+	if rejection := t.addConditions(w, &size); rejection != nil {
 		return rejection
 	}
 	for _, op := range w.Ops {
@@ -247,8 +249,10 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 		if u := o.use(); !slices.Contains(t.uses, u) {
 			t.uses = append(t.uses, u)
 		}
+		if !o.inert {
+			t.follow(o, w)
+		}
 		t.statements, t.last = o.appendStatements(t.statements), o
-		remembered.follow(o)
 		if o.makesPlainID() {
 			plainInserts = append(plainInserts, o)
 		}
@@ -256,7 +260,6 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	for _, o := range plainInserts {
 		t.statements = append(t.statements, o.statement((*changeBuilder).checkTold))
 	}
-	t.statements = remembered.appendNotes(t.statements)
 	return nil
 }
 
