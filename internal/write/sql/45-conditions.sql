@@ -45,7 +45,7 @@ BEGIN
 END $$;
 
 -- A row's trail says how one user's latest writes have led to those of its values that triggers made. "cells" has, by column,
--- {"value": HASH, "steps": [[NAME, HASH], …]}: the value that they left, and in their order each write with the value that it
+-- {"value": HASH, "steps": [[NAME, HASH], ...]}: the value that they left, and in their order each write with the value that it
 -- found. A write that set the column or had it in its condition has null there, and is the first. "lsn" is the latest write's.
 CREATE TABLE IF NOT EXISTS levada.trail (
   id bytea PRIMARY KEY, owner text NOT NULL, cells jsonb NOT NULL, lsn bigint NOT NULL, touched timestamptz NOT NULL);

@@ -84,9 +84,17 @@ export interface Pages<R> extends Live<PagedResult<R>> {
 export interface Snapshot {
   /** A client of any other user ignores the snapshot. */
   readonly user: string;
-  /** Each has the position at which it was read. A client that is past that position ignores it. `memory` is what Postgres stores and the data does not show, such as an array's bounds. */
+  /** Each has the position at which it was read. A client that is past that position ignores it. A write that is made on it has its `basis`. `memory` is what Postgres stores and the data does not show, such as an array's bounds. */
   readonly answers: Readonly<
-    Record<string, { readonly data: unknown; readonly position?: Inspection["position"]; readonly memory?: object }>
+    Record<
+      string,
+      {
+        readonly data: unknown;
+        readonly position?: Inspection["position"];
+        readonly basis?: string | undefined;
+        readonly memory?: object;
+      }
+    >
   >;
 }
 

@@ -228,6 +228,8 @@ function handOver<T extends Result<unknown>>(
    * that is past them and has no answer yet.
    */
   let outdated: T | undefined;
+  const enterPage = () =>
+    answer && floor()?.page.show(answer, { ast: query.ast, data: rendered.data, basis: answer.basis });
   let early: { readonly complete: T; readonly partial: T } | undefined;
 
   /** Returns the snapshot's answer, unless the client's is better. */
@@ -259,12 +261,14 @@ function handOver<T extends Result<unknown>>(
         live = early.partial;
       }
       const kept = outdated || !goneLive.has(key) ? inPlaceOf(live) : undefined;
-      if (!kept) source.leaveSnapshot();
+      if (kept) enterPage();
+      else source.leaveSnapshot();
       return kept ?? live;
     },
 
     hydrate(): void {
       outdated ??= { ...rendered, status: "partial" };
+      if (!isServer()) enterPage();
     },
 
     leaveSnapshot(): void {
@@ -274,8 +278,17 @@ function handOver<T extends Result<unknown>>(
 
     subscribe(listener: (value: T) => void) {
       let told = source.current;
-      const tell = () => void (told !== source.current && listener((told = source.current)));
-      const stops = [opened!.subscribe(tell)];
+      const entry = enterPage();
+      const holders = entry && (entry.holders ??= new Set());
+      const hold = () => (told.data === rendered.data ? holders?.add(tell) : holders?.delete(tell));
+      function tell(): void {
+        if (told === source.current) return;
+        told = source.current;
+        hold();
+        listener(told);
+      }
+      hold();
+      const stops = [opened!.subscribe(tell), () => void holders?.delete(tell)];
       // The replica can pass the snapshot with no change to this answer, and must not show later rows elsewhere before then.
       if (goneLive) stops.push(listen(firstToHear, tell), client.status.subscribe(tell));
       return () => stops.forEach((stop) => stop());

@@ -14,8 +14,8 @@ import { attempt } from "./attempt.ts";
 import { mapValues } from "./query/ast.ts";
 import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
-import { tableOf, type Op } from "./write/op.ts";
-import { columnsOf, conditionOf } from "./write/conditions.ts";
+import type { Op } from "./write/op.ts";
+import { conditionIn, conditionOps, type Condition } from "./write/conditions.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
@@ -105,7 +105,7 @@ interface Submission {
   /** Why the device rejects it without asking. */
   readonly invalid?: Problem | undefined;
   /** Gives the operations again, with the conditions that the replica has now. */
-  readonly restated?: ((before: readonly PendingWrite[]) => Op[]) | undefined;
+  readonly restated?: (() => Op[]) | undefined;
 }
 
 /** The blocks whose ids a write uses. This is known now; later, a forgotten id would pass for any other number. */
@@ -135,6 +135,7 @@ function submit(
     return { queued: outcome.then(({ status }) => status === "saved"), outcome };
   }
   if (body.ops) body = { ...body, ops: withoutRepeatedTypes(body.ops) };
+  if (!body.barrier) body = { ...body, as: group.screen.nameWrite(), rendered: group.screen.page.basis() };
   const name = group.nextName();
   body = { ...body, uses: usesOf(group, body), name, traced: !!name || undefined, basis: group.screen.basis };
   const json = JSON.stringify(sqlWrite(schema, body));
@@ -159,7 +160,7 @@ function submit(
     }),
   };
   function restate(pending: PendingWrite): void {
-    const ops = attempt(() => restated!(group.screen.pending.slice(0, group.screen.pending.indexOf(pending))));
+    const ops = attempt(restated!);
     if (!ops) return;
     pending.json = JSON.stringify(sqlWrite(schema, { ...pending.body, ops: withoutRepeatedTypes(ops) }));
     Object.assign(pending, { body: { ...pending.body, ops: JSON.parse(JSON.stringify(withoutRepeatedTypes(ops))) } });
@@ -190,7 +191,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
-    const [ops, conditions, block] = [[] as Op[], [] as ((before: readonly PendingWrite[]) => Op)[], newBlock()];
+    const [ops, conditions, block] = [[] as Op[], [] as Condition[], newBlock()];
     let over = false;
     const { replica } = group.screen;
     const rows = rowWriter(schema, replica, idsOf({ block }), (make, options) => {
@@ -199,9 +200,8 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         throw new TypeError(late.message);
       }
       const op = replica.shown(make);
-      const columns = columnsOf(options, op);
-      const scene = { schema, replica, ids: group.screen.state.ids };
-      if (columns.length > 0) conditions.push(conditionOf.bind(null, scene, tableOf(op), op.row, columns));
+      const condition = conditionIn(options, op);
+      if (condition) conditions.push(condition);
       ops.push(op);
       return insertedId(schema, op);
     });
@@ -215,15 +215,12 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
       over = true;
     }
     const body = {
-      ops: [...ops, ...conditions.map((condition) => replica.shown(() => condition(group.screen.pending)))],
+      ops: [...ops, ...(conditions[0] ? replica.shown(() => conditionOps(schema, group.screen, conditions)) : [])],
       block: ops.some((op) => op.serial) ? block : undefined,
     };
     if (!conditions[0] || !group.screen.replaying) return { body };
     const copies: Op[] = JSON.parse(JSON.stringify(ops));
-    return {
-      body,
-      restated: (before: readonly PendingWrite[]) => [...copies, ...conditions.map((condition) => condition(before))],
-    };
+    return { body, restated: () => [...copies, ...conditionOps(schema, group.screen, conditions, true)] };
   }
   const change = (verb: "update" | "upsert" | "delete") => (table: string, row: object, conditions?: WriteConditions) =>
     submit(

@@ -1,5 +1,10 @@
 /** What `@levada/server` shares with the client, so that both give a query one meaning. Apps must not rely on it. */
+import type { Client } from "./api.ts";
+import { groups } from "./tabs/group.ts";
 import * as words from "./view/words.ts";
+
+/** Names the rows that a client shows, as the basis of a write does. */
+export const shownBasis = (client: Pick<Client, "close">) => groups.get(client.close)?.screen.basis;
 
 export {
   conjuncts,

@@ -25,7 +25,7 @@ const refused = (outcome: Outcome): Write => ({ queued: Promise.resolve(false), 
  */
 function retried<Body extends WriteBody>(body: Body, { held, origin, maybeSaved }: Listed, fresh: WriteBody): Body {
   const again = held ? { origin, unsure: maybeSaved || undefined } : undefined;
-  return { ...body, assumed: undefined, refused: undefined, ...fresh, again };
+  return { ...body, assumed: undefined, refused: undefined, rendered: undefined, ...fresh, again };
 }
 
 function retry(group: Group, kept: Listed, anyway?: boolean): Write {
@@ -45,7 +45,8 @@ function retry(group: Group, kept: Listed, anyway?: boolean): Write {
       promises.outcome = (outcome) => resolve(outcome.status === "saved" ? { status: "saved" } : outcome);
     }),
   };
-  const again = (body: WriteBody) => retried(anyway === true ? unconditional(body) : body, kept, fresh);
+  const otherName = anyway === true && screen.nameWrite();
+  const again = (body: WriteBody) => retried(otherName ? unconditional(body, otherName) : body, kept, fresh);
   const json = JSON.stringify(again(JSON.parse(kept.json)));
   screen.add({ json, body: again(kept.body), seenAt: new Date(), promises, takes: kept.number });
   group.wake();

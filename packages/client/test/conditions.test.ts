@@ -83,15 +83,6 @@ test("the device's own pending writes fail no condition, and what it cannot know
   expect(await codes([removal])).toEqual(["saved"]);
 });
 
-test("a condition holds if another user has set the value that the device's rejected write did", async () => {
-  const { rig, client } = await start();
-  client.setOffline(true);
-  const writes = ["started", "done"].map((status) => client.update("job", { id: 1, status }, onStatus));
-  await rig.sql("UPDATE job SET status = 'started' WHERE id = 1");
-  client.setOffline(false);
-  expect(await codes(writes)).toEqual(["changed", "saved"]);
-});
-
 test("a mutator's rows are pending, and a condition that is made in the same turn sees them", async () => {
   const { client } = await start({
     async begin(tx: any, id: number) {

@@ -172,3 +172,29 @@ test("a snapshot that comes after the client has gone offline does not hide its 
   await client.update("issue", { id: 803, title: "mine again" }).queued;
   expect([...new Set(titles)]).toEqual(["mine", "mine again"]);
 });
+
+test("a write is made on the snapshot for as long as the page shows that", async () => {
+  const list = q.issue.where("id", "in", [101, 102]);
+  const options = { url: rig.addresses, schema, user: 1, token: tokenFor(1), WebSocket };
+  const snapshot = await prefetch({ ...options, headers: new Headers({ cookie: "a" }), queries: [list] });
+  const bases: string[] = [];
+  class Spy extends WebSocket {
+    override send(data: string) {
+      if (`${data}`.includes('"expect"')) bases.push(JSON.parse(data).basis, ...(JSON.parse(data).bases ?? []));
+      super.send(data);
+    }
+  }
+  const client = createClient({ ...options, WebSocket: Spy as never, connectOnServer: true, log() {} });
+  onTestFinished(() => client.close());
+  client.setOffline(true);
+  const source = querySource({ client, snapshot }, list);
+  source.subscribe(() => {});
+  const edit = (id: number) => client.update("issue", { id, title: "mine" }, { ifUnchanged: ["title"] }).outcome;
+  const outcomes = [edit(101), edit(102)];
+  await rig.sql("UPDATE issue SET title = 'theirs' WHERE id = 102");
+  client.setOffline(false);
+  expect(await Promise.all(outcomes)).toMatchObject([{ status: "saved" }, { code: "changed" }]);
+  const lineOf = (basis?: string) => basis?.split(":")[0];
+  expect(bases.map(lineOf)).toContain(lineOf(Object.values(snapshot.answers)[0]!.basis));
+  expect(await edit(102)).toEqual({ status: "saved" });
+});

@@ -9,7 +9,7 @@ import {
   type Status,
 } from "@levada/client";
 import { queryKey } from "@levada/client/binding";
-import { memoryOf } from "@levada/client/internal";
+import { memoryOf, shownBasis } from "@levada/client/internal";
 
 export interface PrefetchOptions<S extends Schema> extends Pick<
   ClientOptions<S>,
@@ -112,7 +112,7 @@ async function readAnswers(client: Client, queries: readonly Query[], timeoutMs:
     if (status !== "complete" && status !== "local") return leaveOut(reason?.message ?? trouble);
     if (!canTravel(data)) return leaveOut(`its answer has a field __proto__, or more than ${MAX_DEPTH} levels`);
     const memory = memoryOf(data);
-    answers[queryKey(ast)] = { data, position, ...(memory && { memory }) };
+    answers[queryKey(ast)] = { data, position, basis: shownBasis(client), ...(memory && { memory }) };
   });
   for (const stop of stops) stop();
   return structuredClone(answers); // without the symbols by which rows remember, which serializers refuse

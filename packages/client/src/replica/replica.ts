@@ -198,6 +198,10 @@ export class Replica {
     return this.#guesses.length;
   }
 
+  guessesSince(mark: number): readonly Undo[] {
+    return this.#guesses.slice(mark);
+  }
+
   rewind(mark: number): void {
     const undone = this.#guesses.splice(mark).reverse();
     for (const undo of undone) this.#edit(...undo);
@@ -215,7 +219,7 @@ export class Replica {
     this.reads.clear();
     this.readUnknown = false;
     for (const table of this.allTables) {
-      if (table.beneath.size > 0) table.beneath = new Map();
+      if (table.beneath.size > 0) [table.beneath, table.pending] = [new Map(), new Map()];
       table.unheld.clear();
       table.temporary.clear();
       table.reads = [];

@@ -15,6 +15,7 @@ import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
 import { fingerprint, readValues, typeMark, unconverted } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
+import { sourceOf, type Beneath } from "../write/beneath.ts";
 
 /** A row, or a list of values by column. */
 export interface Cells {
@@ -155,6 +156,8 @@ export class Table {
 
   /** The confirmed row, or its lack, for each id that a guess has changed or tried to. A rebase replaces the map. */
   beneath = new Map<Sortable, Row | undefined>();
+  /** Likewise: the pending writes that each of those ids shows. */
+  pending = new Map<Sortable, Beneath>();
   /** Each holds for at least the rows that a query of a pending mutator would have read. */
   reads: ((row: Row) => boolean)[] = [];
   /** In the order of the guesses. It is only added to, and is replaced when guesses are taken back. */
@@ -258,7 +261,13 @@ export class Table {
       }
       fields.push(...fieldsOf(name, type, value, storedIn(type, bytes)));
     });
-    return Object.fromEntries(fields);
+    return this.madeOf(row, Object.fromEntries(fields));
+  }
+
+  /** Lets a condition find the row of a value that may show pending writes. */
+  madeOf(row: Row, value: object): object {
+    if (this.beneath.size > 0) sourceOf.set(value, [this, row]);
+    return value;
   }
 
   /** The column's type, if the app has another for it, but has read this very value from it, or the row has it. */

@@ -33,13 +33,22 @@ const ifFits = (message: string) => fromText(message).length <= MAX_WRITE_MESSAG
 
 /** Puts in the real ids, with their bases. They go into the text, since a double would round them. */
 export function messageOf(head: Head, json: string, blocks: ReturnType<typeof blocksIn>, state: GroupState): string {
-  const { name: _name, traced: _traced, basis: _basis, again: _again, ...contents }: WriteBody = JSON.parse(json);
+  const {
+    name: _name,
+    traced: _traced,
+    basis: _basis,
+    again: _again,
+    rendered,
+    ...contents
+  }: WriteBody = JSON.parse(json);
   const text = JSON.stringify(contents);
   // This leaves out the write's own block, which a retry's first try has left without ids.
   const known = blocks.possible.filter((block) => state.ids?.[block] !== undefined);
   const ids = Object.fromEntries(known.map((block) => [block, idsForWrites(state, block)!]));
   const ofIds = blocks.possible.flatMap((block) => state.idSources?.[block]?.[0] || []);
-  const all = latestBases(head.basis ? [head.basis, ...ofIds] : ofIds).filter((basis) => basis !== head.basis);
+  const all = latestBases([head.basis, rendered, ...ofIds].flatMap((basis) => basis || [])).filter(
+    (basis) => basis !== head.basis,
+  );
   const bases = all.length > 0 ? all : undefined;
   const body = blocks.used.every((block) => ids[block]) && withRealIds(text, ids);
   if (body) {

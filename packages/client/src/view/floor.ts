@@ -7,6 +7,7 @@
  * for patches until one is late enough.
  */
 import type { Inspection, Live, Status } from "../api.ts";
+import { newPage } from "./page.ts";
 import type { Shown, Watches } from "./watches.ts";
 
 type Position = Inspection["position"];
@@ -67,6 +68,7 @@ export function newFloor(screen: Screen) {
 
   return {
     isBehind,
+    page: newPage(() => wasOnline),
     /** Whether a node has answered this tab, so that its rows are not only those of an earlier visit. */
     answered: () => wasOnline,
 

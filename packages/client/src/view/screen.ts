@@ -14,6 +14,7 @@ import { fromText } from "../replica/bytes.ts";
 import { MAX_WRITE_BYTES } from "../sync/limits.ts";
 import { idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
+import { newLaunch } from "../write/launch.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
 import { newWrittenRows } from "./written.ts";
@@ -111,6 +112,9 @@ export class Screen {
   /** The key of a query that was refused as undeclared, by these verdicts or earlier ones. */
   #undeclared: { verdicts?: object; key?: string | undefined } = {};
   readonly #floor = newFloor(this);
+  readonly page = this.#floor.page;
+  /** Gives the next write its `as`. */
+  readonly nameWrite = newLaunch().name;
   readonly #failureListeners = new Set<(write: FailedWrite) => void>();
   #hadListener = false;
   /** Failed writes, by number, which wait for the page's next listener. */

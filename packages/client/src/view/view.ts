@@ -163,12 +163,14 @@ function valueOf(list: List, row: Row, gone: Gone): object {
     if (answer !== entry.answers[i]) entry.value = undefined;
     entry.answers[i] = answer;
   }
-  return (entry.value ??= withFields(select ? table.pick(row, select) : table.valueOf(row), [
+  if (entry.value) return entry.value;
+  const value = withFields(select ? table.pick(row, select) : table.valueOf(row), [
     ...[...computed].flatMap(([name, { column }]) =>
       row.lacks(column) ? [] : [[name, appValue(table.types[column]!, row.bytesAt(column))] as const],
     ),
     ...related.map(([name], i) => [name, entry.answers[i]] as const),
-  ]));
+  ]);
+  return (entry.value = table.madeOf(row, value));
 }
 
 /** The rows that a junction's rows lead to, with their values: each once, in their own order and within their own limit. */

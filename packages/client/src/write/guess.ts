@@ -2,6 +2,7 @@
 import type { WriteContents } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, mapValues, own, withFields } from "../query/ast.ts";
+import { noteLaid } from "./beneath.ts";
 import { fitted } from "./fitted.ts";
 import type { Hints } from "./hints.ts";
 import { followInserts } from "./inserts.ts";
@@ -42,6 +43,10 @@ export interface WriteBody {
   readonly uses?: readonly number[];
   /** Its `origin` in the protocol. */
   readonly name?: string;
+  /** What conditions call it. A retry keeps this. */
+  readonly as?: string | undefined;
+  /** The basis of a server's snapshot that the page showed. */
+  readonly rendered?: string | undefined;
   /** It is never sent from a device without that origin, as an earlier release's write may have been. */
   readonly traced?: boolean | undefined;
   /** Only an earlier release stored this: the defaults that it may have copied from pending rows. */
@@ -58,7 +63,11 @@ export interface WriteBody {
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
   mutator
     ? { mutator, args: decodeArgs(args) }
-    : { ops: ops?.map(({ keep: _keep, types: _types, ...op }) => ({ ...op, row: mapValues(op.row, plainLiteral) })) };
+    : { ops: ops?.filter((op) => !op.expect || Object.keys(op.row)[0]).map(plainOp) };
+
+function plainOp({ keep: _keep, types: _types, after: _after, ...op }: Op) {
+  return { ...op, row: mapValues(op.row, plainLiteral) };
+}
 
 /** Says what a write does, without its values: the mutator's name, or the like of "insert todo, update list". */
 export function nameOf({ ops = [], mutator }: WriteContents): string {
@@ -268,6 +277,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     } catch {
       replica.rewind(mark);
     }
+    noteLaid(replica, mark, body);
     write.guessed?.(undefined);
     return undefined;
   }
@@ -312,6 +322,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
         if (reports)
           scene.report(`the write "${body.mutator}" is not shown yet`, { code: "no_guess", message: failure });
       } else if (inserts.rows[0]) scene.keepGuessed?.(inserts.rows);
+      noteLaid(replica, mark, body);
       resolve(); // first, so that whoever awaits the guess finds it shown
       write.guessed?.(value);
     };

@@ -27,15 +27,20 @@ export interface RowChanger<S extends Schema, Returns> {
   delete<T extends TableName<S>>(table: T, key: Key<S, T>): Returns;
 }
 
-export interface WriteConditions<Column extends string = string> {
+export interface WriteConditions<Column extends string = string, Seen extends object = object> {
   /**
-   * The write is rejected as `changed`, and kept, unless Postgres still has in these columns what this device shows now.
-   * If the device lacks any of those values, the call throws a `LevadaError` with the code `not_seen`.
+   * The write is rejected as `changed`, and kept, if somebody else has changed these columns since the app was shown them.
+   * If the app has not been shown one of those values, the call throws a `LevadaError` with the code `not_seen`.
    */
   readonly ifUnchanged?: readonly Column[];
+  /** The row on which the write was made, such as a form's from when editing began. By default it is the one shown now. */
+  readonly seen?: Seen | undefined;
 }
 
-type ConditionsOn<S extends Schema, T extends keyof S> = WriteConditions<keyof S[T]["columns"] & string>;
+type ConditionsOn<S extends Schema, T extends TableName<S>> = WriteConditions<
+  keyof S[T]["columns"] & string,
+  { readonly [Column in keyof S[T]["columns"]]?: unknown }
+>;
 
 /** Outside a mutator, an update or a delete can depend on what the device saw. */
 export interface ConditionalChanger<S extends Schema, Returns> extends Pick<RowChanger<S, Returns>, "upsert"> {

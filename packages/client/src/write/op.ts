@@ -6,6 +6,8 @@ export type Verb = "insert" | "update" | "upsert" | "delete";
 export type Op = { readonly [verb in Verb]?: string } & {
   /** In place of a verb: it changes nothing, and the write is rejected unless the row has these values. */
   readonly expect?: string;
+  /** The pending writes that a condition was made on. */
+  readonly after?: readonly string[];
   readonly row: Record<string, Json>;
   readonly serial?: string;
   /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */

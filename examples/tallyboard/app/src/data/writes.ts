@@ -3,9 +3,9 @@ import { client, me, now } from "./client.ts";
 import { newIssueId, type Issue } from "./schema.ts";
 
 /** An edit that was made offline must not undo a later title or status. If it would, it is rejected, and the user decides. */
-export function editIssue(id: bigint, change: Partial<Pick<Issue, "title" | "status" | "priority">>) {
+export function editIssue(id: bigint, change: Partial<Pick<Issue, "title" | "status" | "priority">>, seen?: Issue) {
   const ifUnchanged = (["title", "status"] as const).filter((column) => column in change);
-  return client.update("issue", { id, ...change, updated_at: now() }, { ifUnchanged });
+  return client.update("issue", { id, ...change, updated_at: now() }, { ifUnchanged, seen });
 }
 
 export function assign(issueId: bigint, personId: bigint | null) {

@@ -67,7 +67,7 @@ export function IssuePage({ id }: { id: bigint }) {
               label="Title"
               className="title"
               value={issue.title}
-              onSave={(title) => editIssue(id, { title })}
+              onSave={(title) => editIssue(id, { title }, issue)}
             />
             <p className="byline">
               <Avatar person={issue.creator} />

@@ -4,15 +4,16 @@ interface EditableProps {
   label: string;
   className: string;
   value: string;
+  /** The one that is called is from when the user began to type, and so has the row that they saw then. */
   onSave(value: string): void;
 }
 
 /** Text that follows its row until the user types, and is saved when they leave it or its page. Escape drops the draft. */
 export function Editable({ label, className, value, onSave }: EditableProps) {
-  const [draft, setDraft] = useState<string>();
-  const edited = !!draft?.trim() && draft !== value;
+  const [draft, setDraft] = useState<{ text: string; onSave: typeof onSave }>();
+  const edited = !!draft?.text.trim() && draft.text !== value;
   const save = () => {
-    if (edited) onSave(draft!.trim());
+    if (edited) draft.onSave(draft.text.trim());
     setDraft(undefined);
   };
   const leave = useEffectEvent(save);
@@ -30,8 +31,8 @@ export function Editable({ label, className, value, onSave }: EditableProps) {
       className={className}
       rows={1}
       spellCheck={false}
-      value={draft ?? value}
-      onChange={(event) => setDraft(event.target.value.replaceAll("\n", " "))}
+      value={draft?.text ?? value}
+      onChange={(event) => setDraft({ onSave, ...draft, text: event.target.value.replaceAll("\n", " ") })}
       onKeyDown={(event) => {
         if (event.key === "Escape") setDraft(undefined);
         if (event.key !== "Enter" || event.nativeEvent.isComposing) return;
