@@ -1,6 +1,7 @@
 /** Turns a stored write into its message. */
 import { blockName, blockOf, idsIn, namedBlock, wasGiven, withRealIds } from "../write/ids.ts";
 import type { WriteBody } from "../write/guess.ts";
+import { guarded } from "../write/op.ts";
 import { fromText } from "../replica/bytes.ts";
 import type { GroupState } from "../storage/storage.ts";
 import { latestBases } from "./basis.ts";
@@ -41,7 +42,7 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
     rendered,
     ...contents
   }: WriteBody = JSON.parse(json);
-  const text = JSON.stringify(contents);
+  const text = JSON.stringify(guarded(contents));
   // This leaves out the write's own block, which a retry's first try has left without ids.
   const known = blocks.possible.filter((block) => state.ids?.[block] !== undefined);
   const ids = Object.fromEntries(known.map((block) => [block, idsForWrites(state, block)!]));

@@ -96,14 +96,9 @@ function expectations(schema: Schema, screen: Screen, { op, columns, seen }: Con
   return after.length > 0 ? [copied, expect(seen, after, [])] : [copied];
 }
 
-/**
- * It throws if the app has not been shown one of the values. A node that does not know `after` would pass over it, so
- * there is then also a condition on no row, which such a node rejects.
- */
+/** It throws if the app has not been shown one of the values. */
 export function conditionOps(schema: Schema, screen: Screen, conditions: readonly Condition[], laying = false): Op[] {
-  const ops = conditions.flatMap((condition) => expectations(schema, screen, condition, laying));
-  const naming = ops.find((op) => op.after);
-  return naming ? [...ops, { expect: naming.expect!, row: {} }] : ops;
+  return conditions.flatMap((condition) => expectations(schema, screen, condition, laying));
 }
 
 /**

@@ -61,9 +61,7 @@ export interface WriteBody {
 
 /** A write as the app is shown it. */
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
-  mutator
-    ? { mutator, args: decodeArgs(args) }
-    : { ops: ops?.filter((op) => !op.expect || Object.keys(op.row)[0]).map(plainOp) };
+  mutator ? { mutator, args: decodeArgs(args) } : { ops: ops?.map(plainOp) };
 
 function plainOp({ keep: _keep, types: _types, after: _after, ...op }: Op) {
   return { ...op, row: mapValues(op.row, plainLiteral) };

@@ -17,3 +17,9 @@ export type Op = { readonly [verb in Verb]?: string } & {
 };
 
 export const tableOf = (op: Op): string => op.insert ?? op.update ?? op.upsert ?? op.delete ?? op.expect ?? "";
+
+/** A node that does not know `after` would pass over it. So it is sent with a condition on no row, which such a node rejects. */
+export function guarded<Body extends { readonly ops?: readonly Op[] }>(body: Body): Body {
+  const naming = body.ops?.find((op) => op.after);
+  return naming ? { ...body, ops: [...body.ops!, { expect: naming.expect, row: {} }] } : body;
+}

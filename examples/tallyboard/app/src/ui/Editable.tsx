@@ -13,7 +13,7 @@ export function Editable({ label, className, value, onSave }: EditableProps) {
   const [draft, setDraft] = useState<{ text: string; onSave: typeof onSave }>();
   const edited = !!draft?.text.trim() && draft.text !== value;
   const save = () => {
-    if (edited) draft.onSave(draft.text.trim());
+    if (draft && edited) draft.onSave(draft.text.trim());
     setDraft(undefined);
   };
   const leave = useEffectEvent(save);
