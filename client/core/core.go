@@ -36,6 +36,8 @@ type Config struct {
 	Tables []string
 	// Received, if set, sees each whole message and patch of the present socket, just before it is handled.
 	Received func(frame []byte, binary bool)
+	// Toll, if set, is that of the replica.
+	Toll replica.Toll
 }
 
 // Effects is what the caller must do after an input, in the order of the fields.
@@ -112,7 +114,7 @@ type schema struct {
 func New(config Config, now time.Time) *Core {
 	c := &Core{config: config, driver: driver{now: now, stored: config.Stored, random: config.Rand, link: link.New(config.Addrs, config.Rand, now)}}
 	d := &c.driver
-	c.synced = syncedRows{driver: d, salt: protocol.Salt(config.Rand.Uint64() | 1)}
+	c.synced = syncedRows{driver: d, toll: config.Toll, salt: protocol.Salt(config.Rand.Uint64() | 1)}
 	d.link.EarlyHello = config.EarlyHello
 	c.token = token{driver: d, refreshAt: now, user: config.User, vouched: config.User != ""}
 	c.queries = queries{

@@ -52,6 +52,7 @@ type syncedRows struct {
 	replica  *replica.Replica // nil before the first patch
 	salt     protocol.Salt    // of every content that it sends
 	claims   replica.Values   // that the replica's rows follow
+	toll     replica.Toll
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
 }
@@ -173,7 +174,7 @@ func (h *syncedRows) apply(w *protocol.Welcome, p *protocol.Patch) error {
 	if err != nil {
 		return err
 	}
-	if fresh.Salt, fresh.Indexed = h.salt, h.driver.stored; !p.Reset {
+	if fresh.Salt, fresh.Indexed, fresh.Toll = h.salt, h.driver.stored, h.toll; !p.Reset {
 		fresh.Inherit(h.replica, p)
 	}
 	if _, err := fresh.Apply(&protocol.Patch{Deletes: p.Deletes, Puts: p.Puts, Digest: p.Digest}); err != nil {

@@ -182,10 +182,11 @@ type aggregateOf struct {
 	join  string
 }
 
-// noteParents adds to the set each aggregate in the answer to q, for each of its parents.
+// noteParents adds to the set each aggregate and list in the answer to q, for each of its parents.
 func (r *Replica) noteParents(of *Query, q *query.Query, parent row.Row, set map[aggregateOf]bool) {
-	if q.Aggregate != nil {
-		set[aggregateOf{q, string(q.AppendOf(nil, nil, parent))}] = true
+	list := aggregateOf{q, string(q.AppendOf(nil, nil, parent))}
+	seen := set[list]
+	if set[list] = true; seen || q.Aggregate != nil {
 		return
 	}
 	q, rows := r.shown(of, q, parent)

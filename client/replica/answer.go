@@ -33,6 +33,7 @@ type Query struct {
 	unanswered bool
 	surveyed   *survey       // while there are pending writes
 	measuring  [2]*measuring // without the pending writes, and with them
+	growth     growth
 }
 
 // Compile checks a query against the replica's schema.
@@ -51,14 +52,28 @@ func (r *Replica) Compile(text []byte, params, claims Values) (*Query, error) {
 
 // Answer runs a query on the rows as they are shown. Before is the same query's answer at the last Forget, or nil. A row
 // of it keeps the related lists that no change can have reached, so one change in a long list or a large table costs little.
-func (r *Replica) Answer(q *Query, before []Row) []Row {
-	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
-	reusable := len(before) > 0 && !q.unanswered && !q.totalInDoubt && !q.covered
+// Parents that join by the same values share one list.
+func (r *Replica) Answer(q *Query, before []Row) (rows []Row) {
+	reusable := len(before) > 0 && !q.unanswered && !q.totalInDoubt && !q.covered && !q.growth.hasDoubled()
 	q.unanswered, q.totalInDoubt, q.covered, q.surveyed, q.measuring = false, false, false, nil, [2]*measuring{}
 	e := evaluation{replica: r, query: q}
-	if !reusable || q.root.Aggregate != nil {
-		return e.answer(q.root, nil)
+	if read := r.read; !reusable || q.root.Aggregate != nil {
+		r.meter.rows = 0
+		rows = e.answer(q.root, nil)
+		q.growth = growthAfter(r.meter.rows, r.read-read)
+	} else {
+		r.meter.rows = q.growth.rows
+		rows = e.revise(before)
+		q.growth.rows = r.meter.rows
 	}
+	r.payToll()
+	return rows
+}
+
+// revise returns the answer, given the one at the last Forget.
+func (e *evaluation) revise(before []Row) []Row {
+	const mostTouches = 100 // beyond that, testing each row against them costs more than it saves
+	r, q := e.replica, e.query
 	rows := r.relist(q, before)
 	if len(q.root.Related) == 0 {
 		return rows
@@ -82,7 +97,7 @@ func (r *Replica) Answer(q *Query, before []Row) []Row {
 			} else if shared {
 				rows[i].related, shared = slices.Clone(rows[i].related), false
 			}
-			rows[i].related[j] = e.answer(child.Query, r.absent.known(q.root.Table, data))
+			rows[i].related[j] = e.related(q.root, child.Query, data, false)
 		}
 	}
 	return rows
@@ -169,23 +184,24 @@ type evaluation struct {
 	// confirmed has the aggregates that the node has answered. It is nil until it is needed.
 	confirmed map[aggregateOf]bool
 	covered   map[*query.Query]coverage // by subquery
+	shared    sharedLists
 }
 
 // answer runs q, which is a part of the whole query.
 func (e *evaluation) answer(q *query.Query, parent row.Row) []Row {
 	if q.Aggregate != nil {
-		return e.aggregate(q, parent)
+		return e.replica.count(e.aggregate(q, parent))
 	}
-	q, rows := e.replica.shown(e.query, q, parent)
-	if len(q.Related) > 0 {
+	of, rows := e.replica.shown(e.query, q, parent)
+	if len(of.Related) > 0 {
 		for i := range rows {
-			rows[i].related = make([][]Row, len(q.Related))
-			for j, child := range q.Related {
-				rows[i].related[j] = e.answer(child.Query, e.replica.absent.known(q.Table, rows[i].data))
+			rows[i].related = make([][]Row, len(of.Related))
+			for j, child := range of.Related {
+				rows[i].related[j] = e.related(of, child.Query, rows[i].data, q.Junction)
 			}
 		}
 	}
-	return rows
+	return e.replica.count(rows)
 }
 
 // shown returns the rows that q shows for a parent, and the query that they are of: for a junction, the one beyond it.
@@ -246,52 +262,9 @@ func (r *Replica) first(of *Query, q *query.Query, rows []Row) []Row {
 	return rows
 }
 
-// sortRows goes by sort keys, since each comparison of two rows would have to find their cells anew.
-func (r *Replica) sortRows(of *Query, q *query.Query, rows []Row) {
-	type keyed struct {
-		key  []byte
-		data row.Row
-	}
-	sorted, keys := make([]keyed, len(rows)), make([]byte, 0, 24*len(rows))
-	for i, shown := range rows {
-		start := len(keys)
-		keys = r.appendSortKey(keys, of, q, shown.data)
-		sorted[i] = keyed{keys[start:], shown.data}
-	}
-	slices.SortFunc(sorted, func(a, b keyed) int { return bytes.Compare(a.key, b.key) })
-	for i := range rows {
-		rows[i].data = sorted[i].data
-	}
-}
-
-// appendSortKey adds bytes that are in q's order.
-func (r *Replica) appendSortKey(dst []byte, of *Query, q *query.Query, data row.Row) []byte {
-	if q.Ranking != nil {
-		return q.Ranking.AppendSortKey(dst, r.rankOf(of, q, data))
-	}
-	return (&row.Index{Table: q.Table, Order: q.Order}).AppendSortKey(dst, data)
-}
-
-// rankOf returns a row's values in an order that has columns of relations.
-func (r *Replica) rankOf(of *Query, q *query.Query, data row.Row) row.Row {
-	return q.Ranking.AppendRank(nil, func(source query.RankSource) row.Row {
-		if source.IsMeasure() {
-			return r.measure(of, q, q.Measure(source), data).answer
-		}
-		for _, c := range filtersOf(q.Where) {
-			if c.Op == query.Lookup && c.Column == source.Subquery {
-				if found := r.joined(c.Query, data); len(found) > 0 && sees(c.Query, found[0]) {
-					return found[0]
-				}
-				return nil
-			}
-		}
-		return data
-	})
-}
-
 // matches reports whether a row passes a query's condition, its Ranking aside. Without a family that the query needs, it does not.
 func (r *Replica) matches(q *query.Query, data row.Row) bool {
+	r.spend(1)
 	return sees(q, data) && r.holds(q.Where, q.Table, data)
 }
 

@@ -87,7 +87,8 @@ func (e *evaluation) holdsEveryRow(q *query.Query) bool {
 // isRanked reports whether a row's rank is known, and within the query's cursors and its "having".
 func (r *Replica) isRanked(of *Query, q *query.Query, data row.Row) bool {
 	unknown := func(m *query.Query) bool { return r.measure(of, q, m, data).answer == nil }
-	return q.Ranking == nil || !slices.ContainsFunc(measuresOf(q), unknown) && q.Ranking.Bounds.Test(q.Ranking.Table, r.rankOf(of, q, data))
+	return q.Ranking == nil || !slices.ContainsFunc(measuresOf(q), unknown) &&
+		(q.Ranking.Bounds.Op == query.True || q.Ranking.Bounds.Test(q.Ranking.Table, r.rankOf(of, q, data)))
 }
 
 // knowsMeasures reports whether the device has the exact totals of a row, or the row fails whatever those are.

@@ -27,6 +27,8 @@ type Replica struct {
 	Indexed bool
 	// Confirm, if set, is told of each row that a patch has changed. Its data is nil if it has left.
 	Confirm func(item Item, data []byte)
+	// Toll, if set, has answers paid for while they are made.
+	Toll Toll
 
 	schema   *row.Schema // as patches have it
 	whole    *row.Schema // as queries and writes name it, which differs for the tables that have column families
@@ -36,6 +38,7 @@ type Replica struct {
 	absent   absences
 	unknowns unknowns
 	touched  touches
+	meter    meter
 	written  map[Item]premises // the rows that pending writes name; see written.go
 
 	confirmedDigest uint32 // of the rows without the pending writes

@@ -243,7 +243,8 @@ func LowerBound(list []any) (lower int, known bool) {
 // MarshalJSON gives an object of the row's columns, as literals of the query language, followed by its related lists.
 func (r Row) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil, (*row.Type).AppendJSON), nil }
 
-// AppendJSON is MarshalJSON with a choice of how to write each value.
+// AppendJSON is MarshalJSON with a choice of how to write each value. That function may send dst on and return it
+// emptied, since the text has a related row once for each parent, and can be far longer than the answer.
 func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []byte) []byte {
 	return r.appendJSON(dst, value, false)
 }
@@ -288,13 +289,6 @@ func (r Row) appendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []by
 }
 
 func appendName(dst []byte, name string) []byte { return append(row.AppendString(dst, name), ':') }
-
-// Equal reports whether two answers to one query are the same.
-func Equal(a, b []Row) bool {
-	return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] || slices.EqualFunc(a, b, func(x, y Row) bool {
-		return x.sameColumns(y) && slices.EqualFunc(x.related, y.related, Equal)
-	})
-}
 
 // sameColumns trusts equal data only within one schema. Under another, the same bytes may have other names, or other families.
 func (r Row) sameColumns(other Row) bool {

@@ -8,11 +8,11 @@ type Stretch struct{ At, From, Count int }
 
 // Stretches describes an answer by an earlier one to the same query. It may take a row for new that is not, but none for old.
 func Stretches(before, rows []Row) (all []Stretch) {
-	earlier := finder{rows: before}
+	earlier, same := finder{rows: before}, comparison{}
 	for at := range rows {
 		from, last := earlier.find(rows[at].data), len(all)-1
 		switch {
-		case from < 0 || before[from].query.Table != rows[at].query.Table || !Equal(before[from:from+1], rows[at:at+1]):
+		case from < 0 || before[from].query.Table != rows[at].query.Table || !same.equal(before[from:from+1], rows[at:at+1]):
 			all = append(all, Stretch{At: at})
 		case last >= 0 && all[last].Count > 0 && all[last].From+all[last].Count == from:
 			all[last].Count++

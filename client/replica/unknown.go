@@ -151,6 +151,7 @@ type doubts struct {
 	rewinds, seen, guesses int
 	of                     map[*query.Query][]unknown
 	shifts                 map[*query.Query][]shift
+	walked                 map[*Row]bool // the lists that this call of InDoubt has entered
 }
 
 // InDoubt reports whether a query's latest answer, which is rows, depends on something that only Postgres can tell.
@@ -165,6 +166,7 @@ func (r *Replica) InDoubt(q *Query, rows []Row) bool {
 	for ; d.guesses < len(r.unknowns.guesses); d.guesses++ {
 		d.noteShift(q.root, r.unknowns.guesses[d.guesses])
 	}
+	defer func() { d.walked = nil }()
 	if q.totalInDoubt || len(d.of) > 0 && r.reaches(d, q.root, nil, rows) {
 		return true
 	}
@@ -200,7 +202,12 @@ func (r *Replica) reaches(d *doubts, q *query.Query, parent row.Row, rows []Row)
 	}
 	if slices.ContainsFunc(anyParent, func(sub *query.Query) bool { return r.reaches(d, sub, nil, nil) }) {
 		return true
+	} else if len(rows) == 0 || len(q.Related) == 0 || d.walked[&rows[0]] {
+		return false
+	} else if d.walked == nil {
+		d.walked = map[*Row]bool{}
 	}
+	d.walked[&rows[0]] = true
 	return slices.ContainsFunc(rows, func(shown Row) bool {
 		for i, child := range q.Related {
 			if r.reaches(d, child.Query, shown.data, shown.related[i]) {

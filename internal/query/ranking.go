@@ -100,15 +100,19 @@ func (r *Ranking) OwnStart() (own []row.Sort) {
 // AppendRank adds a rank to dst. Found gives the row that a source reads, or nil.
 func (r *Ranking) AppendRank(dst row.Row, found func(RankSource) row.Row) row.Row {
 	for _, source := range r.Sources {
-		var value row.Cell
-		if cells := found(source); cells != nil {
-			value = source.of.Cell(cells, source.Column)
-		} else if source.Counts {
-			value = row.AppendInt(nil, 0)
-		}
-		dst = dst.Append(value)
+		dst = dst.Append(source.Value(found(source)))
 	}
 	return dst
+}
+
+// Value takes the row that the source has found, or nil.
+func (s RankSource) Value(found row.Row) row.Cell {
+	if found != nil {
+		return s.of.Cell(found, s.Column)
+	} else if s.Counts {
+		return row.AppendInt(nil, 0)
+	}
+	return nil
 }
 
 // AppendSortKey adds to dst bytes that are in the order of the ranks.
