@@ -66,6 +66,7 @@ func (r *Replica) Answer(q *Query, before []Row) (rows []Row) {
 		rows = e.revise(before)
 		q.growth.rows = r.meter.rows
 	}
+	r.noteRanks(q, rows)
 	r.payToll()
 	return rows
 }

@@ -114,3 +114,60 @@ func (r *Replica) rankSource(of *Query, q *query.Query, source query.RankSource,
 	}
 	return data
 }
+
+// rank is what decides the place of a row in a root list that has a Ranking. The relations that the row shows need not
+// have those values: a relation may be empty for want of a column that the order does not read.
+type rank struct {
+	by    *query.Ranking
+	found []row.Row // the rows that it reads, for each part of the order
+}
+
+// noteRanks gives the rows of an answer their ranks.
+func (r *Replica) noteRanks(q *Query, rows []Row) {
+	by := q.root.Ranking
+	if a := q.root.Aggregate; a != nil && a.Top != nil {
+		by = &a.Top.Ranking
+	}
+	if by == nil {
+		return
+	}
+	ranks, found := make([]rank, len(rows)), make([]row.Row, 0, len(rows)*len(by.Order))
+	for i := range rows {
+		for _, part := range by.Order {
+			read := rows[i].data
+			if source := by.Sources[part.Column]; source.Subquery > 0 {
+				read = r.rankSource(q, q.root, source, read)
+			}
+			found = append(found, read)
+		}
+		ranks[i] = rank{by, found[i*len(by.Order):]}
+		rows[i].rank = &ranks[i]
+	}
+}
+
+// place returns the name, the type and the value of each part of the order of the row's list.
+func (r Row) place(yield func(c *row.Column, by row.Sort, value row.Cell) bool) {
+	if r.rank == nil {
+		for _, by := range r.query.Order {
+			if !yield(r.query.Table.ColumnAt(by.Column), by, r.query.Table.Cell(r.data, by.Column)) {
+				return
+			}
+		}
+		return
+	}
+	for i, by := range r.rank.by.Order {
+		if !yield(&r.rank.by.Table.Columns[by.Column], by, r.rank.by.Sources[by.Column].Value(r.rank.found[i])) {
+			return
+		}
+	}
+}
+
+// Cursor returns the place of a row of an answer, as "after" takes it.
+func (r Row) Cursor() Values {
+	cursor := Values{}
+	r.place(func(c *row.Column, _ row.Sort, value row.Cell) bool {
+		cursor[c.Name] = c.Type.AppendJSON(nil, value)
+		return true
+	})
+	return cursor
+}

@@ -20,6 +20,7 @@ type Row struct {
 	data    row.Row
 	absent  []int   // the columns whose value is Absent
 	related [][]Row // in the order of query.Related
+	rank    *rank   // nil unless its list is a root with a Ranking
 }
 
 // Table returns the name of the row's table. It is empty for the answer of an aggregate.
@@ -87,13 +88,6 @@ func (r Row) Columns() []string {
 		}
 	}
 	return names
-}
-
-// WithoutSelect returns the row with all the columns that the replica has of it. A cursor needs those by which a parent's list is ordered.
-func (r Row) WithoutSelect() Row {
-	whole := *r.query
-	whole.Select, r.query = nil, &whole
-	return r
 }
 
 // AbsentColumns returns the names of the columns that a pending write has left to Postgres.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/gobwas/ws"
@@ -20,7 +21,7 @@ type conn struct {
 }
 
 func (s *Server) connect(r *http.Request) (*conn, error) {
-	pipe, err := s.gateway.Connect(r)
+	pipe, err := s.gateway.ConnectIdentified(r)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Overloaded, "%v", err)
 	}
@@ -33,13 +34,22 @@ func (c *conn) send(m protocol.Message, mostBytes int) error {
 	text, err := protocol.Marshal(m)
 	if err != nil {
 		return badRequest("%v", err)
-	} else if len(text) > mostBytes {
+	}
+	return c.sendText(mostBytes, text)
+}
+
+// sendText is send for a message that has been encoded, in some parts.
+func (c *conn) sendText(mostBytes int, parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	if length > mostBytes {
 		return errTooLarge
 	}
-	var frame bytes.Buffer
-	_ = ws.WriteHeader(&frame, ws.Header{Fin: true, OpCode: ws.OpText, Masked: true, Length: int64(len(text))}) // a mask of zeroes
-	frame.Write(text)
-	go c.Write(frame.Bytes())
+	var header bytes.Buffer
+	_ = ws.WriteHeader(&header, ws.Header{Fin: true, OpCode: ws.OpText, Masked: true, Length: int64(length)}) // a mask of zeroes
+	go c.Write(slices.Concat(append([][]byte{header.Bytes()}, parts...)...))
 	return nil
 }
 

@@ -104,11 +104,19 @@ func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
 	} else if err != nil {
 		return in, protocol.Errorf(protocol.BadQuery, "the declaration does not fit the tables: %v", err)
 	}
+	err = s.decodeBody(q, protocol.MaxMessageBytes, func(body json.RawMessage) (err error) {
+		in, err = o.instantiate(signature, body)
+		return err
+	})
+	if err == nil && signature.Paged {
+		in.page = (*page)(declare.PageOf(schema, in.text))
+	}
+	return in, err
+}
+
+func (o *options) instantiate(signature *declare.Signature, body json.RawMessage) (in instance, err error) {
 	call := declare.Call{Params: query.Values{}}
-	body, err := q.body(protocol.MaxMessageBytes)
-	if err != nil {
-		return in, err
-	} else if body != nil && (json.Unmarshal(body, &call.Params) != nil || call.Params == nil) {
+	if body != nil && (json.Unmarshal(body, &call.Params) != nil || call.Params == nil) {
 		return in, badRequest("the body must be an object of the query's params")
 	}
 	for _, p := range signature.Params {
@@ -124,8 +132,6 @@ func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
 	}
 	if in.text, in.params, err = declare.Instantiate(signature.Text, call); err != nil {
 		o.fail("%v", err)
-	} else if signature.Paged {
-		in.page = (*page)(declare.PageOf(schema, in.text))
 	}
 	return in, o.done()
 }

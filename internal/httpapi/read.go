@@ -44,7 +44,7 @@ func (s *Server) read(q *request) error {
 			return err
 		}
 		if err = r.awaitRows(ctx); err == nil && r.at.epoch == wanted.epoch && r.at.version < wanted.version {
-			_ = r.Close()
+			r.forget()
 			continue
 		} else if err == nil && live {
 			return s.follow(q, r, in.page)
@@ -62,7 +62,7 @@ func (s *Server) reach(ctx context.Context, q *request, text string) (position, 
 	if text == present && q.who.SignedOut {
 		return position{}, protocol.Errorf(protocol.Unauthorized, "%s=%s needs a token", positionOption, present)
 	} else if text == present {
-		o, _, err := s.submit(ctx, q, &protocol.Write{Barrier: true})
+		o, _, err := s.submit(ctx, q, &submission{Write: protocol.Write{Barrier: true}})
 		return o.at, err
 	}
 	wanted, err := parsePosition(text)
@@ -87,19 +87,26 @@ type reader struct {
 	core  *core.Core
 	now   time.Time
 
-	weight   int // of the replica, when it was last weighed
-	socket   uint64
-	line     string
-	complete bool
-	rows     []replica.Row
-	at       position
+	stepping        context.Context // of the present step
+	replica, answer part
+	weight          int // of the replica, when it was last weighed
+	socket          uint64
+	line            string
+	complete        bool
+	rows            []replica.Row
+	at              position
 }
 
 func (s *Server) newReader(q *request, in instance) (_ *reader, err error) {
-	r := &reader{share: q.share, now: time.Now()}
-	r.core = core.New(core.Config{Addrs: []string{"this node"}, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), EarlyHello: true}, r.now)
+	r := &reader{share: q.share, replica: part{share: q.share}, answer: part{share: q.share}, now: time.Now()}
+	r.core = core.New(core.Config{
+		Addrs: []string{"this node"}, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), EarlyHello: true, Toll: r.payToll,
+	}, r.now)
 	r.core.SetToken(r.now, q.token)
 	if _, err := r.core.Open(in.text, in.params); err != nil {
+		if _, tooLarge := errors.AsType[*protocol.Error](err); !tooLarge {
+			err = badRequest("%v", err)
+		}
 		return nil, err
 	}
 	dial := r.core.Take()
@@ -147,13 +154,20 @@ func (r *reader) step(ctx context.Context) (changed bool, err error) {
 	case nil:
 		var p protocol.Patch
 		_ = p.Decode(frame) // the core reports a bad patch
-		if err := cmp.Or(r.share.retain(r.share.retained+bytesPerRow*p.PutCount), r.share.pay(ctx, len(frame)+bytesPerRow*(p.PutCount+len(r.rows)/8))); err != nil {
+		if err := r.replica.keep(r.replica.bytes + bytesPerRow*p.PutCount); err != nil {
+			return false, err
+		} else if err := r.share.pay(ctx, len(frame)+bytesPerRow*(p.PutCount+len(r.rows)/8)); err != nil {
 			return false, err
 		}
 	}
-	r.core.Receive(r.now, r.socket, frame, m == nil)
-	effects := r.core.Take()
-	if effects.Hangup != nil {
+	var effects core.Effects
+	r.stepping = ctx
+	if err := untilStopped(func() {
+		r.core.Receive(r.now, r.socket, frame, m == nil)
+		effects = r.core.Take()
+	}); err != nil {
+		return false, err
+	} else if effects.Hangup != nil {
 		return false, protocol.Errorf(protocol.Internal, "%v", effects.Hangup)
 	}
 	r.at = positionAt(r.line, r.core.Status().Position)
@@ -170,14 +184,25 @@ func (r *reader) step(ctx context.Context) (changed bool, err error) {
 
 // makeRoom takes the rows of each patch for new ones, and weighs the replica whenever that count has doubled.
 func (r *reader) makeRoom(patchBytes int) error {
-	if r.share.retained <= 2*r.weight {
-		return r.share.retain(r.share.retained + patchBytes)
+	if r.replica.bytes <= 2*r.weight {
+		return r.replica.keep(r.replica.bytes + patchBytes)
 	}
 	r.weight = 0
 	for _, data := range r.core.Confirmed() {
 		r.weight += len(data) + bytesPerRow
 	}
-	return r.share.retain(r.weight + patchBytes)
+	return r.replica.keep(r.weight + patchBytes)
+}
+
+// payToll is the replica.Toll.
+func (r *reader) payToll(steps, rows int) {
+	stopAt(r.answer.keep(bytesPerShown * rows))
+	stopAt(r.share.pay(r.stepping, bytesPerStep*steps))
+}
+
+// forget ends the reader, whose rows are no longer needed.
+func (r *reader) forget() {
+	_, _, _ = r.Close(), r.replica.keep(0), r.answer.keep(0)
 }
 
 // follow sends the rows as server-sent events, whenever they have changed. While one is being sent, the gateway merges patches.

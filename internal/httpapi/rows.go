@@ -1,16 +1,14 @@
 package httpapi
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"regexp"
-	"slices"
-	"strings"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/sys/raw"
 )
 
 // chunkBytes is how much of an answer is made before it is sent. An answer may be far longer than its replica.
@@ -23,6 +21,8 @@ func appendValue(t *row.Type, dst []byte, c row.Cell) []byte {
 	start := len(dst)
 	switch {
 	case c == nil:
+	case t.Kind == row.Text:
+		return row.AppendString(dst, raw.String(c))
 	case t.Kind == row.Int && t.Name == "int8":
 		return append(t.AppendJSON(append(dst, '"'), c), '"')
 	case t.Kind == row.Array && t.Elem.Kind == row.Int && t.Elem.Name == "int8":
@@ -39,20 +39,28 @@ func appendValue(t *row.Type, dst []byte, c row.Cell) []byte {
 	return t.AppendJSON(dst, c)
 }
 
-// sendRows writes an answer, after a prefix and before a suffix.
+// sendRows writes an answer, after a prefix and before a suffix. It sends its text on after any value, at any depth.
 func (q *request) sendRows(prefix string, rows []replica.Row, at position, page *page, suffix string) error {
+	buffer := part{share: q.share}
+	defer buffer.keep(0)
+	appendAndSend := func(t *row.Type, text []byte, c row.Cell) []byte {
+		if text = appendValue(t, text, c); len(text) < chunkBytes {
+			return text
+		}
+		stopAt(buffer.keep(max(cap(text)-2*chunkBytes, 0))) // which a long value has grown
+		stopAt(q.send(text))
+		return text[:0]
+	}
 	text := append([]byte(prefix), `{"rows":[`...)
-	for i, r := range rows {
-		if len(text) >= chunkBytes {
-			if err := q.send(text); err != nil {
-				return err
+	if err := untilStopped(func() {
+		for i, r := range rows {
+			if i > 0 {
+				text = append(text, ',')
 			}
-			text = text[:0]
+			text = r.AppendJSON(text, appendAndSend)
 		}
-		if i > 0 {
-			text = append(text, ',')
-		}
-		text = r.AppendJSON(text, appendValue)
+	}); err != nil {
+		return err
 	}
 	text = append(text, `],"position":"`+at.String()+`"`...)
 	if page != nil && len(rows) == page.Limit && len(rows) > 0 {
@@ -65,27 +73,6 @@ func (q *request) sendRows(prefix string, rows []replica.Row, at position, page 
 type page declare.Page
 
 func (p *page) cursorAt(last replica.Row) string {
-	fieldsOf := func(r replica.Row) (fields map[string]json.RawMessage) {
-		_ = json.NewDecoder(bytes.NewReader(r.AppendJSONForAnyApp(nil, appendValue))).Decode(&fields) // the order may have former names
-		return fields
-	}
-	own, cursor := fieldsOf(last), map[string]json.RawMessage{}
-	for _, name := range p.Columns {
-		cursor[name] = own[name]
-		if relation, column, _ := strings.Cut(name, "."); own[name] == nil && len(last.Related(relation)) > 0 {
-			if related := last.Related(relation)[0].WithoutSelect(); !p.hides(relation, related) {
-				cursor[name] = fieldsOf(related)[column]
-			}
-		}
-	}
-	text, _ := json.Marshal(cursor) // each is JSON, or nil for null
+	text, _ := json.Marshal(last.Cursor()) // each is JSON
 	return base64.RawURLEncoding.EncodeToString(text)
-}
-
-// hides reports whether a related row lacks one of the order's columns. The order then has NULL for all of them.
-func (p *page) hides(relation string, related replica.Row) bool {
-	return slices.ContainsFunc(p.Columns, func(name string) bool {
-		column, isRelated := strings.CutPrefix(name, relation+".")
-		return isRelated && !related.Has(column)
-	})
 }

@@ -6,16 +6,13 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
@@ -37,6 +34,7 @@ type Server struct {
 	state   func() gateway.State
 	users   users
 	writers writers
+	bodies  gateway.Bodies
 
 	reads, writes, following atomic.Int64
 
@@ -128,32 +126,6 @@ func tokenOf(r *http.Request) (string, error) {
 		return words[1], nil
 	}
 	return "", protocol.Errorf(protocol.Unauthorized, `give the header "Authorization: Bearer TOKEN"`)
-}
-
-// body returns the request's JSON, or nil if it has none. It reads any type of content, since curl sends another by default.
-func (q *request) body(mostBytes int) (json.RawMessage, error) {
-	_ = q.control.SetReadDeadline(time.Now().Add(transferTime))
-	text, err := io.ReadAll(io.LimitReader(q.Body, int64(mostBytes)+1))
-	_ = q.control.SetReadDeadline(time.Time{})
-	if len(text) > mostBytes {
-		return nil, errTooLarge
-	} else if err != nil {
-		return nil, badRequest("the body did not come whole within %v", transferTime)
-	}
-	if err := q.retain(q.retained + decodedFactor*len(text)); err != nil {
-		return nil, err
-	}
-	if err := q.pay(q.Context(), decodedFactor*len(text)); err != nil {
-		return nil, err
-	}
-	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))); len(text) == 0 {
-		return nil, nil
-	} else if !utf8.Valid(text) {
-		return nil, badRequest("the body is not UTF-8")
-	} else if err := json.Unmarshal(text, new(json.RawMessage)); err != nil {
-		return nil, badRequest("the body is not JSON: %v", err)
-	}
-	return text, nil
 }
 
 // send writes a part of the answer, at the user's pace.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -16,9 +17,11 @@ import (
 const (
 	// A request may always retain smallBytes, and a user's only request whatever the budgets of its query allow.
 	smallBytes, mostUserBytes, mostBytes = 64 << 10, 128 << 20, 512 << 20
-	// bytesPerRow is what a replica and its answer need for a row, besides the row's own bytes.
-	bytesPerRow = 250
-	// decodedFactor is how much more than its text a body may take once it is decoded.
+	// A replica needs bytesPerRow for a row, besides the row's own bytes, and its answer bytesPerShown each time that it has one.
+	bytesPerRow, bytesPerShown = 150, 100
+	// bytesPerStep is the price of a replica.Toll's step.
+	bytesPerStep = 32
+	// decodedFactor is how much more than its text a body may take once it has been read.
 	decodedFactor = 8
 
 	// The pace counts what a replica takes in, and the JSON. It is about a third of a core.
@@ -38,7 +41,8 @@ type users struct {
 }
 
 type user struct {
-	requests, retained int // guarded by users.mu
+	requests, retained int            // guarded by users.mu
+	bodies             gateway.Budget // those that are being read
 	pace               *rate.Limiter
 	writing            chan struct{} // has an element for each write that runs
 }
@@ -96,7 +100,49 @@ func (s *share) retain(bytes int) error {
 	return nil
 }
 
-// pay waits until the user's pace allows work on so many bytes.
+// part is the memory that a request keeps for one purpose.
+type part struct {
+	share *share
+	bytes int
+}
+
+// keep is retain for the part alone.
+func (p *part) keep(bytes int) error {
+	if bytes == p.bytes {
+		return nil
+	}
+	err := p.share.retain(p.share.retained - p.bytes + bytes)
+	if err == nil {
+		p.bytes = bytes
+	}
+	return err
+}
+
+// stopped unwinds work that has no way to return an error.
+type stopped struct{ err error }
+
+func stopAt(err error) {
+	if err != nil {
+		panic(stopped{err})
+	}
+}
+
+// untilStopped returns the error with which some work has called stopAt.
+func untilStopped(work func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case stopped:
+			err = cause.err
+		default:
+			panic(cause)
+		}
+	}()
+	work()
+	return nil
+}
+
+// pay waits until the user's pace allows work on so many bytes. It fails once the context has ended.
 func (s *share) pay(ctx context.Context, bytes int) error {
 	for ; bytes > 0; bytes -= burstBytes {
 		if wait := s.user.pace.ReserveN(time.Now(), min(bytes, burstBytes)).Delay(); wait > 0 {
@@ -107,5 +153,5 @@ func (s *share) pay(ctx context.Context, bytes int) error {
 			}
 		}
 	}
-	return nil
+	return context.Cause(ctx)
 }

@@ -15,8 +15,8 @@ import (
 	"strings"
 
 	"github.com/levada-sync/levada/client/core"
-	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/row"
+	"github.com/levada-sync/levada/internal/session/gateway"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -38,25 +38,69 @@ type madeID struct {
 	ID    string `json:"id"`
 }
 
+// submission is a write whose operations have been encoded, since decoded ones take many times their text.
+type submission struct {
+	protocol.Write
+	ops []byte
+}
+
+// sendOn sends it as a client's next write.
+func (w *submission) sendOn(to *writer) error {
+	w.ID, w.Settled = to.last+1, to.last
+	if w.ops == nil {
+		return to.send(&w.Write, protocol.MaxWriteBytes)
+	}
+	head, err := protocol.Marshal(&w.Write)
+	if err != nil {
+		return err
+	}
+	return to.sendText(protocol.MaxWriteBytes, head[:len(head)-1], []byte(`,"ops":`), w.ops, []byte("}"))
+}
+
 func (s *Server) write(q *request) error {
-	return s.settle(q, func(body json.RawMessage) (*protocol.Write, error) {
-		var given struct {
-			Ops []protocol.Op `json:"ops"`
-		}
-		d := json.NewDecoder(bytes.NewReader(body))
-		d.DisallowUnknownFields()
-		const form = `the body must be like {"ops": [{"insert": "TABLE", "row": {…}}]}`
-		if err := d.Decode(&given); err != nil && body != nil {
-			return nil, badRequest("%s: %.200s", form, strings.TrimPrefix(err.Error(), "json: "))
-		} else if len(given.Ops) == 0 {
-			return nil, badRequest(form)
+	return s.settle(q, func(body json.RawMessage) (*submission, error) {
+		ops, err := opsOf(body)
+		if err != nil {
+			return nil, err
 		}
 		_, schema, err := s.declarations()
-		if err == nil {
-			leaveIDsToPostgres(schema, given.Ops)
+		if err != nil {
+			return nil, err
 		}
-		return &protocol.Write{Ops: given.Ops}, err
+		leaveIDsToPostgres(schema, ops)
+		return encodeOps(ops)
 	})
+}
+
+func opsOf(body json.RawMessage) ([]protocol.Op, error) {
+	const form = `the body must be like {"ops": [{"insert": "TABLE", "row": {…}}]}`
+	var given struct {
+		Ops []protocol.Op `json:"ops"`
+	}
+	err := gateway.CountOps(body)
+	if err == nil && body != nil {
+		d := json.NewDecoder(bytes.NewReader(body))
+		d.DisallowUnknownFields()
+		err = d.Decode(&given)
+	}
+	if _, tooMany := errors.AsType[*protocol.Error](err); tooMany {
+		return nil, err
+	} else if err != nil {
+		return nil, badRequest("%s: %.200s", form, strings.TrimPrefix(err.Error(), "json: "))
+	} else if len(given.Ops) == 0 {
+		return nil, badRequest(form)
+	}
+	return given.Ops, nil
+}
+
+func encodeOps(ops []protocol.Op) (*submission, error) {
+	var text bytes.Buffer
+	e := json.NewEncoder(&text)
+	e.SetEscapeHTML(false)
+	if err := e.Encode(ops); err != nil {
+		return nil, badRequest("%v", err)
+	}
+	return &submission{ops: bytes.TrimSpace(text.Bytes())}, nil
 }
 
 // leaveIDsToPostgres gives a temporary id to each insert that lacks an integer column of its key.
@@ -80,16 +124,16 @@ func leaveIDsToPostgres(schema *row.Schema, ops []protocol.Op) {
 }
 
 func (s *Server) mutate(q *request) error {
-	return s.settle(q, func(body json.RawMessage) (*protocol.Write, error) {
+	return s.settle(q, func(body json.RawMessage) (*submission, error) {
 		if q.PathValue("name") == "" {
 			return nil, badRequest("give the mutator's name, as in /mutate/NAME")
 		}
-		return &protocol.Write{Mutator: q.PathValue("name"), Args: body, Bigints: true}, nil
+		return &submission{Write: protocol.Write{Mutator: q.PathValue("name"), Args: body, Bigints: true}}, nil
 	})
 }
 
 // settle gives every write a key, so that it can be sent again on another connection, here or by the caller.
-func (s *Server) settle(q *request, writeOf func(body json.RawMessage) (*protocol.Write, error)) error {
+func (s *Server) settle(q *request, writeOf func(body json.RawMessage) (*submission, error)) error {
 	s.writes.Add(1)
 	if q.who.SignedOut {
 		return protocol.Errorf(protocol.Unauthorized, `a write needs the header "Authorization: Bearer TOKEN"`)
@@ -104,15 +148,16 @@ func (s *Server) settle(q *request, writeOf func(body json.RawMessage) (*protoco
 	if err = cmp.Or(err, o.done()); err != nil {
 		return err
 	}
-	body, err := q.body(protocol.MaxWriteBytes)
+	var w *submission
+	err = s.decodeBody(q, protocol.MaxWriteBytes, func(body json.RawMessage) (err error) {
+		if w, err = writeOf(body); err == nil {
+			w.Basis, w.Key = seen.basis, hashed([]byte(key))+"."+meaningOf(q.URL.Path, body)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	w, err := writeOf(body)
-	if err != nil {
-		return err
-	}
-	w.Basis, w.Key = seen.basis, hashed([]byte(key))+"."+hashed(meaningOf(q.URL.Path, body))
 
 	ctx, cancel := q.patiently()
 	defer cancel()
@@ -143,13 +188,6 @@ func keyOf(r *http.Request) (string, error) {
 		return "", badRequest("give one %s, of 1 to %d bytes", keyHeader, mostKeyBytes)
 	}
 	return key, nil
-}
-
-// meaningOf is the same for a repeat whose JSON has other spaces, or its fields in another order.
-func meaningOf(path string, body json.RawMessage) []byte {
-	tree, _ := query.Decode(body) // nil if there is none
-	text, _ := json.Marshal([]any{path, tree})
-	return text
 }
 
 func hashed(text []byte) string {

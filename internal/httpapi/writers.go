@@ -52,7 +52,7 @@ type outcome struct {
 }
 
 // submit has a write settled, which must be harmless to repeat. After an error, sent says whether it may be saved.
-func (s *Server) submit(ctx context.Context, q *request, write *protocol.Write) (o outcome, sent bool, err error) {
+func (s *Server) submit(ctx context.Context, q *request, write *submission) (o outcome, sent bool, err error) {
 	select {
 	case q.user.writing <- struct{}{}:
 		defer func() { <-q.user.writing }()
@@ -63,8 +63,7 @@ func (s *Server) submit(ctx context.Context, q *request, write *protocol.Write) 
 		w := s.writers.borrow(q.account)
 		used := w.client != ""
 		if err = s.prepare(ctx, q, w); err == nil {
-			write.ID, write.Settled = w.last+1, w.last
-			if err = w.send(write, protocol.MaxWriteBytes); err != nil {
+			if err = write.sendOn(w); err != nil {
 				s.writers.giveBack(q.account, w)
 				return o, sent, err
 			}

@@ -118,7 +118,7 @@ func (o Outline) check(call Call) error {
 		} else if !slices.Contains(o.names, name) {
 			return fmt.Errorf("the query has no param %.60q, but only %s", name, strings.Join(o.names, ", "))
 		}
-		var items []json.RawMessage
+		var items []ignored
 		if most := o.most[name]; most > 0 && json.Unmarshal(call.Params[name], &items) == nil && int64(len(items)) > most {
 			return fmt.Errorf("the list %s may have at most %d values", name, most)
 		}
@@ -139,6 +139,11 @@ func (o Outline) check(call Call) error {
 	}
 	return nil
 }
+
+// ignored takes any JSON, and no memory.
+type ignored struct{}
+
+func (*ignored) UnmarshalJSON([]byte) error { return nil }
 
 // pruning puts either its filter or true in the place of each "optional". It numbers them all, outer ones first.
 type pruning struct {

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// MaxUnauthenticated bounds the connections that have not shown a token yet.
+// MaxUnauthenticated bounds the connections that have not shown a token yet. As many again may be within the process.
 const MaxUnauthenticated = 4096
 
 // Conns counts connections, so that the process never runs out of files. A connection is unauthenticated until it
@@ -27,16 +28,21 @@ type Conns struct {
 
 	mu              sync.Mutex
 	open            map[*Conn]struct{}
-	unauthenticated list.List // of *Conn, oldest first
-	idle            list.List // likewise
-	inProcess       int       // of the open, which take no file
+	unauthenticated list.List                 // of *Conn, oldest first
+	idle            list.List                 // likewise
+	inProcess       int                       // of the open, which take no file
+	strangers       map[netip.Addr]*list.List // those of them that have shown no token, oldest first
+	strangerCount   int
 	evicted         int64
 	pacedAt         time.Time // when the link last had no room for another
 }
 
 // NewConns takes the most connections, and how long one may be without a token before it is closed for room.
 func NewConns(limit int, patience time.Duration) *Conns {
-	return &Conns{limit: limit, patience: patience, freed: make(chan struct{}, 1), open: map[*Conn]struct{}{}}
+	return &Conns{
+		limit: limit, patience: patience, freed: make(chan struct{}, 1),
+		open: map[*Conn]struct{}{}, strangers: map[netip.Addr]*list.List{},
+	}
 }
 
 // makeRoom returns 0 if there is room for one more connection, and otherwise how long to wait before asking again.
@@ -71,26 +77,75 @@ func (l *Conns) makeRoom() time.Duration {
 	return 0
 }
 
-func (l *Conns) enter(conn stream) *Conn { return l.add(&Conn{stream: conn}) }
-
-func (l *Conns) add(c *Conn) *Conn {
-	c.limiter, c.accepted = l, time.Now()
+func (l *Conns) enter(conn Stream) *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.open[c] = struct{}{}
-	if c.inProcess {
-		l.inProcess++
-	}
+	c := l.add(&Conn{Stream: conn})
 	c.pending = l.unauthenticated.PushBack(c)
 	return c
 }
 
-// EnterInProcess counts a connection that takes no file. It returns nil if there is no room for one without a token.
-func (l *Conns) EnterInProcess(conn stream) *Conn {
-	if l.makeRoom() > 0 {
-		return nil
+// add is called with the lock.
+func (l *Conns) add(c *Conn) *Conn {
+	c.limiter, c.accepted = l, time.Now()
+	l.open[c] = struct{}{}
+	if c.inProcess {
+		l.inProcess++
 	}
-	return l.add(&Conn{stream: conn, inProcess: true})
+	return c
+}
+
+// EnterKnown counts a connection that takes no file, and whose client has been identified.
+func (l *Conns) EnterKnown(conn Stream) *Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.add(&Conn{Stream: conn, inProcess: true})
+}
+
+// EnterStranger counts a connection that takes no file, and has shown no token. One request makes such a connection, so
+// they have room of their own, and are no crowd. It returns nil if the address's network has had its share of that room.
+func (l *Conns) EnterStranger(conn Stream, from netip.Addr) *Conn {
+	const share = 8 // a network may have this part of what the others leave
+	network := NetworkOf(from)
+	l.mu.Lock()
+	own := l.strangers[network]
+	if own == nil {
+		own = new(list.List)
+	}
+	var oldest *Conn
+	if own.Len()*(share-1) >= MaxUnauthenticated-l.strangerCount {
+		if front := own.Front(); front != nil && time.Since(front.Value.(*Conn).accepted) >= l.patience {
+			oldest, l.evicted = front.Value.(*Conn), l.evicted+1
+			l.forget(oldest)
+		} else {
+			l.mu.Unlock()
+			return nil
+		}
+	}
+	c := l.add(&Conn{Stream: conn, inProcess: true, network: network})
+	c.pending, l.strangers[network], l.strangerCount = own.PushBack(c), own, l.strangerCount+1
+	if oldest != nil {
+		defer oldest.Close()
+	}
+	l.mu.Unlock()
+	return c
+}
+
+// dequeue takes a connection out of the list that has it, if any. It is called with the lock.
+func (l *Conns) dequeue(c *Conn) {
+	switch {
+	case c.pending == nil:
+	case c.inProcess:
+		own := l.strangers[c.network]
+		if own.Remove(c.pending); own.Len() == 0 {
+			delete(l.strangers, c.network)
+		}
+		l.strangerCount--
+	default:
+		l.unauthenticated.Remove(c.pending) // a list ignores another's element
+		l.idle.Remove(c.pending)
+	}
+	c.pending = nil
 }
 
 // MarkIdle has a connection that was authenticated closed first when files run short, until it is authenticated again.
@@ -115,11 +170,7 @@ func (l *Conns) Authenticated(c *Conn) bool {
 func (l *Conns) MarkAuthenticated(c *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.pending != nil {
-		l.unauthenticated.Remove(c.pending) // a list ignores another's element
-		l.idle.Remove(c.pending)
-		c.pending = nil
-	}
+	l.dequeue(c)
 	l.signal()
 }
 
@@ -144,7 +195,7 @@ func (l *Conns) CloseAll() {
 func (l *Conns) Counts() (connections, unauthenticated, evicted int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return int64(len(l.open) - l.inProcess), int64(l.unauthenticated.Len()), l.evicted
+	return int64(len(l.open) - l.inProcess), int64(l.unauthenticated.Len() + l.strangerCount), l.evicted
 }
 
 // HasCrowd reports whether far more connections have just come than do at ordinary times, or are waiting in the kernel.
@@ -166,8 +217,8 @@ func (l *Conns) notePaced() {
 	l.pacedAt = time.Now()
 }
 
-// stream is what the gateway needs of a *net.TCPConn. Tests on a simulated clock have one in memory.
-type stream interface {
+// Stream is what the gateway needs of a *net.TCPConn. Tests on a simulated clock have one in memory.
+type Stream interface {
 	net.Conn
 	syscall.Conn
 	CloseWrite() error
@@ -176,24 +227,31 @@ type stream interface {
 
 // Conn is a connection that Conns counts.
 type Conn struct {
-	stream
+	Stream
 	limiter   *Conns
 	accepted  time.Time
-	pending   *list.Element // its place in limiter.unauthenticated or limiter.idle, or nil; guarded by limiter.mu
+	pending   *list.Element // its place in one of the limiter's lists, or nil; guarded by limiter.mu
 	inProcess bool
+	network   netip.Addr // of a stranger
 }
 
 // Close also frees the connection's place.
 func (c *Conn) Close() error {
-	err := c.stream.Close()
+	err := c.Stream.Close()
 	c.limiter.mu.Lock()
-	if _, open := c.limiter.open[c]; open && c.inProcess {
-		c.limiter.inProcess--
-	}
-	delete(c.limiter.open, c)
-	c.limiter.mu.Unlock()
-	c.limiter.MarkAuthenticated(c)
+	defer c.limiter.mu.Unlock()
+	c.limiter.forget(c)
 	return err
+}
+
+// forget is called with the lock.
+func (l *Conns) forget(c *Conn) {
+	if _, open := l.open[c]; open && c.inProcess {
+		l.inProcess--
+	}
+	delete(l.open, c)
+	l.dequeue(c)
+	l.signal()
 }
 
 // listener leaves connections in the kernel's backlog while Conns has no room.
@@ -208,7 +266,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	tcp, ok := conn.(stream)
+	tcp, ok := conn.(Stream)
 	if !ok {
 		_ = conn.Close()
 		return nil, fmt.Errorf("clients must connect over TCP, not %s", l.Addr().Network())

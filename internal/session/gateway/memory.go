@@ -7,13 +7,13 @@ import (
 	"github.com/levada-sync/levada/internal/session/admit"
 )
 
-// budget is the memory that large messages share.
-type budget struct{ used atomic.Int64 }
+// Budget is the memory that large messages share.
+type Budget struct{ used atomic.Int64 }
 
 // share is what one session has taken of a budget.
 type share struct {
-	budget *budget
-	user   *budget // what all sessions of its user have taken; nil before the token
+	budget *Budget
+	user   *Budget // what all sessions of its user have taken; nil before the token
 	bytes  int
 }
 
@@ -50,7 +50,7 @@ func (s *share) release() {
 }
 
 // moveTo reports whether the other budget has room for the share, as that of a user.
-func (s *share) moveTo(b, user *budget) bool {
+func (s *share) moveTo(b, user *Budget) bool {
 	bytes := s.bytes
 	s.release()
 	s.budget, s.user = b, user

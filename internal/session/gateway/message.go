@@ -19,6 +19,9 @@ import (
 // messageUnit is the length up to which a message is cheap to read and to decode.
 const messageUnit = 8 << 10
 
+// mostAtOnce is the most memory that is taken for bytes that have yet to come. It also keeps a turn at the pool short.
+const mostAtOnce = 1 << 20
+
 // steadyBytes is how much of a long message earns its sender more time.
 const steadyBytes = messageUnit
 
@@ -93,7 +96,6 @@ func (r *reader) countText(text []byte) error {
 
 // readPayload takes memory as the bytes come, not as the header promises them.
 func (r *reader) readPayload(text []byte, header ws.Header) ([]byte, error) {
-	const mostAtOnce = 1 << 20 // so that one turn at the pool is short
 	start := len(text)
 	for end := start + int(header.Length); len(text) < end; {
 		n := min(end-len(text), max(len(text), messageUnit), mostAtOnce)

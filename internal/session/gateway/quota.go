@@ -87,7 +87,7 @@ type userQuota struct {
 	turn   chan struct{} // made under mu, when a socket first needs it
 	queue  admit.User
 	unsent atomic.Int64 // bytes of patches that wait for its sockets
-	large  budget       // its part of the memory for large messages
+	large  Budget       // its part of the memory for large messages
 }
 
 // meter charges one socket's user. Its methods wait if they have to, and report false if the socket has closed meanwhile.

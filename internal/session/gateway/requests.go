@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -87,6 +89,8 @@ type Pipe interface {
 	net.Conn
 	// Authenticated reports whether a good token has come through it, and it is still open.
 	Authenticated() bool
+	// Budget returns that of its user's large messages, or nil before a good token has come.
+	Budget() *Budget
 }
 
 var errNoRoom = errors.New("this node takes no further connection now")
@@ -100,11 +104,21 @@ func (s *Server) RefuseSpare(w http.ResponseWriter, r *http.Request) (refused bo
 	return refused || watched != nil
 }
 
-// Connect starts a session for the client that has made a request.
+// Connect starts a session for a client that has yet to show a token, if its address has room for one more.
 func (s *Server) Connect(r *http.Request) (Pipe, error) {
+	return s.connect(r, s.connLimiter.EnterStranger)
+}
+
+// ConnectIdentified starts a session for a request that Identify has accepted. The caller bounds those of each account.
+func (s *Server) ConnectIdentified(r *http.Request) (Pipe, error) {
+	return s.connect(r, func(conn admit.Stream, _ netip.Addr) *admit.Conn { return s.connLimiter.EnterKnown(conn) })
+}
+
+func (s *Server) connect(r *http.Request, enter func(admit.Stream, netip.Addr) *admit.Conn) (Pipe, error) {
 	theirs, ours := net.Pipe()
 	remote, _ := net.ResolveTCPAddr("tcp", r.RemoteAddr) // a literal, by which the outbox knows whether frames cross the link
-	conn := s.connLimiter.EnterInProcess(sessionEnd{ours, remote})
+	source := sourceOf(r, s.cfg.Limits.Proxies)
+	conn := enter(sessionEnd{ours, remote}, source)
 	if conn == nil {
 		return nil, errNoRoom
 	}
@@ -115,18 +129,30 @@ func (s *Server) Connect(r *http.Request) (Pipe, error) {
 		return nil, errNoRoom
 	}
 	s.running.Add(1)
-	c, serial := newSession(s, conn, sourceOf(r, s.cfg.Limits.Proxies)), s.accepted.Add(1)
-	go c.start(func() error { return c.arrive(serial, c.newHandshake("")) })
-	return clientEnd{theirs, s.connLimiter, conn}, nil
+	c, serial := newSession(s, conn, source), s.accepted.Add(1)
+	h, user := c.newHandshake(""), new(atomic.Pointer[Budget])
+	register := h.register
+	h.register = func() (refusal *protocol.Error) {
+		if refusal = register(); refusal == nil {
+			user.Store(&c.reader.meter.user.large)
+		}
+		return refusal
+	}
+	go c.start(func() error { return c.arrive(serial, h) })
+	return clientEnd{theirs, s.connLimiter, user, conn}, nil
 }
 
+// clientEnd may outlast its session, and must not keep that in memory.
 type clientEnd struct {
 	net.Conn
 	limiter *admit.Conns
+	user    *atomic.Pointer[Budget]
 	other   *admit.Conn
 }
 
 func (p clientEnd) Authenticated() bool { return p.limiter.Authenticated(p.other) }
+
+func (p clientEnd) Budget() *Budget { return p.user.Load() }
 
 // sessionEnd is the session's end of a Pipe. The other end learns of a close from the last frame.
 type sessionEnd struct {

@@ -78,7 +78,7 @@ type Server struct {
 	evacuations    atomic.Int32 // how many calls of evacuate are under way
 
 	pools                             pools
-	unauthenticatedBytes, clientBytes budget
+	unauthenticatedBytes, clientBytes Budget
 	decoder                           decoder
 
 	ctx     context.Context

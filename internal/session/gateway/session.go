@@ -149,6 +149,8 @@ func (c *session) receive() error {
 	return c.handle(text, c.reader.input.heardAt())
 }
 
+var errTooManyOps = protocol.Errorf(protocol.TooLarge, "a write may have %d operations", maxOps)
+
 // pay charges for a message's queries or operations, and refuses one that has too many.
 func (c *session) pay(m outline) error {
 	paid := true
@@ -161,7 +163,7 @@ func (c *session) pay(m outline) error {
 	case c.credentials.who.SignedOut: // a rejection would be a row in the ledger, which nobody unknown must be able to fill
 		return errSignedOutWrite
 	case m.Ops > maxOps:
-		return protocol.Errorf(protocol.TooLarge, "a write may have %d operations", maxOps)
+		return errTooManyOps
 	default:
 		paid = c.reader.meter.payToWrite(1 + int(m.Ops)/opsPerWrite)
 	}

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/levada-sync/levada/internal/session/gateway"
 )
 
 // PeerPath is where a node takes the requests that other nodes pass on.
@@ -36,6 +38,11 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request, q request, owner
 		http.Error(w, "this node knows of no node with that connection", http.StatusServiceUnavailable)
 		return
 	}
+	if r.ContentLength > mostHeadBytes+mostSentBytes {
+		refuseBody(w, gateway.ErrLongBody)
+		return
+	}
+	onward.ContentLength = r.ContentLength // without which the transport takes a buffer for its largest frame
 	s.passedOn.Add(1)
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(transferTime))
@@ -45,7 +52,10 @@ func (s *Server) passOn(w http.ResponseWriter, r *http.Request, q request, owner
 	if err == nil {
 		defer answer.Body.Close()
 	}
-	switch {
+	switch _, tooLong := errors.AsType[*http.MaxBytesError](err); {
+	case tooLong:
+		refuseBody(w, err)
+		return
 	case errors.Is(err, syscall.ECONNREFUSED), err == nil && answer.StatusCode == http.StatusUnauthorized: // it has been restarted
 		http.Error(w, errGone.Error(), http.StatusGone)
 		return

@@ -8,6 +8,8 @@ package tunnel
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -22,6 +24,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/session/gateway"
+	"github.com/levada-sync/levada/protocol"
 )
 
 const (
@@ -66,6 +69,8 @@ type Server struct {
 	peers *http.Transport
 
 	requests, passedOn atomic.Int64
+	// Strangers cannot take the memory in which clients' bytes are read.
+	clients, strangers gateway.Bodies
 
 	mu      sync.Mutex
 	tunnels map[[sha256.Size]byte]*tunnel // by the hash of the id, so that the time of a lookup tells nothing
@@ -161,7 +166,7 @@ func (s *Server) open(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	id := s.cfg.Node + "." + rand.Text()
-	t := &tunnel{pipe: pipe, sending: newTurn(), receiving: newTurn()}
+	t := &tunnel{pipe: pipe, reading: newTurn(), sending: newTurn(), receiving: newTurn()}
 	s.mu.Lock()
 	s.tunnels[sha256.Sum256([]byte(id))] = t
 	t.expiry = time.AfterFunc(abandonedAfter, func() {
@@ -191,7 +196,10 @@ func (s *Server) close(id string, t *tunnel) {
 	delete(s.tunnels, sha256.Sum256([]byte(id)))
 }
 
-var errGone = errors.New("that connection has ended")
+var (
+	errGone     = errors.New("that connection has ended")
+	errReplaced = errors.New("a later request has taken this one's place")
+)
 
 // answer serves a request for one of this node's tunnels.
 func (s *Server) answer(w http.ResponseWriter, r *http.Request, q request) {
@@ -209,11 +217,12 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, q request) {
 
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(transferTime))
-	bytes, err := io.ReadAll(q.rest)
+	bytes, release, err := s.readSent(r.Context(), t, q, control)
 	if err != nil {
-		http.Error(w, "a request may send 128 KiB, within 30 s", http.StatusBadRequest)
+		refuseBody(w, err)
 		return
 	}
+	defer release()
 	_ = control.SetReadDeadline(time.Time{})
 	if t.pipe.Authenticated() { // only now, since the turns bound how many connections a tunnel keeps from being closed
 		w.Header().Set(vouchedHeader, "1")
@@ -238,7 +247,39 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, q request) {
 	if errors.Is(err, net.ErrClosed) {
 		http.Error(w, errGone.Error(), http.StatusGone)
 	} else if err != nil {
-		http.Error(w, "a later request has taken this one's place", http.StatusConflict)
+		http.Error(w, errReplaced.Error(), http.StatusConflict)
+	}
+}
+
+// readSent returns the bytes of a send. They are read in a turn, so a tunnel has no more than one body unfinished.
+func (s *Server) readSent(ctx context.Context, t *tunnel, q request, control *http.ResponseController) (
+	bytes []byte, release func(), err error,
+) {
+	if q.verb != "send" {
+		_, err = io.Copy(io.Discard, q.rest)
+		return nil, func() {}, err
+	}
+	bodies, user := &s.clients, t.pipe.Budget()
+	if user == nil {
+		bodies = &s.strangers
+	}
+	err = t.reading.run(ctx, func() { _ = control.SetReadDeadline(past) }, func(ctx context.Context) (err error) {
+		if bytes, release, err = bodies.Read(q.rest, mostSentBytes, user); err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		return nil
+	})
+	return bytes, release, err
+}
+
+func refuseBody(w http.ResponseWriter, err error) {
+	w.Header().Set("Connection", "close")
+	if full, is := errors.AsType[*protocol.Error](err); is {
+		http.Error(w, full.Message, http.StatusServiceUnavailable)
+	} else if errors.Is(err, context.Canceled) {
+		http.Error(w, errReplaced.Error(), http.StatusConflict)
+	} else {
+		http.Error(w, "a request may send 128 KiB, within 30 s", http.StatusBadRequest)
 	}
 }
 

@@ -29,6 +29,7 @@ type tunnel struct {
 	expiry   *time.Timer
 	requests atomic.Int32 // that are being answered
 
+	reading turn // for the body of a send
 	sending turn
 	taken   uint64 // bytes that the gateway has read; belongs to the request with that turn
 

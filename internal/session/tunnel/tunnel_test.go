@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -34,6 +35,13 @@ type fakePipe struct {
 }
 
 func (p fakePipe) Authenticated() bool { return p.hasToken }
+
+func (p fakePipe) Budget() *gateway.Budget {
+	if p.hasToken {
+		return new(gateway.Budget)
+	}
+	return nil
+}
 
 func (g *fakeGateway) Connect(*http.Request) (gateway.Pipe, error) {
 	theirs, ours := net.Pipe()
@@ -219,6 +227,60 @@ func TestAMalformedRequestIsRefused(t *testing.T) {
 	} {
 		if got := post(t.Context(), s, "%s", body).Code; got != http.StatusBadRequest {
 			t.Errorf("%.40q got %d", body, got)
+		}
+	}
+}
+
+func TestATunnelHasOneUnfinishedBodyAtATime(t *testing.T) {
+	const sends = 20
+	s, g := newNode("A", nil)
+	g.noToken = true
+	server := httptest.NewServer(s)
+	defer server.Close()
+	id, _ := open(t, s, g)
+	statuses := make(chan int, sends)
+	for range sends {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		body := "send " + id + " 0\n" + strings.Repeat("x", mostSentBytes-1)
+		fmt.Fprintf(conn, "POST /sync HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n%s", len(body)+1, body)
+		go func() {
+			status := http.StatusConflict // which a reset may overtake
+			if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				status = response.StatusCode
+			}
+			statuses <- status
+		}()
+	}
+	for range sends - 1 {
+		if status := <-statuses; status != http.StatusConflict {
+			t.Fatalf("a send that another has replaced got %d", status)
+		}
+	}
+}
+
+func TestASendThatIsTooLongIsWrongOnEveryNode(t *testing.T) {
+	owner, g := newNode("A", nil)
+	peers := httptest.NewUnstartedServer(http.HandlerFunc(owner.ServePeer))
+	peers.Config.Protocols = new(http.Protocols)
+	peers.Config.Protocols.SetUnencryptedHTTP2(true)
+	peers.Start()
+	defer peers.Close()
+	other, _ := newNode("B", map[string]string{"A": peers.URL})
+	defer other.Close()
+	id, _ := open(t, owner, g)
+	for _, s := range []*Server{owner, other} {
+		for _, length := range []int64{2 * mostSentBytes, -1} {
+			body := "send " + id + " 0\n"
+			r := httptest.NewRequest("POST", "/sync", strings.NewReader(body+strings.Repeat("x", 2*mostSentBytes-len(body))))
+			r.ContentLength = length
+			w := httptest.NewRecorder()
+			if s.ServeHTTP(w, r); w.Code != http.StatusBadRequest {
+				t.Errorf("node %s answered %d to a send with the length %d", s.cfg.Node, w.Code, length)
+			}
 		}
 	}
 }
