@@ -94,7 +94,7 @@ func (p *pass) checkJoinValues(n *Node) {
 func (v *View) checkRetained() {
 	kept, bytes := make(map[rows.Row]bool, len(v.retained.rows)), 0
 	for _, r := range v.retained.rows {
-		kept[r], bytes = true, bytes+len(r.Cells())+rowOverhead
+		kept[r], bytes = true, bytes+r.Bytes()+rowOverhead
 	}
 	v.eachRow(func(r *rows.Row) {
 		if v.result.Rows.Version(*r) != *r && !kept[*r] {

@@ -77,7 +77,7 @@ func (v *View) Freeze() (Frozen, bool) {
 	f.routes(&v.routes)
 	rest := unserialized{own: v.own, driven: v.routes.Driven}
 	for i := range v.lists {
-		v.lists[i].ranks = nil
+		v.lists[i].ranks, v.lists[i].rankBytes = nil, 0
 		if f.list(&v.lists[i], v.plan.Lists[i]); v.lists[i].totals != nil {
 			rest.totals = append(rest.totals, make([]*totals, i-len(rest.totals))...)
 			rest.totals = append(rest.totals, v.lists[i].totals)

@@ -147,9 +147,10 @@ func (s *stage) unrank(w *window, cells row.Row) {
 	}
 	if s.ranks == nil || len(s.ranks) > 2*len(s.entries)+s.slack() {
 		s.Spend(len(s.entries) / entriesPerWork)
-		s.ranks = make(map[rankedRow]string, len(s.entries))
+		s.ranks, s.rankBytes = make(map[rankedRow]string, len(s.entries)), 0
 		for _, e := range s.entries {
 			s.noteRank(e.window, e.row.KeyCells())
+			s.Spend(len(e.row.KeyCells()) / bytesPerWork)
 		}
 	}
 	if key, had := s.ranks[rankedRow{w.id, string(s.key)}]; had {
@@ -167,7 +168,12 @@ type rankedRow struct {
 
 func (l *list) noteRank(window uint32, key row.Row) {
 	if l.ranks != nil {
-		l.ranks[rankedRow{window, string(key.Cell(1))}] = string(key)
+		of := rankedRow{window, string(key.Cell(1))}
+		former, had := l.ranks[of]
+		if !had {
+			l.rankBytes += len(of.key)
+		}
+		l.ranks[of], l.rankBytes = string(key), l.rankBytes+len(key)-len(former)
 	}
 }
 

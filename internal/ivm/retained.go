@@ -19,12 +19,12 @@ type retained struct {
 	bytes, needed int
 }
 
-// rowOverhead is about what a row takes besides its cells.
+// rowOverhead is about what a row takes besides its Bytes.
 const rowOverhead = 44
 
 // take takes over a reference.
 func (k *retained) take(r rows.Row) rows.Row {
-	k.rows, k.bytes = append(k.rows, r), k.bytes+len(r.Cells())+rowOverhead
+	k.rows, k.bytes = append(k.rows, r), k.bytes+r.Bytes()+rowOverhead
 	return r
 }
 
@@ -169,7 +169,7 @@ func (k *retained) keepNoted(before int) {
 			r.Prefetch()
 		}
 		for _, r := range some {
-			k.bytes += len(r.Retain().Cells()) + rowOverhead
+			k.bytes += r.Retain().Bytes() + rowOverhead
 		}
 	}
 	k.table.Release(k.rows[:before]...)

@@ -139,12 +139,12 @@ func (v *View) empty() {
 // called while a pass is paused, and then includes all that the pass retains. It counts hidden rows, so it must never decide
 // that a query is over budget.
 func (v *View) Size() int {
-	const perRoute, perRank = 12, 96
+	const perRoute, perRank = 12, 64
 	size := len(v.args) + v.active.size() + v.own.size() + perRoute*v.routes.Registered() +
 		v.result.Rows.Bytes() + rowOverhead*v.result.Rows.Len() + max(v.retained.bytes, v.retained.needed+v.spareBytes())
 	for i := range v.lists {
 		l := &v.lists[i]
-		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows) + perRank*len(l.ranks)
+		size += slab.SizeOf[list](1) + bytesOf(l.entries) + bytesOf(l.windows) + perRank*len(l.ranks) + l.rankBytes
 		if l.totals != nil {
 			size += l.totals.Bytes + bytesOf(l.totals.admitted.prints)
 		}

@@ -22,7 +22,8 @@ type list struct {
 	// totals takes the place of the entries if the node is an aggregate.
 	totals *totals
 	// ranks, unless it is nil, has the key of each entry of a ranked list, and perhaps of former ones. It is not frozen.
-	ranks map[rankedRow]string
+	ranks     map[rankedRow]string
+	rankBytes int // of its keys and values
 
 	nextID   uint32
 	fillWork int32 // what reading all of the list last cost; a repair that would cost more reads it again instead

@@ -134,6 +134,17 @@ func (r Row) Cells() row.Row {
 // KeyCells returns the row's key cells.
 func (r Row) KeyCells() row.Row { return r.content().key }
 
+// Bytes returns the length of the row's cells, and of a tuple's key, which may be far longer than those.
+func (r Row) Bytes() int {
+	if r.block == 0 {
+		return 0
+	} else if _, table, start, end := r.item(); table != 0 {
+		return end - start
+	}
+	c := r.content()
+	return len(c.cells) + len(c.key)
+}
+
 // Table returns the id of the row's table.
 func (r Row) Table() uint32 {
 	id, _ := uvarint(r.block.Bytes(), itemAt)
