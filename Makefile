@@ -105,7 +105,7 @@ test-dart test-kotlin: test-%: prepare
 		else echo "NOT TESTED: the package for $*, which needs a C compiler and its toolchain"; fi
 phone-dart: native
 	dart="$$(scripts/toolchain.sh dart)/dart" && cd packages/dart && \
-		"$$dart" format --output none --set-exit-if-changed lib test tool example/main.dart && "$$dart" analyze --fatal-infos lib tool
+		"$$dart" format --output none --set-exit-if-changed lib test form tool example/main.dart && "$$dart" analyze --fatal-infos lib tool
 	$(TEST_ENV) $(GO_TEST) ./e2e -run '^TestPhoneInDart'
 phone-kotlin: kotlin-guests
 	ktlint="$$(scripts/toolchain.sh kotlin)/ktlint" && cd packages/kotlin && "$$ktlint" --relative '**/*.kt' '!**/Schema.kt'

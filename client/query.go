@@ -11,6 +11,12 @@ import (
 // Row is one row of a result, with its related rows.
 type Row = replica.Row
 
+// Knows and KnownColumn describe the rows that a program reads. See Spec.Knows.
+type (
+	Knows       = replica.Knows
+	KnownColumn = replica.KnownColumn
+)
+
 // Spec is a query in the language of lab/workloads.md, with its params.
 // Nodes cache a query by its text, so keep the text fixed and vary the params.
 type Spec struct {
@@ -20,6 +26,9 @@ type Spec struct {
 	Priority int32
 	// Preload brings the rows to the replica, for other queries to find offline, and lists none of them.
 	Preload bool
+	// Knows has the rows keep the names and types that the program was built for, whatever is migrated. A Partial result
+	// leaves out any row that cannot be given so, and a Complete one is Refused instead. It must not change afterwards.
+	Knows *Knows
 }
 
 // Query is an open query.
@@ -70,6 +79,7 @@ func (c *Client) open(spec Spec) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.core.SetKnows(id, spec.Knows)
 	if c.core.SetPriority(id, spec.Priority); spec.Preload {
 		c.core.Preload(id)
 	}

@@ -32,12 +32,16 @@ type phone struct {
 	types, manual, build string
 	manualFrame          string // the text around those examples
 	runTests, runManual  string
+	// The same for the app of older_apps_test.go.
+	formTypes, buildForm, runForm string
 }
 
 var dart = phone{
 	name: "dart", library: "bin/liblevada.so", types: "test/schema.dart", manual: "test/manual.dart",
 	build:    "dart pub get --offline && dart analyze --fatal-infos test",
 	runTests: "dart test/main.dart", runManual: "dart test/manual.dart",
+	formTypes: "form/schema.dart", runForm: "dart form/main.dart",
+	buildForm: "dart pub get --offline && dart analyze --fatal-infos form",
 	manualFrame: `// ignore_for_file: type=lint
 		import 'dart:io';
 		import 'package:levada/levada.dart';
@@ -54,6 +58,7 @@ var kotlin = phone{
 	name: "kotlin", library: "bin/jvm/liblevada.so", types: "test/Schema.kt", manual: "test/Manual.kt",
 	build:    "sh build.sh build test",
 	runTests: "java -Xcheck:jni -cp 'build/*' MainKt", runManual: "java -cp 'build/*' manual.ManualKt",
+	formTypes: "form/Schema.kt", buildForm: "sh build.sh build form", runForm: "java -cp 'build/*' MainKt",
 	manualFrame: `package manual
 		import fetchToken
 		import kotlinx.coroutines.*
@@ -69,11 +74,13 @@ var kotlin = phone{
 func TestPhoneInKotlin(t *testing.T)                            { kotlin.testPackage(t) }
 func TestPhoneInKotlinFollowsTheDemoThroughADeath(t *testing.T) { kotlin.testExample(t) }
 func TestPhoneInKotlinIsCheckedThroughFaults(t *testing.T)      { kotlin.testGuests(t) }
+func TestPhoneInKotlinLivesThroughMigrations(t *testing.T)      { kotlin.testMigrations(t) }
 
 func TestPhoneInDart(t *testing.T)                            { dart.testPackage(t) }
 func TestPhoneInDartFollowsTheDemoThroughADeath(t *testing.T) { dart.testExample(t) }
 
 func TestPhoneInDartIsCheckedThroughFaults(t *testing.T) { dart.testGuests(t) }
+func TestPhoneInDartLivesThroughMigrations(t *testing.T) { dart.testMigrations(t) }
 
 // install copies the package and the library out of the checkout, as a user would.
 func (p phone) install(w *world) *shell {

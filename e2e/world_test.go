@@ -18,6 +18,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/devcluster/clustertest"
 	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -317,9 +318,13 @@ func (u *user) agree(q *client.Query, sql string, args ...any) {
 	}
 }
 
+// show spells rows by their present names alone.
 func show(r client.Result) string {
-	text, _ := json.Marshal(append([]client.Row{}, r.Rows...))
-	return canonical(text)
+	rows := make([]string, len(r.Rows))
+	for i, shown := range r.Rows {
+		rows[i] = string(shown.AppendJSON(nil, (*row.Type).AppendJSON))
+	}
+	return canonical([]byte("[" + strings.Join(rows, ",") + "]"))
 }
 
 // canonical makes JSON comparable, whatever its spacing and whether its numbers are quoted.

@@ -1009,4 +1009,5 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3012](3012-releases-tried-from-the-manual.md) Releases, tried from the manual
 - [3013](3013-a-safe-mutator-under-test.md) What a mutator that acts as its user could still do
 - [3020](3020-an-outside-check-of-releases-files-and-phones.md) An outside check of releases, files and phones
+- [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3180](3180-what-a-request-may-take.md) What a request may take

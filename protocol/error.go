@@ -42,7 +42,8 @@ const (
 	BadQuery   Code = "bad_query"
 	Undeclared Code = "undeclared"
 	OverBudget Code = "over_budget"
-	Migrating  Code = "migrating" // the node keeps the query, and completes it when it can; clients retry the others
+	Migrating  Code = "migrating"  // the node keeps the query, and completes it when it can; clients retry the others
+	OldSchema  Code = "old_schema" // only a client says this: the rows do not fit what its app was built for
 )
 
 // Codes that reject a write.

@@ -6,6 +6,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/json"
 	"iter"
 	"math/rand/v2"
@@ -196,6 +197,7 @@ type Status struct {
 	// Unauthorized is why a node last refused the token, until the client is live again. It keeps trying, with fresh tokens.
 	Unauthorized *protocol.Error
 	// Outdated asks for a new version of the app: the node has refused a query as undeclared, and has not answered it since.
+	// Or the rows of a query no longer fit what the program knows of them.
 	Outdated *protocol.Error
 }
 
@@ -210,7 +212,7 @@ func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Paused: c.paused, Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
-		Outdated: c.queries.outdated,
+		Outdated: cmp.Or(c.queries.outdated, c.queries.misfit),
 		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},
 		Held:     c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}

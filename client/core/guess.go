@@ -198,7 +198,7 @@ func (g *Guess) Query(text []byte, params replica.Values) ([]replica.Row, error)
 }
 
 // Apply shows a row operation.
-func (g *Guess) Apply(op protocol.Op) error { return g.tx.Apply(op) }
+func (g *Guess) Apply(op protocol.Op) error { return g.tx.Apply(unwrapped([]protocol.Op{op})[0]) }
 
 // A label may have the temporary id of a row that its mutator has only read. In digits, that would doom the write if the
 // row is not saved. So the part is kept in base 36 until the row has a real id. A quote in a string is escaped, so

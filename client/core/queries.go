@@ -50,6 +50,7 @@ type queries struct {
 	synced       *syncedRows     // on which they are answered
 	undeclared   *openQuery      // the last that was refused as such, until it is complete
 	outdated     *protocol.Error // as in Status
+	misfit       *protocol.Error // the first refusal as protocol.OldSchema, since the schema last changed
 	retryRefused bool            // as in Config
 
 	// open is keyed by the id that Open returned. The node knows a query by that id until the query is tried again.
@@ -91,8 +92,9 @@ type openQuery struct {
 	retryAt   time.Time // set while it is in queries.waiting
 
 	asked   *asked // once it has been stored
-	preload bool   // its rows are not listed
-	inDoubt bool   // the answer depends on something that the pending writes leave unknown
+	knows   *replica.Knows
+	preload bool // its rows are not listed
+	inDoubt bool // the answer depends on something that the pending writes leave unknown
 }
 
 // These leave room in a message for its type and its numbers.
@@ -216,8 +218,9 @@ func (qs *queries) send() {
 }
 
 func (qs *queries) recompile() {
+	qs.misfit = nil
 	for _, q := range qs.open {
-		q.stale = true
+		q.stale, q.changed = true, q.changed || q.knows != nil
 	}
 }
 
@@ -356,7 +359,7 @@ func (qs *queries) refreshAnswers() {
 			q.changed, q.inDoubt = q.changed || inDoubt != q.inDoubt, inDoubt
 		}
 		if q.changed {
-			qs.driver.out.Changed, q.changed = append(qs.driver.out.Changed, Change{id, q.shown()}), false
+			qs.driver.out.Changed, q.changed = append(qs.driver.out.Changed, Change{id, qs.fitted(q, q.shown())}), false
 		}
 	}
 	slices.SortFunc(qs.driver.out.Changed, func(a, b Change) int { return int(a.ID) - int(b.ID) })

@@ -55,6 +55,8 @@ type syncedRows struct {
 	toll     replica.Toll
 	tracker  tracker
 	distrust bool // the replica is not offered for a resume, until a patch has reset it
+
+	converted replica.Converted // in this run
 }
 
 // Schema returns the replica's tables as queries name them, or nil.

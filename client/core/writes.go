@@ -129,7 +129,7 @@ func (c *Core) Write(ops []protocol.Op) (ref uint64, err error) {
 	if len(ops) == 0 {
 		return 0, errors.New("write: it has no operations")
 	}
-	w := pendingWrite{Ops: c.writes.seen.label(ops)}
+	w := pendingWrite{Ops: c.writes.seen.label(c.writes.writtenBack(ops))}
 	if err := w.introduceOps(); err != nil {
 		return 0, fmt.Errorf("write: %w", err)
 	}
@@ -160,7 +160,7 @@ func (c *Core) Mutate(name string, args json.RawMessage, shows ...protocol.Op) (
 	} else if _, err := measure(shows, maxWriteBytes); err != nil {
 		return 0, fmt.Errorf("write: its guess: %w", err)
 	}
-	return c.add(pendingWrite{Mutator: name, Args: args, Shows: cloneOps(shows)})
+	return c.add(pendingWrite{Mutator: name, Args: args, Shows: c.writes.writtenBack(shows)})
 }
 
 func (c *Core) add(w pendingWrite) (uint64, error) {

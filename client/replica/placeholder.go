@@ -57,12 +57,14 @@ func (a *absences) isUnknown(t *row.Table, data row.Row, column int) bool {
 	if !slices.Contains(a.of(t, data), column) {
 		return false
 	}
+	return a.upserted[itemOf(t, data)] || !isConstantDefault(t, column, data.Cell(column))
+}
+
+// isConstantDefault is false for any other stand-in, such as a time with no offset.
+func isConstantDefault(t *row.Table, column int, c row.Cell) bool {
 	literal := constantDefault(&t.Columns[column])
-	if literal == nil || a.upserted[itemOf(t, data)] {
-		return true
-	}
 	constant, _ := t.Type(column).ParseJSON(literal)
-	return !bytes.Equal(t.Columns[column].Fitted(constant), data.Cell(column)) // as for a time with no offset
+	return literal != nil && bytes.Equal(t.Columns[column].Fitted(constant), c)
 }
 
 func (a *absences) unknown(t *row.Table, data row.Row) []int {

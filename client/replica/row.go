@@ -18,13 +18,19 @@ import (
 type Row struct {
 	query   *query.Query
 	data    row.Row
-	absent  []int   // the columns whose value is Absent
-	related [][]Row // in the order of query.Related
-	rank    *rank   // nil unless its list is a root with a Ranking
+	absent  []int    // the columns whose value is Absent
+	related [][]Row  // in the order of query.Related
+	rank    *rank    // nil unless its list is a root with a Ranking
+	reading *Reading // if the program has said what it knows
 }
 
 // Table returns the name of the row's table. It is empty for the answer of an aggregate.
-func (r Row) Table() string { return r.query.Table.Name }
+func (r Row) Table() string {
+	if r.reading != nil && r.reading.name != "" {
+		return r.reading.name
+	}
+	return r.query.Table.Name
+}
 
 // Bytes returns the row as the protocol encodes it, with NULL in each column that it lacks. The caller must not change it.
 func (r Row) Bytes() []byte {
@@ -44,8 +50,21 @@ func (r Row) Bytes() []byte {
 
 // Has reports whether the row has a value for the column, be that NULL.
 func (r Row) Has(column string) bool {
-	i := r.find(column)
-	return i >= 0 && r.has(i)
+	_, _, has := r.cell(column)
+	return has
+}
+
+// cell returns a column's value by a name that the program knows, or else by any that stands for the column.
+func (r Row) cell(name string) (t *row.Type, c row.Cell, has bool) {
+	for i := 0; r.reading != nil && i < len(r.reading.columns); i++ {
+		if known := &r.reading.columns[i]; known.Name == name {
+			return known.value(r)
+		}
+	}
+	if i := r.find(name); i >= 0 && r.has(i) {
+		return r.query.Table.Type(i), r.query.Table.Cell(r.data, i), true
+	}
+	return nil, nil, false
 }
 
 // find returns the number of a stored or a computed column, or -1.
@@ -74,9 +93,17 @@ func (r Row) shows(column int) bool {
 
 // Columns returns the names of the row's columns, in the table's order. If the query has a "select", those are the chosen
 // ones, with the key and the columns of the order. A column that a rule hides in this row, or that is Absent, is not among them.
-// The computed columns come last.
+// The computed columns come last. If the query has a Knows, the names and their order are those of that.
 func (r Row) Columns() []string {
 	names := make([]string, 0, len(r.query.Table.Columns))
+	if r.reading != nil {
+		for i := range r.reading.columns {
+			if _, _, has := r.reading.columns[i].value(r); has {
+				names = append(names, r.reading.columns[i].Name)
+			}
+		}
+		return names
+	}
 	for i, c := range r.query.Table.Columns {
 		if r.has(i) {
 			names = append(names, c.Name)
@@ -111,12 +138,21 @@ func (r Row) Relations() []string {
 
 // Related returns the related rows of that name.
 func (r Row) Related(name string) []Row {
-	for i, child := range r.query.Related {
-		if child.Name == name {
-			return r.related[i]
-		}
+	if i := r.relation(name); i >= 0 {
+		return r.relatedAt(i)
 	}
 	return nil
+}
+
+func (r Row) relation(name string) int {
+	return slices.IndexFunc(r.query.Related, func(child query.Related) bool { return child.Name == name })
+}
+
+func (r Row) relatedAt(i int) []Row {
+	if r.reading == nil {
+		return r.related[i]
+	}
+	return r.reading.related[i].on(r.related[i])
 }
 
 // Get returns a column's value, with nothing rounded. It is nil only for NULL. It is Absent if the column is
@@ -132,11 +168,11 @@ func (r Row) Related(name string) []Row {
 //	bytes                      []byte
 //	array                      []any, nested once for each further dimension
 func (r Row) Get(column string) any {
-	i := r.find(column)
-	if i < 0 || !r.has(i) {
+	t, c, has := r.cell(column)
+	if !has {
 		return Absent{}
 	}
-	return value(r.query.Table.Type(i), r.query.Table.Cell(r.data, i))
+	return value(t, c)
 }
 
 // unix2000 is where Postgres starts counting time.
@@ -233,56 +269,6 @@ func LowerBound(list []any) (lower int, known bool) {
 	}
 	return 1, false
 }
-
-// MarshalJSON gives an object of the row's columns, as literals of the query language, followed by its related lists.
-func (r Row) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil, (*row.Type).AppendJSON), nil }
-
-// AppendJSON is MarshalJSON with a choice of how to write each value. That function may send dst on and return it
-// emptied, since the text has a related row once for each parent, and can be far longer than the answer.
-func (r Row) AppendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []byte) []byte {
-	return r.appendJSON(dst, value, false)
-}
-
-// AppendJSONForAnyApp also gives each value under its column's former names, for an app that reads only those that it knows.
-func (r Row) AppendJSONForAnyApp(dst []byte, value func(*row.Type, []byte, row.Cell) []byte) []byte {
-	return r.appendJSON(dst, value, true)
-}
-
-func (r Row) appendJSON(dst []byte, value func(*row.Type, []byte, row.Cell) []byte, formerNames bool) []byte {
-	separator, rest := byte('{'), r.data
-	for i, column := range r.query.Table.Columns {
-		var c row.Cell
-		c, rest = rest.Next()
-		if !r.has(i) {
-			continue
-		}
-		dst = value(r.query.Table.Type(i), appendName(append(dst, separator), column.Name), c)
-		separator = ','
-		for _, name := range column.Formerly {
-			if formerNames && r.find(name) == i && r.Related(name) == nil {
-				dst = value(r.query.Table.Type(i), appendName(append(dst, ','), name), c)
-			}
-		}
-	}
-	for _, column := range r.query.Computed {
-		if c := r.query.Table.Computed(column); r.has(column) {
-			dst = value(&c.Type, appendName(append(dst, ','), c.Name), c.Value(r.data))
-		}
-	}
-	for i, child := range r.query.Related {
-		dst = append(appendName(append(dst, ','), child.Name), '[')
-		for j, related := range r.related[i] {
-			if j > 0 {
-				dst = append(dst, ',')
-			}
-			dst = related.appendJSON(dst, value, formerNames)
-		}
-		dst = append(dst, ']')
-	}
-	return append(dst, '}')
-}
-
-func appendName(dst []byte, name string) []byte { return append(row.AppendString(dst, name), ':') }
 
 // sameColumns trusts equal data only within one schema. Under another, the same bytes may have other names, or other families.
 func (r Row) sameColumns(other Row) bool {

@@ -20,6 +20,19 @@ type Absence struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
+// passing returns, without their reasons, the absences that will end by themselves, or nil.
+func passing(lacks map[string]Absence) (some map[string]Absence) {
+	for name, absence := range lacks {
+		if !absence.Passing {
+			continue
+		} else if some == nil {
+			some = map[string]Absence{}
+		}
+		some[name] = Absence{Passing: true}
+	}
+	return some
+}
+
 // WhyClosed explains Table.Closed.
 const WhyClosed = "Postgres has gone back to an earlier state, as after a restore, and the table's rules have yet to be applied again"
 

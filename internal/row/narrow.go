@@ -89,6 +89,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 	}
 	left := *t
 	left.Columns, left.References, left.Reused = slices.Clone(t.Columns), t.referencesKeptBy(now), now.Reused
+	left.Lacks = now.Lacks
 	for i := range left.Columns {
 		c := &left.Columns[i]
 		place := now.Column(c.Name)

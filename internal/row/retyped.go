@@ -11,6 +11,14 @@ import (
 // A write can outlive the type of its column: it waits on a device during a migration, or comes from an older app. The same
 // literal may mean something else for the new type, so a write says for which type each value was made.
 
+// BaseKinds has the kinds of the types that Levada knows by name. It must not be changed.
+var BaseKinds = map[string]Kind{
+	"bool": Bool, "int2": Int, "int4": Int, "int8": Int, "float4": Float, "float8": Float,
+	"numeric": Numeric, "text": Text, "varchar": Text, "bpchar": Text, "name": Text,
+	"citext": Text, "uuid": UUID, "date": Date, "time": Time, "timestamp": Timestamp,
+	"timestamptz": Timestamp, "json": JSON, "jsonb": JSON, "bytea": Bytes,
+}
+
 // Label names the type in a write.
 func (t *Type) Label() string {
 	if t.Kind == Array {

@@ -332,6 +332,7 @@ func Ledger() *Table {
 func (t *Table) Public() *Table {
 	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, References: t.References, Revision: t.Revision}
 	public.Formerly, public.Reused, public.Ceded = t.Formerly, t.Reused, t.Ceded
+	public.Lacks = passing(t.Lacks)
 	for _, c := range t.Columns {
 		told := Column{
 			Name: c.Name, Type: c.Type, Nullable: c.Nullable, Family: c.Family, Guarded: c.Guarded, Default: c.publicDefault(),

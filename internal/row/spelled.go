@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 )
 
 // SpelledJSON returns the text in a literal of the form {"$json": TEXT}. That form carries what a value within a message
@@ -68,4 +69,28 @@ func listText(literal []byte, depth int) []byte {
 		texts[i] = listText(item, depth-1)
 	}
 	return fmt.Appendf(nil, "[%s]", bytes.Join(texts, []byte(",")))
+}
+
+// AppendWritable writes a literal that any parser with 64-bit integers reads exactly, and that a write takes as the same value.
+func (t *Type) AppendWritable(dst []byte, c Cell) []byte {
+	switch {
+	case c == nil:
+		return append(dst, "null"...)
+	case t.Kind == JSON:
+		return append(AppendString(append(dst, `{"$json":`...), string(c)), '}')
+	case t.Kind == Float && c.Float() == 0 && 1/c.Float() < 0:
+		return append(dst, "-0.0"...) // without the point, a parser may take it for the integer
+	case t.Kind != Array:
+		return t.AppendJSON(dst, c)
+	}
+	dims, _ := c.Array()
+	element := t.Elem.AppendWritable
+	if !slices.ContainsFunc(dims, func(d Dimension) bool { return d.Lower != 1 }) && (t.Elem.Kind != JSON || len(dims) < 2) {
+		return t.AppendList(dst, c, element)
+	}
+	dst = append(t.AppendList(append(dst, `{"$array":`...), c, element), `,"lower":`...)
+	for i, d := range dims {
+		dst = strconv.AppendInt(append(dst, "[,"[min(i, 1)]), int64(d.Lower), 10)
+	}
+	return append(dst, "]}"...)
 }

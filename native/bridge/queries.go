@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/internal/query/declare"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 // shownQuery is an open query, with its result as the host has it.
@@ -29,6 +30,7 @@ type openRequest struct {
 	Params      query.Values    `json:"params"`
 	Priority    int32           `json:"priority"`
 	Preload     bool            `json:"preload"`
+	Knows       *client.Knows   `json:"knows"`
 
 	Order   int          `json:"order"`
 	Limit   int64        `json:"limit"`
@@ -41,7 +43,9 @@ func (s *session) open(r openRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened, err := s.client.OpenAll([]client.Spec{{Query: string(text), Params: valuesOf(params), Priority: r.Priority, Preload: r.Preload}})
+	opened, err := s.client.OpenAll([]client.Spec{{
+		Query: string(text), Params: valuesOf(params), Priority: r.Priority, Preload: r.Preload, Knows: r.Knows,
+	}})
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +101,8 @@ func cursorAt(page *declare.Page, last query.Values) (query.Values, error) {
 		switch related := gjson.ParseBytes(last[relation]); {
 		case last[name] != nil:
 			cursor[name] = last[name]
+		case page.Called(name, last) != nil:
+			cursor[name] = page.Called(name, last)
 		case related.IsArray() && len(related.Array()) == 0:
 			cursor[name] = json.RawMessage("null")
 		case related.IsArray() && related.Array()[0].Map()[column].Exists():
@@ -151,7 +157,7 @@ func appendDifference(dst []byte, before, rows []client.Row) []byte {
 			dst = append(dst, ',')
 		}
 		if stretch.Count == 0 {
-			dst = rows[stretch.At].AppendJSONForAnyApp(dst, appendValue)
+			dst = rows[stretch.At].AppendJSONForAnyApp(dst, (*row.Type).AppendWritable)
 			continue
 		}
 		dst = strconv.AppendInt(append(dst, '['), int64(stretch.From), 10)

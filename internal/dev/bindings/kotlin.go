@@ -64,6 +64,19 @@ func Kotlin(c *inspect.Catalog, declared *declare.Set, packageName string) ([]by
 	}{m, strings.Join(parts, ".")})
 }
 
+// pieces returns an expression for a text of any length, since a constant of the JVM has at most 65,535 bytes.
+func pieces(text string) string {
+	const mostRunes = 10_000 // of up to six bytes each
+	var literals []string
+	for piece := range slices.Chunk([]rune(text), mostRunes) {
+		literals = append(literals, quote(string(piece)))
+	}
+	if len(literals) == 1 {
+		return literals[0]
+	}
+	return "listOf(" + strings.Join(literals, ", ") + `).joinToString("")`
+}
+
 func (o operation) slots() (n int) {
 	for _, a := range o.Arguments {
 		if n++; !a.Optional && (a.Type.Kind == "integer" || a.Type.Kind == "float") {

@@ -21,7 +21,7 @@ type language struct {
 }
 
 func (l *language) write(data any) ([]byte, error) {
-	functions := template.FuncMap{"quote": quote, "type": l.typeOf, "sqlType": l.sqlTypeOf}
+	functions := template.FuncMap{"quote": quote, "pieces": pieces, "type": l.typeOf, "sqlType": l.sqlTypeOf}
 	var text bytes.Buffer
 	err := template.Must(template.New("").Funcs(functions).Parse(l.template)).Execute(&text, data)
 	return text.Bytes(), err

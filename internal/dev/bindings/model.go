@@ -61,8 +61,9 @@ type rowClass struct {
 type field struct {
 	member
 	Type *valueType
-	// Lacking says that it may be NULL, hidden, or yet to be made by Postgres.
-	Lacking bool
+	// Lacking says that it may be NULL, hidden, or yet to be made by Postgres. Wrapped says that it is read in a Value, as
+	// it is written, since null alone could not say which.
+	Lacking, Wrapped bool
 }
 
 type relation struct {
@@ -94,12 +95,12 @@ type argument struct {
 
 type declaredQuery struct {
 	member
-	Declaration    string
-	Row            *rowClass
-	Params         []argument
-	Switches       []filterSwitch
-	Orders         *enum
-	Limited, Paged bool
+	Declaration, Knows string
+	Row                *rowClass
+	Params             []argument
+	Switches           []filterSwitch
+	Orders             *enum
+	Limited, Paged     bool
 }
 
 type filterSwitch struct {
@@ -187,8 +188,9 @@ func (m *model) rowClass(source, wanted string, a *declare.Answer) *rowClass {
 	}
 	class.Name, m.Rows = m.types.add(source, wanted), append(m.Rows, class)
 	for _, f := range fields {
-		lacking := f.Nullable || f.Guarded || f.Computed || a.Table != nil && !f.Key && (f.ReadOnly() || m.hasDefault(a.Table, f))
-		class.Fields = append(class.Fields, field{class.members.member(f.Name), m.valueType(&f.Type), lacking})
+		known := m.knownColumn(a, f)
+		wrapped := known.Absent && f.Nullable && a.Table != nil && !f.Computed && !f.ReadOnly()
+		class.Fields = append(class.Fields, field{class.members.member(f.Name), m.valueType(&f.Type), known.Null, wrapped})
 	}
 	for _, r := range a.Relations {
 		related := m.rowClass(fmt.Sprintf("%s %q", source, r.Name), wanted+upperCamel(r.Name), r.Answer)
@@ -207,7 +209,7 @@ func (m *model) table(t *row.Table) *table {
 		if f.ReadOnly() && !f.Key {
 			continue
 		}
-		made.Types = append(made.Types, [2]string{f.Name, typeLabel(&f.Type)})
+		made.Types = append(made.Types, [2]string{f.Name, f.Type.Label()})
 		hasDefault := m.hasDefault(t, f)
 		a := argument{member: names.member(f.Name), Type: m.valueType(&f.Type), Optional: !f.Key, Nullable: f.Nullable}
 		if update.Arguments = append(update.Arguments, a); f.Key {
@@ -230,13 +232,6 @@ func (m *model) hasDefault(t *row.Table, f declare.Field) bool {
 	return has
 }
 
-func typeLabel(t *row.Type) string {
-	if t.Kind == row.Array {
-		return t.Elem.Name + "[]"
-	}
-	return t.Name
-}
-
 func (m *model) query(declared *declare.Set, source string) (*declaredQuery, error) {
 	s, err := declared.Signature(source)
 	if err != nil {
@@ -249,6 +244,8 @@ func (m *model) query(declared *declare.Set, source string) (*declaredQuery, err
 	var text bytes.Buffer
 	_ = json.Compact(&text, s.Text) // it has been parsed
 	q := &declaredQuery{Declaration: text.String(), Limited: !s.Total, Paged: s.Paged}
+	knows, _ := json.Marshal(m.knows(answer)) // it has only strings and booleans
+	q.Knows = string(knows)
 	q.Row = m.rowClass(fmt.Sprintf("item %q", source), upperCamel(source)+"Item", answer)
 	names := m.memberScope("order", "limit", "after")
 	for _, p := range s.Params {

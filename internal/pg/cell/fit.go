@@ -32,7 +32,7 @@ func (t Shape) Fit() row.Fit {
 			return elem.Fit()
 		}
 	}
-	switch kind := baseKinds[t.Name]; {
+	switch kind := row.BaseKinds[t.Name]; {
 	case !given || !t.Base || t.Namespace != "":
 	case kind == row.Numeric: // the scale is the last 11 bits, with a sign
 		return row.Fit{Scale: new(int(int16(t.Modifier-lengthWord) << 5 >> 5))}

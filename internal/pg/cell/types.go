@@ -55,13 +55,6 @@ var newCapitals = []struct {
 	{0xa7ae, "8.0.0"}, {0x1c90, "10.0.0"}, {0xa7ba, "11.0.0"}, {0xa7c7, "12.0.0"}, {0x2c2f, "13.0.0"},
 }
 
-var baseKinds = map[string]row.Kind{
-	"bool": row.Bool, "int2": row.Int, "int4": row.Int, "int8": row.Int, "float4": row.Float, "float8": row.Float,
-	"numeric": row.Numeric, "text": row.Text, "varchar": row.Text, "bpchar": row.Text, "name": row.Text,
-	"citext": row.Text, "uuid": row.UUID, "date": row.Date, "time": row.Time, "timestamp": row.Timestamp,
-	"timestamptz": row.Timestamp, "json": row.JSON, "jsonb": row.JSON, "bytea": row.Bytes,
-}
-
 // PrintsNames reports whether the type's text has names from the catalog, as that of regclass does. A rename changes
 // such text with no change to any row, so it cannot be synced.
 func (t Shape) PrintsNames() bool {
@@ -72,7 +65,7 @@ func (t Shape) PrintsNames() bool {
 // ownName returns the name of an enum, a composite type or a range. Nodes and clients know the base types by their names, so
 // it marks a name that one of those has.
 func (t Shape) ownName() string {
-	_, taken := baseKinds[t.Name]
+	_, taken := row.BaseKinds[t.Name]
 	if taken || slices.Contains([]string{"xml", "tsvector", row.Scalar.Name}, t.Name) || strings.HasPrefix(t.Name, row.AppsType) {
 		return row.AppsType + t.Name
 	}
@@ -83,7 +76,7 @@ func (t Shape) ownName() string {
 const lengthWord = 4
 
 func (t Shape) Resolve() row.Type {
-	kind, known := baseKinds[t.Name]
+	kind, known := row.BaseKinds[t.Name]
 	switch {
 	case t.Enum:
 		return row.Type{Kind: row.Enum, Name: t.ownName(), Labels: t.Labels}

@@ -96,7 +96,7 @@ func TestLengthsAndCollationsAreReadThroughDomains(t *testing.T) {
 func TestTheAppsTypesMayHaveTheNamesOfBuiltInOnes(t *testing.T) {
 	t.Parallel()
 	ddl := "create schema composite; create table t (id int primary key);"
-	for name := range cell.BaseKinds {
+	for name := range row.BaseKinds {
 		ddl += strings.ReplaceAll(`create type public."@" as enum ('a '); create type composite."@" as (n int);
 			alter table t add e_@ public."@" default 'a ', add a_@ public."@"[] default '{"a "}', add c_@ composite."@" default '(1)';`,
 			"@", name)
@@ -105,7 +105,7 @@ func TestTheAppsTypesMayHaveTheNamesOfBuiltInOnes(t *testing.T) {
 	f.Exec("insert into t values (2)")
 	f.Verify()
 	table := f.Schema.Table("t")
-	for name := range cell.BaseKinds {
+	for name := range row.BaseKinds {
 		for _, of := range []*row.Type{
 			table.Type(table.Column("e_" + name)), table.Type(table.Column("a_" + name)).Elem, table.Type(table.Column("c_" + name)),
 		} {

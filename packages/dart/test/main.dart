@@ -343,7 +343,9 @@ Future<void> keepsAnOutcomeUntilTheAppHasIt() async {
     },
   );
   final write = await levada.write([IssueTable.insert(projectId: 12, title: 'Untold')]);
-  while (levada.status.pendingWrites > 0) {
+  var settled = false; // which may come a moment after the status
+  unawaited(write.outcome.then((_) => settled = true));
+  while (!settled) {
     await Future.wait([for (var i = 0; i < 100; i++) levada.temporaryId()]);
   }
   await levada.close();

@@ -6,12 +6,12 @@ package levada
  * Rows are equal if their values are. One that a change does not touch stays the same object.
  */
 open class SyncedRow(
-    /** By their names in Postgres, in the forms of native/json.md. */
+    /** By the names that the app knows, in the forms of native/json.md. */
     val literals: Map<String, Any?>,
 ) {
     /**
      * Whether the row has a value for a column, be that NULL. It has none if a rule hides the column, or if a pending
-     * write has left it to Postgres. The property is null in all three cases.
+     * write has left it to Postgres.
      */
     fun has(column: String): Boolean = column in literals
 
@@ -29,6 +29,7 @@ open class SyncedRow(
 /**
  * A question for [Levada.watch]. `levada generate` writes a function that makes one, for each declared query.
  * By hand, give it the JSON of a declaration or of an ordinary query, and `::SyncedRow`.
+ * With `knows`, the JSON that native/json.md describes, rows keep those names and types whatever is migrated.
  */
 class Query<out R : SyncedRow>(
     declaration: String,
@@ -38,6 +39,7 @@ class Query<out R : SyncedRow>(
     order: Int = 0,
     limit: Int? = null,
     after: SyncedRow? = null,
+    knows: String? = null,
 ) {
     init {
         require(limit == null || limit > 0) { "a limit must be positive" }
@@ -51,6 +53,7 @@ class Query<out R : SyncedRow>(
         "order" to order,
         "limit" to limit,
         "after" to after?.literals,
+        "knows" to knows?.let(::Json),
     )
 
     /** The result that an event makes of the rows before it. */
@@ -90,6 +93,6 @@ sealed interface QueryResult<out R : SyncedRow> {
     /** All the rows, as of the last time that the device was connected. */
     data class Complete<out R : SyncedRow>(override val rows: List<R>) : QueryResult<R>
 
-    /** A node will not run the query. It is tried again for as long as it is watched. */
+    /** A node will not run the query, or its rows do not fit the app's types. It is tried again while it is watched. */
     data class Refused<out R : SyncedRow>(override val rows: List<R>, val error: LevadaException) : QueryResult<R>
 }

@@ -18,18 +18,26 @@ data class Value<out T>(val value: T)
 
 /** Converts between Kotlin's values and those of native/json.md. Generated code calls this for you. */
 class SqlType<T : Any> private constructor(private val decode: (Any) -> T, private val spell: (T) -> Any = { it }) {
-    /** An array of one dimension. */
+    /** An array of one dimension. A list that was read keeps its lower bound when it is written. */
     val list: SqlType<List<T?>>
         get() = SqlType({ literal ->
             val items = (if (literal is Map<*, *>) literal["\$array"] else literal) as List<*>
             require(items.none { it is List<*> }) { "it has several dimensions" }
-            items.map { it?.let(decode) }
-        }, { it.map(::encode) })
+            val list = items.map { it?.let(decode) }
+            if (literal is Map<*, *>) BoundedList(list, literal["lower"]) else list
+        }, { list ->
+            val items = list.map(::encode)
+            if (list is BoundedList<*>) mapOf("\$array" to items, "lower" to list.lower) else items
+        })
 
     fun encode(value: T?): Any? = value?.let(spell)
 
     fun read(row: SyncedRow, column: String): T =
         readOrNull(row, column) ?: throw misfit(column, if (row.has(column)) "it is NULL" else "the row lacks it")
+
+    /** Gives null if the row lacks the value, and otherwise the argument that writes it back. */
+    fun readValue(row: SyncedRow, column: String): Value<T?>? =
+        if (row.has(column)) Value(readOrNull(row, column)) else null
 
     fun readOrNull(row: SyncedRow, column: String): T? = try {
         row.literals[column]?.let(decode)
@@ -83,6 +91,12 @@ class SqlType<T : Any> private constructor(private val decode: (Any) -> T, priva
             return SqlType({ ends[it as String] ?: parse(it) }, { names[it] ?: spell(it) })
         }
     }
+}
+
+private class BoundedList<T>(private val items: List<T>, val lower: Any?) : AbstractList<T>() {
+    override val size: Int get() = items.size
+
+    override fun get(index: Int): T = items[index]
 }
 
 private val CLOCK = DateTimeFormatter.ofPattern("HH:mm:ss.SSSSSS", Locale.ROOT)

@@ -15,7 +15,7 @@ data class SyncStatus(
     val tokenError: Throwable? = null,
     /** Why nodes refuse the user's tokens. The client goes on asking for others. */
     val unauthorized: LevadaException? = null,
-    /** Asks for a new version of the app: nodes refuse one of its queries as undeclared. */
+    /** Asks for a new version of the app: one of its queries is refused as `undeclared` or `old_schema`. */
     val outdated: LevadaException? = null,
     /** Why the client has given up. [Levada.resume] tries again. */
     val stopped: LevadaException? = null,

@@ -343,7 +343,8 @@ private suspend fun keepsAnOutcomeUntilTheAppHasIt() = coroutineScope {
     val (store, afterAKill) = File(directory, "untold") to File(directory, "untold-copy")
     val levada = open(store, told = { ProcessBuilder("cp", "-R", "$store", "$afterAKill").start().waitFor() })
     val write = levada.write(IssueTable.insert(projectId = 12, title = "Untold"))
-    List(100) { launch { while (levada.status.value.pendingWrites > 0) levada.temporaryId() } }.joinAll()
+    val outcome = async { write.outcome() } // which may come a moment after the status
+    List(100) { launch { while (!outcome.isCompleted) levada.temporaryId() } }.joinAll()
     levada.close()
     val told = mutableListOf<Long>()
     open(afterAKill, told = { told += it.write }).close()

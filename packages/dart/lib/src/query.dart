@@ -8,6 +8,8 @@ import 'row.dart';
 /// A question for `Levada.watch`. `levada generate` writes a function that makes one, for each declared query.
 final class Query<R extends SyncedRow> {
   /// Takes the JSON of a declaration or of an ordinary query, and `SyncedRow.new` or another maker of rows.
+  ///
+  /// With [knows], the JSON that native/json.md describes, rows keep those names and types whatever is migrated.
   Query(
     String declaration,
     this._makeRow, {
@@ -16,7 +18,8 @@ final class Query<R extends SyncedRow> {
     int order = 0,
     int? limit,
     SyncedRow? after,
-  }) : _request = _open(declaration, {
+    String? knows,
+  }) : _request = _open(declaration, knows, {
          'params': params,
          'filters': filters,
          'order': order,
@@ -30,8 +33,8 @@ final class Query<R extends SyncedRow> {
   final String _request;
 
   // The declaration is not decoded, which could round its numbers.
-  static String _open(String declaration, Fields choices) =>
-      '{"do":"open","declaration":$declaration,${jsonEncode(choices).substring(1)}';
+  static String _open(String declaration, String? knows, Fields choices) =>
+      '{"do":"open","declaration":$declaration,"knows":$knows,${jsonEncode(choices).substring(1)}';
 
   @override
   bool operator ==(Object other) => other is Query<R> && other._request == _request && other._makeRow == _makeRow;
@@ -85,7 +88,7 @@ final class CompleteResult<R extends SyncedRow> extends QueryResult<R> {
   const CompleteResult(super.rows);
 }
 
-/// A node will not run the query. It is tried again for as long as it is watched.
+/// A node will not run the query, or its rows do not fit the app's types. It is tried again for as long as it is watched.
 final class RefusedResult<R extends SyncedRow> extends QueryResult<R> {
   const RefusedResult(super.rows, this.error);
 

@@ -6,11 +6,11 @@ import 'fields.dart';
 class SyncedRow {
   const SyncedRow(this.literals);
 
-  /// By their names in Postgres, in the forms of native/json.md. Do not change them.
+  /// By the names that the app knows, in the forms of native/json.md. Do not change them.
   final Map<String, Object?> literals;
 
   /// Whether the row has a value for a column, be that NULL. It has none if a rule hides the column, or if a pending
-  /// write has left it to Postgres. The getter gives null in all three cases.
+  /// write has left it to Postgres.
   bool has(String column) => literals.containsKey(column);
 
   /// The rows of one of a row's relations.

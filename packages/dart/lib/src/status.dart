@@ -26,7 +26,7 @@ final class SyncStatus {
   /// Why nodes refuse the user's tokens. The client goes on asking for others.
   LevadaException? get unauthorized => _event.error('unauthorized');
 
-  /// Asks for a new version of the app: nodes refuse one of its queries as undeclared.
+  /// Asks for a new version of the app: one of its queries is refused as `undeclared` or `old_schema`.
   LevadaException? get outdated => _event.error('outdated');
 
   /// Why the client has given up. `Levada.resume` tries again.

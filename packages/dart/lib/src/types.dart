@@ -9,6 +9,15 @@ final class Value<T> {
   const Value(this.value);
 
   final T value;
+
+  @override
+  bool operator ==(Object other) => other is Value && other.value == value;
+
+  @override
+  int get hashCode => value.hashCode;
+
+  @override
+  String toString() => 'Value($value)';
 }
 
 /// The value of a `json` or `jsonb` column. `Json(null)` is JSON's null, and not SQL's.
@@ -80,17 +89,27 @@ final class SqlType<T> {
   /// For an extension type of [String].
   static SqlType<E> label<E>() => SqlType._((literal) => literal as E);
 
-  /// An array of one dimension.
+  /// An array of one dimension. A list that was read keeps its lower bound when it is written.
   SqlType<List<T?>> get list => SqlType._((literal) {
     final items = (literal is Map ? literal[r'$array'] : literal) as List<Object?>;
     if (items.any((item) => item is List)) throw const FormatException('it has several dimensions');
-    return List.unmodifiable(items.map((item) => item == null ? null : _decode(item)));
-  }, (items) => items.map(encode).toList());
+    final list = List<T?>.unmodifiable(items.map((item) => item == null ? null : _decode(item)));
+    if (literal is Map) _lowerBounds[list] = literal['lower'];
+    return list;
+  }, _encodeList);
+
+  Object _encodeList(List<T?> list) {
+    final items = list.map(encode).toList(), lower = _lowerBounds[list];
+    return lower == null ? items : {r'$array': items, 'lower': lower};
+  }
 
   Object? encode(T? value) => value == null ? null : _encode(value);
 
   T read(SyncedRow row, String column) =>
       readOrNull(row, column) ?? (throw _misfit(column, row.has(column) ? 'it is NULL' : 'the row lacks it'));
+
+  /// Gives null if the row lacks the value, and otherwise the argument that writes it back.
+  Value<T?>? readValue(SyncedRow row, String column) => row.has(column) ? Value(readOrNull(row, column)) : null;
 
   T? readOrNull(SyncedRow row, String column) {
     final literal = row.literals[column];
@@ -108,6 +127,8 @@ final class SqlType<T> {
     'cannot read "$column" as $T, since $why: after a migration run levada generate, or else read row.literals',
   );
 }
+
+final _lowerBounds = Expando<Object>();
 
 SqlType<DateTime> _moment(String ending, String Function(DateTime) format) => SqlType._(
   (literal) => switch (literal as String) {

@@ -1,0 +1,70 @@
+package core
+
+import (
+	"cmp"
+	"maps"
+
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/protocol"
+)
+
+// SetKnows says what the program reads of the query that has just been opened.
+func (c *Core) SetKnows(id uint32, knows *replica.Knows) {
+	if c.queries.open[id].knows = knows; c.synced.converted == nil {
+		c.synced.converted = replica.Converted{}
+	}
+}
+
+// fitted decides what an answer is while the replica lacks something that the program reads. Until a node has answered, the
+// replica may be older than the program, so its rows that do not fit are only left out. After that, they refuse the query.
+func (qs *queries) fitted(q *openQuery, result Result) Result {
+	if q.knows == nil || q.compiled == nil {
+		return result
+	}
+	var misfit *replica.Misfit
+	reading := q.compiled.Reading(q.knows)
+	qs.synced.converted.Note(reading)
+	switch result.Rows, misfit = reading.Fit(result.Rows); {
+	case misfit == nil || q.result.State != Complete:
+		return result
+	case misfit.Cause == replica.Unsaved:
+		return Result{State: Partial, Rows: result.Rows}
+	case misfit.Cause == replica.Backfilled:
+		return Result{State: Refused, Reason: &protocol.Error{Code: protocol.Migrating, Message: misfit.Message}}
+	}
+	reason := &protocol.Error{Code: protocol.OldSchema, Message: "update the app: " + misfit.Message}
+	qs.misfit = cmp.Or(qs.misfit, reason)
+	return Result{State: Refused, Reason: reason}
+}
+
+// writtenBack returns a copy of a new write's operations, in which each value that the program has read is as Postgres has it.
+func (ws *writes) writtenBack(ops []protocol.Op) []protocol.Op {
+	if ops = unwrapped(ops); ws.synced.replica != nil {
+		ws.showAll()
+		ws.synced.replica.Restore(ops, ws.synced.converted)
+	}
+	return ops
+}
+
+// unwrapped returns a copy of some operations with one value for each column, and no label for any that has gone.
+func unwrapped(ops []protocol.Op) []protocol.Op {
+	ops = cloneOps(ops)
+	for i := range ops {
+		op, fields := &ops[i], len(ops[i].Row)
+		if replica.Unwrap(op.Row); len(op.Row) == fields {
+			continue
+		}
+		kept := op.Keep
+		op.Keep, op.Seen = nil, maps.Clone(op.Seen)
+		for _, name := range kept {
+			if op.Row[name] != nil {
+				op.Keep = append(op.Keep, name)
+			}
+		}
+		op.Types = maps.Clone(op.Types)
+		for _, labels := range []map[string]string{op.Types, op.Seen} {
+			maps.DeleteFunc(labels, func(name, _ string) bool { return op.Row[name] == nil })
+		}
+	}
+	return ops
+}
