@@ -1011,3 +1011,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3020](3020-an-outside-check-of-releases-files-and-phones.md) An outside check of releases, files and phones
 - [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3180](3180-what-a-request-may-take.md) What a request may take
+- [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row

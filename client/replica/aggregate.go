@@ -155,12 +155,11 @@ func parentOf(root, q *query.Query) *query.Query {
 	return nil
 }
 
-// changesUncertainRow reports whether the pending writes have changed a row, or whether it matches, that may or may not be counted.
+// changesUncertainRow reports whether the pending writes have changed a row, or what decides if it matches, that may or may not be counted.
 func (e *evaluation) changesUncertainRow(q *query.Query, parent row.Row) bool {
 	before, now := e.replica.withoutPending(), e.replica
 	return slices.ContainsFunc(slices.Concat(before.joined(q, parent), now.joined(q, parent)), func(data row.Row) bool {
-		same := bytes.Equal(before.find(q.Table, data), now.find(q.Table, data)) && before.matches(q, data) == now.matches(q, data)
-		return !same && e.isInDoubt(q, data)
+		return (now.isChanged(q.Table, data) || now.hasChangedChildren(q, data)) && e.isInDoubt(q, data)
 	})
 }
 

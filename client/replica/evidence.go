@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 
@@ -44,13 +45,14 @@ func subqueriesOf(c *query.Cond) (all []*query.Query) {
 	return all
 }
 
-// hasAllOf reports whether a query has every row of a subquery, their joins and its limit aside.
+// hasAllOf reports whether a query has every row of a subquery, their joins and its limit aside. It has only the rows in
+// which the user may read each guarded family that it uses.
 func hasAllOf(q, sub *query.Query) bool {
 	narrows := func(a *query.Cond) bool {
 		return a.Op != query.Lookup && !slices.ContainsFunc(filtersOf(sub.Where), func(b *query.Cond) bool { return reflect.DeepEqual(a, b) })
 	}
 	return q.Table == sub.Table && q.Aggregate == nil && (q.Ranking == nil || !q.IsBounded()) && sub.Needs()&^q.Needs() == 0 &&
-		!slices.ContainsFunc(filtersOf(q.Where), narrows)
+		q.Families&q.Table.Guarded()&^sub.Families == 0 && !slices.ContainsFunc(filtersOf(q.Where), narrows)
 }
 
 func (e *evaluation) coverageOf(parent *row.Table, sub *query.Query) coverage {
@@ -121,4 +123,19 @@ func (e *evaluation) isInDoubt(q *query.Query, like row.Row) bool {
 		data := r.find(q.Table, like)
 		return data != nil && !e.isCertain(r, q, data)
 	})
+}
+
+// hasChangedChildren reports whether the pending writes have changed a held row that one of q's subqueries reads for a row.
+func (r *Replica) hasChangedChildren(q *query.Query, data row.Row) bool {
+	return slices.ContainsFunc(subqueriesOf(q.Where), func(sub *query.Query) bool {
+		before := r.withoutPending()
+		return slices.ContainsFunc(slices.Concat(before.joined(sub, data), r.joined(sub, data)), func(child row.Row) bool {
+			return possible(sub.Where, sub.Table, child) && (r.isChanged(sub.Table, child) || r.hasChangedChildren(sub, child))
+		})
+	})
+}
+
+// isChanged reports whether the row with some key differs with the pending writes.
+func (r *Replica) isChanged(t *row.Table, like row.Row) bool {
+	return !bytes.Equal(r.withoutPending().find(t, like), r.find(t, like))
 }

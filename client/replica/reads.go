@@ -17,11 +17,13 @@ type read struct {
 	needs []*query.Query
 	// unknown says that its answer has, or turns on, something that only Postgres can tell.
 	unknown bool
+	// unasked says that a row of its answer lacks a guarded family which the user may be able to read.
+	unasked bool
 }
 
 // noteRead is called at the read, since what is unknown depends on the writes that come before it.
 func (r *Replica) noteRead(q *Query, rows []Row) {
-	d := read{query: q, unknown: q.zones.guessed()}
+	d := read{query: q, unknown: q.zones.guessed(), unasked: r.showsUnasked(q, rows)}
 	d.visit(r, q.root, nil)
 	if d.unknown = d.unknown || len(d.needs) > 0 && r.InDoubt(q, rows); d.unknown || len(d.needs) > 0 {
 		r.unknowns.reads = append(r.unknowns.reads, d)
@@ -34,7 +36,7 @@ func (d *read) visit(r *Replica, q *query.Query, parent row.Row) {
 		rows = r.list(d.query, q, parent)
 	}
 	d.unasserted = d.unasserted || q.Assertion != nil && !r.isAsserted(d.query, q)
-	if !r.holdsByKey(q, parent, rows) {
+	if !r.holdsByKey(q, parent, rows) || d.unasked && guardedShown(q) != 0 {
 		d.need(q)
 	}
 	for _, sub := range slices.Concat(subqueriesOf(q.Where), measuresOf(q)) {
@@ -95,7 +97,9 @@ func (r *Replica) HasUncertainRead() bool {
 	}
 	complete := r.CompleteQueries()
 	isLacking := func(need *query.Query) bool {
-		return !slices.ContainsFunc(complete, func(q *Query) bool { return q.root.Limit == query.NoLimit && hasAllOf(q.root, need) })
+		return !slices.ContainsFunc(complete, func(q *Query) bool {
+			return q.root.Limit == query.NoLimit && hasAllOf(q.root, need) && guardedShown(need)&^(q.root.Chosen|q.root.Families) == 0
+		})
 	}
 	return slices.ContainsFunc(r.unknowns.reads, func(d read) bool {
 		return d.unknown || slices.ContainsFunc(d.needs, isLacking) && (d.unasserted || !slices.ContainsFunc(complete, d.query.isSame))

@@ -220,7 +220,7 @@ func (r *Replica) Rewind() {
 	r.rewind(0)
 	r.written = nil
 	r.unknowns.rewind(0, 0)
-	r.unknowns.deleted, r.unknowns.unheld, r.unknowns.temporary, r.unknowns.reads = nil, nil, nil, nil
+	r.unknowns.deleted, r.unknowns.temporary, r.unknowns.reads = nil, nil, nil
 }
 
 // ErrDigest says that a patch would leave the replica with other rows than the node expects.

@@ -35,7 +35,6 @@ type unknowns struct {
 	reads     []read // they outlast a guess that fails, which may be for want of rows
 	rewinds   int
 	deleted   map[Item]bool // the rows that are not shown, and yet are not unknown
-	unheld    map[Item]bool // those written without an insert, though they were not held: Postgres may have them
 	temporary map[Item]int  // the inserted rows that have a temporary id, each with that column
 }
 
@@ -57,16 +56,11 @@ func (u *unknowns) noteGuess(t *row.Table, s shift, knownBefore, knownAfter row.
 	u.guesses = append(u.guesses, g)
 }
 
-// hasOnlyPendingChildren reports whether no row in Postgres can join a parent of q. That takes a parent which only a pending
-// insert has, and a join by its temporary id or along a reference.
+// hasOnlyPendingChildren reports whether no row in Postgres can join a parent of q, since the join has the temporary id of a pending
+// insert. A foreign key shows nothing of the kind: rows that were written with triggers off can break it, and Postgres still calls it valid.
 func (r *Replica) hasOnlyPendingChildren(t *row.Table, q *query.Query, parent row.Row) bool {
-	item := itemOf(t, parent)
-	if r.unknowns.unheld[item] || r.withoutPending().find(t, parent) != nil {
-		return false
-	}
-	serial, isTemporary := r.unknowns.temporary[item]
-	return isTemporary && slices.ContainsFunc(q.On, func(join query.Join) bool { return join.Parent == serial }) ||
-		q.Table.RefersBy(t, func(child, key int) bool { return slices.Contains(q.On, query.Join{Child: child, Parent: key}) })
+	serial, isTemporary := r.unknowns.temporary[itemOf(t, parent)]
+	return isTemporary && slices.ContainsFunc(q.On, func(join query.Join) bool { return join.Parent == serial })
 }
 
 // noteInsert takes a row that a pending insert makes.
@@ -126,9 +120,6 @@ func (r *Replica) noteUnseen(t *row.Table, op protocol.Op, given map[int]row.Cel
 	if old != nil && u.held == t.Families() || old == nil && r.unknowns.deleted[itemOf(t, u.data)] {
 		return
 	}
-	if old == nil {
-		addItem(&r.unknowns.unheld, itemOf(t, u.data))
-	}
 	allBut := func(known []int) []int {
 		return slices.DeleteFunc(allColumns(t), func(column int) bool { return slices.Contains(known, column) })
 	}
@@ -171,7 +162,7 @@ func (r *Replica) InDoubt(q *Query, rows []Row) bool {
 		return true
 	}
 	e := reach{evaluation: evaluation{replica: r, query: q}, shifts: d.shifts}
-	return len(d.shifts) > 0 && e.exceeds(nil, q.root, []row.Row{nil}, false)
+	return len(d.shifts) > 0 && (e.exceeds(nil, q.root, []row.Row{nil}, false) || r.showsUnasked(q, rows))
 }
 
 // sort files an unknown under each part of q that can turn on it. A node sends no rows for an aggregate or its subqueries,

@@ -12,6 +12,7 @@ import {
 } from "./api.ts";
 import { attempt } from "./attempt.ts";
 import { mapValues } from "./query/ast.ts";
+import { refuseShadowing } from "./replica/shadowed.ts";
 import { hintsFor } from "./write/hints.ts";
 import { groups, joinGroup, type Group, type GroupConfig } from "./tabs/group.ts";
 import type { Op } from "./write/op.ts";
@@ -251,7 +252,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
     mutate: mapValues(mutators, (run, mutator) => (given: unknown) => {
       let guessed!: (value: unknown) => void;
       const guess = new Promise((resolve) => (guessed = resolve));
-      const args = encodeArgs(given);
+      const args = encodeArgs(given, refuseShadowing);
       const hints = hintsFor(schema, group.screen.replica, args);
       const body = {
         mutator,

@@ -32,6 +32,7 @@ export {
 export { literalText, longNumber, parseJson, replaceNumbers, spelledArray } from "./replica/json.ts";
 export { fieldsOf, holdsJson, memoryOf, originOf, type Stored } from "./replica/stored.ts";
 export { claimLiterals, exactClaims, notValid, writtenLiteral } from "./replica/literal.ts";
+export { shadowMark } from "./replica/shadowed.ts";
 export { formatTime, parseTime } from "./replica/time.ts";
 export { checkComputedName, checkFormula, checkZone, MAX_DIGITS, textType, type Part } from "./query/formula.ts";
 export { trimScale } from "./view/decimal.ts";

@@ -224,7 +224,8 @@ test("a pending write moves a count only if the device can tell whether its row 
   /** A list that is open too, a write, and the count while that is pending. It is 3 before. */
   const cases: [object, string, string, object, number][] = [
     [{ from: "reply" }, "delete", "reply", { id: 4 }, 3],
-    [{ from: "reply" }, "insert", "reply", { id: 5 }, 4],
+    [{ from: "reply" }, "insert", "reply", { id: 5 }, 3],
+    [{ from: "seen" }, "insert", "reply", { id: 5 }, 4],
     [{ from: "reply", related: { seen } }, "delete", "reply", { id: 4 }, 3],
     [{ from: "reply", related: { seen } }, "delete", "reply", { id: 1 }, 2],
     [{ ...unseen, limit: 1 }, "insert", "seen", { reply_id: 1 }, 2],

@@ -13,9 +13,11 @@ import {
   fieldsOf,
   nullsFirst,
   otherColumn,
+  own,
   reference,
   relatedSort,
   resultType,
+  shadowMark,
   sortedRelations,
   takesElements,
   totalOrder,
@@ -78,7 +80,11 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
         return isHidden(cells[i]!) ? [] : fieldsOf(name, type, ...readCell(type, cells[i]!));
       }),
       ...computed.map(([name, type], i) => [name, fromJson(type, cells[columns.length + related.length + i]!)]),
-      ...related.map(([name, child], i) => [name, readAnswer(schema, child, cells[columns.length + i]!)]),
+      ...related.flatMap(([name, child], i) => {
+        const value = readAnswer(schema, child, cells[columns.length + i]!);
+        const column = own(schema[query.from]!.columns, name);
+        return [[name, value], ...(column ? [shadowMark(name, value, column)] : [])];
+      }),
     ]),
   );
   return query.one ? rows[0] : rows;

@@ -11,8 +11,6 @@ export interface TableLayout {
   readonly key: readonly number[];
   /** If any has a family, the rows come in pieces. The last column then names the piece's family, and ends the key. */
   readonly columns: readonly ColumnLayout[];
-  /** Its validated foreign keys, each with its columns in the order of the other table's key. */
-  readonly references?: readonly { readonly table: number; readonly columns: readonly number[] }[];
   /** The former names that still stand for it. */
   readonly formerly?: readonly string[];
 }

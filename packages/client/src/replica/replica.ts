@@ -6,6 +6,7 @@ import { atOnce, repeating } from "../slices.ts";
 import { Reader, detach, hash, type Bytes } from "./bytes.ts";
 import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";
+import type { ClaimValues } from "../view/test.ts";
 import { Table, type Row, type Unknown } from "./table.ts";
 
 /** A row as it was and as it is. They are the same if only what the row depends on has changed. */
@@ -34,11 +35,13 @@ export class Replica {
   queries?: readonly string[];
   /** The tab's queries that a node has answered. */
   completeQueries = (): readonly QueryAst[] => [];
+  /** Those with which it has answered them. */
+  claims: ClaimValues = {};
   /**
-   * The pending mutators' queries that need more than held rows by their keys, each with the parts of it that do.
+   * The pending mutators' queries that need more than held rows by their keys, each with the parts of it that do, and a test of whether a query has all of that part.
    * They outlast a guess that fails, which may be for want of those rows.
    */
-  readonly reads = new Map<string, readonly QueryAst[]>();
+  readonly reads = new Map<string, Map<string, (query: QueryAst) => boolean>>();
   /** A pending mutator has read something that an earlier guess left unknown. */
   readUnknown = false;
   /** It is within `confirmed`. */
@@ -190,7 +193,6 @@ export class Replica {
     const before = this.#edit(table, id, row);
     this.#guesses.push([table, id, before]);
     table.guesses.push([before, row]);
-    if (!before && unseen[0]?.former) table.unheld.add(id);
   }
 
   /** The present number of guesses, for `rewind`. */
@@ -220,7 +222,6 @@ export class Replica {
     this.readUnknown = false;
     for (const table of this.allTables) {
       if (table.beneath.size > 0) [table.beneath, table.pending] = [new Map(), new Map()];
-      table.unheld.clear();
       table.temporary.clear();
       table.reads = [];
     }
@@ -253,7 +254,7 @@ export class Replica {
     return undone(this.#edits ?? [], read);
   }
 
-  /** Runs `read` on the rows without the guesses. */
+  /** Runs `read` on the rows without the guesses. No walk of a table or an index may be under way, since it reorders those. */
   confirmed<T>(read: () => T): T {
     if (this.readsConfirmed) return read();
     this.readsConfirmed = true;

@@ -164,13 +164,13 @@ export class Table {
   unknowns: Unknown[] = [];
   /** Likewise: the row before each guess, and after it. */
   guesses: (readonly [before: Row | undefined, after: Row | undefined])[] = [];
-  /** The ids that a guess has written without an insert, though no row was held. Postgres may have one. */
-  readonly unheld = new Set<Sortable>();
   /** The ids that a guess has inserted with a temporary id, each with the column that has it. */
   readonly temporary = new Map<Sortable, number>();
 
   /** The set of all its column families, which is empty unless it is divided. */
   readonly families: number;
+  /** Those of them that have a read rule of their own. */
+  readonly guarded: number;
 
   /** By column. It outlasts the rows, since the app may keep those, as in a form. */
   readonly #readValues: readonly (Set<number> | undefined)[];
@@ -179,6 +179,7 @@ export class Table {
     this.#readValues = layout.columns.map(({ name, type }) => readValues(type, own(declared?.columns, name)));
     this.families = layout.columns.reduce((all, { family }) => (family ? all | (1 << family) | 1 : all), 0);
     this.layout = this.families ? { ...layout, key: layout.key.slice(0, -1) } : layout;
+    this.guarded = layout.columns.reduce((all, { guarded }, i) => (guarded ? all | this.familyOf(i) : all), 0);
     this.types = layout.columns.map((column) => column.type);
     this.#jsonFamilies = new Set(this.types.flatMap((type, i) => (holdsJson(type) ? this.familyOf(i) : [])));
   }

@@ -16,47 +16,43 @@ export const rowsFor = (plan: Plan, parent: Row | undefined): Row[] => joinedRow
 const filtersOf = ({ where = { and: [] } }: QueryAst) => conjuncts(where);
 const same = (a: unknown, b: unknown) => JSON.stringify(a) === JSON.stringify(b);
 
-/** Whether a query has every row of a subquery, their joins aside. */
-export function hasAllOf(query: QueryAst, sub: QueryAst): boolean {
+/** Whether a query has every row of a subquery, their joins aside. A relation comes with its parents' table. */
+export function hasAllOf(query: QueryAst, sub: Plan, parent?: Table): boolean {
   const { from, via, aggregate, limit, after, start, through, select, having } = query;
   const narrowed = via ?? aggregate ?? limit ?? after ?? start ?? through ?? select ?? having;
-  const filters = filtersOf(sub);
-  const isAlike = from === sub.from && (!query.computed || same(query.computed, sub.computed));
-  return isAlike && narrowed === undefined && filtersOf(query).every((a) => filters.some((b) => same(a, b)));
+  const filters = filtersOf(sub.ast);
+  const isAlike = from === sub.ast.from && (!query.computed || same(query.computed, sub.ast.computed));
+  if (!isAlike || narrowed !== undefined || !filtersOf(query).every((a) => filters.some((b) => same(a, b))))
+    return false;
+  return !sub.table.guarded || !sub.beside(query, parent).missesRowsOf(sub);
 }
 
 /** Whether some complete query has every row of a plan, whatever its join and its limit. */
-export const holdsEveryRow = ({ replica, ast }: Plan): boolean =>
-  replica.completeQueries().some((query) => hasAllOf(query, ast));
+export const holdsEveryRow = (plan: Plan): boolean =>
+  plan.replica.completeQueries().some((query) => hasAllOf(query, plan));
 
 /** The values of a subquery's join for which the replica has a witness if there is one, or true for all. */
-function coveredJoins(parent: Plan, { ast: sub, parentColumns }: Plan): ReadonlySet<Sortable> | true {
+function coveredJoins(parent: Plan, sub: Plan): ReadonlySet<Sortable> | true {
   const joins = new Set<Sortable>();
   for (const ast of parent.replica.completeQueries()) {
     if (hasAllOf(ast, sub)) return true;
     const denied = filtersOf(ast).flatMap((filter): QueryAst[] => Object(filter).not?.exists ?? []);
-    const covers = (child: QueryAst) => same(child.on, sub.on) && hasAllOf(child, sub);
+    const covers = (child: QueryAst) => same(child.on, sub.ast.on) && hasAllOf(child, sub, parent.table);
     if (ast.from !== parent.ast.from || ast.aggregate || ![...Object.values(ast.related ?? {}), ...denied].some(covers))
       continue;
     const list = parent.beside(ast);
     for (const row of rowsFor(list, undefined).sort(list.compare).slice(0, list.limit))
-      joins.add(combine(row, parentColumns));
+      joins.add(combine(row, sub.parentColumns));
   }
   return joins;
 }
 
 /**
- * Whether no row in Postgres can join a parent of a plan. That takes a parent which only a pending insert has, and a join by
- * its temporary id or along a validated foreign key.
+ * Whether no row in Postgres can join a parent of a plan, since the join has the temporary id of a pending insert. A foreign key
+ * shows nothing of the kind: rows that were written with triggers off can break it, and Postgres still calls it valid.
  */
 export function hasOnlyPendingChildren(parents: Table, plan: Plan, parent: Row): boolean {
-  const [{ columns, parentColumns }, { key }, id] = [plan, parents.layout, parents.idOf(parent)];
-  if (parents.unheld.has(id) || plan.replica.confirmedIn(parents)(id)) return false;
-  const isJoined = (column: number, i: number) => parentColumns[columns.indexOf(column)] === key[i];
-  return (
-    parentColumns.includes(parents.temporary.get(id)!) ||
-    !!plan.table.layout.references?.some((by) => by.table === parents.layout.id && by.columns.every(isJoined))
-  );
+  return plan.parentColumns.includes(parents.temporary.get(parents.idOf(parent))!);
 }
 
 /** To be called on the confirmed rows. Returns a test of whether the device has all of a subquery's rows for a row of the plan. */

@@ -9,7 +9,7 @@ import { malformed, relatedSort, type ConditionAst, type QueryAst, type TopAst }
 import type { ColumnType } from "../query/schema.ts";
 import { cell, type Bytes } from "../replica/bytes.ts";
 import { sortable, type Sortable } from "../replica/decode.ts";
-import { Replica } from "../replica/replica.ts";
+import { Replica, type Moves } from "../replica/replica.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import { hasOnlyPendingChildren, holdsEveryRow } from "./evidence.ts";
 import type { Measures } from "./extensions.ts";
@@ -101,6 +101,14 @@ class Measure {
     return last !== (this.#lastSeen = mark > 0 ? `${rebases} ${mark} ${this.#holdsAll}` : "");
   }
 
+  /** Whether a row of the list has come to join other rows, which changes the totals that the node has sent. */
+  isRejoined(moves: Moves): boolean {
+    const joinOf = (row: Row) => combine(knownCells(row), this.plan.parentColumns);
+    return !!moves
+      .get(this.#list.table)
+      ?.some(([before, after]) => before && after && joinOf(before) !== joinOf(after));
+  }
+
   /** A row's total, which is `undefined` if it is not known, and whether that is only an estimate. */
   of(row: Row): readonly [value: Bytes | null | undefined, inDoubt: boolean] {
     this.#follow();
@@ -153,7 +161,7 @@ export function compileMeasures(
       return !values.includes(undefined) && having.mayMatch(having.table.parse(values.map((v) => cell(v!)).join("")));
     },
     haveMoved: (moves) =>
-      all.filter((measure) => measure.hasTurned() || measure.plan.affected(moves)[0]).length > 0 ||
-      moves.has(replica.table(0)),
+      all.filter((measure) => measure.hasTurned() || measure.isRejoined(moves) || measure.plan.affected(moves)[0])
+        .length > 0 || moves.has(replica.table(0)),
   };
 }

@@ -94,6 +94,8 @@ export class Plan {
   readonly #below: readonly Plan[];
   /** The column families without which a held row is none of its rows: those that it uses, and the unguarded that it shows. */
   #needs = 0;
+  /** The guarded families that it shows. A row lacks one if that is hidden, or if no query has asked for it. */
+  readonly showsGuarded: number = 0;
   /** The columns that decide its answer: what it tests, sorts, joins by or aggregates. */
   readonly #uses: number[] = [];
   /** Those that the parts of its condition with a subquery depend on. */
@@ -205,12 +207,13 @@ export class Plan {
     const joinedBy = this.#below.flatMap((plan) => plan.parentColumns);
     for (const name of this.computed.keys())
       if (query.aggregate?.[1] === name || query.group?.includes(name)) this.#use(name);
-    table.layout.columns.forEach(({ name, guarded }, column) => {
+    for (const [column, { name, guarded }] of table.layout.columns.entries()) {
       const aggregated = query.aggregate?.[1] === name || query.group?.includes(name);
-      const shown = !guarded && !this.aggregate && (this.select?.includes(column) ?? true);
+      const shown = !this.aggregate && (this.select?.includes(column) ?? true);
       if (aggregated || joinedBy.includes(column)) this.#uses.push(column);
-      if (aggregated || shown || joinedBy.includes(column)) this.#needs |= table.familyOf(column);
-    });
+      if (aggregated || (shown && !guarded) || joinedBy.includes(column)) this.#needs |= table.familyOf(column);
+      if (shown && guarded) this.showsGuarded |= table.familyOf(column);
+    }
   }
 
   /** Whether it reads a table that only the app knew, and that the node has since described, or goes by outdated rules of a time zone. */
@@ -225,9 +228,27 @@ export class Plan {
     return far?.assertion && far.limit < Infinity ? far : undefined;
   }
 
-  /** The plan of a complete query's own rows, for the same replica and claims. */
-  beside(query: QueryAst): Plan {
-    return ownRowsOf(this.replica, query, this.#claims);
+  /** The plan of a complete query, or of a relation that such a query gives the rows of a table. */
+  beside(query: QueryAst, parent?: Table): Plan {
+    return new Plan(this.replica, query, this.replica.claims, parent, [query, "", true]);
+  }
+
+  /** The plan of a complete query, with no relations but those that it may be ordered or filtered by. */
+  static ownRowsOf(replica: Replica, query: QueryAst): Plan {
+    const fields = Object.entries(query.related ?? {}).filter(
+      ([field, { aggregate }]) => (aggregate && query.having !== undefined) || sortedRelations(query).includes(field),
+    );
+    const bare = (relation: QueryAst) =>
+      relation.aggregate ? relation : { ...relation, order: undefined, related: undefined };
+    const related = Object.fromEntries(fields.map(([field, relation]) => [field, bare(relation)]));
+    const plan = new Plan(replica, { ...query, related }, replica.claims, undefined, [query, "", true]);
+    plan.#needs = plan.beside(query).#needs; // the join of any relation may hide a row
+    return plan;
+  }
+
+  /** Whether a rule hides rows from it that another plan of its table has, since it uses a column family which that does not. */
+  missesRowsOf(other: Plan): boolean {
+    return !!(this.#needs & this.table.guarded & ~other.#needs);
   }
 
   /** The rows that may match this plan, whatever its subqueries find, as a relation of the rows of one of those. */
@@ -402,12 +423,20 @@ export class Plan {
     return 0;
   }
 
-  readonly compare = (a: Row, b: Row): number =>
-    this.#compareCells(this.placeOf(a), this.placeOf(b), this.#order.length);
+  comparePlaces(a: Cells, b: Cells): number {
+    return this.#compareCells(a, b, this.#order.length);
+  }
+
+  readonly compare = (a: Row, b: Row): number => this.comparePlaces(this.placeOf(a), this.placeOf(b));
+
+  /** Its order has values of relations. */
+  get hasFarOrder(): boolean {
+    return this.#far.length > 0;
+  }
 
   /** Whether a row does not come after a place, such as the end of a list. A list has no end unless it is full. */
   isWithin(row: Row, end: Cells | undefined): boolean {
-    return !end || this.#compareCells(this.placeOf(row), end, this.#order.length) <= 0;
+    return !end || this.comparePlaces(this.placeOf(row), end) <= 0;
   }
 
   /** Whether a row is listed under a parent. Unlike a filter, a relation would tell the app what a placeholder is. */
@@ -438,6 +467,7 @@ export class Plan {
     const asserted = parent ? undefined : this.assertion?.candidates;
     if (asserted) return [asserted];
     const rows = this.candidates(parent);
+    if (this.#measures) return [[...rows]]; // a total may take the guesses back for a moment, which reorders the table and its indexes
     if (this.limit === Infinity || this.#far[0]) return [rows];
     const name = this.#order.map(({ column, sign, nullSign }) => [column, sign, nullSign]).join();
     return this.table.inOrder(rows, name, this.compare);
@@ -473,13 +503,4 @@ export class Plan {
     }
     return affected;
   }
-}
-
-/** The plan of a complete query, with no relations but those that it may be ordered or filtered by. */
-export function ownRowsOf(replica: Replica, query: QueryAst, claims: ClaimValues): Plan {
-  const fields = Object.entries(query.related ?? {}).filter(
-    ([field, { aggregate }]) => (aggregate && query.having !== undefined) || sortedRelations(query).includes(field),
-  );
-  const related = fields.map(([field, relation]) => [field, { ...relation, order: undefined, related: undefined }]);
-  return new Plan(replica, { ...query, related: Object.fromEntries(related) }, claims, undefined, [query, "", true]);
 }

@@ -89,8 +89,8 @@ function holdsLists(root: Plan, { plan, lists }: Level, above: Plan | undefined,
     const wasSent = ends.has(join) && (!end || (last && (far ?? plan).isWithin(last, end)));
     if (wasSent && !gains.some((row) => mayBeLinked(list, row, last, end))) continue;
     if (!(above ? (holds ??= holdingOf(plan, above))(parent!) : holdsEveryRow(plan))) return false;
-    for (const row of plan.subqueries[0] ? plan.candidates(parent) : [])
-      if (plan.joins(row, parent) && !(isCertain ??= certaintyOf(plan))(row)) return false;
+    for (const row of plan.subqueries[0] ? joinedRows(plan, parent) : [])
+      if (!(isCertain ??= certaintyOf(plan))(row)) return false;
   }
   return true;
 }

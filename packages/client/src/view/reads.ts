@@ -4,6 +4,7 @@ import type { Replica } from "../replica/replica.ts";
 import type { Row } from "../replica/table.ts";
 import { isInDoubt } from "./doubt.ts";
 import { hasAllOf } from "./evidence.ts";
+import { mayLackReadable } from "./hidden.ts";
 import { Plan } from "./plan.ts";
 import type { ClaimValues } from "./test.ts";
 import { levelsOf, type Level, type View } from "./view.ts";
@@ -22,7 +23,8 @@ function showsUnknown({ plan, lists }: Level): boolean {
 function isHeldByKey({ plan, lists }: Level): boolean {
   const { table } = plan;
   const [key, ...more] = table.layout.key;
-  const isKnown = (row: Row) => plan.sees(row) && !(row.absent && plan.dependsOn({ row, columns: row.absent }));
+  const isKnown = (row: Row) =>
+    plan.sees(row) && !mayLackReadable(plan, row) && !(row.absent && plan.dependsOn({ row, columns: row.absent }));
   const namesOnly = (rows: readonly Row[]) =>
     conjuncts(plan.ast.where ?? { and: [] }).some((part) => {
       const [column, operator, keys] = Array.isArray(part) ? part : [];
@@ -53,7 +55,8 @@ export function noteRead({ plan: { replica, ast }, root }: View): void {
   else if (needs[0]) {
     // Without its assertions it may have read rows too many, even if the same query is complete later.
     const key = levels.some(({ plan }) => plan.assertion?.given === false) ? "" : rowsKey(ast);
-    replica.reads.set(key, [...new Set([...(replica.reads.get(key) ?? []), ...needs.map((plan) => plan.ast)])]);
+    const parts = replica.reads.get(key) ?? replica.reads.set(key, new Map()).get(key)!;
+    for (const plan of needs) parts.set(queryKey(plan.ast), (query) => hasAllOf(query, plan));
   }
 }
 
@@ -62,6 +65,7 @@ export function hasUncertainRead(replica: Replica): boolean {
   if (replica.readUnknown || replica.reads.size === 0) return replica.readUnknown;
   const queries = replica.completeQueries();
   const keys = new Set(queries.map(rowsKey));
-  const isHeld = (need: QueryAst) => queries.some((query) => hasAllOf(query, need));
-  return [...replica.reads].some(([key, needs]) => !keys.has(key) && !needs.every(isHeld));
+  return [...replica.reads].some(
+    ([key, parts]) => !keys.has(key) && ![...parts.values()].every((isHeldBy) => queries.some(isHeldBy)),
+  );
 }

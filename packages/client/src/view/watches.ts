@@ -1,5 +1,6 @@
 /** The queries that this tab has open. */
 import type { InspectedQuery, Live, Result } from "../api.ts";
+import { attempt } from "../attempt.ts";
 import { queryKey, type QueryAst, type WireQuery } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import type { Claims } from "../write/mutators.ts";
@@ -12,7 +13,8 @@ import type { Verdict } from "../sync/patch.ts";
 import { MAX_BODY_BYTES } from "../sync/limits.ts";
 import { bodyOf, isOverloaded, type Interest } from "../sync/queries.ts";
 import { isInDoubt } from "./doubt.ts";
-import { Plan, extensions, ownRowsOf } from "./plan.ts";
+import { showsUnasked } from "./hidden.ts";
+import { Plan, extensions } from "./plan.ts";
 import { toPreview } from "./preview.ts";
 import { hasUncertainRead } from "./reads.ts";
 import { View, noAnswer } from "./view.ts";
@@ -56,6 +58,9 @@ interface Watch extends Watched<unknown> {
   close(): void;
 }
 
+/** A doubt that cannot be judged stands. It ends with the pending writes, and holds up no other query. */
+const unlessSure = (isDoubted: () => boolean): boolean => attempt(isDoubted) ?? true;
+
 /** A preload is not `answered`: it has a status but no answer. */
 function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean): Watch {
   /** A local query seldom needs it. */
@@ -72,7 +77,8 @@ function newWatch(owner: Watches, key: string, ast: QueryAst, answered: boolean)
   let waitedMs: number | undefined;
   let computeMs = 0;
   let changes = 0;
-  const doubts = (view: View) => owner.uncertain || isInDoubt(view.root.level);
+  const doubts = ({ root: { level }, plan }: View) =>
+    owner.uncertain || unlessSure(() => isInDoubt(level) || (plan.replica.mark > 0 && showsUnasked(level, plan)));
 
   let refusal: Verdict | undefined;
   if (!ast.local && fromText(bodyOf(wired())).length > MAX_BODY_BYTES - 32)
@@ -233,8 +239,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
 
     /** A list's rows without the pending writes, and with only the related rows that it is ordered by. */
     confirmed(ast: QueryAst): readonly object[] {
-      const { replica, claims } = shown;
-      const view = replica.confirmed(() => new View(ownRowsOf(replica, ast, claims)));
+      const { replica } = shown;
+      const view = replica.confirmed(() => new View(Plan.ownRowsOf(replica, ast)));
       return view.answer as readonly object[];
     },
 
@@ -292,7 +298,8 @@ export function newWatches(tab: string, shown: Shown, interestsChanged: () => vo
       const newStatements = moves.has(next.replica.table(0));
       shown = next;
       next.replica.completeQueries = completeQueries;
-      watches.uncertain = hasUncertainRead(next.replica);
+      next.replica.claims = next.claims;
+      watches.uncertain = unlessSure(() => hasUncertainRead(next.replica));
       layout = next.replica.layout;
       const changed = [...all].filter((watch) => {
         if (shown.ended) clearTimeout(watch.timer);

@@ -1,6 +1,6 @@
 /** The first rows of a plan for one parent, in order, with spare ones past the limit so that most deletes need no scan. */
 import { placeIn } from "../replica/ordered.ts";
-import type { Row } from "../replica/table.ts";
+import type { Cells, Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 
 const LEAST_SPARE = 16;
@@ -14,10 +14,14 @@ export class Window {
   readonly #plan: Plan;
   readonly parent: Row | undefined;
   #capacity!: number;
+  /** If the order has values of relations: where each row was placed. A row that has left the replica could not be ranked again. */
+  #places: WeakMap<Row, Cells> | undefined;
+  readonly #compare: (a: Row, b: Row) => number;
 
   constructor(plan: Plan, parent: Row | undefined) {
     this.#plan = plan;
     this.parent = parent;
+    this.#compare = plan.hasFarOrder ? (a, b) => plan.comparePlaces(this.#placeOf(a), this.#placeOf(b)) : plan.compare;
     this.fill(true);
   }
 
@@ -25,20 +29,20 @@ export class Window {
   fill(first?: boolean): void {
     const plan = this.#plan;
     const rows: Row[] = (this.rows = []);
-    this.#edge = undefined;
+    this.#edge = this.#places = undefined;
     this.#capacity = plan.limit + Math.max(plan.limit, LEAST_SPARE);
     if (plan.aggregate) return;
     for (const run of plan.runs(this.parent)) {
       if (first && run.notes) this.#capacity = plan.limit + INDEXED_SPARE;
       for (const row of plan.sieve(run)) {
         if (this.#belongs(row) && rows.push(row) > 2 * this.#capacity) {
-          rows.sort(plan.compare);
+          rows.sort(this.#compare);
           this.#trim();
         }
       }
       if (this.#edge || rows.length > this.#capacity) break;
     }
-    rows.sort(plan.compare);
+    rows.sort(this.#compare);
     this.#trim();
   }
 
@@ -49,7 +53,7 @@ export class Window {
 
   /** Returns whether the rows within the limit changed, as does `add`. */
   remove(row: Row): boolean {
-    const at = placeIn(this.rows, row, this.#plan.compare);
+    const at = placeIn(this.rows, row, this.#compare);
     if (this.rows[at] !== row) return false;
     this.rows.splice(at, 1);
     return at < this.#plan.limit;
@@ -58,15 +62,20 @@ export class Window {
   /** Takes a row that it does not have, if it belongs. */
   add(row: Row): boolean {
     if (!this.#belongs(row)) return false;
-    const at = placeIn(this.rows, row, this.#plan.compare);
+    const at = placeIn(this.rows, row, this.#compare);
     this.rows.splice(at, 0, row);
     this.#trim();
     return at < this.#plan.limit;
   }
 
+  #placeOf(row: Row): Cells {
+    const places = (this.#places ??= new WeakMap());
+    return places.get(row) ?? places.set(row, this.#plan.placeOf(row)).get(row)!;
+  }
+
   #belongs(row: Row): boolean {
     const plan = this.#plan;
-    return (!this.#edge || plan.compare(row, this.#edge) <= 0) && plan.joins(row, this.parent) && plan.matches(row);
+    return (!this.#edge || this.#compare(row, this.#edge) <= 0) && plan.joins(row, this.parent) && plan.matches(row);
   }
 
   #trim(): void {

@@ -22,6 +22,7 @@ import type { Row, Table, Unknown } from "../replica/table.ts";
 import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
+import { shadowedFields } from "../replica/shadowed.ts";
 import { holdsJson, originOf } from "../replica/stored.ts";
 import { respelled, unseenWrite } from "../replica/unknown.ts";
 import { noteRead, planRead } from "../view/reads.ts";
@@ -100,6 +101,7 @@ export interface Scene {
 /** An app may pass a whole result row, with its related rows and generated columns, and for a delete with more than its key. */
 export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
   const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
+  for (const name of shadowedFields(row)) names.delete(name);
   return Array.from(names, (name): [string, unknown] => [name, fieldOf(row, name)]).filter(([name, value]) => {
     const column = own(table?.columns, name);
     const computed = column ? column.generated : own(table?.relations, name) || relatedFields.get(table!)?.has(name);

@@ -94,9 +94,9 @@ function escaping(value: unknown, rename: (name: string) => string): unknown {
 /**
  * Turns a mutator's arguments into the JSON that the backend is sent. A bigint becomes `{"$bigint": "123"}`, and a `Uint8Array`
  * `{"$bytes": "\\x01ff"}`. A field of the app's own that is named so gets a further `$`.
- * It throws for what JSON would lose, such as `NaN` or a `Map`.
+ * It throws for what JSON would lose, such as `NaN` or a `Map`. `check` is given each object first.
  */
-export function encodeArgs(args: unknown): Json {
+export function encodeArgs(args: unknown, check?: (part: object) => void): Json {
   /** The objects that enclose the present field, outermost first: each as the app has it, and as it is encoded. */
   const path: [given: unknown, encoded: unknown][] = [];
   const [around, cut] = [new Set(), new Map()];
@@ -105,6 +105,7 @@ export function encodeArgs(args: unknown): Json {
     [this[field], v].forEach(checkJson); // before its `toJSON`, and after
     if (typeof v === "bigint") return { $bigint: String(v) };
     if (!v || typeof v !== "object") return v;
+    check?.(v);
     while (path.length > 0 && path.at(-1)![1] !== this) around.delete(path.pop()![0]);
     const [given, encoded] = [this[field], escaping(withClassFields(v, around, cut), (name) => `$${name}`)];
     enter(around, given);
