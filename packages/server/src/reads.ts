@@ -6,7 +6,8 @@
 import type { Claims, ColumnType, Json, QueryAst, Schema } from "@levada/client";
 import type { Found, Locator, Verb } from "./change.ts";
 import { lacksPrivilege, RunAgain, StaleRead } from "./failure.ts";
-import { readable, rowsIn, select, type Selected, type Sights } from "./select.ts";
+import { rowsIn } from "./answer.ts";
+import { readable, select, type Selected, type Sights } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
 import { literal, rowVersion, Source, type Statement } from "./statement.ts";
 import { readCell } from "./values.ts";

@@ -2,7 +2,8 @@
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { startWorld } from "../../client/test/world.ts";
-import { readAnswer, select } from "../src/select.ts";
+import { readAnswer } from "../src/answer.ts";
+import { select } from "../src/select.ts";
 
 const sql = String.raw`
   CREATE TABLE t (id int PRIMARY KEY, code bpchar, plain bpchar COLLATE "C", codes bpchar[], fixed char(3)[]);

@@ -2,7 +2,8 @@
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { startWorld } from "../../client/test/world.ts";
-import { readAnswer, select } from "../src/select.ts";
+import { readAnswer } from "../src/answer.ts";
+import { select } from "../src/select.ts";
 
 test("the backend lowercases citext as Postgres does, whatever its schema says", async () => {
   const sql = `CREATE EXTENSION IF NOT EXISTS citext; CREATE TABLE tag (id int PRIMARY KEY, name citext);

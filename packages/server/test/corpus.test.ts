@@ -7,7 +7,8 @@ import { spellAggregate } from "../../testing/aggregates.ts";
 import { spellColumns } from "../../testing/columns.ts";
 import { root, startDev, type Dev } from "../../testing/dev.ts";
 import { change } from "../src/change.ts";
-import { readAnswer, select } from "../src/select.ts";
+import { readAnswer } from "../src/answer.ts";
+import { select } from "../src/select.ts";
 import { quote } from "../src/statement.ts";
 
 const folder = `${root}testdata/corpus/`;

@@ -2,7 +2,8 @@
 import pg from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { startWorld } from "../../client/test/world.ts";
-import { readAnswer, select } from "../src/select.ts";
+import { readAnswer } from "../src/answer.ts";
+import { select } from "../src/select.ts";
 
 test("a node, a device and the backend find signs, and words of rare scripts in either case", async () => {
   const { rig, schema, q, connect } = await startWorld(

@@ -6,7 +6,6 @@ import {
   malformed,
   nullsFirst,
   otherColumn,
-  own,
   relatedSort,
   sortedRelations,
   totalOrder,
@@ -14,15 +13,15 @@ import {
   type ConditionAst,
   type QueryAst,
 } from "../query/ast.ts";
-import type { ColumnType } from "../query/schema.ts";
 import type { Bytes } from "../replica/bytes.ts";
-import { compare, type Sortable } from "../replica/decode.ts";
+import type { Sortable } from "../replica/decode.ts";
 import { checkJoin, checkSortedRelation, checkTest, checkUse } from "../replica/equality.ts";
 import type { Run } from "../replica/ordered.ts";
 import type { Move, Moves, Replica } from "../replica/replica.ts";
 import { combine, knownCells, storedOf, type Cells, type Row, type Table, type Unknown } from "../replica/table.ts";
 import { Assertion } from "./assertion.ts";
 import type { Aggregate, Computed, Measures } from "./extensions.ts";
+import { compareBy, compareWithCursor, type Sort } from "./order.ts";
 import { newSieve, type Sieve } from "./sieve.ts";
 import { nameOf } from "./statement.ts";
 import { compileTest, operandValue, type ClaimValues, type Predicate } from "./test.ts";
@@ -79,9 +78,8 @@ export class Plan {
   readonly sieve: Sieve = (run) => run;
   /** That part of the condition which reads no other row. */
   readonly mayMatch: Predicate;
-  /** A relation's column is numbered as if it followed the table's own. */
-  readonly #order: readonly { name: string; column: number; type: ColumnType; sign: number; nullSign: number }[];
-  /** Reads each of those columns, or a total. */
+  readonly #order: readonly Sort[];
+  /** Reads each of its columns of relations, or totals. */
   readonly #far: ((row: Row) => Sortable)[] = [];
   readonly #measures: Measures | undefined;
   /** It is the subquery that finds such a value, so a change of its rows may move a row of its parent's list either way. */
@@ -399,32 +397,13 @@ export class Plan {
 
   /** A row passes if it compares with the cursor as `least` or more. */
   #cursor(after: NonNullable<QueryAst["after"]>, least: number): Predicate[] {
-    const length = Object.keys(after).length;
-    if (length === 0) return [];
-    const cursor: Sortable[] = [];
-    for (let i = 0; i < length; i++) {
-      const sort = this.#order[i];
-      const operand = sort && own(after, sort.name);
-      if (operand === undefined) throw malformed();
-      cursor[sort!.column] = operandValue(sort!.type, operand, this.#claims);
-    }
-    const cells: Cells = { at: (column) => cursor[column] }; // an array's own `at` counts negative columns from its end
-    return [(row) => this.#compareCells(this.placeOf(row), cells, length) >= least];
-  }
-
-  #compareCells(a: Cells, b: Cells, length: number): number {
-    for (let i = 0; i < length; i++) {
-      const { column, type, sign, nullSign } = this.#order[i]!;
-      const left = a.at(column)!;
-      const right = b.at(column)!;
-      const order = compare(type, left, right);
-      if (order !== 0) return order * (left === null || right === null ? nullSign : sign);
-    }
-    return 0;
+    if (Object.keys(after).length === 0) return [];
+    const compare = compareWithCursor(this.#order, after, this.#claims);
+    return [(row) => compare(this.placeOf(row)) >= least];
   }
 
   comparePlaces(a: Cells, b: Cells): number {
-    return this.#compareCells(a, b, this.#order.length);
+    return compareBy(this.#order, a, b);
   }
 
   readonly compare = (a: Row, b: Row): number => this.comparePlaces(this.placeOf(a), this.placeOf(b));
