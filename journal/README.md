@@ -1012,3 +1012,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3180](3180-what-a-request-may-take.md) What a request may take
 - [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row
+- [3140](3140-one-queue-in-one-order.md) One queue, in one order

@@ -2,6 +2,7 @@
 import type * as Levada from "@levada/client";
 
 export type Library = typeof Levada;
+export type Attaching = typeof import("@levada/client/attachments");
 
 type Int = { kind: "int"; name: "int4" };
 type Text = { kind: "text"; name: "text" };
@@ -40,6 +41,8 @@ export interface Made {
   /** Postgres must refuse it. */
   doomed?: boolean;
   mutator?: boolean;
+  /** The key of its file. */
+  file?: string;
 }
 
 export type Rows = Record<string, unknown>[];
@@ -55,6 +58,8 @@ export interface Told {
   /** As JSON, each with its tag somewhere inside. */
   failedWrites: string[];
   wrong: string[];
+  /** The keys of the files that it has uploaded whole. */
+  uploads?: string[];
   /** When it saw each new version. */
   updates: number[];
 }
@@ -64,6 +69,8 @@ export interface App {
   loaded(): Promise<void>;
   offline(offline: boolean): Promise<void>;
   batch(doomed?: boolean): Promise<Made[]>;
+  /** Inserts a row with a file, and edits it. Only a TypeScript client with attachments has it. */
+  attach(): Promise<Made[]>;
   /** Returns "" once all writes are settled and all queries have this tick, and until then what is missing. */
   behind(tick: number): Promise<string>;
   look(): Promise<Look>;
@@ -108,12 +115,29 @@ function toJson(value: unknown): string {
   return JSON.stringify(value, (_, v) => (typeof v === "bigint" ? `${v}` : v instanceof Uint8Array ? v.join() : v));
 }
 
-export function start(levada: Library, { schema, user, offline, run, ...options }: Options, platform = {}): App {
+const values = {
+  big: 9007199254740993n,
+  price: "19.90",
+  meta: { a: [1, null, "é"] },
+  blob: new Uint8Array([0, 255]),
+  labels: ["x", "y,z"],
+};
+
+/** It has several parts on the device. */
+const photo = Uint8Array.from({ length: 500_000 }, (_, i) => i % 251);
+
+export function start(levada: Library, given: Options, platform = {}, attaching?: Attaching): App {
+  const { schema, user, offline, run, ...options } = given;
   const mutators = mutatorsOf(levada, schema);
   const client = levada.createClient({ ...options, ...platform, schema, user, mutators, log() {} });
   client.setOffline(offline);
-  const told: Told = { failedWrites: [], wrong: [], updates: [] };
+  const told: Told = { failedWrites: [], wrong: [], uploads: [], updates: [] };
   client.onFailedWrite((write) => told.failedWrites.push(toJson(write)));
+  const files = attaching?.startAttachments(client, {
+    async upload({ key, bytes }) {
+      if ((await bytes()).join() === photo.join()) told.uploads!.push(key);
+    },
+  });
 
   const { ticks, issues, counter, words } = queriesOf(levada, schema);
   const views = Object.entries({
@@ -133,25 +157,18 @@ export function start(levada: Library, { schema, user, offline, run, ...options 
   });
 
   let count = 0;
+  const made: Promise<Made>[] = [];
+  function make<W extends { queued: Promise<boolean> }>(facts: Partial<Made>, write: (tag: string) => W) {
+    const tag = `${user}.${run}.${count++}`;
+    const written = write(tag);
+    made.push(written.queued.then((queued) => ({ ...facts, tag, queued })));
+    return [tag, written] as const;
+  }
   return {
     loaded: async () => void (await client.loaded),
     offline: async (offline) => client.setOffline(offline),
     /** An insert with a serial id, three writes that use that id, and perhaps one that Postgres must refuse. */
     batch(doomed) {
-      const made: Promise<Made>[] = [];
-      function make<W extends { queued: Promise<boolean> }>(facts: Partial<Made>, write: (tag: string) => W) {
-        const tag = `${user}.${run}.${count++}`;
-        const written = write(tag);
-        made.push(written.queued.then((queued) => ({ ...facts, tag, queued })));
-        return [tag, written] as const;
-      }
-      const values = {
-        big: 9007199254740993n,
-        price: "19.90",
-        meta: { a: [1, null, "é"] },
-        blob: new Uint8Array([0, 255]),
-        labels: ["x", "y,z"],
-      };
       const [parent, { id }] = make({}, (tag) =>
         client.insert("issue", { ...values, owner: user, tag, title: "Ärger 日本" }),
       );
@@ -159,7 +176,15 @@ export function start(levada: Library, { schema, user, offline, run, ...options 
       make({ parent }, (tag) => client.insert("comment", { issue_id: id, owner: user, tag }));
       make({ parent, mutator: true }, (tag) => client.mutate.file({ tag, issue: id }));
       if (doomed) make({ doomed }, (tag) => client.update("issue", { id, tag, title: "too long".repeat(50) }));
-      return Promise.all(made);
+      return Promise.all(made.splice(0));
+    },
+    attach() {
+      const file = files!.add(photo);
+      const [parent, { id }] = make({ file }, (tag) =>
+        client.insert("issue", { ...values, owner: user, tag, title: file }),
+      );
+      make({ parent }, (tag) => client.update("issue", { id, tag }));
+      return Promise.all(made.splice(0));
     },
     async behind(wanted) {
       const status = client.status.current;

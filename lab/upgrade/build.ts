@@ -34,6 +34,8 @@ export class Build {
   readonly sendsBases: boolean;
   /** Its clients keep a write that is held. On those of earlier builds it waits for an upgrade. */
   readonly holds: boolean;
+  /** Its TypeScript client has attachments. */
+  readonly attaches: boolean;
   /** Those that have `levada setup` need it before their first start. */
   readonly hasSetup: boolean;
   /** Set by `configure`, unless the build is early. */
@@ -45,6 +47,7 @@ export class Build {
     this.early = !existsSync(this.clientFile("sqlite.js"));
     this.sendsBases = existsSync(`${root}/protocol/basis.go`);
     this.holds = existsSync(`${root}/internal/write/held.go`);
+    this.attaches = existsSync(`${root}/packages/client/src/attachments.ts`);
     this.hasSetup = existsSync(`${root}/cmd/levada/setup.go`);
   }
 

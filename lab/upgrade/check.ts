@@ -48,13 +48,14 @@ export async function checkWrites(writes: Made[], told: Told[]): Promise<void> {
   const failures = told.flatMap((t) => t.failedWrites);
   const lastPlaces = new Map<string, number>();
 
-  function judge({ tag, queued, doomed, parent }: Made): string | undefined {
+  function judge({ tag, queued, doomed, parent, file }: Made): string | undefined {
     const found = applicationsOf(tag);
     const failure = failures.find((text) => text.includes(`"${tag}"`));
     if (!queued) return "was not stored on its device";
     if (found.length !== (doomed ? 0 : 1)) return `was applied ${found.length} times; its failure: ${failure}`;
     if (doomed) return failure?.includes('"rejected"') ? undefined : "was not reported as rejected";
     if (failure) return `was reported as failed: ${failure}`;
+    if (file && !told.some(({ uploads }) => uploads?.includes(file))) return "was saved without its file";
     const { place, target } = found[0]!;
     const run = tag.replace(/\.\d+$/, "");
     if (parent && target !== applicationsOf(parent)[0]?.target) return "went to another row";

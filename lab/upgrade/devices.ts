@@ -21,6 +21,7 @@ function remote(call: (method: keyof App, argument?: unknown) => Promise<any>, e
     loaded: () => call("loaded"),
     offline: (offline) => call("offline", offline),
     batch: (doomed) => call("batch", doomed),
+    attach: () => call("attach"),
     behind: (tick) => call("behind", tick),
     look: () => call("look"),
     retryHeld: () => call("retryHeld"),
@@ -33,7 +34,8 @@ async function onSqlite(build: Build, options: Options): Promise<App> {
   db.exec("pragma synchronous = off"); // all devices share one thread
   const { sqliteStorage }: typeof import("@levada/client/sqlite") = await import(build.clientFile("sqlite.js"));
   const storage = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
-  const app = start(await build.library(), options, { storage, WebSocket, connectOnServer: true });
+  const attaching = build.attaches ? await import(build.clientFile("attachments.js")) : undefined;
+  const app = start(await build.library(), options, { storage, WebSocket, connectOnServer: true }, attaching);
   return { ...app, close: () => app.close().finally(() => db.close()) };
 }
 
@@ -60,8 +62,9 @@ async function inTab(build: Build, options: Options): Promise<App> {
     throw error;
   });
   await page.goto(`http://${at("page")}/`);
-  await page.evaluate(`Promise.all([import("/app.js"), import("/${build.name}/index.js")])
-    .then(([{ start }, levada]) => { globalThis.app = start(levada, ${JSON.stringify(options)}) })`);
+  const attaching = build.attaches ? `import("/${build.name}/attachments.js")` : "";
+  await page.evaluate(`Promise.all([import("/app.js"), import("/${build.name}/index.js"), ${attaching}])
+    .then(([{ start }, levada, more]) => { globalThis.app = start(levada, ${JSON.stringify(options)}, {}, more) })`);
   // Chromium holds the promise of an evaluation only weakly, and may collect it. So the page calls back instead.
   const answers = new EventEmitter();
   await page.exposeFunction("answer", (id: string, value: unknown) => answers.emit(id, value));

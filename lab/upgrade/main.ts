@@ -108,6 +108,16 @@ async function closeWithQueue(device: Device): Promise<Closed> {
   return close(device);
 }
 
+/** Leaves files that wait for their uploads, with other writes before, between and behind them. */
+async function closeWithFiles(device: Device): Promise<Closed> {
+  await device.app.offline(true);
+  for (const last of [false, false, true]) {
+    await write(device);
+    if (!last) writes.push(...(await device.app.attach()));
+  }
+  return close(device);
+}
+
 /** Leaves a write in the device's queue that Postgres has committed, so that only the ledger can prevent a second time. */
 async function closeUnheard(device: Device): Promise<Closed> {
   const exists = async (query: string) => (await sql(query)).length || Promise.reject(new Error(`no row: ${query}`));
@@ -253,6 +263,8 @@ const awake = OLD.early ? [] : await newDevices();
 const sleepers = await each(await newDevices(), closeWithQueue);
 const laggards = await each(await newDevices(), closeWithQueue); // these come back with the old app
 for (const device of await newDevices()) sleepers.push(await closeUnheard(device));
+for (const device of OLD.attaches ? await newDevices() : [])
+  sleepers.push(await (device.kind === "go" ? close(device) : closeWithFiles(device)));
 const stragglers: (readonly [Closed, Made[]])[] = []; // these come back only after a restore
 for (const device of await newDevices()) {
   const first = writes.length;

@@ -4,6 +4,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import type { Client } from "@levada/client";
+import type { Attachments } from "@levada/client/attachments";
 import { build } from "esbuild";
 import type { Page } from "playwright-core";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
@@ -13,6 +14,8 @@ import { frameworks, type Framework } from "./compilers.ts";
 import { checkTypes, readExamples, scratchFolder, writeFiles } from "./examples.ts";
 
 declare const client: Client;
+declare const files: Attachments;
+declare const replacePhoto: (client: Client, key: string, file: File) => Promise<void>;
 
 const solid = {
   "main.tsx": `import { render } from "@solidjs/web";
@@ -91,7 +94,9 @@ async function buildApp({ name, home, options }: Framework, job: number): Promis
     import { startFiles } from "./src/files.ts";
     const schema = ${JSON.stringify(schema)};
     globalThis.client = createClient({ url: "${rig.addresses[0]}", schema, user: 1, token: "${tokenFor(1)}", log() {} });
-    startFiles(client);
+    import { replacePhoto } from "./src/replacePhoto.ts";
+    globalThis.files = startFiles(client);
+    globalThis.replacePhoto = replacePhoto;
     if (location.search) client.setOffline(true);
     globalThis.query = queries(schema).photo.where("job_id", "=", ${job}).one();
     document.querySelector("input").onchange = async ({ target }) => {
@@ -130,10 +135,20 @@ async function takePhoto(page: Page): Promise<Buffer> {
   return photo;
 }
 
-test("the recipe passes the compiler", async () => {
+test("the recipe passes the compiler, with a client that has its own schema", async () => {
   const { path, remove } = await scratchFolder();
   onTestFinished(remove);
-  await writeFiles(path, await readExamples("files.md"));
+  const main = `import { createClient, defineMutators, defineSchema } from "@levada/client";
+    import { addPhoto } from "./addPhoto.ts";
+    import { startFiles } from "./files.ts";
+    import { replacePhoto } from "./replacePhoto.ts";
+    const schema = defineSchema(${JSON.stringify(schema)});
+    const mutators = defineMutators(schema, { clear: (tx, id: number) => tx.delete("photo", { id }) });
+    const client = createClient({ url: "", user: 1, token: "", schema, mutators });
+    startFiles(client);
+    addPhoto(client, 1, new File([], ""));
+    void replacePhoto(client, "", new File([], ""));`;
+  await writeFiles(path, { ...(await readExamples("files.md")), "src/main.ts": main });
   await checkTypes(path);
 });
 
@@ -161,15 +176,35 @@ test.for(frameworks.map((framework, job) => ({ ...framework, job })))(
   },
 );
 
-test("a file that the server refuses says why, and can be removed", async () => {
-  const { files, address } = await serve(await buildApp(frameworks[0]!, 100), [413]);
+async function withRefusedPhoto(job: number, answers: number[]) {
+  const { files: stored, address } = await serve(await buildApp(frameworks[0]!, job), answers);
   const device = await browser.newDevice();
   onTestFinished(() => device.close());
   const tab = await device.newTab();
   await tab.goto(address);
   await takePhoto(tab);
-  await tab.getByText("The file is too large").waitFor();
-  await tab.getByRole("button", { name: "Remove" }).click();
+  const saved = () => rig.saved(`SELECT '/files/' || file FROM photo WHERE job_id = ${job}`);
+  const kept = () => expect.poll(() => tab.evaluate(() => client.keptWrites.map(({ message }) => message)));
+  return { tab, stored, saved, kept };
+}
+
+test.for([
+  [413, "The file is too large"],
+  [403, "The server answered 403"],
+] as const)("a file that the server refuses with %d says why, and can be replaced", async ([status, message]) => {
+  const { tab, stored, saved, kept } = await withRefusedPhoto(status, [status]);
+  await kept().toEqual([message]);
+  await tab.evaluate(() => replacePhoto(client, files.current[0]!.key, new File(["smaller"], "")));
+  await tab.evaluate(() => client.catchUp());
+  await texts(tab, "p").toEqual(["0"]);
+  expect([...stored]).toEqual([[(await saved())[0], Buffer.from("smaller")]]);
+});
+
+test("a file whose upload keeps failing can be cancelled", async () => {
+  const { tab, stored, saved, kept } = await withRefusedPhoto(100, Array(100).fill(503));
+  await tab.getByText("The server answered 503").waitFor();
+  await tab.getByRole("button", { name: "Cancel" }).click();
   await texts(tab, "figure, p").toEqual(["0"]);
-  expect([files.size, await rig.saved("SELECT id FROM photo WHERE job_id = 100")]).toEqual([0, []]);
+  await kept().toEqual(["its attachment was cancelled"]);
+  expect([stored.size, await saved()]).toEqual([0, []]);
 });

@@ -77,3 +77,11 @@ CREATE TABLE attachment (
 );
 CREATE INDEX ON attachment (issue_id);
 CREATE TABLE stored_file (key uuid PRIMARY KEY, owner_id bigint NOT NULL, type text NOT NULL, contents bytea NOT NULL);
+-- A file goes with the last attachment that has its key.
+CREATE INDEX ON attachment (file);
+CREATE FUNCTION drop_file() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$
+BEGIN
+  DELETE FROM stored_file WHERE key = OLD.file AND NOT EXISTS (SELECT FROM attachment WHERE file = OLD.file);
+  RETURN NULL;
+END $$;
+CREATE TRIGGER drop_file AFTER DELETE ON attachment FOR EACH ROW EXECUTE FUNCTION drop_file();

@@ -9,6 +9,8 @@ const digest = (bytes) => createHash("sha1").update(bytes).digest("hex");
 const own = { read: mine("owner"), insert: { after: mine("owner"), columns: "all" }, update: { before: mine("owner"), after: mine("owner"), columns: "all" }, delete: mine("owner") };
 /** By key, each photo whose write was queued: its digest, and what its user did next. */
 const photos = new Map();
+/** By key, each photo's place in the order in which they were attached. */
+const places = new Map();
 
 /** One run of a user's app. */
 function start(s, user, db, rng) {
@@ -16,8 +18,8 @@ function start(s, user, db, rng) {
   const note = () => d.rows("plain", undefined, { right: ({ status, code }) => status === "saved" || code === "closed" });
   async function upload({ key, bytes }) {
     const [sum, luck] = [digest(await bytes()), rng.next()];
-    // This try ends only once a later write has passed its own.
-    if (luck < 0.3 && (await note().settled).status === "saved") s.figures.passed++;
+    // This try ends only once a later write waits behind its own.
+    if (luck < 0.3) note(), await sleep(100), s.figures.behind++;
     if (luck > 0.9) throw new Error("the request was lost");
     if (flags.plant !== "no-upload") await s.pool.query("insert into stored (key, digest) values ($1, $2)", [key, sum]);
     if (luck > 0.8) throw new Error("the answer was lost");
@@ -34,7 +36,7 @@ await stage({
   recorded: ["photo", "stored"],
 
   async play(s) {
-    s.figures.passed = 0;
+    s.figures.behind = 0;
     const apps = [];
     for (let user = 1; user <= 8; user++) {
       const db = new (need("@photostructure/sqlite").DatabaseSync)(":memory:");
@@ -42,6 +44,7 @@ await stage({
         const { d, note, files } = (apps[user] ??= start(s, user, db, rng));
         const [bytes, next] = [randomBytes(rng.pick([1, 1000, 500_000])), rng.pick(["", "", "edit", "delete"])];
         const file = files.add(bytes), { id, queued } = d.client.insert("photo", { owner: user, file, caption: "" });
+        places.set(file, places.size);
         await sleep(rng.int(0, 60));
         const later = next === "edit" ? d.client.update("photo", { id, caption: next }) : next && d.client.delete("photo", { id });
         note();
@@ -61,6 +64,8 @@ await stage({
 
   judge(s, commits) {
     const [uploaded, inserts, last] = [new Set(), new Map(), new Map()];
+    /** By user, the place of the last photo that was inserted. */
+    const reached = new Map();
     for (const [table, old, row] of commits.flatMap(({ changes }) => changes)) {
       if (table === "stored") uploaded.add(`${row.key} ${row.digest}`);
       if (table !== "photo") continue;
@@ -68,13 +73,15 @@ await stage({
       last.set(file, row ? row.caption : "delete");
       if (old) continue;
       inserts.set(file, (inserts.get(file) ?? 0) + 1);
+      if (places.get(file) < reached.get(row.owner)) s.wrong("in-order", `${file} was saved after a later photo`);
+      reached.set(row.owner, places.get(file));
       if (!uploaded.has(`${file} ${photos.get(file)?.sum}`)) s.wrong("after-upload", `${file} was saved before its bytes`);
     }
     for (const [file, { next }] of photos) {
       if (inserts.get(file) > 1) s.wrong("at-most-once", `${file} was inserted ${inserts.get(file)} times`);
-      if ((last.get(file) ?? "delete") !== next) s.wrong("after-upload", `${file} should end as "${next}", and has "${last.get(file)}"`);
+      if (last.get(file) !== next) s.wrong("after-upload", `${file} should end as "${next}", and has "${last.get(file)}"`);
     }
-    Object.assign(s.figures, { photos: photos.size, never_sent: photos.size - inserts.size });
-    if (!s.figures.passed || !s.figures.never_sent) s.wrong("harness", "no write passed an upload, or no delete came before one");
+    s.figures.photos = photos.size;
+    if (!s.figures.behind) s.wrong("harness", "no write was made during an upload");
   },
 });

@@ -139,6 +139,8 @@ export type FailedWrite = Exclude<Outcome, { status: "saved" }> & WriteContents;
 export type KeptWrite = FailedWrite & {
   /** The same in every tab, and after a reload. */
   readonly id: string;
+  /** The keys of its attachments. */
+  readonly files: readonly string[];
   /** It was made on something that Postgres has lost or changed since. Its status is then `unknown`, and its code `held`. */
   readonly held: boolean;
   /** Postgres cannot tell whether it has some of the write's effects already. Have the user look before a retry. */
@@ -163,6 +165,8 @@ export interface Status {
   readonly progress?: { readonly received: number; readonly total: number };
   /** Writes of all the user's tabs that are not yet settled. */
   readonly pendingWrites: number;
+  /** The first file that is yet to be uploaded, and why its last try has failed. Its write and all later ones wait for it. */
+  readonly waitingFor?: { readonly key: string; readonly name: string; readonly error: string | undefined };
   readonly storage: "loading" | "device" | "memory";
   /** Why the client fell back to memory, or is syncing anew. */
   readonly storageError?: Problem;

@@ -6,16 +6,18 @@
  *     client.insert("photo", { job_id, file: files.add(blob) }); // is shown at once, and sent after the upload
  */
 import { LevadaError, type Client, type Live } from "./api.ts";
-import { openDesk, type Desk } from "./attach/desk.ts";
-import { keysIn, newKey } from "./attach/keys.ts";
-import { wantedKeys, type FileInfo } from "./attach/shelf.ts";
+import { keysOf, openDesk, type Desk } from "./attach/desk.ts";
+import { newKey } from "./attach/key.ts";
+import type { Contents } from "./attach/parts.ts";
 import type { Upload } from "./attach/upload.ts";
 import { newUrls } from "./attach/urls.ts";
 import type { Source } from "./binding.ts";
+import { retry } from "./keeping.ts";
 import { differ, liveRecord } from "./live.ts";
+import type { FileInfo, StoredFile } from "./storage/files.ts";
 import { groups, type Group } from "./tabs/group.ts";
 
-export type { FileInfo } from "./attach/shelf.ts";
+export type { FileInfo } from "./storage/files.ts";
 export { UploadRefused, type Upload } from "./attach/upload.ts";
 
 type AnyClient = Pick<Client, "status">;
@@ -24,7 +26,8 @@ type AnyClient = Pick<Client, "status">;
 export interface Attachment extends FileInfo {
   /**
    * `draft`: no write names it yet, and only this page has it. `waiting`: for a connection, its turn or its next try.
-   * `failed`: `upload` has thrown `UploadRefused`. `uploaded`: it stays until its write is saved or discarded.
+   * `failed`: it was refused, or the device has lost it, so its writes are rejected and kept. `uploaded`: it stays until
+   * its writes are saved or discarded.
    */
   readonly status: "draft" | "waiting" | "uploading" | "failed" | "uploaded";
   /** The bytes that have been uploaded, as far as `upload` tells. */
@@ -33,129 +36,199 @@ export interface Attachment extends FileInfo {
   readonly error: string | undefined;
   /** Shows the file in this page. After a reload or in another tab, it is undefined at first, while the file is read. */
   readonly url: string | undefined;
-  /** Tries again now. It rejects with a `LevadaError` if the device's storage fails, and so does `cancel`. */
+  /** Tries again now. If it has `failed`, that retries its kept writes. It rejects with a `LevadaError` if the device's storage fails, and so does `cancel`. */
   retry(): Promise<void>;
-  /** Deletes the file, and rejects the writes that wait for it with the code `cancelled`. It is too late once they are queued. */
+  /** Deletes the file, unless it is uploaded. Its writes leave the screen, and are rejected as `cancelled` and kept. */
   cancel(): Promise<void>;
+}
+
+/** What a file is called, and its type, unless it is a `File` that says so itself. */
+export interface About {
+  readonly name?: string;
+  readonly type?: string;
 }
 
 /** `current` has the files of all the user's tabs, oldest first. */
 export interface Attachments extends Live<readonly Attachment[]> {
-  /** Returns the file's key. A write that has the key in any value is sent only after the upload. Do not modify the bytes. */
-  add(file: Blob | Uint8Array, about?: { readonly name?: string; readonly type?: string }): string;
+  /** Returns the file's key. A write that has the key in any value is sent only after the upload, and later writes wait behind it. Do not modify the bytes. */
+  add(file: Blob | Uint8Array, about?: About): string;
+  /**
+   * Puts another file under the key of one that has failed or was cancelled, so that its kept writes can be retried. It
+   * resolves once the device has the bytes, and otherwise rejects with a `LevadaError`.
+   */
+  replace(key: string, file: Blob | Uint8Array, about?: About): Promise<void>;
   /** Gives nothing once the device no longer has the file. Show it from your server then. */
   get(key: string | null | undefined): Attachment | undefined;
 }
 
 export interface AttachmentOptions {
-  /** Stores a file under its key, and resolves once it is safe. It is called again if it throws, and may be after it has succeeded. */
+  /** Stores a file under its key, and resolves once it is safe. It is called again if it throws, and may be after it has succeeded. It must not await a write or `catchUp`, which would wait for this upload. */
   readonly upload: (upload: Upload) => Promise<unknown>;
 }
 
 type State = Omit<Attachment, "url" | "retry" | "cancel">;
 
 const none: readonly Attachment[] = [];
-/** By a client's `status`, which an app's wrapper passes on. */
-const started = new WeakMap<object, Attachments>();
+const opened = new WeakMap<Group, readonly [Attachments, Desk | undefined]>();
 
-function statesOf({ screen }: Group, desk: Desk): Map<string, State> {
+function infoOf(key: string, contents: Contents, about: About = {}): FileInfo {
+  const given = contents as Partial<File & Uint8Array> | undefined;
+  const size = given instanceof Uint8Array ? given.length : given?.arrayBuffer && given.size;
+  if (typeof size !== "number") throw new TypeError("an attachment is a Blob, a File or a Uint8Array");
+  const { name = given!.name ?? "", type = given!.type ?? "" } = about;
+  return { key, name, type, size };
+}
+
+const isReadable = (file: StoredFile | undefined) => !!file?.at && file.state !== "copying";
+
+function stateOf({ key, name, type, size, state, error }: StoredFile, uploading: number | undefined): State {
+  if (state === "waiting" && uploading !== undefined)
+    return { key, name, type, size, status: "uploading", sent: uploading, error: undefined };
+  const status = state === "copying" ? "waiting" : state;
+  return { key, name, type, size, status, sent: state === "uploaded" ? size : 0, error };
+}
+
+/** The files that writes name, but for those that were cancelled, and this page's drafts. */
+function statesOf({ screen: { files } }: Group, desk: Desk): Map<string, State> {
   const states = new Map<string, State>();
-  for (const { store, progress } of desk.places()) {
-    const wanted = wantedKeys(store.shelf);
-    for (const { key, name, type, size, state, error } of store.shelf.files) {
-      // A failed file whose write is kept is retried or discarded with that write.
-      if (state === "copying" || (state === "failed" && !wanted.has(key))) continue;
-      const now = state === "waiting" ? progress[key] : undefined;
-      const status = now?.sent === undefined ? state : "uploading";
-      const sent = state === "uploaded" ? size : (now?.sent ?? 0);
-      states.set(key, { key, name, type, size, status, sent, error: error ?? now?.error });
-    }
+  const named = files.all().size + files.drafts.size > 0 ? desk.named() : new Set();
+  for (const [key, file] of files.all()) {
+    const gone = file.code === "cancelled" || (file.state === "uploaded" && file.at === undefined);
+    if (named.has(key) && !gone) states.set(key, stateOf(file, desk.team.progress[key]));
   }
-  const named = new Set(desk.drafts.size > 0 ? screen.pending.flatMap(keysIn) : []);
-  for (const { key, name, type, size } of desk.drafts.values()) {
-    const status = named.has(key) ? "waiting" : "draft";
-    if (!states.has(key)) states.set(key, { key, name, type, size, status, sent: 0, error: undefined });
+  for (const [key, { file }] of files.drafts) {
+    if (files.all().has(key) || file.state === "failed") continue;
+    states.set(key, { ...stateOf(file, undefined), status: named.has(key) ? "waiting" : "draft" });
   }
   return states;
 }
 
-function newAttachments(group: Group, { upload }: AttachmentOptions): Attachments {
-  const shown = liveRecord({ list: none });
-  const urls = newUrls(refresh);
-  /** Each keeps its identity until its state or its URL changes. */
-  let faces = new Map<string, readonly [face: Attachment, state: State, url: { made: string | undefined }]>();
-  const desk = group.ended ? undefined : openDesk(group, upload, refresh);
+/** What the app can do with a file that the device has. */
+function actionsOf(group: Group, desk: Desk | undefined) {
+  const { files, kept } = group.screen;
 
-  function urlOf(key: string): string | undefined {
-    const draft = desk!.drafts.get(key);
-    if (draft && !group.ended) return urls.ofContents(key, draft.contents, draft.type);
-    for (const { store } of group.ended ? [] : desk!.places())
-      for (const file of store.shelf.files) if (file.key === key) return urls.ofStored(store, file);
-    return undefined;
-  }
-
-  const orFail = (action: Promise<void>) =>
-    action.catch((error) => {
+  const orFail = (action: () => Promise<void>) =>
+    (group.ended ? Promise.reject() : action()).catch((error) => {
+      if (error instanceof LevadaError) throw error;
       throw new LevadaError(group.ended ?? { code: "storage", message: `the device's storage failed: ${error}` });
     });
 
+  async function retryFile(key: string): Promise<void> {
+    await desk!.retry(key);
+    const forFile = kept.shown().filter((write) => /^(upload|cancelled|no_room|storage)$/.test(write.failure.code));
+    const writes = forFile.filter((write) => keysOf([write]).has(key)).map((write) => retry(group, write));
+    await Promise.all(writes.map(({ queued }) => queued));
+  }
+
+  async function replace(info: FileInfo, contents: Contents): Promise<void> {
+    await group.loaded;
+    const pending = keysOf(group.screen.pending).has(info.key);
+    if (!desk!.named().has(info.key) || (pending && files.all().get(info.key)?.state !== "failed"))
+      throw new LevadaError({ code: "not_kept", message: "only the file of a write that has failed can be replaced" });
+    if (await desk!.copier.replace(info, contents)) return;
+    const { code = "storage", error = "the file could not be stored" } = files.all().get(info.key) ?? {};
+    throw new LevadaError({ code, message: error });
+  }
+
+  return {
+    retry: (key: string) => orFail(() => retryFile(key)),
+    cancel: (key: string) => orFail(() => desk!.cancel(key)),
+    replace: (info: FileInfo, contents: Contents) => orFail(() => replace(info, contents)),
+  };
+}
+
+function newAttachments(group: Group): readonly [Attachments, Desk | undefined] {
+  const { files } = group.screen;
+  const shown = liveRecord({ list: none });
+  const urls = newUrls(refresh);
+  /** Each keeps its identity until its state or its URL changes. */
+  let faces = new Map<
+    string,
+    readonly [face: Attachment, state: State, url: { made: string | undefined; of: string }]
+  >();
+  const desk = group.ended ? undefined : openDesk(group, refresh);
+  const actions = actionsOf(group, desk);
+
+  /** Changes when a URL may be had that could not before. */
+  const bytesOf = (key: string) =>
+    `${urlName(key)} ${desk!.store.contents.has(key) || isReadable(files.all().get(key))}`;
+
+  /** It names the bytes, which a key alone does not. */
+  const urlName = (key: string) => `${key} ${files.all().get(key)?.edition ?? 0}`;
+
+  function urlOf({ key, type }: FileInfo): string | undefined {
+    if (group.ended) return undefined;
+    const [contents, file] = [desk!.store.contents.get(key), files.all().get(key)];
+    if (contents) return urls.ofContents(urlName(key), contents, type);
+    return isReadable(file) ? urls.ofStored(urlName(key), desk!.store, file!) : undefined;
+  }
+
   function faceOf(state: State) {
     const { key } = state;
-    const known = faces.get(key);
-    if (known && !differ(known[1], state) && known[2].made === urls.made(key)) return known;
-    const url = { made: urls.made(key) };
-    const actions = { retry: () => orFail(desk!.retry(key)), cancel: () => orFail(desk!.cancel(key)) };
+    const [known, made] = [faces.get(key), urls.made(urlName(key))];
+    if (known && !differ(known[1], state) && known[2].made === made && known[2].of === bytesOf(key)) return known;
+    const url = { made, of: bytesOf(key) };
+    const fields = { ...state, retry: () => actions.retry(key), cancel: () => actions.cancel(key) };
     // React Native's compiler would call a getter that stands beside a spread.
-    const get = () => (url.made ??= urlOf(key));
-    const face = Object.defineProperty({ ...state, ...actions }, "url", { get, enumerable: true }) as Attachment;
-    return [face, state, url] as const;
+    const get = () => (url.made ??= urlOf(state));
+    return [Object.defineProperty(fields, "url", { get, enumerable: true }) as Attachment, state, url] as const;
   }
 
   /** Listeners are called later, since the client may be in the middle of a change. */
   function refresh(): void {
     const states = group.ended ? new Map<string, State>() : statesOf(group, desk!);
-    urls.keepOnly(states);
+    urls.keepOnly(new Set(Array.from(states.keys(), urlName)));
     faces = new Map(Array.from(states, ([key, state]) => [key, faceOf(state)]));
-    const [before, list] = [shown.current.list, Array.from(faces.values(), ([face]) => face)];
+    showList(Array.from(faces.values(), ([face]) => face));
+  }
+
+  function showList(list: readonly Attachment[]): void {
+    const before = shown.current.list;
     if (list.length === before.length && list.every((face, i) => face === before[i])) return;
     shown.current = { list };
     queueMicrotask(shown.tell);
   }
 
-  return {
+  const attachments: Attachments = {
     get current() {
       return shown.current.list;
     },
     subscribe: (listener) => shown.subscribe(({ list }) => listener(list)),
     get: (key) => faces.get(key!)?.[0],
-    add(contents, about = {}) {
-      const given = contents as Partial<File & Uint8Array> | undefined;
-      const size = given instanceof Uint8Array ? given.length : given?.arrayBuffer && given.size;
-      if (typeof size !== "number") throw new TypeError("an attachment is a Blob, a File or a Uint8Array");
-      const { name = given!.name ?? "", type = given!.type ?? "" } = about;
-      const key = newKey();
-      if (!group.ended) desk!.drafts.set(key, { key, name, type, size, contents });
-      refresh();
-      return key;
+    replace: (key, contents, about) => actions.replace(infoOf(key, contents, about), contents),
+    add(contents, about) {
+      const info = infoOf(newKey(), contents, about);
+      if (group.ended) return info.key;
+      if (!desk!.canUpload()) throw new TypeError("call startAttachments where you make the client");
+      desk!.copier.add(info, contents);
+      const face = faceOf({ ...info, status: "draft", sent: 0, error: undefined });
+      faces.set(info.key, face);
+      showList([...shown.current.list, face[0]]);
+      return info.key;
     },
   };
+  refresh();
+  return [attachments, desk];
 }
 
-/** Call it once for each client, as soon as that is made. Until then, a tab neither shows nor uploads what the device has. */
-export function startAttachments(client: Pick<Client, "close" | "status">, options: AttachmentOptions): Attachments {
-  const group = groups.get(client.close);
+function open(client: AnyClient): readonly [Attachments, Desk | undefined] {
+  const group = groups.get(client.status);
   if (!group) throw new TypeError("attachments need a client from createClient");
-  if (started.has(client.status))
-    throw new TypeError("this client's attachments are started already: use attachmentsOf");
-  started.set(client.status, newAttachments(group, options));
-  return attachmentsOf(client);
+  if (!opened.has(group)) opened.set(group, newAttachments(group));
+  return opened.get(group)!;
 }
 
-/** Gives what `startAttachments` has returned for a client. */
-export function attachmentsOf(client: AnyClient): Attachments {
-  const attachments = started.get(client.status);
-  if (!attachments) throw new TypeError("call startAttachments where you make the client");
+/** Call it once for each client, as soon as that is made. Until some tab has, no file is uploaded, and later writes wait. */
+export function startAttachments(client: Pick<Client, "close" | "status">, options: AttachmentOptions): Attachments {
+  const [attachments, desk] = open(client);
+  if (desk?.canUpload()) throw new TypeError("this client's attachments are started already: use attachmentsOf");
+  desk?.startUploads(options.upload);
   return attachments;
+}
+
+/** Gives a client's attachments. A tab that has not called `startAttachments` can do all but `add` and upload. */
+export function attachmentsOf(client: AnyClient): Attachments {
+  return open(client)[0];
 }
 
 function sourceOf<T>(client: AnyClient, rendered: T, read: (attachments: Attachments) => T): Source<T> {

@@ -21,6 +21,7 @@ import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, wit
 import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
+import { FORMAT } from "./storage/idb.ts";
 import { indexedDBStorage } from "./storage/indexeddb.ts";
 import { keptWritesOf, queueFull } from "./keeping.ts";
 import { databaseName } from "./storage/place.ts";
@@ -65,8 +66,8 @@ function startGroup(options: ClientOptions<Schema, Mutators<Schema>> & Pick<Grou
     Socket,
     fetch: options.fetch || (options.fetch === false || options.WebSocket ? undefined : globalThis.fetch),
     database,
-    // A tab of format 1 may still hold the lock that has the database's bare name.
-    name: `${database} 2`,
+    // A tab of an earlier format may still hold its own locks.
+    name: `${database} ${FORMAT}`,
     driver: driverOf(options),
     schema,
     token,
@@ -344,6 +345,6 @@ export function createClient<S extends Schema, M extends Mutators<S> = {}>(optio
     close: () => group.close({ code: "closed", message: "the client was closed" }),
     logout: group.logout,
   };
-  groups.set(client.close, group);
+  groups.set(client.close, group).set(client.status, group);
   return client as never;
 }

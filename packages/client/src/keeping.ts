@@ -5,6 +5,7 @@ import type { Group } from "./tabs/group.ts";
 import type { Listed } from "./view/kept.ts";
 import type { PendingWrite } from "./view/screen.ts";
 import { unconditional } from "./write/conditions.ts";
+import { keysIn } from "./write/files.ts";
 import { contentsOf, type WriteBody } from "./write/guess.ts";
 
 const MAX_PENDING_WRITES = 10_000;
@@ -28,7 +29,7 @@ function retried<Body extends WriteBody>(body: Body, { held, origin, maybeSaved 
   return { ...body, assumed: undefined, refused: undefined, rendered: undefined, ...fresh, again };
 }
 
-function retry(group: Group, kept: Listed, anyway?: boolean): Write {
+export function retry(group: Group, kept: Listed, anyway?: boolean): Write {
   const { screen } = group;
   if (group.ended) return refused({ status: "rejected", ...group.ended });
   if (!screen.kept.has(kept.number)) return refused(notKept);
@@ -81,6 +82,7 @@ export function keptWritesOf(group: Group): () => readonly KeptWrite[] {
       ...failure,
       ...contentsOf(body),
       id: body.name ?? String(number),
+      files: body.files ?? keysIn(kept.json).filter((key) => group.screen.files.all().has(key)),
       held,
       maybeSaved,
       // A later generation may have made it uncertain since the app read it.

@@ -19,10 +19,11 @@ export type Execute = (sql: string, params: (string | number)[]) => readonly unk
 const JOURNAL_BYTES = 1 << 20;
 
 /** It has a table of its own, since `PRAGMA user_version` may be the app's. */
-const FORMAT = 2;
+const FORMAT = 3;
 /**
- * Format 1 has the same tables, and so has a file with no number. So either is whole also if there is no room to number it
- * yet. The number shuts out earlier releases, which would make a second queue in the place of one that has moved.
+ * Earlier formats have the same tables, and so has a file with no number. So each is whole also if there is no room to number
+ * it yet. The number shuts out earlier releases. Those of format 1 would make a second queue in the place of one that has
+ * moved, and those of format 2 would send a write before its file.
  */
 const addFormat = [
   "CREATE TABLE IF NOT EXISTS levada_format (version INTEGER NOT NULL)",
@@ -129,6 +130,12 @@ export function sqliteStorage(execute: Execute): StorageDriver {
     throw Object.assign(new Error(message), { name: "VersionError" });
   }
 
+  const number = () =>
+    run(addFormat).then(
+      () => true,
+      () => false,
+    );
+
   /** A transaction that meets a malformed page runs again once the queues are salvaged. */
   const transaction = <T>(name: string, mode: TransactionMode, work: Work<T>) =>
     inTurn(() =>
@@ -181,12 +188,7 @@ export function sqliteStorage(execute: Execute): StorageDriver {
       const format = await inTurn(readFormat).catch(rethrow);
       await keepJournal().catch(() => {});
       await run(setUp).catch(rethrow);
-      const numbered =
-        format === FORMAT ||
-        (await run(addFormat).then(
-          () => true,
-          () => false,
-        ));
+      let numbered = format === FORMAT || (await number());
       await inTurn(() => dropDamaged(execute)).catch(() => {});
       await inTurn(() => keepCopy(execute)).catch(() => {}); // on a full disk, the next start tries again
       await inTurn(async () => (await differsFromCopy(execute)) && salvage(execute, createTable)).catch(rethrow);
@@ -201,7 +203,10 @@ export function sqliteStorage(execute: Execute): StorageDriver {
         throw new Error("the user has logged out");
       }
       return {
-        transaction: (mode, work) => transaction(records, mode, (tx) => checkToken(tx).then(() => work(tx))),
+        async transaction(mode, work) {
+          if (!numbered && mode === "durable write") numbered = await number();
+          return transaction(records, mode, (tx) => checkToken(tx).then(() => work(tx)));
+        },
         close: () => void open.delete(name),
       };
     },

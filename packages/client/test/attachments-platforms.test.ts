@@ -46,7 +46,7 @@ describe.each<Platform>([chromium, firefox, sqlite, hermes])("in $name", (platfo
     await expect.poll(() => page.evaluate((key) => tab.files.get(key)!.url, key)).toMatch(/^(blob:|data:image\/png)/);
     await load(page, { attachments });
     await files(page).toEqual(["uploading 0"]);
-    await expect.poll(applied).toEqual(["2"]);
+    expect(await applied()).toEqual([]);
 
     await load(page, { attachments });
     await files(page).toEqual(["uploading 0"]);
@@ -55,7 +55,7 @@ describe.each<Platform>([chromium, firefox, sqlite, hermes])("in $name", (platfo
     await setOffline(page, false);
     await drained(page);
     await files(page).toEqual([]);
-    expect(await applied()).toEqual(["2", "1"]);
+    expect(await applied()).toEqual(["1", "2"]);
   });
 });
 
@@ -119,7 +119,7 @@ describe("in Chromium", () => {
     expect(await applied()).toEqual(["1"]);
   });
 
-  test("50 MB are stored in small parts, between which other writes are saved", async ({ annotate }) => {
+  test("50 MB are stored in small parts, between which other writes are stored", async ({ annotate }) => {
     const page = await open({ attachments });
     const seen = await page.evaluate(async () => {
       const file = new Blob(Array.from({ length: 800 }, () => crypto.getRandomValues(new Uint8Array(65_536))));
@@ -142,17 +142,17 @@ describe("in Chromium", () => {
       void photo.queued.then(() => (seen.storeMs = performance.now() - began));
       await tab.comment(2, 100, "other");
       seen.passed = seen.storeMs === 0;
-      await photo.outcome;
+      await tab.client.catchUp();
       clearInterval(timer);
       return { ...seen, same: (await digest(await uploaded)) === (await digest(file)) };
     });
     await annotate(JSON.stringify(seen));
     expect(seen).toMatchObject({ largestPut: PART_BYTES, passed: true, same: true });
-    expect(await applied()).toEqual(["2", "1"]);
+    expect(await applied()).toEqual(["1", "2"]);
   });
 
-  test("what a tab was copying when it died is deleted", async () => {
-    const page = await open({ attachments });
+  test("a write whose tab died while it copied the file is kept, and another tab goes on", async () => {
+    const [page, other] = [await open({ attachments }), await open({ attachments })];
     await page.evaluate(() => {
       const file = new Blob([new Uint8Array(2_000_000)]);
       let parts = 0;
@@ -160,11 +160,13 @@ describe("in Chromium", () => {
       file.slice = (...range) => (++parts > 3 ? stuck : Blob.prototype.slice.apply(file, range));
       void tab.comment(1, 100, tab.files.add(file));
     });
-    const records = () => page.evaluate(() => tab.records("meta"));
-    await expect.poll(records).toBe(3);
-    await load(page, { attachments });
-    await expect.poll(records).toBe(0);
-    expect([(await status(page)).pendingWrites, await applied()]).toEqual([0, []]);
+    const parts = () => other.evaluate(() => tab.records("meta", 1000));
+    await expect.poll(parts).toBe(3);
+    await other.evaluate(() => tab.comment(2, 100, "later"));
+    await page.close();
+    await drained(other);
+    const kept = await other.evaluate(() => tab.client.keptWrites.map(({ code }) => code));
+    expect([kept, await parts(), await applied()]).toEqual([["upload"], 0, ["2"]]);
   });
 
   test("a file beyond the quota is refused, and the device goes on working", async () => {

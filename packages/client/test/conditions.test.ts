@@ -116,8 +116,7 @@ test("an edit on top of one that is about to be rejected is rejected too, whatev
   const edit = (id: number, row: object) => client.update("doc", { id, ...row }, { ifUnchanged: ["version"] });
   const writes = [1, 2].map((id) => edit(id, { body: "mine", file }));
   await rig.sql("UPDATE doc SET body = 'theirs' WHERE id = 1");
-  await client.catchUp();
-  expect(await client.fetch(q.doc.where("id", "=", 1))).toMatchObject([{ body: "mine", version: 1 }]);
+  await expect.poll(() => client.fetch(q.doc.where("id", "=", 1))).toMatchObject([{ body: "mine", version: 1 }]);
   writes.push(...[1, 2].map((id) => edit(id, { body: "mine, and more" })));
   finish();
   expect(await codes(writes)).toEqual(["changed", "saved", "changed", "saved"]);

@@ -85,7 +85,7 @@ test.for(releases)(
     expect(client.watch(q.issue.where("project_id", "=", 1)).current.data).toHaveLength(30);
     expect(client.status.current.storageError).toBeUndefined();
     expect(db.prepare("SELECT * FROM levada_format, pragma_user_version").all()).toEqual([
-      { version: 2, user_version: 7 },
+      { version: 3, user_version: 7 },
     ]);
     client.setOffline(false);
     await client.catchUp();
@@ -113,13 +113,13 @@ test("a SQLite file with no room for its number has its queue sent", async () =>
 
 test("a SQLite file of a later format is left as it is, and no write overtakes its queue", async () => {
   const { db, open, bytes } = fileOf(releases[0]!);
-  db.exec("CREATE TABLE levada_format AS SELECT 3 AS version");
+  db.exec("CREATE TABLE levada_format AS SELECT 4 AS version");
   const before = bytes();
   const client = await open();
   expect(client.status.current).toMatchObject({
     storage: "memory",
     outdated: { code: "old_storage" },
-    storageError: { message: expect.stringContaining("format 3") },
+    storageError: { message: expect.stringContaining("format 4") },
   });
   expect(await client.delete("comment", { id: 1 }).outcome).toMatchObject({ status: "rejected", code: "storage" });
   await expect(client.logout()).rejects.toThrow("update the app");

@@ -104,8 +104,8 @@ export function makeTab(driver: StorageDriver, Socket: typeof WebSocket) {
       return tab.follow(tab.client.insert("comment", { id, issue_id, author_id, body }));
     },
     openStorage: async (name: string) => newDevice(driver, name, () => {}),
-    async records(store: StoreName) {
-      return (await db.transaction("read", (tx) => tx.range(store, 0, END))).length;
+    async records(store: StoreName, after = 0) {
+      return (await db.transaction("read", (tx) => tx.range(store, after, END))).length;
     },
     /** Changes what is stored, behind the client's back. */
     async tamper(store: StoreName, change: (value: never) => unknown) {

@@ -25,7 +25,7 @@ export function createBackend(upstream: string, secret: string) {
   async function route(request: IncomingMessage, response: ServerResponse) {
     const { pathname, searchParams } = new URL(request.url!, "http://backend");
     const key = /^\/files\/([\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12})$/.exec(pathname)?.[1];
-    if (key && request.method !== "PUT") return getFile(pool, key, response);
+    if (key && request.method !== "PUT") return getFile(pool, key, request, response);
     if (key) {
       const user = await userOf(request);
       return user ? putFile(pool, key, user, request, response) : response.writeHead(401).end();

@@ -1,4 +1,4 @@
-/** Keeps attached files in Postgres, which the demo has at hand. Whoever has a file's random key may read it. */
+/** Keeps attached files in Postgres, which the demo has at hand. Whoever has a file's random key may read it, for as long as an attachment has that key. */
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { buffer } from "node:stream/consumers";
 import type { Pool } from "pg";
@@ -28,11 +28,16 @@ export async function putFile(
   return rows[0].own ? response.writeHead(204).end() : response.writeHead(403).end("That is another user's file.");
 }
 
-export async function getFile(pool: Pool, key: string, response: ServerResponse) {
-  const [file] = (await pool.query("SELECT type, contents FROM stored_file WHERE key = $1", [key])).rows;
+export async function getFile(pool: Pool, key: string, request: IncomingMessage, response: ServerResponse) {
+  const attached = "EXISTS (SELECT FROM attachment WHERE file = key)";
+  const [file] = (await pool.query(`SELECT type, contents FROM stored_file WHERE key = $1 AND ${attached}`, [key]))
+    .rows;
   if (!file) return response.writeHead(404).end();
   // A user's file must never run as a page of this site.
   const type = isPicture(file.type) ? file.type : "application/octet-stream";
-  const headers = { "x-content-type-options": "nosniff", "cache-control": "private, max-age=31536000, immutable" };
+  // A file never changes, but a browser must ask whether it is still there.
+  const etag = `"${key}"`;
+  const headers = { "x-content-type-options": "nosniff", "cache-control": "private, no-cache", etag };
+  if (request.headers["if-none-match"] === etag) return response.writeHead(304, headers).end();
   return response.writeHead(200, { ...headers, "content-type": type }).end(file.contents);
 }

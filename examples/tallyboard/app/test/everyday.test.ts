@@ -52,7 +52,7 @@ test("a photo that is attached offline shows at once and after a reload, and rea
   hers.page.once("dialog", (dialog) => void dialog.accept());
   await hers.button("Remove blurred.png").click();
   await pictures(hers).toEqual([300]);
-  await expect.poll(hers.panel).toMatch(/Pending\s+1\s/);
+  await expect.poll(hers.panel).toMatch(/Pending\s+3\s/);
   await hers.page.reload();
   await pictures(hers).toEqual([300]);
   await marks(hers).toBe(1);
@@ -72,6 +72,22 @@ test("a photo that is attached offline shows at once and after a reload, and rea
   his.page.once("dialog", (dialog) => void dialog.accept());
   await his.button("Delete issue").click();
   await saved("SELECT id FROM attachment WHERE issue_id = $1", id).toEqual([]);
+  await saved("SELECT key FROM stored_file").toEqual([]);
+  expect((await fetch(`${world.address}/api/files/${key}`)).status).toBe(404);
+});
+
+test("a file that the backend refuses is rejected, and no longer shown as being saved", async () => {
+  const tab = await open(ada, (await newIssue("Too large")).path);
+  await tab.page.getByText("No comments yet").waitFor();
+  tab.page.removeAllListeners("console"); // the browser logs a refused request as an error
+  await tab.page.route("**/api/files/*", (route) => route.fulfill({ status: 413, body: "A file may have 60 MB." }));
+  await attach(tab, "film.png");
+  await expect.poll(tab.kept).toEqual(["RejectedFile “film.png”"]);
+  await marks(tab).toBe(0);
+  await expect.poll(tab.panel).toMatch(/Pending\s+0\s/);
+  await tab.page.unrouteAll();
+  await tab.button("Retry").click();
+  await saved("SELECT name FROM attachment WHERE name = 'film.png'").toEqual(["film.png"]);
 });
 
 test("an offline edit is marked, does not undo a later one, and can be kept all the same", async () => {

@@ -1,217 +1,129 @@
-/** One tab's attachments, from their start to the client's end. It joins the stores, the gate, the uploaders and the team. */
-import type { Failure } from "../storage/kept.ts";
+/** One tab's attachments, from their first use to the client's end. It joins the store, the copier and the uploader. */
+import type { Problem } from "../api.ts";
+import { isUnsent, lost, renewed, type StoredFile } from "../storage/files.ts";
 import type { Group } from "../tabs/group.ts";
-import type { Gate } from "../view/screen.ts";
-import { cancelled, newGate, type Draft } from "./gate.ts";
-import { keysIn } from "./keys.ts";
-import { cancelWrites, dropCopying, dropFiles, fileOf, wantedKeys, type Shelf } from "./shelf.ts";
-import { deviceStore, memoryStore, type DeviceStore, type Store } from "./store.ts";
-import { alone, joinTeam, type Team, type TeamMessage } from "./team.ts";
+import { keysIn } from "../write/files.ts";
+import { newCopier } from "./copier.ts";
+import { newStore } from "./store.ts";
+import { newTeam } from "./team.ts";
 import type { Upload } from "./upload.ts";
-import { newUploader, type Progress, type Uploader } from "./uploader.ts";
+import { newUploader, type Uploader } from "./uploader.ts";
 
-/** Other tabs hear of progress at most this often. */
-const PROGRESS_GAP_MS = 100;
+/** The list remembers so many files that were never uploaded and that no write names, and rejects a write that does. */
+const FAILED_KEPT = 100;
 
-const damaged = { code: "storage", message: "the list of attachments was damaged on the device: attach them again" };
+const cancelled: Problem = { code: "cancelled", message: "its attachment was cancelled" };
 
-/** A store, with all that works on it. */
-interface Place<S extends Store = Store> {
-  readonly store: S;
-  readonly uploader: Uploader;
-  team: Team;
-  progress: Progress;
-  /** The shelf that goes with the screen's writes. */
-  shown?: Shelf;
-  sweeping?: boolean;
+const found = new WeakMap<object, readonly string[]>();
+
+/** The keys that some writes may have. A long queue is asked often, so each write's are kept. */
+export function keysOf(writes: readonly { readonly json: string | undefined }[]): Set<string> {
+  for (const write of writes) if (!found.has(write)) found.set(write, keysIn(write.json));
+  return new Set(writes.flatMap((write) => found.get(write)!));
 }
 
 export type Desk = ReturnType<typeof openDesk>;
 
 /** `changed` is called when there may be something new to show. */
-export function openDesk(group: Group, upload: (upload: Upload) => Promise<unknown>, changed: () => void) {
-  const { screen, home, lead, config } = group;
-  const [drafts, refused] = [new Map<string, Draft>(), new Map<string, Failure>()];
-  const memory = placeOf(memoryStore(memoryChanged));
-  let device: Place<DeviceStore> | undefined;
-  let posting: ReturnType<typeof setTimeout> | undefined;
-  let led = false;
-  /** The connection's state at the last `update`. */
-  let followed = "";
+export function openDesk(group: Group, changed: () => void) {
+  const { screen, home } = group;
+  const { files } = screen;
+  const store = newStore(group);
+  const copier = newCopier(group, store);
+  const team = newTeam(group, { changed: () => (changed(), updateSoon()), retry: (key) => uploader?.retryNow(key) });
+  let uploader: Uploader | undefined;
+  let [due, sweeping, wasOnline] = [false, false, false];
 
-  const places = (): Place[] => (device ? [device, memory] : [memory]);
-  const current = () => (home.where === "memory" ? memory : home.where === "device" ? onDevice() : undefined);
-  const gate = newGate(group, {
-    store: () => current()?.store,
-    drafts,
-    refused,
-    copying: (work) => (current() ?? memory).team.copying(work),
-    draftsChanged: changed,
-  });
+  const named = () => keysOf([...screen.pending, ...screen.kept.all()]);
 
-  function placeOf<S extends Store>(store: S): Place<S> {
-    const uploader = newUploader(store, {
-      upload,
-      progressed(progress) {
-        if (!place.team.uploads) return;
-        place.progress = progress;
-        if (store.durable) postProgress();
-        changed();
-      },
-      failed: (message, forGood) =>
-        config.report(`an upload ${forGood ? "was refused" : "failed, and will be tried again"}`, {
-          code: "upload",
-          message,
-        }),
-      stalled: () => place.team.contend(false),
-    });
-    const place: Place<S> = { store, uploader, team: alone(), progress: {} };
-    return place;
+  /** The files that the queue waits for, in its order. */
+  function wanted(): StoredFile[] {
+    const waiting = screen.pending.filter(({ number, body }) => number && body.files && !files.failureOf(body));
+    const keys = new Set(waiting.flatMap(({ body }) => body.files!));
+    return Array.from(keys, (key) => files.all().get(key)!).filter(({ state }) => state === "waiting");
   }
 
-  function onDevice(): Place<DeviceStore> {
-    if (device) return device;
-    let told = false;
-    const store = deviceStore(home.device()!, {
-      willQueue: home.willQueue,
-      damaged() {
-        if (!told) config.report("storage failed", damaged);
-        told = true;
-      },
-      changed(byThisTab) {
-        if (byThisTab) {
-          device!.team.post({ type: "changed" });
-          lead.stored("writes");
-          if (!group.ended) group.wake(true);
-        }
-        update();
-      },
-    });
-    device = placeOf(store);
-    if (config.driver!.sharedByTabs) device.team = joinTeam(config.name, hear, update);
-    return device;
-  }
-
-  function memoryChanged(): void {
-    void screen.idle(() => {
-      gate.follow(memory.store, (memory.shown = memory.store.shelf));
-      screen.show();
-      update();
-    });
-  }
-
-  function postProgress(): void {
-    posting ??= setTimeout(() => {
-      posting = undefined;
-      if (device!.team.uploads) device!.team.post({ type: "progress", progress: device!.progress });
-    }, PROGRESS_GAP_MS);
-  }
-
-  function hear(message: TeamMessage): void {
-    const { team, store, uploader } = device!;
-    if (!team.uploads && message.type === "progress") device!.progress = message.progress;
-    else if (!team.uploads) return;
-    else if (message.type === "ask") postProgress();
-    else if (message.type === "retry") uploader.retryNow(message.key);
-    else if (message.type === "changed") store.refresh().catch(() => team.contend(false));
-    changed();
+  function updateSoon(): void {
+    if (!due) queueMicrotask(() => void screen.idle(update));
+    due = true;
   }
 
   /** A try begins only while the client is online, when the network works and the token is fresh. */
   function update(): void {
+    due = false;
     const { connection } = screen.status.current;
-    const mode = group.ended || connection === "offline" ? "off" : connection === "online" ? "starting" : "finishing";
-    const back = connection === "online" && followed !== "online";
-    followed = connection;
-    for (const { uploader, team } of places()) {
-      uploader.update(team.uploads ? mode : "off");
-      if (back) uploader.retryNow();
-    }
+    const uploads = uploader && team.hasTurn() && !group.ended && connection !== "offline";
+    const any = files.list.files.length > 0;
+    copier.update();
+    uploader?.update(uploads && any ? wanted() : [], connection === "online");
+    if (connection === "online" && !wasOnline) uploader?.retryNow();
+    wasOnline = connection === "online";
+    if (any && !group.ended) void sweep();
     changed();
   }
 
-  /** Deletes the files that no write names any more, and what a tab that died was copying. */
-  async function sweep(place: Place): Promise<void> {
-    const { store, shown, team } = place;
-    if (!shown?.files[0] || place.sweeping || group.ended) return;
-    const named = new Set([...wantedKeys(shown), ...[...screen.pending, ...screen.kept.all()].flatMap(keysIn)]);
-    const spare = shown.files.flatMap(({ key, state }) => (state === "copying" || named.has(key) ? [] : key));
-    const { revision } = shown;
-    const change = (edit: (shelf: Shelf) => unknown) => store.change(edit).then(noop, noop);
-    place.sweeping = true;
-    if (spare[0]) await change((shelf) => shelf.revision === revision && dropFiles(shelf, spare));
-    if (shown.files.some(({ state }) => state === "copying")) await team.ifNobodyCopies(() => change(dropOrphans));
-    place.sweeping = false;
-    if (place.shown!.revision !== revision) afterShow();
+  /** Deletes the files that no write names. A write that this tab has yet to see would have raised the revision. */
+  async function sweep(): Promise<void> {
+    const seen = files.list;
+    const current = home.where === "memory" || (home.where === "device" && files.revisionWithQueue === seen.revision);
+    if (sweeping || !current) return;
+    const keys = named();
+    const spare = seen.files.filter(({ key }) => !keys.has(key));
+    if (spare.every(({ state, at }) => state === "failed" && at === undefined)) return;
+    const failed = spare.filter(({ state }) => state !== "uploaded").slice(-FAILED_KEPT);
+    sweeping = true;
+    await store
+      .change((all, { revision }) => {
+        if (revision !== seen.revision) return;
+        for (const { key } of spare) all.delete(key);
+        for (const file of failed) all.set(file.key, file.code === cancelled.code ? file : lost(file));
+      })
+      .catch(() => {}); // the next change tries again
+    sweeping = false;
+    if (files.list !== seen) updateSoon();
   }
 
-  function afterShow(): void {
-    queueMicrotask(() =>
-      screen.idle(() => {
-        gate.storeNext();
-        for (const place of places()) if (place === memory || home.where === "device") void sweep(place);
-        changed();
-      }),
-    );
-  }
-
-  const stopWatching = screen.status.subscribe(({ connection }) => connection !== followed && update());
-  screen.gate = {
-    admit: gate.admit,
-    read: (tx) => onDevice().store.read(tx),
-
-    take(read, parse) {
-      if (read) {
-        device!.store.take((device!.shown = read as Shelf));
-        gate.follow(device!.store, device!.shown, parse);
-      }
-      if (device && home.where === "memory") gate.abandon(device.store);
-      // A tab takes the lead from one that has stopped, which may be the one that uploads.
-      if (read && lead.leading && !led) device!.team.contend(true);
-      if (read) led = lead.leading;
-      afterShow();
-    },
-
+  const stopWatching = screen.status.subscribe(updateSoon);
+  files.handler = {
+    object: copier.object,
+    changed: updateSoon,
     async close() {
       stopWatching();
       update();
-      gate.storeNext();
-      await gate.stored();
-      clearTimeout(posting);
-      device?.team.leave();
+      await copier.close();
+      team.leave();
     },
-  } satisfies Gate;
-  group.wake(true);
-
-  async function edit(key: string, change: (shelf: Shelf) => void): Promise<void> {
-    for (const { store } of places()) if (fileOf(store.shelf, key)) await store.change(change);
-  }
+  };
+  updateSoon();
 
   return {
-    drafts,
-    places,
+    store,
+    copier,
+    team,
+    named,
+    canUpload: () => !!uploader,
 
+    startUploads(upload: (upload: Upload) => Promise<unknown>): void {
+      uploader = newUploader(group, store, { upload, progressed: team.tellProgress, stalled: team.passTurn });
+      updateSoon();
+    },
+
+    /** A file that has failed waits again, unless it has no bytes. */
     async retry(key: string): Promise<void> {
-      await edit(key, (shelf) => {
-        const file = fileOf(shelf, key);
-        if (file?.state === "failed") Object.assign(file, { state: "waiting", error: undefined });
+      await store.change((all) => {
+        const file = all.get(key);
+        if (file?.state === "failed" && file.at !== undefined) all.set(key, renewed(file, "waiting"));
       });
-      device?.team.post({ type: "retry", key });
-      for (const { uploader } of places()) uploader.retryNow(key);
+      team.retry(key);
     },
 
     async cancel(key: string): Promise<void> {
-      if (drafts.delete(key)) refused.set(key, cancelled);
+      copier.cancelDraft(key, cancelled);
       changed();
-      await edit(key, (shelf) =>
-        cancelWrites(
-          shelf,
-          shelf.writes.flatMap(({ id, files }) => (files.includes(key) ? id : [])),
-        ),
-      );
+      await store.change((all) => {
+        const file = all.get(key);
+        if (file && (isUnsent(file) || file.state === "failed")) all.set(key, lost(file, cancelled));
+      });
     },
   };
 }
-
-const noop = () => {};
-const dropOrphans = (shelf: Shelf) => dropCopying(shelf);

@@ -5,8 +5,8 @@
 import { attempt } from "../attempt.ts";
 import { fromArray, toArray } from "../replica/bytes.ts";
 import type { StorageTransaction } from "../storage/driver.ts";
+import type { StoredFile } from "../storage/files.ts";
 import { END } from "../storage/log.ts";
-import type { Shelf, StoredFile } from "./shelf.ts";
 
 export type Contents = Blob | Uint8Array;
 export type Part = Uint8Array<ArrayBuffer>;
@@ -18,12 +18,8 @@ const FIRST_PART = 1000;
 
 export const partsIn = (size: number) => Math.ceil(size / PART_BYTES);
 
-/** Gives a new file its numbers. The time keeps them above those of a shelf that was damaged. */
-export function reserveParts(shelf: Shelf, size: number): number {
-  const at = Math.max(FIRST_PART, shelf.lastPart, Date.now());
-  shelf.lastPart = at + partsIn(size);
-  return at;
-}
+/** The time keeps the numbers of new parts above those of a list that was damaged. */
+export const firstPartAfter = (lastPart: number) => Math.max(FIRST_PART, lastPart, Date.now());
 
 export const dropAllParts = (tx: StorageTransaction) => tx.delete("meta", FIRST_PART, END);
 
@@ -35,18 +31,18 @@ export async function partOf(contents: Contents, index: number): Promise<Part> {
   );
 }
 
-export function putPart(tx: StorageTransaction, { at }: StoredFile, index: number, part: Part): void {
+export function putPart(tx: StorageTransaction, { at = 0 }: StoredFile, index: number, part: Part): void {
   tx.put("meta", at + index + 1, tx.binaryValues ? part : btoa(fromArray(part)));
 }
 
 /** Gives nothing for a part that is missing or damaged. */
-export async function readPart(tx: StorageTransaction, { at, size }: StoredFile, index: number) {
+export async function readPart(tx: StorageTransaction, { at = 0, size }: StoredFile, index: number) {
   const value = (await tx.range("meta", at + index, at + index + 1))[0]?.[1];
   const part = (typeof value === "string" ? attempt(() => toArray(atob(value))) : value) as Part | undefined;
   return part?.length === Math.min(PART_BYTES, size - index * PART_BYTES) ? part : undefined;
 }
 
-export const dropParts = (tx: StorageTransaction, { at, size }: StoredFile) =>
+export const dropParts = (tx: StorageTransaction, { at = 0, size }: StoredFile) =>
   tx.delete("meta", at, at + partsIn(size));
 
 /** Lets the page take input and draw. A synchronous driver of SQLite would otherwise never do so. */

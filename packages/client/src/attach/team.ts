@@ -1,83 +1,107 @@
 /**
- * The tabs that share a device's shelf. One of them uploads, and tells the others how far it is. Nothing that they say must
- * arrive: files and writes go through the store. A client that shares its store with no other is a team by itself.
+ * The tabs that share a device's files. One of those that can upload does, and tells the others how far it is. Nothing that
+ * they say must arrive: files and writes go through storage. A tab that shares its storage with no other is a team by itself.
  */
 import { onSleep } from "../sleep.ts";
+import type { Group } from "../tabs/group.ts";
 import type { Progress } from "./uploader.ts";
 
-export type TeamMessage =
-  | { readonly type: "changed" | "ask" }
+/** Other tabs hear of progress at most this often. */
+const PROGRESS_GAP_MS = 100;
+
+type TeamMessage =
+  | { readonly type: "ask" }
   | { readonly type: "retry"; readonly key: string }
   | { readonly type: "progress"; readonly progress: Progress };
 
-export interface Team {
-  /** It is this tab's turn to upload. */
-  readonly uploads: boolean;
-  post(message: TeamMessage): void;
-  /** Waits for the turn behind the other tabs, or takes it from one that may have stopped. */
-  contend(steal: boolean): void;
-  /** Runs work that leaves no file `copying`, unless the tab dies. */
-  copying(work: () => Promise<void>): Promise<void>;
-  /** Runs `work` unless a tab is copying, and holds up any that would. */
-  ifNobodyCopies(work: () => Promise<void>): Promise<void>;
-  leave(): void;
+export interface TeamHost {
+  /** The turn or the progress has changed. */
+  changed(): void;
+  /** Some tab wants a file to be tried now. */
+  retry(key: string): void;
 }
 
-export function alone(): Team {
-  let turn = Promise.resolve();
-  const inTurn = (work: () => Promise<void>) => (turn = turn.then(work));
-  return { uploads: true, post() {}, contend() {}, copying: inTurn, ifNobodyCopies: inTurn, leave() {} };
-}
+export function newTeam({ config, home, lead }: Group, host: TeamHost) {
+  const channel = config.driver?.sharedByTabs ? new BroadcastChannel(`${config.name} attachments`) : undefined;
+  const shared = () => !!channel && home.where !== "memory";
+  /** This tab's one request for the turn. Aborting it ends the wait, or gives up the lock. */
+  let claim: AbortController | undefined;
+  let posting: ReturnType<typeof setTimeout> | undefined;
+  let [uploads, led, asleep, left] = [false, false, false, false];
 
-/** `turned` is called when `uploads` has changed. */
-export function joinTeam(name: string, heard: (message: TeamMessage) => void, turned: () => void): Team {
-  const channel = new BroadcastChannel(`${name} attachments`);
-  channel.onmessage = ({ data }) => heard(data);
-  const copyLock = `${name} copying`;
-  let claim = new AbortController();
-  let [asleep, left] = [false, false];
+  const post = (message: TeamMessage) => void (left || channel?.postMessage(message));
 
-  function setUploads(uploads: boolean): void {
-    if (team.uploads === uploads) return;
-    team.uploads = uploads;
-    turned();
+  function postProgress(): void {
+    if (!uploads) return;
+    posting ??= setTimeout(() => {
+      posting = undefined;
+      if (uploads) post({ type: "progress", progress: team.progress });
+    }, PROGRESS_GAP_MS);
+  }
+
+  function resign(): void {
+    claim?.abort();
+    [claim, uploads] = [undefined, false];
+    host.changed();
   }
 
   function contend(steal: boolean): void {
-    if (steal && team.uploads) return;
-    claim.abort();
-    setUploads(false);
-    if (asleep || left) return;
+    claim?.abort();
     const { signal } = (claim = new AbortController());
     function hold() {
       if (signal.aborted) return undefined;
-      setUploads(true);
+      uploads = true;
+      host.changed();
       return new Promise((resolve) => signal.addEventListener("abort", resolve));
     }
     navigator.locks
-      .request(`${name} uploader`, steal ? { steal } : { signal }, hold)
-      .catch((error) => !signal.aborted && error?.name === "AbortError" && contend(false));
+      .request(`${config.name} uploader`, steal ? { steal } : { signal }, hold)
+      .catch((error) => !signal.aborted && error?.name === "AbortError" && resign());
   }
 
-  const stop = onSleep((sleeps) => {
-    asleep = sleeps;
-    contend(false);
-  });
+  function hear(message: TeamMessage): void {
+    if (message.type === "ask") postProgress();
+    else if (message.type === "retry") host.retry(message.key);
+    else if (shared() && !uploads) team.progress = message.progress;
+    host.changed();
+  }
+
+  const stop = channel && onSleep((sleeps) => ((asleep = sleeps), resign()));
   const team = {
-    uploads: false,
-    post: (message: TeamMessage) => void (left || channel.postMessage(message)),
-    contend,
-    copying: async (work: () => Promise<void>) => navigator.locks.request(copyLock, { mode: "shared" }, work),
-    ifNobodyCopies: async (work: () => Promise<void>) =>
-      navigator.locks.request(copyLock, { ifAvailable: true }, async (lock) => void (lock && (await work()))),
+    progress: {} as Progress,
+
+    /** Whether this tab is to upload. If not, it waits for the turn, or takes it from a former leader that may have stopped. */
+    hasTurn(): boolean {
+      if (!shared()) return (claim && resign(), true);
+      const steal = lead.leading && !led && !uploads;
+      led = lead.leading;
+      if ((steal || !claim) && !asleep && !left) contend(steal);
+      return uploads;
+    },
+
+    /** Goes behind the other tabs. */
+    passTurn: () => void (claim && resign()),
+
+    tellProgress(progress: Progress): void {
+      team.progress = progress;
+      postProgress();
+      host.changed();
+    },
+
+    retry(key: string): void {
+      post({ type: "retry", key });
+      host.retry(key);
+    },
+
     leave(): void {
       left = true;
-      contend(false);
-      stop();
-      channel.close();
+      resign();
+      stop?.();
+      clearTimeout(posting);
+      channel?.close();
     },
   };
-  contend(false);
-  team.post({ type: "ask" });
+  if (channel) channel.onmessage = ({ data }) => hear(data);
+  post({ type: "ask" });
   return team;
 }

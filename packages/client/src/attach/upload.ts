@@ -1,6 +1,6 @@
 /** What the app's upload function is given, and may throw. */
+import { type FileInfo, type StoredFile } from "../storage/files.ts";
 import { makeWay, partsIn, PART_BYTES, type Part } from "./parts.ts";
-import type { FileInfo, StoredFile } from "./shelf.ts";
 import type { Store } from "./store.ts";
 
 /** One try to upload a file. */
@@ -15,7 +15,7 @@ export interface Upload extends FileInfo {
   readonly onProgress: (sent: number) => void;
 }
 
-/** Throw it from `upload` if another try would not help. The file is then `failed`, until it is retried or cancelled. */
+/** Throw it from `upload` if another try would not help. The file is then `failed`, and its writes are rejected and kept. */
 export class UploadRefused extends Error {
   override readonly name = "UploadRefused";
 }
@@ -24,7 +24,7 @@ async function eachPart(store: Store, file: StoredFile, take: (part: Part, index
   for (let index = 0; index < partsIn(file.size); index++) {
     if (index > 0) await makeWay();
     const part = await store.part(file, index);
-    if (!part) throw new UploadRefused("the file was damaged on the device: cancel it, and attach it again");
+    if (!part) throw new UploadRefused("the file was damaged on the device: attach it again");
     take(part, index);
   }
 }

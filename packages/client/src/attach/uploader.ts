@@ -1,11 +1,12 @@
 /**
- * Uploads the files that a shelf's writes wait for, oldest first, and marks each as uploaded. A kill between the two repeats
- * the upload under the same key. Of the tabs that share a store, the one with a Web Lock does this.
+ * Uploads the files that the queue waits for, the earliest first, and notes how each try has ended. A kill between the two
+ * repeats the upload under the same key.
  */
 import { isFull } from "../storage/device.ts";
-import { blobOf, bytesOf, UploadRefused, type Upload } from "./upload.ts";
-import { dropFiles, fileOf, wantedKeys, type StoredFile } from "./shelf.ts";
+import type { StoredFile } from "../storage/files.ts";
+import type { Group } from "../tabs/group.ts";
 import type { Store } from "./store.ts";
+import { blobOf, bytesOf, UploadRefused, type Upload } from "./upload.ts";
 
 const AT_ONCE = 3;
 const FIRST_RETRY_MS = 1000;
@@ -14,28 +15,26 @@ const LONGEST_RETRY_MS = 60_000;
 const SILENCE_MS = 60_000;
 const SLOWEST_BYTES_PER_MS = 4;
 
-/** By key: the bytes sent by a try that is under way, or why the last has failed. */
-export type Progress = Readonly<Record<string, { readonly sent?: number; readonly error?: string }>>;
+const SILENT =
+  "the upload makes no progress; it must not await a write or catchUp, since those wait until this file is uploaded";
+
+/** By key, the bytes sent by each try that is under way. */
+export type Progress = Readonly<Record<string, number>>;
 
 export interface UploaderHost {
   upload(upload: Upload): Promise<unknown>;
   progressed(progress: Progress): void;
-  failed(error: string, forGood: boolean): void;
-  /** The store has failed, and may work in another tab. */
+  /** The device has failed, and may work in another tab. */
   stalled(): void;
 }
 
 export type Uploader = ReturnType<typeof newUploader>;
 
-export function newUploader(store: Store, host: UploaderHost) {
-  const running = new Map<string, { abort(reason?: string): void; sent: number }>();
-  const failures = new Map<string, { count: number; error: string; pause?: ReturnType<typeof setTimeout> }>();
-  let mode: "starting" | "finishing" | "off" = "off";
+export function newUploader({ screen: { files }, config, wake }: Group, store: Store, host: UploaderHost) {
+  const running = new Map<string, { file: StoredFile; abort(reason?: string): void; sent: number }>();
+  const failures = new Map<string, { file: StoredFile; count: number; pause?: ReturnType<typeof setTimeout> }>();
 
-  function tell(): void {
-    const errors = Array.from(failures, ([key, { error }]) => [key, { error }]);
-    host.progressed(Object.fromEntries([...errors, ...Array.from(running, ([key, { sent }]) => [key, { sent }])]));
-  }
+  const tell = () => host.progressed(Object.fromEntries(Array.from(running, ([key, { sent }]) => [key, sent])));
 
   /** Resolves to false if the try was called off. It does not wait for an app that ignores the signal. */
   function tryOnce(file: StoredFile): Promise<boolean> {
@@ -48,13 +47,13 @@ export function newUploader(store: Store, host: UploaderHost) {
         else resolve(false);
         control.abort();
       }
-      const run = { abort, sent: -1 };
+      const run = { file, abort, sent: -1 };
       function onProgress(bytes: number): void {
         const sent = Math.min(bytes, size);
         if (running.get(key) !== run || control.signal.aborted || !(sent > run.sent)) return;
         run.sent = sent;
         clearTimeout(silence);
-        silence = setTimeout(abort, SILENCE_MS + (size - sent) / SLOWEST_BYTES_PER_MS, "the upload makes no progress");
+        silence = setTimeout(abort, SILENCE_MS + (size - sent) / SLOWEST_BYTES_PER_MS, SILENT);
         tell();
       }
       running.set(key, run);
@@ -66,34 +65,41 @@ export function newUploader(store: Store, host: UploaderHost) {
     }).finally(() => clearTimeout(silence));
   }
 
-  /** A full device gives up the bytes, so that the write has room. */
-  async function mark(key: string, state: "uploaded" | "failed", error?: string): Promise<void> {
+  /** A full device gives up the bytes of an uploaded file, so that the mark has room. */
+  async function mark(file: StoredFile, state: StoredFile["state"], error?: string): Promise<void> {
+    const { key, round } = file;
+    const change = (at: number | undefined) =>
+      store.change((all) => {
+        const now = all.get(key);
+        if (now?.state === "waiting" && now.round === round) all.set(key, { ...now, state, error, at });
+      }, false);
     try {
-      await store.change((shelf) => {
-        const file = fileOf(shelf, key);
-        if (file?.state === "waiting") Object.assign(file, { state, error });
-      });
-    } catch (refusal) {
-      if (state === "uploaded" && isFull(refusal)) return store.change((shelf) => dropFiles(shelf, [key]));
+      await change(file.at).catch((refusal) =>
+        state === "uploaded" && isFull(refusal) ? change(undefined) : Promise.reject(refusal),
+      );
+    } catch {
+      files.assume({ ...file, state, error });
+      wake();
       host.stalled();
-      throw refusal;
     }
   }
 
   async function send(file: StoredFile): Promise<void> {
+    const { key } = file;
     try {
-      if (await tryOnce(file)) await mark(file.key, "uploaded");
+      if (await tryOnce(file)) await mark(file, "uploaded");
     } catch (error) {
       const message = String((error as Error | undefined)?.message ?? error);
       const forGood = error instanceof UploadRefused;
-      const count = failures.get(file.key)?.count ?? 0;
-      if (count === 0 || forGood) host.failed(message, forGood);
-      if (forGood) await mark(file.key, "failed", message).catch(() => {});
+      const count = failures.get(key)?.count ?? 0;
+      const what = `an upload ${forGood ? "was refused" : "failed, and later writes wait for its next try"}`;
+      if (count === 0 || forGood) config.report(what, { code: "upload", message });
       const pauseMs = Math.min(FIRST_RETRY_MS * 2 ** count, LONGEST_RETRY_MS) * (1 - Math.random() / 2);
-      failures.set(file.key, { count: count + 1, error: message, pause: setTimeout(retryNow, pauseMs, file.key) });
+      failures.set(key, { file, count: count + 1, pause: setTimeout(retryNow, pauseMs, key) });
+      if (forGood || message !== file.error) await mark(file, forGood ? "failed" : "waiting", message);
     }
-    running.delete(file.key);
-    update();
+    running.delete(key);
+    tell();
   }
 
   function endPause(key: string): void {
@@ -105,29 +111,22 @@ export function newUploader(store: Store, host: UploaderHost) {
   /** Without a key, it tries all files. */
   function retryNow(key?: string): void {
     for (const one of key ? [key] : failures.keys()) endPause(one);
-    update();
+    files.handler!.changed();
   }
 
-  function update(next = mode): void {
-    mode = next;
-    const wanted = wantedKeys(store.shelf);
-    const files =
-      mode === "off" ? [] : store.shelf.files.filter((file) => file.state === "waiting" && wanted.has(file.key));
-    const keys = new Set(files.map(({ key }) => key));
-    for (const [key, run] of running) if (!keys.has(key)) run.abort();
-    for (const key of failures.keys()) {
-      if (keys.has(key)) continue;
+  /** Calls off the tries of files that are not `wanted`. If it `mayBegin` others, it takes them in that order. */
+  function update(wanted: readonly StoredFile[], mayBegin: boolean): void {
+    const rounds = new Map(wanted.map(({ key, round = 0 }) => [key, round]));
+    const isWanted = ({ key, round = 0 }: StoredFile) => rounds.get(key) === round;
+    for (const run of running.values()) if (!isWanted(run.file)) run.abort();
+    for (const [key, { file }] of failures) {
+      if (isWanted(file)) continue;
       endPause(key);
       failures.delete(key);
     }
-    // Files that keep failing make way for the others.
-    const tries = ({ key }: StoredFile) => failures.get(key)?.count ?? 0;
-    const due = files.filter(({ key }) => !running.has(key) && !failures.get(key)?.pause);
-    if (mode === "starting")
-      for (const file of due.sort((a, b) => tries(a) - tries(b))) if (running.size < AT_ONCE) void send(file);
-    tell();
+    for (const file of mayBegin ? wanted : [])
+      if (running.size < AT_ONCE && !running.has(file.key) && !failures.get(file.key)?.pause) void send(file);
   }
 
-  /** `update` follows the shelf. One that is `finishing` begins no try, and one that is `off` calls off those under way. */
   return { update, retryNow };
 }

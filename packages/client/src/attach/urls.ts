@@ -1,8 +1,8 @@
 /** The local URLs of files. Each is made when it is first asked for, since that may mean reading the file. */
 import { attempt } from "../attempt.ts";
 import { fromArray } from "../replica/bytes.ts";
+import type { StoredFile } from "../storage/files.ts";
 import type { Contents, Part } from "./parts.ts";
-import type { StoredFile } from "./shelf.ts";
 import type { Store } from "./store.ts";
 import { blobOf, bytesOf } from "./upload.ts";
 
@@ -34,13 +34,13 @@ export function newUrls(loaded: () => void) {
       return urls.get(key);
     },
 
-    ofStored(store: Store, file: StoredFile): string | undefined {
-      if (urls.has(file.key)) return urls.get(file.key);
-      urls.set(file.key, undefined);
+    ofStored(key: string, store: Store, file: StoredFile): string | undefined {
+      if (urls.has(key)) return urls.get(key);
+      urls.set(key, undefined);
       (makesBlobs() ? blobOf : bytesOf)(store, file).then(
         (contents) => {
-          if (!urls.has(file.key)) return;
-          urls.set(file.key, urlOf(contents, file.type));
+          if (!urls.has(key)) return;
+          urls.set(key, urlOf(contents, file.type));
           loaded();
         },
         () => {}, // its upload will tell why

@@ -293,6 +293,8 @@ export type PartialInsert<S extends Schema, T extends keyof S> = Flat<
 export type Insert<S extends Schema, T extends keyof S> = Flat<PartialInsert<S, T> & Promised<S, T>>;
 
 /** The value of the serial or identity column in a table's key. A table without one has `undefined`. */
-export type Id<S extends Schema, T extends keyof S> = [Serial<S[T]["columns"]>] extends [never]
-  ? undefined
-  : Value<S[T]["columns"][Serial<S[T]["columns"]>]>;
+export type Id<S extends Schema, T extends keyof S> = string extends keyof S
+  ? unknown
+  : [Serial<S[T]["columns"]>] extends [never]
+    ? undefined
+    : Value<S[T]["columns"][Serial<S[T]["columns"]>]>;

@@ -2,19 +2,19 @@
  * Moves a lone IndexedDB database of format 1 into its user's store. No transaction spans two databases, so there are three
  * steps, and each start repeats those that are not done:
  *
- * 1. The lone database is raised to the present format, which shuts out every tab of an earlier release for good, and is
+ * 1. The lone database is raised to format 2, which shuts out every tab of format 1 for good, and is
  *    claimed for the one database that may take its records. If there is none, an empty one is made, to the same end.
  * 2. One transaction copies the records, and notes that it has. Only after it does any tab read or send them.
  * 3. The lone database is emptied.
  */
 import { isFull } from "./device.ts";
-import { STORES, abort, complete, connect, keyIn, keysOf, result } from "./idb.ts";
+import { CLAIMED, STORES, abort, complete, connect, keyIn, keysOf, result } from "./idb.ts";
 import { formerOf, placeOf } from "./place.ts";
 
 type Records = readonly (readonly [keys: IDBValidKey[], values: unknown[]])[];
 
 export async function adopt(store: IDBDatabase, database: string): Promise<void> {
-  const lone = await connect(formerOf(database), (db) => db.createObjectStore(database));
+  const lone = await connect(formerOf(database), CLAIMED, ({ db }) => db.createObjectStore(database));
   lone.onversionchange = () => lone.close();
   try {
     if (!lone.objectStoreNames.contains(database)) return;

@@ -101,6 +101,7 @@ export function newDevice(driver: StorageDriver, name: string, wiped: () => void
     close,
     run,
     exchange,
+    isCleared: () => isCleared,
 
     /** After a logout, opening the database again would make it anew. */
     stop: () => void (mayOpen = false),

@@ -10,6 +10,7 @@
 import { attempt } from "../attempt.ts";
 import { cleared, type Device } from "./device.ts";
 import type { StorageTransaction } from "./driver.ts";
+import { readFiles, type FileList } from "./files.ts";
 import { isHeld, putKept, readKept, withKept, type Kept } from "./kept.ts";
 import { dropRows } from "./log.ts";
 import { putState, readQueue, readState } from "./records.ts";
@@ -69,11 +70,13 @@ export function drain(device: Device, state: GroupState, announce: (commit: Comm
     const { commit, wantQueries } = request;
     const after = commit?.state ?? state;
     const gone = new Map<number, undefined>();
+    let files: FileList | undefined;
     if (state.client && after.client !== state.client) throw superseded;
     if (commit) announce(commit);
     for (const kept of commit?.kept ?? []) unkept.set(kept.number, kept);
     try {
       const queue = await device.delete((tx) => shed(tx, after, !!commit?.changes.length));
+      if (request.look) files = await device.run("read", (tx) => readFiles(tx, request.files));
       for (const [number] of queue) {
         if (number > state.settled && number <= after.settled && !stays(number))
           unrecorded.set(number, commit!.outcomes.get(number) ?? { status: "saved" });
@@ -91,6 +94,6 @@ export function drain(device: Device, state: GroupState, announce: (commit: Comm
       if (wantQueries) for (let n = state.settled + 1; n <= state.sent; n++) gone.set(n, undefined);
     }
     state = after;
-    return { ...(await memory({ ...request, adds: [] })), gone };
+    return { ...(await memory({ ...request, adds: [] })), gone, files };
   };
 }

@@ -5,9 +5,11 @@
 import { cleared, isFull, newDevice, type Device } from "./device.ts";
 import { drain, type Unkept } from "./drain.ts";
 import type { StorageDriver, StorageTransaction } from "./driver.ts";
+import { FILES } from "./files.ts";
 import { dropKept, isHeld } from "./kept.ts";
 import { dropRows, purge } from "./log.ts";
 import { dropReserve, markTold, readPreview, readQueue, readState, takeReserve } from "./records.ts";
+import { hasShelved, queueShelved } from "./shelf.ts";
 import {
   firstState,
   inMemory,
@@ -150,6 +152,17 @@ export function newHome(
     }
   }
 
+  /** No write may pass those that format 2 has shelved. Rows can be synced again, so they make way for them. */
+  async function emptyShelf(): Promise<void> {
+    if (!hasShelved(await device!.run("read", (tx) => tx.get("meta", FILES)))) return;
+    note(true);
+    await device!.run("durable write", queueShelved).catch(async (error) => {
+      if (!isFull(error)) throw error;
+      await device!.delete((tx) => (dropReserve(tx), dropRows(tx)));
+      await device!.run("durable write", queueShelved);
+    });
+  }
+
   function isDevices(number: number): boolean {
     return home.where !== "memory" || number <= leftAt;
   }
@@ -174,12 +187,13 @@ export function newHome(
       if (loggedOut) return opened.close();
       device = opened;
       if (evicted) home.evict();
+      await emptyShelf();
       home.where = "device";
     },
 
-    /** For a gate, which has records of its own there. It calls `willQueue` before it adds a write to the queue. */
+    /** For attachments, which keep their bytes there. */
     device: () => device,
-    willQueue: () => void note(true, true),
+    wasCleared: () => home.where === "draining" && device!.isCleared(),
 
     preview: () => device!.run("read", readPreview),
 

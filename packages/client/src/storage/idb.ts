@@ -1,8 +1,12 @@
 /** How a user's store lies in IndexedDB: one database with three object stores, in which a `name` is a prefix of the keys. */
 import { attempt } from "../attempt.ts";
 
-/** Format 1 has the same records, and no prefixes. */
-export const FORMAT = 2;
+/**
+ * Format 1 has no prefixes. In format 2 no queued write waits for a file (shelf.ts), so its tabs would send one that does.
+ */
+export const FORMAT = 3;
+/** That of a lone database once it is claimed (adopt.ts). It stays, since another app may still run a release that opens it. */
+export const CLAIMED = 2;
 export const STORES: readonly string[] = ["meta", "log", "writes"];
 const OPEN_PATIENCE_MS = 10_000;
 
@@ -61,12 +65,12 @@ export async function listed(): Promise<string[] | undefined> {
   return all?.map((db) => db.name!);
 }
 
-/** Opens a database in the present format. `upgrade` runs in the transaction that makes it, or raises its format. */
-export async function connect(name: string, upgrade?: (db: IDBDatabase) => void): Promise<IDBDatabase> {
-  const request = indexedDB.open(name, FORMAT);
+/** `upgrade` runs in the transaction that makes the database, or raises its format. */
+export async function connect(name: string, format: number, upgrade: (tx: IDBTransaction) => void) {
+  const request = indexedDB.open(name, format);
   request.onupgradeneeded = ({ oldVersion }) => {
     if (oldVersion === 0) for (const store of STORES) request.result.createObjectStore(store);
-    upgrade?.(request.result);
+    upgrade(request.transaction!);
   };
   return opened(request);
 }

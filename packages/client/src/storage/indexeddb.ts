@@ -3,8 +3,10 @@ import { attempt } from "../attempt.ts";
 import { onSleep } from "../sleep.ts";
 import { adopt } from "./adopt.ts";
 import type { StorageDatabase, StorageDriver, StorageTransaction, TransactionMode } from "./driver.ts";
-import { FORMAT, STORES, abort, connect, errorOf, keyIn, listed, result, visit } from "./idb.ts";
-import { formerOf, mayBeFormer, placeOf, storeOf } from "./place.ts";
+import { FILES } from "./files.ts";
+import { CLAIMED, FORMAT, STORES, abort, connect, errorOf, keyIn, listed, result, visit } from "./idb.ts";
+import { databaseName, formerOf, mayBeFormer, placeOf, storeOf } from "./place.ts";
+import { hasShelved } from "./shelf.ts";
 
 /** How long a transaction waits behind a silent one. A tab that is stopped inside one, as in a debugger, holds up all others. */
 const TURN_PATIENCE_S = 15;
@@ -49,8 +51,23 @@ async function exists(names: readonly string[]): Promise<boolean> {
   return !!(estimate as { usageDetails?: { indexedDB?: number } } | undefined)?.usageDetails?.indexedDB;
 }
 
+/**
+ * The tabs of format 2 are about to be shut out, under every name. Each then writes from memory unless its note tells of a
+ * queue, and that release made no note of its shelf.
+ */
+function noteShelves(tx: IDBTransaction, database: string): void {
+  const [meta, place] = [tx.objectStore("meta"), placeOf(database)];
+  async function note(name: string): Promise<void> {
+    const shelved = hasShelved(await result(meta.get(keyIn(name, FILES))));
+    if (shelved) queueNote.set(place ? databaseName({ ...place, name }) : database, true);
+  }
+  namesIn(tx)
+    .then((names) => Promise.all(["", ...names].map(note)))
+    .catch(() => {}); // the upgrade has failed, which its request reports
+}
+
 async function openStore(database: string, wiped: () => void): Promise<IDBDatabase> {
-  const db = await connect(storeOf(database));
+  const db = await connect(storeOf(database), FORMAT, (tx) => noteShelves(tx, database));
   db.onversionchange = ({ newVersion }) => {
     db.close();
     if (newVersion === null) wiped();
@@ -66,9 +83,8 @@ async function openStore(database: string, wiped: () => void): Promise<IDBDataba
 }
 
 /** The names that have records in a store, but for the empty one. */
-async function namesIn(db: IDBDatabase): Promise<string[]> {
-  const tx = begin(db, "read");
-  const keys = await transact(tx, "", () => result(tx.objectStore("meta").getAllKeys(IDBKeyRange.lowerBound([]))));
+async function namesIn(tx: IDBTransaction): Promise<string[]> {
+  const keys = await result(tx.objectStore("meta").getAllKeys(IDBKeyRange.lowerBound([])));
   return [...new Set(keys.map((key) => (key as string[])[0]!))];
 }
 
@@ -76,7 +92,7 @@ async function namesIn(db: IDBDatabase): Promise<string[]> {
 async function loneDatabases(database: string): Promise<string[]> {
   const found = new Set([formerOf(database), ...noted().map(formerOf), ...((await listed()) ?? [])]);
   const isOurs = (db: IDBDatabase) =>
-    db.version < FORMAT || Array.from(db.objectStoreNames, storeOf).includes(storeOf(database));
+    db.version < CLAIMED || Array.from(db.objectStoreNames, storeOf).includes(storeOf(database));
   const lone = [...found].filter((other) => mayBeFormer(other, database));
   const ours = await Promise.all(lone.map((other) => visit(other, isOurs).catch(() => true)));
   return lone.filter((_, i) => ours[i]);
@@ -109,7 +125,8 @@ export const indexedDBStorage: StorageDriver = {
     for (const lone of await loneDatabases(database))
       if (lone !== formerOf(database)) await visit(lone, (db) => read(db, "")).catch(unless((other) => other === lone));
     await visit(store, async (db) => {
-      for (const name of ["", ...(await namesIn(db))]) if (name !== own) await read(db, name);
+      const tx = begin(db, "read");
+      for (const name of ["", ...(await transact(tx, "", () => namesIn(tx)))]) if (name !== own) await read(db, name);
     }).catch(unless((other) => storeOf(other) === store));
   },
 

@@ -8,6 +8,7 @@ import { withSpan } from "../write/ids.ts";
 import { hash } from "../replica/bytes.ts";
 import type { StorageTransaction } from "./driver.ts";
 import { upgraded } from "./earlier.ts";
+import { edited, putFiles, readFiles } from "./files.ts";
 import { KEPT, putKept, readKept, withKept, type KeptList } from "./kept.ts";
 import { END, dropRows, putEntry, readLog } from "./log.ts";
 import {
@@ -140,10 +141,11 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
     tx.put("writes", last, json);
   }
   if (adds.length > 0) tx.put("meta", "last", last);
+  const files = adds.length > 0 && request.listing ? putFiles(tx, edited(news.files!, request.listing)) : news.files;
   const given = request.given?.reduce(withSpan, news.given!);
   if (given && given !== news.given) tx.put("meta", "given", given);
   const list = changeList(tx, before, taken, conflict ? undefined : commit) ?? news.list;
-  if (!commit || conflict) return { ...news, writes, last, list, late, conflict };
+  if (!commit || conflict) return { ...news, writes, last, list, late, files, conflict };
   write(request, commit, news.state.settled, tx);
   const behind = seen.commits < news.state.commits;
   const changes = commit.snapshot && behind ? [commit.snapshot] : [...news.changes, ...commit.changes];
@@ -153,6 +155,7 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
     last,
     list,
     late,
+    files,
     state: commit.state,
     changes,
     outcomes: commit.outcomes,
@@ -163,7 +166,7 @@ export async function readAndWrite(request: Request, tx: StorageTransaction): Pr
 
 async function read(request: Request, tx: StorageTransaction): Promise<News> {
   const { seen, listed, wantQueries } = request;
-  const [stored, counter, changes, writes, list, given, queries, also] = await Promise.all([
+  const [stored, counter, changes, writes, list, given, queries, files] = await Promise.all([
     tx.get("meta", "state"),
     tx.get("meta", "last"),
     readLog(tx, seen.commits),
@@ -171,7 +174,7 @@ async function read(request: Request, tx: StorageTransaction): Promise<News> {
     readKept(tx, listed.stamp),
     tx.get("meta", "given"),
     wantQueries && tx.get("meta", "queries"),
-    request.also?.(tx),
+    readFiles(tx, request.files),
   ]);
   const sound = isState(stored);
   const damaged = !sound && (stored !== undefined || changes.length > 0 || seen.commits > 0);
@@ -212,7 +215,7 @@ async function read(request: Request, tx: StorageTransaction): Promise<News> {
     queries: Array.isArray(queries) ? queries.filter(isQuery) : [],
     given: Array.isArray(given) ? given.filter((span) => span?.length === 2) : [],
     damaged,
-    also,
+    files,
   };
 }
 

@@ -10,7 +10,7 @@ import type { Json } from "../query/schema.ts";
 import type { Verdict } from "../sync/patch.ts";
 import type { Place } from "../sync/place.ts";
 import type { Comparison } from "../sync/compare.ts";
-import type { StorageTransaction } from "./driver.ts";
+import type { FileEdit, FileList } from "./files.ts";
 import { withKept, type Failure, type Kept, type KeptList } from "./kept.ts";
 
 /** A tab that sleeps through more writes than this no longer learns how its own ended. */
@@ -131,8 +131,10 @@ export interface Request {
   readonly wantQueries: boolean;
   /** Gives a pending write. One that has failed stays with its outcome until some tab has reported it. */
   readonly jsonOf?: (number: number) => string | undefined;
-  /** Reads more, if the queue is read. */
-  readonly also?: ((tx: StorageTransaction) => Promise<unknown>) | undefined;
+  /** The files, as the tab has them. */
+  readonly files?: FileList;
+  /** Puts the files of the new writes on that list. */
+  readonly listing?: FileEdit | undefined;
 }
 
 /** All that the tab had not seen, its own request included. */
@@ -155,8 +157,8 @@ export interface News {
   readonly gone?: ReadonlyMap<number, Settlement | undefined>;
   /** The temporary ids that any page has given out. */
   readonly given?: readonly Span[];
-  /** What the request's `also` gave. */
-  readonly also?: unknown;
+  /** The files, if the queue was read. */
+  readonly files?: FileList | undefined;
   /** The commit was made without a look at other tabs' writes. */
   readonly unread?: boolean;
   /** The commit was not made, since another tab has made one. */

@@ -39,6 +39,7 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
     traced: _traced,
     basis: _basis,
     again: _again,
+    files: _files,
     rendered,
     ...contents
   }: WriteBody = JSON.parse(json);

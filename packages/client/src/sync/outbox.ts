@@ -7,6 +7,7 @@ import type { Problem } from "../api.ts";
 import type { WriteBody } from "../write/guess.ts";
 import { blockOf, idsIn, needsOf, wasGiven, withRealIds, type RealIds } from "../write/ids.ts";
 import { readIds, withReadIds } from "../write/labels.ts";
+import type { Files } from "../write/files.ts";
 import { tableOf, type Op } from "../write/op.ts";
 import { lacksTypes, typesIn, withTypes } from "../write/types.ts";
 import { sqlTable } from "../query/names.ts";
@@ -51,6 +52,7 @@ export interface StoredWrites {
   isGone(number: number): boolean;
   /** Whether, by the stored rows and layout, any of a write's assumed defaults is out of date. */
   misassumes(ops: readonly Op[]): boolean;
+  readonly files: Pick<Files, "failureOf" | "awaitedBy">;
 }
 
 export type Outbox = ReturnType<typeof newOutbox>;
@@ -114,13 +116,11 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     return (
       !state.ids?.[block] &&
       (writes.kept().some(({ held, body }) => held && body.block === block) ||
-        writes
-          .pending()
-          .some((one) => one.body.block === block && (justHeld.has(one) || one.aside || one.number! > number)))
+        writes.pending().some((one) => one.body.block === block && (justHeld.has(one) || one.number! > number)))
     );
   }
 
-  /** Gives nothing while the write must wait for an earlier one. */
+  /** Gives nothing while the write must wait for an earlier one, or for an upload. */
   function messageFor(number: number, stored: GroupState): string | undefined {
     const write = writeAt(number);
     const body = write?.body ?? {};
@@ -134,8 +134,9 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       basis: write && basisFor(number, body),
     };
     if (!write) return plainMessage(head, standIn(DAMAGED));
-    if (body.refused) return plainMessage(head, standIn(LACKS_FILE));
     if (state.unsure?.includes(number)) return plainMessage(head, { hold: MAYBE_SAVED });
+    if (body.refused || writes.files.failureOf(body)) return plainMessage(head, standIn(LACKS_FILE));
+    if (writes.files.awaitedBy(body)) return undefined;
     if (awaitsId(number, readIds(body.guessed).map(blockOf))) return undefined;
     const json = withReadIds(jsonOf(write), body.guessed, state.ids);
     const blocks = blocksIn(json, body, state);
@@ -146,6 +147,14 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (assumed && attempt(() => writes.misassumes(JSON.parse(withRealIds(json, state.ids)!).assumed.ops)))
       return plainMessage(head, { hold: FORMER_DEFAULT });
     return messageOf(head, json, blocks, state);
+  }
+
+  /** The ledger says only that a stand-in was rejected, and after many rejections not even that. The file says why. */
+  function outcomeAt(number: number, entry: Problem): Settlement {
+    const body = writeAt(number)?.body;
+    const outcome = outcomeOf(entry, body);
+    const forFile = outcome.status === "rejected" && (outcome.code === "upload" || !entry.message);
+    return { ...outcome, ...(forFile && body && writes.files.failureOf(body)) };
   }
 
   /** Notes a write's outcome, and puts the write on the list if it needs a person. */
@@ -186,9 +195,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
   function forgetOldIds(): void {
     if (state.ids === pruned) return;
     const leaving = new Set(outbox.kept.map(({ number }) => number));
-    const unsaved = writes
-      .pending()
-      .filter(({ number, aside }) => aside || number! > state.settled || leaving.has(number!));
+    const unsaved = writes.pending().filter(({ number }) => number! > state.settled || leaving.has(number!));
     const wanted = [...unsaved, ...writes.kept()].flatMap((write) => [
       ...needsOf(write),
       ...readIds(write.body.guessed).map(blockOf),
@@ -326,7 +333,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       const [own, doubtful] = inLedger(ledger);
       const take = (number: number, entry: Problem) => {
         const known = entry.code === "restored" && foreknown.get(number);
-        conclude(number, known && known.status !== "unknown" ? known : outcomeOf(entry, writeAt(number)?.body));
+        conclude(number, known && known.status !== "unknown" ? known : outcomeAt(number, entry));
       };
       // The ledger drops entries once they are acknowledged, and then begins with the last one's id and no message.
       const first = Math.min(...[...entries.keys()].filter(Boolean));

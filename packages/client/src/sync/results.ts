@@ -17,7 +17,7 @@ const byStandIn: Readonly<Record<string, Problem>> = {
     code: "missing_id",
     message: "it uses the id of a row that was not saved, or whose real id is no longer known",
   },
-  [LACKS_FILE]: { code: "upload", message: "its file was refused, and a later write has removed that file" },
+  [LACKS_FILE]: { code: "upload", message: "its file was not uploaded" },
   [TOO_LARGE]: { code: "too_large", message: "with the real ids that it uses, it has over 2 MiB" },
 };
 

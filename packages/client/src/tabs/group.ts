@@ -44,7 +44,7 @@ export interface Group {
   logout(options?: { readonly discard?: boolean }): Promise<void>;
 }
 
-/** By a client's `close`, which an app's wrapper passes on. */
+/** By a client's `close` and its `status`, which an app's wrapper passes on. */
 export const groups = new WeakMap<object, Group>();
 
 export function joinGroup(config: GroupConfig): Group {
@@ -139,7 +139,7 @@ export function joinGroup(config: GroupConfig): Group {
     if (reason === loggedOut) home.logout();
     wake(); // for the writes that storage has refused so far
     await loop;
-    await screen.gate?.close();
+    await screen.files.handler?.close();
     trader.stop();
     await home.tidy(false, screen.heard, screen.missed);
     await home.close();

@@ -151,6 +151,7 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
   }
 
   const lead = {
+    tab,
     leading: false,
     /** The client has ended. */
     stopped: false,
@@ -164,6 +165,8 @@ export function newLead(config: SessionConfig, tab: string, { screen, wake, load
     forSeat: (message: object) => tellAll({ type: "toNode", message }),
     inView: () => globalThis.document?.hidden || tellAll({ type: "inView" }),
     ask: () => tabs?.post({ type: "ask" }),
+    /** Calls back once another tab has ended or left the others. Storage that is not shared has no other. */
+    whenGone: (other: string, gone: () => void) => (tabs ? tabs.onDeath(other, gone) : gone()),
 
     async join(name: string): Promise<void> {
       tabs = await joinTabs(name, tab, {

@@ -34,7 +34,8 @@ export function readNews(screen: Screen, schema: Schema, news: News, durable: bo
   let fromSql: Schema | undefined;
   const parse: Parse = (number, json) => readWrite((fromSql ??= reversed(schema)), number, json);
   takeWrites(screen, parse, news, durable);
-  screen.gate?.take(news.also, (json) => parse(0, json));
+  if (news.files) screen.files.take(news.files);
+  screen.files.revisionWithQueue = news.files?.revision ?? screen.files.revisionWithQueue;
   screen.kept.take(news.list, state.line, ({ number, json }) => parse(number, json).body);
   for (const [number, [json, logged]] of news.untold ?? []) {
     if (screen.pending.some((write) => write.number === number)) continue;
@@ -69,7 +70,7 @@ function takeWrites(screen: Screen, parse: Parse, { writes, last, late }: News, 
     }
     const write = own.pop()!;
     write.number = number;
-    write.promises?.queued(durable);
+    write.promises?.queued(durable && screen.files.copied(write.body));
   }
   if (theirs.length === 0) return;
   const place = (write: PendingWrite) => write.number ?? last + 1;

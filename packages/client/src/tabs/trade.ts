@@ -4,9 +4,12 @@
  * contradict. When storage fails, a tab with no queue goes on in memory, and one with a queue stays and tries again.
  */
 import type { Problem, Status } from "../api.ts";
+import type { WriteBody } from "../write/guess.ts";
 import { givenSpans, noSpans, noteSpans, shareSpansWithTab } from "../write/ids.ts";
 import { repeatsFormerDefault } from "../write/omitted.ts";
 import { reversed, sqlWrite } from "../query/names.ts";
+import { fromText } from "../replica/bytes.ts";
+import { MAX_WRITE_BYTES } from "../sync/limits.ts";
 import type { Schema } from "../query/schema.ts";
 import type { PendingWrite, Screen } from "../view/screen.ts";
 import { readNews } from "./news.ts";
@@ -26,6 +29,7 @@ const paused = problem("sync waits for the device's storage, which has queued wr
 const stranding = problem(
   "the device's storage failed, and still lists the write: make room or reload, and retry it then",
 );
+const tooLarge: Problem = { code: "too_large", message: "with the keys of its files, the write has over 2 MiB" };
 const damaged = problem("the stored data was damaged, and is being synced anew");
 
 /** What the app is told when the device has failed with this error. */
@@ -33,6 +37,11 @@ export function failedStatus(error: unknown): Partial<Status> {
   const storageError = problem(`the device's storage failed, so new writes are not kept on it: ${error}`);
   if ((error as Error | undefined)?.name !== "VersionError") return { storageError };
   return { storageError, outdated: { code: "old_storage", message: "update the app: a later version has run here" } };
+}
+
+function amend(write: PendingWrite, fields: WriteBody): void {
+  write.json = JSON.stringify({ ...JSON.parse(write.json!), ...fields });
+  Object.assign(write, { body: { ...write.body, ...fields } });
 }
 
 /** `wake` asks for another trade. */
@@ -74,10 +83,12 @@ export function newTrader(
     if (first && hasNew) wake();
     const adding = first || !hasNew ? [] : await admit();
     const request = requestFor(adding, look, first);
+    if (home.where === "memory" && request.listing) screen.files.edit(request.listing);
     const traded = lead.beginTrade();
     const [news, error] = await home.exchange(request, lead.leading ? screen.state : undefined);
     owed = news ? undefined : request.commit;
     report(error, adding.length > 0);
+    if (home.wasCleared()) screen.files.loseBytes();
     if (!error) given = request.given ?? given;
     if (news) {
       if (first) inherited = news.last;
@@ -102,17 +113,18 @@ export function newTrader(
     const blocked = fresh.some(({ body }) => !body.barrier) && (await home.behind());
     // With no tab to send the queue, a write that waited for it would wait until it was lost.
     const stranded = blocked && fresh[0]!.waits && config.driver!.sharedByTabs && (await isLeaderless(config.name));
+    const sizes = fresh.map(giveFiles);
+    const ofFiles = await screen.files.handler?.object(fresh);
     const reasons = await Promise.all(
-      fresh.map(async ({ body, waits, objection, takes }) => {
+      fresh.map(async ({ body, waits, objection, takes }, i) => {
         if (takes && (await home.strands(takes))) return stranding;
-        return blocked && !body.barrier && (!waits || stranded) ? overtakes : objection;
+        return blocked && !body.barrier && (!waits || stranded) ? overtakes : (sizes[i] ?? ofFiles?.[i] ?? objection);
       }),
     );
     await reject(fresh, reasons);
     if (fresh.some(({ open }) => open)) await screen.idle(() => fresh.forEach((write) => (write.open = false)));
-    let admitted = fresh.filter((_, i) => !reasons[i]);
+    const admitted = fresh.filter((_, i) => !reasons[i]);
     for (const write of admitted) giveBasis(write);
-    if (screen.gate) admitted = await screen.idle(() => screen.gate!.admit(admitted));
     if (!blocked || admitted.every(({ body }) => body.barrier)) return admitted;
     retryLater();
     return [];
@@ -121,9 +133,15 @@ export function newTrader(
   /** A write that was made before the tab showed any rows gets the stored ones' basis. One that was offered must stay as it is. */
   function giveBasis(write: PendingWrite): void {
     const basis = !write.body.basis && !write.waits && (basisOf(screen.state) ?? screen.basis);
-    if (!basis) return;
-    write.json = JSON.stringify({ ...JSON.parse(write.json!), basis });
-    Object.assign(write, { body: { ...write.body, basis } });
+    if (basis) amend(write, { basis });
+  }
+
+  /** A write that is made at the start may name a listed file, so this is done only now. Returns why the write is refused. */
+  function giveFiles(write: PendingWrite): Problem | undefined {
+    const files = write.waits ? [] : screen.files.keysFor(write);
+    if (files.length === 0) return undefined;
+    amend(write, { files });
+    return fromText(write.json!).length > MAX_WRITE_BYTES ? tooLarge : undefined;
   }
 
   async function reject(writes: readonly PendingWrite[], reasons: readonly (Problem | undefined)[]): Promise<void> {
@@ -152,7 +170,8 @@ export function newTrader(
       look: look || !session || !!commit?.kept[0] || (!!screen.kept.all()[0] && !screen.kept.stamp),
       // A new leader starts from what it reads after it has won, since the last one may have committed until then.
       wantQueries: leading && !session,
-      also: screen.gate?.read,
+      files: screen.files.list,
+      listing: screen.files.listing(adding),
       jsonOf: (number) => screen.pending.find((write) => write.number === number)?.json,
     };
   }
@@ -214,6 +233,7 @@ export function newTrader(
       isGone: home.isGone,
       onDevice: home.where !== "memory",
       pending: () => screen.pending,
+      files: screen.files,
       misassumes: (ops) =>
         sqlWrite(reversed(config.schema), { ops }).ops.some((op) => repeatsFormerDefault(screen.replica, op)),
     });
@@ -259,6 +279,7 @@ export function newTrader(
     // The tab that took over the queue may have gone, so no write can count on that queue's being sent.
     for (const write of screen.unstored()) write.waits &&= !unsettled;
     lead.hangUp();
+    if (home.where !== "memory") screen.files.leaveDevice();
     await home.leave(screen.state, last, unsettled);
     lead.leave();
     retryNow();

@@ -12,13 +12,13 @@ import type { Claims } from "../write/mutators.ts";
 import { parseClaims } from "../replica/literal.ts";
 import { fromText } from "../replica/bytes.ts";
 import { MAX_WRITE_BYTES } from "../sync/limits.ts";
+import { newFiles } from "../write/files.ts";
 import { idsIn } from "../write/ids.ts";
 import { guessedTable, type GuessedRow } from "../write/labels.ts";
 import { newLaunch } from "../write/launch.ts";
 import { Replica } from "../replica/replica.ts";
 import { newKeptWrites } from "./kept.ts";
 import { newWrittenRows } from "./written.ts";
-import type { StorageTransaction } from "../storage/driver.ts";
 import { notKept, type Failure } from "../storage/kept.ts";
 import { newWatches, type Shown, type Watches } from "./watches.ts";
 import { reportStatus } from "../report.ts";
@@ -44,8 +44,6 @@ export interface PendingWrite extends Guessable {
   waits?: boolean;
   /** If it is this tab's retry, the number of the kept write that storage is to take off the list. */
   readonly takes?: number;
-  /** The screen's gate has taken it, and keeps it out of the queue for now. */
-  aside?: boolean;
   /** Unset until it is in the queue. */
   number?: number;
   /** Set once it is settled, which may be before it can be reported. */
@@ -55,19 +53,7 @@ export interface PendingWrite extends Guessable {
   /** Set if the write may yet be withdrawn. It is stored only once this has given no reason for that. */
   readonly objection?: Promise<Problem | undefined> | undefined;
   /** Set if this tab made the write. */
-  readonly promises?: { queued(durable: boolean): void; outcome(outcome: Settlement): void };
-}
-
-/** What may keep new writes out of the queue, as attachments do while a file is uploaded. Those writes are still shown. */
-export interface Gate {
-  /** Returns the writes that go into the queue now. It is called in `idle`. */
-  admit(writes: PendingWrite[]): PendingWrite[];
-  /** Runs in each transaction that reads the queue. */
-  read(tx: StorageTransaction): Promise<unknown>;
-  /** Is given what `read` gave, if it ran, once the writes of that transaction are among the pending ones. */
-  take(read: unknown, parse: (json: string) => PendingWrite): void;
-  /** Resolves once the writes that it has taken are stored. */
-  close(): Promise<void>;
+  readonly promises?: { queued(durable: boolean | Promise<boolean>): void; outcome(outcome: Settlement): void };
 }
 
 /** A write that an earlier release has stored has no `guessed`, and gets it in memory. Rows that do not fit match none. */
@@ -100,9 +86,9 @@ export class Screen {
   state: GroupState = firstState;
   /** Names the stored rows that the replica holds. */
   basis: string | undefined;
-  /** Those that are stored, in order, and then this tab's that are not yet. Those that are `aside` may be anywhere. */
+  /** Those that are stored, in order, and then this tab's that are not yet. */
   pending: PendingWrite[] = [];
-  gate: Gate | undefined;
+  readonly files = newFiles();
   readonly kept = newKeptWrites();
   readonly written = newWrittenRows();
   ended = false;
@@ -159,7 +145,7 @@ export class Screen {
 
   /** This tab's writes that are on their way into the queue. */
   unstored(): PendingWrite[] {
-    return this.pending.filter((write) => write.number === undefined && !write.aside);
+    return this.pending.filter((write) => write.number === undefined);
   }
 
   /** Runs `action` when no mutator is running; it may then use `advance`, and must end with `show`. */
@@ -294,11 +280,13 @@ export class Screen {
       if (replica.laid && differ({ ids }, { ids: this.#ids })) replica.rebase();
       this.#ids = ids;
     }
+    if (this.files.cancelsChanged()) replica.rebase();
     if (!replica.laid) this.#laidIds = this.#ids;
     while (!this.#replay && replica.laid < this.pending.length) {
+      const write = this.pending[replica.laid++]!;
+      if (write.number && this.files.isCancelled(write.body)) continue;
       // Set first, since a mutator's first statements run at once and could make another write.
       this.#replay = Promise.resolve();
-      const write = this.pending[replica.laid++]!;
       if (this.#laidIds?.[write.body.block!] === null) {
         const { [write.body.block!]: _failed, ...rest } = this.#laidIds;
         this.#laidIds = rest;
@@ -317,7 +305,8 @@ export class Screen {
     const tell = this.watches.update({ replica, claims, verdicts, ended: this.ended });
     this.#showUndeclared(verdicts);
     const outcomes = this.#outcomes.splice(0);
-    this.status.set({ pendingWrites: this.pending.length });
+    this.status.set({ pendingWrites: this.pending.length, waitingFor: this.files.waitingFor(this.pending) });
+    this.files.handler?.changed();
     this.kept.update();
     this.written.update(replica, ids);
     callEach(firstToHear, () => {});

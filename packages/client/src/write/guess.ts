@@ -54,7 +54,9 @@ export interface WriteBody {
   readonly assumed?: { readonly ops: readonly Op[] } | undefined;
   /** Names the rows that the tab showed when the write was made. */
   readonly basis?: string | undefined;
-  /** Its file was not uploaded, so it is queued only to be rejected. */
+  /** The keys of the files that are uploaded before it is sent. */
+  readonly files?: readonly string[] | undefined;
+  /** Only an earlier release stored this: its file was not uploaded, so it is queued only to be rejected. */
   readonly refused?: true | undefined;
   /** Set if it is the retry of a held write, which had this origin, and may have been saved if it is `unsure`. */
   readonly again?: { readonly origin?: string | undefined; readonly unsure?: boolean | undefined } | undefined;

@@ -18,7 +18,9 @@ async function upload({ key, blob, signal, onProgress }: Upload): Promise<void> 
     request.onloadend = ended;
     request.send(body);
   });
-  if (request.status === 403 || request.status === 413) throw new UploadRefused(request.responseText);
+  // Later changes wait while an upload is tried again, so an answer that will not change must end the tries.
+  const lasting = request.status >= 400 && request.status < 500 && ![401, 408, 429].includes(request.status);
+  if (lasting) throw new UploadRefused(request.responseText);
   if (request.status !== 204) throw new Error("The upload failed, and will be tried again.");
 }
 

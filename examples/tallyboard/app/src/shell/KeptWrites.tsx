@@ -1,14 +1,12 @@
 import { useKeptWrites } from "@levada/react";
-import { useAttachments } from "@levada/react/attachments";
 import type { ReactNode } from "react";
 import { ignoreRestOfDoubleClick } from "../ui/clicks.ts";
 import { whatFailed, whyFailed } from "./failures.ts";
 
-/** The changes that were held or rejected, and the files that were refused. They stay on the device until the user decides. */
+/** The changes that were held or rejected. They stay on the device until the user decides. */
 export function KeptWrites() {
   const writes = useKeptWrites();
-  const refused = useAttachments().filter(({ status }) => status === "failed");
-  if (writes.length + refused.length === 0) return null;
+  if (writes.length === 0) return null;
   return (
     <section className="panel kept" aria-label="Unsaved changes" onClick={ignoreRestOfDoubleClick}>
       {writes.map((write) => (
@@ -22,11 +20,6 @@ export function KeptWrites() {
         >
           {whyFailed(write)}
           {write.maybeSaved && " It may be saved already, so look before you retry."}
-        </Entry>
-      ))}
-      {refused.map(({ key, name, error, retry, cancel }) => (
-        <Entry key={key} state="Rejected" what={`File “${name}”`} again="Retry" onRetry={retry} onDiscard={cancel}>
-          {error}
         </Entry>
       ))}
     </section>
