@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/levada-sync/levada/lab/check/capture"
+	"github.com/levada-sync/levada/lab/check/pgdata"
 	"github.com/levada-sync/levada/lab/check/translate"
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/history"
@@ -56,7 +57,7 @@ type Config struct {
 	Workers   int    // connections that ask SQL; by default one for each core, up to 16
 }
 
-// checker is what is known of a run. All but findings, queries and answers is fixed before clients are read.
+// checker is what is known of a run. All but findings, fitter, queries and answers is fixed before clients are read.
 type checker struct {
 	config    Config
 	manifest  *capture.Manifest
@@ -72,6 +73,7 @@ type checker struct {
 	applied   map[uint64]uint64         // how many client writes each commit applied
 	inquiries map[uint64][]*inquiry     // by commit
 
+	fitter   pgdata.Fitter
 	queries  translate.Queries
 	answers  sync.Map // a client for the identity of each query that was complete
 	findings verdict.Findings
@@ -88,8 +90,9 @@ func Run(ctx context.Context, config Config) (*verdict.Result, error) {
 	if err := k.readCapture(); err != nil {
 		return nil, err
 	}
+	k.fitter.URL = config.Replay
 	states, writes, err := k.readClients(ctx)
-	if err != nil {
+	if err = cmp.Or(k.fitter.Close(), err); err != nil {
 		return nil, err
 	}
 	if err := k.compare(ctx, states, writes); err != nil {

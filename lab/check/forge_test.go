@@ -112,7 +112,7 @@ func (f *forger) rows(selectors ...string) map[string]*replica.Row {
 		t := must(f.schema.Named(name))
 		found, _ := f.conn.Query(f.t.Context(), fmt.Sprintf("SELECT to_json(r) FROM %s r WHERE %s", t.SQL, condition))
 		for _, values := range must(pgx.CollectRows(found, pgx.RowTo[map[string]json.RawMessage])) {
-			cells, row := must(t.Literals(values, nil)), &replica.Row{Table: t}
+			cells, row := must(t.Literals(values)), &replica.Row{Table: t}
 			for _, c := range cells {
 				row.Data = pgdata.AppendCell(row.Data, c)
 			}

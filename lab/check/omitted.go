@@ -31,7 +31,7 @@ func (sh *show) restsOnStandIn() bool {
 			if err != nil || !strings.Contains(sh.Text, `"`+name+`"`) {
 				continue
 			}
-			cells, _ := t.Literals(op.Row, nil)
+			cells, _ := t.Literals(op.Row)
 			if cells == nil {
 				continue
 			}

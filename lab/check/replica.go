@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/levada-sync/levada/lab/check/pgdata"
 	"github.com/levada-sync/levada/lab/check/replica"
 	"github.com/levada-sync/levada/lab/check/translate"
 	"github.com/levada-sync/levada/protocol"
@@ -179,10 +180,10 @@ func (s state) apply(patch *protocol.Patch, under replica.Schema, content protoc
 }
 
 // withWrites returns the state's rows with some writes on top. A write that cannot be run locally changes nothing.
-func (s *state) withWrites(writes []*write) *replica.RowSet {
+func (s *state) withWrites(writes []*write, fitter *pgdata.Fitter) *replica.RowSet {
 	rows := s.rows.Copy()
 	for _, w := range writes {
-		if attempt := rows.Copy(); s.schema.Run(w.ops, attempt) == nil {
+		if attempt := rows.Copy(); s.schema.Run(w.ops, attempt, fitter) == nil {
 			rows = attempt
 		}
 	}

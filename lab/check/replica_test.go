@@ -35,7 +35,7 @@ func TestAPendingWriteFindsItsRowByTheValueOfANumericKey(t *testing.T) {
 			t.Fatal(err)
 		}
 		rows := replica.NewRowSet()
-		err := tables.Run(ops, rows)
+		err := tables.Run(ops, rows, nil)
 		var notes []string
 		for _, held := range rows.Values() {
 			notes = append(notes, string(held.Cells()[2]))
@@ -63,7 +63,7 @@ func TestAPendingWriteIsShownWithoutWhatTheReplicaLacks(t *testing.T) {
 		if err := json.Unmarshal([]byte(ops), &w.ops); err != nil {
 			t.Fatal(err)
 		}
-		if got := s.withWrites([]*write{w}).Len(); got != want {
+		if got := s.withWrites([]*write{w}, nil).Len(); got != want {
 			t.Errorf("%s shows %d rows, not %d", ops, got, want)
 		}
 	}

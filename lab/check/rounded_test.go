@@ -1,12 +1,14 @@
 package check
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/lab/check/verdict"
+	"github.com/levada-sync/levada/lab/history"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -58,5 +60,34 @@ func TestAWriteThatIsDoubledAcrossAMigrationIsFound(t *testing.T) {
 	save(2, first)
 	if r := s.finish(); r.ByPromise[verdict.AtMostOnce] != 1 {
 		t.Fatalf("a doubled write gives %v", r.Violations)
+	}
+}
+
+func TestAPendingValueMustBeShownAsItsColumnWillStoreIt(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ column, written, right, wrong string }{
+		{"timestamptz(3)", `"2026-01-01T00:00:00.0005Z"`, `"2026-01-01T00:00:00.001Z"`, `"2026-01-01T00:00:00.0005Z"`},
+		{"time(0)", `"12:00:00.6"`, `"12:00:01"`, `"12:00:00"`},
+		{"cents", `"1.005"`, `"1.01"`, `"1.005"`},
+		{"numeric(4,-2)[]", `["150"]`, `["200"]`, `["150"]`},
+		{"varchar(3)", `"abc  "`, `"abc"`, `"abc  "`},
+		{"varchar(3)", `"abcd"`, `"abcd"`, `"abc"`},
+	} {
+		for shown, violations := range map[string]int{c.right: 0, c.wrong: 1} {
+			t.Run(c.column+shown, func(t *testing.T) {
+				t.Parallel()
+				tables := "CREATE DOMAIN cents AS numeric(9,2); CREATE TABLE doc (id int PRIMARY KEY, it " + c.column + ")"
+				f, docs := newForger(t, pgtest.Database(t, ledgerSQL, tables), `{"doc": {"read": true, "write": true}}`), []byte(`{"from": "doc"}`)
+				f.connect(`{}`, protocol.Query{ID: 1, Query: docs})
+				f.recorder.Watched(1, docs, nil)
+				f.commit(`INSERT INTO doc VALUES (9); DELETE FROM doc`)
+				f.patch(states(protocol.Complete, 1), nil)
+				f.write(true, `[{"insert": "doc", "row": {"id": 1, "it": `+c.written+`}}]`)
+				f.recorder.Showed(1, f.position.Step, 1, false, []history.Row{{Values: map[string]json.RawMessage{"id": []byte("1"), "it": []byte(shown)}}})
+				if r := f.finish(); r.ByPromise[verdict.ShowsReplica] != violations {
+					t.Error(r)
+				}
+			})
+		}
 	}
 }

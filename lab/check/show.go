@@ -72,7 +72,7 @@ func (c *client) showed(event *history.Event) error {
 		}
 	}
 	if len(shown.pending) > 0 {
-		shown.rows = s.withWrites(shown.pending)
+		shown.rows = s.withWrites(shown.pending, &c.fitter)
 	} else if event.Complete && a.Query.HasAggregate() {
 		shown.hasTotals, shown.whole = true, event.Rows
 	}
@@ -147,7 +147,7 @@ func (s *state) shownCells(q *translate.Query, row history.Row) (t *replica.Tabl
 	if row.Cells != nil {
 		cells, err = t.Cells(row.Cells)
 	} else {
-		cells, err = t.Literals(row.Values, nil)
+		cells, err = t.Literals(row.Values)
 	}
 	return t, cells, err
 }
@@ -193,7 +193,7 @@ func (s *state) misshown(sh *show, t *replica.Table, cells []pgdata.Cell, how st
 			if _, name := replica.OpTarget(op); name != t.Name {
 				continue
 			}
-			if written, err := t.Literals(op.Row, nil); err == nil && t.Place(written) == t.Place(cells) {
+			if written, err := t.Literals(op.Row); err == nil && t.Place(written) == t.Place(cells) {
 				return s.violation(verdict.NeverShownAgain, t.DescribeRow(cells),
 					"after write %d to this row was rejected, it was shown %s, in %s", w.number, how, sh.Text)
 			}

@@ -19,6 +19,8 @@ type Type struct {
 	Name string // in pg_type
 	SQL  string // for a cast; it has no length or precision, so it never rounds
 	Elem *Type
+	// Fitted is SQL with the column's decimals or length, if it has such. A number has all the digits that it needs before its point.
+	Fitted string
 
 	Padded    bool   // it is a char(n), and not a bpchar without a length
 	Collated  bool   // its column's collation is not by bytes
@@ -211,10 +213,20 @@ func (types pgTypes) resolve(oid uint32, modifier int32) *Type {
 		return types.resolve(t.base, t.modifier)
 	case t.elem != 0:
 		resolved.Kind, resolved.Elem = "array", types.resolve(t.elem, modifier)
+		if resolved.Elem.Fitted != "" {
+			resolved.Fitted = resolved.Elem.Fitted + "[]"
+		}
 	case t.enum:
 		resolved.Kind = "enum"
 	case resolved.Kind == "":
 		resolved.Kind = "other"
+	case modifier < 0:
+	case t.name == "numeric": // whose modifier ends in 11 bits of a signed scale, after 4 is taken off
+		resolved.Fitted = fmt.Sprintf("numeric(1000, %d)", (modifier-4)<<21>>21)
+	case t.name == "varchar":
+		resolved.Fitted = fmt.Sprintf("varchar(%d)", modifier-4)
+	case resolved.Kind == "time" || resolved.Kind == "timestamp":
+		resolved.Fitted = fmt.Sprintf("%s(%d)", t.name, modifier)
 	}
 	return resolved
 }

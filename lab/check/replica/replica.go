@@ -58,11 +58,8 @@ func (t *Table) DescribeRow(cells []pgdata.Cell) string {
 }
 
 // Literals returns a row from values by column, on top of an older row if there is one.
-func (t *Table) Literals(values map[string]json.RawMessage, older *Row) ([]pgdata.Cell, error) {
+func (t *Table) Literals(values map[string]json.RawMessage) ([]pgdata.Cell, error) {
 	cells := make([]pgdata.Cell, len(t.Sent))
-	if older != nil {
-		cells = older.Cells()
-	}
 	for i, c := range t.Sent {
 		if value := givenTo(c, values); value != nil {
 			var err error
@@ -119,19 +116,24 @@ func (t *Table) Find(rows *RowSet, cells []pgdata.Cell) (place string, found *Ro
 }
 
 // Run passes over the tables and the columns that the schema lacks, as spec/client.md says that a client does.
-func (s Schema) Run(ops []protocol.Op, rows *RowSet) error {
+func (s Schema) Run(ops []protocol.Op, rows *RowSet, fitter *pgdata.Fitter) error {
 	for _, op := range ops {
 		verb, name := OpTarget(op)
 		t, err := s.Named(name)
 		if err != nil {
 			continue
 		}
-		cells, err := t.Literals(op.Row, nil)
+		cells, err := t.Literals(op.Row)
 		if err != nil {
 			return err
 		}
-		place, older := t.Find(rows, cells)
 		gives := func(c *pgdata.Column) bool { return givenTo(c, op.Row) != nil }
+		for i, c := range t.Sent {
+			if finds := verb == "update" || verb == "delete"; !finds || !slices.Contains(t.KeyCells, i) {
+				cells[i] = fitter.Fit(c.Type, cells[i])
+			}
+		}
+		place, older := t.Find(rows, cells)
 		var sights []pgdata.Sight
 		switch {
 		case verb == "delete":
@@ -140,7 +142,11 @@ func (s Schema) Run(ops []protocol.Op, rows *RowSet) error {
 		case verb == "update" && older == nil, slices.ContainsFunc(t.KeyCells, func(i int) bool { return cells[i] == nil }):
 			continue
 		case verb != "insert" && older != nil:
-			cells, _ = t.Literals(op.Row, older)
+			for i, kept := range older.Cells() {
+				if !gives(t.Sent[i]) {
+					cells[i] = kept
+				}
+			}
 			sights = older.afterUpdate(gives)
 		default:
 			sights = t.fillIn(verb, gives, cells)
