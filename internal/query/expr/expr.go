@@ -144,8 +144,8 @@ func parseConstant(tree any, as *row.Type) (*part, error) {
 		return nil, fmt.Errorf("%w: a number is over %d characters", ErrTooLarge, MaxDigits)
 	case as.Kind == row.Int && len(value) > width(as):
 		return nil, fmt.Errorf("%s is too large for %s", text, as.Name)
-	case as.Kind == row.Text:
-		return &part{op: constant, of: *as, constant: value, text: fmt.Sprintf("%q", value)}, nil
+	case as.Kind == row.Text || as.Kind == row.Enum: // unlike a column's name, since equal texts share a formula
+		return &part{op: constant, of: *as, constant: value, text: "'" + strings.ReplaceAll(string(value), "'", "''") + "'"}, nil
 	}
 	return &part{op: constant, of: *as, constant: value, text: as.Text(value)}, nil
 }

@@ -7,6 +7,23 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
+// Views share the values and the indexes of computed columns whose keys are equal.
+func TestAConstantHasAnotherKeyThanTheColumnOfThatName(t *testing.T) {
+	text := row.Type{Kind: row.Text, Name: "text"}
+	table := &row.Table{Columns: []row.Column{{Name: "a", Type: text}, {Name: "b", Type: text}}}
+	keyOf := func(last ...any) string {
+		tree := append([]any{"coalesce", []any{"col", "a"}}, last...)
+		e, err := Parse(tree, table, func(name any) (int, error) { return table.Column(name.(string)), nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		return e.Column("v", nil).Key
+	}
+	if key := keyOf("b", []any{"col", "b"}); key == keyOf([]any{"col", "b"}, "b") {
+		t.Errorf("both have the key %s", key)
+	}
+}
+
 // BenchmarkValue has the expressions of three common screens. The corpus and lab/oracle check what expressions mean.
 func BenchmarkValue(b *testing.B) {
 	t := &row.Table{Columns: []row.Column{
