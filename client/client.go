@@ -58,6 +58,9 @@ type Options struct {
 	// complete in 8 to 16 s. Turn it on in a load test, or if you retry by yourself. See
 	// journal/0563-a-refusal-for-load-is-no-answer.md.
 	NoRetry bool
+	// Relays is for a host that passes results on to its app later. A result then counts as handed to the app, for
+	// Op.IfUnchanged, only from Query.Handed on.
+	Relays bool
 	// Recover has a panic end only the client, with ErrPanic. It is for a host that is not written in Go.
 	Recover bool
 	// Logger is told when a query starts to wait for an overloaded node. The default is slog.Default().
@@ -122,6 +125,7 @@ type Client struct {
 	cancel   context.CancelCauseFunc
 	workers  sync.WaitGroup
 	snapshot atomic.Pointer[Snapshot]
+	handed   atomic.Pointer[Snapshot] // the latest that the app has had whole
 	// firstToken ends when Options.Token has first returned, or is late, or the client has ended.
 	firstToken context.Context
 	tokenCame  context.CancelFunc
@@ -135,6 +139,7 @@ type Client struct {
 	queries map[uint32]*Query
 	writes  map[uint64]*Write
 	rooms   map[*Room]struct{}
+	closed  []*handed // the last results of closed queries, oldest first
 
 	untold    []Outcome     // that an observer has yet to deal with
 	unflushed chan struct{} // has a value after a write to Options.Store
@@ -224,7 +229,7 @@ func (c *Client) RefreshToken() { c.tell(c.core.RefreshToken) }
 func (c *Client) Resume() { c.tell(c.core.Resume) }
 
 // Stats counts sockets, resets and bad patches.
-func (c *Client) Stats() Stats { return c.Snapshot().Stats }
+func (c *Client) Stats() Stats { return c.snapshot.Load().Stats }
 
 // step gives the core an input and carries out the effects. It fails if the input does, or the client has ended.
 func (c *Client) step(input func(now time.Time) error) (err error) {
@@ -268,12 +273,12 @@ func (c *Client) tell(news func(now time.Time)) {
 }
 
 func (c *Client) show(effects core.Effects) {
-	old, status, observer := c.Snapshot(), c.core.Status(), &c.options.Observer
+	old, status, observer := c.snapshot.Load(), c.core.Status(), &c.options.Observer
 	if status == old.Status && len(effects.Changed)+len(effects.Settled) == 0 && len(old.Results) == len(c.queries) &&
 		!effects.Kept {
 		return
 	}
-	next := &Snapshot{Status: status, Results: old.Results, kept: old.kept, next: make(chan struct{})}
+	next := &Snapshot{Status: status, Results: old.Results, number: old.number + 1, kept: old.kept, next: make(chan struct{})}
 	if effects.Kept {
 		next.kept = c.listKept()
 	}
@@ -297,7 +302,7 @@ func (c *Client) show(effects core.Effects) {
 	}
 	c.snapshot.Store(next)
 	if observer.Shown != nil && len(changed)+len(effects.Applied) > 0 {
-		observer.Shown(next, changed)
+		observer.Shown(c.hand(next), changed)
 	}
 	for _, id := range changed {
 		signal(c.queries[id].changed)
@@ -313,19 +318,20 @@ type Snapshot struct {
 	core.Status
 	Results map[uint32]Result // of every open query, by id
 
-	kept []KeptWrite
-	next chan struct{}
+	number uint64
+	kept   []KeptWrite
+	next   chan struct{}
 }
 
 // Next is closed when there is a newer snapshot.
 func (s *Snapshot) Next() <-chan struct{} { return s.next }
 
 // Snapshot returns what is shown now. Use it to read several queries at one position.
-func (c *Client) Snapshot() *Snapshot { return c.snapshot.Load() }
+func (c *Client) Snapshot() *Snapshot { return c.hand(c.snapshot.Load()) }
 
 // whyInVain is the error of a wait whose context has ended. It also wraps Status.Unauthorized, if there is one.
 func (c *Client) whyInVain(ctx context.Context) error {
-	if refusal := c.Snapshot().Unauthorized; refusal != nil {
+	if refusal := c.snapshot.Load().Unauthorized; refusal != nil {
 		return fmt.Errorf("%w, after %w", context.Cause(ctx), refusal)
 	}
 	return context.Cause(ctx)
@@ -333,8 +339,12 @@ func (c *Client) whyInVain(ctx context.Context) error {
 
 // Wait returns the first snapshot that it sees and done accepts. It fails if the client is closed or has stopped.
 func (c *Client) Wait(ctx context.Context, done func(*Snapshot) bool) (*Snapshot, error) {
+	return c.wait(ctx, func(s *Snapshot) bool { return done(c.hand(s)) })
+}
+
+func (c *Client) wait(ctx context.Context, done func(*Snapshot) bool) (*Snapshot, error) {
 	for {
-		s := c.Snapshot()
+		s := c.snapshot.Load()
 		if done(s) {
 			return s, nil
 		}

@@ -28,7 +28,7 @@ type KeptWrite struct {
 }
 
 // KeptWrites returns the held and rejected writes, oldest first. Each change of the list makes a new Snapshot.
-func (c *Client) KeptWrites() []KeptWrite { return c.Snapshot().KeptWrites() }
+func (c *Client) KeptWrites() []KeptWrite { return c.snapshot.Load().KeptWrites() }
 
 // KeptWrites returns the held and rejected writes, oldest first. The list must not be changed.
 func (s *Snapshot) KeptWrites() []KeptWrite { return s.kept }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/client/replica"
@@ -37,6 +38,7 @@ type Query struct {
 	id      uint32
 	text    string
 	changed chan struct{}
+	handed  atomic.Pointer[handed]
 }
 
 // Open starts syncing a query. It already has a partial result, from the rows that the replica holds.
@@ -98,7 +100,7 @@ func (c *Client) Schema() *row.Schema {
 func (q *Query) ID() uint32 { return q.id }
 
 // Result returns what the query shows now. After Close it is empty.
-func (q *Query) Result() Result { return q.client.Snapshot().Results[q.id] }
+func (q *Query) Result() Result { return q.resultIn(q.client.snapshot.Load()) }
 
 // Changed has a value whenever the result has changed since it was last received from, and at first.
 // It is closed with the query or the client.
@@ -114,9 +116,9 @@ func signal(changed chan struct{}) {
 
 // Wait returns the first result that it sees and done accepts. It fails with the reason if the query is refused.
 func (q *Query) Wait(ctx context.Context, done func(Result) bool) (result Result, err error) {
-	_, ended := q.client.Wait(ctx, func(s *Snapshot) bool {
-		var open bool
-		switch result, open = s.Results[q.id]; {
+	_, ended := q.client.wait(ctx, func(s *Snapshot) bool {
+		_, open := s.Results[q.id]
+		switch result = q.resultIn(s); {
 		case !open:
 			err = ErrClosed
 		case done(result):
@@ -146,6 +148,7 @@ func (q *Query) Close() {
 func (q *Query) end() {
 	if c := q.client; c.queries[q.id] != nil {
 		c.core.Close(q.id)
+		c.keepClosed(q)
 		delete(c.queries, q.id)
 		close(q.changed)
 	}

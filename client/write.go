@@ -34,6 +34,7 @@ type Op struct {
 	err error
 
 	unchanged []string // as given to IfUnchanged
+	seen      *seenRow
 }
 
 // Insert adds a row. The columns that it leaves out are Absent until Postgres has made their values.

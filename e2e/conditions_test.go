@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"testing"
@@ -137,5 +138,24 @@ func TestAnEditOnTopOfADoomedOneFailsItsConditionToo(t *testing.T) {
 			t.Errorf("write %d got %v", i, err)
 		}
 	}
+	docs.Result()
 	w.must(edit(1, "seen").Wait(w.ctx()))
+}
+
+func TestAConditionKeepsTheTypeInWhichItsValueWasRead(t *testing.T) {
+	t.Parallel()
+	w := start(t, openTables(`CREATE TABLE visit (id int PRIMARY KEY, at timestamptz, doc jsonb);
+		INSERT INTO visit VALUES (1, '2026-01-01Z', '"a"'), (2, NULL, '{"a": 1}')`, "visit"), devcluster.Options{})
+	u := w.connect(1, client.Options{})
+	u.complete(`{"from": "visit"}`, nil)
+	u.save(client.RawOp(protocol.Op{
+		Update: "visit", Types: map[string]string{"at": "timestamp"}, // as an app from before the column had a zone
+		Row: map[string]json.RawMessage{"id": []byte("1"), "at": []byte(`"2026-02-01T00:00:00+02:00"`)},
+	}).IfUnchanged("at"))
+
+	u.Pause()
+	queued := u.write(client.Update("visit", client.Values{"id": 2, "at": nil}).IfUnchanged("doc"))
+	w.exec("ALTER TABLE visit ALTER doc TYPE text")
+	u.Resume()
+	w.must(queued.Wait(w.ctx()))
 }

@@ -152,6 +152,7 @@ func (c *Core) Take() Effects {
 		if !c.config.Stepwise {
 			c.writes.markAhead()
 		}
+		c.writes.stampRows()
 		c.queries.refreshAnswers()
 		out.Kept, c.writes.kept.changed = c.writes.kept.changed, false
 		c.gathering.shown, out.Save = c.Status(), out.Save || len(out.Applied) > 0
@@ -191,6 +192,7 @@ type Status struct {
 	Pending   int             // writes not yet settled
 	Held      int             // writes that wait for Retry or Discard
 	LastWrite uint64          // the id of the latest write, settled or not
+	Shown     Span            // the pending writes
 	Progress  Progress
 	Stats     Stats
 
@@ -212,7 +214,7 @@ func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Paused: c.paused, Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
-		Outdated: cmp.Or(c.queries.outdated, c.queries.misfit),
+		Outdated: cmp.Or(c.queries.outdated, c.queries.misfit), Shown: c.writes.span(),
 		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},
 		Held:     c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}

@@ -53,6 +53,9 @@ func (ws *writes) guess(w *pendingWrite, mutator Mutator) {
 		if err == nil && len(g.rows) > 0 {
 			ws.keepGuessed(w, g.rows)
 		}
+		if err == nil {
+			ws.log.note(w, tx.Edits)
+		}
 		return err
 	})
 }

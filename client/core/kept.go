@@ -141,6 +141,10 @@ func (c *Core) retry(ref uint64, anyway bool) (newRef uint64, err error) {
 		Temporary: k.Write.Temporary, Bases: slices.Clone(k.Write.Bases), Inserts: slices.Clone(k.Write.Inserts),
 		Unsure: k.maybeSaved(ws.line), Shows: cloneOps(k.Write.Shows),
 	}
+	// A write that no longer needs those beneath it cannot stand for them.
+	if w.As = k.Write.As; anyway && slices.ContainsFunc(w.Ops, func(op protocol.Op) bool { return len(op.After) > 0 }) {
+		w.As = ws.nextName()
+	}
 	w.Ops = slices.DeleteFunc(w.Ops, func(op protocol.Op) bool { return anyway && op.Expect != "" })
 	if k.held() && k.Write.Origin != "" {
 		w.Origin, w.Retry = k.Write.Origin, true

@@ -74,6 +74,7 @@ type writes struct {
 	former    ledgerIDs // the ledger's last write, under the client ids of which it has lost some
 
 	kept keptList
+	log  editLog
 
 	// Of the replica's last patch.
 	line string
@@ -111,6 +112,8 @@ type pendingWrite struct {
 
 	// Origin lets Postgres know a stored write again, if this state or a copy of it sends the write under another id.
 	Origin string `json:"origin,omitempty"`
+	// As is as in protocol.Write.
+	As string `json:"as,omitempty"`
 	// Run is the run of the app that queued it, unless that is Origin's.
 	Run string `json:"run,omitempty"`
 	// Traced says that it is never sent without its Origin, as an earlier release's write may have been.
@@ -170,6 +173,7 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if err := c.admit(&w); err != nil {
 		return 0, err
 	}
+	w.As = c.writes.nextName()
 	return c.queue(w), nil
 }
 
@@ -191,7 +195,7 @@ func (c *Core) admit(w *pendingWrite) error {
 	if c.config.Stored && (c.token.user == "" || !c.token.vouched) && !w.Barrier {
 		return ErrNoUser
 	}
-	size, err := measure(pendingWrite{Ops: w.Ops, Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed}, maxWriteBytes)
+	size, err := measure(pendingWrite{Ops: protocol.Guarded(w.Ops), Mutator: w.Mutator, Args: w.Args, Guessed: w.Guessed}, maxWriteBytes)
 	if err == nil && size+c.writes.growth(w) > maxWriteBytes {
 		err = protocol.Errorf(protocol.TooLarge, "with its real ids it may be over the limit of %d bytes", maxWriteBytes)
 	}
@@ -258,6 +262,7 @@ func (ws *writes) show(w *pendingWrite) {
 				return err
 			}
 		}
+		ws.log.note(w, tx.Edits)
 		return nil
 	})
 }
@@ -315,12 +320,15 @@ func (ws *writes) message(w *pendingWrite) *protocol.Write {
 	case w.Hold != "":
 	case w.Recalled: // an operation on no table is rejected, so the ledger tells it from the write itself
 		m.Ops = []protocol.Op{{}}
-	case w.Doomed, w.Barrier:
+	case w.Barrier:
+		m.Barrier, m.As = true, w.As // which leaves no gap among the names that Postgres notes
+	case w.Doomed:
 		m.Barrier = true
 	case ws.usesLostID(w):
 		m.Hold = holdForLostID
 	default:
 		m.Ops, m.Mutator, m.Args, m.Guessed, m.Bigints = w.Ops, w.Mutator, w.Args, w.Guessed, sixteenDigits.Match(w.Args)
+		m.Ops, m.As = protocol.Guarded(m.Ops), w.As
 	}
 	return m
 }
@@ -370,6 +378,7 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 		} else if result.Skipped {
 			outcome.Err = ErrSkipped
 		}
+		ws.log.settle(w.Ref, outcome.Err == nil)
 		if reason != nil && !w.Barrier {
 			ws.kept.add(keptWrite{w, reason})
 		}

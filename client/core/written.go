@@ -2,10 +2,8 @@ package core
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
-	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -32,13 +30,4 @@ func (c *Core) IsPending(key protocol.Op) bool {
 		return op.Table() == key.Table()
 	}
 	return slices.ContainsFunc(ws.pending, func(w pendingWrite) bool { return slices.ContainsFunc(w.Ops, names) })
-}
-
-// Seen returns the key and some columns of the row that an operation names, with the pending writes on top.
-func (c *Core) Seen(op protocol.Op, columns []string) (map[string]any, error) {
-	ws := &c.writes
-	if op = ws.asShown(op); ws.synced.replica == nil {
-		return nil, fmt.Errorf("%w: it has no rows yet", replica.ErrNotSeen)
-	}
-	return ws.synced.replica.Seen(op, columns)
 }

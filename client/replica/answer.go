@@ -130,7 +130,7 @@ func (r *Replica) relist(of *Query, before []Row) []Row {
 			}
 		}
 		if r.read++; now != nil && r.matches(q, now) {
-			fresh = append(fresh, Row{query: q, data: now})
+			fresh = append(fresh, Row{query: q, data: now, pending: r.Pending})
 		}
 	}
 	slices.Sort(stale)
@@ -235,7 +235,7 @@ func (r *Replica) listOnce(of *Query, q *query.Query, parents []row.Row) []Row {
 			r.read++
 			passes := r.isListed(q, candidate) && !excludes(candidate) && r.isRanked(of, q, candidate)
 			if passes {
-				rows = append(rows, Row{query: q, data: candidate})
+				rows = append(rows, Row{query: q, data: candidate, pending: r.Pending})
 			}
 			return passes
 		})

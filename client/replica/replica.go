@@ -39,7 +39,8 @@ type Replica struct {
 	unknowns unknowns
 	touched  touches
 	meter    meter
-	written  map[Item]premises // the rows that pending writes name; see written.go
+	written  map[Item]bool // the rows that pending writes name
+	Pending  *Span         // the writes that are laid, or nil; new rows of answers keep it
 
 	confirmedDigest uint32 // of the rows without the pending writes
 	// confirmed, if set, is a replica of the rows without the pending writes. Any change unsets it.

@@ -17,6 +17,7 @@ import (
 // Row is one row of an answer, with its related rows.
 type Row struct {
 	query   *query.Query
+	pending *Span
 	data    row.Row
 	absent  []int    // the columns whose value is Absent
 	related [][]Row  // in the order of query.Related

@@ -16,10 +16,11 @@ import (
 type Tx struct {
 	// Now stands in for a time that Postgres has yet to make.
 	Now time.Time
+	// Edits has what the write has done so far.
+	Edits []Edit
 
 	replica *Replica
 	claims  Values
-	sets    map[writtenCell]bool
 }
 
 // Try lays a pending write on the rows shown. If it fails or panics, nothing of it is shown.
@@ -60,7 +61,7 @@ func (tx *Tx) Apply(op protocol.Op) error {
 	if t == nil {
 		return nil
 	} else if op.Expect != "" {
-		tx.notePremises(op)
+		tx.noteCondition(op)
 		return nil
 	}
 	given, zoneless, err := parseCells(t, op)

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -16,52 +20,62 @@ func writtenItem(t *row.Table, data row.Row) Item {
 	return Item{t.ID, string(appendGroupKey(nil, t, t.Key, data))}
 }
 
-// premises are the values that pending writes expect of a row, in the columns that they leave alone. Those writes hide what
-// others have done to the row since, so a newer version under them is none that the user has seen.
-type premises map[int]row.Cell
+// Span has the writes that are pending at some moment: those whose refs are above After, up to Last.
+type Span struct{ After, Last uint64 }
 
-type writtenCell struct {
+// Sight is a value that the app has been shown, as Row.Get gives it, with the label of its type.
+type Sight struct {
+	Value any
+	Type  string
+}
+
+func sightOf(t *row.Table, column int, cell row.Cell) Sight {
+	return Sight{value(t.Type(column), cell), t.Type(column).Label()}
+}
+
+// Edit is what one of a write's operations or conditions says of its row.
+type Edit struct {
 	Item
-	column int
+	Replaces bool     // it is an insert or a delete
+	Expects  bool     // it is a condition
+	After    []string // as in that
+
+	table *row.Table
+	cells map[int]row.Cell
+}
+
+// Gives returns the value that it sets or expects in a column.
+func (e Edit) Gives(name string) (Sight, bool) {
+	column := e.table.ColumnCalled(name)
+	cell, given := e.cells[column]
+	if !given {
+		return Sight{}, false
+	}
+	return sightOf(e.table, column, cell), true
+}
+
+// Bytes is about how much memory it takes.
+func (e Edit) Bytes() int {
+	n := 256 + 16*len(e.After)
+	for _, cell := range e.cells {
+		n += len(cell)
+	}
+	return n
 }
 
 func (tx *Tx) noteWritten(t *row.Table, data row.Row, op protocol.Op, given map[int]row.Cell) {
 	r, item := tx.replica, writtenItem(t, data)
 	if r.written == nil {
-		r.written = map[Item]premises{}
+		r.written = map[Item]bool{}
 	}
-	if _, has := r.written[item]; !has || op.Insert != "" || op.Delete != "" {
-		r.written[item] = nil
-	}
-	if op.Insert != "" {
-		return
-	} else if tx.sets == nil {
-		tx.sets = map[writtenCell]bool{}
-	}
-	for column := range given {
-		delete(r.written[item], column)
-		tx.sets[writtenCell{item, column}] = true
-	}
+	r.written[item] = true
+	tx.Edits = append(tx.Edits, Edit{Item: item, Replaces: op.Insert != "" || op.Delete != "", table: t, cells: given})
 }
 
-// notePremises takes a condition, which follows the other operations of its write.
-func (tx *Tx) notePremises(op protocol.Op) {
-	r := tx.replica
-	t, key := r.keyOf(op)
-	if key == nil {
-		return
-	}
-	item := writtenItem(t, key)
-	if known, written := r.written[item]; !written {
-		return
-	} else if known == nil {
-		r.written[item] = premises{}
-	}
-	expected, _, _ := parseCells(t, op) // one that no longer fits its table gives none
-	for column, cell := range expected {
-		if !tx.sets[writtenCell{item, column}] {
-			r.written[item][column] = cell
-		}
+func (tx *Tx) noteCondition(op protocol.Op) {
+	if t, key := tx.replica.keyOf(op); key != nil {
+		cells, _, _ := parseCells(t, op) // one that no longer fits its table gives none
+		tx.Edits = append(tx.Edits, Edit{Item: writtenItem(t, key), Expects: true, After: op.After, table: t, cells: cells})
 	}
 }
 
@@ -82,46 +96,105 @@ func (r *Replica) keyOf(op protocol.Op) (*row.Table, row.Row) {
 	return t, merge(t, nil, key)
 }
 
-// IsWritten reports whether a pending write names the row that an operation does, be that held or not.
-func (r *Replica) IsWritten(op protocol.Op) bool {
+// ItemOf names the row of an operation, unless that does not fit a table.
+func (r *Replica) ItemOf(op protocol.Op) (Item, bool) {
 	t, key := r.keyOf(op)
 	if key == nil {
-		return false
+		return Item{}, false
 	}
-	_, written := r.written[writtenItem(t, key)]
-	return written
+	return writtenItem(t, key), true
 }
 
-// Seen returns the key and some columns of the row that an operation names, as Row.Get gives them. A pending row has the
-// constant defaults that it was left to, and its premises.
-func (r *Replica) Seen(op protocol.Op, columns []string) (map[string]any, error) {
+// OnlyKey returns an operation without the values outside its key, and whether it has a key that fits its table.
+func (r *Replica) OnlyKey(op protocol.Op) (protocol.Op, bool) {
+	t, key := r.keyOf(op)
+	op.Row, op.Types = maps.Clone(op.Row), maps.Clone(op.Types)
+	for name := range op.Row {
+		if key != nil && !slices.Contains(t.Key, t.ColumnCalled(name)) {
+			delete(op.Row, name)
+		}
+	}
+	maps.DeleteFunc(op.Types, func(name, _ string) bool { return op.Row[name] == nil })
+	return op, key != nil
+}
+
+// IsWritten reports whether a pending write names the row that an operation does, be that held or not.
+func (r *Replica) IsWritten(op protocol.Op) bool {
+	item, fits := r.ItemOf(op)
+	return fits && r.written[item]
+}
+
+// Seen returns a column of the row that an operation names. A pending row has the constant defaults that it was left to.
+func (r *Replica) Seen(op protocol.Op, name string) (Sight, error) {
 	var shown row.Row
 	t, key := r.keyOf(op)
 	if key != nil {
 		shown = r.find(t, key)
 	}
 	if shown == nil {
-		return nil, fmt.Errorf("%w: it has no such row of %s", ErrNotSeen, op.Table())
+		return Sight{}, fmt.Errorf("%w: it has no such row of %s", ErrNotSeen, op.Table())
 	}
-	seen := map[string]any{}
-	for _, column := range t.Key {
-		seen[t.Columns[column].Name] = value(t.Type(column), shown.Cell(column))
+	switch column := t.ColumnCalled(name); {
+	case column < 0 || name == "":
+		return Sight{}, fmt.Errorf("%w: %s has no synced column %q", ErrNotSeen, t.Name, name)
+	case t.Families() != 0 && t.FamiliesIn(shown)&t.FamilyOf(column) == 0:
+		return Sight{}, fmt.Errorf("%w: %s.%s is hidden, or no open query has it", ErrNotSeen, t.Name, name)
+	case r.absent.isUnknown(t, shown, column):
+		return Sight{}, fmt.Errorf("%w: Postgres has yet to make %s.%s", ErrNotSeen, t.Name, name)
+	default:
+		return sightOf(t, column, shown.Cell(column)), nil
 	}
-	for _, name := range columns {
-		switch column := t.ColumnCalled(name); {
-		case column < 0 || name == "":
-			return nil, fmt.Errorf("%w: %s has no synced column %q", ErrNotSeen, t.Name, name)
-		case t.Families() != 0 && t.FamiliesIn(shown)&t.FamilyOf(column) == 0:
-			return nil, fmt.Errorf("%w: %s.%s is hidden, or no open query has it", ErrNotSeen, t.Name, name)
-		case r.absent.isUnknown(t, shown, column):
-			return nil, fmt.Errorf("%w: Postgres has yet to make %s.%s", ErrNotSeen, t.Name, name)
-		default:
-			cell, expected := r.written[writtenItem(t, key)][column]
-			if !expected {
-				cell = shown.Cell(column)
+}
+
+// Seen returns a stored column's value as the replica had it, if the row has one.
+func (r Row) Seen(name string) (Sight, bool) {
+	if r.query == nil || name == "" {
+		return Sight{}, false
+	}
+	t := r.query.Table
+	column := t.ColumnCalled(name)
+	if column < 0 || !r.has(column) {
+		return Sight{}, false
+	}
+	return sightOf(t, column, r.data.Cell(column)), true
+}
+
+// Pending returns the writes that were pending when the row was first answered with its values.
+func (r Row) Pending() Span {
+	if r.pending == nil {
+		return Span{}
+	}
+	return *r.pending
+}
+
+// HasSameValues reports whether two rows of one table show the same, apart from their related rows.
+func (r Row) HasSameValues(other Row) bool {
+	return bytes.Equal(r.data, other.data) && slices.Equal(r.absent, other.absent)
+}
+
+// RowsOf yields the rows of an answer, at any depth, that an operation names.
+func (r *Replica) RowsOf(answer []Row, op protocol.Op) iter.Seq[Row] {
+	t, key := r.keyOf(op)
+	var wanted, buffer []byte
+	if key != nil {
+		wanted = appendGroupKey(nil, t, t.Key, key)
+	}
+	var visit func([]Row, func(Row) bool) bool
+	visit = func(rows []Row, yield func(Row) bool) bool {
+		for i := range rows {
+			// An answer may be from before a migration, and an aggregate's table has no name.
+			if own := rows[i].query.Table; own.ID == t.ID && own.Name != "" {
+				if buffer = appendGroupKey(buffer[:0], own, own.Key, rows[i].data); bytes.Equal(buffer, wanted) && !yield(rows[i]) {
+					return false
+				}
 			}
-			seen[name] = value(t.Type(column), cell)
+			for _, related := range rows[i].related {
+				if !visit(related, yield) {
+					return false
+				}
+			}
 		}
+		return true
 	}
-	return seen, nil
+	return func(yield func(Row) bool) { _ = key != nil && visit(answer, yield) }
 }

@@ -81,7 +81,7 @@ func Open(text []byte, wake func()) []byte {
 
 func (s *session) start() (err error) {
 	o := client.Options{
-		Addrs: s.options.Addrs, User: s.options.User, Tables: s.options.Tables, Token: s.tokens.next, Recover: true,
+		Addrs: s.options.Addrs, User: s.options.User, Tables: s.options.Tables, Token: s.tokens.next, Recover: true, Relays: true,
 		Logger: slog.New(slog.DiscardHandler), Observer: s.news.observer(s.options.Trace),
 	}
 	if o.User == "" && s.options.Token != "" {

@@ -20,6 +20,7 @@ import (
 type shownQuery struct {
 	query  *client.Query
 	result client.Result
+	relay
 }
 
 type openRequest struct {
@@ -31,6 +32,7 @@ type openRequest struct {
 	Priority    int32           `json:"priority"`
 	Preload     bool            `json:"preload"`
 	Knows       *client.Knows   `json:"knows"`
+	Confirms    bool            `json:"confirms"`
 
 	Order   int          `json:"order"`
 	Limit   int64        `json:"limit"`
@@ -49,7 +51,7 @@ func (s *session) open(r openRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	q, now := &shownQuery{query: opened[0]}, s.client.Snapshot()
+	q, now := &shownQuery{query: opened[0], relay: relay{confirms: r.Confirms}}, s.client.Snapshot()
 	if s.options.Trace {
 		now = s.news.firstWith(q.query.ID(), now)
 	}
@@ -144,6 +146,7 @@ func (s *session) appendResult(dst []byte, q *shownQuery, now *client.Snapshot) 
 		dst = strconv.AppendUint(append(dst, `,"step":`...), now.Position.Step, 10)
 		dst = strconv.AppendUint(append(dst, `,"last_write":`...), now.LastWrite, 10)
 	}
+	dst = q.appendRelayed(dst, now)
 	dst = appendDifference(append(dst, `,"rows":`...), q.result.Rows, result.Rows)
 	q.result = result
 	return append(dst, '}')

@@ -40,7 +40,7 @@ func plain(carryOut func(*session) any) handler {
 }
 
 var handlers = map[string]handler{
-	"open": with((*session).open), "close": with((*session).closeQuery),
+	"open": with((*session).open), "close": with((*session).closeQuery), "handed": with((*session).handed),
 	"write": with((*session).write), "mutate": with((*session).mutate), "is_pending": with((*session).isPending),
 	"retry": with((*session).retry), "discard": with((*session).discard),
 	"token": with((*session).token), "logout": with((*session).logout),
@@ -99,7 +99,7 @@ func (s *session) write(r struct {
 	request
 	Ops []struct {
 		protocol.Op
-		IfUnchanged []string `json:"if_unchanged"`
+		condition
 	} `json:"ops"`
 }) (any, error) {
 	var ids []json.RawMessage
@@ -115,9 +115,7 @@ func (s *session) write(r struct {
 			op.Row[op.Serial] = json.RawMessage(gjson.ParseBytes(op.Row[op.Serial]).String()) // an integer may come as a string
 			ids = append(ids, op.Row[op.Serial])
 		}
-		if ops[i] = client.RawOp(op.Op); op.IfUnchanged != nil {
-			ops[i] = ops[i].IfUnchanged(op.IfUnchanged...)
-		}
+		ops[i] = op.on(client.RawOp(op.Op))
 	}
 	w, err := queued(s.client.Write(ops...))
 	if err == nil {

@@ -27,6 +27,7 @@ Future<void> main(List<String> args) async {
     callsMutators,
     retriesAndDiscardsFailedWrites,
     preloadsAndUpdatesConditionally,
+    makesConditionsOnWhatItWasGiven,
     keepsAnOutcomeUntilTheAppHasIt,
     renewsTokens,
     logsOut,
@@ -330,6 +331,39 @@ Future<void> preloadsAndUpdatesConditionally() async {
   same(levada.failedWrites.single.ops.single.kind, OpKind.update);
   same(await (await levada.failedWrites.single.retry(anyway: true)).outcome is Saved, true);
   await preloaded.cancel();
+  await levada.close();
+}
+
+Future<void> makesConditionsOnWhatItWasGiven() async {
+  final levada = await open(), results = StreamIterator(levada.watch(Queries.issues(project: 8, limit: 1)));
+  while (await results.moveNext() && results.current is! CompleteResult) {}
+  final first = results.current.rows.single;
+  Future<Write> retitle(String title, [SyncedRow? seen]) => levada.write([
+    IssueTable.update(id: first.id, title: title).ifUnchanged(['title'], seen: seen).ifUnchanged(['status']),
+  ]);
+  Future<String> outcomeOf(Future<Write> write) async => '${(await (await write).outcome).runtimeType}';
+  Future<void> showing(String title) async {
+    while (await results.moveNext() && results.current.rows.single.title != title) {}
+  }
+
+  exec("UPDATE issue SET title = 'Theirs' WHERE id = ${first.id}");
+  await levada.catchUp();
+  same(await outcomeOf(retitle('Unaware')), 'Rejected');
+  await showing('Theirs');
+  same(await outcomeOf(retitle('From a form', first)), 'Rejected');
+
+  await levada.pause();
+  final pending = retitle('Alike');
+  await showing('Alike');
+  final form = results.current.rows.single;
+  exec("UPDATE issue SET title = 'Alike', status = 3 - status WHERE id = ${first.id}");
+  await levada.resume();
+  same(await outcomeOf(pending), 'Rejected');
+  await results.moveNext();
+  final onForm = IssueTable.update(id: first.id, title: 'On a rejected write').ifUnchanged(['title'], seen: form);
+  same(await outcomeOf(levada.write([onForm])), 'Rejected');
+  same(await outcomeOf(retitle('Aware')), 'Saved');
+  await results.cancel();
   await levada.close();
 }
 

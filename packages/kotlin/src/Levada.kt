@@ -18,7 +18,6 @@ import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.flow.StateFlow
 import kotlinx.coroutines.flow.asStateFlow
-import kotlinx.coroutines.flow.emitAll
 import kotlinx.coroutines.flow.firstOrNull
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.flow.update
@@ -151,27 +150,32 @@ class Levada private constructor(
     }
 
     private inner class Watch<R : SyncedRow>(val query: Query<R>) {
-        val results = Channel<QueryResult<R>>(Channel.CONFLATED)
+        val results = Channel<Pair<QueryResult<R>, Long>>(Channel.CONFLATED) // each with its number
         var rows = emptyList<R>()
         var id: Long? = null
 
         fun apply(event: Fields) {
             // The app's own class of rows may throw, which must stop no other event.
-            val result = runCatching { query.apply(event, rows) }.onFailure(results::close).getOrNull() ?: return
+            val result = runCatching { query.apply(withPending(event), rows) }.onFailure(results::close).getOrNull()
+            if (result == null) return
             tracer?.see?.invoke(event, result)
             rows = result.rows
-            results.trySend(result)
+            results.trySend(result to event.count("result"))
         }
     }
 
     private fun <R : SyncedRow> follow(query: Query<R>, request: Fields) = flow {
         val watch = Watch(query)
         try {
-            call(request) { first ->
+            call(request + ("confirms" to true)) { first ->
                 queries[first.count("query").also { watch.id = it }] = watch
                 watch.apply(first)
             }
-            emitAll(watch.results)
+            for ((result, number) in watch.results) {
+                // Requests keep their order, so the core knows which result the app had when it made a write.
+                scope.launch { runCatching { tell("do" to "handed", "query" to watch.id, "result" to number) } }
+                emit(result)
+            }
         } finally {
             scope.launch {
                 if (queries.remove(watch.id) != null) runCatching { tell("do" to "close", "query" to watch.id) }

@@ -5,7 +5,7 @@ import java.time.Instant
 import kotlinx.coroutines.Deferred
 
 /** A change to one row. `levada generate` writes functions that make these, such as `IssueTable.insert`. */
-class Op private constructor(internal val fields: Fields) {
+class Op private constructor(internal val fields: Fields, private val types: Map<String, String> = emptyMap()) {
     enum class Kind { INSERT, UPDATE, UPSERT, DELETE }
 
     val kind: Kind get() = Kind.entries.first { it.name.lowercase() in fields }
@@ -15,10 +15,15 @@ class Op private constructor(internal val fields: Fields) {
     val row: Map<String, Any?> get() = fields.fields("row")
 
     /**
-     * Has an update or a delete rejected as `changed`, unless Postgres still has what the device shows in these
-     * columns.
+     * Has an update or a delete rejected as `changed`, if somebody else has changed these columns since the app was
+     * given them. That is in the latest result that it has collected, unless [seen] is the row on which the write was
+     * made. Give that for a form, and if another thread collects the results. A further call adds columns.
      */
-    fun ifUnchanged(vararg columns: String): Op = Op(fields + ("if_unchanged" to columns.toList()))
+    fun ifUnchanged(vararg columns: String, seen: SyncedRow? = null): Op {
+        val row = seen?.literals?.let { fieldsOf("row" to it, "types" to types, "pending" to (it as? Shown)?.pending) }
+        val condition = fieldsOf("if_unchanged" to fields.list<String>("if_unchanged") + columns, "seen_row" to row)
+        return Op(fields + condition, types)
+    }
 
     override fun toString(): String = "$kind $table $row"
 
@@ -53,6 +58,7 @@ class Op private constructor(internal val fields: Fields) {
                     "types" to types.filterKeys { it in row },
                     "serial" to serial,
                 ),
+                types,
             )
 
         internal fun read(fields: Fields) = Op(fields)

@@ -46,6 +46,7 @@ fun main(args: Array<String>): Unit = runBlocking {
     callsMutators()
     retriesAndDiscardsFailedWrites()
     preloadsAndUpdatesConditionally()
+    makesConditionsOnWhatItWasGiven()
     keepsAnOutcomeUntilTheAppHasIt()
     renewsTokens()
     logsOut()
@@ -337,6 +338,30 @@ private suspend fun preloadsAndUpdatesConditionally() = withClient {
     same((write.outcome() as Outcome.Rejected).error.code, "changed")
     same(failedWrites.value.single().ops.map { it.kind }, all(Op.Kind.UPDATE))
     check(failedWrites.value.single().retry(anyway = true).outcome() is Outcome.Saved)
+}
+
+private suspend fun makesConditionsOnWhatItWasGiven() = withClient {
+    val query = Queries.issues(project = 8, limit = 1)
+    val first = get(query).single()
+    suspend fun retitle(title: String, seen: SyncedRow? = null) =
+        write(IssueTable.update(id = first.id, title = title).ifUnchanged("title", seen = seen).ifUnchanged("status"))
+    suspend fun Write.isSaved() = outcome() is Outcome.Saved
+
+    exec("UPDATE issue SET title = 'Theirs' WHERE id = ${first.id}")
+    catchUp()
+    check(!retitle("Unaware").isSaved())
+    same(get(query).single().title, "Theirs")
+    check(!retitle("From a form", first).isSaved())
+
+    pause()
+    val pending = retitle("Alike")
+    val form = shown(query).single()
+    exec("UPDATE issue SET title = 'Alike', status = 3 - status WHERE id = ${first.id}")
+    resume()
+    check(!pending.isSaved())
+    get(query)
+    check(!write(IssueTable.update(id = first.id, title = "On a rejected").ifUnchanged("title", seen = form)).isSaved())
+    check(retitle("Aware").isSaved())
 }
 
 private suspend fun keepsAnOutcomeUntilTheAppHasIt() = coroutineScope {

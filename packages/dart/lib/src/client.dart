@@ -7,6 +7,7 @@ import 'fields.dart';
 import 'latest.dart';
 import 'query.dart';
 import 'row.dart';
+import 'shown.dart';
 import 'status.dart';
 import 'worker.dart';
 import 'write.dart';
@@ -173,16 +174,20 @@ final class Levada {
   });
 
   void _follow<R extends SyncedRow>(Query<R> query, MultiStreamController<QueryResult<R>> listener) {
-    final results = Latest<QueryResult<R>>();
+    // Requests keep their order, so the core knows which result the app had when it made a write.
+    final confirmations = Expando<Fields>();
+    final results = Latest<QueryResult<R>>((result) => _ask(confirmations[result]!).ignore());
     void apply(Fields event, List<R> before) {
       try {
-        results.value = query.apply(event, before);
+        final result = query.apply(event..notePending(), before);
+        confirmations[result] = {'do': 'handed', 'query': event['query'], 'result': event['result']};
+        results.value = result;
       } catch (error) {
         results.close(error); // the app's own class of rows has thrown, which must stop no other event
       }
     }
 
-    final opened = _worker.call(query.request, (first) {
+    final opened = _worker.call('{"confirms":true,${query.request.substring(1)}', (first) {
       _trace?.call(first);
       apply(first, const []);
       _queries[first.count('query')] = (

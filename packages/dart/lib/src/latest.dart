@@ -2,6 +2,10 @@ import 'dart:async';
 
 /// A value that changes. Each listener gets the present one first, and after a pause only the latest.
 final class Latest<T extends Object> {
+  /// [_onGiven] hears of each value as it goes to a listener.
+  Latest([this._onGiven]);
+
+  final void Function(T)? _onGiven;
   T? _value;
   final _listeners = <MultiStreamController<T>, T?>{}; // with what each was last given
   var isClosed = false;
@@ -39,7 +43,9 @@ final class Latest<T extends Object> {
 
   void _catchUp(MultiStreamController<T> listener, {bool isLast = false}) {
     if (_value case final value? when !identical(_listeners[listener], value) && !listener.isClosed) {
-      if (isLast || !listener.isPaused) listener.add(_listeners[listener] = value);
+      if (!isLast && listener.isPaused) return;
+      listener.add(_listeners[listener] = value);
+      _onGiven?.call(value);
     }
   }
 }

@@ -1,28 +1,30 @@
 import 'arguments.dart';
 import 'error.dart';
 import 'fields.dart';
+import 'row.dart';
+import 'shown.dart';
 
 enum OpKind { insert, update, upsert, delete }
 
 /// A change to one row. `levada generate` writes functions that make these, such as `IssueTable.insert`.
 final class Op {
   /// If Postgres makes the row's key, name that column as [serial].
-  const Op.insert(this.table, this.row, {this.serial, this.types = const {}}) : kind = OpKind.insert, _unchanged = null;
+  const Op.insert(this.table, this.row, {this.serial, this.types = const {}}) : kind = OpKind.insert, _condition = null;
 
   /// Is rejected if there is no such row.
   const Op.update(this.table, this.row, {this.types = const {}})
     : kind = OpKind.update,
       serial = null,
-      _unchanged = null;
+      _condition = null;
   const Op.upsert(this.table, this.row, {this.types = const {}})
     : kind = OpKind.upsert,
       serial = null,
-      _unchanged = null;
+      _condition = null;
   const Op.delete(this.table, this.row, {this.types = const {}})
     : kind = OpKind.delete,
       serial = null,
-      _unchanged = null;
-  const Op._(this.kind, this.table, this.row, this.serial, this.types, [this._unchanged]);
+      _condition = null;
+  const Op._(this.kind, this.table, this.row, this.serial, this.types, [this._condition]);
 
   final OpKind kind;
   final String table;
@@ -34,16 +36,22 @@ final class Op {
   /// Those in Postgres for which the values were made, by column. If a migration changes one, a node can convert the value.
   final Map<String, String> types;
 
-  final List<String>? _unchanged;
+  final Fields? _condition;
 
-  /// Has an update or a delete rejected as `changed`, unless Postgres still has what the device shows in these columns.
-  Op ifUnchanged(List<String> columns) => Op._(kind, table, row, serial, types, columns);
+  /// Has an update or a delete rejected as `changed`, if somebody else has changed these columns since the app was given them.
+  ///
+  /// That is in its latest result, unless [seen] is the row on which the write was made, such as a form's. A further call adds columns.
+  Op ifUnchanged(List<String> columns, {SyncedRow? seen}) => Op._(kind, table, row, serial, types, {
+    ...?_condition,
+    'if_unchanged': [...?_condition?.list<String>('if_unchanged'), ...columns],
+    if (seen != null) 'seen_row': {'row': seen.literals, 'types': types, 'pending': ?pendingIn[seen.literals]},
+  });
 
   Map<String, Object?> toJson() => {
     kind.name: table,
     'row': row,
     'serial': ?serial,
-    'if_unchanged': ?_unchanged,
+    ...?_condition,
     if (types.isNotEmpty) 'types': {for (final column in row.keys) column: ?types[column]},
   };
 

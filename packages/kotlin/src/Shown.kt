@@ -1,0 +1,13 @@
+package levada
+
+/** A row's literals, with the writes that were pending when it came. A condition that has seen the row names those. */
+internal class Shown(literals: Fields, val pending: Any) : LinkedHashMap<String, Any?>(literals)
+
+/** Returns a result's event with its new rows as [Shown], if writes are pending. */
+internal fun withPending(event: Fields): Fields {
+    val pending = event["pending"] ?: return event
+    fun mark(rows: Any?): Any? = (rows as? List<*>)?.map { row ->
+        if (row is Map<*, *>) Shown(trusted<Fields>(row).mapValues { mark(it.value) }, pending) else row
+    } ?: rows
+    return event + ("rows" to mark(event["rows"]))
+}
