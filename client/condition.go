@@ -170,9 +170,9 @@ func (q *Query) lastHanded() *handed {
 		return nil
 	}
 	if rows := now.Results[q.id].Rows; len(rows) == len(had.Rows) && &rows[0] == &had.Rows[0] {
-		return &handed{core.Answer{Rows: rows, Pending: now.Shown}, now.number} // there has been nothing to tell since
+		q.Handed(now) // there has been nothing to tell since
 	}
-	return had
+	return q.handed.Load()
 }
 
 func (c *Client) keepClosed(q *Query) {

@@ -1,0 +1,153 @@
+// Package conditionmodel tries the rule for conditions on every short history of one row.
+//
+// Device A has two tabs, which share a queue, and device B has one. A tab may be behind the log, and behind the other tab's
+// writes. One write may be rejected for another cause, such as a rule, and a rejected write may be retried, also anyway.
+// A tab that shows another's write has the patches that this was made on, since both are read in one transaction.
+// A maker has seen what its tab showed, and what the makers of the conditional writes beneath it had seen.
+//
+// This file is the rule, as internal/write/sqlgen and the clients have it. Only tests use the package.
+package conditionmodel
+
+import "slices"
+
+type column int
+
+const (
+	text column = iota
+	other
+	version
+	columns
+	none = columns
+)
+
+// row is all zeros while it does not exist.
+type row [columns]int
+
+func (r row) exists() bool { return r[version] > 0 }
+
+// set has a bit for each of some writes, or of their names.
+type set uint
+
+// flaw leaves a part out of the rule.
+type flaw string
+
+const (
+	noFlaw         flaw = ""
+	valuesOnly     flaw = "the named writes need not be saved"
+	plainVouches   flaw = "a write without a condition vouches for what it found"
+	anyStep        flaw = "a step need not be named"
+	narrow         flaw = "only conditional writes leave trails"
+	beforeDeferred flaw = "trails are left before deferred triggers"
+	noRenaming     flaw = "a write does not take the place of those that it names"
+)
+
+// write is one try.
+type write struct {
+	bit, name set
+	kind      kind
+	sets      row // zero where it sets nothing
+	on        column
+	shown     int
+	after     set
+
+	device, tab int
+	at          int   // how much of the log its tab had
+	beneath     []set // the bits of all that its tab showed as pending, in order
+	shows, saw  set   // those and the saved ones; and with all that their makers saw
+}
+
+// namesOf returns a condition's "after".
+func namesOf(pending []*write) (names set) {
+	for _, w := range pending {
+		names = names&^w.after | w.name
+	}
+	return names
+}
+
+// anyway returns a retry without its condition.
+func (w write) anyway() write {
+	if w.after != 0 {
+		w.name = w.bit << 16
+	}
+	w.on, w.after = none, 0
+	return w
+}
+
+// step has found 0 if its write vouches for the value.
+type step struct {
+	by    set
+	found int
+}
+
+type trail struct {
+	value int
+	steps []step
+}
+
+// database is copied, and never changed.
+type database struct {
+	row    row
+	saved  set
+	trails [columns]trail
+}
+
+func (d database) passes(w *write, f flaw) bool {
+	if w.after&^d.saved != 0 && f != valuesOnly {
+		return false
+	}
+	stored, t := d.row[w.on], d.trails[w.on]
+	if stored == w.shown {
+		return true
+	}
+	for _, s := range slices.Backward(t.steps) {
+		if t.value != stored || s.by&w.after == 0 && f != anyStep {
+			break
+		} else if s.found == 0 || s.found == w.shown {
+			return true
+		}
+	}
+	return false
+}
+
+// save returns the database after a write that passes.
+func (d database) save(w *write, a app, f flaw) database {
+	found := d.row
+	for c, value := range w.sets {
+		if value != 0 {
+			d.row[c] = value
+		}
+	}
+	left := d.row
+	if a.trigger != noTrigger {
+		d.row[version] = max(found[version], w.sets[version]) + 1
+	}
+	if a.trigger != deferred || f != beforeDeferred {
+		left = d.row
+	}
+	if d.saved |= w.name; w.kind == mutator || f == narrow && w.on == none {
+		return d
+	}
+	for c := range columns {
+		given := w.sets[c]
+		if given == 0 && c == w.on {
+			given = w.shown
+		}
+		t := trail{d.trails[c].value, slices.Clone(d.trails[c].steps)}
+		switch changed := found[c] != left[c]; {
+		case given != 0 && (given != left[c] || t.steps != nil), changed && f == plainVouches:
+			t = trail{left[c], []step{{w.name, 0}}}
+		case given != 0 || !changed:
+		case t.value == found[c]:
+			t = trail{left[c], append(t.steps, step{w.name, found[c]})}
+		default:
+			t = trail{left[c], []step{{w.name, found[c]}}}
+		}
+		for i, s := range t.steps {
+			if s.by&w.after != 0 && f != noRenaming {
+				t.steps[i].by = w.name
+			}
+		}
+		d.trails[c] = t
+	}
+	return d
+}
