@@ -126,6 +126,7 @@ type Client struct {
 	workers  sync.WaitGroup
 	snapshot atomic.Pointer[Snapshot]
 	handed   atomic.Pointer[Snapshot] // the latest that the app has had whole
+	lastRead atomic.Pointer[handed]   // the latest result that it has had otherwise
 	// firstToken ends when Options.Token has first returned, or is late, or the client has ended.
 	firstToken context.Context
 	tokenCame  context.CancelFunc

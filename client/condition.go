@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -127,81 +126,4 @@ func (c *Client) expectation(o Op, column string, answers []core.Answer) (part p
 func literalOf(column string, sight replica.Sight, after []string) (protocol.Op, error) {
 	literals, _, err := Values{column: sight.Value}.written()
 	return protocol.Op{Row: literals, Types: map[string]string{column: sight.Type}, After: after}, err
-}
-
-// The rows of closed queries stay in the replica and go on changing, so the app's last results of those are kept too.
-const mostClosedResults, mostClosedRows = 256, 50_000
-
-// handed is a result that the app has been given.
-type handed struct {
-	core.Answer
-	number uint64 // of its snapshot
-}
-
-func (c *Client) hand(s *Snapshot) *Snapshot {
-	for had := c.handed.Load(); !c.options.Relays && (had == nil || had.number < s.number); had = c.handed.Load() {
-		c.handed.CompareAndSwap(had, s)
-	}
-	return s
-}
-
-func (q *Query) resultIn(s *Snapshot) Result {
-	if !q.client.options.Relays {
-		q.Handed(s)
-	}
-	return s.Results[q.id]
-}
-
-// Handed says that the app has been given the query's result in a snapshot. See Options.Relays.
-func (q *Query) Handed(s *Snapshot) {
-	result, open := s.Results[q.id]
-	for had := q.handed.Load(); open && (had == nil || had.number < s.number); had = q.handed.Load() {
-		q.handed.CompareAndSwap(had, &handed{core.Answer{Rows: result.Rows, Pending: s.Shown}, s.number})
-	}
-}
-
-// lastHanded returns nil if the app has never had the query's rows.
-func (q *Query) lastHanded() *handed {
-	if s := q.client.handed.Load(); s != nil {
-		q.Handed(s)
-	}
-	had, now := q.handed.Load(), q.client.snapshot.Load()
-	if had == nil || len(had.Rows) == 0 {
-		return nil
-	}
-	if rows := now.Results[q.id].Rows; len(rows) == len(had.Rows) && &rows[0] == &had.Rows[0] {
-		q.Handed(now) // there has been nothing to tell since
-	}
-	return q.handed.Load()
-}
-
-func (c *Client) keepClosed(q *Query) {
-	last := q.lastHanded()
-	if last == nil {
-		return
-	}
-	c.closed = append(c.closed, last)
-	rows := 0
-	for i, result := range slices.Backward(c.closed) {
-		if rows += len(result.Rows); i < len(c.closed)-1 && (rows > mostClosedRows || len(c.closed)-i > mostClosedResults) {
-			c.closed = slices.Delete(c.closed, 0, i+1)
-			return
-		}
-	}
-}
-
-// answers returns what the app has been handed, the latest first.
-func (c *Client) answers() []core.Answer {
-	all := slices.Clone(c.closed)
-	for _, q := range c.queries {
-		if last := q.lastHanded(); last != nil {
-			all = append(all, last)
-		}
-	}
-	slices.SortFunc(all, func(a, b *handed) int { return cmp.Compare(b.number, a.number) })
-	answers := make([]core.Answer, len(all))
-	for i, result := range all {
-		answers[i] = result.Answer
-	}
-	return answers
 }

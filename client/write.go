@@ -171,6 +171,7 @@ func (c *Client) track(add func() (uint64, error)) (*Write, error) {
 		if c.core.IsSignedOut() {
 			return core.ErrSignedOut
 		}
+		c.core.MadeOn(c.staleBasis())
 		if w.ref, err = add(); err == nil {
 			c.writes[w.ref], added = w, true
 		}

@@ -273,3 +273,6 @@ func (c *Core) KeyOf(op protocol.Op) (protocol.Op, bool) {
 	}
 	return c.writes.synced.replica.OnlyKey(op)
 }
+
+// MadeOn gives the next writes the Status.Basis of the rows that the app has, or "" if those are the replica's.
+func (c *Core) MadeOn(basis string) { c.writes.handed = basis }

@@ -193,6 +193,7 @@ type Status struct {
 	Held      int             // writes that wait for Retry or Discard
 	LastWrite uint64          // the id of the latest write, settled or not
 	Shown     Span            // the pending writes
+	Basis     string          // names the rows, as in a write
 	Progress  Progress
 	Stats     Stats
 
@@ -214,7 +215,7 @@ func (c *Core) Status() Status {
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
 		Paused: c.paused, Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
-		Outdated: cmp.Or(c.queries.outdated, c.queries.misfit), Shown: c.writes.span(),
+		Outdated: cmp.Or(c.queries.outdated, c.queries.misfit), Shown: c.writes.span(), Basis: c.writes.basis(),
 		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},
 		Held:     c.writes.kept.held, LastWrite: c.writes.settled + uint64(len(c.writes.pending)),
 	}

@@ -73,8 +73,9 @@ type writes struct {
 	forgotten spans     // of the ids that no longer fit in madeIDs
 	former    ledgerIDs // the ledger's last write, under the client ids of which it has lost some
 
-	kept keptList
-	log  editLog
+	kept   keptList
+	log    editLog
+	handed string // as MadeOn was last told
 
 	// Of the replica's last patch.
 	line string
@@ -96,6 +97,8 @@ type pendingWrite struct {
 	Bases []string `json:"bases,omitempty"`
 	Retry bool     `json:"retry,omitempty"`
 	Hold  string   `json:"hold,omitempty"`
+	// Handed is the basis of rows that the app still had, though the replica had moved on. A retry is not made on those.
+	Handed string `json:"handed,omitempty"`
 	// Inserts are the writes that made the real ids which it has been given.
 	Inserts ledgerIDs `json:"inserts,omitempty"`
 	// Unsure says that an earlier try may have been applied without Postgres knowing.
@@ -173,7 +176,9 @@ func (c *Core) add(w pendingWrite) (uint64, error) {
 	if err := c.admit(&w); err != nil {
 		return 0, err
 	}
-	w.As = c.writes.nextName()
+	if w.As = c.writes.nextName(); !w.Barrier && !covers(c.writes.basis(), c.writes.handed) {
+		w.Handed = c.writes.handed
+	}
 	return c.queue(w), nil
 }
 
@@ -315,7 +320,12 @@ func (ws *writes) send(unsaved bool) {
 
 func (ws *writes) message(w *pendingWrite) *protocol.Write {
 	m := &protocol.Write{Origin: w.Origin, Run: w.launch(), Basis: w.Basis, Retry: w.Retry, Hold: w.Hold}
-	m.Bases = slices.DeleteFunc(slices.Clone(w.Bases), func(basis string) bool { return covers(w.Basis, basis) })
+	m.Bases = slices.DeleteFunc(append(slices.Clone(w.Bases), w.Handed), func(basis string) bool {
+		return basis == "" || covers(w.Basis, basis)
+	})
+	if len(m.Bases) == 0 {
+		m.Bases = nil
+	}
 	switch {
 	case w.Hold != "":
 	case w.Recalled: // an operation on no table is rejected, so the ledger tells it from the write itself

@@ -15,7 +15,6 @@ import { parseLiteral } from "./literal.ts";
 import { newOrdered, type Ordered } from "./ordered.ts";
 import { fingerprint, readValues, typeMark, unconverted } from "./retyped.ts";
 import { fieldsOf, holdsJson } from "./stored.ts";
-import { sourceOf, type Beneath } from "../write/beneath.ts";
 
 /** A row, or a list of values by column. */
 export interface Cells {
@@ -112,6 +111,18 @@ export interface Unknown {
   /** The column families that the device has of the row. A query that needs no others sees the write. */
   readonly held?: number;
 }
+
+/** The pending writes that a row shows, latest first. It lacks those that a listed one names in its condition. */
+export interface Beneath {
+  readonly name: string;
+  readonly rest: Beneath | undefined;
+  /** The row's list before this write was laid, in the replica's round with this number. */
+  readonly prior?: Beneath | undefined;
+  readonly round?: number;
+}
+
+/** The row from which a value was made, if its table had pending writes. */
+export const sourceOf = new WeakMap<object, readonly [Table, Row]>();
 
 type Index = Map<Sortable, Row[]>;
 

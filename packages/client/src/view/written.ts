@@ -2,9 +2,8 @@
 import { callEach, listen } from "../live.ts";
 import type { Sortable } from "../replica/decode.ts";
 import type { Replica } from "../replica/replica.ts";
-import type { Table } from "../replica/table.ts";
-import type { Beneath } from "../write/beneath.ts";
-import { shownIds } from "../write/conditions.ts";
+import type { Beneath, Table } from "../replica/table.ts";
+import { shownIds } from "../write/beneath.ts";
 import type { SettledIds } from "../write/ids.ts";
 
 export function newWrittenRows() {

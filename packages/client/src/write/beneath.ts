@@ -1,24 +1,35 @@
 /** Which pending writes a row shows, as a condition on it must name them. */
 import { attempt } from "../attempt.ts";
+import { fieldOf } from "../query/ast.ts";
+import type { Sortable } from "../replica/decode.ts";
 import type { Replica } from "../replica/replica.ts";
-import type { Row, Table } from "../replica/table.ts";
-import type { WriteBody } from "./guess.ts";
+import type { Beneath, Row, Table } from "../replica/table.ts";
+import { withRealIds, type SettledIds } from "./ids.ts";
 import type { Op } from "./op.ts";
 
-/** A list, latest first. It lacks the writes that a listed one names, since that one is saved only after them. */
-export interface Beneath {
-  readonly name: string;
-  readonly rest: Beneath | undefined;
-  /** The row's list before this write was laid, in the replica's round with this number. */
-  readonly prior?: Beneath | undefined;
-  readonly round?: number;
+/** The ids under which the row with an app's key may be shown: as it is given, and with real ids for temporary ones. */
+export function shownIds(table: Table, key: object, ids: SettledIds | undefined): Sortable[] {
+  const real = table.layout.key.map((at) => {
+    const { name } = table.layout.columns[at]!;
+    const value = fieldOf(key, name);
+    const text = /^(string|number|bigint)$/.test(typeof value) && JSON.stringify(String(value));
+    const replaced = text && withRealIds(text, ids, true);
+    return [name, replaced && replaced !== text ? JSON.parse(replaced) : value];
+  });
+  return [key, Object.fromEntries(real)].flatMap((row) => attempt(() => [table.idIn(row)]) ?? []);
+}
+
+/** What is needed of a write's body. */
+interface Body {
+  readonly ops?: readonly Op[];
+  readonly as?: string | undefined;
+  readonly name?: string;
+  readonly traced?: boolean | undefined;
+  readonly again?: { readonly origin?: string | undefined } | undefined;
 }
 
 /** The list of each guessed row. */
 export const beneathRow = new WeakMap<Row, Beneath>();
-
-/** The row from which a value was made, if its table had pending writes. */
-export const sourceOf = new WeakMap<object, readonly [Table, Row]>();
 
 export function namesIn(list: Beneath | undefined): string[] {
   const names: string[] = [];
@@ -27,10 +38,10 @@ export function namesIn(list: Beneath | undefined): string[] {
 }
 
 /** A write that an earlier release has stored goes by the origin with which it is sent. */
-const nameOf = ({ as, again, traced, name }: WriteBody) => as ?? again?.origin ?? (traced ? name : undefined);
+const nameOf = ({ as, again, traced, name }: Body) => as ?? again?.origin ?? (traced ? name : undefined);
 
 /** Follows a write's guess, which began at a mark. */
-export function noteLaid(replica: Replica, mark: number, body: WriteBody): void {
+export function noteLaid(replica: Replica, mark: number, body: Body): void {
   const name = nameOf(body);
   if (!name) return;
   const named = body.ops?.some((op) => op.after) ? namedByRow(replica, body.ops) : undefined;

@@ -3,26 +3,12 @@ import { LevadaError } from "../api.ts";
 import { attempt } from "../attempt.ts";
 import { fieldOf, withFields } from "../query/ast.ts";
 import type { Schema } from "../query/schema.ts";
-import type { Sortable } from "../replica/decode.ts";
-import type { Row, Table } from "../replica/table.ts";
+import { sourceOf, type Row, type Table } from "../replica/table.ts";
 import type { Screen } from "../view/screen.ts";
-import { beneathRow, namesIn, sourceOf } from "./beneath.ts";
+import { beneathRow, namesIn, shownIds } from "./beneath.ts";
 import { operation, type WriteBody } from "./guess.ts";
-import { withRealIds, type SettledIds } from "./ids.ts";
 import type { WriteConditions } from "./mutators.ts";
 import { tableOf, type Op } from "./op.ts";
-
-/** The ids under which the row with an app's key may be shown: as it is given, and with real ids for temporary ones. */
-export function shownIds(table: Table, key: object, ids: SettledIds | undefined): Sortable[] {
-  const real = table.layout.key.map((at) => {
-    const { name } = table.layout.columns[at]!;
-    const value = fieldOf(key, name);
-    const text = /^(string|number|bigint)$/.test(typeof value) && JSON.stringify(String(value));
-    const replaced = text && withRealIds(text, ids, true);
-    return [name, replaced && replaced !== text ? JSON.parse(replaced) : value];
-  });
-  return [key, Object.fromEntries(real)].flatMap((row) => attempt(() => [table.idIn(row)]) ?? []);
-}
 
 /** What the app has asked of one row. */
 export interface Condition {
