@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -120,11 +119,11 @@ func TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore(t *testing.T) {
 			}
 			d.setOffline(false)
 			w.must(retitled.Wait(w.ctx()))
-			if err := moved.Wait(w.ctx()); !errors.Is(err, client.ErrHeld) {
-				t.Errorf("a write to a swapped name gave %v", err)
-			}
+			w.asksAbout("book.author", "book.shelf")
+			w.exec(swap)
+			w.must(moved.Wait(w.ctx()))
 			d.untilVisible()
-			if book := w.value("SELECT book::text FROM book"); book != "(1,new,author,shelf)" {
+			if book := w.value("SELECT book::text FROM book"); book != "(1,new,author,new)" {
 				t.Errorf("the row is %s", book)
 			}
 			old := d.complete(`{"from": "book", "where": ["title", "=", "new"]}`, nil)
@@ -137,18 +136,73 @@ func TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore(t *testing.T) {
 	}
 }
 
-// After a move to a server whose positions are lower, a version from the former one would pass for a late one.
-func TestAVersionFromAnotherServerNeverPassesForOneAfterASwap(t *testing.T) {
+// asksAbout waits until levada status fails, and gives the command that reassigns just these names.
+func (w *world) asksAbout(names ...string) {
+	command := "levada apply --reassign " + strings.Join(names, " --reassign ") + "\n"
+	w.until("the status has "+command, func() bool {
+		status := w.levada("status", "--admin", w.Nodes[0].Admin)
+		return status.status != 0 && strings.Contains(status.text+"\n", command)
+	})
+}
+
+func TestALoneNodesFlagAnswersOnlyAtTheFirstStartThatHasIt(t *testing.T) {
 	t.Parallel()
 	w := start(t, renamable, devcluster.Options{})
-	w.connect(1, client.Options{}).complete(books, nil)
-	w.exec("INSERT INTO levada.fence SELECT generation || '.1.former', 1::int8 << 50 FROM levada.seal")
-	const has = "SELECT levada.has(generation || '.1.former', 1::int8 << 50)::text FROM levada.seal"
-	if w.exec("ALTER TABLE book RENAME title TO name"); w.value(has) != "true" {
-		t.Fatal("a plain rename would hold the writes from before the move")
+	node := w.Nodes[0]
+	w.exec(swap)
+	w.asksAbout("book.author", "book.shelf")
+	w.until("the log has the command", func() bool { return strings.Contains(node.Tail(), "levada apply --reassign book.author") })
+	w.must(node.Stop())
+	node.Args = append(node.Args, "--reassign", "book.author", "--reassign", "book.shelf")
+	w.restart(node)
+	w.connect(1, client.Options{}).save(client.Update("book", client.Values{"id": 1, "shelf": "new"}))
+	if book := w.value("SELECT book::text FROM book"); book != "(1,title,new,shelf)" {
+		t.Errorf("the row is %s", book)
 	}
-	w.exec("ALTER TABLE book ADD title text")
-	w.until("such writes are held", func() bool { return w.value(has) == "false" })
+	w.exec(swap)
+	w.must(node.Stop())
+	w.restart(node)
+	w.asksAbout("book.author", "book.shelf")
+}
+
+func TestANodeThatHasYetToHearOfAMigrationWritesNothingByItsNames(t *testing.T) {
+	t.Parallel()
+	const relabel = "ALTER TYPE state RENAME VALUE 'done' TO 't'; ALTER TYPE state RENAME VALUE 'open' TO 'done'; " +
+		"ALTER TYPE state RENAME VALUE 't' TO 'open'"
+	const swapOfRule = "ALTER TABLE seat RENAME person TO t; ALTER TABLE seat RENAME guest TO person; ALTER TABLE seat RENAME t TO guest"
+	jobs := app{
+		ddl: `CREATE TYPE state AS ENUM ('open', 'done'); CREATE DOMAIN phase AS state;
+			CREATE TABLE job (id int PRIMARY KEY, status state, phases phase[]); INSERT INTO job VALUES (1);
+			CREATE TABLE seat (id int PRIMARY KEY, person int, guest int); INSERT INTO seat VALUES (1, 1, 1)`,
+		config: `{"tables": {"job": {}, "seat": {}}, "rules": {"job": {"read": true, ` + allColumns + `,
+			"write": {"exists": {"from": "seat", "on": {"id": "id"}, "where": ["person", "=", {"auth": "sub"}]}}}}}`,
+	}
+	for _, c := range []struct {
+		migration string
+		values    client.Values
+		want      string
+	}{
+		{relabel, client.Values{"id": 1, "status": "done"}, "(1,done,)"},
+		{relabel, client.Values{"id": 1, "phases": []string{"done"}}, "(1,,{done})"},
+		{swapOfRule, client.Values{"id": 1, "status": "done"}, "(1,done,)"},
+	} {
+		t.Run(c.want, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, jobs, devcluster.Options{LogServers: 1, Tailers: 1})
+			u := w.connect(1, client.Options{})
+			u.complete(`{"from": "job", "select": ["id"]}`, nil)
+			w.Tailers[0].Pause()
+			w.exec(c.migration)
+			write := u.write(client.Update("job", c.values))
+			w.until("the write is put off", func() bool { return strings.Contains(w.Nodes[0].Tail(), "has yet to hear of it") })
+			w.exec(c.migration)
+			w.Tailers[0].Resume()
+			w.must(write.Wait(w.ctx()))
+			if job := w.value("SELECT job::text FROM job"); job != c.want {
+				t.Errorf("the row is %s", job)
+			}
+		})
+	}
 }
 
 // A prepared statement takes its snapshot before it waits for the migration's lock, and is planned again under that.
@@ -183,7 +237,7 @@ func TestAPreparedWriteThatWaitsForASwapSeesIt(t *testing.T) {
 func TestAWriteFromBeforeTheFirstRowsIsSavedIfItsColumnIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	w := start(t, renamable, devcluster.Options{})
-	for kept, comeBack := range map[string]func(*device){"m": (*device).comeBack} {
+	for _, comeBack := range []func(*device){func(d *device) { d.setOffline(false) }, (*device).comeBack} {
 		d := &device{user: &user{world: w, person: 1}, storage: client.File(w.TempDir() + "/state"), offline: true}
 		d.start()
 		d.retitle(1, "new")
@@ -196,8 +250,8 @@ func TestAWriteFromBeforeTheFirstRowsIsSavedIfItsColumnIsMadeAgain(t *testing.T)
 		w.settled()
 		comeBack(d)
 		d.await("its queue is settled", func(s *client.Snapshot) bool { return s.Live && s.Pending == 0 })
-		d.keeps(kept)
-		if title := w.value("SELECT title FROM book"); (title == "new") != (kept == "") {
+		d.keeps("")
+		if title := w.value("SELECT title FROM book"); title != "new" {
 			t.Errorf("the new column has %q", title)
 		}
 	}

@@ -384,7 +384,7 @@ Fixing bugs one at a time kept making new ones ([850](0850-a-third-round-of-test
 
 - **Problem.** Editing a declared query blanked older apps. Sockets, counters and records can prove that a query is used, but none can prove that it is not.
 - **Choice.** `levada apply` asks for a date. A renamed column keeps its former names, and a write is held if its name has passed to another column.
-- **What is left.** Nothing tells an app's age, so after a swap of names an older app that has synced uses the other column. ([2980](2980-a-person-says-how-long-a-query-is-kept.md), [2981](2981-a-former-name-stands-for-its-column.md), [3012](3012-releases-tried-from-the-manual.md))
+- **Nothing tells an app's age,** so a name that passes to another column waits for the operator's word. ([3100](3100-when-a-name-passes-on-ask.md), [2980](2980-a-person-says-how-long-a-query-is-kept.md), [2981](2981-a-former-name-stands-for-its-column.md), [3012](3012-releases-tried-from-the-manual.md))
 
 ### 53. A safe mutator runs the node's own statements
 
@@ -1009,6 +1009,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3012](3012-releases-tried-from-the-manual.md) Releases, tried from the manual
 - [3013](3013-a-safe-mutator-under-test.md) What a mutator that acts as its user could still do
 - [3020](3020-an-outside-check-of-releases-files-and-phones.md) An outside check of releases, files and phones
+- [3100](3100-when-a-name-passes-on-ask.md) When a name passes on, ask the operator
 - [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3180](3180-what-a-request-may-take.md) What a request may take
 - [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row

@@ -20,6 +20,7 @@ func applyCommand() *cobra.Command {
 	var allColumns bool
 	var modules []string
 	var release releaseFlags
+	var reassign install.Reassign
 	cmd := &cobra.Command{
 		Use:   "apply --upstream URL",
 		Short: "Put the configuration's tables, rules and queries in force, on every node and without a restart",
@@ -45,7 +46,7 @@ func applyCommand() *cobra.Command {
 			}
 			db.FailoverMayLoseWrites = c.FailoverMayLoseWrites
 			installation := install.New(db)
-			installation.PollForMigrations = c.PollForMigrations
+			installation.PollForMigrations, installation.Reassign = c.PollForMigrations, reassign
 			if installation.Release, err = release.parse(); err != nil {
 				return err
 			}
@@ -60,6 +61,7 @@ func applyCommand() *cobra.Command {
 					strings.Join(applied.Tables, ", "))
 			}
 			printRelease(applied.Changes)
+			printUnanswered(applied.Unanswered)
 			return nil
 		},
 	}
@@ -68,6 +70,7 @@ func applyCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&modules, "from", nil,
 		"TypeScript `modules` whose queries and rules are first written into the file, as by levada declare")
 	release.add(cmd)
+	addReassign(cmd, &reassign.Names)
 	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/query/declare"
 )
 
@@ -68,6 +69,10 @@ func withCommands(cmd *cobra.Command, err error) error {
 		case f.Name == "upstream" && value == os.Getenv("LEVADA_UPSTREAM"):
 		case f.Name == "upstream": // which may have a password
 			command += ` --upstream "$DATABASE_URL"`
+		case f.Value.Type() == "stringArray": // whose values may have commas
+			for _, item := range f.Value.(pflag.SliceValue).GetSlice() {
+				command += " --" + f.Name + " " + shellWord(item)
+			}
 		case f.Value.Type() == "bool":
 			command += " --" + f.Name + "=" + value
 		default:
@@ -100,5 +105,17 @@ func printRelease(c declare.Changes) {
 	}
 	for _, k := range c.Spared {
 		fmt.Printf("An earlier %s is still served until %s. To end that, give --withdraw %s.\n", k.Name(), k.End(), shellWord(k.Label))
+	}
+}
+
+func addReassign(cmd *cobra.Command, names *[]string) {
+	cmd.Flags().StringArrayVar(names, "reassign", nil, "let every app and queued write that uses this `name` reach what a "+
+		"migration has given it to: TABLE.COLUMN, TABLE or ENUM.LABEL; repeat it for each")
+}
+
+func printUnanswered(questions schema.Questions) {
+	if len(questions) > 0 {
+		need := questions.Need()
+		fmt.Printf("%s:\n  %s\n", need.Why, need.Command)
 	}
 }

@@ -49,7 +49,8 @@ func resumeCommand() *cobra.Command {
 			}
 			if err == nil {
 				fmt.Println("Resumed, with the tables, rules and queries of " + configFile + ".")
-				printRelease(done.Queries)
+				printRelease(done.Changes)
+				printUnanswered(done.Unanswered)
 			}
 			return err
 		},
@@ -64,6 +65,7 @@ func resumeCommand() *cobra.Command {
 	flags.DurationVar(&r.StandbyPatience, "wait", standbyPatience, "how long to wait for the awaited standbys")
 	cmd.MarkFlagsMutuallyExclusive("migrated", "whole", "rows-only")
 	cmd.MarkFlagsMutuallyExclusive("migrated", "skip-ids")
+	addReassign(cmd, &r.Reassign.Names)
 	addAllColumns(cmd, &allColumns)
 	require(cmd, "upstream")
 	return cmd

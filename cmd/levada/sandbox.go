@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,6 +89,7 @@ func runSandbox(ctx context.Context, server string) (err error) {
 	}
 	node := cluster.Nodes[0]
 	if err = out.Encode(map[string]string{"node": node.Addr}); err == nil {
+		go keepReassigning(ctx, o.Upstream)
 		select {
 		case <-ctx.Done():
 		case <-node.Exited():
@@ -95,4 +97,16 @@ func runSandbox(ctx context.Context, server string) (err error) {
 		}
 	}
 	return errors.Join(err, cluster.Stop())
+}
+
+// keepReassigning answers for the migrations that a test runs.
+func keepReassigning(ctx context.Context, upstream string) {
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			_ = project.ReassignAll(ctx, upstream) // the next tick tries again
+		}
+	}
 }

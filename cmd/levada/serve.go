@@ -60,7 +60,9 @@ func (f *sharedFlags) addAddresses(cmd *cobra.Command) {
 }
 
 func (f *sharedFlags) load() (s node.Shared, err error) {
-	if s, err = f.loadLog(); err == nil {
+	if s, err = f.loadLog(); err == nil && s.Log != "" && len(s.Reassign) > 0 {
+		return s, errors.New("a cluster's node applies nothing, so give --reassign to levada apply")
+	} else if err == nil {
 		s.Config, err = config.Load(f.configFile)
 	}
 	if err == nil {
@@ -113,6 +115,7 @@ func endAtOnce(cause error) {
 
 func (f *nodeFlags) add(cmd *cobra.Command) {
 	f.sharedFlags.add(cmd)
+	addReassign(cmd, &f.shared.Reassign)
 	flags, options := cmd.Flags(), &f.options
 	flags.StringVar(&options.Data, "data", defaultData, "the node's own `folder`; losing it costs only time")
 	flags.Int64Var(&options.CopyMiB, "copy-mib", 0,

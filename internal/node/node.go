@@ -56,6 +56,8 @@ const (
 
 // Shared is what a node and a tailer both need.
 type Shared struct {
+	Reassign []string // as for levada apply; only a node with its own log may have any
+
 	Upstream   string // the URL of the app's database
 	Config     *config.Config
 	Admin      string // none if empty

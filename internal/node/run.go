@@ -176,7 +176,7 @@ func (s Shared) installation() (*install.Installation, error) {
 		return nil, err
 	}
 	in := install.New(db)
-	in.AppliesFile = s.Log == ""
+	in.AppliesFile, in.StartReassigns = s.Log == "", s.Reassign
 	in.PollForMigrations = s.Config.PollForMigrations
 	db.FailoverMayLoseWrites = s.Config.FailoverMayLoseWrites
 	return in, nil
@@ -347,12 +347,19 @@ func (s Shared) checkRules(schema *row.Schema) error {
 // file, unless that could undo a levada apply. In a cluster the stored ones always stay, or nodes with old and new files
 // would take turns.
 func (s Shared) configure(ctx context.Context, in *install.Installation, identity install.Identity) error {
+	if err := in.TakeStartReassigns(ctx); err != nil {
+		return err
+	}
+	answers := len(in.Reassign.Names) > 0
+	if len(in.Reassign.Names) < len(s.Reassign) {
+		s.Logger.Warn("a --reassign that the last start had too says nothing more; take it out, and answer with levada apply --reassign")
+	}
 	switch {
 	case identity.Schema != nil:
 		return s.checkRules(identity.Schema)
-	case !identity.Differs:
+	case !identity.Differs && !answers:
 		return nil
-	case s.Log == "" && identity.Newer:
+	case s.Log == "" && (identity.Newer || !identity.Differs):
 		return alone(ctx, in, func() error { return s.applyFile(ctx, in, identity.Database) })
 	case s.Log == "": // it may have strayed beside others, whose slot it must not take
 		if err := alone(ctx, in, func() error { return nil }); err != nil {

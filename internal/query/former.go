@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/levada-sync/levada/internal/row"
@@ -167,4 +168,21 @@ func (r renamer) condition(tree any) {
 			}
 		}
 	}
+}
+
+// checkWholeRows has a valid query wait if it shows all columns of a table, and so uses a name that has passed on.
+func checkWholeRows(schema *row.Schema, tree any) error {
+	fields, _ := tree.(map[string]any)
+	from, _ := fields["from"].(string)
+	if t := schema.Table(from); t != nil && t.Partial && fields["select"] == nil && fields["aggregate"] == nil {
+		return fmt.Errorf("%s lacks a column %w: a migration has given its name to another, and it waits for levada apply --reassign",
+			from, row.ErrMigrating)
+	}
+	related, _ := fields["related"].(map[string]any)
+	for _, name := range sortedNames(related) {
+		if err := checkWholeRows(schema, related[name]); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -118,10 +118,11 @@ func (p *parser) root(text []byte) (*queryTemplate, error) {
 		withPresentNames(p.schema, tree, nil)
 	}
 	root, err := p.query(tree, nil, 0)
-	if err == nil {
-		root.findFamilies(true)
+	if err != nil {
+		return nil, err
 	}
-	return root, err
+	root.findFamilies(true)
+	return root, checkWholeRows(p.schema, tree)
 }
 
 // Unparsed returns a Template that cannot be bound, for a query that does not fit the schema yet. Its params are all those given.

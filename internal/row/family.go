@@ -115,7 +115,7 @@ func (t *Table) Whole() *Table {
 		return t
 	}
 	whole := &Table{ID: t.ID, Name: t.Name, Columns: t.Columns[:len(t.Columns)-1], Key: t.Key[:len(t.Key)-1], References: t.References}
-	whole.Formerly, whole.Reused, whole.Ceded, whole.Lacks = t.Formerly, t.Reused, t.Ceded, t.Lacks
+	whole.Formerly, whole.Lacks = t.Formerly, t.Lacks
 	whole.Complete()
 	return whole
 }

@@ -77,8 +77,8 @@ func (t *Table) Same(other *Table) bool {
 }
 
 // Narrow returns what is left of a table under a later schema: a column that is not the same any more has lost its name
-// but kept its place. Whoever goes on with the table, and uses only what is left, still gives true answers, for as long
-// as every changed row Fits.
+// but kept its place. One that was only renamed keeps its former name for as long as that stands for it.
+// Whoever goes on with the table, and uses only what is left, still gives true answers, for as long as every changed row Fits.
 //
 // It returns nil if nobody can go on, because the table or its key is gone, or a plan may need an index that is.
 // It may be called again on its own result.
@@ -88,15 +88,16 @@ func (t *Table) Narrow(later *Schema) *Table {
 		return nil
 	}
 	left := *t
-	left.Columns, left.References, left.Reused = slices.Clone(t.Columns), t.referencesKeptBy(now), now.Reused
-	left.Lacks = now.Lacks
+	left.Columns, left.References = slices.Clone(t.Columns), t.referencesKeptBy(now)
+	left.Formerly, left.Partial, left.Lacks = now.Formerly, now.Partial, now.Lacks
 	for i := range left.Columns {
 		c := &left.Columns[i]
-		place := now.Column(c.Name)
+		place := now.ColumnCalled(c.Name)
 		if place < 0 || now.Columns[place].ID != c.ID || !c.Type.admits(now.Type(place)) {
 			c.Name, c.Nullable, c.Default, c.Formerly = "", true, nil, nil
 		} else {
 			c.Default, c.Fit = now.Columns[place].publicDefault(), now.Columns[place].Fit // a client's next write gets these
+			c.Formerly = slices.DeleteFunc(slices.Clone(c.Formerly), func(name string) bool { return now.ColumnCalled(name) != place })
 		}
 	}
 	lost := func(column int) bool { return left.Columns[column].Name == "" }

@@ -112,8 +112,10 @@ type Column struct {
 	ID      uint32 `json:"id,omitempty"`
 	Missing Cell   `json:"missing,omitzero"` // its value in the rows that were stored before it was added
 
-	Formerly []string `json:"formerly,omitempty"` // the other names under which it has been synced; see former.go
+	Formerly []string `json:"formerly,omitempty"` // the former names that still stand for it; see former.go
 	Attnum   int      `json:"attnum,omitempty"`   // its number in Postgres
+	// Replaced says that another column had its name when the rules were applied.
+	Replaced bool `json:"replaced,omitempty"`
 
 	// Clients may write these columns less freely than others, unless the configuration lists them.
 	// A column of the table's key is never Keyed: no update can change it, and REINDEX briefly gives it a second index.
@@ -184,11 +186,10 @@ type Table struct {
 	Lacks  map[string]Absence `json:"lacks,omitempty"` // columns, by name
 	// Closed says that no client may read or write it until the next levada apply, for the reason WhyClosed.
 	Closed bool `json:"closed,omitempty"`
-	// Formerly is as in Column. Reused has the names that have passed from one of its columns to another, each with a version
-	// by which it last did. Ceded is the same for those of its own names that have passed to or from another table.
-	Formerly []string          `json:"formerly,omitempty"`
-	Reused   map[string]uint64 `json:"reused,omitempty"`
-	Ceded    map[string]uint64 `json:"ceded,omitempty"`
+	// Formerly is as in Column.
+	Formerly []string `json:"formerly,omitempty"`
+	// Partial says that its rows lack a column which apps expect, until the operator says what that column's name means.
+	Partial bool `json:"partial,omitempty"`
 	// Generation tells it from the other tables that have had its id on this node.
 	Generation int `json:"-"`
 
@@ -226,9 +227,8 @@ type Schema struct {
 	Letters Letters `json:"letters,omitempty"`
 
 	byName     map[string]*Table
-	formerly   map[string][]*Table // by each of their former names
-	ceders     map[string][]*Table // by each name in their Ceded
-	renamed    bool                // see HasFormerNames
+	formerly   map[string]*Table // by each of their former names
+	renamed    bool              // see HasFormerNames
 	generation int
 }
 
@@ -330,8 +330,7 @@ func Ledger() *Table {
 
 // Public returns what clients know of a table.
 func (t *Table) Public() *Table {
-	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, References: t.References, Revision: t.Revision}
-	public.Formerly, public.Reused, public.Ceded = t.Formerly, t.Reused, t.Ceded
+	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, References: t.References, Revision: t.Revision, Formerly: t.Formerly}
 	public.Lacks = passing(t.Lacks)
 	for _, c := range t.Columns {
 		told := Column{

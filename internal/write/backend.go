@@ -115,7 +115,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 		if status, _ := errors.AsType[mutator.StatusError](err); status.Status == http.StatusRequestEntityTooLarge {
 			if shorter := *p.write; len(shorter.Guessed) > len("[]") { // the mutator is saved, though its rows match none
 				shorter.Guessed = []byte("[]")
-				p.write, t.FirstIDs = &shorter, firstIDs(&shorter)
+				p.write = &shorter
 				return b.run(ctx, t, p, hinted, guard, patient)
 			}
 		}
@@ -139,7 +139,7 @@ func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.T
 }
 
 func requestFor(t ticket, p pending, hinted mutator.Tables, guard *sqlgen.Guard) mutator.Request {
-	t.Claims = sqlgen.ClaimsText(p.claims)
+	t.Claims, t.FirstIDs = sqlgen.ClaimsText(p.claims), firstIDs(p.write, hinted.Called)
 	request := mutator.NewRequest(p.write, p.claims, t.Client, t.String(), hinted)
 	request.Guard = guard
 	return request
@@ -158,7 +158,7 @@ func (w *Writer) mutateTogether(ctx context.Context, b *batch, policy *sqlgen.Po
 	bytes := 0
 	for i, p := range b.writes {
 		t := b.ticket
-		t.ID, t.Origin, t.FirstIDs = p.write.ID, ledger.OriginOf(p.write), firstIDs(p.write)
+		t.ID, t.Origin = p.write.ID, ledger.OriginOf(p.write)
 		t.LaunchBefore, t.Premise = p.launchBefore, p.premise
 		t.Premise.Safe = w.config.SafeWrites.covers(p.write)
 		var err error

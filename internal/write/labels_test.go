@@ -18,7 +18,7 @@ func (f *fixture) reported(client, guessed, result string) string {
 	if guessed != "" {
 		write.Guessed = []byte(guessed)
 	}
-	claim := ticket{Client: client, Issued: time.Now(), ID: 1, FirstIDs: firstIDs(write)}
+	claim := ticket{Client: client, Issued: time.Now(), ID: 1, FirstIDs: firstIDs(write, map[string]string{"renamed": "t"})}
 	f.exec(fmt.Sprintf("SELECT levada.claim('%s'); SELECT levada.report('%[1]s', '%s')", claim, result))
 	return f.value("SELECT rejected->0->>'message' FROM levada.ledger WHERE client = '" + client + "'")
 }
@@ -49,6 +49,15 @@ func TestABackendsRowsAreMatchedByTheirLabelsAsInTypeScript(t *testing.T) {
 		}
 		if !reflect.DeepEqual(got, c.Want) {
 			t.Errorf("%s: the ids are %v, want %v", c.Name, got, c.Want)
+		}
+	}
+}
+
+func TestABackendMayReportARowUnderItsTablesPresentName(t *testing.T) {
+	f := newFixture(t)
+	for _, table := range []string{"t", "renamed"} {
+		if got := f.reported(table, `[["t", "a"]]`, `{"ids": [["`+table+`", "7", "a"]]}`); got != `{"ids":[["t", "7"]]}` {
+			t.Errorf("a row of %s gave %s", table, got)
 		}
 	}
 }

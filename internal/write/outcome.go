@@ -260,6 +260,7 @@ var passingVerdicts = map[string]error{
 	sqlgen.VerdictLapsed: errLapsed,
 	sqlgen.VerdictClosed: errors.New("its delete cascades into a table that a migration has closed to writes for now"),
 	"retyped":            errors.New("a migration has changed a column's type, and this node has yet to hear of it"),
+	"relabelled":         errors.New("a migration has changed an enum's labels, and this node has yet to hear of it"),
 	"renamed":            errors.New("a migration has given a column's name to another, and this node has yet to hear of it"),
 	"not_owner":          errNotOwner,
 	"row_security": errors.New("row-level security would hide rows from a write or its rule: " +

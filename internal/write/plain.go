@@ -28,7 +28,7 @@ func (w *Writer) mutateAtOnce(ctx context.Context, b *batch, policy *sqlgen.Poli
 	m := member{batch: b, ctx: ctx}
 	for _, p := range b.writes {
 		request := mutator.NewRequest(p.write, p.claims, b.ticket.Client, "", w.describeHinted(p))
-		request.Origin, request.FirstIDs, request.JWT = ledger.OriginOf(p.write), firstIDs(p.write), string(sqlgen.ClaimsText(p.claims))
+		request.Origin, request.FirstIDs, request.JWT = ledger.OriginOf(p.write), firstIDs(p.write, nil), string(sqlgen.ClaimsText(p.claims))
 		var err error
 		if request.Guard, err = w.usualGuard(ctx, p, policy); err != nil {
 			return 0

@@ -20,14 +20,14 @@ const (
 	forgetIDsEvery   = 256    // writes
 )
 
-// firstIDs returns what levada.keep_result needs to know of a mutator's temporary ids.
-func firstIDs(write *protocol.Write) []byte {
+// firstIDs returns what levada.keep_result needs to know of a mutator's temporary ids. Called is as in mutator.Tables.
+func firstIDs(write *protocol.Write, called map[string]string) []byte {
 	first := map[string]any{}
 	for table, id := range write.FirstIDs() {
 		first[table] = id
 	}
 	if write.Guessed != nil {
-		first[""] = namesOfRows(protocol.GuessedRows(write.Guessed))
+		first[""] = namesOfRows(protocol.GuessedRows(write.Guessed), called)
 	}
 	if len(first) == 0 {
 		return nil
@@ -40,7 +40,8 @@ func firstIDs(write *protocol.Write) []byte {
 // backend's. That is its label, in parts whose texts are in hexadecimal, since a database need not be able to hold them.
 // An earlier release's row has none. If its mutator had read nothing, it followed from the arguments alone, and a backend
 // reported such rows in the device's order. So that row has its position in its table.
-func namesOfRows(rows []protocol.GuessedRow) [][2]any {
+// A row of a table that has been renamed also has the present name, under which the backend may report it.
+func namesOfRows(rows []protocol.GuessedRow, called map[string]string) [][]any {
 	if len(rows) > protocol.MaxGeneratedIDs {
 		rows = nil
 	}
@@ -48,10 +49,16 @@ func namesOfRows(rows []protocol.GuessedRow) [][2]any {
 	for _, row := range rows {
 		unordered[row.Table] = unordered[row.Table] || row.Values == nil || row.AfterRead
 	}
-	names := make([][2]any, len(rows))
+	names, present := make([][]any, len(rows)), map[string]string{}
+	for now, former := range called {
+		present[former] = now
+	}
 	for i, row := range rows {
-		if names[i] = [2]any{row.Table, labelParts(row.Label, i)}; !unordered[row.Table] {
+		if names[i] = []any{row.Table, labelParts(row.Label, i)}; !unordered[row.Table] {
 			names[i][1] = counts[row.Table]
+		}
+		if now, renamed := present[row.Table]; renamed {
+			names[i] = append(names[i], now)
 		}
 		counts[row.Table]++
 	}

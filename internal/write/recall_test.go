@@ -72,7 +72,7 @@ func TestAMutatorsIDsAreRememberedWhateverElseItsResultHas(t *testing.T) {
 	f := newFixture(t, threadDDL)
 	write := &protocol.Write{ID: 1, Block: parentBlock, Tables: []string{"é", "thread"}}
 	first := write.FirstIDs()
-	claim := ticket{Client: "c", Issued: time.Now(), ID: 1, Owner: "ab", FirstIDs: firstIDs(write)}
+	claim := ticket{Client: "c", Issued: time.Now(), ID: 1, Owner: "ab", FirstIDs: firstIDs(write, nil)}
 	result := `{"value": "\u0000 \ud800 \\u", "ids": [["thread", "7"], ["\u00e9", "3"], ["other", "1"], 4, ["thread", "8"]]}`
 	f.exec(fmt.Sprintf("SELECT levada.claim('%s'); SELECT levada.report('%[1]s', '%s')", claim, result))
 	want, _ := json.Marshal(map[int64]string{first["thread"]: "7", first["thread"] + 1: "8", first["é"]: "3"})

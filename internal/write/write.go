@@ -259,7 +259,7 @@ func (w *Writer) noteRetry(waiting *wait, err error) {
 // renew returns the ticket for an attempt that begins now.
 func (w *Writer) renew(t ticket, write *protocol.Write, schema *row.Schema) ticket {
 	if t.Ledger = w.history.ledger(); write.Mutator != "" {
-		t.History, t.FirstIDs = w.pool.history(), firstIDs(write)
+		t.History, t.FirstIDs = w.pool.history(), firstIDs(write, nil)
 	}
 	t.Premise.Safe = t.More == 0 && w.config.SafeWrites.covers(write)
 	if schema != nil {
@@ -328,7 +328,6 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 	if err != nil {
 		return outcome{retry: err}
 	}
-	t.Premise.Safe = t.Premise.Safe && !policy.UsesReusedName(p.write.Ops)
 	o, misfit := w.runOps(ctx, t, p, policy, patient)
 	return w.unlessHalfRestored(ctx, p, w.confirmed(ctx, p, policy, o, misfit))
 }

@@ -68,7 +68,6 @@ type checker struct {
 	marked    []int       // the places among commits of those with a mark
 	changes   map[int]int // for each table
 	ledger    ledger
-	reuses    capture.Reuses
 	madeIDs   map[writeName][][2]string // a table and an id for each insert, as the ledger has them
 	applied   map[uint64]uint64         // how many client writes each commit applied
 	inquiries map[uint64][]*inquiry     // by commit
@@ -116,7 +115,6 @@ func (k *checker) readCapture() (err error) {
 	}
 	return capture.ReadTransactions(k.config.Capture, func(tx *capture.Transaction) error {
 		k.commits, k.micros = append(k.commits, tx.End), append(k.micros, tx.Micros)
-		k.reuses = append(k.reuses, tx.Reuses...)
 		for _, c := range tx.Changes {
 			k.changes[c.Table]++
 		}

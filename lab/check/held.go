@@ -8,12 +8,11 @@ import (
 )
 
 // A write may be held only if Postgres has lost something that its device had seen, or the generation has changed. The
-// capture ends at any such event. So Postgres had no cause for a hold that the capture has, unless the client asked for it,
-// or one of the write's names has passed to another column since its basis.
+// capture ends at any such event. So Postgres had no cause for a hold that the capture has, unless the client asked for it.
 
 // checkHeld judges the ledger's entry for a write.
 func (c *client) checkHeld(sent *protocol.Write, version uint64, code protocol.Code) {
-	if code == protocol.WriteHeld && sent.Hold == "" && !c.reuses.Hold(sent, version) {
+	if code == protocol.WriteHeld && sent.Hold == "" {
 		c.findings.Add(verdict.Violation{Promise: verdict.NoNeedlessNo, Client: c.name, Version: version, Row: "", Detail: fmt.Sprintf(
 			"write id %d was held, though Postgres had lost nothing; its bases were %q and %q", sent.ID, sent.Basis, sent.Bases)})
 	}

@@ -85,7 +85,8 @@ func (c *column) newType() change {
 }
 
 func (c *column) newName() change {
-	return change{c.alter("RENAME %s TO lab_renamed", c.name), c.alter("RENAME lab_renamed TO %s", c.name)}
+	fresh := pgx.Identifier{"lab_" + c.Name}.Sanitize() // no other column has had it
+	return change{c.alter("RENAME %s TO %s", c.name, fresh), c.alter("RENAME %s TO %s", fresh, c.name)}
 }
 
 // drop keeps the values in another column meanwhile. The column comes back as the last of its table.

@@ -11,7 +11,6 @@ import (
 	"github.com/levada-sync/levada/lab/check/verdict"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
-	"github.com/levada-sync/levada/protocol"
 )
 
 // columns are those of a table in one schema.
@@ -248,13 +247,6 @@ func (t *timeline) isCurrent(ctx context.Context, u *user) (current bool) {
 	return current
 }
 
-// hold is a write that was held, with the version of the patch that said so. None of the lab's faults loses a commit that a
-// device has seen, so only a name that has passed on can be its cause.
-type hold struct {
-	write   protocol.Write
-	version uint64
-}
-
 // audit finds the wrong rows of a user that has stopped, and the updates that never reached it. The caller holds its
 // lock.
 func (t *timeline) audit(u *user, stayed bool) {
@@ -266,20 +258,15 @@ func (t *timeline) audit(u *user, stayed bool) {
 	var missed []commit
 	var lacked []string
 	var owed *commit
-	var needless []hold
 	// What seems wrong may follow from a commit that the client has, and the lab's slot has yet to deliver.
 	for known := stayed; ; measure.Sleep(c.ctx, 100*time.Millisecond) {
 		t.call(c.ctx, func() {
 			known = known || len(t.commits) == 0 || t.reached(u.replica.position.Version)
 			missed, lacked, owed = t.stale(&u.replica, until, stayed), t.wronglyLacked(u.terms), t.owedColumn(u, until)
-			needless = slices.DeleteFunc(slices.Clone(u.holds), func(h hold) bool { return t.reuses.Hold(&h.write, h.version) })
 		})
-		if known || len(missed)+len(lacked)+len(needless) == 0 && owed == nil || c.ctx.Err() != nil {
+		if known || len(missed)+len(lacked) == 0 && owed == nil || c.ctx.Err() != nil {
 			break
 		}
-	}
-	for _, h := range needless {
-		c.violation(u, verdict.NoNeedlessNo, "a write was held though nothing was lost", h.write.Basis)
 	}
 	for _, column := range lacked {
 		c.violation(u, verdict.OneVersion, "a schema lacked a column that no migration was hiding", column)

@@ -204,8 +204,8 @@ func (t *thin) settle(ledger *protocol.Ledger) {
 				code = rejection.Code
 			}
 		}
-		if code == protocol.WriteHeld {
-			t.user.holds = append(t.user.holds, hold{t.writes[0], t.version})
+		if code == protocol.WriteHeld { // none of the lab's faults loses a commit that a device has seen
+			t.user.crowd.violation(t.user, verdict.NoNeedlessNo, "a write was held though nothing was lost", t.writes[0].Basis)
 		}
 		t.settleOne(code)
 	}

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/lab/part"
 	"github.com/levada-sync/levada/protocol"
@@ -42,7 +41,6 @@ type timeline struct {
 	large   []int32 // in commits
 	touches []touch
 	layouts []part.Layout
-	reuses  capture.Reuses
 	tables  map[string][]part.Table // in order
 	cells   []part.Content          // of the touches
 	latest  map[part.RowID]int32    // in touches
@@ -145,7 +143,7 @@ func (t *timeline) add(batch []part.Commit) {
 		if large {
 			t.large = append(t.large, index)
 		}
-		t.layouts, t.reuses = append(t.layouts, c.Layouts...), append(t.reuses, c.Reuses...)
+		t.layouts = append(t.layouts, c.Layouts...)
 		for _, table := range c.Tables {
 			t.tables[table.Name] = append(t.tables[table.Name], table)
 		}

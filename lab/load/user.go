@@ -46,7 +46,6 @@ type user struct {
 	panes   map[string]*pane
 	replica replica
 	terms   []term
-	holds   []hold
 	arrival arrival
 	opening map[uint32]opening
 	queries []protocol.Query // of its panes, until they are dropped; the timeline shares it, so it is only appended to

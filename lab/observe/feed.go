@@ -23,7 +23,7 @@ const (
 // committed takes a commit from the lab's slot.
 func (o *observer) committed(c capture.Commit) {
 	commit := part.Commit{
-		Version: c.End, Time: measure.Time(c.Time.UnixMicro()), Hot: slices.Contains(c.Marks, load.HotMark), Reuses: c.Reuses,
+		Version: c.End, Time: measure.Time(c.Time.UnixMicro()), Hot: slices.Contains(c.Marks, load.HotMark),
 	}
 	for group, last := range c.Claims {
 		commit.Claims = append(commit.Claims, part.Claim{Group: group, Last: last})

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/levada-sync/levada/lab/check/capture"
 	"github.com/levada-sync/levada/lab/measure"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -106,7 +105,6 @@ type Commit struct {
 	Touches []Touch
 	Claims  []Claim
 	Tables  []Table // that it migrated; the first commit also has all as they were at the start
-	Reuses  capture.Reuses
 }
 
 // Claim says that a commit settled a group's writes up to an id.

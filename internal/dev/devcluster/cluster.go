@@ -230,7 +230,7 @@ func (c *Cluster) startFollowers(context.Context) error {
 }
 
 // Apply replaces the configuration's file, and puts its tables and rules in force as an operator would.
-func (c *Cluster) Apply(ctx context.Context, config []byte) error {
+func (c *Cluster) Apply(ctx context.Context, config []byte, flags ...string) error {
 	next := c.ConfigFile + ".next" // a process may be starting, and must read one whole file or the other
 	if err := os.WriteFile(next, config, 0o600); err != nil {
 		return err
@@ -238,7 +238,7 @@ func (c *Cluster) Apply(ctx context.Context, config []byte) error {
 	if err := os.Rename(next, c.ConfigFile); err != nil {
 		return err
 	}
-	return Command(ctx, c.options.Binary, c.Upstream, "apply", "--config", c.ConfigFile, "--withdraw-all")
+	return Command(ctx, c.options.Binary, c.Upstream, append([]string{"apply", "--config", c.ConfigFile, "--withdraw-all"}, flags...)...)
 }
 
 // Resume runs levada resume with the configuration file as it is.

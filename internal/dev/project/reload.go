@@ -72,7 +72,7 @@ func (w *watched) redo(files []string, work func(read func(path string)) error) 
 	return w.err
 }
 
-// Reload brings everything up to date, and returns all that is wrong now. When nothing has changed, it costs one look at
+// Reload brings everything up to date, and returns all that is wrong now. When nothing has changed, it only looks at
 // the catalog. Before a node runs, inForce is false: a node applies its configuration itself when it starts.
 func (r *Reloader) Reload(ctx context.Context, inForce bool) error {
 	p, err := Open(ConfigFile)
@@ -102,7 +102,19 @@ func (r *Reloader) Reload(ctx context.Context, inForce bool) error {
 	} else if ran { // the rules may fit by a migration that came after the types were written
 		generated = r.generate(ctx, p)
 	}
+	if applied == nil {
+		applied = ReassignAll(ctx, r.Upstream) // a swap of names need not change the types
+	}
 	return errors.Join(migrated, generated, declared, applied)
+}
+
+// ReassignAll lets every name mean whatever has it now, since no older app uses a developer's or a test's database.
+func ReassignAll(ctx context.Context, upstream string) error {
+	db, err := pg.New(upstream, nil, quiet)
+	if err != nil || seal.CheckInstalledIn(ctx, db) != nil { // a reset is under way
+		return err
+	}
+	return install.ReassignAll(ctx, db)
 }
 
 func (r *Reloader) migrate(ctx context.Context, p config.Project) error {
@@ -221,7 +233,7 @@ func (r *Reloader) apply(ctx context.Context) error {
 		return fmt.Errorf("waiting for a reset or a restore to end: %w", err)
 	}
 	installation := install.New(db)
-	installation.Release.WithdrawAll = true
+	installation.Release.WithdrawAll, installation.Reassign.All = true, true
 	applied, err := installation.Apply(ctx, c.CheckRules)
 	if err == nil && len(applied.Tables) > 0 {
 		r.Say("Applied the changes to " + strings.Join(applied.Tables, ", ") + ".")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/internal/pg/inspect"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/restore"
 	"github.com/levada-sync/levada/internal/pg/seal"
 	"github.com/levada-sync/levada/internal/write"
@@ -32,7 +33,7 @@ func (r *Reloader) resume(ctx context.Context, nodeRuns bool) error {
 		}
 	}
 	_, err = restore.Ending{
-		Reset: true, StandbyPatience: 30 * time.Second, CheckRules: c.CheckRules,
+		Reset: true, Reassign: install.Reassign{All: true}, StandbyPatience: 30 * time.Second, CheckRules: c.CheckRules,
 		InstallLedger: func(ctx context.Context) error { return write.Install(ctx, r.Upstream) },
 	}.End(ctx, db)
 	if err == nil {

@@ -30,6 +30,7 @@ var needFinders = []struct {
 	{"columns", waitingColumnsNeed},
 	{epochs.StandbysNeedKind, standbysNeed},
 	{"rules", closedTablesNeed},
+	{"names", passedNamesNeed},
 	{"function", planlessNeed},
 	{"resume", brokenSealNeed},
 	{"fence", tail.FenceNeed},
@@ -185,6 +186,14 @@ func closedTablesNeed(ctx context.Context, conn *pgx.Conn) ([]pg.Need, error) {
 	return []pg.Need{{Command: "levada apply # with the file that is right for the data as it now is",
 		Why: "Postgres has gone back to an earlier state, as after a restore, so these " +
 			"tables are closed: " + strings.Join(closed, ", ")}}, nil
+}
+
+func passedNamesNeed(ctx context.Context, conn *pgx.Conn) ([]pg.Need, error) {
+	questions, err := install.Unanswered(ctx, conn)
+	if len(questions) == 0 {
+		return nil, err
+	}
+	return []pg.Need{questions.Need()}, nil
 }
 
 func sealNeed(s seal.State) []pg.Need {

@@ -196,7 +196,7 @@ func (in *Installation) Apply(ctx context.Context, check func(*row.Schema) error
 	}
 	for { // Postgres may end it to break a deadlock with a migration, or with a tailer that begins an epoch
 		err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
-			applied, err = StoreTables(ctx, conn, in.DB.Wanted, in.Release)
+			applied, err = StoreTables(ctx, conn, in.DB.Wanted, in.Release, in.Reassign)
 			return err
 		})
 		if pg.SQLState(err) != pg.DeadlockDetected {
@@ -259,7 +259,7 @@ func (in *Installation) RunInstall(ctx context.Context, conn *pgx.Conn, restored
 		} else if err == nil && version < schema.FirstOwnOrderVersion {
 			err = upgradeTextOrder(ctx, conn, restored)
 		}
-		if err == nil && version > 0 && version < schema.FirstNamesVersion && !restored { // a restore has new notes made anyway
+		if err == nil && version > 0 && version < schema.FirstRollsVersion && !restored { // a restore has new notes made anyway
 			_, err = tx.Exec(ctx, schema.RenumberSQL)
 		}
 		return err
@@ -368,6 +368,10 @@ type Installation struct {
 	PollForMigrations bool
 	// Release says what Apply does with the declared queries that this process's tables lack.
 	Release declare.Release
+	// Reassign is what Apply answers about names that have passed on.
+	Reassign Reassign
+	// StartReassigns has the names in a lone node's --reassign.
+	StartReassigns []string
 	// MayInstall, if set, can refuse a first installation, given the Identity.Database that this would make.
 	MayInstall func(database string) error
 	// LastStart is what NoteStart last noted, if the caller has kept that. It is set before Install.

@@ -17,6 +17,42 @@ import (
 type Applied struct {
 	Tables []string // the names of the app's for which anything did
 	declare.Changes
+	Unanswered schema.Questions // the names that still wait for the operator's word
+}
+
+// Reassign is the operator's word that every app and every queued write which uses a name may reach the name's new owner.
+// It covers what has passed on by now, and nothing later.
+type Reassign struct {
+	Names []string // as in schema.Questions
+	All   bool     // for a database that no older app uses, such as a developer's
+}
+
+// answers returns it as levada.want takes it.
+func (r Reassign) answers() []byte {
+	if r.All {
+		return []byte("true")
+	}
+	text, _ := json.Marshal(append([]string{}, r.Names...)) // cannot fail
+	return text
+}
+
+// ReassignAll applies the stored configuration again if a name waits for that, and says yes to every question.
+func ReassignAll(ctx context.Context, db *pg.DB) error {
+	return pg.WithConn(ctx, db, func(conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, `select levada.want(tables, null, 'true') from (
+			select jsonb_agg(note->'wanted') from levada.synced where note->'wanted' <> 'null' having bool_or(`+unsettledSQL+`)) t(tables)`)
+		return err
+	})
+}
+
+const unsettledSQL = "note->'names' ? 'rival' or levada.unsettled_names(note->'names') <> '[]'"
+
+// Unanswered returns the names that wait for the operator's word.
+func Unanswered(ctx context.Context, conn *pgx.Conn) (schema.Questions, error) {
+	rows, _ := conn.Query(ctx, `select note #- '{shape,leaves}' from levada.synced
+		where note->'wanted' <> 'null' and (`+unsettledSQL+")")
+	notes, err := pgx.CollectRows(rows, pgx.RowTo[schema.Note])
+	return schema.QuestionsIn(notes...), err
 }
 
 // planRelease fails if the file would withdraw a declared query that the release says nothing of. Postgres spells both sides' JSON.
@@ -36,7 +72,9 @@ func planRelease(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable, rel
 }
 
 // StoreTables stores a file's tables, and the declared queries that are kept beside them. It needs a transaction.
-func StoreTables(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable, release declare.Release) (a Applied, _ error) {
+func StoreTables(
+	ctx context.Context, conn *pgx.Conn, file []pg.WantedTable, release declare.Release, reassign Reassign,
+) (a Applied, _ error) {
 	if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
 		return a, err
 	}
@@ -48,12 +86,15 @@ func StoreTables(ctx context.Context, conn *pgx.Conn, file []pg.WantedTable, rel
 		return a, err
 	}
 	var batch pgx.Batch
-	batch.Queue("select array(select name from levada.want($1) name where name <> $2)", tables, row.Ledger().Name).
+	batch.Queue("select array(select name from levada.want($1, null, $3) name where name <> $2)",
+		tables, row.Ledger().Name, reassign.answers()).
 		QueryRow(func(r pgx.Row) error { return r.Scan(&a.Tables) })
 	batch.Queue(`select levada.renote(name, jsonb_build_object('kept', $1::jsonb), false) from levada.synced
 		where name = $2 and coalesce(note->'kept', '[]') <> $1`, append([]declare.Kept{}, a.Kept...), row.Ledger().Name)
 	batch.Queue(outdateStartsSQL)
-	err = conn.SendBatch(ctx, &batch).Close()
+	if err = conn.SendBatch(ctx, &batch).Close(); err == nil {
+		a.Unanswered, err = Unanswered(ctx, conn)
+	}
 	return a, err
 }
 

@@ -20,9 +20,23 @@ func (in *Installation) NoteStart(ctx context.Context) error {
 	}
 	defer pg.HangUp(conn)
 	return conn.QueryRow(ctx, `
-		with start(note) as (select jsonb_build_object('at', extract(epoch from clock_timestamp()), 'tables', $1::jsonb)),
+		with start(note) as (select jsonb_build_object('at', extract(epoch from clock_timestamp()), 'tables', $1::jsonb,
+			'reassign', $3::text[])),
 		kept as (update levada.applied set started_with = case when $2 then note end from start where $2 or started_with ? 'tables')
-		table start`, in.DB.Wanted, in.AppliesFile).Scan(&in.LastStart)
+		table start`, in.DB.Wanted, in.AppliesFile, in.StartReassigns).Scan(&in.LastStart)
+}
+
+// TakeStartReassigns makes StartReassigns the answers of Apply, but for those that the last start had too. Such a flag may have been
+// left in a script, and its author has not judged a later migration.
+func (in *Installation) TakeStartReassigns(ctx context.Context) error {
+	if len(in.StartReassigns) == 0 {
+		return nil
+	}
+	return pg.WithConn(ctx, in.DB, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `select array(select name from unnest($1::text[]) name where (
+			select note->'reassign' ? name from levada.applied, unnest(array[started_with, $2]) note
+			where note ? 'tables' order by note->'at' desc limit 1) is not true)`, in.StartReassigns, in.LastStart).Scan(&in.Reassign.Names)
+	})
 }
 
 // outdateStartsSQL follows levada.want in an apply. If that has changed anything, it leaves a note without tables, which is

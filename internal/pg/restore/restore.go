@@ -16,7 +16,6 @@ import (
 	"github.com/levada-sync/levada/internal/pg/restore/idskip"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/seal"
-	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
 
@@ -69,6 +68,8 @@ type Ending struct {
 	RowsOnly bool
 	// Reset says that the tables were made afresh and are no backup's, so none has a column that was dropped for a reason.
 	Reset bool
+	// Reassign is Apply's.
+	Reassign install.Reassign
 	// SkipIDs is the margin of idskip.Skip.
 	SkipIDs int64
 	// StandbyPatience is how long to wait for the awaited standbys.
@@ -83,7 +84,7 @@ type Ending struct {
 type Outcome struct {
 	NewGeneration string // why one was started, or ""
 	Skipped       idskip.Report
-	Queries       declare.Changes
+	install.Applied
 }
 
 // End installs what is missing, applies the pg.DB's tables and rules, skips ids and renews the seal. It refuses a database that
@@ -100,7 +101,7 @@ func (r Ending) End(ctx context.Context, db *pg.DB) (done Outcome, err error) {
 		var why string
 		if err == nil {
 			err = pgx.BeginFunc(ctx, conn, func(pgx.Tx) (err error) {
-				why, err = r.renew(ctx, db, conn, &done.Queries)
+				why, err = r.renew(ctx, db, conn, &done.Applied)
 				return err
 			})
 		}
@@ -164,7 +165,7 @@ func (r Ending) prepare(ctx context.Context, db *pg.DB, conn *pgx.Conn, found se
 }
 
 // renew is the transaction that lets writes in. It returns why it has started a generation, or "".
-func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, queries *declare.Changes) (why string, _ error) {
+func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, applied *install.Applied) (why string, _ error) {
 	if _, err := conn.Exec(ctx, "select from levada.meta for no key update"); err != nil { // as levada.want does
 		return "", err
 	}
@@ -178,8 +179,7 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, queries *d
 			return "", err
 		}
 	}
-	applied, err := install.StoreTables(ctx, conn, db.Wanted, install.Unattended(r.Reset))
-	if *queries = applied.Changes; err != nil {
+	if *applied, err = install.StoreTables(ctx, conn, db.Wanted, install.Unattended(r.Reset), r.Reassign); err != nil {
 		return "", err
 	} else if onlyApplies {
 		return "", seal.Unpause(ctx, conn)

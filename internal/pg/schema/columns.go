@@ -104,6 +104,8 @@ func (n *Note) Columns() TableColumns {
 	t := TableColumns{Table: n.Wanted.Name, Lapsed: n.Lapsed, Unlisted: len(n.Wanted.Columns) == 0 && !n.Wanted.SyncNewColumns}
 	for _, c := range n.Shape.Columns {
 		switch {
+		case n.Waits(c.Name) && slices.Contains(n.Names.Passed, c.Name): // a list would not help
+			continue
 		case n.Waits(c.Name):
 			t.Waiting = append(t.Waiting, c.Name)
 			continue
@@ -125,11 +127,16 @@ var plainWord = regexp.MustCompile(`^\w[\w.]*$`)
 func arguments(table string, columns ...string) string {
 	words := make([]string, len(columns))
 	for i, column := range columns {
-		if words[i] = table + "." + column; !plainWord.MatchString(words[i]) {
-			words[i] = "'" + strings.ReplaceAll(words[i], "'", `'\''`) + "'"
-		}
+		words[i] = shellWord(table + "." + column)
 	}
 	return strings.Join(words, " ")
+}
+
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 func whyWaiting(table, column string) string {

@@ -99,7 +99,8 @@ func (s *State) migrate(e *Entry, next Note, sameRows bool) {
 		}
 		return
 	}
-	whole := next.Reading(e.Doubted).Table
+	whole := m.reading(nil).Table
+	whole.Partial = next.showsStopped()
 	former := slices.Concat(slices.Collect(maps.Keys(e.IDs)), e.Doubted)
 	unserved := m.identify(whole)
 	served := m.served(whole, unserved)
@@ -107,6 +108,15 @@ func (s *State) migrate(e *Entry, next Note, sameRows bool) {
 	e.Served, e.Shadow, e.Absence = served, shadow, row.Absence{Reason: "it is being backfilled", Passing: true}
 	m.place()
 	m.explain(whole, former)
+}
+
+// reading leaves out the columns that are doubted or stopped, and those with these numbers.
+func (m *migration) reading(without []int) *Reading {
+	without = slices.Concat(m.e.Doubted, without)
+	for _, column := range m.next.stopped() {
+		without = append(without, m.next.Shape.Named(column).Number)
+	}
+	return m.next.Reading(without)
 }
 
 // reprintsKey reports whether ALTER TYPE has changed the text of the table's keys. That locks no table, so a writer that
@@ -121,6 +131,7 @@ func (m *migration) reprintsKey() bool {
 
 // absence says why nothing of the table can be synced, if so. Clients read it; the reconciler tells the operator more.
 func (m *migration) absence() (_ row.Absence, absent bool) {
+	isKey := func(column string) bool { return slices.Contains(m.next.Shape.Key, column) }
 	switch {
 	case m.next.Wanted == nil:
 		return row.Absence{Reason: "it was taken out of the configuration"}, true
@@ -130,6 +141,10 @@ func (m *migration) absence() (_ row.Absence, absent bool) {
 		return row.Absence{Reason: row.WhyClosed, Passing: true}, true
 	case m.next.Shape.OID == 0:
 		return row.Absence{Reason: "it was dropped or renamed"}, true
+	case m.next.Names.Rival != nil, slices.ContainsFunc(m.next.stopped(), isKey):
+		return awaitsAnswer, true
+	case m.next.Names.Usurped:
+		return row.Absence{Reason: "another table has taken its place, and its rules have yet to be applied again", Passing: true}, true
 	case len(m.next.Reading(m.e.Doubted).Fatal) > 0:
 		return row.Absence{Reason: "a migration has left it without a key that can be followed", Passing: true}, true
 	case m.next.Shape.Published == 0:
@@ -238,7 +253,7 @@ func (m *migration) missing(c ColumnShape, t *row.Type) (_ row.Cell, known bool)
 // served returns the table as far as the nodes have it, or nil.
 func (m *migration) served(whole *row.Table, unserved []int) *row.Table {
 	old := m.e.Served
-	r := m.next.Reading(slices.Concat(m.e.Doubted, unserved))
+	r := m.reading(unserved)
 	if old == nil || !m.sameRows || len(r.Fatal) > 0 {
 		return nil
 	}
@@ -246,7 +261,7 @@ func (m *migration) served(whole *row.Table, unserved []int) *row.Table {
 	for i := range t.Columns {
 		t.Columns[i] = whole.Columns[whole.Column(t.Columns[i].Name)]
 	}
-	t.Birth = old.Birth
+	t.Birth, t.Partial = old.Birth, whole.Partial
 	if !m.index(t, old) {
 		return nil
 	}
@@ -371,6 +386,9 @@ func (m *migration) explain(whole *row.Table, former []int) {
 	}
 	for _, name := range m.next.Reading(nil).untriggered {
 		lacks[name] = row.Absence{Reason: "it is generated, and its trigger is being created", Passing: true}
+	}
+	for _, name := range m.next.stopped() {
+		lacks[name] = awaitsAnswer
 	}
 	for _, c := range whole.Columns {
 		delete(lacks, c.Name)

@@ -419,7 +419,7 @@ func HiddenBirths(schema *row.Schema) (births []uint32) {
 // NextNote returns from when an entry needs another note, in Unix seconds.
 func (e *Entry) NextNote() (due int64, waits bool) {
 	switch {
-	case len(e.Doubted) > 0, len(e.Tables()) > 0 && e.Note.Names.lackPosition():
+	case len(e.Doubted) > 0:
 		return 0, true
 	case e.Note.Hurried:
 		return e.Note.At + 1, true

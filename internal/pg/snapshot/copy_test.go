@@ -12,6 +12,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg/cell"
 	"github.com/levada-sync/levada/internal/pg/harness"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/row"
 )
@@ -138,6 +139,7 @@ func TestCopyNoticesAMigrationBetweenSnapshotAndLock(t *testing.T) {
 		"alter table t rename to u; create table t (like u including all)",
 	} {
 		f.Exec("insert into t values (1, 2) on conflict do nothing")
+		f.Must(install.ReassignAll(f.Ctx, f.DB))
 		f.Verify()
 		migrated := false
 		_, err := snapshot.Copy(f.Ctx, f.DB, f.Tail.Epoch().ID, snapshot.CopyOptions{

@@ -52,7 +52,7 @@ func TestAColumnIsSyncedOnlyIfAConfigurationNamesIt(t *testing.T) {
 		"the list goes":             {[]string{listed, add, excluding}, "id v", "token"},
 		"named":                     {[]string{bare, add, `{"columns": ["id", "token"]}`}, "id token", "v hash"},
 		"renamed":                   {[]string{listed, "alter table t rename v to w; alter table t rename hash to h", listed}, "id w", ""},
-		"names swapped":             {[]string{listed, add, swap, listed}, "id token", "v"},
+		"names swapped":             {[]string{listed, add, swap, listed}, "id token", ""},
 		"a listed one is replaced":  {[]string{listed, add, "alter table t drop v; alter table t rename token to v"}, "id v", ""},
 		"by an excluded one":        {[]string{listed, "alter table t drop v; alter table t rename hash to v"}, "id", ""},
 		"added again":               {[]string{bare, "alter table t drop hash, add hash text"}, "id v", "hash"},

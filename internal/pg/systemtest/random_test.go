@@ -26,6 +26,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/cell"
 	"github.com/levada-sync/levada/internal/pg/harness"
+	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/pg/snapshot"
 	"github.com/levada-sync/levada/internal/pg/tail"
@@ -339,6 +340,8 @@ func (r *randomRun) judge() {
 		}
 	}
 	r.shown = nil
+	r.Verify()
+	r.Must(install.ReassignAll(r.Ctx, r.DB)) // the load swaps names
 	r.Verify()
 	r.Await("no table is locked", func() bool {
 		r.Must(r.record(func() error { return nil }))

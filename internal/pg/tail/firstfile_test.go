@@ -26,7 +26,7 @@ func TestAFirstEpochKeepsTheRulesThatAreStoredWhileItBegins(t *testing.T) {
 	f.Must(err)
 	applying, err := pgtest.Connect(t, f.URL).Begin(f.Ctx)
 	f.Must(err)
-	_, err = install.StoreTables(f.Ctx, applying.Conn(), harness.New(t, f.URL, itemReadBy("false")).DB.Wanted, install.Unattended(false))
+	_, err = install.StoreTables(f.Ctx, applying.Conn(), harness.New(t, f.URL, itemReadBy("false")).DB.Wanted, install.Unattended(false), install.Reassign{})
 	f.Must(err)
 
 	minted := make(chan error, 1)

@@ -48,7 +48,8 @@ var migrations = []struct{ sql, table, atOnce, inTheEnd string }{
 		"m", "id n v mood a r", "id n v mood a r s"},
 	{"alter table m alter v type text, drop r, drop s", "m", "id n v mood a", ""},
 	{"alter table m drop a, add a int", "m", "id n v mood a", ""},
-	{"alter table m rename a to z; alter table m rename n to a; alter table m rename z to n", "m", "id a v mood n", ""},
+	{"alter table m rename a to z; alter table m rename n to a; alter table m rename z to n", "m", "id v mood", ""},
+	{`select levada.want(jsonb_agg(note->'wanted'), null, '["m.a", "m.n"]') from levada.synced`, "m", "id v mood", "id a v mood n"},
 	{"alter table m alter a set not null, add relation regclass", "m", "id a v mood n", ""},
 	{"create index concurrently on m (mood, v)", "m", "id a v mood n", ""},
 	{"alter type mood add value 'calm' before 'glad'", "m", "id a v mood n", ""},
@@ -75,7 +76,6 @@ func TestEveryMigrationIsFollowedWithinTheEpoch(t *testing.T) {
 		f.Exec("insert into m select i, i, i, 'glad' from generate_series(2, 40) i", "analyze m, t") // see levada.unretyped
 		for _, m := range migrations {
 			f.Log(m.sql)
-			f.AwaitSQL("not exists (select from levada.synced where note @? '$.names.reused.* ? (@ == 0)')") // whose note makes a schema
 			f.CatchUp()
 			before := f.Schema
 			f.Exec(m.sql, "update t set v = v || 'x' where id % 3 = 0")

@@ -168,7 +168,7 @@ func TestLevadaDoesNotQueueForATableThatALongTransactionUses(t *testing.T) {
 			f.Tail.Close()
 			f.DB.Wanted = append(f.DB.Wanted, pg.NewWantedTable(harness.Tables(table)[0]))
 			f.Must(pg.WithConn(f.Ctx, f.DB, func(conn *pgx.Conn) error {
-				_, err := install.StoreTables(f.Ctx, conn, f.DB.Wanted, install.Unattended(false))
+				_, err := install.StoreTables(f.Ctx, conn, f.DB.Wanted, install.Unattended(false), install.Reassign{})
 				return err
 			}))
 			long, conn := f.Open(use), pgtest.Connect(t, f.URL)

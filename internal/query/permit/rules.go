@@ -120,6 +120,9 @@ func (r *Rules) bindRead(t *row.Table, b *query.Binding) *query.Cond {
 // parseRule reads one condition, and notes what it depends on.
 func (r *Rules) parseRule(schema *row.Schema, t *row.Table, path string, tree any) (*query.Rule, error) {
 	rule, err := query.ParseRule(schema, t, tree)
+	if err == nil && r.stored {
+		err = checkUnreplaced(t, rule)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -70,6 +70,26 @@ func (r *Rules) addStored(schema *row.Schema, t *row.Table, kinds map[string]jso
 	return problems
 }
 
+// checkUnreplaced fails if a stored rule reads a column that has only taken the name of the one that it was written for.
+func checkUnreplaced(t *row.Table, rule *query.Rule) error {
+	read := slices.Clone(rule.Lookups)
+	for _, column := range rule.Own {
+		read = append(read, query.Column{Table: t, Number: column})
+	}
+	for _, c := range read {
+		for _, column := range c.Table.Stored(c.Number) {
+			if c.Table.Columns[column].Replaced {
+				return errReplaced(c.Table, column)
+			}
+		}
+	}
+	return nil
+}
+
+func errReplaced(t *row.Table, column int) error {
+	return fmt.Errorf("a migration has replaced %s.%s since the last levada apply", t.Name, t.Columns[column].Name)
+}
+
 // brokenRules is the stored rules that do not fit the schema since a migration.
 type brokenRules map[ruleName]bool
 

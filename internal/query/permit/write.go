@@ -187,7 +187,10 @@ func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool,
 	}
 	columns := map[int]bool{}
 	for _, name := range names {
-		if column, err := query.FindColumn(t, name, nil); err == nil {
+		column, err := query.FindColumn(t, name, nil)
+		if err == nil && r.stored && t.Columns[column].Replaced && t.Columns[column].Formerly != nil {
+			return nil, fmt.Errorf("%s: %w", path, errReplaced(t, column)) // under its former name, it may have been protected
+		} else if err == nil {
 			columns[column] = true
 		} else if !r.stored {
 			return nil, fmt.Errorf("%s: %w", path, err)

@@ -31,9 +31,7 @@ func (l *latestDigests) at(state *State) []tableDigest {
 		d = &digests{of: state.Public}
 		for t := range state.Public.Tables() {
 			for _, name := range append([]string{t.Name}, t.Formerly...) {
-				if _, ceded := t.Ceded[name]; !ceded {
-					d.tables = append(d.tables, tableDigest{t.ID, protocol.Hash(0, []byte(name)), digestOf(t)})
-				}
+				d.tables = append(d.tables, tableDigest{t.ID, protocol.Hash(0, []byte(name)), digestOf(t)})
 			}
 		}
 		l.Store(d)

@@ -105,3 +105,13 @@ LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN levada.expect_numbers(written, numbers);
 END $$;
+
+-- expect_labels ends the transaction unless an enum has just the labels that the node knows. No node knows an illegible one.
+CREATE OR REPLACE FUNCTION levada.expect_labels(known jsonb, present text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_catalog.to_jsonb(present::pg_catalog.text[]) OPERATOR(pg_catalog.=) known THEN
+    RETURN 'ok';
+  END IF;
+  RETURN levada.expect(CASE WHEN known OPERATOR(pg_catalog.=) pg_catalog.to_jsonb(ARRAY(
+    SELECT label FROM pg_catalog.unnest(present::pg_catalog.text[]) label WHERE levada.legible(label))) THEN 'ok' ELSE 'relabelled' END);
+END $$;

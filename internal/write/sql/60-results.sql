@@ -136,6 +136,11 @@ BEGIN
   IF jsonb_typeof(guessed) = 'object' THEN -- the ticket is from a node that is yet to be upgraded
     guessed := '[]';
   END IF;
+  IF guessed @? '$[*][2]' THEN -- a table has been renamed since the device guessed
+    SELECT coalesce(jsonb_agg(coalesce(jsonb_set(pair, '{0}', called->(pair->>0)), pair) ORDER BY place), '[]') INTO made
+    FROM jsonb_array_elements(made) WITH ORDINALITY pairs (pair, place),
+      (SELECT jsonb_object_agg(g->>2, g->0) FROM jsonb_array_elements(guessed) g WHERE g->>2 IS NOT NULL) names (called);
+  END IF;
   SELECT jsonb_object_agg(key, place) INTO by_name FROM (
     SELECT key, min(place) - 1 AS place
     FROM (SELECT *, row_number() OVER (PARTITION BY pair->>0 ORDER BY place) - 1 AS nth

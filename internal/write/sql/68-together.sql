@@ -41,6 +41,7 @@ BEGIN
       RAISE EXCEPTION USING ERRCODE = '{{verdict_state}}', MESSAGE = 'levada: active', DETAIL = name;
     END IF;
   END LOOP;
-  PERFORM levada.expect_tables(may_be_gone => true); -- as the ledger's trigger does for a mutator that runs by itself
+  -- As the ledger's trigger does for a mutator that runs by itself.
+  PERFORM levada.expect_tables(may_be_gone => true), levada.expect_answers();
   PERFORM levada.keep_results(report->'results') WHERE report->'results' <> '[]';
 END $$;

@@ -85,9 +85,9 @@ func enterSQL(tables []*row.Table, e entry) string {
 			types[c.Name] = "_" + c.Type.Elem.CatalogName()
 		}
 	}
-	var sealed []string
+	var sealed, numbered []string
 	for _, t := range tables {
-		sealed = append(sealed, "levada.is_sealed("+classOf(t)+")")
+		sealed, numbered = append(sealed, "levada.is_sealed("+classOf(t)+")"), append(numbered, expectNumbers(t))
 	}
 	typesJSON, _ := json.Marshal(types) // cannot fail
 	namesJSON := namesOf(tables)
@@ -98,7 +98,7 @@ func enterSQL(tables []*row.Table, e entry) string {
 		return string(b.text)
 	}
 	b.add(probe(tables), ",",
-		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END, ", expectNumbers(tables[0]), ",",
+		" CASE WHEN NOT (", strings.Join(sealed, " AND "), ") THEN levada.expect_tables(true) END, ", strings.Join(numbered, ", "), ",",
 		" pg_catalog.set_config('search_path', levada.path_once(", b.arg(namesJSON), ", ", b.arg(typesJSON), "), true)")
 	if !e.first {
 		b.add(" AS again")

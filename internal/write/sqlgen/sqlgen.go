@@ -131,7 +131,7 @@ func (p *Policy) Awaits(ops []protocol.Op) error {
 			return err
 		}
 	}
-	return p.awaitsPosition(ops)
+	return nil
 }
 
 // Compile returns the statements of a transaction, or why one of its writes is rejected whatever the database holds. The
@@ -204,14 +204,12 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 	if len(w.Ops) == 0 && !w.Barrier {
 		return protocol.Errorf(protocol.BadWrite, "a write needs ops or a mutator")
 	}
-	if held := t.policy.checkNames(w.Write); held != nil {
-		return held
-	}
 	if t.sessionInDoubt {
 		t.guardSession(w.Claims)
 	}
 	var size expansion
 	var plainInserts []*operation
+	var labels labelChecks
 	p, how, types := t.policy, t.grants.Manner, protocol.ValueTypes{}
 	if rejection := t.addConditions(w, &size); rejection != nil {
 		return rejection
@@ -253,10 +251,12 @@ func (t *transaction) add(w Write, ids *temporaryIDs) *protocol.Error {
 			t.follow(o, w)
 		}
 		t.statements, t.last = o.appendStatements(t.statements), o
+		labels.add(o)
 		if o.makesPlainID() {
 			plainInserts = append(plainInserts, o)
 		}
 	}
+	t.statements = labels.appendTo(t.statements)
 	for _, o := range plainInserts {
 		t.statements = append(t.statements, o.statement((*changeBuilder).checkTold))
 	}

@@ -1,5 +1,6 @@
 // Devices keep the first release's names and query, and are often offline. Each column takes only values with its own letter, so a
 // write that reaches another column is rejected.
+import { setTimeout as sleep } from "node:timers/promises";
 import { flags, stage } from "../stage.mjs";
 
 const columns = ["a", "b", "x", "y"], jobs = (column) => ({ from: "job", where: [column, "!=", ""] });
@@ -24,10 +25,11 @@ await stage({
       s.every(800, () => d.idle && d.rows("trace"));
       s.every(400, (rng) => {
         const [name, row] = [rng.pick(columns), live.current.data[user]], shown = row?.[name];
-        if (!shown || live.current.status !== "complete" || !(name in names) && !d.idle) return; // a pending write may show another's letter
-        d.client.update("job", { id: row.id, [name]: `${shown[0]}${rng.int(0, 999)}` }).outcome.then(({ code = "saved", message }) => {
+        if (shown && shown[0] !== name) d.wrong("follows-renames", `${name} shows ${shown}`);
+        if (!row) return;
+        d.client.update("job", { id: row.id, [name]: `${name}${rng.int(0, 999)}` }).outcome.then(({ code = "saved", message }) => {
           outcomes[code] = (outcomes[code] ?? 0) + 1;
-          if (code !== "saved" && code !== "closed" && (code !== "held" || name in names)) d.wrong("follows-renames", `a write of ${name} is ${code}: ${message}`);
+          if (code !== "saved" && code !== "closed") d.wrong("follows-renames", `a write of ${name} is ${code}: ${message}`);
         });
       });
     }
@@ -37,7 +39,12 @@ await stage({
     const alter = (...changes) => c.sql(changes.map((change) => `alter table job rename ${change}`).join(";"), "app").then(() => changes.join("; "));
     await s.strike("rename release swap kill-node rename swap kill-tailer release crash-postgres", {
       rename: () => alter(...Object.keys(names).map((name) => `${names[name]} to ${(names[name] = `${name}${s.struck}`)}`)),
-      swap: () => (flags.plant === "copied-swap" ? c.sql(copiedSwap(letters.reverse()), "app") : alter("x to t", "y to x", "t to y")),
+      swap: async () => { // the devices' app lives on, so the operator takes the swap back
+        if (flags.plant === "copied-swap") return c.sql(copiedSwap(letters.reverse()), "app");
+        await alter("x to t", "y to x", "t to y");
+        await sleep(1500);
+        return alter("x to t", "y to x", "t to y");
+      },
       release: () => c.applying(async () => {
         const file = `${c.dir}/release.json`, queries = declared(names.a);
         queries.jobs.limit = 1000 - ++releases;

@@ -58,7 +58,6 @@ type Capture struct {
 	system   pglogrepl.IdentifySystemResult
 	standby  *standby   // nil if there is none, or it has taken over
 	unheard  *Migration // see postpone
-	names    *names
 
 	file    *os.File
 	buffer  *bufio.Writer
@@ -91,7 +90,6 @@ func Start(ctx context.Context, config Config) (_ *Capture, err error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("starting the checker's capture: %w", err), c.file.Close(), c.drop(ctx))
 	}
-	c.names = newNames(c.Catalog)
 	if config.OnStart != nil {
 		config.OnStart(tablesOf(c.Catalog, nil))
 	}

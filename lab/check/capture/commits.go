@@ -48,7 +48,6 @@ type Transaction struct {
 	Marks   []string
 
 	Migration *Migration // with its catalog in the order of the earlier ones
-	Reuses    Reuses     // that have its version
 }
 
 // The operations of a change, and the marks of its values, as pgoutput spells them.
@@ -127,7 +126,6 @@ type Commit struct {
 	Migrated  []Table           // Rows then starts with every row of theirs
 	Claims    map[string]uint64 // for each group whose ledger row it changed, the last write that is settled
 	Marks     []string          // its transactional messages with the prefix MarkPrefix
-	Reuses    Reuses            // that have its version
 }
 
 // Table is one of the app's, with the columns that Postgres streams.
@@ -206,7 +204,7 @@ func (c *Change) Touches(t *pgdata.Table) (touches []Touch, err error) {
 }
 
 func commitOf(c pgdata.Catalog, tx *Transaction) (Commit, error) {
-	commit := Commit{End: tx.End, Time: time.UnixMicro(tx.Micros), Marks: tx.Marks, Reuses: tx.Reuses}
+	commit := Commit{End: tx.End, Time: time.UnixMicro(tx.Micros), Marks: tx.Marks}
 	changes := tx.Changes
 	if m := tx.Migration; m != nil {
 		c, commit.Migrated, changes = m.Catalog, tablesOf(m.Catalog, m), slices.Concat(m.Rows, changes)

@@ -132,7 +132,6 @@ func (c *Capture) take(data []byte, decoder *decoder) error {
 		c.Catalog, decoder.catalog, m.Began = m.Catalog, m.Catalog, Stamp{tx.End, tx.Micros}
 	}
 	c.Postpone(tx)
-	tx.Reuses = c.names.take(tx, c.Catalog)
 	if err := c.encoder.Encode(tx); err != nil {
 		return err
 	}

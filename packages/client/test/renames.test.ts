@@ -1,10 +1,12 @@
 /** An app whose names are older than Postgres's. */
 import { readFileSync } from "node:fs";
+import { DatabaseSync } from "@photostructure/sqlite";
 import pg from "pg";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { WebSocket } from "ws";
 import { count, sum } from "../src/aggregates.ts";
-import { createClient } from "../src/index.ts";
+import { createClient, queries } from "../src/index.ts";
+import { sqliteStorage } from "../src/sqlite.ts";
 import { codesOf } from "./memos.ts";
 import { bundleReleased, hasRelease } from "./released.ts";
 import { levada } from "./restores.ts";
@@ -27,8 +29,8 @@ async function startJobs(triggers = true, config = {}) {
     /** Runs a migration, and waits until the nodes serve all that it has left. */
     async migrate(sql: string) {
       await rig.sql(sql);
-      const waiting = `SELECT name FROM levada.synced WHERE note->'wanted' <> 'null' AND (note @? '$.names.*.* ? (@ == 0)'
-        OR note->'shape'->'columns' <> levada.table_shape(note->'wanted')->'columns')`;
+      const waiting = `SELECT name FROM levada.synced WHERE note->'wanted' <> 'null'
+        AND note->'shape'->'columns' <> levada.table_shape(note->'wanted')->'columns'`;
       await expect.poll(() => rig.sql(waiting), { timeout: 20_000 }).toEqual([]);
       await rig.caughtUp();
     },
@@ -39,6 +41,12 @@ async function startJobs(triggers = true, config = {}) {
       client.setOffline(true);
       await expect.poll(() => client.status.current.connection).toBe("offline");
       return client;
+    },
+    reassign: (...names: string[]) => levada(rig, "apply", ...names.flatMap((name) => ["--reassign", name])),
+    /** Waits until the node's status asks about a name. */
+    async asksAbout(name: string) {
+      const asks = async () => JSON.stringify(await stats(rig.admin, "status"));
+      await expect.poll(asks, { timeout: 20_000 }).toContain(`--reassign ${name}`);
     },
     /** Applies the configuration with some tables under other names. */
     async applyAs(names: Record<string, string[]>) {
@@ -86,20 +94,87 @@ describe.for([true, false])("with event triggers: %s", (triggers) => {
   });
 
   test.for([
-    ["two columns swap names", swap, "(1,1,10,done)"],
-    ["a new column takes the name", reuse, "(1,1,10,done,)"],
-    ["the column is made again", "ALTER TABLE job DROP hours, ADD hours int", "(1,10,done,)"],
-  ])("a queued write is held with its contents if %s", async ([, sql, row]) => {
-    const { offline, migrate, first } = await startJobs(triggers);
+    ["two columns swap names", swap, "(1,1,10,open)", "(1,1,3,done)"],
+    ["a new column takes the name", reuse, "(1,1,10,open,)", "(1,1,10,done,3)"],
+  ])("if %s, all that uses it waits for the operator's word", async ([, sql, before, after]) => {
+    const { rig, q, connect, offline, migrate, first, asksAbout, reassign } = await startJobs(triggers);
     const client = await offline();
     const writes = [client.update("job", { id: 1, hours: 3 }), client.update("job", { id: 1, state: "done" })];
     await migrate(sql!);
     client.setOffline(false);
-    expect([await codesOf(writes), await first()]).toEqual([["held", "saved"], row]);
-    expect(client.keptWrites).toMatchObject([
-      { held: true, message: expect.stringContaining("job.hours"), ops: [{ row: { id: 1, hours: 3 } }] },
-    ]);
+    const other = connect({ name: "other" });
+    const [whole, tested] = [q.job, q.job.where("hours", ">", 0).select("id")].map((query) => other.watch(query));
+    for (const live of [whole, tested]) live.subscribe(() => {});
+    await expect
+      .poll(() => [whole, tested].map((live) => live.current.reason?.code))
+      .toEqual(["migrating", "migrating"]);
+    expect(await other.fetch(q.job.select("state").limit(1))).toMatchObject([{ state: "open" }]);
+    expect(await codesOf([other.update("job", { id: 2, state: "done" })])).toEqual(["saved"]);
+    await asksAbout("job.hours");
+    await levada(rig, "apply");
+    await rig.caughtUp();
+    expect([client.status.current.pendingWrites, await first()]).toEqual([2, before]);
+
+    await reassign("job.hours", "job.miles");
+    expect([await codesOf(writes), await first()]).toEqual([["saved", "saved"], after]);
+    await expect.poll(() => whole.current).toMatchObject({ status: "complete", data: [{ hours: 3 }, { id: 2 }] });
   });
+
+  test("a write that waits goes to its own column once the name's new owner gets a fresh one", async () => {
+    const { offline, migrate, first, asksAbout } = await startJobs(triggers);
+    const client = await offline();
+    const write = client.update("job", { id: 1, hours: 3 });
+    await migrate(reuse);
+    client.setOffline(false);
+    await asksAbout("job.hours");
+    await migrate(rename("hours", "planned"));
+    expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,3,10,open,)"]);
+  });
+
+  test("a column that is dropped and added again takes the queued writes", async () => {
+    const { rig, offline, migrate, first } = await startJobs(triggers);
+    const config = JSON.parse(readFileSync(`${rig.files}/levada.json`, "utf8"));
+    config.tables.job = { columns: ["id", "hours", "miles", "state"] };
+    await rig.ask({ do: "apply", config });
+    const client = await offline();
+    const write = client.update("job", { id: 1, hours: 3 });
+    await migrate("ALTER TABLE job DROP hours, ADD hours int");
+    client.setOffline(false);
+    expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,10,open,3)"]);
+  });
+});
+
+test("a connected app is never outdated by a rename that it follows", async () => {
+  const { rig, q, connect } = await startJobs();
+  const client = connect();
+  const live = client.watch(q.job.limit(1));
+  live.subscribe(() => {});
+  await expect.poll(() => live.current.status).toBe("complete");
+  const told = new Set<string>();
+  client.status.subscribe(({ outdated }: any) => outdated && told.add(outdated.message));
+  await rig.sql(`${rename("hours", "worked")} UPDATE job SET worked = 7`);
+  await expect.poll(() => live.current.data).toMatchObject([{ id: 1, hours: 7 }]);
+  expect([...told]).toEqual([]);
+});
+
+test("a pending write shows in a build that has other names for its table and its column", async () => {
+  const { rig, q, schema, connect, migrate, applyAs } = await startJobs();
+  const { hours: worked, ...others } = schema.job.columns;
+  const later = { task: { key: schema.job.key, columns: { ...others, worked } } };
+  await migrate(rename("hours", "worked"));
+  await rig.sql("ALTER TABLE job RENAME TO task");
+  await applyAs({ job: ["task"] });
+  const db = new DatabaseSync(":memory:");
+  const storage = sqliteStorage((sql, params) => db.prepare(sql).all(...params));
+  const older = connect({ storage });
+  await expect.poll(() => older.fetch(q.job).catch(() => []), { timeout: 20_000 }).toHaveLength(2);
+  older.setOffline(true);
+  await Promise.all([older.update("job", { id: 1, hours: 8 }).queued, older.delete("job", { id: 2 }).queued]);
+  await older.close();
+  await levada(rig, "pause");
+  const live = connect({ storage, schema: later }).watch((queries(later) as any).task);
+  live.subscribe(() => {});
+  await expect.poll(() => live.current).toMatchObject({ status: "complete", data: [{ id: 1, worked: 8 }] });
 });
 
 test("a query by a former name waits while its column is backfilled, and so is never called bad", async () => {
@@ -159,48 +234,36 @@ test("queued writes follow a table's renames, with their temporary ids", async (
   expect(await rig.saved("SELECT spent FROM visit v JOIN part p ON p.job_id = v.id WHERE p.id = 2")).toEqual(["9"]);
 });
 
-test("a queued write is held if its table is synced under a new name, and another has the old one", async () => {
-  const { rig, offline, applyAs, first } = await startJobs();
-  const client = await offline();
-  const write = client.update("job", { id: 1, hours: 3 });
-  await rig.sql(
-    `ALTER TABLE job RENAME TO task; CREATE TABLE job (LIKE task INCLUDING ALL); INSERT INTO job TABLE task`,
-  );
-  await applyAs({ job: ["job", "task"] });
-  await levada(rig, "resume", "--migrated");
-  client.setOffline(false);
-  expect([await codesOf([write]), await first(), await first("task")]).toEqual([
-    ["held"],
-    "(1,1,10,open)",
-    "(1,1,10,open)",
-  ]);
-});
-
 const makeTask = "CREATE TABLE task (id int PRIMARY KEY, hours int); INSERT INTO task VALUES (1, 100);";
 const makeJob = makeTask.replaceAll("task", "job");
 const toTask = "ALTER TABLE job RENAME TO task;";
 
 test.for<[string, ...string[][]]>([
+  ["while the renamed one is synced", [toTask + makeJob, "job", "task"]],
+  ["and the renamed one is then retired", [toTask + makeJob, "job", "task"], ["DROP TABLE task CASCADE", "job"]],
+  ["in a later release", [toTask, "task"], [makeJob, "job"]],
   [
     "that was synced by another",
     [makeTask, "job", "task"],
-    ["DROP TABLE job CASCADE; ALTER TABLE task RENAME TO job", "job"],
+    ["ALTER TABLE job RENAME TO old; ALTER TABLE task RENAME TO job", "job"],
   ],
-  ["that is made in a later release", ["DROP TABLE job CASCADE"], [makeJob, "job"]],
-  ["and the renamed one is then retired", [toTask + makeJob, "job", "task"], ["DROP TABLE task CASCADE", "job"]],
-])("a queued write is held if its table's name goes to one %s", async ([, ...releases]) => {
-  const { rig, offline, list, first } = await startJobs();
-  const client = await offline();
-  const write = client.update("job", { id: 1, hours: 3 });
-  for (const [sql, ...names] of releases) {
-    await rig.sql(sql!);
-    await list(...names);
-  }
-  client.setOffline(false);
-  expect([await codesOf([write]), await first()]).toEqual([["held"], "(1,100)"]);
-  await client.catchUp();
-  expect([await codesOf([client.keptWrites[0].retry()]), await first()]).toEqual([["saved"], "(1,3)"]);
-});
+])(
+  "a queued write waits for the operator's word if another table gets its table's name %s",
+  async ([, ...releases]) => {
+    const { rig, offline, list, first, asksAbout, reassign } = await startJobs();
+    const client = await offline();
+    const write = client.update("job", { id: 1, hours: 3 });
+    for (const [sql, ...names] of releases) {
+      await rig.sql(sql!);
+      await list(...names);
+    }
+    client.setOffline(false);
+    await asksAbout("job");
+    expect([client.status.current.pendingWrites, await first()]).toEqual([1, "(1,100)"]);
+    await reassign("job");
+    expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,3)"]);
+  },
+);
 
 test("a queued write is saved in a table that is listed again, renamed back, or replaced by a copy", async () => {
   const { rig, offline, list, first } = await startJobs();
@@ -249,7 +312,7 @@ test("a write from before a device's first rows is saved, though its column was 
 });
 
 test("a node that has yet to hear of a swap does not write by the names that it knows", async () => {
-  const { rig, q, connect, first } = await startJobs();
+  const { rig, q, connect, first, asksAbout, migrate } = await startJobs();
   const client = connect();
   await client.fetch(q.job);
   for (let i = 0; i < 8; i++) await client.update("job", { id: 1, hours: 1 }).outcome; // so that its statements are prepared
@@ -263,11 +326,13 @@ test("a node that has yet to hear of a swap does not write by the names that it 
   await expect.poll(() => rig.sql(locked)).toEqual(["1"]);
   const write = client.update("job", { id: 1, hours: 3 });
   await migration;
-  expect([await codesOf([write]), await first()]).toEqual([["held"], "(1,1,10,open)"]);
+  await asksAbout("job.hours");
+  await migrate(swap);
+  expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,3,10,open)"]);
 });
 
 test.runIf(hasRelease)("the last release's client has its writes follow a rename, and wait after a swap", async () => {
-  const { rig, schema, offline, migrate, first } = await startJobs();
+  const { rig, schema, offline, migrate, first, asksAbout, reassign } = await startJobs();
   const script = await bundleReleased(`export * from "./src/index.ts";`, { globalName: "levada" });
   const released: { createClient: typeof createClient } = new Function(`${script}; return levada`)();
   const options = { url: rig.addresses, user: 1, token: tokenFor(1), WebSocket, connectOnServer: true, log() {} };
@@ -278,17 +343,11 @@ test.runIf(hasRelease)("the last release's client has its writes follow a rename
   await migrate(rename("state", "phase") + swap);
   client.setOffline(false);
   expect([await codesOf([write]), await first()]).toEqual([["saved"], "(1,1,10,done)"]);
-  expect([await codesOf([client.update("job", { id: 1, hours: 11 })]), await first()]).toEqual([
-    ["saved"],
-    "(1,1,11,done)",
-  ]);
-
-  await offline(client);
-  client.update("job", { id: 1, hours: 12 });
-  await migrate(swap);
-  client.setOffline(false);
-  await expect.poll(async () => (await stats(rig.admin)).older_clients_waiting).toBe(1);
-  expect([client.status.current.pendingWrites, await first()]).toEqual([1, "(1,1,11,done)"]);
+  const waiting = client.update("job", { id: 1, hours: 11 });
+  await asksAbout("job.hours");
+  expect(await first()).toBe("(1,1,10,done)");
+  await reassign("job.hours");
+  expect([await codesOf([waiting]), await first()]).toEqual([["saved"], "(1,1,11,done)"]);
 });
 
 async function apart(connectionString: string, sql: string): Promise<void> {
@@ -297,7 +356,9 @@ async function apart(connectionString: string, sql: string): Promise<void> {
   await connection.query(sql).finally(() => connection.end());
 }
 
-async function stats(admin: string): Promise<Record<string, number>> {
+async function stats(admin: string, page = "stats"): Promise<Record<string, number>> {
   const [credentials, address] = admin.split("@");
-  return (await fetch(`http://${address}/stats`, { headers: { authorization: `Basic ${btoa(credentials!)}` } })).json();
+  return (
+    await fetch(`http://${address}/${page}`, { headers: { authorization: `Basic ${btoa(credentials!)}` } })
+  ).json();
 }

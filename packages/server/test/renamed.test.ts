@@ -1,6 +1,7 @@
 /** The backend is released after the migration, so for a while its schema has a column under its old name. */
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
+import { levada } from "../../client/test/restores.ts";
 import { startHandler } from "./handle.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
@@ -14,6 +15,19 @@ test("a mutator that moves a row loses no value of a column that was renamed", a
   });
   expect(outcome).toBe(503);
   expect(await mutate((tx) => tx.read(q.doc.select("id")))).toEqual({ outcome: "done", value: [{ id: 1 }] });
+});
+
+test("a mutator that uses a table in which a name has passed on waits for the operator's word", async () => {
+  const ddl = `CREATE TABLE job (id int PRIMARY KEY, hours int, miles int); INSERT INTO job VALUES (1, 1, 10);
+    CREATE TABLE log (id int PRIMARY KEY)`;
+  const { rig, mutate } = await startHandler(ddl, ["job", "log"]);
+  await rig.sql(["hours TO t", "miles TO hours", "t TO miles"].map((how) => `ALTER TABLE job RENAME ${how}`).join(";"));
+  const work = (tx: any) => tx.update("job", { id: 1, hours: 3 });
+  expect((await mutate(work)).outcome).toBe(503);
+  expect((await mutate((tx) => tx.insert("log", { id: 1 }))).outcome).toBe("done");
+  await levada(rig, "apply", "--reassign", "job.hours", "--reassign", "job.miles");
+  expect((await mutate(work)).outcome).toBe("done");
+  expect(await rig.saved("SELECT job::text FROM job")).toEqual(["(1,1,3)"]);
 });
 
 /** Queues a mutator and a write to its new row, renames the table, and releases the backend. */

@@ -57,13 +57,17 @@ language sql immutable set search_path = pg_catalog, pg_temp as $$
   where names is not null and family in (select jsonb_path_query(wanted, '$.rules.families[*] ? (exists(@.read)).columns'))
 $$;
 
--- Those fields for a table's next note, given its last note, if any, and its next configuration and shape.
-create or replace function levada.admit(last jsonb, wanted jsonb, shape jsonb) returns jsonb
+-- Those fields for a table's next note, given its last note, if any, and its next configuration, shape and names (52-names.sql).
+-- Without names, each name that has passed to another column counts as reassigned, which is what a file by itself means.
+drop function if exists levada.admit(jsonb, jsonb, jsonb);
+create or replace function levada.admit(last jsonb, wanted jsonb, shape jsonb, names jsonb default null) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   listed jsonb := wanted->'columns';
   unwanted jsonb := coalesce(wanted->'exclude', '[]');
   present jsonb := jsonb_path_query_array(shape, '$.columns[*].name');
+  passed constant jsonb := coalesce(names->'passed', '[]');
+  answered constant jsonb := coalesce(names->'answered', last->'names'->'passed', '[]');
   admitted jsonb := '{}';
   excluded jsonb;
   strayed jsonb;
@@ -71,7 +75,7 @@ declare
   old jsonb;      -- those of its columns that are left,
   kept jsonb;     -- those of them that were admitted,
   barred jsonb;   -- and those that were excluded
-  named jsonb;    -- the names that the list has gained
+  named jsonb;    -- the names that the list has gained, or that now mean another column
   taken jsonb;    -- the names in the list that stand for a column which has been renamed
   exposed text[]; -- the columns with a family's hidden values that no family answers for any more
   takes_all boolean;
@@ -87,13 +91,14 @@ begin
     last := (select note from levada.shelved where name = wanted->>'name');
   elsif wanted <> last->'wanted' and shape <> last->'shape' then
     -- A migration that has no note yet ran under the last configuration. It must not matter who sees it first.
-    last := last || levada.admit(last, last->'wanted', shape) || jsonb_build_object('shape', shape);
+    last := last || levada.admit(last, last->'wanted', shape, names) || jsonb_build_object('shape', shape);
   end if;
   was := coalesce(nullif(last->'shape', '{}'), last->'known');
   old := levada.follow(levada.name_map(jsonb_path_query_array(was, '$.columns[*].name')), was, shape);
   kept := levada.follow(last->'admitted', was, shape);
   barred := levada.follow(last->'excluded', was, shape);
-  named := coalesce(listed, '[]') - array(select jsonb_array_elements_text(last->'wanted'->'columns'));
+  named := coalesce(listed, '[]') - array(
+    select name from jsonb_array_elements_text(last->'wanted'->'columns') name where not answered ? name);
   strayed := levada.strayed(last, was, wanted, shape);
 
   select coalesce(jsonb_object_agg(name, case when unwanted ? name then name else barred->>name end), '{}') into excluded
@@ -108,6 +113,9 @@ begin
     kept := kept - exposed
       - array(select x->>'name' from jsonb_array_elements(shape->'columns') x where x->'sources' ?| exposed);
   end if;
+  if listed is not null then -- a former name stands for its column only until another has it for good
+    kept := kept - array(select key from jsonb_each_text(kept) where key <> value and present ? value and not passed ? value);
+  end if;
   select coalesce(jsonb_agg(value), '[]') into taken from jsonb_each(kept) where not listed ? key and not excluded ? key;
 
   -- A table that is configured for the first time, and without a list, is named with the columns that it then has.
@@ -118,8 +126,8 @@ begin
 
   for c in select name from jsonb_array_elements_text(present) name where not excluded ? name loop
     if (case when listed is null
-      then kept ? c or takes_all or takes_new and (not old ? c or barred ? c)
-      else listed ? c and (kept ? c or named ? c or not old ? c or not taken ? c) end)
+      then kept ? c or answered ? c or takes_all or takes_new and (not old ? c or barred ? c)
+      else listed ? c and (kept ? c or not taken ? c) end)
     then
       admitted := admitted || jsonb_build_object(c, c);
     elsif listed ? (kept->>c) then

@@ -49,6 +49,7 @@ begin
 end $$;
 
 -- Writes a table's next note. It is exact if whatever changed in the catalog did so in this very transaction.
+-- Among the changes of an apply are "answers", as for levada.next_roll.
 create or replace function levada.renote(of_name text, changes jsonb, exact boolean) returns void
 language plpgsql set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
@@ -101,15 +102,13 @@ begin
   if was->'wanted' = 'null' and last->'wanted' <> 'null' and last ? 'admitted' then
     insert into levada.shelved values (of_name, last) on conflict (name) do update set note = excluded.note;
   end if;
-  admission := levada.admit(last, was->'wanted', shape);
-  names := levada.names(last, was->'wanted', shape, admission->'admitted');
+  names := levada.next_names(last || jsonb_build_object('names', was->'names'), was->'wanted', shape, exact, changes->'answers');
+  admission := levada.admit(last, was->'wanted', shape, names);
+  names := levada.with_admitted(names, admission->'admitted');
   if was ? 'kept' then
     was := jsonb_set(was, '{kept}', levada.unexpired(was->'kept'));
   end if;
-  if was ? 'cedes' then
-    names := jsonb_set(names, array[case when was->>'cedes' = of_name then 'taken' else 'ceded' end, was->>'cedes'], '0');
-  end if;
-  update levada.synced set stamp = stamped, note = was - 'cedes' || admission || fates
+  update levada.synced set stamp = stamped, note = was - 'answers' || admission || fates
     || levada.heading(of_name, was, shape) || jsonb_build_object(
     'names', names, 'shape', shape, 'exact', exact, 'known', case when shape = '{}' then known end,
     'earlier_keys', levada.earlier_keys(last, shape),
@@ -122,7 +121,9 @@ begin
       select jsonb_agg(leaf->'oid') from jsonb_array_elements(shape->'leaves') leaf
       where case when exact and (leaf->>'oid')::oid <> all (had)
             then pg_relation_size((leaf->>'oid')::oid) = 0 end))
-  where name = of_name;
+  where name = of_name
+  returning note into was;
+  perform levada.note_questions(of_name, last, was);
   select levada.depended_on(last->'shape'), levada.depended_on(shape) into watched_before, watched_now;
   if watched_before <> watched_now then
     delete from levada.watched where relation = any (array(select unnest(watched_before) except select unnest(watched_now)))

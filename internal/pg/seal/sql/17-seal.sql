@@ -323,7 +323,7 @@ begin
     before := null;
   end loop;
   if (queued::bigint - 2)::text = before then -- the insert and the delete are a command each
-    queued := concat(levada.expect_tables(may_be_gone => true), 'checked');
+    queued := concat(levada.expect_tables(may_be_gone => true), levada.expect_answers(), 'checked');
   end if;
   queued := set_config('levada.check', queued, true);
   return null;

@@ -19,6 +19,7 @@ import {
 } from "./ast.ts";
 import { tableOf, type Op } from "../write/op.ts";
 import type { TableLayout } from "../replica/layout.ts";
+import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "./schema.ts";
 
 export const sqlTable = (schema: Schema, table: string): string => own(schema, table)?.sqlName ?? table;
@@ -154,6 +155,9 @@ function knownAs({ name, formerly = [] }: Named, siblings: readonly Named[], kno
 
 type Known = Readonly<Record<string, { readonly sqlName?: string }>>;
 
+/** All of a part's names in Postgres, if it has several. Another build of the app may have queued a write by any of them. */
+const allNames = ({ name, formerly }: Named) => formerly && { formerly: [name, ...formerly] };
+
 /** A node may have more than the app knows of. What of that has a name that the app uses for something else loses it. */
 export function appLayout(schema: Schema, tables: readonly TableLayout[]): TableLayout[] {
   const back = reversed(schema);
@@ -167,11 +171,29 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
     const field = (column: Named) => rename(column, table.columns, known, own(schema, name)?.columns);
     const columns = table.columns.map((column) => ({
       ...column,
+      ...allNames(column),
       name: field(column),
       sources: column.sources?.map((source) => field(table.columns.find((c) => c.name === source) ?? { name: source })),
     }));
-    return { ...table, name, columns };
+    return { ...table, ...allNames(table), name, columns };
   });
+}
+
+const called = <T extends Named>(parts: readonly T[], name: string): T | undefined =>
+  parts.find((part) => part.name === name) ?? parts.find((part) => part.name && part.formerly?.includes(name));
+
+/** Gives an operation the names of a replica's layout, since an older or a newer build of the app may have made it. */
+export function onReplica(replica: Replica, op: Op): Op {
+  const given = tableOf(op);
+  const layouts = () => replica.tables.map(({ layout }) => layout);
+  const table = replica.find(given)?.layout ?? called(layouts(), given);
+  if (!table || (table.name === given && !table.columns.some((column) => column.formerly))) return op;
+  const columns = Object.keys({ ...op.row, ...op.types }).map((name) => [
+    name,
+    { sqlName: called(table.columns, name)?.name },
+  ]);
+  const names = { [given]: { sqlName: table.name, key: [], columns: Object.fromEntries(columns) } };
+  return sqlWrite(names, { ops: [op] }).ops[0]!;
 }
 
 /** The names that queries have given to each table's relations and computed columns. A row that is saved whole has such fields. */

@@ -11,7 +11,7 @@ import { decodeArgs, type Claims, type Mutators, type Transaction } from "./muta
 import { lacksZone, leftOut } from "./omitted.ts";
 import { tableOf, type Op, type Verb } from "./op.ts";
 import { changesMeaning, converted } from "./types.ts";
-import { relatedFields, sqlTable } from "../query/names.ts";
+import { onReplica, relatedFields, sqlTable } from "../query/names.ts";
 import { cell, splitCells } from "../replica/bytes.ts";
 import { needsOf, serialColumn, withRealIds, type NewId, type SettledIds } from "./ids.ts";
 import { storedIn, type Sortable } from "../replica/decode.ts";
@@ -272,7 +272,8 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
   if (!mutator || write.stuck) {
     try {
       const types = new Map<string, Op["types"]>();
-      for (const op of body.ops ?? []) {
+      for (const made of body.ops ?? []) {
+        const op = onReplica(replica, made);
         if (op.types) types.set(tableOf(op), { ...types.get(tableOf(op)), ...op.types });
         applyOp(scene, op, write, types.get(tableOf(op)));
       }

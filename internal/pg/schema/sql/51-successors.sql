@@ -1,0 +1,94 @@
+-- The columns of a table and the labels of an enum are both a set of named parts. A "roll" says what apps mean by each name:
+--   oid       the table's or the enum's
+--   parts     its parts in their order, each with a name, a type, and a number that no rename changes
+--   owners    for each name under which a part has been synced, that part's present name, or null once it is dropped
+--   passed    the names that another part has than their owner. Nothing may use those until the operator reassigns them.
+--   replaced  the names that stand for another part than at the last apply, so that no rule may use them until the next
+--   answered  the names that this very note reassigns
+
+-- Changes with any restore of a whole dump, which gives the tables other OIDs, and closes the gaps between their columns' numbers.
+create or replace function levada.catalog_name() returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return to_jsonb(concat_ws(' ', levada.place(), to_regclass('levada.ledger')::oid));
+end $$;
+
+create or replace function levada.columns_roll(shape jsonb) returns jsonb
+language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+begin
+  return jsonb_build_object('oid', shape->'oid', 'parts', (
+    select coalesce(jsonb_agg(jsonb_build_object('name', c->'name', 'number', c->'number', 'type', c->'type'->'name')), '[]')
+    from jsonb_array_elements(shape->'columns') c));
+end $$;
+
+-- An enum can only gain labels, and each gets a higher OID. So a label's rank by OID numbers it as a column is numbered.
+create or replace function levada.labels_roll(enum oid) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return jsonb_build_object('oid', enum::bigint, 'parts', (
+    select coalesce(jsonb_agg(jsonb_build_object('name', enumlabel, 'number', number) order by enumsortorder), '[]')
+    from (select *, row_number() over (order by oid) number from pg_enum where enumtypid = enum) labels
+    where levada.legible(enumlabel)));
+end $$;
+
+-- The next name of each part of a roll, by its last one. Another table or enum, such as a copy, takes over by names.
+--
+-- "moved" says that the roll is from another catalog. pg_upgrade keeps OIDs and numbers. A dump's restore numbers the parts
+-- in their order, may happen to give the same OID, and makes every table and type before the ledger's key.
+drop function if exists levada.successors(jsonb, jsonb, boolean);
+create function levada.successors(was jsonb, now jsonb, moved boolean) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  by_number boolean := was->'oid' = now->'oid';
+  by_place boolean := false;
+begin
+  if moved then
+    select by_number and count(*) filter (where l->'number' = e->'number') >= count(*) filter (where l->'number' = to_jsonb(place))
+    into by_number
+    from jsonb_array_elements(was->'parts') with ordinality earlier(e, place)
+    join jsonb_array_elements(now->'parts') l on l->'name' = e->'name';
+    by_place := not by_number and (was->'oid' = now->'oid' or (now->>'oid')::oid < (
+      select indexrelid from pg_index where indrelid = to_regclass('levada.ledger') and indisprimary));
+  end if;
+  return (
+    select coalesce(jsonb_object_agg(e->>'name', l->'name'), '{}')
+    from jsonb_array_elements(was->'parts') with ordinality earlier(e, place) join jsonb_array_elements(now->'parts') l
+      on case when by_number then e->'number' when by_place then to_jsonb(place) else e->'name' end
+        = l->case when by_number or by_place then 'number' else 'name' end
+    -- The dump may have a migration that its notes lack, so a place alone does not prove a rename.
+    where by_place is not true or l->'type' is not distinct from e->'type'
+      or now->'parts' @> jsonb_build_array(jsonb_build_object('name', e->'name')));
+end $$;
+
+-- Whether the operator's answers, which are a list of names or true for all, have this one.
+create or replace function levada.reassigns(answers jsonb, name text) returns boolean
+language sql immutable set search_path = pg_catalog, pg_temp
+return (answers = 'true' or answers ? name) is true;
+
+-- Takes a roll from one commit to the next. The answers are null unless this is an apply, and name a part after the prefix.
+-- To drop the owner of a name that has passed answers nothing: the apps that mean it are still there.
+create or replace function levada.next_roll(was jsonb, now jsonb, successors jsonb, prefix text, answers jsonb) returns jsonb
+language plpgsql immutable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  present constant jsonb := levada.name_map(jsonb_path_query_array(now, '$.parts[*].name'));
+begin
+  return now || (
+    select jsonb_build_object(
+      'owners', coalesce(jsonb_object_agg(name, case when borne and not passed then name else owner end)
+        filter (where borne or owner is not null or answers is null), '{}'),
+      'passed', coalesce(jsonb_agg(name order by name) filter (where passed), '[]'),
+      'answered', coalesce(jsonb_agg(name order by name) filter (where asked and not passed), '[]'),
+      'replaced', coalesce(jsonb_agg(name order by name) filter (where case
+        when answers is null then was->'replaced' ? name or borne and owner is null else passed end), '[]'))
+    from jsonb_each_text(was->'owners') o(name, last_name),
+      lateral (select present ? name, successors->>last_name) a(borne, owner),
+      lateral (select borne and owner is distinct from name and (owner is not null or was->'passed' ? name) is true) b(asked),
+      lateral (select asked and not levada.reassigns(answers, prefix || name)) c(passed));
+end $$;
+
+-- Enters in a roll the names under which its parts are now synced.
+create or replace function levada.enrol(roll jsonb, names jsonb) returns jsonb
+language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+begin
+  return jsonb_set(roll, '{owners}', levada.name_map(names) || (roll->'owners'));
+end $$;
