@@ -22,14 +22,10 @@ language sql immutable set search_path = pg_catalog, pg_temp
 return (select coalesce(jsonb_object_agg(name, name), '{}') from jsonb_array_elements_text(names) name);
 
 -- Takes an object whose keys are columns of one shape, and gives each entry its column's name in the next. A column is
--- followed by its number. It goes by its name if the table is another, or may have been restored under the same OID,
--- which leaves its names in their order and can lower the numbers.
+-- followed by its number, or by its name if the table is another. Both shapes must be of one catalog: see levada.renumbered.
 create or replace function levada.follow(entries jsonb, was jsonb, shape jsonb) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
-return coalesce(case
-  when was->'oid' = shape->'oid'
-    and (jsonb_path_query_array(was, '$.columns[*].name') <> jsonb_path_query_array(shape, '$.columns[*].name')
-      or was->'columns'->-1->'number' < shape->'columns'->-1->'number')
+return coalesce(case when was->'oid' = shape->'oid'
   then (
     select jsonb_object_agg(later->>'name', entries->(earlier->>'name'))
     from jsonb_path_query(was, '$.columns[*]') earlier
@@ -72,6 +68,8 @@ declare
   excluded jsonb;
   strayed jsonb;
   was jsonb;      -- the last shape that had columns
+  moved boolean;  -- it is from another catalog
+  same_table boolean;
   old jsonb;      -- those of its columns that are left,
   kept jsonb;     -- those of them that were admitted,
   barred jsonb;   -- and those that were excluded
@@ -91,12 +89,23 @@ begin
     last := (select note from levada.shelved where name = wanted->>'name');
   elsif wanted <> last->'wanted' and shape <> last->'shape' then
     -- A migration that has no note yet ran under the last configuration. It must not matter who sees it first.
-    last := last || levada.admit(last, last->'wanted', shape, names) || jsonb_build_object('shape', shape);
+    last := last || levada.admit(last, last->'wanted', shape, names)
+      || jsonb_build_object('shape', shape, 'names', jsonb_build_object('place', levada.catalog_name()));
   end if;
   was := coalesce(nullif(last->'shape', '{}'), last->'known');
+  moved := was is not null and last->'names'->'place' is distinct from levada.catalog_name();
+  same_table := was->'oid' = shape->'oid' and not moved;
+  if moved then
+    was := levada.renumbered(was, shape);
+  end if;
   old := levada.follow(levada.name_map(jsonb_path_query_array(was, '$.columns[*].name')), was, shape);
   kept := levada.follow(last->'admitted', was, shape);
   barred := levada.follow(last->'excluded', was, shape);
+  if moved then -- A place is enough to hide a column. To sync one, its name must agree.
+    kept := kept - array(select name from jsonb_object_keys(kept) name where not last->'admitted' ? name);
+    old := old - array(select key from jsonb_each_text(old) where key <> value);
+    barred := barred || levada.follow(last->'excluded', '{}', shape);
+  end if;
   named := coalesce(listed, '[]') - array(
     select name from jsonb_array_elements_text(last->'wanted'->'columns') name where not answered ? name);
   strayed := levada.strayed(last, was, wanted, shape);
@@ -122,7 +131,7 @@ begin
   takes_all := last is null or wanted ? 'sync_new_columns' and (last->'wanted' ? 'sync_new_columns') is false;
   -- A new column may have the values of an excluded one that has gone. Another table may be a backup that has it still.
   takes_new := wanted ? 'sync_new_columns' and jsonb_path_query_array(excluded, '$.*') @> unwanted
-    and (was->'oid' = shape->'oid' or last->'guarded' = 'false');
+    and (same_table or last->'guarded' = 'false');
 
   for c in select name from jsonb_array_elements_text(present) name where not excluded ? name loop
     if (case when listed is null

@@ -39,11 +39,14 @@ drop function if exists levada.successors(jsonb, jsonb, boolean);
 create function levada.successors(was jsonb, now jsonb, moved boolean) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
+  numbers constant int[] := array(select jsonb_path_query(was, '$.parts[*].number')::int);
+  highest constant int := (select max(number) from unnest(numbers) number);
   by_number boolean := was->'oid' = now->'oid';
   by_place boolean := false;
 begin
   if moved then
     select by_number and count(*) filter (where l->'number' = e->'number') >= count(*) filter (where l->'number' = to_jsonb(place))
+      and not exists (select from jsonb_path_query(now, '$.parts[*].number') n where n::int < highest and n::int <> all (numbers))
     into by_number
     from jsonb_array_elements(was->'parts') with ordinality earlier(e, place)
     join jsonb_array_elements(now->'parts') l on l->'name' = e->'name';
@@ -55,9 +58,22 @@ begin
     from jsonb_array_elements(was->'parts') with ordinality earlier(e, place) join jsonb_array_elements(now->'parts') l
       on case when by_number then e->'number' when by_place then to_jsonb(place) else e->'name' end
         = l->case when by_number or by_place then 'number' else 'name' end
-    -- The dump may have a migration that its notes lack, so a place alone does not prove a rename.
-    where by_place is not true or l->'type' is not distinct from e->'type'
-      or now->'parts' @> jsonb_build_array(jsonb_build_object('name', e->'name')));
+    -- A name that is still there can at worst raise a question. One that has gone needs more proof: a dump's notes may lack a
+    -- migration, and a gap that has stayed may be that of a column which was dropped after the restore.
+    where moved is not true or now->'parts' @> jsonb_build_array(jsonb_build_object('name', e->'name'))
+      or l->'type' is not distinct from e->'type' and (by_place or highest = cardinality(numbers)));
+end $$;
+
+-- A table's shape from another catalog, with the OID and the numbers that it has in this one.
+create or replace function levada.renumbered(was jsonb, shape jsonb) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+  successors constant jsonb := levada.successors(levada.columns_roll(was), levada.columns_roll(shape), true);
+begin
+  return was || jsonb_build_object('oid', shape->'oid', 'columns', (
+    select coalesce(jsonb_agg(e || jsonb_build_object('number', coalesce(l->'number', '0'))), '[]')
+    from jsonb_array_elements(was->'columns') e
+    left join jsonb_array_elements(shape->'columns') l on l->'name' = successors->(e->>'name')));
 end $$;
 
 -- Whether the operator's answers, which are a list of names or true for all, have this one.
