@@ -211,6 +211,12 @@ func (r Ending) renew(ctx context.Context, db *pg.DB, conn *pgx.Conn, applied *i
 // whyApart says why the fence, the ledger and the tables may be from different moments. It returns "" if they are not, and
 // the fence then knows by itself what was lost.
 func (r Ending) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) (string, error) {
+	if s.Moved && !s.Unsealed { // fresh servers count OIDs alike, so a dump's ledger can get the one that it had
+		arrived, err := s.FromDump(ctx, conn)
+		if s.NewLedger = s.NewLedger || arrived; err != nil {
+			return "", err
+		}
+	}
 	switch {
 	case s.Unfenced || s.Unsealed:
 		return "the backup lacks the schema levada, or has an earlier release's", nil
@@ -230,7 +236,7 @@ func (r Ending) whyApart(ctx context.Context, conn *pgx.Conn, s seal.State) (str
 		return "these tables were replaced, and the ledger was not: " + strings.Join(s.Replaced, ", "), nil
 	case s.Paused:
 		return "any rows may have been restored during the pause", nil
-	case !s.Moved: // a dump can get the same OIDs on another server
+	case !s.Moved:
 		return "", nil
 	}
 	if secondHand, err := s.SecondHand(ctx, conn); err != nil || secondHand {

@@ -66,7 +66,12 @@ func TestWritesWaitFromARestoreUntilResume(t *testing.T) {
 		"of the ledger, but not of the fence":       {harness.ReplaceAll + harness.NoRows, true},
 		"of the ledger, but not of every table":     {harness.ReplaceItem + "; " + harness.ReplaceLedger, true},
 		"of only rows, Levada's too":                {"create table saved as table levada.seal; truncate levada.seal, item, event; insert into levada.seal table saved", true},
-		"into another database":                     {"update levada.seal set place = '1 1'", false},
+		"that gives the ledger its former OID": {
+			"alter table levada.ledger rename to lost; create table levada.ledger (like levada.lost including defaults); drop table report.item; " +
+				harness.ReplaceItem + "; " + harness.ReplaceEvent + "; " + harness.ReplaceRate + harness.ReplaceFence + harness.NoRows +
+				"; alter table levada.ledger add primary key (client); select levada.set_arrivals(1)" +
+				"; update levada.seal set place = '1 1', ledger = 'levada.ledger'::regclass", false},
+		"into another database": {"update levada.seal set place = '1 1'", false},
 	} {
 		for _, triggered := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, ", triggered ", triggered), func(t *testing.T) {

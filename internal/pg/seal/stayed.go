@@ -38,6 +38,12 @@ func (s State) Added(ctx context.Context, conn *pgx.Conn) (added []string, _ err
 	return added, err
 }
 
+// FromDump reports whether a dump has brought the schema levada since the last Renew, which pg_upgrade and a copy of files do not.
+func (s State) FromDump(ctx context.Context, conn *pgx.Conn) (arrived bool, _ error) {
+	err := conn.QueryRow(ctx, "select levada.arrivals() > 0").Scan(&arrived)
+	return arrived, err
+}
+
 // SecondHand reports whether the backup may itself have been made from a restored dump, before Renew. One that lacks the row which
 // counts restores cannot show otherwise. See sql/23-arrivals.sql in upstream.
 func (s State) SecondHand(ctx context.Context, conn *pgx.Conn) (secondHand bool, _ error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/harness"
 	"github.com/levada-sync/levada/internal/pg/install"
+	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/query/permit"
 )
 
@@ -131,6 +132,34 @@ func TestTheUpgradeAsksAboutNamesThatHavePassedAlready(t *testing.T) {
 				t.Errorf("it asks about %v", questions(f))
 			} else if left := applyNames(f, jobTables, strings.Fields(asks)...); left != nil {
 				t.Errorf("the answer leaves %v", left)
+			}
+		})
+	}
+}
+
+// Each case has the notes of a server on which the table had the same OID, and a dropped column before name.
+func TestARestoreThatGivesATableItsFormerOIDMovesNoName(t *testing.T) {
+	t.Parallel()
+	for migration, want := range map[string]string{
+		"alter table person add nickname text":                       "id name",
+		"alter table person rename name to title":                    "id, formerly title",
+		"alter table person drop name":                               "id",
+		"alter table person drop name; alter table person add x int": "id",
+	} {
+		t.Run(migration, func(t *testing.T) {
+			t.Parallel()
+			tables := []pg.Table{{Name: "person", Columns: []string{"id", "name"}}}
+			f := harness.New(t, pgtest.Database(t, "create table person (id int primary key, name text, hash text)"), tables)
+			applyNames(f, tables)
+			f.Exec(harness.DropTriggers, `update levada.synced set note = replace(replace(jsonb_set(note, '{names,place}', '"elsewhere"')::text,
+				'"number": 3,', '"number": 4,'), '"number": 2,', '"number": 3,')::jsonb where name = 'person'`, migration, schema.RenumberSQL)
+			n := harness.Ask[schema.Note](f, "select note from levada.synced where name = 'person'")
+			got := harness.ColumnsOf(n.Reading(nil).Table)
+			for _, pair := range n.Names.Former {
+				got += ", formerly " + pair[1]
+			}
+			if got != want {
+				t.Errorf("it has %q", got)
 			}
 		})
 	}
