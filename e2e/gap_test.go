@@ -113,6 +113,8 @@ func TestWhatHappensWithoutASlotReachesClients(t *testing.T) {
 						w.exec(forTable(step, name))
 					}
 				}
+				w.exec("SELECT levada.note()")
+				w.reassignAll()
 			})
 			for name, v := range holders {
 				if v.commitMark(time.Minute) == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 	"github.com/levada-sync/levada/internal/dev/localpg"
+	"github.com/levada-sync/levada/internal/dev/project"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -135,6 +136,9 @@ func TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore(t *testing.T) {
 		})
 	}
 }
+
+// reassignAll is levada apply, with a --reassign for every name that has passed on.
+func (w *world) reassignAll() { w.must(project.ReassignAll(w.ctx(), w.Upstream)) }
 
 // asksAbout waits until levada status fails, and gives the command that reassigns just these names.
 func (w *world) asksAbout(names ...string) {

@@ -1,5 +1,6 @@
 // Migrations add columns in pairs, and the operator names only one of each pair. Every unnamed column holds SECRET.
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { until } from "../process.mjs";
 import { flags, stage } from "../stage.mjs";
 
@@ -46,7 +47,10 @@ await stage({
         await c.applying(() => c.apply({}));
         return pairs++, columns.join();
       },
-      "swap-names": () => alter(`rename a${pairs - 1} to x`, `rename b${pairs - 1} to a${pairs - 1}`, `rename x to b${pairs - 1}`),
+      async "swap-names"() { // to reassign the name would be to name the secret, so the operator takes the swap back
+        const swap = () => alter(`rename a${pairs - 1} to x`, `rename b${pairs - 1} to a${pairs - 1}`, `rename x to b${pairs - 1}`);
+        return swap().then(() => sleep(1500)).then(swap);
+      },
       "add-again": () => alter("drop if exists again", `add again text default '${SECRET}'`),
     });
 
