@@ -41,7 +41,7 @@ func TestAHiddenColumnsValuesAreNotShownUnderAnotherName(t *testing.T) {
 				w.exec(sql)
 			}
 			u.agree(titles, "SELECT id, title FROM post ORDER BY id")
-			w.reassignAll() // the values stay hidden even then
+			w.reassignAll()             // the values stay hidden even then
 			if c.families == twoRules { // neither family has its column, so the table is closed
 				u.await("the table is closed", func(s *client.Snapshot) bool { return len(s.Results[bob.ID()].Rows) == 0 })
 				return

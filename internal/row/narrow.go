@@ -77,7 +77,7 @@ func (t *Table) Same(other *Table) bool {
 }
 
 // Narrow returns what is left of a table under a later schema: a column that is not the same any more has lost its name
-// but kept its place. One that was only renamed keeps its former name for as long as that stands for it.
+// but kept its place. One that was only renamed has its new name, if the former one still stands for it.
 // Whoever goes on with the table, and uses only what is left, still gives true answers, for as long as every changed row Fits.
 //
 // It returns nil if nobody can go on, because the table or its key is gone, or a plan may need an index that is.
@@ -97,7 +97,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 			c.Name, c.Nullable, c.Default, c.Formerly = "", true, nil, nil
 		} else {
 			c.Default, c.Fit = now.Columns[place].publicDefault(), now.Columns[place].Fit // a client's next write gets these
-			c.Formerly = slices.DeleteFunc(slices.Clone(c.Formerly), func(name string) bool { return now.ColumnCalled(name) != place })
+			c.Name, c.Formerly, c.Sources = now.Columns[place].Name, now.Columns[place].Formerly, now.Columns[place].Sources
 		}
 	}
 	lost := func(column int) bool { return left.Columns[column].Name == "" }
