@@ -8,7 +8,7 @@ import (
 )
 
 // KeptWrite is a write that needs a person: one that was rejected, or held because a restore of Postgres has lost
-// something that this client had seen. It stays in Storage until Retry or Discard, except that only the latest 100
+// something that this client had seen. It stays in Storage until Retry or Discard, except that only the latest 10,000
 // rejected ones are kept. Held ones count towards the limit of pending writes.
 type KeptWrite struct {
 	Ref uint64 // as in its Write and its Outcome

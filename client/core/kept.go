@@ -11,8 +11,8 @@ import (
 // A held or rejected write moves from the queue to the list of kept writes in the step that settles it. So the saved
 // state has it in one of the two, before the ledger may forget its outcome.
 
-// MaxRejectedWrites is how many of the latest rejected writes are kept. A held write is never dropped.
-const MaxRejectedWrites = 100
+// MaxRejectedWrites is how many of the latest rejected writes are kept: a whole queue. A held write is never dropped.
+const MaxRejectedWrites = MaxPendingWrites
 
 // Errors of kept writes.
 var (

@@ -278,8 +278,10 @@ func TestHeldWritesFillTheQueueAndOnlyRejectedOnesAreDropped(t *testing.T) {
 	}
 	fill(1)
 	settle(protocol.WriteHeld)
-	fill(MaxRejectedWrites + 5)
-	settle(protocol.Forbidden)
+	for _, n := range []int{10, MaxRejectedWrites - 5} {
+		fill(n)
+		settle(protocol.Forbidden)
+	}
 	if list := h.Kept(); len(list) != 1+MaxRejectedWrites || list[0].Ref != 1 || list[1].Ref != 7 {
 		t.Fatalf("it keeps %d writes, from %+v", len(list), list[:2])
 	}

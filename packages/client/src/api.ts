@@ -246,7 +246,7 @@ export interface Client<S extends Schema = Schema, M = {}> extends ConditionalCh
   catchUp(): Promise<void>;
   /** Hears of every write that is not saved, also those of other tabs and from before a reload. */
   onFailedWrite(listener: (write: FailedWrite) => void): () => void;
-  /** Every held write and the latest 100 rejected ones, oldest first. It keeps its identity until it changes. */
+  /** Every held write and the latest 10,000 rejected ones, in the order in which they were first made. It keeps its identity until it changes. */
   readonly keptWrites: readonly KeptWrite[];
   /** Calls the listener after each change of `keptWrites`, until the returned function is called. */
   onKeptWritesChange(listener: () => void): () => void;

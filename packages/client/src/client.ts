@@ -143,7 +143,8 @@ function submit(
   const json = JSON.stringify(sqlWrite(schema, body));
   // The copy keeps the guess from following objects that the app goes on to change.
   const copy: WriteBody = JSON.parse(JSON.stringify(body));
-  const refused = invalid ?? refusal(group, json);
+  // Only the backend gets the real ids, which a schema may accept where it refuses the temporary ones.
+  const refused = (body.uses ? undefined : invalid) ?? refusal(group, json);
   if (refused) {
     const outcome = { status: "rejected", ...refused } as const;
     guessed?.(undefined);
@@ -193,7 +194,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
   const tables = Object.keys(schema).flatMap((table) => (serialColumn(schema, table) ? sqlTable(schema, table) : []));
   /** Returns the write of the row operations that `operations` makes. `tooLate` hears of any that comes after that. */
   function collect(operations: (rows: ReturnType<typeof rowWriter>) => unknown, tooLate?: () => void) {
-    const [ops, conditions, block] = [[] as Op[], [] as Condition[], newBlock()];
+    const [ops, conditions, block] = [[] as Op[], [] as Condition[], newBlock(group.screen.pending)];
     let over = false;
     const { replica } = group.screen;
     const rows = rowWriter(schema, replica, idsOf({ block }), (make, options) => {
@@ -259,7 +260,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         mutator,
         args,
         hints,
-        ...(tables.length > 0 && { block: newBlock(), tables, guessed: [] }),
+        ...(tables.length > 0 && { block: newBlock(group.screen.pending), tables, guessed: [] }),
       };
       const saved: Submission["saved"] = ({ value }) =>
         value === undefined ? undefined : { value: decodeArgs(value) };

@@ -2,7 +2,7 @@
 import { LevadaError, type KeptWrite, type Outcome, type Problem, type Write } from "./api.ts";
 import { notKept } from "./storage/kept.ts";
 import type { Group } from "./tabs/group.ts";
-import type { Listed } from "./view/kept.ts";
+import { placeOf, type Listed } from "./view/kept.ts";
 import type { PendingWrite } from "./view/screen.ts";
 import { unconditional } from "./write/conditions.ts";
 import { keysIn } from "./write/files.ts";
@@ -37,7 +37,7 @@ export function retry(group: Group, kept: Listed, anyway?: boolean): Write {
   const full = !kept.held && queueFull(group);
   if (full) return refused({ status: "rejected", ...full });
   const name = group.nextName();
-  const fresh = { name, traced: !!name || undefined, basis: screen.basis };
+  const fresh = { place: placeOf(kept), name, traced: !!name || undefined, basis: screen.basis };
   const unhide = screen.kept.hide(kept);
   const promises = {} as NonNullable<PendingWrite["promises"]>;
   const write: Write = {

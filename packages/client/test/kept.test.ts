@@ -1,6 +1,7 @@
 /** The list of held and rejected writes, and what becomes of them. */
 import { expect, onTestFinished, test, vi } from "vitest";
 import type { StorageDriver } from "../src/index.ts";
+import { notKept, withKept } from "../src/storage/kept.ts";
 import { faultyDisk } from "./disk.ts";
 import { webLocks } from "./locks.ts";
 import { codesOf, listOf, newPhone, startMemos } from "./memos.ts";
@@ -225,7 +226,30 @@ test("a held write may be saved from the next generation on, and stays so when i
   expect([await codesOf([client.keptWrites[0].retry()]), await names()]).toEqual([["saved"], ["one"]]);
 });
 
-test("only the latest 100 rejected writes are kept, and held ones count towards the queue's limit", async () => {
+test("the list has room for a whole queue of rejected writes beside the held ones, and then drops the oldest", () => {
+  const keptAs = (code: string, number: number) => ({ number, json: "", failure: { ...notKept, code } });
+  const rejected = Array.from({ length: 10_001 }, (_, i) => keptAs("forbidden", 2 + i));
+  const list = withKept([keptAs("held", 1)], rejected);
+  expect([list.length, list[0]!.number, list[1]!.number]).toEqual([10_001, 1, 3]);
+});
+
+test.for(["the device", "memory"])("a retry that fails goes back to its place in the list, in %s", async (where) => {
+  const { rig, connect, names } = await startMemos();
+  const phone = newPhone();
+  let client = connect({ storage: where === "memory" ? where : phone.storage() });
+  await codesOf(["begun", "done"].map((name) => client.update("memo", { id: 7, name })));
+  for (let tries = 0; tries < 2; tries++) expect(await codesOf([client.keptWrites[0].retry()])).toEqual(["not_found"]);
+  if (where !== "memory") {
+    await client.close();
+    await (client = connect({ storage: phone.storage() })).loaded;
+  }
+  expect(listOf(client)).toEqual(["begun not_found", "done not_found"]);
+  await rig.sql("INSERT INTO memo VALUES (7)");
+  await codesOf(client.keptWrites.map((write: any) => write.retry()));
+  expect(await names()).toEqual(["done"]);
+});
+
+test("a long run of rejected writes is kept, and held ones count towards the queue's limit", async () => {
   const phone = newPhone();
   const { client, connect } = await afterLoss(phone.storage(), "one", "two");
   await online(client);
@@ -234,11 +258,7 @@ test("only the latest 100 rejected writes are kept, and held ones count towards 
   const next = connect({ storage: phone.storage() });
   next.setOffline(true);
   await next.loaded;
-  expect(listOf(next)).toEqual([
-    "one held",
-    "two held",
-    ...Array.from({ length: 100 }, (_, i) => `${20 + i} not_found`),
-  ]);
+  expect(listOf(next)).toEqual(["one held", "two held", ...Array.from({ length: 120 }, (_, i) => `${i} not_found`)]);
   await Promise.all(Array.from({ length: 9998 }, () => next.delete("memo", { id: 7 }).queued));
   expect(await codesOf([next.delete("memo", { id: 7 })])).toEqual(["too_many_writes"]);
   expect(await next.keptWrites[0].retry().queued).toBe(true);

@@ -8,7 +8,7 @@ test("an app that seeds Math.random alike in each run gets other temporary ids",
     vi.spyOn(Date, "now").mockReturnValue(now);
     vi.resetModules();
     const { newBlock } = await import("../src/write/ids.ts");
-    blocks.push(...Array.from({ length: 100 }, newBlock));
+    blocks.push(...Array.from({ length: 100 }, () => newBlock([])));
   }
   expect(new Set(blocks).size).toBe(200);
 });

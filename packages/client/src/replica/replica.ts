@@ -8,6 +8,7 @@ import type { Sortable } from "./decode.ts";
 import { guessLayout, parseLayout, type Change } from "./layout.ts";
 import type { ClaimValues } from "../view/test.ts";
 import { Table, type Row, type Unknown } from "./table.ts";
+import { outOfOrder } from "./unknown.ts";
 
 /** A row as it was and as it is. They are the same if only what the row depends on has changed. */
 export type Move = readonly [before: Row | undefined, after: Row | undefined];
@@ -52,6 +53,8 @@ export class Replica {
   #texts: string[] = [];
   #guesses: Undo[] = [];
   /** The table of each unknown, and the `mark` before its guess. */
+  /** By table, the highest temporary id that a guess has inserted. */
+  readonly #lastTemporary = new Map<Table, Sortable | undefined>();
   #unknowns: (readonly [table: Table, mark: number])[] = [];
   /** Every edit since `takeMoves`. Nobody has seen a replica before the first such call, so its load is not kept. */
   #edits: Undo[] | undefined;
@@ -186,6 +189,13 @@ export class Replica {
   }
 
   guess(table: Table, id: Sortable, row: Row | undefined, unseen: readonly Unknown[] = []): void {
+    const serial = row && !table.rows.has(id) ? table.temporary.get(id) : undefined;
+    if (serial !== undefined) {
+      const made = row!.at(serial);
+      const last = this.#lastTemporary.get(table) ?? made;
+      if (made! < last!) unseen = [...unseen, outOfOrder(table, serial)];
+      else this.#lastTemporary.set(table, made);
+    }
     for (const unknown of row?.absent ? [...unseen, { row, columns: row.absent, shownAs: id }] : unseen) {
       table.unknowns.push(unknown);
       this.#unknowns.push([table, this.mark]);
@@ -219,6 +229,7 @@ export class Replica {
     this.rewind((this.laid = 0));
     this.rebases++;
     this.reads.clear();
+    this.#lastTemporary.clear();
     this.readUnknown = false;
     for (const table of this.allTables) {
       if (table.beneath.size > 0) [table.beneath, table.pending] = [new Map(), new Map()];

@@ -19,6 +19,12 @@ export function respelled(table: Table, given: ReadonlyMap<number, Bytes | null>
   return columns.length > 0 ? [{ row: rowKnowing(table, given, []), columns }] : [];
 }
 
+/** For a pending row whose temporary id is below an earlier one's, where its real id will be above. */
+export const outOfOrder = (table: Table, serial: number): Unknown => ({
+  row: rowKnowing(table, new Map(), []),
+  columns: [serial],
+});
+
 /**
  * For a write to a row that the device lacks, in whole or in part. `given` has the key and the values that it sets.
  * An upsert's new row is shown, so only what that replaces is unknown.

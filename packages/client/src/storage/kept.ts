@@ -10,7 +10,8 @@ export type Failure = Exclude<Outcome, { status: "saved" }>;
 
 /** A kept write's key is its number plus this. */
 export const KEPT = 2 ** 52;
-export const REJECTED_KEPT = 100;
+/** A whole queue may be rejected. */
+export const REJECTED_KEPT = 10_000;
 
 export interface Kept {
   readonly number: number;

@@ -40,6 +40,7 @@ export function messageOf(head: Head, json: string, blocks: ReturnType<typeof bl
     basis: _basis,
     again: _again,
     files: _files,
+    place: _place,
     rendered,
     ...contents
   }: WriteBody = JSON.parse(json);

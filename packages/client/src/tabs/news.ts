@@ -1,6 +1,6 @@
 /** Puts what a tab has read from storage on its screen. */
 import type { WriteBody } from "../write/guess.ts";
-import { give } from "../write/ids.ts";
+import { give, noteForeignBlock } from "../write/ids.ts";
 import { reversed, sqlWrite } from "../query/names.ts";
 import { fromText } from "../replica/bytes.ts";
 import type { Schema } from "../query/schema.ts";
@@ -73,6 +73,7 @@ function takeWrites(screen: Screen, parse: Parse, { writes, last, late }: News, 
     write.promises?.queued(durable && screen.files.copied(write.body));
   }
   if (theirs.length === 0) return;
+  for (const { body } of theirs) noteForeignBlock(body.block);
   const place = (write: PendingWrite) => write.number ?? last + 1;
   screen.pending = [...screen.pending, ...theirs].sort((a, b) => place(a) - place(b));
   screen.replica.rebase();

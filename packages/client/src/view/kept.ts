@@ -10,6 +10,9 @@ export interface Listed extends Kept {
   readonly maybeSaved: boolean;
 }
 
+/** A retry that fails goes back to its first try's place, so that a later edit is still retried after it. */
+export const placeOf = ({ body, number }: Listed) => body.place ?? number;
+
 export function newKeptWrites() {
   const shown = liveRecord({ writes: [] as readonly Listed[] });
   let all: readonly Listed[] = [];
@@ -44,7 +47,8 @@ export function newKeptWrites() {
           const [old, maybeSaved] = [known.get(one.number), mayBeSaved(one)];
           if (old?.json === one.json && old.maybeSaved === maybeSaved) return old;
           return { ...one, body: bodyOf(one), held: isHeld(one), maybeSaved };
-        });
+        })
+        .sort((a, b) => placeOf(a) - placeOf(b));
       if (list) kept.stamp = list.stamp;
       changed = true;
     },

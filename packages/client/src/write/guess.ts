@@ -54,6 +54,8 @@ export interface WriteBody {
   readonly assumed?: { readonly ops: readonly Op[] } | undefined;
   /** Names the rows that the tab showed when the write was made. */
   readonly basis?: string | undefined;
+  /** If it is a retry, the number that its first try had in the queue. */
+  readonly place?: number;
   /** The keys of the files that are uploaded before it is sent. */
   readonly files?: readonly string[] | undefined;
   /** Only an earlier release stored this: its file was not uploaded, so it is queued only to be rejected. */

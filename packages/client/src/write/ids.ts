@@ -30,11 +30,32 @@ export type RealIds = Readonly<Record<string, string>>;
 /** What became of the ids of settled writes, by block, oldest first. A write none of whose ids stands for a row has null. */
 export type SettledIds = Readonly<Record<string, RealIds | null>>;
 
-// Tabs do not agree on their blocks. Each starts at one of two billion places. The time counts too, since an app may
-// seed `Math.random` alike in each run.
-let lastBlock = 5e15 + ((Math.floor(Math.random() * 2e9) + (hash(0, String(Date.now())) >>> 0)) % 2e9) * BLOCK;
+/** The time counts too, since an app may seed `Math.random` alike in each run. */
+const randomBelow = (bound: number) =>
+  (Math.floor(Math.random() * bound) + (hash(0, String(Date.now())) >>> 0)) % bound;
 
-export const newBlock = (): number => (lastBlock += BLOCK);
+// Tabs do not agree on their blocks. Each starts at one of two billion places.
+let lastBlock = 5e15 + randomBelow(2e9) * BLOCK;
+
+/** The highest block of another page's write that has been read since the last `newBlock`. */
+let foreignBlock = 0;
+
+/** Two tabs that pass one block at the same moment land this far apart at most, and the space has room for over a thousand such leaps. */
+const LEAP = 1e6;
+const HIGHEST_LEAP = 8.9e15;
+
+export const noteForeignBlock = (block = 0): void => void (foreignBlock = Math.max(foreignBlock, block));
+
+/**
+ * New rows sort after the pending ones, as they will once they are saved, so this leaps past other pages' pending blocks.
+ * The gap is random, since those pages go on from there.
+ */
+export function newBlock(pending: readonly { readonly body: { readonly block?: number } }[]): number {
+  const highest = foreignBlock > lastBlock ? pending.reduce((most, { body }) => Math.max(most, body.block ?? 0), 0) : 0;
+  if (highest > lastBlock && highest < HIGHEST_LEAP) lastBlock = highest + (LEAP + randomBelow(LEAP)) * BLOCK;
+  foreignBlock = 0;
+  return (lastBlock += BLOCK);
+}
 
 export const blockOf = (id: string | number): number => Number(id) - (Number(id) % BLOCK);
 

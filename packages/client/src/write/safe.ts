@@ -1,5 +1,6 @@
 /** Mutators that check their arguments, and act as their user. Both only wrap a function, so any mutator may call another. */
 import type { Schema } from "../query/schema.ts";
+import { idsIn } from "./ids.ts";
 import type { Transaction } from "./mutators.ts";
 
 /** A `tx` that reads and writes as the user's own client would: under the read rules, the write rules and their lists of columns. */
@@ -58,9 +59,39 @@ function complaint({ issues }: Validation<unknown>): string | undefined {
   return lines && `invalid arguments: ${lines.join("; ")}`;
 }
 
+type Path = readonly PropertyKey[];
+
+const valueAt = (value: unknown, path: Path) => path.reduce((part, key) => Object(part)[key], value);
+
+function withValue(value: unknown, [key, ...rest]: Path, leaf: unknown): unknown {
+  if (key === undefined) return leaf;
+  const copy = Array.isArray(value) ? [...value] : { ...(value as object) };
+  return Object.assign(copy, { [key]: withValue(Object(value)[key], rest, leaf) });
+}
+
+/**
+ * A temporary id has 16 digits, which the schema of an `int4` refuses. For the device's guess, the schema is given 1 in the
+ * place of each such id, and the id is put back afterwards. Gives nothing if the schema refuses more, or changes that value.
+ */
+async function despiteIds<Output>(
+  args: unknown,
+  { issues = [] }: Validation<Output>,
+  validate: (args: unknown) => Validation<Output> | Promise<Validation<Output>>,
+): Promise<Validation<Output> | undefined> {
+  const ids = issues.map(({ path = [] }) => {
+    const keys = path.map((part) => Object(part).key ?? part);
+    const id = valueAt(args, keys);
+    return { keys, id, one: typeof id === "bigint" ? 1n : 1 };
+  });
+  if (!ids.every(({ id, one }) => typeof id === typeof one && idsIn(String(id))[0])) return undefined;
+  const result = await validate(ids.reduce((all, { keys, one }) => withValue(all, keys, one), args));
+  if (result.issues || ids.some(({ keys, one }) => valueAt(result.value, keys) !== one)) return undefined;
+  return { value: ids.reduce((all, { keys, id }) => withValue(all, keys, id), result.value as unknown) as Output };
+}
+
 /**
  * Gives a mutator a schema for its arguments, and the type that this implies. A write that fails it is rejected as `mutator`:
- * at once on the device, and in any case on the backend. The schema gets the arguments as they are sent, so a `Date` is a string.
+ * at once on the device unless it has a temporary id, and in any case on the backend. The schema gets the arguments as they are sent, so a `Date` is a string.
  * A call without any gives it `null`, and `undefined` if it refuses that.
  */
 export function withArgs<Tx, Input, Output, Value>(
@@ -75,7 +106,9 @@ export function withArgs<Tx, Input, Output, Value>(
     return "then" in result ? result.then(orMissing) : orMissing(result);
   }
   async function validated(tx: Tx, args: Input): Promise<Awaited<Value>> {
-    const result = await validate(args);
+    let result = await validate(args);
+    if (result.issues && Object(tx).location === "client")
+      result = (await despiteIds(args, result, validate)) ?? result;
     if (result.issues) throw new Error(complaint(result));
     return await run(tx, result.value);
   }
