@@ -21,10 +21,11 @@ const [TEXT, BINARY, CLOSE] = [0x81, 0x82, 0x88];
 
 const encoder = new TextEncoder();
 
-/** The body has no type and the request no header, so a browser sends no preflight. Cookies go as with a socket. */
+/** Android sends no body without a type, and for this one a browser sends no preflight. Cookies go as with a socket. */
 function post(send: typeof fetch, url: string, line: string, more: RequestInit, bytes: readonly Uint8Array[] = []) {
   const body = joined([encoder.encode(`${line}\n`), ...bytes]);
-  return send(url.replace(/^ws/, "http"), { method: "POST", credentials: "include", body, ...more });
+  const headers = { "Content-Type": "text/plain" };
+  return send(url.replace(/^ws/, "http"), { method: "POST", credentials: "include", headers, body, ...more });
 }
 
 /** Returns what follows the word that shows the answer to be a node's, and not a captive portal's. */
