@@ -163,7 +163,6 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	skipTemporaryIDs(state.AfterPendingIDs(rand.Uint64()))
 	c := &Client{
 		options: options, core: state, queries: map[uint32]*Query{}, writes: map[uint64]*Write{},
 		sockets: map[uint64]*socket{}, rooms: map[*Room]struct{}{},
@@ -199,7 +198,7 @@ func load(options Options) (*core.Core, error) {
 		Addrs: options.Addrs, Mutators: guesses(options.Mutators), RetryRefused: !options.NoRetry,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), EarlyHello: true, Stored: options.stores(),
 		User: options.User, Stepwise: options.Observer.Stepwise, Received: options.Observer.Received,
-		Tables: options.Tables,
+		Tables: options.Tables, IDs: temporaryIDs,
 	}
 	return options.restore(config)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/levada-sync/levada/client/core"
@@ -44,21 +43,10 @@ func Insert(table string, row Values) Op { return newOp(protocol.Op{Insert: tabl
 // arguments of the same write or of later ones: the client puts the real id in its place. A query is not changed in that way.
 type TemporaryID int64
 
-var lastTemporaryID = func() *atomic.Int64 {
-	last := new(atomic.Int64)
-	last.Store(core.FirstTemporaryID(rand.Uint64()))
-	return last
-}()
+var temporaryIDs = core.NewTemporaryIDs(rand.Uint64())
 
-// skipTemporaryIDs has all further ones be above a number.
-func skipTemporaryIDs(to int64) {
-	for last := lastTemporaryID.Load(); last < to && !lastTemporaryID.CompareAndSwap(last, to); {
-		last = lastTemporaryID.Load()
-	}
-}
-
-// NewTemporaryID returns one for the Serial column of a RawOp.
-func NewTemporaryID() TemporaryID { return TemporaryID(lastTemporaryID.Add(1)) }
+// NewTemporaryID returns one for the Serial column of a RawOp. Until such an insert is written, a write that uses it is rejected.
+func NewTemporaryID() TemporaryID { return TemporaryID(temporaryIDs.Draw()) }
 
 // InsertNew is Insert for a row whose key has a serial or identity column, which it leaves to Postgres. The row is shown
 // under the id that InsertNew returns, until Write.ID has the real one. Use the operation in one write only.

@@ -35,6 +35,8 @@ type Config struct {
 	User string
 	// Tables are to be known before any query names them, though the schema is large.
 	Tables []string
+	// IDs, if set, is shared with the program, which draws from it for its inserts.
+	IDs *TemporaryIDs
 	// Received, if set, sees each whole message and patch of the present socket, just before it is handled.
 	Received func(frame []byte, binary bool)
 	// Toll, if set, is that of the replica.
@@ -123,6 +125,7 @@ func New(config Config, now time.Time) *Core {
 		open: map[uint32]*openQuery{}, byWire: map[uint32]*openQuery{},
 	}
 	c.writes = writes{driver: d, synced: &c.synced, mutators: config.Mutators, seen: seenTypes{}, launch: launchName(uint64(c.synced.salt), now)}
+	c.writes.ids = cmp.Or(config.IDs, NewTemporaryIDs(uint64(c.synced.salt)))
 	c.rooms, c.inbox = rooms{driver: d}, inbox{driver: d}
 	return c
 }

@@ -131,11 +131,7 @@ func (g *Guess) split(label string) any {
 func (g *Guess) nextID(table string) string {
 	w, place := g.write, g.counts[table]
 	for g.counts[table]++; place >= len(w.Temporary[table]); {
-		if g.writes.lastID == 0 {
-			g.writes.lastID = FirstTemporaryID(g.writes.driver.random.Uint64())
-		}
-		g.writes.lastID++
-		w.introduce(table, strconv.FormatInt(g.writes.lastID, 10))
+		w.introduce(table, strconv.FormatInt(g.writes.ids.Draw(), 10))
 		g.writes.driver.out.Save = true
 	}
 	return w.Temporary[table][place]

@@ -40,27 +40,11 @@ const (
 // ErrMissingID rejects a write that uses the id of a row that is not known to be in Postgres under it.
 var ErrMissingID = &protocol.Error{
 	Code:    protocol.MissingID,
-	Message: "it uses the id of a row that was not saved, or whose real id is no longer known",
+	Message: "it uses the temporary id of a row that was not saved under it, or whose real id is no longer known",
 }
 
 // FirstTemporaryID turns a random number into the start of a long run of temporary ids.
 func FirstTemporaryID(random uint64) int64 { return leastTemporaryID + int64(random%(temporaryIDs/2)) }
-
-// AfterPendingIDs returns where temporary ids must go on, for new rows to sort after those that an earlier run has left
-// pending, or 0. The gap is random, since that run may have drawn ids which are in no write.
-func (c *Core) AfterPendingIDs(random uint64) (first int64) {
-	const leastGap = 1 << 30
-	for _, w := range c.writes.pending {
-		for id := range w.temporaryIDs() {
-			n, _ := strconv.ParseInt(id, 10, 64) // introduce was given a number
-			first = max(first, n+leastGap+int64(random%leastGap))
-		}
-	}
-	if first > leastTemporaryID+temporaryIDs*3/4 {
-		return 0
-	}
-	return first
-}
 
 // madeID is what became of a temporary id.
 type madeID struct {
@@ -187,17 +171,22 @@ func (ws *writes) resolve(w *pendingWrite) {
 	ws.spellReadIDs(w)
 	isText := false // such an id can be longer than growth has allowed for
 	w.rewrite(func(id []byte) []byte {
-		made, settled := ws.realIDs[string(id)]
-		if made.Real != "" {
-			w.addBasis(made.Basis)
-			w.Inserts = w.Inserts.with(made.Insert)
-			isText = isText || made.Real[0] == '"'
-			return []byte(made.Real)
-		} else if ws.kept.heldIDs[string(id)] && !w.makes(id) {
-			w.Hold = holdForID
+		made := ws.realIDs[string(id)]
+		if made.Real == "" {
 			return id
 		}
-		w.Doomed = w.Doomed || settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id)
+		w.addBasis(made.Basis)
+		w.Inserts = w.Inserts.with(made.Insert)
+		isText = isText || made.Real[0] == '"'
+		return []byte(made.Real)
+	})
+	sent := pendingWrite{Ops: w.Ops, Args: w.Args, Guessed: w.Guessed} // an id that is only shown harms nothing
+	sent.rewrite(func(id []byte) []byte {
+		if _, settled := ws.realIDs[string(id)]; ws.kept.heldIDs[string(id)] && !w.makes(id) {
+			w.Hold = holdForID
+		} else if settled || ws.forgotten.has(id) && !w.makes(id) && !anyMakes(ws.pending, id) {
+			w.Doomed = true
+		}
 		return id
 	})
 	if isText {

@@ -168,6 +168,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 	c.driver.link.StartIn(s.Place)
 	c.client, c.position, c.synced.claims, c.synced.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef
+	c.writes.ids.followPending(s.Pending, uint64(c.synced.salt))
 	c.writes.sentEver, c.writes.restored = s.Sent, len(s.Pending)
 	c.writes.forgotten, c.writes.former, c.writes.line, c.writes.at = s.Forgot, s.Former, s.Line, s.Position
 	for _, id := range s.MadeIDs {

@@ -66,7 +66,7 @@ type writes struct {
 	acknowledged uint64 // settled, as it was last saved
 	unresolved   bool   // some may use temporary ids that have since been settled
 
-	lastID  int64             // the last temporary id that a guess was given
+	ids     *TemporaryIDs
 	madeIDs []madeID          // of settled writes, oldest first
 	realIDs map[string]madeID // the same, by the temporary id
 
@@ -224,6 +224,7 @@ func (c *Core) queue(w pendingWrite) (ref uint64) {
 		w.Origin = fmt.Sprintf("%s.%d", ws.launch, w.Ref)
 	}
 	ws.revive(&w)
+	ws.noteUnmade(&w)
 	ws.resolve(&w)
 	ws.pending, c.driver.out.Save = append(ws.pending, w), true
 	ws.show(&ws.pending[len(ws.pending)-1])
