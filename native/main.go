@@ -31,16 +31,16 @@ func goOpen(options *C.const_char, wake C.levada_wake, tag C.int64_t, context C.
 	return toHost(bridge.Open(fromHost(options), wakeHost))
 }
 
-//export levada_call
-func levada_call(client C.levada_client, request *C.const_char) *C.char {
+//export goCall
+func goCall(client C.levada_client, request *C.const_char) *C.char {
 	return toHost(bridge.Call(uintptr(client), fromHost(request)))
 }
 
-//export levada_events
-func levada_events(client C.levada_client) *C.char { return toHost(bridge.Events(uintptr(client))) }
+//export goEvents
+func goEvents(client C.levada_client) *C.char { return toHost(bridge.Events(uintptr(client))) }
 
-//export levada_close
-func levada_close(client C.levada_client) { bridge.Close(uintptr(client)) }
+//export goClose
+func goClose(client C.levada_client) { bridge.Close(uintptr(client)) }
 
 func fromHost(text *C.const_char) []byte {
 	if text == nil {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -185,6 +186,21 @@ func wholeID(id *madeID) madeID           { return *id }
 
 func (st *stored) sum() Entry {
 	return Entry{sumList, 0, binary.BigEndian.AppendUint64(nil, st.head.sum+st.pending.sum+st.kept.sum+st.untold.sum+st.ids.sum)}
+}
+
+// AreWhole reports whether a store's entries agree with their sum, as RestoreParts needs.
+func AreWhole(entries []Entry) bool {
+	var st stored
+	var sum []byte
+	for _, e := range entries {
+		switch e.List {
+		case sumList:
+			sum = e.Text
+		case headList, pendingList, keptWritesList, untoldList, idList:
+			st.head.sum += e.hash()
+		}
+	}
+	return bytes.Equal(sum, st.sum().Text)
 }
 
 // Delta is SaveUntold for a store of parts, which must be empty or the one that this Core was restored from.

@@ -56,6 +56,7 @@ type Store struct {
 	conn     *sql.Conn
 	prepared map[string]*sql.Stmt
 	unsound  bool // a read has met a damaged page of the replica
+	twin     twin
 
 	count     atomic.Uint64 // of the commits that have added writes; see witness.go
 	unflushed atomic.Bool
@@ -65,14 +66,14 @@ type Store struct {
 }
 
 // Open opens or makes the store of a user, which is "" for none. It fails with ErrInUse if the store is open already, in any
-// process, and with client.ErrDamaged if its file is no database.
+// process, and with client.ErrDamaged if both copies of its queue are damaged.
 func Open(directory, user string) (*Store, error) {
 	f, err := lockFolder(directory, user)
 	if err != nil {
 		return nil, explain(err)
 	}
-	s := &Store{folder: f}
-	if err := s.connect(s.path()); err != nil {
+	s := &Store{folder: f, twin: f.twin()}
+	if err := s.open(); err != nil {
 		return nil, errors.Join(explain(err), s.Close())
 	}
 	return s, nil
@@ -80,9 +81,13 @@ func Open(directory, user string) (*Store, error) {
 
 func (s *Store) path() string { return filepath.Join(s.folder.path, fileName) }
 
-func (s *Store) connect(path string) (err error) {
+func (s *Store) connect() (err error) {
+	const readAndWrite = 4 | 2
+	if err := syscall.Access(s.path(), readAndWrite); err != nil && err != syscall.ENOENT {
+		return &os.PathError{Op: "access", Path: s.path(), Err: err}
+	}
 	// The driver reads the file as it connects, and must already be exclusive then, or the log would get a shared index.
-	if s.pool, err = sql.Open("sqlite3", "file:"+(&url.URL{Path: path}).EscapedPath()+"?_locking_mode=EXCLUSIVE"); err != nil {
+	if s.pool, err = sql.Open("sqlite3", "file:"+(&url.URL{Path: s.path()}).EscapedPath()+"?_locking_mode=EXCLUSIVE"); err != nil {
 		return err
 	}
 	if s.conn, err = s.pool.Conn(context.Background()); err != nil {
@@ -93,7 +98,7 @@ func (s *Store) connect(path string) (err error) {
 	if err := s.conn.QueryRowContext(context.Background(), "PRAGMA user_version").Scan(&format); err != nil {
 		return err
 	} else if format > storeFormat {
-		return fmt.Errorf("the store is in format %d, and this release reads up to %d", format, storeFormat)
+		return laterFormat(format)
 	}
 	script := settings
 	if format == 0 {
@@ -145,7 +150,7 @@ func (s *Store) end(leave func(*folder) error) error {
 	if s.folder == nil {
 		return nil
 	}
-	err := errors.Join(s.disconnect(), leave(s.folder))
+	err := errors.Join(s.disconnect(), s.twin.close(), leave(s.folder))
 	s.folder = nil
 	return explain(err)
 }
@@ -155,9 +160,7 @@ func (s *Store) Load() (core.Parts, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	entries, err := s.entries()
-	if err == nil {
-		entries, err = s.takeCount(entries)
-	}
+	_, entries = cutCount(entries)
 	return core.Parts{Entries: entries, Replica: s.replica}, explain(err)
 }
 
@@ -253,10 +256,25 @@ func (s *Store) Apply(d core.Delta) error {
 	return explain(s.commit(d))
 }
 
-func (s *Store) commit(d core.Delta) (err error) {
+func (s *Store) commit(d core.Delta) error {
 	if len(d.Entries)+len(d.Rows)+len(d.Schema) == 0 && !d.NewRows {
 		return nil
 	}
+	count := s.count.Load()
+	if d.HasWrites() {
+		count++
+		d.Entries = append(slices.Clip(d.Entries), core.Entry{List: countList, Text: encodeCount(count)})
+	}
+	err := s.transact(d)
+	if err == nil {
+		s.follow(d.Entries)
+		s.count.Store(count)
+	}
+	s.unflushed.Store(true)
+	return err
+}
+
+func (s *Store) transact(d core.Delta) (err error) {
 	run := func(text string, args ...any) {
 		if err == nil {
 			err = s.exec(text, args...)
@@ -276,11 +294,6 @@ func (s *Store) commit(d core.Delta) (err error) {
 			run(putRow, keyOf(r), []byte(r.Data))
 		}
 	}
-	count := s.count.Load()
-	if d.HasWrites() {
-		count++
-		d.Entries = append(slices.Clip(d.Entries), core.Entry{List: countList, Text: encodeCount(count)})
-	}
 	for _, e := range d.Entries {
 		if e.Text == nil {
 			run("DELETE FROM entry WHERE list = ? AND slot = ?", e.List, e.Slot)
@@ -290,10 +303,7 @@ func (s *Store) commit(d core.Delta) (err error) {
 	}
 	if run("COMMIT"); err != nil {
 		_ = s.exec("ROLLBACK") // which some errors have done already
-	} else {
-		s.count.Store(count)
 	}
-	s.unflushed.Store(true)
 	return err
 }
 
@@ -314,38 +324,6 @@ func (s *Store) exec(text string, args ...any) error {
 		_, err = statement.Exec(args...)
 	}
 	return err
-}
-
-// salvage replaces a damaged file by one that has only its entries. SQLite cannot even empty a table that has a bad page.
-// If the client still has the rows, it finds them missing at its next start, and fetches them again.
-func (s *Store) salvage() error {
-	entries, err := s.entries()
-	if err != nil {
-		return err
-	}
-	s.flushing.Lock()
-	defer s.flushing.Unlock()
-	next, fresh := s.path()+".next", new(Store)
-	fresh.count.Store(s.count.Load())
-	if err = removeFiles(next, next+"-wal"); err == nil {
-		err = fresh.connect(next)
-	}
-	if err == nil {
-		err = fresh.commit(core.Delta{Entries: entries})
-	}
-	// Both logs must be empty, so that either file is whole by itself, and none meets the other's log.
-	const checkpoint = "PRAGMA wal_checkpoint(TRUNCATE)"
-	if err == nil {
-		err = errors.Join(fresh.exec(checkpoint), s.exec(checkpoint))
-	}
-	if err = errors.Join(err, fresh.disconnect()); err != nil {
-		return err
-	}
-	if err = errors.Join(s.disconnect(), s.folder.sync()); err == nil {
-		err = os.Rename(next, s.path())
-	}
-	s.unsound = false
-	return errors.Join(err, s.folder.sync(), s.connect(s.path()))
 }
 
 // Flush implements client.Store.
@@ -375,9 +353,14 @@ func (s *Store) Flush() (err error) {
 	return explain(err)
 }
 
+// The statements are fixed, so only damage makes one of them wrong. And connect has seen that the file can be written.
+var signsOfDamage = []sqlite3.ErrNo{
+	sqlite3.ErrCorrupt, sqlite3.ErrNotADB, sqlite3.ErrError, sqlite3.ErrConstraint, sqlite3.ErrMismatch, sqlite3.ErrReadonly,
+}
+
 func isCorrupt(err error) bool {
 	e, ok := errors.AsType[sqlite3.Error](err)
-	return ok && (e.Code == sqlite3.ErrCorrupt || e.Code == sqlite3.ErrNotADB)
+	return ok && slices.Contains(signsOfDamage, e.Code)
 }
 
 // explain wraps the errors on which an app can act.

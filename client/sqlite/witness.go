@@ -5,7 +5,6 @@ package sqlite
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,8 @@ import (
 
 // SQLite takes a damaged page of its log for the log's end, and drops all later commits without an error. So the database
 // counts the commits that add writes, and a file beside it, the witness, has a count that is known to be on the disk.
-// The witness is written after a flush and is never flushed itself. It may be behind or unreadable, but is never ahead.
+// That tells of a loss if the twin is damaged too. The witness is written after a flush and is never flushed itself.
+// It may be behind or unreadable, but is never ahead.
 
 const (
 	witnessName = "flushed"
@@ -35,16 +35,18 @@ func decodeCount(text []byte) uint64 {
 	return binary.BigEndian.Uint64(text)
 }
 
-// takeCount returns the client's entries, or ErrDamaged if the database has lost a write that was flushed.
-func (s *Store) takeCount(entries []core.Entry) ([]core.Entry, error) {
-	if at := slices.IndexFunc(entries, func(e core.Entry) bool { return e.List == countList }); at >= 0 {
-		s.count.Store(decodeCount(entries[at].Text))
-		entries = slices.Delete(entries, at, at+1)
+// cutCount returns the count among some entries, and those that are the client's.
+func cutCount(entries []core.Entry) (count uint64, rest []core.Entry) {
+	at := slices.IndexFunc(entries, func(e core.Entry) bool { return e.List == countList })
+	if at < 0 {
+		return 0, entries
 	}
-	if text, _ := os.ReadFile(filepath.Join(s.folder.path, witnessName)); decodeCount(text) > s.count.Load() {
-		return nil, fmt.Errorf("%w: its latest writes are missing", core.ErrDamaged)
-	}
-	return entries, nil
+	return decodeCount(entries[at].Text), slices.Concat(entries[:at], entries[at+1:])
+}
+
+func (f *folder) witnessed() uint64 {
+	text, _ := os.ReadFile(filepath.Join(f.path, witnessName))
+	return decodeCount(text)
 }
 
 // witness may fail, as on a full disk, and the witness is then behind.

@@ -246,3 +246,12 @@ func TestAConditionalUpdateIsRejectedAndRetriedAnyway(t *testing.T) {
 	a.outcome(fmt.Sprint(a.call(`{"do": "retry", "write": %s, "anyway": true}`, write)["write"]))
 	w.expect("saved", w.value(bodies), "mine b")
 }
+
+func TestAProfilerThatStartsLateHarmsNothing(t *testing.T) {
+	a := notes(t).launch().openOffline()
+	a.call("profile")
+	for i := range 1000 {
+		a.write(insertNote, fmt.Sprint(i))
+	}
+	a.expect("pending writes", a.status("pending"), 1000)
+}

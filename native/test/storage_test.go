@@ -4,6 +4,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,10 +56,11 @@ func TestADamagedReplicaIsFetchedAgainAndTheQueueStays(t *testing.T) {
 	}
 }
 
-func TestADamagedQueueOrALaterFormatIsRefused(t *testing.T) {
+func TestAQueueWithBothCopiesDamagedOrALaterFormatIsRefused(t *testing.T) {
 	w := notes(t)
 	file, content := stored(w)
-	a := w.launch()
+	a, twin := w.launch(), filepath.Join(filepath.Dir(file), "queue")
+	w.must(os.Remove(twin))
 	const userVersion = 63 // the last byte of that field in SQLite's header
 	later := bytes.Clone(content)
 	later[userVersion]++
@@ -66,14 +68,14 @@ func TestADamagedQueueOrALaterFormatIsRefused(t *testing.T) {
 	w.expect("a later format", a.tryOpen(object{"reset_if_damaged": true})["error"],
 		object{"code": "storage", "message": "the store is in format 2, and this release reads up to 1"})
 	for _, damaged := range [][]byte{bytes.ReplaceAll(content, []byte("unsent"), []byte("unseen")), bytes.Repeat([]byte("text"), pageBytes)} {
-		w.must(os.WriteFile(file, damaged, 0o600))
+		w.must(errors.Join(os.WriteFile(file, damaged, 0o600), os.WriteFile(twin, damaged, 0o600)))
 		w.expect("a damaged queue", code(a.tryOpen(nil)), "damaged")
 		w.expect("pending after a reset", a.open(object{"reset_if_damaged": true}).status("pending"), 0)
 		a.call("close")
 	}
 }
 
-func TestWritesThatDamageCutsFromTheLogAreReported(t *testing.T) {
+func TestWritesThatDamageCutsFromTheLogAreRecoveredOrReported(t *testing.T) {
 	w := notes(t)
 	a := w.launch().open(nil)
 	a.complete(a.watch(allNotes))
@@ -90,9 +92,15 @@ func TestWritesThatDamageCutsFromTheLogAreReported(t *testing.T) {
 	log, err := os.ReadFile(file + "-wal")
 	w.must(err)
 	log[bytes.Index(log, []byte("unsent"))] ^= 1
-	w.must(os.WriteFile(file+"-wal", log, 0o600))
+	database, err := os.ReadFile(file)
+	w.must(errors.Join(err, os.WriteFile(file+"-wal", log, 0o600)))
+	a = w.launch().openOffline()
+	w.expect("pending with a damaged log", a.status("pending"), 1)
+	a.kill()
+	w.must(errors.Join(os.WriteFile(file, database, 0o600), os.WriteFile(file+"-wal", log, 0o600),
+		os.Remove(filepath.Join(filepath.Dir(file), "queue"))))
 	a = w.launch()
-	w.expect("a damaged log", code(a.tryOpen(nil)), "damaged")
+	w.expect("a damaged log, and no twin", code(a.tryOpen(nil)), "damaged")
 	w.expect("pending after a reset", a.open(object{"reset_if_damaged": true}).status("pending"), 0)
 }
 

@@ -1,7 +1,8 @@
-/* An app in C, which the tests steer. It reads lines, which are "open OPTIONS", "close" or a request, and answers each with
+/* An app in C, which the tests steer. It reads lines, which are "open OPTIONS", "close", "profile" or a request, and answers each with
  * NANOSECONDS, REPLY and EVENTS, between tabs. The time covers the call and its events. When it is woken, it prints EVENTS. */
 #include <inttypes.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -32,6 +33,19 @@ static void *follow(void *unused) {
   return unused;
 }
 
+/* A sampling profiler, as Dart's is: it starts late, and its handler uses the stack that it finds. */
+static void sample(int number) {
+  volatile char frames[16384];
+  for (size_t i = 0; i < sizeof frames; i++) frames[i] = (char)number;
+}
+
+static void *profile(void *thread) {
+  struct sigaction action = {.sa_handler = sample, .sa_flags = SA_RESTART};
+  if (sigaction(SIGPROF, &action, NULL) != 0) abort();
+  while (pthread_kill(*(pthread_t *)thread, SIGPROF) == 0) usleep(200);
+  return NULL;
+}
+
 static int64_t now(void) {
   struct timespec t;
   clock_gettime(CLOCK_MONOTONIC, &t);
@@ -39,7 +53,7 @@ static int64_t now(void) {
 }
 
 int main(void) {
-  pthread_t follower;
+  pthread_t follower, profiler, self = pthread_self();
   if (pipe(bell) != 0 || pthread_create(&follower, NULL, follow, NULL) != 0) return 1;
   char *line = NULL;
   for (size_t size = 0; getline(&line, &size, stdin) > 0;) {
@@ -52,6 +66,8 @@ int main(void) {
     } else if (strcmp(line, "close\n") == 0) {
       levada_close(client);
       client = 0;
+    } else if (strcmp(line, "profile\n") == 0) {
+      if (pthread_create(&profiler, NULL, profile, &self) != 0) return 1;
     } else {
       reply = levada_call(client, strcmp(line, "NULL\n") == 0 ? NULL : line);
     }
