@@ -95,6 +95,7 @@ type Observer struct {
 	Disconnected func(addr string, reason error)     // not for a hand-over
 
 	// Acknowledges keeps each outcome in Storage until Client.Acknowledge, and not only until Settled has returned.
+	// Likewise it keeps a Snapshot's Notice until Client.AcknowledgeNotice.
 	Acknowledges bool
 }
 
@@ -255,6 +256,9 @@ func (c *Client) step(input func(now time.Time) error) (err error) {
 	c.show(effects)
 	for r := range c.rooms {
 		r.show()
+	}
+	if !c.options.Observer.Acknowledges {
+		c.core.NoticeTold(c.Snapshot().Notice) // which the next step stores
 	}
 	if len(c.untold) > 0 && !c.options.Observer.Acknowledges {
 		if c.untold = nil; !c.save() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // Store is like Storage, but keeps the state in parts, so that a save costs as much as has changed. Package sqlite has one.
@@ -103,4 +104,9 @@ func (c *Client) Acknowledge(n int) {
 		c.untold = slices.Delete(c.untold, 0, min(n, len(c.untold)))
 		c.core.WantSave()
 	})
+}
+
+// AcknowledgeNotice says that the app has dealt with a Snapshot's Notice. See Observer.Acknowledges.
+func (c *Client) AcknowledgeNotice(notice *protocol.Error) {
+	c.tell(func(time.Time) { c.core.NoticeTold(notice) })
 }

@@ -121,7 +121,8 @@ func startPhoneApp(t *testing.T) (w *world) {
 			if err := tx.QueryRow(r.Context(), "SELECT levada.claim($1)", request.Ticket).Scan(&claimed); !claimed {
 				return err
 			}
-			return tx.QueryRow(r.Context(), `WITH closed AS (UPDATE issue SET status = 9 WHERE id::text = $2::jsonb #>> '{id,$bigint}' RETURNING id)
+			return tx.QueryRow(r.Context(), `WITH closed AS (UPDATE issue SET status = 9 WHERE id::text = $2::jsonb #>> '{id,$bigint}' RETURNING id),
+				noted AS (INSERT INTO call VALUES ($2::jsonb))
 				SELECT levada.report($1, jsonb_build_object('value', $2::jsonb)::text) FROM closed`, request.Ticket, string(request.Args)).Scan(nil)
 		})
 		if errors.Is(err, pgx.ErrNoRows) {
@@ -153,6 +154,8 @@ func (p phone) testPackage(t *testing.T) {
 	arguments := " " + w.Nodes[0].Addr + " " + t.TempDir()
 	s.host(p.runTests+arguments+" first").want(-1, "killed")
 	s.host(p.runTests+arguments+" second").want(0, "all passed")
+	const smallDisk = `sh -c 'trap "" XFSZ; ulimit -f 4000; exec "$@"' sh `
+	s.host(smallDisk+p.runTests+arguments+" full").want(0, "logged out")
 	s.host(p.runManual+arguments).want(0, "Fix the login", "Saved", "There is no such issue.")
 }
 

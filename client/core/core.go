@@ -95,6 +95,7 @@ type Core struct {
 	socket, spare uint64            // the link's, as followLink last saw them
 	welcome       *protocol.Welcome // of the present socket
 	stopped       *protocol.Error
+	notice        notice
 	paused        bool
 	stored        *stored // nil unless the state is stored in parts
 
@@ -202,6 +203,9 @@ type Status struct {
 
 	// Unauthorized is why a node last refused the token, until the client is live again. It keeps trying, with fresh tokens.
 	Unauthorized *protocol.Error
+	// Notice says that Postgres has lost writes which this client saw saved, as protocol.LedgerBehind, or has forgotten the
+	// client, as protocol.ClientExpired. The client has gone on by itself. It stays set, unless the client is restarted.
+	Notice *protocol.Error
 	// Outdated asks for a new version of the app: the node has refused a query as undeclared, and has not answered it since.
 	// Or the rows of a query no longer fit what the program knows of them.
 	Outdated *protocol.Error
@@ -217,6 +221,7 @@ func (c *Core) Status() Status {
 	}
 	return Status{
 		Client: c.client, Position: c.position, Addr: c.driver.link.Addr(), Live: c.driver.link.Online(),
+		Notice: c.notice.reason,
 		Paused: c.paused, Stopped: c.stopped, Unauthorized: c.token.refusal, Pending: len(c.writes.pending), Stats: c.stats,
 		Outdated: cmp.Or(c.queries.outdated, c.queries.misfit), Shown: c.writes.span(), Basis: c.writes.basis(),
 		Progress: Progress{c.inbox.waiting.Bytes, c.inbox.waiting.Bytes + c.inbox.waiting.Left},

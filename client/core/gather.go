@@ -66,8 +66,7 @@ func (ws *writes) markAhead() {
 		marked = window
 	}
 	for i := ws.marked; i < marked; i++ {
-		ws.revise(i)
-		ws.fixGuessed(&ws.pending[i])
+		ws.fixGuessed(ws.revise(i))
 	}
 	if marked != ws.marked {
 		ws.marked, ws.driver.out.Save = marked, true

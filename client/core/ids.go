@@ -197,8 +197,7 @@ func (ws *writes) resolve(w *pendingWrite) {
 
 // resolveAt resolves a pending write. If the saved state has it as sent, only the ledger can tell that it was doomed.
 func (ws *writes) resolveAt(place int) {
-	ws.revise(place)
-	if w := &ws.pending[place]; !w.Doomed && w.Hold == "" {
+	if w := ws.revise(place); !w.Doomed && w.Hold == "" {
 		ws.resolve(w)
 		w.Recalled = w.Doomed && place < max(ws.sentEver, ws.marked)
 	}

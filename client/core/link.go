@@ -82,6 +82,7 @@ func (c *Core) receiveError(e *protocol.Error) {
 	case e.Code == protocol.TokenExpired:
 		c.token.discard()
 	case e.Code == protocol.LedgerBehind, e.Code == protocol.ClientExpired:
+		c.notice = notice{reason: e}
 		c.newGroup(e)
 	case e.Code == protocol.NewEpoch:
 		c.synced.tracker = tracker{since: c.position.Step} // the record is of no use in another epoch

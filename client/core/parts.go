@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/sys/invariants"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -134,6 +135,9 @@ func (e Entry) hash() uint64 {
 	return xxhash.Sum64(e.Text) + xxhash.Sum64String(e.List)*uint64(2*e.Slot+1)
 }
 
+// checkedItems is how many at each end of a list the invariants compare with what is stored.
+const checkedItems = 8
+
 // update adds to a delta what makes a stored list like another, of which so many leading items are known to be unchanged.
 // The delta is short if items have only been removed, revised or appended.
 func update[T any, K comparable](d *Delta, name string, l *storedList[K], items []T, unchanged int, identify func(*T) K) {
@@ -153,9 +157,14 @@ func update[T any, K comparable](d *Delta, name string, l *storedList[K], items 
 		} else {
 			next++
 		}
-		if !known || i >= unchanged {
+		// Only the ends of a long list are checked, or else a test with a full queue would take quadratic time.
+		trusted, checked := known && i < unchanged, invariants.Enabled && min(i, len(items)-i) < checkedItems
+		if !trusted || checked {
 			text, _ := json.Marshal(&items[i]) // all its raw JSON was parsed or measured on the way in
 			if e := (Entry{name, s.number, text}); e.hash() != s.hash {
+				if trusted {
+					panic("an item of the stored list " + name + " has changed without a mark")
+				}
 				d.Entries, l.sum, s.hash = append(d.Entries, e), l.sum+e.hash()-s.hash, e.hash()
 			}
 		}
@@ -229,8 +238,11 @@ func (c *Core) Delta(outcomes []Outcome) (d Delta) {
 	return d
 }
 
-// revise comes before any change to the pending write at a place, or to a later one.
-func (ws *writes) revise(place int) { ws.unrevised = min(ws.unrevised, place) }
+// revise is the only way to change a pending write, since the next Delta looks only at those from its place on.
+func (ws *writes) revise(place int) *pendingWrite {
+	ws.unrevised = min(ws.unrevised, place)
+	return &ws.pending[place]
+}
 
 // follow starts to note the changes of a replica whose rows are stored.
 func (st *stored) follow(rows *replica.Replica) {

@@ -218,3 +218,12 @@ func TestTheNextRunResumesByKeys(t *testing.T) {
 		t.Errorf("the hello has %+v, and the last run's had %+v", hello.Held, before.Held)
 	}
 }
+
+func TestAChangedWriteIsStoredThoughNoReplayFollows(t *testing.T) {
+	h := newHarness(t)
+	h.write(`{"delete": "note", "row": {"id": 1}}`)
+	h.writes.moveTo("line", protocol.Position{History: "h", Version: 5})
+	if d := h.Delta(nil); !d.HasWrites() {
+		t.Error("the write's basis was not stored")
+	}
+}

@@ -28,19 +28,20 @@ type saved struct {
 	Rows     protocol.Items    `json:"rows,omitempty"`
 	Digest   uint32            `json:"digest"`
 
-	Settled uint64         `json:"settled"`
-	Sent    int            `json:"sent"`
-	LastRef uint64         `json:"last_ref"`
-	Pending []pendingWrite `json:"pending,omitempty"`
-	MadeIDs []madeID       `json:"made_ids,omitempty"`
-	Forgot  spans          `json:"forgotten_ids,omitempty"`
-	Former  ledgerIDs      `json:"former,omitempty"`
-	Kept    []keptWrite    `json:"kept,omitempty"`
-	Line    string         `json:"line,omitempty"`
-	User    string         `json:"user,omitempty"`
-	Untold  []untold       `json:"untold,omitempty"`
-	Place   protocol.Place `json:"place,omitzero"`
-	Check   uint32         `json:"check,omitempty"` // zero in the state of an older client
+	Settled uint64          `json:"settled"`
+	Sent    int             `json:"sent"`
+	LastRef uint64          `json:"last_ref"`
+	Pending []pendingWrite  `json:"pending,omitempty"`
+	MadeIDs []madeID        `json:"made_ids,omitempty"`
+	Forgot  spans           `json:"forgotten_ids,omitempty"`
+	Former  ledgerIDs       `json:"former,omitempty"`
+	Kept    []keptWrite     `json:"kept,omitempty"`
+	Line    string          `json:"line,omitempty"`
+	User    string          `json:"user,omitempty"`
+	Untold  []untold        `json:"untold,omitempty"`
+	Notice  *protocol.Error `json:"notice,omitempty"`
+	Place   protocol.Place  `json:"place,omitzero"`
+	Check   uint32          `json:"check,omitempty"` // zero in the state of an older client
 }
 
 // checksum covers what numbers the writes. With a wrong digit there, a node would take a new write for an old one.
@@ -96,7 +97,7 @@ func (c *Core) withoutRows(outcomes []Outcome) saved {
 		Pending: c.writes.pending, MadeIDs: c.writes.madeIDs, Forgot: c.writes.forgotten, User: c.token.user,
 		Kept: c.writes.kept.writes, Line: c.writes.line, Former: c.writes.former, Place: c.driver.link.Place(),
 	}
-	s.Check = s.checksum()
+	s.Notice, s.Check = c.notice.untold(), s.checksum()
 	for _, o := range outcomes {
 		u := untold{Ref: o.Ref, Client: o.Client, ID: o.ID, Saved: o.Err == nil, Skipped: o.Err == ErrSkipped, IDs: o.IDs, Value: o.Value}
 		errors.As(o.Err, &u.Rejection)
@@ -165,6 +166,7 @@ func restore(config Config, now time.Time, s saved, rows func() (*replica.Replic
 	for _, u := range s.Untold {
 		c.driver.out.Settled = append(c.driver.out.Settled, u.outcome())
 	}
+	c.notice.reason = s.Notice
 	c.driver.link.StartIn(s.Place)
 	c.client, c.position, c.synced.claims, c.synced.tracker.since = s.Client, s.Position, s.Claims, s.Position.Step
 	c.writes.pending, c.writes.settled, c.writes.lastRef = s.Pending, s.Settled, s.LastRef

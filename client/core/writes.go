@@ -227,7 +227,7 @@ func (c *Core) queue(w pendingWrite) (ref uint64) {
 	ws.noteUnmade(&w)
 	ws.resolve(&w)
 	ws.pending, c.driver.out.Save = append(ws.pending, w), true
-	ws.show(&ws.pending[len(ws.pending)-1])
+	ws.show(ws.revise(len(ws.pending) - 1))
 	return w.Ref
 }
 
@@ -243,7 +243,7 @@ func (ws *writes) moveTo(line string, at protocol.Position) {
 	}
 	ws.line, ws.at = line, at
 	for i := ws.restored; isFirst && i < len(ws.pending); i++ {
-		if w := &ws.pending[i]; !w.Barrier {
+		if w := ws.revise(i); !w.Barrier {
 			w.Basis = protocol.Basis(line, at)
 		}
 	}
@@ -281,14 +281,13 @@ func (ws *writes) showAll() {
 }
 
 func (ws *writes) replay() {
-	ws.revise(0)
 	ws.passOnIDs()
 	ws.unshown = false
 	if ws.synced.replica != nil {
 		ws.synced.replica.Rewind()
 	}
 	for i := range ws.pending {
-		ws.show(&ws.pending[i])
+		ws.show(ws.revise(i))
 	}
 }
 
@@ -306,10 +305,10 @@ func (ws *writes) send(unsaved bool) {
 		window = min(len(ws.pending), protocol.MaxPendingWrites)
 	}
 	for ; ws.sentHere < window && !ws.waits(ws.sentHere); ws.sentHere++ {
-		if ws.revise(ws.sentHere); ws.unresolved {
+		if ws.unresolved {
 			ws.resolveAt(ws.sentHere)
 		}
-		ws.fixGuessed(&ws.pending[ws.sentHere])
+		ws.fixGuessed(ws.revise(ws.sentHere))
 		message := ws.message(&ws.pending[ws.sentHere])
 		message.ID, message.Settled = ws.settled+1+uint64(ws.sentHere), ws.acknowledged
 		ws.driver.send(message)
@@ -396,6 +395,7 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 		ws.driver.out.Settled = append(ws.driver.out.Settled, outcome)
 	}
 	clear(ws.pending[:n])
+	ws.unrevised = max(ws.unrevised-n, 0) // which leaves out those that are queued again
 	ws.pending, ws.marked = append(ws.pending[n:], again...), max(ws.marked-n, 0)
 	ws.sentEver, ws.sentHere, ws.restored = max(ws.sentEver-n, 0), max(ws.sentHere-n, 0), max(ws.restored-n, 0)
 }
@@ -421,7 +421,7 @@ func (c *Core) newGroup(reason *protocol.Error) {
 	ws.hearOfLoss(c.client, reason.LostFrom)
 	ws.passOnIDs()
 	for i := 0; reason.Code == protocol.ClientExpired && i < ws.sentEver; i++ {
-		if w := &ws.pending[i]; !w.Traced && !w.Barrier && (!w.Doomed || w.Recalled) {
+		if w := ws.revise(i); !w.Traced && !w.Barrier && (!w.Doomed || w.Recalled) {
 			w.Hold, w.Unsure = holdForExpiry, true
 		}
 	}
@@ -433,7 +433,7 @@ func (c *Core) renumber() {
 	ws := &c.writes
 	ws.replay()
 	for i := range ws.pending {
-		ws.pending[i].Recalled = false
+		ws.revise(i).Recalled = false
 	}
 	ws.settled, ws.sentEver, ws.marked = 0, 0, 0
 	c.client, c.synced.tracker.recorded, c.driver.out.Save = "", false, true

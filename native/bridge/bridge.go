@@ -40,7 +40,7 @@ type options struct {
 type session struct {
 	options options
 	client  *client.Client
-	store   *sqlite.Store // nil without a directory
+	store   *sqlite.Store // nil without a directory, and once it is released
 	tokens  tokens
 	news    news
 	waker   sync.WaitGroup
@@ -140,13 +140,19 @@ func Close(handle uintptr) {
 		defer s.waker.Wait()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.store != nil {
-			defer s.store.Close()
-		}
+		defer s.release()
 		s.acknowledge()
-		s.client.Close()
 		return nil, nil
 	})
+}
+
+// release ends the client, and lets another open its store.
+func (s *session) release() {
+	if store := s.store; store != nil {
+		defer store.Close()
+	}
+	s.store = nil
+	s.client.Close()
 }
 
 func locked(handle uintptr, work func(*session) (any, error)) (any, error) {

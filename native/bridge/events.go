@@ -17,7 +17,8 @@ import (
 type told struct {
 	status   []byte
 	kept     []client.KeptWrite
-	outcomes int // that have yet to be acknowledged
+	outcomes int             // that have yet to be acknowledged
+	notice   *protocol.Error // likewise
 	ended    bool
 }
 
@@ -26,6 +27,10 @@ func (s *session) acknowledge() {
 	if s.told.outcomes > 0 {
 		s.client.Acknowledge(s.told.outcomes)
 		s.told.outcomes = 0
+	}
+	if s.told.notice != nil {
+		s.client.AcknowledgeNotice(s.told.notice)
+		s.told.notice = nil
 	}
 }
 
@@ -53,7 +58,7 @@ func (s *session) events() ready {
 		addResults(now)
 	}
 	if status := encode(statusEvent(now)); !bytes.Equal(status, s.told.status) {
-		s.told.status = status
+		s.told.status, s.told.notice = status, now.Notice
 		add(ready(status))
 	}
 	if kept := now.KeptWrites(); first || len(kept) != len(s.told.kept) || len(kept) > 0 && &kept[0] != &s.told.kept[0] {
@@ -73,6 +78,7 @@ func (s *session) events() ready {
 	}
 	if ended != nil && !s.told.ended {
 		s.told.ended = true
+		s.release() // so that the host may open the store again, and may still log out by this client
 		add(endedEvent(ended))
 	}
 	return append(list, ']')
@@ -96,9 +102,10 @@ func statusEvent(now *client.Snapshot) any {
 		Stopped      *failure          `json:"stopped,omitempty"`
 		Unauthorized *failure          `json:"unauthorized,omitempty"`
 		Outdated     *failure          `json:"outdated,omitempty"`
+		Notice       *failure          `json:"notice,omitempty"`
 	}{
 		"status", now.Live, now.Paused, now.Pending, now.Held, now.Position, progress(now.Progress),
-		reason(now.Stopped), reason(now.Unauthorized), reason(now.Outdated),
+		reason(now.Stopped), reason(now.Unauthorized), reason(now.Outdated), reason(now.Notice),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/client/sqlite"
 	"github.com/levada-sync/levada/internal/query"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -206,10 +207,14 @@ func (s *session) logout(r struct {
 		return nil, failure{"unsaved", "some writes are not saved: wait for them, or log out with discard to lose them"}
 	}
 	s.loggedOut = true
+	var err error
 	if s.client.Close(); s.store != nil {
-		if err := s.store.Delete(); err != nil {
-			return nil, storageError{err}
-		}
+		err = s.store.Delete()
+	} else if s.options.Directory != "" {
+		err = sqlite.Delete(s.options.Directory, s.options.User)
+	}
+	if err != nil {
+		return nil, storageError{err}
 	}
 	return nil, nil
 }

@@ -119,8 +119,7 @@ func TestAFullDiskIsReportedAndLosesNoWrite(t *testing.T) {
 	}
 	w.expect("the event", code(a.latest["ended"]), "disk_full")
 	w.expect("a further call", code(a.try(`{"do": "kept"}`)), "disk_full")
-	a.call("close")
-	w.launch().open(nil).catchUp()
+	w.launch().open(nil).catchUp() // though the first has not been closed
 	w.expect("some were written", written > 5, true)
 	w.expect("writes saved", w.value("SELECT count(*) - 2 FROM note"), written)
 }

@@ -10,6 +10,7 @@ CREATE TABLE issue (
 );
 CREATE TABLE comment (id bigserial PRIMARY KEY, issue_id int8 NOT NULL REFERENCES issue, body text NOT NULL);
 CREATE TABLE watcher (issue_id int8, person_id int8, PRIMARY KEY (issue_id, person_id));
+CREATE TABLE call (args jsonb); -- of the mutator; it is not synced
 
 CREATE TYPE mood AS ENUM ('in progress', 'null', 'values', '', 'HIGH', '$"\');
 CREATE TYPE list AS ENUM ('a');

@@ -17,6 +17,7 @@ Future<void> main(List<String> args) async {
   url = args[0];
   directory = args[1];
   if (args[2] == 'first') return writesOfflineAndIsKilled();
+  if (args[2] == 'full') return logsOutOnAFullDisk();
   for (final test in [
     sendsWhatAKilledProcessWrote,
     readsNestedRowsWithEveryChoice,
@@ -294,6 +295,10 @@ Future<void> callsMutators() async {
   final value = (await write.outcome as Saved).value as Map<String, Object?>;
   same((value, value['id'] is BigInt, (await levada.get(query)).single.status), (args, true, 9));
 
+  const exact = r'{"hash": 12345678901234567890, "rate": 1.123456789012345678, "$bytes": "mine"}';
+  await (await levada.mutate('close', {'id': BigInt.from(id), 'doc': const Json.text(exact)})).outcome;
+  awaitSql("SELECT count(*) = 1 FROM call WHERE args->'doc' = '${exact.replaceAll(r'$', r'$$')}'");
+
   await (await levada.mutate('close', {'id': BigInt.zero})).outcome;
   final failed = levada.failedWrites.single;
   same((failed.mutator, failed.args, failed.error.message), ('close', {'id': 0}, 'There is no such issue.'));
@@ -386,6 +391,18 @@ Future<void> keepsAnOutcomeUntilTheAppHasIt() async {
   final told = <int>[];
   await (await open(store: afterAKill, told: (outcome) => told.add(outcome.write))).close();
   same(told, [write.id]);
+}
+
+Future<void> logsOutOnAFullDisk() async {
+  final store = '$directory/full', levada = await open(store: store, token: () => Completer<String>().future);
+  await fails('disk_full', () async {
+    while (true) {
+      await levada.write([IssueTable.insert(projectId: 1, title: 'x' * 100000)]);
+    }
+  });
+  await levada.logout(discardUnsaved: true);
+  same(Directory(store).listSync(), '[]');
+  print('logged out');
 }
 
 Future<void> renewsTokens() async {

@@ -81,7 +81,7 @@ class Levada private constructor(
 
     /**
      * Is [write] for a mutator on your backend. Until it is settled, queries show the operations in [guess].
-     * [args] may hold what [Json.of] takes, a `ByteArray`, an `Instant` (sent as a string), and a
+     * [args] may hold what [Json.of] takes, a `ByteArray`, an `Instant` or a `BigDecimal` (sent as a string), and a
      * `BigInteger` for each `bigint`.
      */
     suspend fun mutate(name: String, args: Any?, guess: List<Op> = emptyList()): Write = track(
@@ -129,13 +129,13 @@ class Levada private constructor(
      * [discardUnsaved] is set.
      */
     suspend fun logout(discardUnsaved: Boolean = false): Unit =
-        call(fieldsOf("do" to "logout", "discard" to discardUnsaved)) { end(closedError()) }
+        call(fieldsOf("do" to "logout", "discard" to discardUnsaved)) { release() }
 
     /**
      * Ends the flows of all queries. Unsent writes stay in the store. It works even in a coroutine that is
      * cancelled.
      */
-    suspend fun close(): Unit = withContext(NonCancellable) { withContext(serial) { end(closedError()) } }
+    suspend fun close(): Unit = withContext(NonCancellable) { withContext(serial) { release() } }
 
     internal suspend fun tell(vararg request: Pair<String, Any?>): Unit = call(fieldsOf(*request)) {}
 
@@ -206,22 +206,28 @@ class Levada private constructor(
     }
 
     private fun askForToken(): Job? {
-        if (token == null || native == null) return null
+        if (token == null || status.value.ended != null) return null
         asking?.cancel()
         asking = scope.launch {
             val asked = runCatching { withContext(Dispatchers.IO) { token.invoke() } }
             ensureActive() // a cancellation of the function's own, such as its timeout, is a failure like any other
             val told = runCatching { tell("do" to "token", "token" to asked.getOrNull()) }
-            if (native != null) {
+            if (status.value.ended == null) {
                 latestStatus.update { it.copy(tokenError = asked.exceptionOrNull() ?: told.exceptionOrNull()) }
             }
         }
         return asking
     }
 
-    private fun end(why: LevadaException) {
-        (native ?: return).close()
+    private fun release() {
+        native?.close()
         native = null
+        end(closedError())
+    }
+
+    /** Keeps the native client, which can still log out. */
+    private fun end(why: LevadaException) {
+        if (status.value.ended != null) return
         asking?.cancel()
         latestStatus.update { it.copy(connected = false, ended = why) }
         queries.values.forEach { it.results.close(why.takeIf { why.code != CLOSED }) }

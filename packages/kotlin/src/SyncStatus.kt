@@ -21,6 +21,11 @@ data class SyncStatus(
     val stopped: LevadaException? = null,
     /** Why the client does no more, as when its disk is full. Open it again. */
     val ended: LevadaException? = null,
+    /**
+     * Says that a restore has lost writes of this device (`ledger_behind`), or that Postgres has forgotten the device
+     * (`client_expired`). The client has gone on by itself. It stays set until the next launch.
+     */
+    val notice: LevadaException? = null,
 ) {
     internal fun told(event: Fields) = copy(
         connected = event.flag("connected"),
@@ -32,5 +37,6 @@ data class SyncStatus(
         unauthorized = event.error("unauthorized"),
         outdated = event.error("outdated"),
         stopped = event.error("stopped"),
+        notice = event.error("notice"),
     )
 }

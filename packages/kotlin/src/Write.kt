@@ -1,5 +1,6 @@
 package levada
 
+import java.math.BigDecimal
 import java.math.BigInteger
 import java.time.Instant
 import kotlinx.coroutines.Deferred
@@ -138,6 +139,8 @@ class FailedWrite internal constructor(private val client: Levada, private val f
 // A field of the app's own that is named like a tag travels with a further $.
 private val LIKE_TAG = Regex("[$]+(bigint|bytes)")
 
+private val NAME_LIKE_TAG = Regex("""([{,]\s*")([$]+(?:bigint|bytes)"\s*:)""")
+
 private fun isLikeTag(name: Any?) = name is String && LIKE_TAG.matches(name)
 
 /** Spells a mutator's arguments as a backend reads them. */
@@ -148,7 +151,10 @@ internal fun encodeArguments(value: Any?): Any? = when (value) {
 
     is Instant -> "$value"
 
-    is Json -> encodeArguments(value.value)
+    is BigDecimal -> "$value"
+
+    // Decoding would round its numbers, and serves only to check that it is one value.
+    is Json -> value.value.let { Json(NAME_LIKE_TAG.replace(value.text) { it.groupValues.drop(1).joinToString("$") }) }
 
     is Iterable<*> -> value.map(::encodeArguments)
 

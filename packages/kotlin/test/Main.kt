@@ -36,6 +36,7 @@ fun main(args: Array<String>): Unit = runBlocking {
     url = args[0]
     directory = File(args[1])
     if (args[2] == "first") return@runBlocking writesOfflineAndIsKilled()
+    if (args[2] == "full") return@runBlocking logsOutOnAFullDisk()
     readsAndWritesJson()
     sendsWhatAKilledProcessWrote()
     readsNestedRowsWithEveryChoice()
@@ -304,6 +305,11 @@ private suspend fun callsMutators() = withClient {
         all(args, 1, 9L),
     )
 
+    val exact = """{"hash": 12345678901234567890, "rate": 1.123456789012345678, "${'$'}bytes": "mine"}"""
+    mutate("close", mapOf("id" to id.toBigInteger(), "doc" to Json(exact), "price" to BigDecimal("19.90"))).outcome()
+    val sent = """{"doc": ${exact.replace("$", "$$")}, "price": "19.90"}"""
+    awaitSql("SELECT count(*) = 1 FROM call WHERE args - 'id' = '$sent'")
+
     mutate("close", mapOf("id" to BigInteger.ZERO)).outcome()
     val failed = failedWrites.first { it.isNotEmpty() }.single()
     same(
@@ -374,6 +380,21 @@ private suspend fun keepsAnOutcomeUntilTheAppHasIt() = coroutineScope {
     val told = mutableListOf<Long>()
     open(afterAKill, told = { told += it.write }).close()
     same(told, all(write.id))
+}
+
+private suspend fun logsOutOnAFullDisk() {
+    val store = File(directory, "full")
+    val levada = open(store, token = { awaitCancellation() })
+    while (runCatching {
+            levada.write(IssueTable.insert(projectId = 1, title = "x".repeat(100_000)))
+        }.isSuccess
+    ) {
+        continue
+    }
+    same(levada.status.first { it.ended != null }.ended?.code, "disk_full")
+    levada.logout(discardUnsaved = true)
+    same(store.list()?.toList(), all())
+    println("logged out")
 }
 
 private suspend fun renewsTokens() {

@@ -1,6 +1,6 @@
 /** Values on their way to and from Postgres. Both ways they are text, so no driver's parser can round them. */
 import type { ColumnType, Json } from "@levada/client";
-import { literalText, notValid, parseJson, spelledArray, type Stored } from "@levada/client/internal";
+import { literalText, longNumber, notValid, parseJson, spelledArray, type Stored } from "@levada/client/internal";
 import { misfit } from "./failure.ts";
 import { lacksOffset, momentText, readMoment } from "./moments.ts";
 
@@ -28,6 +28,7 @@ function plainText(type: ColumnType, literal: Json): string | undefined {
     case "float":
     case "numeric":
       if (typeof literal === "number") return Object.is(literal, -0) ? "-0" : String(literal);
+      if (literal && typeof literal === "object") return longNumber(literal);
   }
   if (typeof literal !== "string") return undefined;
   if (type.kind === "date" || type.kind === "timestamp") return momentText(type, literal);

@@ -1,3 +1,4 @@
+import 'dart:convert';
 import 'dart:typed_data';
 
 import 'fields.dart';
@@ -6,21 +7,29 @@ import 'types.dart';
 // A field of the app's own that is named like a tag travels with a further $.
 final _likeTag = RegExp(r'^\$+(bigint|bytes)$');
 
-/// Spells a mutator's arguments as a backend reads them.
-Object? encodeArguments(Object? value) => switch (value) {
+/// Gives the JSON of a mutator's arguments as a backend reads them.
+String spellArguments(Object? value) => switch (value) {
   double(isFinite: false) => throw ArgumentError.value(value, 'args', 'JSON has no such number'),
-  null || bool() || num() || String() => value,
-  BigInt() => {r'$bigint': '$value'},
-  Uint8List() => {r'$bytes': encodeBytes(value)},
-  DateTime() => value.toUtc().toIso8601String(),
-  Json() => encodeArguments(value.value),
-  Iterable<Object?>() => value.map(encodeArguments).toList(),
-  Map<Object?, Object?>() when value.keys.every((name) => name is String) => {
-    for (final MapEntry(key: name, :value) in value.cast<String, Object?>().entries)
-      _likeTag.hasMatch(name) ? '\$$name' : name: encodeArguments(value),
-  },
+  null || bool() || num() || String() => jsonEncode(value),
+  BigInt() => jsonEncode({r'$bigint': '$value'}),
+  Uint8List() => jsonEncode({r'$bytes': encodeBytes(value)}),
+  DateTime() => jsonEncode(value.toUtc().toIso8601String()),
+  Json() => _spellJson(value.text),
+  Iterable<Object?>() => '[${value.map(spellArguments).join(',')}]',
+  Map<Object?, Object?>() when value.keys.every((name) => name is String) =>
+    '{${[for (final field in value.entries) '${_spellName(field.key! as String)}:${spellArguments(field.value)}'].join(',')}}',
   _ => throw ArgumentError.value(value, 'args', 'give JSON, a BigInt, a Uint8List or a DateTime'),
 };
+
+String _spellName(String name) => jsonEncode(_likeTag.hasMatch(name) ? '\$$name' : name);
+
+final _nameLikeTag = RegExp(r'([{,]\s*")(\$+(?:bigint|bytes)"\s*:)');
+
+/// Leaves each number as it is spelled, since decoding would round it.
+String _spellJson(String text) {
+  jsonDecode(text); // throws unless it is one value
+  return text.replaceAllMapped(_nameLikeTag, (match) => '${match[1]}\$${match[2]}');
+}
 
 /// Reads a mutator's arguments, or what it returned.
 Object? decodeArguments(Object? value) => switch (value) {

@@ -100,7 +100,7 @@ final class Levada {
   ///
   /// [args] may hold JSON, a `Uint8List`, a `DateTime` (sent as a string), and a `BigInt` for each `bigint`.
   Future<Write> mutate(String name, Object? args, {List<Op> guess = const []}) async =>
-      _track({'do': 'mutate', 'name': name, 'args': encodeArguments(args), 'guess': guess});
+      _track({'do': 'mutate', 'name': name, 'guess': guess}, spelled: '"args":${spellArguments(args)},');
 
   /// Gives an id for an insert whose key Postgres makes, so that other operations of the same write can refer to the row.
   Future<int> temporaryId() => _worker.call(jsonEncode({'do': 'new_id'}), (reply) => reply.count('id'));
@@ -168,10 +168,12 @@ final class Levada {
 
   Future<void> _ask(Fields request) => _worker.call(jsonEncode(request), (_) {});
 
-  Future<Write> _track(Fields request) async => _worker.call(jsonEncode(request), (reply) {
-    final id = reply.count('write');
-    return Write(id, reply.list('ids'), (_writes[id] = Completer()).future);
-  });
+  /// [spelled] has further fields as JSON, each with a comma after it.
+  Future<Write> _track(Fields request, {String spelled = ''}) async =>
+      _worker.call('{$spelled${jsonEncode(request).substring(1)}', (reply) {
+        final id = reply.count('write');
+        return Write(id, reply.list('ids'), (_writes[id] = Completer()).future);
+      });
 
   void _follow<R extends SyncedRow>(Query<R> query, MultiStreamController<QueryResult<R>> listener) {
     // Requests keep their order, so the core knows which result the app had when it made a write.

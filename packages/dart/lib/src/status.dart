@@ -29,6 +29,10 @@ final class SyncStatus {
   /// Asks for a new version of the app: one of its queries is refused as `undeclared` or `old_schema`.
   LevadaException? get outdated => _event.error('outdated');
 
+  /// Says that a restore has lost writes of this device (`ledger_behind`), or that Postgres has forgotten the device
+  /// (`client_expired`). The client has gone on by itself. It stays set until the next launch.
+  LevadaException? get notice => _event.error('notice');
+
   /// Why the client has given up. `Levada.resume` tries again.
   LevadaException? get stopped => _event.error('stopped');
 
