@@ -20,6 +20,6 @@ The twin must come second. If it were written first, a kill between the two woul
 
 The seeded test changes a bit, clears a page or cuts a file, 800 times, in stores that were killed or closed. Nine seeds lost no write, and each store then took further writes.
 
-BENCH
+With 100,000 rows on four shared cores, a write under four queries took 1.40 ms before, and 1.41 and 1.54 ms after. Offline it took 0.7 to 0.95 ms before, and 0.85 to 1.4 ms after. That includes the system calls of EXT9's fix.
 
 A store that no launch of this release has opened has no twin, and gets `damaged` as before. The twin keeps the text of saved writes until it is next written anew, as SQLite's free pages do.
