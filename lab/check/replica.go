@@ -39,7 +39,8 @@ type state struct {
 func (s *state) adopt(next replica.Schema) {
 	for _, old := range s.schema {
 		kept := next.Keeps(old)
-		if kept && slices.Equal(old.Nameless, next[old.ID].Nameless) {
+		sameName := func(a, b *pgdata.Column) bool { return a.Name == b.Name }
+		if kept && slices.Equal(old.Nameless, next[old.ID].Nameless) && slices.EqualFunc(old.Sent, next[old.ID].Sent, sameName) {
 			continue
 		}
 		places, rows := s.rows.KeyValues()

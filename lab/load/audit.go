@@ -183,19 +183,35 @@ func (t *timeline) carried(h *heldRow, id part.RowID, old older, now *columns) (
 			return content{unknown: true}, -1
 		}
 		regained := func(i int) bool {
-			return i < len(old.keptAs.names) && old.keptAs.namesMoreThan(old.columns, i) && now.names[i] == old.keptAs.names[i]
+			return i < len(old.keptAs.names) && old.keptAs.namesMoreThan(old.columns, i)
 		}
-		has = t.content(kept, now.only(regained))
+		has = t.renamedContent(kept, old.keptAs, now.only(regained))
 		now = now.only(func(i int) bool { return !regained(i) })
 	}
+	was := old.columns
 	if at < 0 {
-		at = t.standIn(id, after, now)
+		at, was = t.standIn(id, after, now), now
 	}
 	if at < 0 {
 		return content{unknown: true}, -1
 	}
-	rest := t.content(at, now)
+	rest := t.renamedContent(at, was, now)
 	return content{sum: has.sum + rest.sum, deleted: has.deleted || rest.deleted, unknown: has.unknown || rest.unknown}, -1
+}
+
+// renamedContent is content for columns that had other names at the touch, in the same places.
+func (t *timeline) renamedContent(i int32, was, now *columns) content {
+	renamed := func(place int) bool {
+		return place < len(was.names) && was.names[place] != "" && now.namesMoreThan(was, place)
+	}
+	left := t.content(i, now.only(func(place int) bool { return !renamed(place) }))
+	for place := range now.names {
+		if renamed(place) {
+			cell := t.content(i, was.only(func(other int) bool { return other == place })).sum
+			left.sum += part.Content(rehash(uint32(cell), was.ids[place], now.ids[place]))
+		}
+	}
+	return left
 }
 
 // standIn is for a row that no commit had touched. It returns the first of the migrations from a touch on under which the

@@ -104,6 +104,34 @@ func TestRowsAreFollowedThroughMigrations(t *testing.T) {
 	}
 }
 
+func TestARowIsFollowedThroughARenameThatDoesNotSendItAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		sent, third string // as the client got the row at version 1, and as Postgres has it at 3
+		blamed      uint64
+	}{
+		"right":                    {"a=1 b=x", "z=1 b=x", 0},
+		"wrong before":             {"a=2 b=x", "z=1 b=x", 1},
+		"its later change is lost": {"a=1 b=x", "z=2 b=x", 3},
+	} {
+		line := newTimeline(measure.NewTally())
+		for i, text := range []string{"a=1 b=x", "z=1 b=x", c.third} {
+			names, _, cells := tableOf(text)
+			op := []part.Op{part.Update, part.Migrate}[i%2]
+			line.add([]part.Commit{{
+				Version: uint64(i + 1), Layouts: []part.Layout{{Columns: names, Synced: names}},
+				Touches: []part.Touch{{Row: part.NewRowID(part.TableID("t"), keyOf("k")), Op: op, Layout: int32(i), Cells: cells}},
+			}})
+		}
+		blamed := uint64(0)
+		for _, commit := range line.stale(serve(t, []sent{{1, 0, c.sent, false}, {3, 0, "z=1 b=x", false}}), 0, false) {
+			blamed = commit.version
+		}
+		if blamed != c.blamed {
+			t.Errorf("%s: version %d is blamed, want %d", name, blamed, c.blamed)
+		}
+	}
+}
+
 // Column a is renamed to z at version 2, and back at 3. The client was sent the row in between, mostly with a cell that had
 // no name. When it resumes by content at 3, a row with the right bytes is kept, and regains the column without being sent.
 // It then gets a patch to version 4 that has no row.
