@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -43,6 +44,51 @@ INSERT INTO sale SELECT n, nullif(n % 8, 0), nullif(n % 5, 0), timestamptz '2026
 			r = c.want(c.get("/query/"+path+"&_after="+strings.TrimSpace(r.Next)), 200, "")
 		}
 		w.expect("SELECT array_to_string(ARRAY(SELECT "+sql+"), ' ')", strings.Join(ids, " "))
+	}
+}
+
+// Random values of each kind share starts that are longer than a cursor may be. An owner is shown without a name, since the
+// relation needs a column that is hidden.
+func TestPlainPagesNeitherMissNorRepeatARowWhateverItsValuesAndRelations(t *testing.T) {
+	t.Parallel()
+	const owner = `"related": {"owner": {"from": "person", "on": {"id": "owner"},
+		"related": {"boss": {"from": "person", "on": {"id": "boss"}}}}}`
+	orders := map[string]string{
+		"title": "title", "data": "data", "amount": "amount", "owner": "owner", "owner.name": "(SELECT name FROM person WHERE id = owner)",
+	}
+	var queries []string
+	for name := range orders {
+		queries = append(queries, fmt.Sprintf(`%q: {"from": "task", %s, "limit": 3, "paged": true,
+			"orders": [[[%[1]q, "asc"]], [[%[1]q, "desc"]], [["kind", "asc"], [%[1]q, "desc"]]]}`, name, owner))
+	}
+	w := start(t, app{
+		ddl: `CREATE TABLE person (id int4 PRIMARY KEY, name text, boss int4);
+CREATE TABLE task (id int4 PRIMARY KEY, kind int4, title text, data bytea, amount numeric, owner int4);
+CREATE FUNCTION digits() RETURNS text LANGUAGE sql AS
+  $$SELECT (1 + floor(random() * 4)) || repeat('9', (ARRAY[0, 2000, 9000])[1 + floor(random() * 3)]) || floor(random() * 3)$$;
+SELECT setseed(0.5);
+INSERT INTO person SELECT n, 'é' || digits(), 1 FROM generate_series(1, 8) n;
+INSERT INTO task SELECT n, n % 2, digits(), digits()::bytea, ((ARRAY['', '-', '0.', '-0.0'])[1 + n % 4] || digits())::numeric,
+  nullif(n % 9, 0) FROM generate_series(1, 24) n;`,
+		config: `{"tables": {"person": {}, "task": {}}, "rules": {"task": {"read": true},
+			"person": {"read": true, "families": [{"columns": ["boss"], "read": ["id", "=", {"auth": "sub"}]}]}},
+			"queries": {` + strings.Join(queries, ",") + `}}`,
+	}, devcluster.Options{})
+	person := 0
+	for name, value := range orders {
+		for order, sql := range []string{value, value + " DESC", "kind, " + value + " DESC"} {
+			person++
+			c, ids := w.caller(person, 0), []string{}
+			for r := (reply{Next: " "}); r.Next != "" && len(ids) < 100; ids = append(ids, strings.Fields(r.column("id"))...) {
+				path := fmt.Sprintf("/query/%s?_order=%d&_limit=%d&_after=%s", name, order, 1+len(ids)%3, strings.TrimSpace(r.Next))
+				if r = c.want(c.get(path), 200, ""); len(ids)%4 == 0 {
+					if live := c.follow(path + "&_live")(); live.column("id") != r.column("id") || live.Next != r.Next {
+						t.Errorf("by %s, a stream has the rows %s, and a read %s", sql, live.column("id"), r.column("id"))
+					}
+				}
+			}
+			w.expect("SELECT array_to_string(ARRAY(SELECT id FROM task ORDER BY "+sql+", id), ' ')", strings.Join(ids, " "))
+		}
 	}
 }
 

@@ -155,6 +155,7 @@ func (c caller) follow(path string, headers ...string) func() reply {
 	c.must(err)
 	c.Cleanup(func() { response.Body.Close() })
 	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(nil, 16<<20)
 	return func() (r reply) {
 		for lines.Scan() {
 			if data, ok := strings.CutPrefix(lines.Text(), "data: "); ok {

@@ -106,7 +106,7 @@ type comparison struct {
 func (c *comparison) equal(a, b []Row) bool {
 	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.EqualFunc(a, b, func(x, y Row) bool {
 		c.steps += 1 + len(x.data)/bytesPerStep
-		return x.sameColumns(y) && slices.EqualFunc(x.related, y.related, c.equalLists)
+		return x.sameColumns(y) && x.sameRank(y) && slices.EqualFunc(x.related, y.related, c.equalLists)
 	}))
 }
 

@@ -87,6 +87,10 @@ func positionAt(line string, at protocol.Position) position {
 	return position{at.Epoch, protocol.Basis(line, at), at.Version}
 }
 
+func (p position) isBefore(other position) bool {
+	return p.epoch == other.epoch && p.version < other.version
+}
+
 func (p position) String() string { return p.epoch + "~" + p.basis }
 
 func parsePosition(text string) (p position, err error) {

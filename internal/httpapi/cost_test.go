@@ -198,7 +198,7 @@ func TestAnAnswerIsSentAndPaidForAtAnyDepth(t *testing.T) {
 		q := &request{Request: httptest.NewRequestWithContext(ctx, "GET", "/", nil), w: out, control: http.NewResponseController(out)}
 		q.share, _ = all.enter("a")
 		defer q.leave()
-		allocated = allocatedBy(func() { err = q.sendRows("", rows, position{}, &page{Limit: 1}, "") })
+		allocated = allocatedBy(func() { err = q.sendRows("", page{rows: rows}, "") })
 		return out, allocated, err
 	}
 	if out, allocated, err := send(2 * comments * megabyte); err != nil || out.bytes < comments*megabyte ||

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -88,12 +89,15 @@ func (o *options) done() error {
 type instance struct {
 	text   []byte
 	params query.Values
-	page   *page // nil unless the query is paged
+	// For a paged query: how it was made, and the rows of a full page.
+	declaration []byte
+	call        declare.Call
+	pageRows    int
 }
 
 // instanceOf takes the params from the URL, by their types, and from the body.
 func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
-	declared, schema, err := s.declarations()
+	declared, _, err := s.declarations()
 	if err != nil {
 		return in, err
 	}
@@ -108,9 +112,6 @@ func (s *Server) instanceOf(q *request, o *options) (in instance, err error) {
 		in, err = o.instantiate(signature, body)
 		return err
 	})
-	if err == nil && signature.Paged {
-		in.page = (*page)(declare.PageOf(schema, in.text))
-	}
 	return in, err
 }
 
@@ -132,6 +133,8 @@ func (o *options) instantiate(signature *declare.Signature, body json.RawMessage
 	}
 	if in.text, in.params, err = declare.Instantiate(signature.Text, call); err != nil {
 		o.fail("%v", err)
+	} else if signature.Paged {
+		in.declaration, in.call, in.pageRows = signature.Text, call, int(cmp.Or(call.Limit, signature.Limit))
 	}
 	return in, o.done()
 }

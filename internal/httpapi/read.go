@@ -38,22 +38,30 @@ func (s *Server) read(q *request) error {
 			wanted = reached
 		}
 	}
+	r, err := s.readAt(ctx, q, in, wanted)
+	if err != nil {
+		return err
+	} else if live {
+		return s.follow(q, in, r)
+	}
+	_ = r.Close()
+	return s.withPage(q, in, r, func(p page) error {
+		q.w.Header().Set("Content-Type", "application/json")
+		return q.sendRows("", p, "\n")
+	})
+}
+
+// readAt returns a reader that has its rows, at a position or later.
+func (s *Server) readAt(ctx context.Context, q *request, in instance, least position) (*reader, error) {
 	for {
 		r, err := s.newReader(q, in)
 		if err != nil {
-			return err
+			return nil, err
+		} else if err = r.awaitRows(ctx); err == nil && !r.at.isBefore(least) {
+			return r, nil
+		} else if r.forget(); err != nil {
+			return nil, err
 		}
-		if err = r.awaitRows(ctx); err == nil && r.at.epoch == wanted.epoch && r.at.version < wanted.version {
-			r.forget()
-			continue
-		} else if err == nil && live {
-			return s.follow(q, r, in.page)
-		}
-		if _ = r.Close(); err != nil {
-			return err
-		}
-		q.w.Header().Set("Content-Type", "application/json")
-		return q.sendRows("", r.rows, r.at, in.page, "\n")
 	}
 }
 
@@ -206,7 +214,7 @@ func (r *reader) forget() {
 }
 
 // follow sends the rows as server-sent events, whenever they have changed. While one is being sent, the gateway merges patches.
-func (s *Server) follow(q *request, r *reader, page *page) error {
+func (s *Server) follow(q *request, in instance, r *reader) error {
 	s.following.Add(1)
 	defer s.following.Add(-1)
 	defer r.Close()
@@ -218,17 +226,22 @@ func (s *Server) follow(q *request, r *reader, page *page) error {
 	h.Set("Content-Type", "text/event-stream")
 	h.Set("Cache-Control", "no-store, no-transform")
 	h.Set("X-Accel-Buffering", "no")
+	var sent position // which is ahead of the reader if a page has been read again
+	due := false
 	for changed, ended := true, error(nil); ; changed, ended = r.step(q.Context()) {
 		var err error
+		if due = due || changed; ended == nil && due && !r.at.isBefore(sent) {
+			ended = s.withPage(q, in, r, func(p page) error {
+				due, sent, err = false, p.at, q.sendRows("id: "+p.at.String()+"\ndata: ", p, "\n\n")
+				return nil
+			})
+		} else if ended == nil {
+			err = q.send([]byte(":\n\n"))
+		}
 		if ended != nil {
 			text, _ := json.Marshal(problemOf(ended)) // it has only strings
 			return q.send([]byte("event: error\ndata: " + string(text) + "\n\n"))
-		} else if changed {
-			err = q.sendRows("id: "+r.at.String()+"\ndata: ", r.rows, r.at, page, "\n\n")
-		} else {
-			err = q.send([]byte(":\n\n"))
-		}
-		if err = errors.Join(err, q.control.Flush()); err != nil {
+		} else if err = errors.Join(err, q.control.Flush()); err != nil {
 			return err
 		}
 	}

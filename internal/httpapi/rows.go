@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"regexp"
 
-	"github.com/levada-sync/levada/client/replica"
-	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/sys/raw"
 )
@@ -40,7 +38,7 @@ func appendValue(t *row.Type, dst []byte, c row.Cell) []byte {
 }
 
 // sendRows writes an answer, after a prefix and before a suffix. It sends its text on after any value, at any depth.
-func (q *request) sendRows(prefix string, rows []replica.Row, at position, page *page, suffix string) error {
+func (q *request) sendRows(prefix string, p page, suffix string) error {
 	buffer := part{share: q.share}
 	defer buffer.keep(0)
 	appendAndSend := func(t *row.Type, text []byte, c row.Cell) []byte {
@@ -53,7 +51,7 @@ func (q *request) sendRows(prefix string, rows []replica.Row, at position, page 
 	}
 	text := append([]byte(prefix), `{"rows":[`...)
 	if err := untilStopped(func() {
-		for i, r := range rows {
+		for i, r := range p.rows {
 			if i > 0 {
 				text = append(text, ',')
 			}
@@ -62,17 +60,10 @@ func (q *request) sendRows(prefix string, rows []replica.Row, at position, page 
 	}); err != nil {
 		return err
 	}
-	text = append(text, `],"position":"`+at.String()+`"`...)
-	if page != nil && len(rows) == page.Limit && len(rows) > 0 {
-		text = append(text, `,"next":"`+page.cursorAt(rows[len(rows)-1])+`"`...)
+	text = append(text, `],"position":"`+p.at.String()+`"`...)
+	if p.next != nil {
+		cursor, _ := json.Marshal(p.next) // each is JSON
+		text = append(base64.RawURLEncoding.AppendEncode(append(text, `,"next":"`...), cursor), '"')
 	}
 	return q.send(append(text, "}"+suffix...))
-}
-
-// page makes the cursors of a paged query.
-type page declare.Page
-
-func (p *page) cursorAt(last replica.Row) string {
-	text, _ := json.Marshal(last.Cursor()) // each is JSON
-	return base64.RawURLEncoding.EncodeToString(text)
 }

@@ -26,9 +26,17 @@ type operandReader struct{ bytes int }
 
 func (r *operandReader) exhausted() bool { return r.bytes > maxOperandBytes }
 
+// MostValueBytes bounds the JSON of a value of a column's type.
+func MostValueBytes(t *row.Type) int {
+	if t.Kind == row.Text || t.Kind == row.Bytes || t.Kind == row.Other {
+		return MaxValueBytes
+	}
+	return maxScalarBytes
+}
+
 func (r *operandReader) parse(t *row.Type, text []byte) (row.Cell, error) {
-	limit := maxScalarBytes
-	if t.Kind == row.Text || t.Kind == row.Bytes || t.Kind == row.Other || t == row.Scalar && bytes.HasPrefix(text, []byte(`"`)) {
+	limit := MostValueBytes(t)
+	if t == row.Scalar && bytes.HasPrefix(text, []byte(`"`)) {
 		limit = MaxValueBytes
 	}
 	if len(text) > limit {

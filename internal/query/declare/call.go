@@ -21,6 +21,8 @@ type Call struct {
 	Order   int          // which to take of each choice of orders, from 0
 	Limit   int64        // 0 for the declared one
 	After   query.Values // the cursor of a page, by column
+	// Through, if set, is the cursor at which the page ends. It then has no limit.
+	Through query.Values
 }
 
 // Instantiate returns the ordinary query that a call makes of a declaration, with its params. It needs no schema.
@@ -53,12 +55,19 @@ func Instantiate(declaration []byte, call Call) (text []byte, params query.Value
 	}
 	params = query.Values{}
 	maps.Copy(params, call.Params)
-	if len(call.After) > 0 { // as params, since nodes cache a query by its text
+	asParams := func(prefix string, values query.Values) any { // since nodes cache a query by its text
 		cursor := map[string]any{}
-		for column, value := range call.After {
-			cursor[column], params["after "+column] = map[string]any{"param": "after " + column}, value
+		for column, value := range values {
+			cursor[column], params[prefix+column] = map[string]any{"param": prefix + column}, value
 		}
-		list["after"] = cursor
+		return cursor
+	}
+	if len(call.After) > 0 {
+		list["after"] = asParams("after ", call.After)
+	}
+	if len(call.Through) > 0 {
+		list["through"] = append(slices.Clone(query.ThroughCursors(list["through"])), asParams("through ", call.Through))
+		delete(list, "limit")
 	}
 	return []byte(canonical(fields)), params, nil
 }
@@ -132,7 +141,7 @@ func (o Outline) check(call Call) error {
 		return errors.New(`the query is an aggregate, so it takes no limit: to limit its groups, declare a "top"`)
 	case o.Limit != query.NoLimit && call.Limit > o.Limit:
 		return fmt.Errorf("the query's limit may be at most %d", o.Limit)
-	case len(call.After) > 0 && !o.Paged:
+	case len(call.After)+len(call.Through) > 0 && !o.Paged:
 		return errors.New("the query is not declared as paged, so it takes no cursor")
 	case slices.ContainsFunc(call.Filters, func(n int) bool { return n < 1 || n > len(o.Filters) }):
 		return fmt.Errorf("the query has %d optional filters, which are numbered from 1", len(o.Filters))
