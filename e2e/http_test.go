@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -369,6 +370,36 @@ func TestOneUsersPlainWritesShareARowOfTheLedgerButNotTheirClaims(t *testing.T) 
 		}
 	}
 	w.expect("SELECT concat_ws(' ', count(*), sum(last)) FROM levada.ledger", "1 20")
+}
+
+func TestAPlainWriteOutlastsItsCallerAndAnswersWithItsRowsOwnID(t *testing.T) {
+	t.Parallel()
+	w := start(t, app{
+		ddl: `CREATE TABLE note (org int4 DEFAULT 7, id serial, PRIMARY KEY (org, id));
+CREATE TABLE memo (org int4 DEFAULT 7, id int4 DEFAULT 8, PRIMARY KEY (org, id))`,
+		config: `{"tables": {"note": {}, "memo": {}}, "queries": {"notes": {"from": "note"}}, "rules": {
+			"note": {"read": true, "write": true, ` + allColumns + `}, "memo": {"read": true, "write": true, ` + allColumns + `}}}`,
+	}, devcluster.Options{})
+	c := w.caller(1, 0)
+	if r := c.want(c.post("/write", "memo", `{"ops": [{"insert": "memo"}]}`), 200, ""); strings.Contains(r.text, "ids") {
+		t.Errorf("it has guessed which column is the id: %s", r.text)
+	}
+	for id := 1; id <= 3; id++ {
+		lock, err := w.db.Begin(w.ctx())
+		w.must(err)
+		_, err = lock.Exec(w.ctx(), "LOCK note IN SHARE MODE")
+		w.must(err)
+		const body = `{"ops": [{"insert": "note"}]}`
+		conn, err := net.Dial("tcp", w.Nodes[0].Addr)
+		w.must(err)
+		fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %d\r\nContent-Length: %d\r\n\r\n%s",
+			c.token, id, len(body), body)
+		w.until("the write is under way", func() bool { return w.stat("writes_queued") > 0 })
+		w.must(errors.Join(conn.Close(), lock.Rollback(w.ctx())))
+		c.want(c.post("/write", fmt.Sprint(id), body), 200, fmt.Sprintf(`"id":"%d"`, id))
+		w.until("no write is under way", func() bool { return w.stat("writes_queued") == 0 })
+	}
+	w.expect("SELECT string_agg(right(client, 5), ' ') FROM levada.ledger", protocol.RequestsSuffix)
 }
 
 func TestAPlainReadWaitsForAWriteThatItsNodeHasYetToHearOf(t *testing.T) {

@@ -37,6 +37,10 @@ var SocketCodes = []Code{
 // fails to get a token is not taken for signed out.
 const SignedOut = "signed-out"
 
+// RequestsSuffix ends the id of each client by which a node writes for HTTP requests. No socket can have such an id, and the
+// ledger bounds them apart, so that requests never cost a device its row.
+const RequestsSuffix = ".http"
+
 // Codes that refuse a query.
 const (
 	BadQuery   Code = "bad_query"

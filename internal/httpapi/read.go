@@ -70,7 +70,9 @@ func (s *Server) reach(ctx context.Context, q *request, text string) (position, 
 	if text == present && q.who.SignedOut {
 		return position{}, protocol.Errorf(protocol.Unauthorized, "%s=%s needs a token", positionOption, present)
 	} else if text == present {
-		o, _, err := s.submit(ctx, q, &submission{Write: protocol.Write{Barrier: true}})
+		barrier := *q // its flight is not to take over the memory of the read
+		barrier.share = &share{users: q.users, account: q.account, user: q.user}
+		o, _, err := s.submit(ctx, &barrier, &submission{Write: protocol.Write{Barrier: true}})
 		return o.at, err
 	}
 	wanted, err := parsePosition(text)

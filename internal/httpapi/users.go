@@ -42,6 +42,8 @@ type users struct {
 
 type user struct {
 	requests, retained int            // guarded by users.mu
+	flights            []*flight      // oldest first; likewise
+	queued             int            // writes that are about to have a flight; likewise
 	bodies             gateway.Budget // those that are being read
 	pace               *rate.Limiter
 	writing            chan struct{} // has an element for each write that runs
@@ -60,7 +62,9 @@ func (all *users) enter(account string) (*share, error) {
 	defer all.mu.Unlock()
 	if time.Since(all.swept) > burstBytes/bytesPerSecond*time.Second {
 		all.swept = time.Now()
-		maps.DeleteFunc(all.accounts, func(_ string, u *user) bool { return u.requests == 0 && u.pace.Tokens() >= burstBytes })
+		maps.DeleteFunc(all.accounts, func(_ string, u *user) bool {
+			return u.requests == 0 && len(u.flights) == 0 && u.pace.Tokens() >= burstBytes
+		})
 	}
 	u := all.accounts[account]
 	if u == nil {

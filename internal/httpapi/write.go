@@ -103,24 +103,33 @@ func encodeOps(ops []protocol.Op) (*submission, error) {
 	return &submission{ops: bytes.TrimSpace(text.Bytes())}, nil
 }
 
-// leaveIDsToPostgres gives a temporary id to each insert that lacks an integer column of its key.
+// leaveIDsToPostgres gives a temporary id to each insert that leaves its id to Postgres.
 func leaveIDsToPostgres(schema *row.Schema, ops []protocol.Op) {
 	temporary := core.FirstTemporaryID(mathrand.Uint64())
 	for i, op := range ops {
 		t := schema.TableCalled(op.Insert)
 		if t == nil || op.Serial != "" {
 			continue
+		} else if ops[i].Serial = lackingID(t, op.Row); ops[i].Serial == "" {
+			continue
+		} else if op.Row == nil {
+			ops[i].Row = map[string]json.RawMessage{}
 		}
-		given := row.ByColumn(t, op.Row)
-		at := slices.IndexFunc(t.Key, func(column int) bool { return given[column] == nil })
-		if at >= 0 && t.Type(t.Key[at]).Kind == row.Int {
-			if op.Row == nil {
-				ops[i].Row = map[string]json.RawMessage{}
-			}
-			ops[i].Serial = t.Columns[t.Key[at]].Name
-			ops[i].Row[ops[i].Serial] = strconv.AppendInt(nil, temporary+int64(i), 10)
+		ops[i].Row[ops[i].Serial] = strconv.AppendInt(nil, temporary+int64(i), 10)
+	}
+}
+
+// lackingID names the integer column of the key that a new row lacks. Of several, only one with a sequence is surely the
+// row's own id: another may default to its tenant.
+func lackingID(t *row.Table, values map[string]json.RawMessage) string {
+	given := row.ByColumn(t, values)
+	lacking := slices.DeleteFunc(slices.Clone(t.Key), func(column int) bool { return given[column] != nil })
+	for _, column := range lacking {
+		if t.Type(column).Kind == row.Int && (len(lacking) == 1 || t.Columns[column].Serial) {
+			return t.Columns[column].Name
 		}
 	}
+	return ""
 }
 
 func (s *Server) mutate(q *request) error {

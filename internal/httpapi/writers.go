@@ -51,35 +51,29 @@ type outcome struct {
 	at        position
 }
 
-// submit has a write settled, which must be harmless to repeat. After an error, sent says whether it may be saved.
-func (s *Server) submit(ctx context.Context, q *request, write *submission) (o outcome, sent bool, err error) {
-	select {
-	case q.user.writing <- struct{}{}:
-		defer func() { <-q.user.writing }()
-	case <-ctx.Done():
-		return o, false, context.Cause(ctx)
-	}
+// deliver has a write settled by one of a caller's clients. It notes when the write may have been saved.
+func (s *Server) deliver(ctx context.Context, q caller, write *submission, sent *atomic.Bool) (o outcome, err error) {
 	for tries := 1; ; tries++ {
 		w := s.writers.borrow(q.account)
 		used := w.client != ""
 		if err = s.prepare(ctx, q, w); err == nil {
 			if err = write.sendOn(w); err != nil {
 				s.writers.giveBack(q.account, w)
-				return o, sent, err
+				return o, err
 			}
-			sent = true
+			sent.Store(true)
 			o, err = w.awaitOutcome(ctx)
 		}
 		if err == nil {
 			s.writers.giveBack(q.account, w)
-			return o, true, nil
+			return o, nil
 		} else if w.conn != nil {
 			_ = w.Close()
 		}
 		// A client from before may have had another token, or a history that has since been lost.
 		reason, _ := errors.AsType[*protocol.Error](err)
 		if ctx.Err() != nil || tries == mostConnections || !used && (reason == nil || reason.Code != protocol.NewEpoch) {
-			return o, sent, err
+			return o, err
 		} else if used {
 			s.writers.forget(q.account)
 		}
@@ -87,10 +81,10 @@ func (s *Server) submit(ctx context.Context, q *request, write *submission) (o o
 }
 
 // prepare connects a writer if it has no connection, and has the gateway take the request's token.
-func (s *Server) prepare(ctx context.Context, q *request, w *writer) (err error) {
+func (s *Server) prepare(ctx context.Context, q caller, w *writer) (err error) {
 	var m protocol.Message = &protocol.Token{Token: q.token}
 	if w.conn == nil {
-		if w.conn, err = s.connect(q.Request); err != nil {
+		if w.conn, err = s.connect(q.from); err != nil {
 			return err
 		}
 		w.news = make(chan news, 1)

@@ -132,18 +132,28 @@ func (s *interruptedWrites) keep(t ticket, f failures) {
 	if s.byClient == nil || len(s.byClient) >= mostInterrupted {
 		s.byClient = map[string]interruptedWrite{}
 	}
-	s.byClient[t.Client] = interruptedWrite{t.ID, f}
+	name, id := interruptedAs(t)
+	s.byClient[name] = interruptedWrite{id, f}
+}
+
+// interruptedAs names a write by its key if it has one, since a repeat may then come from any of its user's clients.
+func interruptedAs(t ticket) (name string, id uint64) {
+	if t.Premise.Key != "" {
+		return t.Owner + " " + t.Premise.Key, 1
+	}
+	return t.Client, t.ID
 }
 
 // take returns a write's failures so far. The time for which its client was away does not count as theirs.
 func (s *interruptedWrites) take(t ticket) failures {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	kept := s.byClient[t.Client]
-	if kept.id != t.ID {
+	name, id := interruptedAs(t)
+	kept := s.byClient[name]
+	if kept.id != id {
 		return failures{}
 	}
-	delete(s.byClient, t.Client)
+	delete(s.byClient, name)
 	kept.latest, kept.verdict = time.Now(), nil
 	return kept.failures
 }

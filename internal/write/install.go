@@ -46,6 +46,7 @@ func Install(ctx context.Context, url string) error {
 	sql := strings.NewReplacer(
 		"{{most_rejections}}", strconv.Itoa(maxRejections),
 		"{{most_runs}}", strconv.Itoa(protocol.MaxRuns),
+		"{{requests_suffix}}", protocol.RequestsSuffix,
 		"{{longest_days}}", strconv.Itoa(ledger.LongestDays),
 		"{{most_written}}", strconv.Itoa(sqlgen.MaxWrittenBytes),
 		"{{most_message_bytes}}", strconv.Itoa(maxMessageBytes),

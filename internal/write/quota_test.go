@@ -37,6 +37,35 @@ func TestAForgottenClientCannotWriteTwice(t *testing.T) {
 	f.want("SELECT count(*) FROM event", "4")
 }
 
+func TestRequestsCostADeviceNeitherItsRowNorItsFirstWrite(t *testing.T) {
+	f := newFixture(t)
+	w, issued := f.node(Config{}), time.Now().Add(-time.Minute)
+	settle := func(client string) *protocol.Error {
+		first := ticket{Client: client, Issued: issued, ID: 1, Owner: ledger.OwnerOf("1"), MostRows: 2}
+		return w.settle(f.Context(), first, pending{write: event(1), claims: personOne, schema: ruled})
+	}
+	for _, client := range []string{"device", "a.http", "b.http", "c.http", "later device"} {
+		if refusal := settle(client); refusal != nil {
+			t.Errorf("%s: %v", client, refusal)
+		}
+	}
+	f.want("SELECT string_agg(client, ', ' ORDER BY client) FROM levada.ledger", "b.http, c.http, device, later device")
+	if refusal := settle("a.http"); refusal == nil || refusal.Code != protocol.ClientExpired {
+		t.Errorf("the forgotten client's write was sent again, and gave %v", refusal)
+	}
+}
+
+func TestAWriteWithAKeyKeepsItsFailuresUnderAnotherClient(t *testing.T) {
+	var s interruptedWrites
+	keyed := func(user, client string, id uint64) ticket {
+		return ticket{Client: client, ID: id, Owner: ledger.OwnerOf(user), Premise: ledger.Premise{Key: "name.body"}}
+	}
+	s.keep(keyed("1", "a", 7), failures{own: tally{count: 2}})
+	if others, own := s.take(keyed("2", "b", 1)), s.take(keyed("1", "c", 1)); others.own.count != 0 || own.own.count != 2 {
+		t.Errorf("another user's write has %d failures, and the repeat %d", others.own.count, own.own.count)
+	}
+}
+
 // A device that was offline comes back with as many writes as it may have, and has lost the right to make them.
 func TestAnHonestBurstOfRejectionsIsNotSlowed(t *testing.T) {
 	f := newFixture(t)

@@ -132,6 +132,27 @@ func TestAWriteIsNotSettledBeforeItsViewIsRepaired(t *testing.T) {
 	n.expect("patches, puts, and a ledger", []any{d.patches, d.last.PutCount, d.last.Ledger != nil}, []any{2, 1, true})
 }
 
+func TestAClientWhoseLedgerRowGoesIsToldAfterAllThatTheRowHad(t *testing.T) {
+	for _, stuck := range []bool{false, true} {
+		n := newNode(t)
+		d := n.connect(1)
+		d.open(notice, 1)
+		n.wait(time.Second)
+		claim := row.Row{}.Append(row.Cell("1")).Append(row.AppendInt(nil, 1)).Append(row.Cell("[]"))
+		if stuck {
+			n.stuck = viewWork
+		}
+		n.commit(row.Op{Kind: row.Insert, Table: row.LedgerTable, Row: claim}, n.op(row.Insert, "notice", 1, 7))
+		n.commit(row.Op{Kind: row.Delete, Table: row.LedgerTable, Row: claim})
+		if stuck {
+			n.expect("ended meanwhile", d.ended != nil, false)
+			n.unstick()
+		}
+		n.wait(0)
+		n.expect("a ledger, and the end", []any{d.last.Ledger != nil, d.ended == errLedgerGone}, []any{true, true})
+	}
+}
+
 func TestAResumeResendsNoUnchangedRow(t *testing.T) {
 	n := newNode(t)
 	n.project(1, 200)

@@ -7,22 +7,36 @@ import (
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/internal/store"
+	"github.com/levada-sync/levada/protocol"
 )
 
 // ledgerEntry is a client's row of the ledger, which says which of its writes are settled, as of some tick.
 type ledgerEntry struct {
 	tick int64
-	row  row.Row
+	row  row.Row // nil if it has been deleted
 }
+
+// errLedgerGone leaves it to the next hello to ask Postgres what has become of the client's id. The row's last change may have
+// been lost with it, so a client that stayed could wait for ever.
+var errLedgerGone = protocol.Errorf(protocol.Unavailable, "this client's row has left the ledger")
+
+// isLedgerGone reports whether the client has been sent all that its row had before it was deleted.
+func (n *news) isLedgerGone() bool { return len(n.ledger) > 0 && n.ledger[0].row == nil }
 
 // followLedger gives each group its ledger row, if the tick changed it.
 func (h *Hub) followLedger(t store.Tick, number int64) {
 	for i := range t.Changes {
-		// A ledger row is deleted only to collect it, which settles nothing. Nor does one that is made only to retire an id.
-		if c := &t.Changes[i]; c.Table.ID == row.LedgerTable && c.New.Row != nil && c.New.Row.Cell(row.LedgerLast).Int() > 0 {
-			if g := h.groups[string(c.New.Row.Cell(row.LedgerClient))]; g != nil {
-				g.patcher.addLedger(ledgerEntry{number, c.New.Row})
-			}
+		// A row that is made only to retire an id settles nothing.
+		c := &t.Changes[i]
+		if c.Table.ID != row.LedgerTable || c.New.Row != nil && c.New.Row.Cell(row.LedgerLast).Int() == 0 {
+			continue
+		}
+		named := c.New.Row
+		if named == nil {
+			named = c.Old.Row
+		}
+		if g := h.groups[string(named.Cell(row.LedgerClient))]; g != nil {
+			g.patcher.addLedger(ledgerEntry{number, c.New.Row})
 		}
 	}
 	// A tick lists no change of a truncated table, not even those that came afterwards.

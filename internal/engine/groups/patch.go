@@ -51,7 +51,7 @@ func (n *news) addEnding(state protocol.QueryState) {
 
 // takeLedger returns the client's row of the ledger as of a tick, or nil if the client knows that.
 func (n *news) takeLedger(tick int64) (latest row.Row) {
-	for len(n.ledger) > 0 && n.ledger[0].tick <= tick {
+	for len(n.ledger) > 0 && n.ledger[0].tick <= tick && !n.isLedgerGone() {
 		latest, n.ledger = n.ledger[0].row, n.ledger[1:]
 	}
 	if len(n.ledger) == 0 {

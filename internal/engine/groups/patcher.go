@@ -146,7 +146,10 @@ func (p *patcher) addLedger(e ledgerEntry) {
 // startPatch returns the step that sends the group a patch or writes its record, or nil if there is none to run now.
 func (p *patcher) startPatch() sched.Step {
 	g := p.group
-	if !p.mayPatch() {
+	if p.news.isLedgerGone() {
+		g.fail(errLedgerGone)
+		return nil
+	} else if !p.mayPatch() {
 		p.auditAhead()
 		return g.recorder.start(g)
 	}
@@ -265,7 +268,9 @@ func (p *patcher) patchAt(at views.Stamp) sched.Step {
 	p.timer.taken(at.Tick > p.since || !more)
 	p.timer.burst = step.burst && more
 	step.patch.Claims, p.news.claims, p.since = p.news.claims, false, at.Tick
-	if more || len(p.news.ledger) > 0 || p.owesAnswer() {
+	if p.news.isLedgerGone() {
+		p.sendSoon()
+	} else if more || len(p.news.ledger) > 0 || p.owesAnswer() {
 		p.awaitNews(at)
 	}
 	if len(step.sets.Replaced) == 0 && !step.patch.First && !step.patch.Claims && step.ledger == nil && len(step.patch.Queries) == 0 &&

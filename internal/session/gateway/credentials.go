@@ -38,6 +38,7 @@ type credentials struct {
 	claims  atomic.Value // who.Claims, for any goroutine
 
 	client string
+	suffix string    // that its id has after what is signed
 	issued time.Time // when that id was
 	holds  bool      // as in protocol.Hello
 
@@ -156,10 +157,10 @@ func (c *credentials) identify(ctx context.Context, hello *protocol.Hello) (err 
 	if c.client, c.holds = hello.Client, hello.Holds; c.client == "" && !c.holds && hello.Line != "" {
 		c.client = auth.IssueSuccessor(secret, c.who.User, c.server.issueTime(ctx))
 	} else if c.client == "" {
-		c.client = auth.IssueClient(secret, c.who.User, c.server.issueTime(ctx))
+		c.client = auth.IssueClient(secret, c.who.User, c.server.issueTime(ctx)) + c.suffix
 	}
 	c.successor = !c.holds && auth.IsSuccessor(secret, c.who.User, c.client)
-	switch c.issued, err = auth.CheckClient(secret, c.who.User, c.client); {
+	switch c.issued, err = auth.CheckClient(secret, c.who.User, strings.TrimSuffix(c.client, c.suffix)); {
 	case errors.Is(err, auth.ErrForeignClient):
 		return c.answerForeign(ctx, hello)
 	case err != nil:
@@ -180,7 +181,7 @@ func (c *credentials) answerForeign(ctx context.Context, hello *protocol.Hello) 
 	answer := protocol.Errorf(protocol.ClientExpired, "%v", auth.ErrForeignClient)
 	if c.server.cfg.Expiry != nil && !c.who.SignedOut {
 		answer = c.server.cfg.Expiry(ctx, *answer, c.who.User, hello, func(secret []byte) bool {
-			_, err := auth.CheckClient(secret, c.who.User, c.client)
+			_, err := auth.CheckClient(secret, c.who.User, strings.TrimSuffix(c.client, c.suffix))
 			return err == nil
 		})
 	}

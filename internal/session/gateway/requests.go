@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -106,20 +105,23 @@ func (s *Server) RefuseSpare(w http.ResponseWriter, r *http.Request) (refused bo
 
 // Connect starts a session for a client that has yet to show a token, if its address has room for one more.
 func (s *Server) Connect(r *http.Request) (Pipe, error) {
-	return s.connect(r, s.connLimiter.EnterStranger)
+	return s.connect(r, false)
 }
 
 // ConnectIdentified starts a session for a request that Identify has accepted. The caller bounds those of each account.
+// Its client id has the protocol.RequestsSuffix.
 func (s *Server) ConnectIdentified(r *http.Request) (Pipe, error) {
-	return s.connect(r, func(conn admit.Stream, _ netip.Addr) *admit.Conn { return s.connLimiter.EnterKnown(conn) })
+	return s.connect(r, true)
 }
 
-func (s *Server) connect(r *http.Request, enter func(admit.Stream, netip.Addr) *admit.Conn) (Pipe, error) {
+func (s *Server) connect(r *http.Request, identified bool) (Pipe, error) {
 	theirs, ours := net.Pipe()
 	remote, _ := net.ResolveTCPAddr("tcp", r.RemoteAddr) // a literal, by which the outbox knows whether frames cross the link
 	source := sourceOf(r, s.cfg.Limits.Proxies)
-	conn := enter(sessionEnd{ours, remote}, source)
-	if conn == nil {
+	var conn *admit.Conn
+	if identified {
+		conn = s.connLimiter.EnterKnown(sessionEnd{ours, remote})
+	} else if conn = s.connLimiter.EnterStranger(sessionEnd{ours, remote}, source); conn == nil {
 		return nil, errNoRoom
 	}
 	s.mu.Lock()
@@ -130,6 +132,9 @@ func (s *Server) connect(r *http.Request, enter func(admit.Stream, netip.Addr) *
 	}
 	s.running.Add(1)
 	c, serial := newSession(s, conn, source), s.accepted.Add(1)
+	if identified {
+		c.credentials.suffix = protocol.RequestsSuffix
+	}
 	h, user := c.newHandshake(""), new(atomic.Pointer[Budget])
 	register := h.register
 	h.register = func() (refusal *protocol.Error) {

@@ -7,8 +7,12 @@
 CREATE TABLE IF NOT EXISTS levada.horizon (one boolean PRIMARY KEY DEFAULT true CHECK (one), at timestamptz NOT NULL);
 INSERT INTO levada.horizon (at) VALUES (now() - interval '{{longest_days}} days') ON CONFLICT DO NOTHING;
 
--- The same for each user who has had more clients than the ledger keeps for one.
+-- The same for each user who has had more clients than the ledger keeps for one. The clients by which nodes write for
+-- HTTP requests have ids that end in "{{requests_suffix}}". They have a bound of their own, and a horizon under the owner with that suffix.
 CREATE TABLE IF NOT EXISTS levada.user_horizon (owner text PRIMARY KEY, at timestamptz NOT NULL);
+
+CREATE OR REPLACE FUNCTION levada.kind_of(client text) RETURNS text LANGUAGE sql IMMUTABLE
+RETURN CASE WHEN client LIKE '%{{requests_suffix}}' THEN '{{requests_suffix}}' ELSE '' END;
 
 -- forgotten says whether a client id that has no row may once have had one. A bound body would keep the restore of an
 -- earlier release's dump from dropping levada.horizon, and any other in SQL would be planned at each call.
@@ -49,9 +53,11 @@ BEGIN
       AND owner = whose AND write <= last AND m.ledger = levada.ledger_number());
 END $$;
 
--- evict leaves a user with at most so many rows: the new client's, and those that were touched last. It waits for no
+-- evict leaves a user with at most so many rows of the new client's kind: its own, and those that were touched last. It waits for no
 -- row, so a user has a few more for as long as its clients are in the middle of writes.
 CREATE OR REPLACE FUNCTION levada.evict(whose text, most int, spared text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  kind CONSTANT text := levada.kind_of(spared);
 BEGIN
   IF NOT EXISTS (SELECT FROM levada.ledger WHERE owner = whose AND client <> spared OFFSET most - 1) THEN
     RETURN; -- as for nearly every user, and the next statement is slow to start
@@ -59,11 +65,12 @@ BEGIN
   WITH gone AS (
     DELETE FROM levada.ledger WHERE client IN (
       SELECT client FROM levada.ledger WHERE client IN (
-        SELECT client FROM levada.ledger WHERE owner = whose AND client <> spared ORDER BY touched DESC OFFSET most - 1)
+        SELECT client FROM levada.ledger WHERE owner = whose AND client <> spared AND levada.kind_of(client) = kind
+        ORDER BY touched DESC OFFSET most - 1)
       FOR UPDATE SKIP LOCKED)
     RETURNING client, touched),
   their_ids AS (DELETE FROM levada.made WHERE client = ANY(ARRAY(SELECT client FROM gone)))
-  INSERT INTO levada.user_horizon AS h SELECT whose, max(touched) FROM gone HAVING count(*) > 0
+  INSERT INTO levada.user_horizon AS h SELECT whose || kind, max(touched) FROM gone HAVING count(*) > 0
   ON CONFLICT (owner) DO UPDATE SET at = greatest(h.at, excluded.at);
 END $$;
 
@@ -165,7 +172,8 @@ BEGIN
   END IF;
 
   -- One statement, so that whoever misses a collected row sees the horizon that went before its deletion.
-  SELECT levada.forgotten(issued, whose), (SELECT last FROM levada.ledger WHERE client = who) INTO expired, reached;
+  SELECT levada.forgotten(issued, whose || levada.kind_of(who)), (SELECT last FROM levada.ledger WHERE client = who)
+  INTO expired, reached;
   IF id = 1 AND reached IS NULL AND NOT expired THEN
     INSERT INTO levada.ledger (client, last, rejected, touched, owner)
     VALUES (who, upto, levada.next_list('[]', 0, NULL, runs, 0) || coalesce(rejection, '[]'), greatest(to_timestamp(issued), now()), whose)
@@ -396,7 +404,7 @@ DECLARE
 BEGIN
   PERFORM pg_advisory_xact_lock(x'6c657661'::int, hashtext(who));
   SELECT last, retired INTO reached, ended FROM levada.ledger WHERE client = who FOR UPDATE;
-  IF reached IS NULL AND levada.forgotten(issued, whose) THEN
+  IF reached IS NULL AND levada.forgotten(issued, whose || levada.kind_of(who)) THEN
     RETURN 'client_expired';
   ELSIF settled <= coalesce(reached, 0) THEN
     -- Whoever comes with a retired id and has lost nothing has an old state, whose writes may since have been sent again.
