@@ -2,16 +2,19 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +22,7 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/jackc/pgx/v5"
+	"github.com/santhosh-tekuri/jsonschema/v6"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/internal/dev/devcluster"
@@ -298,7 +302,7 @@ func TestValuesGoThroughHTTPExactlyAndAsOpenAPIDescribesThem(t *testing.T) {
 			}
 			var answer any
 			w.must(json.Unmarshal([]byte(r.text), &answer))
-			if err := response.Value.Content.Get("application/json").Schema.Value.VisitJSON(answer); err != nil {
+			if err := w.asJSONSchema(response.Value.Content.Get("application/json").Schema.Value).Validate(answer); err != nil {
 				t.Errorf("%s: %v", path, err)
 			}
 		}
@@ -307,6 +311,31 @@ func TestValuesGoThroughHTTPExactlyAndAsOpenAPIDescribesThem(t *testing.T) {
 		!p.GetByInAndName("query", "statuses").Schema.Value.Items.Value.Type.Is("integer") {
 		t.Error("the params of issues are described wrongly")
 	}
+}
+
+// asJSONSchema reads "nullable" as OpenAPI 3.0.3 defines it: it adds null to the "type" beside it.
+func (w *world) asJSONSchema(described *openapi3.Schema) *jsonschema.Schema {
+	text, err := json.Marshal(described)
+	w.must(err)
+	tree, err := jsonschema.UnmarshalJSON(bytes.NewReader(text))
+	w.must(err)
+	var convert func(tree any)
+	convert = func(tree any) {
+		parts, _ := tree.([]any)
+		fields, _ := tree.(map[string]any)
+		if fields["nullable"] == true {
+			fields["type"] = []any{fields["type"], "null"} // which does not compile if there is none
+		}
+		for _, part := range slices.AppendSeq(parts, maps.Values(fields)) {
+			convert(part)
+		}
+	}
+	convert(tree)
+	compiler := jsonschema.NewCompiler()
+	w.must(compiler.AddResource("answer.json", tree))
+	schema, err := compiler.Compile("answer.json")
+	w.must(err)
+	return schema
 }
 
 func TestAWriteWithAKeyRunsOnceWhereverAndHoweverOftenItIsSent(t *testing.T) {

@@ -1010,8 +1010,10 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3013](3013-a-safe-mutator-under-test.md) What a mutator that acts as its user could still do
 - [3020](3020-an-outside-check-of-releases-files-and-phones.md) An outside check of releases, files and phones
 - [3100](3100-when-a-name-passes-on-ask.md) When a name passes on, ask the operator
+- [3140](3140-one-queue-in-one-order.md) One queue, in one order
 - [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3161](3161-a-twin-for-the-queue.md) A twin for the queue
 - [3180](3180-what-a-request-may-take.md) What a request may take
+- [3181](3181-where-a-page-ends.md) Where a page ends
+- [3182](3182-a-write-is-its-key.md) A write by HTTP is its key
 - [3220](3220-a-foreign-key-proves-nothing.md) A foreign key proves nothing about a new row
-- [3140](3140-one-queue-in-one-order.md) One queue, in one order

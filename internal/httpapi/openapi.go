@@ -43,7 +43,7 @@ func OpenAPI(schema *row.Schema, declared *declare.Set) ([]byte, error) {
 			"schemas": object{
 				"Problem": record(object{"error": record(object{"code": typed("string"), "message": typed("string")}, "code", "message")}, "error"),
 				"Saved": record(object{
-					"position": typed("string"), "value": object{"nullable": true}, "skipped": typed("boolean"),
+					"position": typed("string"), "value": object{}, "skipped": typed("boolean"),
 					"ids": listOf(record(object{"table": typed("string"), "id": typed("string")}, "table", "id")),
 				}, "position"),
 			},
@@ -108,7 +108,7 @@ func opsSchema(schema *row.Schema) object {
 	}
 	op := record(object{
 		"insert": table, "update": table, "upsert": table, "delete": table, "expect": table, "serial": typed("string"),
-		"row": object{"type": "object", "additionalProperties": object{"nullable": true}},
+		"row": object{"type": "object", "additionalProperties": object{}},
 	}, "row")
 	op["description"] = "Give one of insert, update, upsert, delete and expect. Unless a row has the values that expect gives, nothing is saved."
 	return record(object{"ops": listOf(op)}, "ops")
@@ -169,7 +169,7 @@ func rowSchema(a *declare.Answer) object {
 	for _, f := range a.Fields {
 		value := valueSchema(&f.Type)
 		if fields[f.Name] = value; f.Nullable || f.Computed {
-			value["nullable"] = true
+			allowNull(value)
 		} else if f.Key {
 			required = append(required, f.Name)
 		}
@@ -177,11 +177,20 @@ func rowSchema(a *declare.Answer) object {
 	return record(fields, required...)
 }
 
+// allowNull follows OpenAPI 3.0.3, in which "nullable" counts only beside a "type". A schema with neither allows null already.
+func allowNull(schema object) {
+	if choices, has := schema["anyOf"].([]object); has {
+		allowNull(choices[0])
+	} else if schema["type"] != nil {
+		schema["nullable"] = true
+	}
+}
+
 // valueSchema follows appendValue. A date and a float have no format or type, which would leave out "infinity" and "NaN".
 func valueSchema(t *row.Type) object {
 	switch {
 	case t.Kind == row.JSON || t.Name == row.Scalar.Name:
-		return object{"nullable": true}
+		return object{}
 	case t.Kind == row.Bool:
 		return typed("boolean")
 	case t.Kind == row.Int && t.Name == "int8":
@@ -192,7 +201,7 @@ func valueSchema(t *row.Type) object {
 		return object{"anyOf": []object{typed("number"), {"type": "string", "enum": []string{"NaN", "Infinity", "-Infinity"}}}}
 	case t.Kind == row.Array:
 		item := valueSchema(t.Elem)
-		item["nullable"] = true
+		allowNull(item)
 		return listOf(item)
 	case t.Kind == row.Enum:
 		return object{"type": "string", "description": "One of " + strings.Join(t.Labels, ", ") + "."}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"mime"
 	"net/url"
 	"slices"
 	"strconv"
@@ -75,6 +76,18 @@ func (o *options) flag(name string) bool {
 		o.fail("%s must be true or false", name)
 	}
 	return on || given && text == ""
+}
+
+// prefersEvents reports whether the header Accept names events, and ranks them above JSON. A generated client lists every type
+// that an answer can have, and then reads to the end.
+func prefersEvents(accept []string) bool {
+	weights := map[string]float64{}
+	for choice := range strings.SplitSeq(strings.Join(accept, ","), ",") {
+		if name, params, err := mime.ParseMediaType(choice); err == nil {
+			weights[name], _ = strconv.ParseFloat(cmp.Or(params["q"], "1"), 64) // 0 if it is no number
+		}
+	}
+	return weights["text/event-stream"] > weights["application/json"]
 }
 
 // done refuses whatever nobody has taken.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/levada-sync/levada/client/core"
@@ -22,7 +21,10 @@ var errMoving = protocol.Errorf(protocol.Draining, "this node is handing its cli
 func (s *Server) read(q *request) error {
 	s.reads.Add(1)
 	o := q.options()
-	live := o.flag(liveOption) || strings.Contains(q.Header.Get("Accept"), "text/event-stream")
+	live := prefersEvents(q.Header.Values("Accept"))
+	if o.left.Has(liveOption) {
+		live = o.flag(liveOption)
+	}
 	least := []string{q.Header.Get("Last-Event-ID"), o.one(positionOption)}
 	in, err := s.instanceOf(q, o)
 	if err != nil {

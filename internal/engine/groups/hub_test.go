@@ -143,7 +143,7 @@ func TestAClientWhoseLedgerRowGoesIsToldAfterAllThatTheRowHad(t *testing.T) {
 			n.stuck = viewWork
 		}
 		n.commit(row.Op{Kind: row.Insert, Table: row.LedgerTable, Row: claim}, n.op(row.Insert, "notice", 1, 7))
-		n.commit(row.Op{Kind: row.Delete, Table: row.LedgerTable, Row: claim})
+		n.commit(row.Op{Kind: row.Delete, Table: row.LedgerTable, Key: row.Row{}.Append(row.Cell("1"))})
 		if stuck {
 			n.expect("ended meanwhile", d.ended != nil, false)
 			n.unstick()

@@ -2,6 +2,7 @@ package groups
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 // link takes. Such a query is left loading instead. Its rows go to the client's patch.Loader, which sends them beside the
 // patches, and an ordinary patch then completes the query at whatever version the group has reached.
 //
+// A patch does wait for the repair of a loading query's views, so that the rows which its commits take away are withdrawn first.
+//
 // Invariant: a load decides only when its query is answered. It has no slot, and is no part of the replica. Only a first patch,
 // which waits for all its queries, tells of one: later it depends on which queries are ready together, and so on hidden rows.
 
@@ -22,6 +25,71 @@ import (
 type load struct {
 	patch.Load
 	sent bool
+	// checked has the subscription's rows as of the last patch, and is retained. Each row that the Loader may still send is in it.
+	checked [2]rows.Set
+}
+
+// withdrawal is a change of a load's rows, which a patchStep has yet to pass on.
+type withdrawal struct {
+	*patch.Load
+	before, now [2]rows.Set
+}
+
+// checkLoads has a step withdraw from each load the rows that have since left its views, or have changed. The user may no
+// longer be allowed to read those.
+func (p *patcher) checkLoads(step *patchStep) {
+	for i := 0; p.loads > 0 && i < len(p.group.queries.all); i++ {
+		s := p.group.queries.all[i]
+		if !s.isLoading() {
+			continue
+		}
+		if l, now := s.load, s.setsAt(math.MaxInt64); now != l.checked {
+			step.sets.Retainer.Retain(l.checked[0], l.checked[1], now[0], now[1])
+			step.withdrawals = append(step.withdrawals, withdrawal{&l.Load, l.checked, now})
+			l.check(now)
+		}
+	}
+}
+
+func (l *load) check(sets [2]rows.Set) {
+	for i, set := range sets {
+		set.Retain()
+		l.checked[i].Release()
+	}
+	l.checked = sets
+}
+
+// hasUncheckedLoad reports whether a load has just begun with rows that its views have since gone past.
+func (p *patcher) hasUncheckedLoad() bool {
+	return slices.ContainsFunc(p.group.queries.all, func(s *subscription) bool {
+		return s.isLoading() && s.setsAt(math.MaxInt64) != s.load.checked
+	})
+}
+
+// withdraw precedes the step's patch.
+func (p *patchStep) withdraw() {
+	const bytesAtOnce = 128 << 10
+	var stale protocol.Items
+	for _, w := range p.withdrawals {
+		passOn := func() {
+			p.group.patcher.loader.Withdraw(w.Load, stale)
+			stale = stale[:0]
+		}
+		for part := range w.before {
+			rows.Diff(w.before[part], w.now[part], func(old, _ rows.Row) {
+				p.pause(1, len(old.Cells()))
+				stays := func(set rows.Set) bool { r, has := set.Has(old.Key); return has && r.SameCells(old) }
+				if old.IsZero() || slices.ContainsFunc(w.now[:], stays) {
+					return
+				} else if stale = old.AppendPut(stale); len(stale) >= bytesAtOnce {
+					passOn()
+				}
+			})
+		}
+		if len(stale) > 0 {
+			passOn()
+		}
+	}
 }
 
 // isLoading reports whether a ready subscription waits for its rows to be sent.
@@ -30,12 +98,15 @@ func (s *subscription) isLoading() bool {
 }
 
 // awaitsPatch reports whether the next patch should answer the subscription.
-func (s *subscription) awaitsPatch() bool { return s.state == ready && !s.complete && !s.isLoading() }
+func (s *subscription) awaitsPatch() bool { return s.isUnanswered() && !s.isLoading() }
+
+func (s *subscription) isUnanswered() bool { return s.state == ready && !s.complete }
 
 // cancelLoad stops rows that the user may no longer be allowed to read. The client keeps those that it has, until endLoad.
 func (s *subscription) cancelLoad() {
 	if s.load != nil {
 		s.load.Cancelled.Store(true)
+		s.load.check([2]rows.Set{})
 	}
 }
 
@@ -166,6 +237,7 @@ func (p *patcher) startLoad(step *patchStep, s *subscription, tick int64) {
 			}
 		})
 	}
+	l.check(sets)
 	s.load, s.passedOver = l, 0
 	step.sets.Retainer.Retain(sets[:]...)
 	step.loads = append(step.loads, startingLoad{&l.Load, sets})

@@ -13,9 +13,10 @@ import (
 
 // slowLoader sends a load only when a test says so.
 type slowLoader struct {
-	loads []*patch.Load
-	rows  []int
-	keeps bool
+	loads     []*patch.Load
+	rows      []int
+	keeps     bool
+	withdrawn int // rows
 }
 
 func (l *slowLoader) Room() int      { return 1000 }
@@ -24,6 +25,11 @@ func (l *slowLoader) Keep(keep bool) { l.keeps = keep }
 func (l *slowLoader) Load(load *patch.Load, rows protocol.Items) {
 	n, _ := rows.Count()
 	l.loads, l.rows = append(l.loads, load), append(l.rows, n)
+}
+
+func (l *slowLoader) Withdraw(_ *patch.Load, rows protocol.Items) {
+	n, _ := rows.Count()
+	l.withdrawn += n
 }
 
 // slowDevice has a hello with these queries, and a node with 1,000 notices.
@@ -55,6 +61,19 @@ func TestALargeQueryStallsNoPatchAndIsCompletedAtTheLatestVersion(t *testing.T) 
 	loader.loads[0].Sent()
 	d.wait(time.Second)
 	d.expect("it is complete", d.complete() == 2 && d.rows() == 998 && !loader.keeps && len(loader.loads) == 1, true)
+}
+
+func TestARowThatLeavesALoadIsWithdrawnBeforeItsCommitIsSent(t *testing.T) {
+	d, loader := slowDevice(t, below(0, "5000", true), below(1, "10", true))
+	d.commit(d.op(row.Delete, "notice", 500), d.op(row.Insert, "notice", 2000, 7))
+	d.wait(time.Second)
+	d.expect("withdrawn, though no patch is due", loader.withdrawn, 1)
+
+	atPatch := 0
+	d.onPatch = func() { atPatch = loader.withdrawn }
+	d.commit(d.op(row.Delete, "notice", 3), d.op(row.Update, "notice", 600, 99))
+	d.wait(time.Second)
+	d.expect("withdrawn before the patch", [2]int{atPatch, d.rows()}, [2]int{3, 9})
 }
 
 func TestAFirstPatchLeavesLoadingOnlyWhatTheHelloAllows(t *testing.T) {

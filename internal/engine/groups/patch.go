@@ -71,14 +71,15 @@ type patchStep struct {
 	sets     patch.Sets
 	*buffers // only while it runs
 
-	patch   protocol.Patch
-	replica replica // before the patch, and then after it
-	schema  *rollover.ClientSchema
-	tables  row.Subset
-	arrival arrival
-	ledger  row.Row
-	loads   []startingLoad
-	keeps   bool // some query is still loading after the patch
+	patch       protocol.Patch
+	replica     replica // before the patch, and then after it
+	schema      *rollover.ClientSchema
+	tables      row.Subset
+	arrival     arrival
+	ledger      row.Row
+	loads       []startingLoad
+	withdrawals []withdrawal
+	keeps       bool // some query is still loading after the patch
 
 	burst, hasBurst bool // as in the timer
 
@@ -106,6 +107,7 @@ func (p *patchStep) Run(fiber *sched.Fiber) {
 	if p.failure = p.settleWrites(); p.failure != nil {
 		return
 	}
+	p.withdraw()
 	p.send()
 	p.sendLoads()
 }

@@ -183,7 +183,7 @@ func (p *patcher) span(all bool) views.Span {
 		p.slots.narrow(p.hub.registry, &span)
 	}
 	for i := 0; g.queries.mayAnswer() && i < len(g.queries.all); i++ {
-		if s := g.queries.all[i]; s.awaitsPatch() {
+		if s := g.queries.all[i]; s.isUnanswered() {
 			with := span
 			if s.views(with.Narrow); with.To < span.To {
 				p.slots.narrow(p.hub.registry, &with)
@@ -268,13 +268,13 @@ func (p *patcher) patchAt(at views.Stamp) sched.Step {
 	p.timer.taken(at.Tick > p.since || !more)
 	p.timer.burst = step.burst && more
 	step.patch.Claims, p.news.claims, p.since = p.news.claims, false, at.Tick
-	if p.news.isLedgerGone() {
+	if p.news.isLedgerGone() || len(step.loads) > 0 && p.hasUncheckedLoad() {
 		p.sendSoon()
 	} else if more || len(p.news.ledger) > 0 || p.owesAnswer() {
 		p.awaitNews(at)
 	}
 	if len(step.sets.Replaced) == 0 && !step.patch.First && !step.patch.Claims && step.ledger == nil && len(step.patch.Queries) == 0 &&
-		p.replica.told == step.schema && len(step.loads) == 0 {
+		p.replica.told == step.schema && len(step.loads) == 0 && len(step.withdrawals) == 0 {
 		step.recycle()
 		return p.group.recorder.start(p.group)
 	}
@@ -304,7 +304,7 @@ func (p *patcher) awaitNews(after views.Stamp) {
 		p.slots.narrow(p.hub.registry, &span)
 	}
 	for i := 0; p.group.queries.mayAnswer() && i < len(p.group.queries.all); i++ {
-		if s := p.group.queries.all[i]; s.awaitsPatch() {
+		if s := p.group.queries.all[i]; s.isUnanswered() {
 			s.views(span.Narrow)
 		}
 	}
@@ -346,5 +346,6 @@ func (p *patcher) newPatchStep(schema *rollover.ClientSchema, version uint64) *p
 	if p.news.endings, p.news.places, p.news.expired = nil, nil, false; p.group.arrival != nil {
 		step.arrival = *p.group.arrival
 	}
+	p.checkLoads(step)
 	return step
 }

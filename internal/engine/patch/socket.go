@@ -26,6 +26,8 @@ type Loader interface {
 	Keep(bool)
 	// Load takes rows, which are valid only during the call.
 	Load(l *Load, rows protocol.Items)
+	// Withdraw takes rows that a load is not to send any more, likewise. The load need not have them.
+	Withdraw(l *Load, rows protocol.Items)
 }
 
 // Load is the rows of one query.

@@ -22,6 +22,17 @@ const (
 	promptWithin = 30 * time.Millisecond
 )
 
+// EndIfPeerDies is for a connection that may not become a Conn, which has this anyway.
+func EndIfPeerDies(conn syscall.Conn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(endIfPeerDies) // the connection works without it
+	}
+}
+
+func endIfPeerDies(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, deadPeerMS)
+}
+
 // prepare tunes a connection, and returns the way to read and write it without blocking.
 func prepare(conn syscall.Conn) syscall.RawConn {
 	raw, err := conn.SyscallConn()
@@ -30,7 +41,7 @@ func prepare(conn syscall.Conn) syscall.RawConn {
 	}
 	_ = raw.Control(func(fd uintptr) { // the connection works without them
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, deadPeerMS)
+		endIfPeerDies(fd)
 	})
 	return raw
 }

@@ -13,6 +13,8 @@ func (*Conn) Acknowledged() bool               { return false }
 
 func (*Conn) BearWithFullWindow() {}
 
+func EndIfPeerDies(syscall.Conn) {}
+
 func PeerHasClosed(syscall.Conn) bool { return false }
 
 // prepare returns nil, so that goroutines read and write every connection, and the rest of this file is never called.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -49,7 +50,22 @@ func (s sortedRows) free() {
 type waitingLoad struct {
 	*patch.Load
 	sortedRows
-	retained int // the length of all its rows, whose memory is freed only with the last
+	retained  int                 // the length of all its rows, whose memory is freed only with the last
+	withdrawn map[uint64]struct{} // by a secret hash: rows that may still be among those, but are not to be sent
+}
+
+// withoutWithdrawn moves the others of some of the load's rows together.
+func (l *waitingLoad) withoutWithdrawn(rows protocol.Items) protocol.Items {
+	if len(l.withdrawn) == 0 {
+		return rows
+	}
+	kept := rows[:0]
+	for item := range rows.Each() {
+		if _, gone := l.withdrawn[maphash.Bytes(loadedSeed, item)]; !gone {
+			kept = append(kept, item...)
+		}
+	}
+	return kept
 }
 
 // dropLoads lets go of the loads that have ended. The caller owns the lock.
@@ -114,8 +130,29 @@ func (c *courier) Load(l *patch.Load, rows protocol.Items) {
 	defer c.mu.Unlock()
 	lacking := append(sorted.rows[:0], c.list.without(sorted.rows, func(int) {})...)
 	sorted.rows = c.reuse(lacking, c.socket.SendLoad)
-	c.loads = append(c.loads, waitingLoad{l, sorted, len(rows)})
+	c.loads = append(c.loads, waitingLoad{Load: l, sortedRows: sorted, retained: len(rows)})
 	c.sendLoads(false)
+}
+
+// Withdraw implements patch.Loader. It goes through the load only once the notes have grown large beside that.
+func (c *courier) Withdraw(load *patch.Load, rows protocol.Items) {
+	rows, _ = rows.Sliced()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.IndexFunc(c.loads, func(l waitingLoad) bool { return l.Load == load })
+	if i < 0 {
+		return
+	}
+	l := &c.loads[i]
+	if l.withdrawn == nil {
+		l.withdrawn = map[uint64]struct{}{}
+	}
+	for item := range rows.Each() {
+		l.withdrawn[maphash.Bytes(loadedSeed, item)] = struct{}{}
+	}
+	if 8*placeBytes*len(l.withdrawn) > len(l.rows) {
+		l.rows, l.withdrawn = l.withoutWithdrawn(l.rows), nil
+	}
 }
 
 // got takes the client's count of the frames of rows.
@@ -145,7 +182,7 @@ func (c *courier) sendLoads(afterAnswer bool) {
 	for i := range c.loads {
 		for l := &c.loads[i]; len(l.rows) > 0 && c.patched && c.window.bytes < c.window.limit(); {
 			n := rowsLength(l.rows, min(c.list.sentBytes/rowsShare, c.window.limit()/framesInWindow))
-			rows := c.list.without(l.rows[:n], func(int) {}) // an earlier load may have had some
+			rows := c.list.without(l.withoutWithdrawn(l.rows[:n]), func(int) {}) // an earlier load may have had some
 			if l.rows, left = l.rows[n:], left-n; len(rows) > 0 {
 				c.list.remember(rows)
 				c.sendRows(rows, left, true, c.socket.SendLoad)

@@ -79,6 +79,35 @@ func TestALoadWaitsForAnswersWhilePatchesPassIt(t *testing.T) {
 	})
 }
 
+func TestALoadSendsNoRowThatHasBeenWithdrawn(t *testing.T) {
+	for _, every := range []int{2, 1000} { // which go from the load at once, and as it is sent
+		simulated(t, func(t *testing.T, r *rig) {
+			p, g := r.connect(helloInParts())
+			all, load := putsOf(t, patchtest.Of(1, 1, 30_000)), &patch.Load{Sent: func() {}}
+			g.Loader.Keep(true)
+			g.Loader.Load(load, all) // it waits for a first patch
+			var gone protocol.Items
+			i := 0
+			for item := range all.Each() {
+				if i++; i%every == 0 {
+					gone = append(gone, item...)
+				}
+			}
+			g.Loader.Withdraw(load, gone)
+			g.Socket.SendPatch(patchtest.Of(0, 0, 1), false)
+			joiner, waiting := new(protocol.Joiner), new(protocol.Waiting)
+			for p.patch(joiner, waiting); waiting.Frames == 0 || waiting.Left > 0; p.send(&protocol.Got{Rows: waiting.Frames}) {
+				frame, _ := p.whole(joiner)
+				_, err := waiting.Add(frame)
+				must(t, err)
+			}
+			if waiting.Bytes != len(all)-len(gone) {
+				t.Errorf("%d bytes came of %d, of which %d were withdrawn", waiting.Bytes, len(all), len(gone))
+			}
+		})
+	}
+}
+
 func TestALoadThatIsNeverReadIsChargedUntilItsSocketEnds(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		p, g := r.connect(helloInParts())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/levada-sync/levada/internal/net/wire"
 	"github.com/levada-sync/levada/internal/session/admit"
 	"github.com/levada-sync/levada/internal/session/auth"
 	"github.com/levada-sync/levada/protocol"
@@ -38,8 +39,16 @@ func (s *Server) newHTTPServer() *http.Server {
 	}
 }
 
-// Handle serves further requests on the clients' port.
-func (s *Server) Handle(pattern string, handler http.Handler) { s.routes.Handle(pattern, handler) }
+// Handle serves further requests on the clients' port. Like a socket, each ends if its client stops acknowledging: the
+// heartbeats of a stream would never fill the kernel's buffer, so no deadline would pass.
+func (s *Server) Handle(pattern string, handler http.Handler) {
+	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if conn, ours := r.Context().Value(connKey{}).(*admit.Conn); ours {
+			wire.EndIfPeerDies(conn)
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
 
 // Vouch treats a request's connection as one that has shown a good token, until done is called.
 func (s *Server) Vouch(r *http.Request) (done func()) {

@@ -120,6 +120,9 @@ func (s *socket) Room() int { return s.Knobs.Room }
 // Keep implements patch.Loader. No row goes ahead here, so each patch has all of its own.
 func (s *socket) Keep(bool) {}
 
+// Withdraw implements patch.Loader.
+func (s *socket) Withdraw(*patch.Load, protocol.Items) {}
+
 // Load implements patch.Loader. A load ends when the node reads an answer to it, which is queued as if the client had sent it.
 func (s *socket) Load(l *patch.Load, _ protocol.Items) {
 	s.Counts["loads"]++
