@@ -404,7 +404,7 @@ func TestOneUsersPlainWritesShareARowOfTheLedgerButNotTheirClaims(t *testing.T) 
 func TestAPlainWriteOutlastsItsCallerAndAnswersWithItsRowsOwnID(t *testing.T) {
 	t.Parallel()
 	w := start(t, app{
-		ddl: `CREATE TABLE note (org int4 DEFAULT 7, id serial, PRIMARY KEY (org, id));
+		ddl: `CREATE TABLE note (org int4 DEFAULT 7000, id serial, PRIMARY KEY (org, id));
 CREATE TABLE memo (org int4 DEFAULT 7, id int4 DEFAULT 8, PRIMARY KEY (org, id))`,
 		config: `{"tables": {"note": {}, "memo": {}}, "queries": {"notes": {"from": "note"}}, "rules": {
 			"note": {"read": true, "write": true, ` + allColumns + `}, "memo": {"read": true, "write": true, ` + allColumns + `}}}`,
@@ -423,10 +423,12 @@ CREATE TABLE memo (org int4 DEFAULT 7, id int4 DEFAULT 8, PRIMARY KEY (org, id))
 		w.must(err)
 		fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %d\r\nContent-Length: %d\r\n\r\n%s",
 			c.token, id, len(body), body)
-		w.until("the write is under way", func() bool { return w.stat("writes_queued") > 0 })
+		w.until("the write waits for the lock", func() (waits bool) {
+			w.must(lock.QueryRow(w.ctx(), "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'note'::regclass AND NOT granted").Scan(&waits))
+			return waits
+		})
 		w.must(errors.Join(conn.Close(), lock.Rollback(w.ctx())))
-		c.want(c.post("/write", fmt.Sprint(id), body), 200, fmt.Sprintf(`"id":"%d"`, id))
-		w.until("no write is under way", func() bool { return w.stat("writes_queued") == 0 })
+		c.want(c.post("/write", fmt.Sprint(id), body), 200, fmt.Sprintf(`"id":"%d"`, id)) // the lock comes before the sequence
 	}
 	w.expect("SELECT string_agg(right(client, 5), ' ') FROM levada.ledger", protocol.RequestsSuffix)
 }
