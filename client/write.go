@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/levada-sync/levada/client/core"
@@ -112,7 +114,7 @@ func (c *Client) Write(ops ...Op) (*Write, error) {
 			c.core.Refuse(raw)
 			return 0, err
 		}
-		return c.core.Write(append(raw, conditions...))
+		return c.core.Write(slices.Concat(raw, conditions, c.core.GuardStandIns(raw, sync.OnceValue(c.answers))))
 	})
 }
 

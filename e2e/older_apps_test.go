@@ -273,7 +273,7 @@ func (f *goForm) save() string {
 			values[name] = r.Get(name)
 		}
 		values["title"], values["budget"] = fields.Title, fields.Budget
-		write, err := f.Write(client.Update(r.Table(), values))
+		write, err := f.Write(client.Update(r.Table(), values).IfUnchanged("title", "budget", "starts", "ratio", "hours"))
 		f.w.must(err)
 		if err := write.Wait(f.w.ctx()); err != nil {
 			return err.Error()

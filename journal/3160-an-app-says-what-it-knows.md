@@ -32,6 +32,8 @@ A value of another type is converted if converting it back gives the same value.
 
 An app whose class has a dropped column loses that query, even if it never reads the column. Before, it went on until it did. The manual has the order that avoids this.
 
-A pending row's nullable column that has no default reads as NULL, which is the device's guess. A trigger may fill it, and an upsert may meet a row that the device lacks. `has` is false there.
+A pending row's nullable column that has no default reads as NULL, which is the device's guess. A trigger may fill it, and an upsert may meet a row that the device lacks.
+To make all such getters a `Value` would burden every nullable column, and to hide such rows would hide most offline inserts. So a write that gives back such a stand-in, after the app was handed it, gets a condition: Postgres must have just that value.
+It is saved if the guess was right, and is `changed` otherwise (`TestANullThatStoodInForAnUnknownValueErasesNothing`). A form that is saved only after the real value has come is an ordinary stale write, for which there is `ifUnchanged`.
 
 The seeded test makes and undoes 20 migrations, overlapping, under an open and a relaunched device, and saves back every row that either was ever given. It takes 31 s for Go, 34 s for Dart and 45 s for Kotlin, on four shared cores.

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/protocol"
@@ -67,4 +68,27 @@ func unwrapped(ops []protocol.Op) []protocol.Op {
 		}
 	}
 	return ops
+}
+
+// GuardStandIns returns a condition for each operation that writes back a stand-in which the app was handed: Postgres must
+// have just that value. It names no write, since what a trigger has made of one is the very value that the app lacks.
+func (c *Core) GuardStandIns(ops []protocol.Op, answers func() []Answer) (conditions []protocol.Op) {
+	for _, op := range ops {
+		if c.synced.replica == nil || len(c.writes.pending) == 0 || op.Update == "" && op.Upsert == "" {
+			continue
+		}
+		names := slices.DeleteFunc(c.synced.replica.StandIns(c.writes.asShown(op)), func(name string) bool {
+			_, _, handed := c.Handed(op, answers(), func(r replica.Row) bool { return r.HasStandIn(name) })
+			return !handed
+		})
+		if len(names) == 0 {
+			continue
+		}
+		key, _ := c.KeyOf(op) // it has found its row
+		for _, name := range names {
+			key.Row[name] = op.Row[name]
+		}
+		conditions = append(conditions, protocol.Op{Expect: op.Table(), Row: key.Row})
+	}
+	return conditions
 }

@@ -163,6 +163,13 @@ func (f *fitter) fitRelated(r *Reading, lists [][]Row) (_ [][]Row, narrowed bool
 	return lists, narrowed
 }
 
+func (r *Reading) ofRelation(i int) *Reading {
+	if r == nil {
+		return nil
+	}
+	return r.related[i]
+}
+
 // on returns rows that are read in this way. Their related rows are given theirs when they are asked for.
 func (r *Reading) on(rows []Row) []Row {
 	if r == nil {
@@ -215,13 +222,13 @@ func (r *Reading) because(cause Cause, c *readColumn, why string) *Misfit {
 	return &Misfit{cause, "the app reads " + name + ", " + why}
 }
 
-// value returns a column of a row that fits. To a program that cannot tell Absent from NULL, a pending row has the
-// constant default that it was left to: that is as much the device's guess as any value that the write gave.
+// value returns a column of a row that fits, or a stand-in other than NULL.
 func (c *readColumn) value(of Row) (t *row.Type, cell row.Cell, has bool) {
 	table := of.query.Table
 	t, cell, has = table.Type(c.place), table.Cell(of.data, c.place), of.has(c.place)
-	if !has && !c.Absent && cell != nil && !row.IsComputed(c.place) {
-		has = isConstantDefault(table, c.place, cell)
+	if !has && !c.Absent {
+		cell = standInOf(table, of.data, c.place)
+		has = cell != nil
 	}
 	if has && c.as != nil {
 		cell, has = convert(t, c.as, cell)

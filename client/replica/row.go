@@ -149,12 +149,7 @@ func (r Row) relation(name string) int {
 	return slices.IndexFunc(r.query.Related, func(child query.Related) bool { return child.Name == name })
 }
 
-func (r Row) relatedAt(i int) []Row {
-	if r.reading == nil {
-		return r.related[i]
-	}
-	return r.reading.related[i].on(r.related[i])
-}
+func (r Row) relatedAt(i int) []Row { return r.reading.ofRelation(i).on(r.related[i]) }
 
 // Get returns a column's value, with nothing rounded. It is nil only for NULL. It is Absent if the column is
 // hidden, not selected or not synced, or if the row is pending and Postgres has yet to make the value.

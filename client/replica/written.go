@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -179,22 +180,23 @@ func (r *Replica) RowsOf(answer []Row, op protocol.Op) iter.Seq[Row] {
 	if key != nil {
 		wanted = appendGroupKey(nil, t, t.Key, key)
 	}
-	var visit func([]Row, func(Row) bool) bool
-	visit = func(rows []Row, yield func(Row) bool) bool {
-		for i := range rows {
+	var visit func([]Row, *Reading, func(Row) bool) bool
+	visit = func(rows []Row, reading *Reading, yield func(Row) bool) bool {
+		for _, shown := range rows {
+			shown.reading = cmp.Or(shown.reading, reading)
 			// An answer may be from before a migration, and an aggregate's table has no name.
-			if own := rows[i].query.Table; own.ID == t.ID && own.Name != "" {
-				if buffer = appendGroupKey(buffer[:0], own, own.Key, rows[i].data); bytes.Equal(buffer, wanted) && !yield(rows[i]) {
+			if own := shown.query.Table; own.ID == t.ID && own.Name != "" {
+				if buffer = appendGroupKey(buffer[:0], own, own.Key, shown.data); bytes.Equal(buffer, wanted) && !yield(shown) {
 					return false
 				}
 			}
-			for _, related := range rows[i].related {
-				if !visit(related, yield) {
+			for i, related := range shown.related {
+				if !visit(related, shown.reading.ofRelation(i), yield) {
 					return false
 				}
 			}
 		}
 		return true
 	}
-	return func(yield func(Row) bool) { _ = key != nil && visit(answer, yield) }
+	return func(yield func(Row) bool) { _ = key != nil && visit(answer, nil, yield) }
 }

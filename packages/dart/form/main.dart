@@ -66,7 +66,12 @@ final class Device {
       [...latest.rows, ...await levada.get(Queries.forms(after: latest.rows.last))].map((row) => row.id).join(' ');
 
   Future<String> save() async {
-    final ops = [...edits, ...latest.rows.map(edit), for (final row in latest.rows) Op.update('form', row.literals)];
+    const columns = ['title', 'budget', 'starts', 'ratio', 'hours'];
+    final ops = [
+      ...edits,
+      for (final row in latest.rows) edit(row).ifUnchanged(columns, seen: row),
+      for (final row in latest.rows) Op.update('form', row.literals),
+    ];
     edits.clear();
     return switch (await (await levada.write(ops)).outcome) {
       Saved() => 'saved',

@@ -71,7 +71,8 @@ private class Device(val levada: Levada) {
         (latest.rows + levada.get(Queries.forms(after = latest.rows.last()))).joinToString(" ") { "${it.id}" }
 
     suspend fun save(): String {
-        val ops = edits + latest.rows.map(::edit) + latest.rows.map { Op.update("form", it.literals) }
+        val conditional = latest.rows.map { edit(it).ifUnchanged("title", "budget", "starts", "ratio", "hours") }
+        val ops = edits + conditional + latest.rows.map { Op.update("form", it.literals) }
         edits.clear()
         val outcome = levada.write(ops).outcome()
         return if (outcome is Outcome.Saved) "saved" else "$outcome"
