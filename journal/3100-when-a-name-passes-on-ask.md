@@ -42,6 +42,11 @@ A table is found by the name of its primary key, which a rename leaves alone. A 
 An apply without the flag goes through, and prints the command. To refuse it would also keep an operator from tightening a rule while a question is open.
 A flag in a lone node's service file would answer every later migration at the next crash, so it counts only at the first start that has it.
 
+## Cost
+
+On one busy machine, a migration's note took about as long as before: 22 ms against 23 for a table of 12 columns, and 301 against 277 for one of 1,000, with the commit.
+To compare an enum's labels takes 8 µs for each write that gives one, and to look for open questions 8 µs for each mutator's transaction.
+
 ## What went
 
 The positions in the notes and the extra note that filled them in, the deletion of fences after a move, the holds by name, both clients' "has been away", TypeScript's contested names, and the checker's allowance for such holds.

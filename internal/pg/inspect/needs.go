@@ -190,10 +190,19 @@ func closedTablesNeed(ctx context.Context, conn *pgx.Conn) ([]pg.Need, error) {
 
 func passedNamesNeed(ctx context.Context, conn *pgx.Conn) ([]pg.Need, error) {
 	questions, err := install.Unanswered(ctx, conn)
-	if len(questions) == 0 {
+	if err != nil {
+		return nil, err
+	} else if len(questions) > 0 {
+		return []pg.Need{questions.Need()}, nil
+	}
+	var usurped []string
+	err = conn.QueryRow(ctx, `select array(select name from levada.synced
+		where note->'wanted' <> 'null' and note->'names' ? 'usurped' order by name)`).Scan(&usurped)
+	if len(usurped) == 0 {
 		return nil, err
 	}
-	return []pg.Need{questions.Need()}, nil
+	return []pg.Need{{Command: "levada apply # with the rules that are right for them",
+		Why: "Other synced tables have taken the place of these, so they are closed: " + strings.Join(usurped, ", ")}}, nil
 }
 
 func sealNeed(s seal.State) []pg.Need {

@@ -9,6 +9,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/harness"
+	"github.com/levada-sync/levada/internal/pg/inspect"
 	"github.com/levada-sync/levada/internal/pg/install"
 	"github.com/levada-sync/levada/internal/pg/schema"
 	"github.com/levada-sync/levada/internal/query/permit"
@@ -163,4 +164,20 @@ func TestARestoreThatGivesATableItsFormerOIDMovesNoName(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATableThatTakesADroppedOnesNameIsClosedUntilAnApply(t *testing.T) {
+	const ddl = "create table public_note (id int primary key); create table secret (id int primary key)"
+	harness.EachWayOfNoting(t, ddl, harness.Tables("public_note", "secret"), func(f *harness.Fixture) {
+		f.Exec("drop table public_note; alter table secret rename to public_note", "select levada.note()")
+		f.Verify()
+		needs, err := inspect.Needs(f.Ctx, f.Installation)
+		if f.Must(err); f.Schema.Table("public_note") != nil || !strings.Contains(fmt.Sprint(needs), "are closed: public_note") {
+			f.Fatalf("the operator is told %v, and the schema is %s", needs, f.Schema.Text())
+		}
+		applyNames(f, harness.Tables("public_note"))
+		if f.Verify(); f.Schema.TableCalled("secret") == nil || f.Schema.Table("public_note") == nil {
+			f.Errorf("after the apply the schema is %s", f.Schema.Text())
+		}
+	})
 }

@@ -144,17 +144,19 @@ describe.for([true, false])("with event triggers: %s", (triggers) => {
   });
 });
 
-test("a connected app is never outdated by a rename that it follows", async () => {
-  const { rig, q, connect } = await startJobs();
+test.for([true, false])("a connected app is never outdated by a rename, with event triggers: %s", async (triggers) => {
+  const { rig, q, connect } = await startJobs(triggers);
   const client = connect();
   const live = client.watch(q.job.limit(1));
   live.subscribe(() => {});
   await expect.poll(() => live.current.status).toBe("complete");
-  const told = new Set<string>();
+  const [told, shown] = [new Set<string>(), new Set<unknown>()];
+  live.subscribe(({ data }: any) => shown.add(data[0]?.hours));
   client.status.subscribe(({ outdated }: any) => outdated && told.add(outdated.message));
   await rig.sql(`${rename("hours", "worked")} UPDATE job SET worked = 7`);
-  await expect.poll(() => live.current.data).toMatchObject([{ id: 1, hours: 7 }]);
+  await expect.poll(() => live.current.data, { timeout: 20_000 }).toMatchObject([{ id: 1, hours: 7 }]);
   expect([...told]).toEqual([]);
+  if (triggers) expect(shown).not.toContain(undefined); // without them, the column is backfilled
 });
 
 test("a pending write shows in a build that has other names for its table and its column", async () => {

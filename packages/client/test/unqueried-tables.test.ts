@@ -15,8 +15,9 @@ test.each([2, 70])("an app with %i tables hears of each misfit in one that it ha
   const client = connect();
   await client.fetch(q.t0);
   for (const [sql, misfit] of [
-    ["ALTER TABLE t1 RENAME n TO m; ALTER TABLE t1 ADD n int", "t1.n is not synced"],
-    ["ALTER TABLE t1 DROP n", undefined],
+    ["ALTER TABLE t1 DROP n", "t1.n is not synced"],
+    ["ALTER TABLE t1 ADD n int", undefined],
+    ["ALTER TABLE t1 RENAME n TO m", undefined],
     ["ALTER TABLE t1 DROP m", "t1.n is not synced"],
     ["ALTER TABLE t1 ADD n int; ALTER TABLE t1 RENAME mood TO temper", undefined],
     ["ALTER TABLE t1 ALTER big DROP NOT NULL", "t1.big allows new values"],

@@ -70,6 +70,15 @@ test("a sum of an expression has only the rows that its user may read", async ()
   expect([await sandbox.as({ sub: 1 }).read(total), await sandbox.as(null).read(total)]).toEqual(["0.75", "0.25"]);
 });
 
+test("a test's migration may give a column's name to another, and nobody is asked", async () => {
+  const other = await startSandbox({ schema, root: folder, binary });
+  onTestFinished(() => other.stop());
+  await other.sql("INSERT INTO post VALUES (1, 1, 'Hello', true)");
+  await other.sql("ALTER TABLE post RENAME title TO old; ALTER TABLE post ADD title text NOT NULL DEFAULT ''");
+  expect(await other.as({ sub: 1 }).update("post", { id: 1, title: "new" } as never)).toBe("saved");
+  expect(await other.sql("SELECT old, title FROM post")).toEqual([{ old: "Hello", title: "new" }]);
+});
+
 test("a mistake in a test throws, where it might pass for a denial or hang", async () => {
   const ada = sandbox.as({ sub: 1 });
   await expect(ada.update("post", { id: 1, titel: "" } as never)).rejects.toMatchObject({ code: "bad_write" });

@@ -35,9 +35,12 @@ begin
     select name, wanted, note->'wanted' <> coalesce(wanted, 'null') other, levada.unsettled_names(note->'names') unsettled
     from levada.synced left join jsonb_array_elements(tables) wanted on wanted->>'name' = name where name = any (due) order by name
   loop
-    perform levada.renote(t.name, jsonb_build_object('wanted', t.wanted) || jsonb_strip_nulls(jsonb_build_object('answers', answers)), false);
+    perform levada.renote(t.name,
+      jsonb_build_object('wanted', t.wanted) || jsonb_strip_nulls(jsonb_build_object('answers', answers)), false);
     differs := differs or t.other;
-    if t.other or (select levada.unsettled_names(note->'names') <> t.unsettled or note @? '$.names.answered[*]' from levada.synced where name = t.name) then
+    if t.other or (
+      select levada.unsettled_names(note->'names') <> t.unsettled or note @? '$.names.answered[*]' from levada.synced where name = t.name)
+    then
       changed := changed || t.name;
     end if;
   end loop;

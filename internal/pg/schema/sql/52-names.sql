@@ -9,7 +9,8 @@
 --   usurped  the name has stood for another table since the last apply, so the rules are not this table's
 --   place    the levada.catalog_name under which its OIDs and numbers hold
 --   key      the schema and the name of the table's primary key, by which the table is known after a restore
---   before   all of this as of the last commit, in a migration's own note. What a transaction undoes again has never been.
+--   before   in a migration's own note, all of this as of the last commit, since what a transaction undoes has never been
+--   writer   that migration's transaction
 
 -- What is known of the tables that have left their names, for the note that finds one under another.
 create table if not exists levada.departed (
@@ -59,8 +60,8 @@ language plpgsql set search_path = pg_catalog, pg_temp as $$
 begin
   return case
     when (note->'names' ? 'parts') is not true then levada.upgraded_names(note)
-    when note->'names' ? 'before' and note->>'writer' = pg_current_xact_id_if_assigned()::text then note->'names'->'before'
-    else (note->'names') - 'before' end;
+    when note->'names'->>'writer' = pg_current_xact_id_if_assigned()::text then note->'names'->'before'
+    else (note->'names') - '{before,writer}'::text[] end;
 end $$;
 
 -- The present OID of the table that has these names. It is null if a restore has left no way to tell.
@@ -157,7 +158,8 @@ begin
       join pg_namespace n on n.oid = relnamespace where indrelid = has and indisprimary)))
     || jsonb_strip_nulls(jsonb_build_object('rival', was->'rival',
       'usurped', case when answers is null then was->'usurped' when was ? 'rival' then 'true' end))
-    || case when exact and committed is not null then jsonb_build_object('before', committed) else '{}' end;
+    || case when exact and committed is not null then jsonb_build_object('before', committed, 'writer', pg_current_xact_id()::text)
+      else '{}' end;
 end $$;
 
 -- Those of a table's former names that the configuration has for no other table.
@@ -206,13 +208,15 @@ begin
   for t in
     select distinct on (former) former, s.note->'names'->'oid' owner
     from levada.synced s, jsonb_array_elements_text(s.note->'names'->'known') former
-    where s.note->'wanted' <> 'null' and (select note->'wanted' <> 'null' and not note->'names' ? 'rival' from levada.synced where name = former)
+    where s.note->'wanted' <> 'null'
+      and (select note->'wanted' <> 'null' and not note->'names' ? 'rival' from levada.synced where name = former)
     order by former, s.name
   loop
     perform levada.amend_names(t.former, jsonb_build_object('rival', t.owner));
   end loop;
   for t in
-    select name from levada.synced where note->'wanted' <> 'null' and note->'names' ? 'rival' and levada.reassigns(answers, name) order by name
+    select name from levada.synced
+    where note->'wanted' <> 'null' and note->'names' ? 'rival' and levada.reassigns(answers, name) order by name
   loop
     update levada.departed d set note = jsonb_build_object('place', coalesce(note->'place', note->'names'->'place'), 'names', (
       select jsonb_set(names, '{known}', coalesce(names->'known', '[]') - t.name)

@@ -175,7 +175,8 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
       name: field(column),
       sources: column.sources?.map((source) => field(table.columns.find((c) => c.name === source) ?? { name: source })),
     }));
-    return { ...table, ...allNames(table), name, columns };
+    const lacks = table.lacks && mapKeys(table.lacks, (column) => field({ name: column }));
+    return { ...table, ...allNames(table), name, columns, lacks };
   });
 }
 

@@ -13,6 +13,8 @@ export interface TableLayout {
   readonly columns: readonly ColumnLayout[];
   /** The former names that still stand for it. */
   readonly formerly?: readonly string[];
+  /** Has the names of the columns that are away for the moment. */
+  readonly lacks?: Readonly<Record<string, unknown>> | undefined;
 }
 
 export interface ColumnLayout {
@@ -96,6 +98,7 @@ export function findMisfit(schema: Schema, tables: readonly TableLayout[], subse
     if (theirs.key.map((i) => theirs.columns[i]!.name).join() !== table.key.join()) return `${name} has another key`;
     for (const [column, type] of Object.entries(table.columns)) {
       const found = theirs.columns.find((c) => c.name === column);
+      if (!found && Object.hasOwn(theirs.lacks ?? {}, column)) continue; // no later app would have it either
       if (!found) return `${name}.${column} is not synced`;
       const wider =
         (found.nullable && !type.nullable) ||
