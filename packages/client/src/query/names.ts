@@ -19,7 +19,6 @@ import {
 } from "./ast.ts";
 import { tableOf, type Op } from "../write/op.ts";
 import type { TableLayout } from "../replica/layout.ts";
-import type { Replica } from "../replica/replica.ts";
 import type { Schema } from "./schema.ts";
 
 export const sqlTable = (schema: Schema, table: string): string => own(schema, table)?.sqlName ?? table;
@@ -182,6 +181,11 @@ export function appLayout(schema: Schema, tables: readonly TableLayout[]): Table
 
 const called = <T extends Named>(parts: readonly T[], name: string): T | undefined =>
   parts.find((part) => part.name === name) ?? parts.find((part) => part.name && part.formerly?.includes(name));
+
+interface Replica {
+  readonly tables: readonly { readonly layout: TableLayout }[];
+  find(name: string): { readonly layout: TableLayout } | undefined;
+}
 
 /** Gives an operation the names of a replica's layout, since an older or a newer build of the app may have made it. */
 export function onReplica(replica: Replica, op: Op): Op {
