@@ -280,6 +280,8 @@ type Beat struct {
 type Got struct {
 	Parts uint64 `json:"parts,omitempty"` // that this socket has brought
 	Rows  uint64 `json:"rows,omitempty"`  // likewise, its frames of rows
+	// Settled is as in Write, for a client that has sent all its writes.
+	Settled uint64 `json:"settled,omitempty"`
 }
 
 // Large announces a long frame to a client that takes no parts.

@@ -50,6 +50,26 @@ func ledgerBytes(outcomes []Outcome) (n int) {
 	return n
 }
 
+// ledgerRoom is what the client has left in its row of the ledger.
+type ledgerRoom struct {
+	listed uint64 // the last write whose outcome takes room
+	told   uint64 // the last that the node has been sent as acknowledged
+}
+
+func (r *ledgerRoom) note(o Outcome) {
+	if ledgerBytes([]Outcome{o}) > 0 {
+		r.listed = o.ID
+	}
+}
+
+// makeRoom acknowledges outcomes without a write, since those that have been sent may be waiting for their room.
+func (ws *writes) makeRoom() {
+	if r := &ws.room; ws.sentHere > 0 && r.told < min(r.listed, ws.acknowledged) {
+		r.told = ws.acknowledged
+		ws.driver.send(&protocol.Got{Settled: r.told})
+	}
+}
+
 func (qs *queries) anyChanged() bool {
 	for _, q := range qs.open {
 		if q.changed {

@@ -111,3 +111,17 @@ func TestLongResultsAreAcknowledgedBeforeTheyFillTheLedger(t *testing.T) {
 	h.patch(long, nil)
 	h.sent("write 2 settled 1; write 3 settled 1")
 }
+
+func TestAResultIsAcknowledgedWhileLaterWritesMayWaitForItsRoom(t *testing.T) {
+	h := liveHarness(t)
+	for i := range 2 {
+		h.write(strings.ReplaceAll(newNote, temporary, fmt.Sprint(leastTemporaryID+i)))
+	}
+	sent := h.patch(savedWith(1, "note", "3"), nil).Send
+	if len(sent) != 1 || *sent[0].(*protocol.Got) != (protocol.Got{Settled: 1}) {
+		t.Errorf("sent %v", sent)
+	}
+	if sent = h.patch(savedWith(2, "note", "4"), nil).Send; len(sent) > 0 {
+		t.Errorf("with no write pending, sent %v", sent)
+	}
+}

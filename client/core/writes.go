@@ -61,6 +61,7 @@ type writes struct {
 	sentHere  int  // so many were sent on the present socket
 
 	early early
+	room  ledgerRoom
 
 	marked       int    // so many are saved as sent, though they may not be; see gather.go
 	acknowledged uint64 // settled, as it was last saved
@@ -312,7 +313,9 @@ func (ws *writes) send(unsaved bool) {
 		message := ws.message(&ws.pending[ws.sentHere])
 		message.ID, message.Settled = ws.settled+1+uint64(ws.sentHere), ws.acknowledged
 		ws.driver.send(message)
+		ws.room.told = ws.acknowledged
 	}
+	ws.makeRoom()
 	if ws.sentHere > ws.sentEver {
 		ws.sentEver, ws.driver.out.Save = ws.sentHere, !unsaved
 	}
@@ -393,6 +396,7 @@ func (ws *writes) finish(client string, n int, ledger *protocol.Ledger, unknown 
 			ws.kept.add(keptWrite{w, reason})
 		}
 		ws.driver.out.Settled = append(ws.driver.out.Settled, outcome)
+		ws.room.note(outcome)
 	}
 	clear(ws.pending[:n])
 	ws.unrevised = max(ws.unrevised-n, 0) // which leaves out those that are queued again

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/levada-sync/levada/internal/write/mutator"
 )
 
 // activity is what the watchdog has seen of one attempt in Postgres, at a look every probeGap. It tells an attempt that
@@ -92,8 +94,9 @@ func (d *watchdog) waitsOf(ctx context.Context, suspects []*flight) (map[string]
 type request struct {
 	watched
 	client  string
-	claimed bool // at the latest look; guarded by watchdog.mu
-	closely bool // it is looked at every closeGap as well, since its write may be given up for a short wait
+	claim   mutator.Claim // guarded by watchdog.mu, as is the next
+	holder  string        // the transaction that had the claim last, during this request
+	closely bool          // it is looked at every closeGap as well, since its write may be given up for a short wait
 }
 
 // closeGap is the time between looks at the few requests that are watched closely.
@@ -105,8 +108,8 @@ const claimsSQL = `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 SELECT n, pid || '/' || virtualtransaction, CASE WHEN pid IN (SELECT pid FROM locks WHERE NOT granted)
 	THEN 'a lock of process ' || array_to_string(pg_blocking_pids(pid), ', ')
 	ELSE (SELECT CASE ` + commitWaits + ` END FROM pg_stat_get_activity(pid)) END,
-	(SELECT CASE WHEN wait_event_type = 'Lock' THEN NULL WHEN state = 'active' OR state_change > now() - interval '100 ms' THEN 'busy'
-		WHEN state LIKE 'idle%' THEN 'idle' END FROM pg_stat_get_activity(pid))
+	(SELECT CASE WHEN wait_event_type = 'Lock' THEN NULL WHEN state_change > now() - interval '100 ms' THEN 'busy'
+		WHEN state LIKE 'idle%' OR wait_event_type = 'Client' THEN 'idle' WHEN state = 'active' THEN 'busy' END FROM pg_stat_get_activity(pid))
 FROM unnest(string_to_array($1, E'\n')) WITH ORDINALITY AS c (client, n)
 JOIN locks ON locktype = 'advisory' AND granted AND classid = x'6c657661'::int::oid AND objsubid = 2
 	AND objid = hashtext(client)::oid AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
@@ -145,7 +148,11 @@ func (d *watchdog) lookAtRequests(ctx context.Context) {
 	defer d.mu.Unlock()
 	for _, r := range requests {
 		claim := claims[r]
-		if r.claimed = claim != nil; r.claimed {
+		if r.claim.Held = claim != nil; r.claim.Held {
+			if r.holder != "" && r.holder != string(claim[1]) {
+				r.claim.Rerun = time.Now()
+			}
+			r.holder = string(claim[1])
 			r.seen.seeClaim(string(claim[1]), string(claim[2]), d.longWork)
 			r.seen.seeState(string(claim[3]))
 		} else if err != nil {

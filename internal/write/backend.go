@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +65,16 @@ func (w *Writer) judgeUnknown(ctx context.Context, p pending, u unknownColumn) o
 	return outcome{rejection: u.rejection}
 }
 
+// confirmUnsynced returns nil if a write may do without some columns that its backend lacks, and otherwise why it must wait.
+func (w *Writer) confirmUnsynced(ctx context.Context, p pending, policy *sqlgen.Policy, columns []mutator.NamedColumn) error {
+	for _, c := range columns {
+		if field := (mutator.UnknownField{Table: c.Table, Column: c.Column}); field.IsSynced(policy.Schema) {
+			return errors.New(unknownColumn{UnknownField: field}.Error())
+		}
+	}
+	return w.history.confirm(ctx, p, policy)
+}
+
 func newBackend(url, secret string) *backend {
 	b := &backend{
 		Client: mutator.NewClient(url, secret, backendRequests), hanging: newPlaces(hangingRequests), spare: newPlaces(backendRequests),
@@ -106,24 +115,19 @@ func (w *Writer) confirmNames(ctx context.Context, p pending, policy *sqlgen.Pol
 // run reports a write as saved only if the backend says that it has committed a ticket which fits no other database. Any
 // other backend that says "done" has used the id, so that the rejection returned here finds it taken; and one that forgot to
 // would otherwise run the same write again at every reconnect.
-func (b *backend) run(ctx context.Context, t ticket, p pending, hinted mutator.Tables, guard *sqlgen.Guard, patient bool) outcome {
+func (b *backend) run(ctx context.Context, t ticket, p pending, request mutator.Request, patient bool) outcome {
 	var answer mutator.Answer
 	var err error
 	if kept := p.answer; kept != nil && kept.to.SamePlace(t) {
 		answer = kept.Answer
-	} else if answer, _, err = b.send(ctx, p, requestFor(t, p, hinted, guard), patient); err != nil {
-		if status, _ := errors.AsType[mutator.StatusError](err); status.Status == http.StatusRequestEntityTooLarge {
-			if shorter := *p.write; len(shorter.Guessed) > len("[]") { // the mutator is saved, though its rows match none
-				shorter.Guessed = []byte("[]")
-				p.write = &shorter
-				return b.run(ctx, t, p, hinted, guard, patient)
-			}
-		}
+	} else if answer, _, err = b.send(ctx, p, request, patient); err != nil {
 		return outcome{retry: err}
 	}
 	switch {
 	case answer.Outcome != "rejected" && answer.Committed > 0 && t.History != 0 && t.Ledger != 0:
 		return outcome{}
+	case answer.Outcome != "rejected" && answer.Declined:
+		return outcome{retry: errDeclined}
 	case answer.Outcome != "rejected":
 		return outcome{rejection: unclaimed}
 	case answer.Referral != nil:
@@ -227,12 +231,23 @@ func (b *backend) post(ctx context.Context, earlier shown, body mutator.Request)
 	if r.closely {
 		b.watchdog.rouse()
 	}
-	answer, err = b.Ask(ctx, body, func() bool { return locked(b.watchdog, &r.claimed) })
+	answer, err = b.Ask(ctx, body, func() mutator.Claim { return locked(b.watchdog, &r.claim) })
 	if err != nil {
 		return answer, 0, failedRequest{err, locked(b.watchdog, &r.seen), r.age()}
 	}
 	b.answered.note(r.began)
 	return answer, r.age(), nil
+}
+
+var errDeclined = errors.New("the ledger declined the backend's claim, for a reason that has passed")
+
+// judgeDeclined asks the ledger why it has declined a backend's claim. The mutator has not run, so it has no verdict.
+func (w *Writer) judgeDeclined(ctx context.Context, t ticket, p pending, patient bool) outcome {
+	r := w.pool.run(ctx, attempt{patient: patient, user: p.user(), history: t.History, statements: []statement{ofLedger(t.Rehearse())}})
+	if raisedVerdict(r.err) == ledger.VerdictClaimable {
+		return outcome{retry: errDeclined}
+	}
+	return judge(nil, r)
 }
 
 var unclaimed = protocol.Errorf(protocol.Mutator, "the backend answered done, but did not commit levada.claim(ticket)")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/levada-sync/levada/internal/write/ledger"
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
@@ -103,7 +104,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 		return 0
 	}
 	defer register(w.pool.watchdog, w.pool.watchdog.waiting, &wait{began: began, name: describer(b.ticket, first)})()
-	if w.awaitLaunch(ctx, b.ticket, first) != nil || atOnce && w.logQuotas.payForRow(ctx, b.ticket, first.user(), 1) != nil {
+	if w.awaitLaunch(ctx, b.ticket, first) != nil || atOnce && w.payForBatch(ctx, b, 1) != nil {
 		return 0
 	}
 	var worked time.Duration
@@ -117,7 +118,7 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	} else if b.gainsNothing(policy) {
 		s.grow()
 		return 0
-	} else if mutates && w.logQuotas.payForRow(ctx, b.ticket, first.user(), len(b.writes)) == nil {
+	} else if mutates && w.payForBatch(ctx, b, len(b.writes)) == nil {
 		saved, worked = w.mutateTogether(ctx, b, policy)
 	}
 	if saved == 0 {
@@ -128,6 +129,17 @@ func (w *Writer) together(ctx context.Context, b *batch, s *stride) (saved int) 
 	w.succeeded.note(began)
 	w.saved.Add(int64(saved))
 	return saved
+}
+
+// payForBatch first waits for room in the client's row of the ledger. A batch that failed for want of that would have the
+// client's next writes go singly, and each of those logs the row again.
+func (w *Writer) payForBatch(ctx context.Context, b *batch, commits int) error {
+	for first := b.writes[0]; ; {
+		err := w.logQuotas.payForRow(ctx, b.ticket, first.user(), commits)
+		if err != error(ledger.ErrUnacknowledged) || !first.queue.awaitAck(ctx, &b.ticket) {
+			return err
+		}
+	}
 }
 
 // saveTogether saves all of a batch's row operations and returns how long Postgres took, or returns 0. After a commit that

@@ -221,7 +221,8 @@ func (b *backend) blame(ctx context.Context, f *failures, t ticket, p pending, e
 	if f.all == 1 {
 		f.timeoutsBefore = b.timeouts.Load()
 	}
-	atWork := status.InPostgres || err.seen.busy > err.seen.idle
+	// To a backend, a silent link looks like a slow statement. So its word counts only if Postgres hides the session from the node.
+	atWork := err.seen.busy > err.seen.idle || status.InPostgres && err.seen.busy+err.seen.idle == 0
 	if timedOut {
 		b.timeouts.Add(1)
 		f.timeoutsBefore++

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"net/http"
 	"regexp"
 	"slices"
 	"sync"
@@ -74,30 +75,64 @@ func (w *Writer) usualGuard(ctx context.Context, p pending, policy *sqlgen.Polic
 	return w.guardFor(ctx, p, policy, w.backend.shapes.Of(p.write.Mutator, time.Now()))
 }
 
-// runMutator has the backend run a write, and again for as long as that refers it back.
+// runMutator has the backend run a write. A request that is too large is sent again with less: first without the shapes that
+// other writes have needed, and then without the guessed rows. The mutator is then saved, though its rows match none.
 func (w *Writer) runMutator(ctx context.Context, t ticket, p pending, schema *row.Schema, patient bool) outcome {
 	policy, err := w.policyFor(schema)
 	if err != nil {
 		return outcome{retry: err}
 	}
-	shapes, tried, lastFailed := w.backend.shapes.Of(p.write.Mutator, time.Now()), newTries(), ""
 	p.manner.Patient = patient
+	o := w.converse(ctx, t, p, policy, false)
+	if p.answer = nil; tooLarge(o.retry) && len(w.backend.shapes.Of(p.write.Mutator, time.Now())) > 0 {
+		o = w.converse(ctx, t, p, policy, true)
+	}
+	if shorter := *p.write; tooLarge(o.retry) && len(shorter.Guessed) > len("[]") {
+		shorter.Guessed = []byte("[]")
+		p.write = &shorter
+		o = w.converse(ctx, t, p, policy, true)
+	}
+	if o.retry == errDeclined {
+		return w.judgeDeclined(ctx, t, p, patient)
+	}
+	return o
+}
+
+func tooLarge(err error) bool {
+	status, _ := errors.AsType[mutator.StatusError](err)
+	return status.Status == http.StatusRequestEntityTooLarge
+}
+
+// converse posts a write, and again for as long as the backend refers it back. Lean requests have only the shapes that this
+// write asks for, deflated if the backend can read that.
+func (w *Writer) converse(ctx context.Context, t ticket, p pending, policy *sqlgen.Policy, lean bool) outcome {
+	var shapes []string
+	if !lean {
+		shapes = w.backend.shapes.Of(p.write.Mutator, time.Now())
+	}
+	tried, lastFailed, deflates, unsynced := newTries(), "", false, []mutator.NamedColumn{}
 	for referrals, needs := 0, 0; referrals < mostReferrals+needs; referrals++ {
 		guard, err := w.guardFor(ctx, p, policy, shapes)
 		if err != nil {
 			return outcome{retry: err}
 		}
-		guard.Stepwise, guard.Wears = lastFailed != "", p.manner.MayUseStandIn()
+		// A refusal otherwise takes two runs in one request, for which a proxy may not have waited.
+		guard.Stepwise, guard.Wears = lastFailed != "" || p.earlier.hung || t.KeepsFailing, p.manner.MayUseStandIn()
 		if guard.Wears {
 			if err := w.logQuotas.spend(ctx, t.Owner, standInBytes); err != nil {
 				return outcome{retry: err}
 			}
 		}
-		o := w.backend.run(ctx, t, p, w.describeHinted(p), guard, patient)
+		request := requestFor(t, p, w.describeHinted(p), guard)
+		if request.Unsynced = unsynced; deflates {
+			request.Deflate()
+		}
+		o := w.backend.run(ctx, t, p, request, p.manner.Patient)
 		referral, referred := errors.AsType[*mutator.Referral](o.retry)
-		switch p.answer = nil; {
-		case !referred:
+		if !referred {
 			return o
+		}
+		switch p.answer, deflates = nil, lean && referral.Inflates; {
 		case referral.Failed != nil:
 			if failed := "shape " + referral.Failed.Shape; failed != lastFailed { // a mutator need not make its operations in their shapes' order
 				lastFailed, p.manner.FailedOp, p.manner.DoubtedOp = failed, 0, 0
@@ -110,8 +145,14 @@ func (w *Writer) runMutator(ctx context.Context, t ticket, p pending, schema *ro
 				return outcome{retry: err}
 			}
 			p.named = true
+		case len(referral.Columns) > 0:
+			if err := w.confirmUnsynced(ctx, p, policy, referral.Columns); err != nil {
+				return outcome{retry: err}
+			}
+			unsynced = append(unsynced, referral.Columns...)
 		case referral.Lost:
 			w.backend.stored.forget()
+		case slices.Contains(shapes, referral.Needs) && request.Deflated != nil: // another backend, which could not read that
 		case needs == mutator.MostShapes:
 			return outcome{rejection: protocol.Errorf(protocol.Mutator, "a mutator may make %d kinds of operation as the user", needs)}
 		default:

@@ -29,7 +29,8 @@ func TestAUserWithManySocketsTakesOnlyAFewRequestsToTheBackend(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	run := func(user string) outcome {
 		claims := query.Values{"sub": json.RawMessage(`"` + user + `"`)}
-		return b.run(ctx, ticket{}, pending{write: &protocol.Write{Mutator: user}, claims: claims}, mutator.Tables{}, nil, false)
+		p := pending{write: &protocol.Write{Mutator: user}, claims: claims}
+		return b.run(ctx, ticket{}, p, requestFor(ticket{}, p, mutator.Tables{}, nil), false)
 	}
 	var greedy sync.WaitGroup
 	for range cap(stuck) {

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math"
@@ -24,6 +25,10 @@ const (
 	// Once all queues together have this much, each may have only a little.
 	crowdedBytes = 256 << 20
 	littleBytes  = 16 << 10
+
+	// A client that acknowledges nothing for so long, while the ledger has no room, loses its socket. The writes that it then
+	// sends again say what it has stored.
+	defaultAckPatience = 2 * time.Second
 )
 
 // Queue runs the writes of one socket in order. Those that are waiting go together if they can, and otherwise one at a time.
@@ -42,7 +47,8 @@ type Queue struct {
 	mu      sync.Mutex
 	waiting []pending
 	bytes   int
-	settled uint64             // the most that any write has acknowledged
+	settled uint64             // the most that the client has acknowledged
+	acked   chan struct{}      // if set, it is closed when that rises
 	cancel  context.CancelFunc // set while a goroutine is running the writes
 	full    bool
 	closed  bool
@@ -109,6 +115,7 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 	p.premise, p.owner = p.premise.Saving(q.owner, write), q.owner
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.acknowledge(write.Settled)
 	crowded := q.bytes >= littleBytes && q.writer.queuedBytes.Load() >= crowdedBytes
 	if len(q.waiting) >= maxQueuedWrites || q.bytes >= maxQueuedBytes || crowded {
 		q.full = true
@@ -120,13 +127,52 @@ func (q *Queue) Submit(write *protocol.Write, claims query.Values) {
 		p.launchBefore = q.lastLaunch
 	}
 	q.lastID, q.lastLaunch = write.ID, ledger.LaunchOf(write)
-	q.waiting, q.bytes, q.settled = append(q.waiting, p), q.bytes+p.bytes, max(q.settled, write.Settled)
+	q.waiting, q.bytes = append(q.waiting, p), q.bytes+p.bytes
 	q.writer.queued.Add(1)
 	q.writer.queuedBytes.Add(int64(p.bytes))
 	if q.cancel == nil {
 		var ctx context.Context
 		ctx, q.cancel = context.WithCancel(context.Background())
 		go q.run(ctx)
+	}
+}
+
+// Acknowledge says that the client has stored the outcomes of its writes up to an id. It never blocks.
+func (q *Queue) Acknowledge(settled uint64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.acknowledge(settled)
+}
+
+// The caller owns mu.
+func (q *Queue) acknowledge(settled uint64) {
+	if settled > q.settled && q.acked != nil {
+		close(q.acked)
+		q.acked = nil
+	}
+	q.settled = max(q.settled, settled)
+}
+
+// awaitAck reports whether the client comes to acknowledge more than a ticket does, and adds that to the ticket.
+func (q *Queue) awaitAck(ctx context.Context, t *ticket) bool {
+	late := time.After(cmp.Or(q.writer.config.ackPatience, defaultAckPatience))
+	for {
+		acked := make(chan struct{})
+		q.mu.Lock()
+		settled := min(q.settled, t.ID-1)
+		q.acked = acked
+		q.mu.Unlock()
+		if settled > t.Settled {
+			t.Settled = settled
+			return true
+		}
+		select {
+		case <-acked:
+		case <-ctx.Done():
+			return false
+		case <-late:
+			return false
+		}
 	}
 }
 
@@ -267,7 +313,14 @@ func (q *Queue) settle(ctx context.Context, p pending) *protocol.Error {
 	q.mu.Lock()
 	t := q.ticketOf(p)
 	q.mu.Unlock()
+	if p.answer != nil { // a claim that has failed must fail again, or the backend would seem to have forgotten it
+		t.Settled = p.answer.to.Settled
+	}
 	refusal := q.writer.settleOrWait(ctx, t, p)
+	if refusal == ledger.ErrUnacknowledged && q.awaitAck(ctx, &t) {
+		p.answer = nil
+		return q.settle(ctx, p)
+	}
 	if refusal != nil && refusal.Code == protocol.LedgerBehind {
 		return q.writer.Retire(ctx, q.socket, t.Settled)
 	}

@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"strconv"
 	"sync"
@@ -134,19 +135,23 @@ func (q *logQuotas) runPaced(ctx context.Context, t ticket, a attempt) result {
 // payForRow makes a write wait for the long rejections that the client's next writes will log again. It comes before
 // the write, so closing the socket does not escape it. A client that acknowledges at each sampled write escapes it, but
 // then has at most twice sampleEvery rejections in its row, which payForRejection covers.
+// If the row has no room for the write, nothing will be logged, and the error is ledger.ErrUnacknowledged.
 func (q *logQuotas) payForRow(ctx context.Context, t ticket, user string, commits int) error {
 	if (t.ID+t.More)%sampleEvery > t.More || t.Unsettled() <= sampleEvery {
 		return nil
 	}
 	r := q.pool.run(ctx, attempt{user: user, statements: []statement{{
 		// The results of saved writes count only once. An honest client has one for each write that it sends ahead.
-		sql: `SELECT octet_length(rejected::text) +
-			$2::int * octet_length(jsonb_path_query_array(rejected, '$[*] ? (@.code != "saved")')::text)
+		sql: `SELECT CASE WHEN last = $4::bigint - 1 AND levada.next_entries(rejected, $3, NULL) IS NULL THEN 'full' ELSE (
+				octet_length(jsonb_path_query_array(rejected, '$[*] ? (@.code == "saved" && @.id > $s)', jsonb_build_object('s', $3))::text) +
+				$2::int * octet_length(jsonb_path_query_array(rejected, '$[*] ? (@.code != "saved")')::text))::text END
 			FROM levada.ledger WHERE client = $1 AND rejected <> '[]'`,
-		args: [][]byte{[]byte(t.Client), strconv.AppendInt(nil, rejectionWeight-1, 10)},
+		args: [][]byte{[]byte(t.Client), fmt.Append(nil, rejectionWeight), fmt.Append(nil, t.Settled), fmt.Append(nil, t.ID)},
 	}}})
 	if r.err != nil || r.verdict == "" {
 		return r.err
+	} else if r.verdict == "full" {
+		return ledger.ErrUnacknowledged
 	}
 	bytes, _ := strconv.Atoi(r.verdict) // Postgres printed it
 	return q.spend(ctx, t.Owner, max(sampleEvery, commits)*bytes)

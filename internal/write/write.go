@@ -63,7 +63,7 @@ type Config struct {
 
 	Log *slog.Logger
 
-	giveUpAfter, giveUpAloneAfter, heldReview, sharedFor time.Duration // in place of their defaults
+	giveUpAfter, giveUpAloneAfter, heldReview, sharedFor, ackPatience time.Duration // in place of their defaults
 }
 
 // Writer runs the writes of all of a node's sockets.
@@ -289,7 +289,7 @@ func (w *Writer) try(ctx context.Context, t ticket, p pending, schema *row.Schem
 		}
 	}
 	if !patient {
-		if err := w.logQuotas.payForRow(ctx, t, p.user(), 1); err != nil {
+		if err := w.logQuotas.payForRow(ctx, t, p.user(), 1); err != nil && err != error(ledger.ErrUnacknowledged) { // the claim says so
 			return outcome{retry: err}
 		}
 	}

@@ -100,6 +100,8 @@ type Writer struct {
 type WriteQueue interface {
 	// Submit takes a write, with the token that the socket had when it came. The queue keeps to its own bound.
 	Submit(w *protocol.Write, who auth.Identity)
+	// Acknowledge takes what a client says, with no write, in the place of Write.Settled.
+	Acknowledge(settled uint64)
 	// Close is called once, when the socket has closed.
 	Close()
 }

@@ -173,6 +173,7 @@ func TestTypingAndScrollingAreNeverSlowedBesideAFlood(t *testing.T) {
 
 type countedWrites struct{ *joined }
 
+func (w countedWrites) Acknowledge(uint64)                    {}
 func (w countedWrites) Submit(*protocol.Write, auth.Identity) { w.note(nil) }
 func (w countedWrites) Close()                                {}
 

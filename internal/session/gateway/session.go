@@ -236,6 +236,9 @@ func (c *session) handle(text []byte, heard time.Time) error {
 		if c.socket.Got(m.Parts); c.socket.courier != nil {
 			c.socket.courier.got(m.Rows)
 		}
+		if m.Settled > 0 && c.writes != nil {
+			c.writes.Acknowledge(m.Settled)
+		}
 	case *protocol.Watched:
 		c.cover.Answer(c.server.spares.watcher.Peer(m.By))
 	case *protocol.Ping:

@@ -44,6 +44,7 @@ func (n notedWrites) open(w Writer) WriteQueue {
 	return n
 }
 
+func (n notedWrites) Acknowledge(uint64)                          {}
 func (n notedWrites) Submit(w *protocol.Write, who auth.Identity) { n <- fmt.Sprint(w.ID, who.Token) }
 func (n notedWrites) Close()                                      { n <- "closed" }
 

@@ -56,6 +56,8 @@ const (
 	VerdictOK     = "ok"
 	VerdictRepeat = "repeat"
 	VerdictStale  = "stale"
+	// VerdictClaimable is only that of Rehearse.
+	VerdictClaimable = "claimable"
 	// VerdictHeld says that a claim has failed for its premise, or that a rejection has settled the write as held.
 	VerdictHeld = string(protocol.WriteHeld)
 )
@@ -75,6 +77,10 @@ var ErrRestored = protocol.Errorf(protocol.Restored,
 
 // ErrHeld settles a write whose premise fails.
 var ErrHeld = protocol.Errorf(protocol.WriteHeld, "it was made on rows that a restore of the database may have lost")
+
+// ErrUnacknowledged says that a client's row has no room for another outcome.
+var ErrUnacknowledged = protocol.Errorf(protocol.WriteGap,
+	"too many rejections or results are waiting: acknowledge them in the settled field of a write, or of got")
 
 // OriginOf returns a write's origin, or "" for a damaged one, which must not stop the client for good.
 func OriginOf(write *protocol.Write) string {
@@ -228,6 +234,12 @@ func (t Ticket) Claim() Statement {
 	return Statement{SQL: "SELECT levada.expect(" + advanceSQL + ")", Args: t.arguments(nil)}
 }
 
+// Rehearse is Claim, but always ends the transaction.
+func (t Ticket) Rehearse() Statement {
+	verdict := "coalesce(nullif(" + advanceSQL + ", '" + VerdictOK + "'), '" + VerdictClaimable + "')"
+	return Statement{SQL: "SELECT levada.expect(" + verdict + ")", Args: t.arguments(nil)}
+}
+
 // MaxRejectionRunes is how much of a rejection's message the ledger keeps.
 const MaxRejectionRunes = 200
 
@@ -257,8 +269,7 @@ func (t Ticket) Refusal(verdict string) *protocol.Error {
 		return protocol.Errorf(protocol.LedgerBehind,
 			"write %d was settled, but the database no longer has it: it was restored to an earlier time", t.Settled)
 	case "unacknowledged":
-		return protocol.Errorf(protocol.WriteGap,
-			"too many rejections or results are waiting: acknowledge them in the settled field of a write")
+		return ErrUnacknowledged
 	}
 	return protocol.Errorf(protocol.WriteGap, "write %d is not the next: send every unsettled write, in order", t.ID)
 }

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// Timeout is for how long an answer is awaited.
+	// Timeout is for how long an answer is awaited, from the start of the mutator's latest run.
 	Timeout = 30 * time.Second
+	// longestWait bounds that for a backend which keeps starting again.
+	longestWait = 10 * Timeout
 	// HedgeAfter is how long a request may go unanswered, with no sign of work in Postgres, before it is sent again.
 	HedgeAfter = 3 * time.Second
 	// MaxAnswerBytes is more than any answer may have.
@@ -60,11 +62,17 @@ func NewClient(url, secret string, connections int) *Client {
 		// All requests share an HTTP/2 connection, so a silent one must be closed, and not only left unused.
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 		return &http.Client{
-			Transport: transport, Timeout: Timeout,
+			Transport: transport, Timeout: longestWait,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 	}
 	return &Client{url: url, secret: secret, pooled: newClient(true), fresh: newClient(false)}
+}
+
+// Claim is what Postgres has shown of a request's write.
+type Claim struct {
+	Held  bool      // a transaction had it at the latest look
+	Rerun time.Time // when it last passed from one transaction to another, if it has
 }
 
 // Ask posts a write, and hedges against a connection that has gone silent.
@@ -72,7 +80,10 @@ func NewClient(url, secret string, connections int) *Client {
 // HTTP cannot tell such a connection from a slow mutator, but Postgres can: a backend that is at work has claimed the
 // write's id. If it has not, the request goes out again on a new connection, and the first answer counts. The ledger
 // lets only one of the two take effect.
-func (c *Client) Ask(ctx context.Context, body Request, claimed func() bool) (Answer, error) {
+//
+// A backend may need several runs to come to a rejection, which only its answer tells of. So each run that Postgres shows gets
+// the full time.
+func (c *Client) Ask(ctx context.Context, body Request, look func() Claim) (Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -88,8 +99,14 @@ func (c *Client) Ask(ctx context.Context, body Request, claimed func() bool) (An
 		return replied
 	}
 	original, hedge := post(c.pooled), (<-chan reply)(nil)
-	for ticks := time.Tick(HedgeAfter); ; {
+	for ticks, late := time.Tick(HedgeAfter), time.After(Timeout); ; {
 		select {
+		case <-late:
+			left := time.Until(look().Rerun.Add(Timeout))
+			if left <= 0 {
+				return Answer{}, fmt.Errorf("no answer came in %v: %w", Timeout, context.DeadlineExceeded)
+			}
+			late = time.After(left)
 		case r := <-original:
 			return r.answer, r.err
 		case r := <-hedge:
@@ -98,14 +115,14 @@ func (c *Client) Ask(ctx context.Context, body Request, claimed func() bool) (An
 				return r.answer, nil
 			}
 		case <-ticks:
-			if hedge == nil && !claimed() {
+			if hedge == nil && !look().Held {
 				hedge = post(c.fresh)
 			}
 		}
 	}
 }
 
-// Post posts a request once.
+// Post posts a request once. The context must bound the wait.
 func (c *Client) Post(ctx context.Context, body Request) (Answer, error) {
 	return c.post(ctx, c.pooled, body)
 }

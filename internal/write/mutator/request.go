@@ -6,6 +6,7 @@ package mutator
 
 import (
 	"bytes"
+	"compress/zlib"
 	"encoding/json"
 	"regexp"
 	"strconv"
@@ -33,8 +34,13 @@ type Request struct {
 	Hints   map[string]protocol.Hint `json:"hints,omitempty"`
 	Tables
 
+	// Unsynced has the columns of Referral.Columns that the write may do without. By being there, it allows that referral.
+	Unsynced []NamedColumn `json:"unsynced"`
+
 	// Guard lets the mutator act as its user.
 	Guard *sqlgen.Guard `json:"guard,omitempty"`
+	// Deflated is the guard in another form. See Deflate.
+	Deflated []byte `json:"deflated,omitempty"`
 
 	// Optional asks the backend to answer 429 unless it has connections to spare, since the write has hung before.
 	Optional bool `json:"optional,omitempty"`
@@ -57,7 +63,17 @@ func NewRequest(write *protocol.Write, claims query.Values, client, ticket strin
 	return Request{
 		Mutator: write.Mutator, Args: write.Args, Claims: claims, Client: client, ID: write.ID, Ticket: ticket,
 		Exact: exact(write, claims), Guessed: write.Guessed, Hints: write.Hints, Tables: tables, More: []string{},
+		Unsynced: []NamedColumn{},
 	}
+}
+
+// Deflate shortens the guard, whose statements each repeat the user's claims. A backend that cannot read it finds no shapes,
+// and refers the write back without Referral.Inflates.
+func (r *Request) Deflate() {
+	var deflated bytes.Buffer
+	w := zlib.NewWriter(&deflated)
+	_, _ = json.NewEncoder(w).Encode(r.Guard), w.Close() // neither can fail
+	r.Guard, r.Deflated = new(sqlgen.Guard), deflated.Bytes()
 }
 
 var mayBeLong = regexp.MustCompile(`[\d.]{16}|\d[eE][+-]?\d{3}`)
@@ -104,6 +120,8 @@ func exact(write *protocol.Write, claims query.Values) string {
 type Answer struct {
 	Outcome string `json:"outcome"`
 	Message string `json:"message"`
+	// Declined says that levada.claim has returned false, for the write after the committed ones.
+	Declined bool `json:"declined,omitempty"`
 	// Refused says that the mutator or a constraint has judged the write, and that nothing has merely failed.
 	Refused bool `json:"refused,omitempty"`
 	// Unfit says that the mutator gave a row a value for which a row write is rejected as protocol.BadWrite.

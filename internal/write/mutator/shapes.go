@@ -56,6 +56,16 @@ type Referral struct {
 	Lost   bool     `json:"lost"`  // Postgres lacks a statement of the guard
 	Names  bool     `json:"names"` // the backend lacks a table of the guessed rows, which may have been renamed
 	Failed *Failure `json:"failed"`
+	// Columns are those that the backend's schema lacks, and for which its ORM has left out or refused a field.
+	Columns []NamedColumn `json:"columns"`
+
+	Inflates bool `json:"inflates"` // goes with any of those, and says that the backend reads Request.Deflated
+}
+
+// NamedColumn has Postgres's names.
+type NamedColumn struct {
+	Table  string `json:"table"`
+	Column string `json:"column"`
 }
 
 func (*Referral) Error() string { return "the backend has referred the write to the node" }

@@ -198,7 +198,9 @@ func (s *socket) deliverUp() bool {
 	case *protocol.Write:
 		s.write(m)
 	case *protocol.Got:
-		s.loads[m.Rows].Sent()
+		if m.Settled == 0 { // this ledger always has room
+			s.loads[m.Rows].Sent()
+		}
 	}
 	return true
 }

@@ -281,12 +281,8 @@ test.for(["makes", "makes no"])(
     await client.insert("reading", { body: `child of ${parent.id}` }).queued;
     if (how === "makes") db.exec("PRAGMA max_page_count = 1");
     else disk.refuses = /^REPLACE/;
-    const ledgerFull = new Promise((resolve) =>
-      client.status.subscribe(({ error }) => error?.code === "write_gap" && resolve(0)),
-    );
     client.setOffline(false);
-    if (how === "makes") expect(await imports.at(-1)!.outcome).toMatchObject({ status: "saved" });
-    else await ledgerFull;
+    expect(await imports.at(-1)!.outcome).toMatchObject({ status: "saved" });
     await client.close();
 
     db.exec("PRAGMA max_page_count = 1000000");

@@ -160,7 +160,7 @@ test("a write that uses the id of a rejected row is rejected too, and those afte
   expect([shown(), await rig.saved("SELECT count(*) FROM reply")]).toEqual(["good", ["0"]]);
 });
 
-test("a queue whose results outgrow the ledger gets every id, over several sockets", async () => {
+test("a queue whose results outgrow the ledger gets every id, and keeps its socket", async () => {
   const { client } = await connect({ offline: true });
   const errors = new Set<string | undefined>();
   client.status.subscribe(({ error }) => errors.add(error?.code));
@@ -171,7 +171,7 @@ test("a queue whose results outgrow the ledger gets every id, over several socke
   client.setOffline(false);
   await Promise.all(writes.map((write) => write.outcome));
   expect(ids.map(client.realId)).toEqual(ids.map((_, i) => 40 + i));
-  expect(errors).toContain("write_gap");
+  expect(errors).not.toContain("write_gap");
 });
 
 test("a mutator's outcome has what it returned on the backend", async () => {

@@ -8,6 +8,7 @@ import {
   type GuessedRow,
   type Hints,
 } from "@levada/client/internal";
+import type { NamedColumn } from "./failure.ts";
 import type { Plans } from "./guard.ts";
 
 export interface Call {
@@ -27,8 +28,12 @@ export interface Call {
   readonly spare?: Readonly<
     Record<string, { readonly former?: readonly string[]; readonly relations?: readonly string[] }>
   >;
+  /** The columns of which the node has been asked, and that are not synced. A node that cannot be asked sends no list. */
+  readonly unsynced?: readonly NamedColumn[];
   /** The rules, for a mutator that acts as its user. A node that is too old sends none. */
   readonly guard?: Plans;
+  /** Stands for `guard` in a request that was too large otherwise. */
+  readonly deflated?: string;
   readonly claims: Claims;
   readonly client: string;
   readonly id: number;
@@ -63,6 +68,15 @@ export function readCall(text: string, shared = false): Call | undefined {
   } catch {
     return undefined;
   }
+}
+
+export const inflates = typeof DecompressionStream === "function";
+
+export async function inflated(call: Call): Promise<Call> {
+  if (!call.deflated || !inflates) return call;
+  const bytes = Uint8Array.from(atob(call.deflated), (character) => character.charCodeAt(0));
+  const text = new Blob([bytes]).stream().pipeThrough(new DecompressionStream("deflate"));
+  return { ...call, guard: (await new Response(text).json()) as Plans };
 }
 
 /** Returns nothing if the text is not a request to run several writes in one transaction. */

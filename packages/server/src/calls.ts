@@ -163,6 +163,11 @@ export class Calls implements Run {
     });
   }
 
+  /** An ORM has left a field out of a row of the table that SQL calls so. */
+  noteLeftOut(table: string, field: string): void {
+    this.#session.fit.noteLeftOut(table, field);
+  }
+
   /** Spoils the run, even if the mutator catches this. */
   mistake(advice: string): unknown {
     return this.#session.fail(new Mistake(advice));

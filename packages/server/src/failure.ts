@@ -38,9 +38,16 @@ export interface Failure {
   readonly [fieldOfError: string]: unknown;
 }
 
-/** The node must send other statements for the rules, or make sure of its tables' names, and then the write again. See guard.ts. */
+/** As Postgres names it. */
+export type NamedColumn = { readonly table: string; readonly column: string };
+
+/** The node must send other statements for the rules, or make sure of its tables' names or columns, and then the write again. See guard.ts. */
 export class Referral extends NeedsRelease {
-  readonly request: { readonly needs: string } | { readonly lost: true } | { readonly names: true };
+  readonly request:
+    | { readonly needs: string }
+    | { readonly lost: true }
+    | { readonly names: true }
+    | { readonly columns: readonly NamedColumn[] };
 
   constructor(request: Referral["request"]) {
     super("the mutator will run again, once the node has sent the rules for this operation");

@@ -3,9 +3,11 @@
  * migration has retyped would come back changed. A mutator that uses such a column waits for the backend's next release.
  */
 import type { ColumnType, Schema } from "@levada/client";
-import { lacksPrivilege, lacksTable, mayMeetMigration, misfit } from "./failure.ts";
+import { bare } from "@levada/client/internal";
+import type { Call } from "./call.ts";
+import { lacksPrivilege, lacksTable, mayMeetMigration, misfit, Referral } from "./failure.ts";
 import type { Session } from "./session.ts";
-import { Source } from "./statement.ts";
+import { literal, Source } from "./statement.ts";
 
 /** Within a family, values.ts keeps a value whole. Each has the schema's names and SQL's. All other types travel as their text. */
 const families = [
@@ -36,11 +38,46 @@ function typesOf(type: ColumnType, value: string): [expected: ColumnType, presen
   return [[type, `pg_typeof(${base})::text`], ...(type.elem ? typesOf(type.elem, `(${base})[1]`) : [])];
 }
 
+const valueOf = (source: Source, column: string) => `(NULL::${source.qualified}).${source.bare(column)}`;
+
+const tablesByWord = new WeakMap<Schema, Map<string, string[]>>();
+
+/** The tables that SQL may mean by a name, in any of Postgres's schemas. */
+function tablesCalled(schema: Schema, word: string): string[] {
+  if (!tablesByWord.has(schema)) {
+    const tables = new Map<string, string[]>();
+    for (const [name, { sqlName = name }] of Object.entries(schema)) {
+      const last = sqlName.slice(sqlName.indexOf(".") + 1);
+      tables.set(last, [...(tables.get(last) ?? []), name]);
+    }
+    tablesByWord.set(schema, tables);
+  }
+  return tablesByWord.get(schema)!.get(word) ?? [];
+}
+
+/** A table, with those of its columns whose names in Postgres pass a test. */
+function sourceOf(schema: Schema, table: string, isUsed: (column: string) => boolean): Source {
+  const { columns } = schema[table]!;
+  return new Source(schema, table).using(Object.keys(columns).filter((name) => isUsed(columns[name]!.sqlName ?? name)));
+}
+
+/** Prisma holds arguments and rows against a schema of its own, so Postgres never sees those that it refuses. */
+function refusedByPrisma(error: unknown): { fields: Set<string>; label: boolean } {
+  const message = error instanceof Error && error.name.startsWith("PrismaClient") ? error.message : "";
+  const named = message.matchAll(/(?:[Aa]rgument|field) `(\w{1,200})`|^ {1,80}(\w{1,200}): /gm);
+  const fields = Array.from(named, ([, refused, passed]) => bare(refused ?? passed!));
+  return { fields: new Set(fields), label: /not found in enum|Invalid value for argument/.test(message) };
+}
+
 /** What one transaction has used of the schema. */
 export class Fit {
   readonly #session: Session;
   readonly #sources: Source[] = [];
   readonly #checked = new Set<string>();
+  /** The names in each statement of the app's own. */
+  readonly #statements: ReadonlySet<string>[] = [];
+  /** By a table's name in SQL, the bare names of the fields that an ORM has left out of its rows. */
+  readonly #leftOut = new Map<string, Set<string>>();
 
   constructor(session: Session) {
     this.#session = session;
@@ -51,11 +88,20 @@ export class Fit {
     this.#sources.push(...sources);
   }
 
+  /** Notes a statement of the app's own. It uses the columns that it names, of the tables that it names. */
+  hear(names: ReadonlySet<string>): void {
+    this.#statements.push(names);
+  }
+
+  noteLeftOut(table: string, field: string): void {
+    this.#leftOut.set(table, (this.#leftOut.get(table) ?? new Set<string>()).add(bare(field)));
+  }
+
   /** Throws unless the columns in use are as the schema has them. Call it after a statement, whose locks keep them so. */
-  async check(sources: readonly Source[]): Promise<void> {
+  async check(sources: readonly Source[], frame = (question: string) => question): Promise<void> {
     const tests = sources.flatMap((source) =>
       [...source.used].flatMap((column) => {
-        const value = `(NULL::${source.qualified}).${source.bare(column)}`;
+        const value = valueOf(source, column);
         if (this.#checked.has(value)) return [];
         this.#checked.add(value);
         return typesOf(source.type(column), value).map((types) => [`${source.name}.${column}`, ...types] as const);
@@ -63,20 +109,86 @@ export class Fit {
     );
     if (tests.length === 0) return;
     const question = `SELECT to_json(ARRAY[${tests.map(([, , present]) => present)}])::text AS types`;
-    const answer = await this.#session.forApp(question).catch((error) => {
-      if (!lacksPrivilege(error)) throw this.#session.fail(misfit(error.message, error));
-    });
-    const types: string[] = answer ? JSON.parse(answer.rows[0]!.types as string) : [];
+    const [answer] = await this.#ask(frame(question));
+    const types: string[] = answer ? JSON.parse(answer.types as string) : [];
     const at = types.findIndex((type, i) => !fits(tests[i]![1], type));
     if (at >= 0) throw this.#session.fail(misfit(`${tests[at]![0]} has the type ${types[at]} in Postgres`));
   }
 
+  /** Does the same for the app's own SQL, once the mutator has returned. Its role may be barred from a namesake of its table. */
+  async checkOwnSql(schema: Schema, call: Call): Promise<void> {
+    await this.check(this.#named(schema), (question) => `SAVEPOINT levada_fit; ${question}; RELEASE levada_fit`);
+    if (this.#session.lastError) await this.#session.query("ROLLBACK TO levada_fit; RELEASE levada_fit");
+    await this.#referNewer(schema, call, this.#withLeftOut(schema));
+  }
+
   /** Throws if the reason for a rejection may come from a migration. The transaction has ended by now. */
-  async confirm(schema: Schema, reason: unknown): Promise<void> {
-    await this.check(this.#sources);
+  async confirm(schema: Schema, call: Call, reason: unknown): Promise<void> {
+    const { fields, label } = refusedByPrisma(reason);
+    const all = fields.size > 0 ? Object.keys(schema) : [];
+    const refused = all.map((table) => sourceOf(schema, table, (column) => fields.has(bare(column))));
+    const used = [...this.#named(schema), ...refused];
+    await this.check([...this.#sources, ...used]);
+    if (label) await this.#checkLabels(used);
+    await this.#referNewer(schema, call, [...this.#withLeftOut(schema), ...all.map((name) => [name, fields] as const)]);
     if (!mayMeetMigration(reason)) return;
-    // Nothing says which columns the app's own SQL names. But no change of a column explains a missing table.
+    // The app's own SQL may have reached a column without naming it. But no change of a column explains a missing table.
     for (const [table, { key, columns }] of Object.entries(schema))
       await this.check([new Source(schema, table).using(lacksTable(reason) ? key : Object.keys(columns))]);
+  }
+
+  /** Gives no rows if the role may not ask. */
+  async #ask(question: string) {
+    const answer = await this.#session.forApp(question).catch((error) => {
+      if (!lacksPrivilege(error)) throw this.#session.fail(misfit(error.message, error));
+    });
+    return [answer ?? []].flat().flatMap(({ rows }) => rows);
+  }
+
+  #named(schema: Schema): Source[] {
+    return this.#statements.flatMap((names) =>
+      [...names]
+        .flatMap((word) => tablesCalled(schema, word))
+        .map((table) => sourceOf(schema, table, (column) => names.has("*") || names.has(column))),
+    );
+  }
+
+  #withLeftOut(schema: Schema) {
+    return [...this.#leftOut].flatMap(([word, fields]) =>
+      tablesCalled(schema, word).map((table) => [table, fields] as const),
+    );
+  }
+
+  async #checkLabels(sources: readonly Source[]): Promise<void> {
+    const questions = sources.flatMap((source) =>
+      [...source.used].flatMap((column) =>
+        typesOf(source.type(column), valueOf(source, column))
+          .filter(([{ labels }]) => labels)
+          .map(
+            ([{ labels }, type]) => `SELECT ${literal(`${source.name}.${column}`)} AS name FROM pg_catalog.pg_enum
+              WHERE enumtypid = ${type}::regtype AND enumlabel <> ALL (ARRAY[${labels!.map(literal)}]::text[])`,
+          ),
+      ),
+    );
+    const [newer] = questions.length > 0 ? await this.#ask([...new Set(questions)].join(" UNION ALL ")) : [];
+    if (newer) throw this.#session.fail(misfit(`${newer.name} has a new label in Postgres`));
+  }
+
+  /** Throws if one of some fields is a column that the schema lacks. Only a node knows whether that is synced. */
+  async #referNewer(schema: Schema, { unsynced }: Call, fields: (readonly [string, ReadonlySet<string>])[]) {
+    if (!unsynced || fields.length === 0) return;
+    const tables = fields.map(([name]) => schema[name]!.sqlName ?? name);
+    const { rows } = await this.#session.query(
+      `SELECT (n - 1)::text AS place, attname::text AS name FROM unnest($1::text[]) WITH ORDINALITY AS t (name, n)
+         JOIN (pg_catalog.pg_class c JOIN pg_catalog.pg_namespace s ON s.oid = relnamespace) ON name = nspname || '.' || relname
+         JOIN pg_catalog.pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped`,
+      [tables.map((table) => (table.includes(".") ? table : `public.${table}`))],
+    );
+    const columns = rows.flatMap(({ place, name }) => {
+      const [[own, given], table, column] = [fields[Number(place)]!, tables[Number(place)]!, name as string];
+      if (!given.has(bare(column)) || sourceOf(schema, own, (known) => known === column).used.size > 0) return [];
+      return unsynced.some((one) => one.table === table && one.column === column) ? [] : [{ table, column }];
+    });
+    if (columns.length > 0) throw this.#session.fail(new Referral({ columns }));
   }
 }

@@ -1,7 +1,7 @@
 /** The backend's half of the contract in docs/writes.md. */
 import type { Schema } from "@levada/client";
-import { lookAgain, reserveLookout } from "./bans.ts";
-import { readCall, readTogether, type Call } from "./call.ts";
+import { lookAgain } from "./bans.ts";
+import { inflated, inflates, readCall, readTogether, type Call } from "./call.ts";
 import { Conduct, Reputations } from "./conduct.ts";
 import {
   BadValue,
@@ -19,6 +19,7 @@ import { Referral, RetryLater, RunAgain, statusOf, TableRewritten, UnknownColumn
 import { Guard } from "./guard.ts";
 import { asBackend } from "./identity.ts";
 import { expectIsolation, isolationOf } from "./isolation.ts";
+import { reserveLookout } from "./lookout.ts";
 import { handlerOf, type Reply, type Responder } from "./node.ts";
 import { PassedRows } from "./passed.ts";
 import { Contested } from "./reads.ts";
@@ -30,6 +31,7 @@ import { expectFresh, StaleConnection } from "./stale.ts";
 import { countsSoFar, LockBudget, tablesTouched } from "./tables.ts";
 import { runTogether } from "./together.ts";
 import { Trial } from "./trial.ts";
+import { Watch } from "./watch.ts";
 
 export type { HandlerOptions };
 
@@ -45,10 +47,13 @@ interface Answer {
   readonly unknown?: UnknownColumn["names"];
   readonly refused?: boolean;
   readonly unfit?: boolean;
-  readonly referral?: Referral["request"] | { readonly failed: Failure };
+  readonly declined?: boolean;
+  readonly referral?: object;
 }
 
-const referred = (referral: Answer["referral"]): Answer => ({ outcome: "rejected", committed: 0, referral });
+function referred(request: Referral["request"] | { readonly failed: Failure }): Answer {
+  return { outcome: "rejected", committed: 0, referral: { ...request, inflates } };
+}
 
 /** After this long, a request begins no more of its client's writes. */
 const longestSeriesMs = 250;
@@ -80,9 +85,15 @@ export function createMutatorHandler<S extends Schema>(
     const report = reportOf(options, call);
     let verdict: Verdict;
     let used: Session | undefined;
+    let watch: Watch | undefined;
     const run = (again: boolean): Promise<Verdict> =>
-      inSession(options, async (session, restart) => {
+      inSession(options, async (session, restartClock) => {
         used = session;
+        const restart = () => {
+          restartClock();
+          watch?.stop();
+          watch = new Watch(options.pool, session, timeoutOf(options));
+        };
         if (again) await expectFresh(options.pool, session);
         const verdict = await decide(options, call, session, restart, { budget, reputations }, deadline);
         if (verdict.outcome === "rejected" && session.doubtsTypes) await expectFresh(options.pool, session);
@@ -96,10 +107,13 @@ export function createMutatorHandler<S extends Schema>(
       report(error);
       const status = used?.claimed && (!used.blameless || isTimeout(error)) ? statusOf(error, used.connected) : 503;
       // Postgres hides from the node what another role's transaction is doing.
-      const headers = status === 504 && used?.mostlyBusy ? { "Levada-Time-In": "postgres" } : undefined;
+      const headers = status === 504 && (await watch?.sawWork(error)) ? { "Levada-Time-In": "postgres" } : undefined;
       return { status, headers: { ...headers, ...heedsOptional }, text: "try again" };
+    } finally {
+      watch?.stop();
     }
-    if (verdict.outcome === "done") return { outcome: "done", committed: verdict.committed ? 1 : 0 };
+    if (verdict.outcome === "done")
+      return verdict.committed ? { outcome: "done", committed: 1 } : { outcome: "done", committed: 0, declined: true };
     if (verdict.failed) return referred({ failed: verdict.failed });
     if (!isRefusal(verdict.error)) report(verdict.error);
     const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
@@ -120,7 +134,7 @@ export function createMutatorHandler<S extends Schema>(
     if (!call) return { status: 400, text: "post a write, as a Levada node does" };
     if (call.optional && !hasRoom(options.pool)) return { status: 429, text: "no connection is spare" };
     const deadline = began + timeoutOf(options);
-    const first = await serve(call, deadline);
+    const first = await serve(call.deflated ? await inflated(call) : call, deadline);
     if ("status" in first) return first;
     let answer = first;
     // The node sends again whatever is not answered here.
@@ -131,7 +145,8 @@ export function createMutatorHandler<S extends Schema>(
       answer = { ...served, committed: answer.committed + served.committed };
     }
     const plain = call.more && reputations.isPlain(call.mutator) ? true : undefined;
-    return json({ ...answer, committed: call.more ? answer.committed : undefined, plain });
+    const { committed, declined } = call.more ? answer : ({} as Partial<Answer>);
+    return json({ ...answer, committed, declined, plain });
   };
   return handlerOf(respond);
 }
@@ -282,6 +297,7 @@ async function attempt<S extends Schema>(
 
     // A mutator may have caught the error that aborted its transaction, and then COMMIT would quietly roll back.
     if (session.trouble ?? session.lastError) throw session.lastError;
+    await session.fit.checkOwnSql(options.schema, call);
     const stored = result && claimed.encoding !== "UTF8" ? inAscii(result) : result;
     if (stored && new TextEncoder().encode(stored).length > mostResultBytes)
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
@@ -300,7 +316,7 @@ async function attempt<S extends Schema>(
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const reason = isRefusal(error) ? error : (session.lastError ?? error);
     await rewrites.rollBackAndCheck(claimed, committing ? error : undefined);
-    await session.fit.confirm(options.schema, reason);
+    await session.fit.confirm(options.schema, call, reason);
     const failed = committing ? guard.failedAtCommit(reason) : session.failure;
     return {
       outcome: "rejected",

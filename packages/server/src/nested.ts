@@ -80,6 +80,7 @@ export class NestedTransactions {
     if (kind === "commit") return this.#commit(by);
     this.#expectFitting(command, by);
     this.#settings.hear(command.text, values ?? config.values);
+    this.#session.fit.hear(command.names);
     // The extended protocol takes only one statement, so Postgres refuses what was split wrongly. A named statement would stay
     // on the pooled connection, and fail there once a migration has changed its result.
     const unnamed = { ...config, name: undefined, text: command.text, queryMode: "extended" };

@@ -94,6 +94,21 @@ function batchByTurn(calls: Calls, { _requestHandler: handler }: { _requestHandl
   Object.defineProperty(handler, "dataloader", { get });
 }
 
+/** Drizzle leaves out of a row, without a word, each field that its table lacks. That may be a column which is newer. */
+function watchFields(calls: Calls, { dialect }: { dialect?: Orm }): void {
+  if (!dialect) return;
+  function note(table: Record<symbol, any>, rows: object[]): void {
+    const [name, columns] = [table[Symbol.for("drizzle:OriginalName")], table[Symbol.for("drizzle:Columns")]];
+    for (const [field, value] of rows.flatMap(Object.entries))
+      if (!Object.hasOwn(columns, field) && value?.value !== undefined) calls.noteLeftOut(name, field);
+  }
+  wrap(dialect, "buildUpdateSet", (call, table, row) => (note(table, [row]), call(table, row)));
+  wrap(dialect, "buildInsertQuery", (call, insert) => {
+    if (Array.isArray(insert.values)) note(insert.table, insert.values);
+    return call(insert);
+  });
+}
+
 /**
  * Makes a Drizzle, Kysely or Prisma object that runs every statement in this mutator's transaction. Whatever the callback of one of
  * its transactions calls is inside that transaction, even through `tx` or the outer object. The mutator's other parts wait meanwhile.
@@ -109,5 +124,6 @@ export function ormOf<T extends object>(tx: Trusted, make: (pool: pg.Pool) => T)
   if (!accounted && !("transaction" in orm))
     throw calls.mistake("the function that is given to ormOf must return the ORM's object itself");
   batchByTurn(calls, orm as object);
+  watchFields(calls, orm);
   return adopt(calls, orm as Orm) as T;
 }

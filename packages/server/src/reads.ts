@@ -200,10 +200,12 @@ export class Reads {
     return rows[0]?.role as string | undefined;
   }
 
+  /** No row can be locked in a part of the mutator that is read-only. */
   async #mayLock(table: string): Promise<boolean> {
-    const { rows } = await this.#session.forApp("SELECT has_any_column_privilege(to_regclass($1), 'UPDATE') AS may", [
-      table,
-    ]);
+    const { rows } = await this.#session.forApp(
+      "SELECT has_any_column_privilege(to_regclass($1), 'UPDATE') AND NOT current_setting('transaction_read_only')::bool AS may",
+      [table],
+    );
     return rows[0]!.may === true;
   }
 

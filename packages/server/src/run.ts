@@ -196,12 +196,12 @@ export async function claim<S extends Schema>(
            set_config('extra_float_digits', '1', true), set_config('array_nulls', 'on', true)),
          current_setting('server_encoding'), current_setting('session_authorization'), current_setting('role'),
          ${hasSnapshot ? "pg_snapshot_xmin(pg_current_snapshot())::text" : "''"}, levada.claim(${literal(ticket)}::text)::text,
-         current_setting('levada.second_look', true), set_config('lock_timeout', '${lockTimeout}', true)])::text AS state`,
+         current_setting('levada.second_look', true), pg_backend_pid()::text, set_config('lock_timeout', '${lockTimeout}', true)])::text AS state`,
     )
     .catch(explainClaim);
   const rows = [results].flat().flatMap((result) => result.rows);
-  const [, encoding, login, role, oldest, granted, look] = JSON.parse(rows.at(-1)!.state as string);
-  session.claimed = granted === "true";
+  const [, encoding, login, role, oldest, granted, look, pid] = JSON.parse(rows.at(-1)!.state as string);
+  [session.claimed, session.pid] = [granted === "true", Number(pid)];
   if (session.claimed) return { encoding, login, role, oldest, look, reads: rows[0]!.reads } as Claimed;
   await session.query("ROLLBACK");
   return undefined;

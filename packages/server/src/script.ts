@@ -8,6 +8,8 @@ export interface Command {
   readonly words: string;
   /** The last of those, which names a savepoint. */
   readonly name: string;
+  /** All its words that may be names, and a star if it uses every column of a table. */
+  readonly names: ReadonlySet<string>;
   /** It asks for locks: on tables, or on rows or advisory ones. */
   readonly locks?: "tables" | "other";
 }
@@ -30,6 +32,9 @@ const kinds: [RegExp, Command["kind"]][] = [
   [/^release /, "release"],
 ];
 
+/** After these, a star stands for columns. Otherwise it multiplies, or counts rows. */
+const beforeColumns = /^([.,)]|select|distinct|all|returning)$/i;
+
 /** No statement about the transaction has more words than this. */
 const mostWords = 16;
 
@@ -37,7 +42,8 @@ const mostWords = 16;
 export function split(script: string): Command[] {
   const commands: Command[] = [];
   let words: string[] = [];
-  let [start, at, previous] = [0, 0, ""];
+  let names = new Set<string>();
+  let [start, at, previous, lastText] = [0, 0, "", ""];
   let depth = 0; // of parentheses
   let atomic = 0; // of BEGIN ATOMIC, and of each CASE inside that
   let locks: Command["locks"];
@@ -45,14 +51,16 @@ export function split(script: string): Command[] {
     const joined = words.join(" ");
     const kind = kinds.find(([pattern]) => pattern.test(joined))?.[1] ?? "other";
     if (words.length > 0)
-      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, locks });
-    [start, words, locks] = [at, [], undefined];
+      commands.push({ text: script.slice(start, at), kind, words: joined, name: words.at(-1)!, names, locks });
+    [start, words, names, locks] = [at, [], new Set(), undefined];
   };
   for (const [text, end] of tokensOf(script)) {
     at = end;
     const word = text[0] === '"' ? text.slice(1, -1) : text.toLowerCase();
     if (text === ";" && depth <= 0 && atomic === 0) finish();
     else if (words.length < mostWords) words.push(word);
+    if (text !== "*" || beforeColumns.test(lastText)) names.add(word.replaceAll('""', '"'));
+    lastText = text;
 
     if (/^pg_(try_)?advisory_(xact_)?lock/.test(word)) locks = "other";
     if (text[0] === '"') continue;

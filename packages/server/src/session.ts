@@ -59,6 +59,8 @@ export class Session {
   lastError: unknown;
   /** The write's id has been claimed, so what goes wrong may be the mutator's fault. */
   claimed = false;
+  /** Postgres's process for the present transaction. */
+  pid = 0;
   /** The connection's own settings, if it is to run mutators. */
   baseline: Baseline | undefined;
   /** Each transaction begins by discarding the connection's plans, so that none of them can be stale. */

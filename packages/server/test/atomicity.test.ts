@@ -377,3 +377,16 @@ test.each<[string, It, string | null]>([
   const response = await respond(it, { timeoutMs: 2000 });
   expect([response.status, response.headers.get("Levada-Time-In")]).toEqual([504, expected]);
 });
+
+test("time that went to a silent link is not called Postgres's", async () => {
+  const silent = {
+    async connect() {
+      const connection = await pool.connect();
+      const query = (sent: any, values: any) =>
+        sent.text?.includes("lost on the way") ? new Promise(() => {}) : connection.query(sent, values);
+      return new Proxy(connection, { get: (_, name) => (name === "query" ? query : Reflect.get(connection, name)) });
+    },
+  };
+  const response = await respond((tx) => sql(tx, "SELECT 'lost on the way'"), { timeoutMs: 2000, pool: silent });
+  expect([response.status, response.headers.get("Levada-Time-In")]).toEqual([504, null]);
+});

@@ -3,7 +3,7 @@ import { queries } from "@levada/client";
 import type { Pool } from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { count } from "../../client/src/aggregates.ts";
-import { sql } from "../src/index.ts";
+import { sql, transaction } from "../src/index.ts";
 import { readCommitted, startBackend } from "./backend.ts";
 import { undone } from "./undone.ts";
 
@@ -299,4 +299,16 @@ test("many clients that count in one new row lose nothing, and each runs at most
   await Promise.all(Array.from({ length: 8 }, count));
   expect((await pool.query("SELECT n FROM counter")).rows).toEqual([{ n: 200 }]);
   expect(Math.max(...runs.values())).toBeLessThanOrEqual(3);
+});
+
+test("a read in a read-only part of a mutator takes no lock after a conflict, and loses no change", async () => {
+  const { pool, post, use } = await start();
+  await pool.query(rows);
+  let runs = 0;
+  use(async (tx) => {
+    const row = await transaction(tx, () => sql(tx, "SET TRANSACTION READ ONLY").then(() => counter(tx, 1)));
+    if (++runs <= 2) await pool.query(addTen);
+    await tx.update("counter", { id: 1, n: row.n + 1 });
+  });
+  expect([await post(), (await pool.query("SELECT n FROM counter")).rows]).toEqual(["done", [{ n: 21 }]]);
 });

@@ -32,11 +32,14 @@ export async function startWorldWithBackend(
       onError: (error) => errors.push(error),
     });
   let handler = handlerFor(world.schema);
+  const limits = { bodyBytes: Infinity };
   /** The mutator of each request that has had its answer. */
   const answered: string[] = [];
   const server = createServer(
     toNodeHandler(async (request) => {
-      const { mutator } = (await request.clone().json()) as { mutator: string };
+      const body = await request.clone().text();
+      if (body.length > limits.bodyBytes) return new Response(null, { status: 413 });
+      const { mutator } = JSON.parse(body) as { mutator: string };
       return handler(request).finally(() => answered.push(mutator));
     }),
   );
@@ -49,5 +52,5 @@ export async function startWorldWithBackend(
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
   const releaseWith = (schema: Schema) => void (handler = handlerFor(schema));
   const connect = (options = {}) => world.connect({ mutators, ...options });
-  return { ...world, errors, answered, release, releaseWith, connect };
+  return { ...world, errors, answered, limits, release, releaseWith, connect };
 }

@@ -76,6 +76,8 @@ export const DWARFING_FACTOR = 8;
 // settled all that it was sent. The longest wait leaves half of the second in which a commit is to be shown.
 export const LONG_QUEUE = 64;
 export const LONGEST_GATHER_MS = 500;
+// The ledger takes no write while it has 64 KiB of outcomes that are not acknowledged, so a patch with half of that does not wait.
+export const MAX_GATHERED_LENGTH = 32_768;
 // A leader that wakes may read that it was replaced before it learns that another tab leads, and may even replace that
 // one. So the first time, a session only waits. It stops if that happens again soon, as it does between two copies.
 export const REPLACED_WAIT_MS = 1000;

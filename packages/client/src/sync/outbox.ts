@@ -22,7 +22,7 @@ import { addRealIds, hasAny, pruneRealIds } from "./realids.ts";
 import { DAMAGED, LACKS_FILE, idsMadeBy, originIn, outcomeOf, restored, standIn } from "./results.ts";
 import { authorOf, launchOf } from "./launches.ts";
 import { fromText } from "../replica/bytes.ts";
-import { MAX_WRITE_BYTES, MAX_IN_FLIGHT } from "./limits.ts";
+import { MAX_WRITE_BYTES, MAX_GATHERED_LENGTH, MAX_IN_FLIGHT } from "./limits.ts";
 
 const outOfDate: Problem = { code: "storage", message: "the stored state was out of date" };
 
@@ -60,6 +60,10 @@ export type Outbox = ReturnType<typeof newOutbox>;
 /** It changes `state`, which is the session's. */
 export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schema) {
   let sentHere = 0;
+  /** The last id with an entry in the ledger, and the last that this socket has acknowledged. */
+  let [listed, told] = [0, 0];
+  /** The length of the entries that the ledger last had. */
+  let ledgerLength = 0;
   /** `state.ids` as `forgetOldIds` left it. */
   let pruned = state.ids;
   /** A held write is still pending until its outcome is stored, and only then on the list. */
@@ -67,6 +71,10 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
 
   /** What a former id's ledger said of writes that are sent again, and that Postgres will only call `restored`. */
   const foreknown = new Map<number, Settlement>();
+
+  /** The ledger must go on listing a held write until the device does. */
+  const forgettable = (stored: GroupState): number =>
+    Math.max(Math.min(outbox.acknowledged(stored), writes.firstUnkept() - 1 - stored.offset), 0);
 
   /** Takes the layout of the stored rows. The first patch may replace that, and writes are sent only afterwards. */
   function noteFormerTypes(layout: string | undefined): void {
@@ -126,8 +134,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     const body = write?.body ?? {};
     const head: Head = {
       id: number - stored.offset,
-      // The ledger must go on listing a held write until the device does.
-      settled: Math.max(Math.min(outbox.acknowledged(stored), writes.firstUnkept() - 1 - stored.offset), 0),
+      settled: forgettable(stored),
       run: launchOf(body.name),
       origin: originOf(body),
       retry: body.again?.origin ? true : undefined,
@@ -274,10 +281,10 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       return Math.min(writes.last(), state.settled + MAX_IN_FLIGHT) > state.sent;
     },
 
-    /** How many writes are unsettled, as long as the node has some of them to work on; otherwise 0. */
+    /** How many writes are unsettled, as long as the node has some of them to work on, and room for their outcomes; otherwise 0. */
     get draining(): number {
       const { settled } = state;
-      return sentHere > settled ? writes.last() - settled : 0;
+      return sentHere > settled && ledgerLength < MAX_GATHERED_LENGTH ? writes.last() - settled : 0;
     },
 
     /** The id up to which outcomes are on the device, so that the ledger may forget them. */
@@ -290,7 +297,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
      * from before this tab started may have come from a backup, and have been saved in an earlier generation.
      */
     restart(): void {
-      sentHere = 0;
+      sentHere = listed = told = 0;
       state.bases ??= [
         [writes.inherited, ""],
         [END, basisOf(state) ?? ""],
@@ -320,6 +327,10 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
         messages.push(message);
         sentHere = number;
       }
+      // The writes that have been sent may be waiting for room in the ledger.
+      const settled = messages[0] || (told < listed && sentHere > state.settled) ? forgettable(stored) : told;
+      if (settled > told && !messages[0]) messages.push(JSON.stringify({ type: "got", settled }));
+      told = settled;
       return messages;
     },
 
@@ -342,8 +353,11 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
       while (state.settled < Math.min(own, state.sent)) {
         const id = ++state.settled - state.offset;
         const entry = entries.get(id) ?? (id < dropped && restored);
-        if (entry) take(state.settled, entry);
+        if (!entry) continue;
+        take(state.settled, entry);
+        listed = id;
       }
+      ledgerLength = [...entries.values()].reduce((sum, { message }) => sum + (message?.length ?? 0), 0);
       keepIds(before);
       // A run whose storage had failed sent writes without marking them, and with their origins.
       for (let number = state.settled + 1; number <= doubtful; number++) {
