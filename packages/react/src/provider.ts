@@ -79,14 +79,25 @@ function newSpare() {
 }
 type Spare = ReturnType<typeof newSpare>;
 
+/** The lazy clients that a render has used before any commit, each with what closes it until its next use. */
+const unclaimed = new Map<OwnedClient, () => void>();
+const claimed = new WeakSet<OwnedClient>();
+
 /**
  * Hydration cannot wait for a commit, and React tells nobody that it has given an attempt up. The hooks read no client while
- * they hydrate, so this one is made only when it is first used.
+ * they hydrate, so this one is made only when it is first used. If the app does use it, and no commit follows, it is closed
+ * together with its user's next client.
  */
 function lazyClient(options: ProviderOptions): OwnedClient {
   let made: OwnedClient | undefined;
-  const client = () => (made ??= makeClient(options)!);
-  return new Proxy({} as OwnedClient, {
+  function client(): OwnedClient {
+    if (made) return made;
+    made = makeClient(options)!;
+    const close = () => (unclaimed.delete(lazy), void made!.close(), (made = undefined));
+    if (!claimed.has(lazy) && typeof document !== "undefined") unclaimed.set(lazy, close);
+    return made;
+  }
+  const lazy: OwnedClient = new Proxy({} as OwnedClient, {
     get: (_, name) => (name === "user" ? String(options.user ?? "") : Reflect.get(client(), name)),
     set: (_, name, value) => Reflect.set(client(), name, value),
     has: (_, name) => name in client(),
@@ -96,6 +107,7 @@ function lazyClient(options: ProviderOptions): OwnedClient {
       return property && { ...property, configurable: true };
     },
   });
+  return lazy;
 }
 
 const never = () => () => {};
@@ -130,10 +142,14 @@ const canHide = "Activity" in React;
 /** Gives a function that keeps the client open until what it returns is called. */
 function retainer(client: OwnedClient): () => () => void {
   let users = 0;
+  function close(): void {
+    for (const [lazy, closeLazy] of unclaimed) if (lazy.user === client.user) closeLazy();
+    void client.close();
+  }
   return () => {
     users++;
     // The children's effects are cleaned up after their parent's, in the same turn.
-    return () => void (--users === 0 && queueMicrotask(() => users === 0 && void client.close()));
+    return () => void (--users === 0 && queueMicrotask(() => users === 0 && close()));
   };
 }
 
@@ -142,6 +158,8 @@ function Owner({ props, spare, hydrating }: { props: ProviderProps; spare: Spare
   const [retain] = useState(() => retainer(client));
   useInsertionEffect(() => {
     spare.commit(client);
+    claimed.add(client);
+    unclaimed.delete(client);
     return canHide ? retain() : undefined;
   }, [client, retain, spare]);
   useEffect(() => {

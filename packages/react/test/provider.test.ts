@@ -9,11 +9,11 @@ async function expectSteps(steps: [step: string, seen: string][], made: string[]
     import { LevadaProvider, useClient, useQuery, useStatus } from "@levada/react";
     import { Activity, createElement as h, startTransition, StrictMode, Suspense, use } from "react";
     import { createRoot, hydrateRoot } from "react-dom/client";
-    let arrive, root;
+    let arrive, root, eager;
     const data = new Promise((resolve) => (arrive = resolve));
     function Page() {
       const { user } = useClient();
-      useQuery(query), useStatus();
+      useQuery(query), useStatus(), eager && useClient().status;
       return user === "2" && use(data), user;
     }
     const app = (user) => h(LevadaProvider, { user, create }, h(Page));
@@ -88,6 +88,15 @@ test("a page hydrates with one client", () =>
 
 test("a hydration that fails makes no client of its own", () =>
   expectSteps([[`hydrate("1", "other")`, "1: 1"]], ["1"]));
+
+test("the client that a failed hydration has used is closed when its user leaves", () =>
+  expectSteps(
+    [
+      [`(eager = true, hydrate("1", "other"))`, "1: 1,1"],
+      [`root.render(app("3"))`, "3: 3"],
+    ],
+    ["1", "1", "3"],
+  ));
 
 test("a hydration that suspends makes one client, once it goes through", () =>
   expectSteps(
