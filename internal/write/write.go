@@ -205,7 +205,7 @@ func (w *Writer) settle(ctx context.Context, t ticket, p pending) *protocol.Erro
 		}
 		p.earlier = failed.shown
 		if why := o.rejection; why != nil {
-			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user(), statements: w.notesOnRejection(t, p)})
+			o = w.reject(ctx, t, why, attempt{patient: patient, user: p.user(), statements: w.notesOnRejection(t, p, schema)})
 			w.noteFailure(t, p, why, o)
 		} else if o == (outcome{}) {
 			w.saved.Add(1)
@@ -364,8 +364,8 @@ func (w *Writer) runOps(ctx context.Context, t ticket, p pending, policy *sqlgen
 	}
 }
 
-func (w *Writer) notesOnRejection(t ticket, p pending) []statement {
-	policy, err := w.policyFor(p.schema())
+func (w *Writer) notesOnRejection(t ticket, p pending, schema *row.Schema) []statement {
+	policy, err := w.policyFor(schema)
 	if err != nil {
 		return nil // so the write has no rows
 	}
