@@ -114,7 +114,7 @@ func (t *Table) Whole() *Table {
 	if t.families == 0 {
 		return t
 	}
-	whole := &Table{ID: t.ID, Name: t.Name, Columns: t.Columns[:len(t.Columns)-1], Key: t.Key[:len(t.Key)-1], References: t.References}
+	whole := &Table{ID: t.ID, Name: t.Name, Columns: t.Columns[:len(t.Columns)-1], Key: t.Key[:len(t.Key)-1]}
 	whole.Formerly, whole.Lacks = t.Formerly, t.Lacks
 	whole.Complete()
 	return whole

@@ -88,7 +88,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 		return nil
 	}
 	left := *t
-	left.Columns, left.References = slices.Clone(t.Columns), t.referencesKeptBy(now)
+	left.Columns = slices.Clone(t.Columns)
 	left.Formerly, left.Partial, left.Lacks = now.Formerly, now.Partial, now.Lacks
 	for i := range left.Columns {
 		c := &left.Columns[i]

@@ -177,8 +177,6 @@ type Table struct {
 	Key     []int    `json:"key"`
 	Indexes []*Index `json:"indexes,omitempty"` // the first is the primary key's
 
-	References []Reference `json:"references,omitempty"`
-
 	Revision uint32 `json:"revision,omitempty"` // the number of the schema that last changed what clients know of it
 	Birth    uint32 `json:"birth,omitempty"`    // names its stored rows, which last until it is backfilled anew
 	// Hidden is set while it is being backfilled, and then another table of its name may be the one that is served.
@@ -310,9 +308,6 @@ func ParseSchema(text []byte) (*Schema, error) {
 
 func (t *Table) wellFormed() bool {
 	missing := func(column int) bool { return column < 0 || column >= len(t.Columns) }
-	if slices.ContainsFunc(t.References, func(r Reference) bool { return slices.ContainsFunc(r.Columns, missing) }) {
-		return false
-	}
 	return len(t.Key) > 0 && !slices.ContainsFunc(t.Key, missing) && !slices.ContainsFunc(t.Indexes, func(x *Index) bool {
 		return x == nil || slices.ContainsFunc(x.Order, func(s Sort) bool { return missing(s.Column) }) ||
 			slices.ContainsFunc(x.Only, func(r Restriction) bool { return missing(r.Column) })
@@ -330,7 +325,7 @@ func Ledger() *Table {
 
 // Public returns what clients know of a table.
 func (t *Table) Public() *Table {
-	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, References: t.References, Revision: t.Revision, Formerly: t.Formerly}
+	public := &Table{ID: t.ID, Name: t.Name, Key: t.Key, Revision: t.Revision, Formerly: t.Formerly}
 	public.Lacks = passing(t.Lacks)
 	for _, c := range t.Columns {
 		told := Column{

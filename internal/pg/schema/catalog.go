@@ -15,20 +15,19 @@ import (
 
 // TableShape is what the SQL function levada.table_shape returns.
 type TableShape struct {
-	OID        uint32 // 0 if there is no such table
-	Kind       string // pg_class.relkind
-	Catalog    uint32 // the file of pg_attribute, in which the cells' slots are
-	Published  uint32 // the OID of its membership of the publication, or 0
-	Columns    []ColumnShape
-	Key        []string
-	Keepers    []uint32 `json:",omitempty"` // see levada.keepers; nil if no migration can avoid the event triggers
-	Indexes    []indexShape
-	References []referenceShape  `json:",omitempty"`
-	Defaults   map[string]string // by column, a hash of its default; nil in a note from before version 27
-	Triggered  bool              // an insert fires a trigger or a rule
-	Leaves     []LeafShape       // in the order of their OIDs
-	Leaving    []uint32          `json:",omitempty"` // former partitions, whose rows may yet come in the stream
-	Ghosts     []string          `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
+	OID       uint32 // 0 if there is no such table
+	Kind      string // pg_class.relkind
+	Catalog   uint32 // the file of pg_attribute, in which the cells' slots are
+	Published uint32 // the OID of its membership of the publication, or 0
+	Columns   []ColumnShape
+	Key       []string
+	Keepers   []uint32 `json:",omitempty"` // see levada.keepers; nil if no migration can avoid the event triggers
+	Indexes   []indexShape
+	Defaults  map[string]string // by column, a hash of its default; nil in a note from before version 27
+	Triggered bool              // an insert fires a trigger or a rule
+	Leaves    []LeafShape       // in the order of their OIDs
+	Leaving   []uint32          `json:",omitempty"` // former partitions, whose rows may yet come in the stream
+	Ghosts    []string          `json:",omitempty"` // a new one is the trace of a partition that no look may have seen
 }
 
 func (t *TableShape) column(match func(ColumnShape) bool) (ColumnShape, bool) {

@@ -121,7 +121,6 @@ func FirstState(notes []Note) *State {
 			e.Served.Birth = 0
 		}
 	}
-	s.link()
 	s.beginSchema()
 	return s
 }
@@ -288,7 +287,6 @@ func (s *State) Seal() (changed bool, err error) {
 		return false, pg.Ended("the definition of levada.ledger changed")
 	}
 	defer func() { s.edited = nil }()
-	s.link()
 	was := s.Schema
 	for name, before := range s.edited {
 		e := s.Entries[name]

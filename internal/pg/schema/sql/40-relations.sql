@@ -99,7 +99,7 @@ begin
     where indrelid = root and indisvalid and sorts is not null);
 end $$;
 
-drop function if exists levada.keyed, levada.serial;
+drop function if exists levada.keyed, levada.serial, levada.foreign_keys;
 
 -- A table's columns. A column is keyed if it is in a foreign key, or in a unique index other than the primary key, perhaps
 -- inside an expression. It is serial if its default takes the next value of a sequence. Each type is described once.
@@ -128,16 +128,6 @@ begin
       'generated', attgenerated <> '', 'virtual', attgenerated = 'v',
       'sources', case when attgenerated <> '' then levada.sources(root, attnum) end) order by attnum)
     from attributes join types using (atttypid, atttypmod, attcollation));
-end $$;
-
--- A table's validated foreign keys. One to a partitioned table has a further row for each partition, which alone ensures nothing.
-create or replace function levada.foreign_keys(root oid) returns jsonb
-language plpgsql stable set search_path = pg_catalog, pg_temp set plan_cache_mode = force_generic_plan as $$
-begin
-  return (
-    select coalesce(jsonb_agg(distinct jsonb_build_object('target', confrelid::bigint, 'from', conkey, 'to', confkey)), '[]')
-    from pg_constraint c where conrelid = root and contype = 'f' and convalidated
-      and coalesce((select confrelid from pg_constraint where oid = c.conparentid), confrelid) = confrelid);
 end $$;
 
 -- The keys that a table had before its next shape, oldest first, each as its columns' names in that shape. A column is
@@ -216,7 +206,6 @@ begin
                    from levada.defaults(c.oid)),
       'triggered', levada.filled_in(c.oid),
       'indexes', levada.indexes(c.oid),
-      'references', levada.foreign_keys(c.oid),
       'relations', levada.relations(c.oid),
       'ghosts', case when c.relkind = 'p' then levada.ghosts(array(
         select jsonb_array_elements_text(levada.relations(c.oid))::oid)) else '[]' end,

@@ -1,5 +1,5 @@
--- A shape without its indexes, defaults and foreign keys, and without one field of each leaf. A file is kept if it may hide
--- an unlogged load.
+-- A shape without its indexes, defaults and the foreign keys that installation 42 noted, and without one field of each leaf.
+-- A file is kept if it may hide an unlogged load.
 create or replace function levada.shape_without(shape jsonb, field text) returns jsonb
 language sql immutable set search_path = pg_catalog, pg_temp
 return shape - array['catalog', 'ghosts', 'indexes', 'keepers', 'relations', 'defaults', 'triggered', 'leaving', 'references']
@@ -15,12 +15,11 @@ return (was->'keepers' <> 'null') is true
 
 -- Whether a change of shape may have changed the table's rows, so that it matters at which commit that was. A new file
 -- alone, as from TRUNCATE or VACUUM FULL, has not. Nor have new rows in pg_attribute alone, as from a GRANT,
--- or fewer ghosts. It also matters when a foreign key was lost, since clients rely on those.
+-- or fewer ghosts.
 create or replace function levada.migrated(was jsonb, now jsonb) returns boolean
 language sql immutable set search_path = pg_catalog, pg_temp
 return coalesce(not was->'ghosts' @> (now->'ghosts'), false)
   or levada.rekeyed(was, now)
-  or exists (select jsonb_path_query(was, '$.references[*]') except select jsonb_path_query(now, '$.references[*]'))
   or was <> now and levada.shape_without(was, 'file') <> levada.shape_without(now, 'file')
   and (levada.shape_without(was, 'cells') <> levada.shape_without(now, 'cells')
     or jsonb_path_query_array(was, '$.leaves[*].cells.*.trace') <> jsonb_path_query_array(now, '$.leaves[*].cells.*.trace')
