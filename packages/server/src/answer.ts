@@ -31,7 +31,7 @@ export function readAnswer(schema: Schema, query: QueryAst, answer: Json): unkno
       ...related.flatMap(([name, child], i) => {
         const value = readAnswer(schema, child, cells[columns.length + i]!);
         const column = own(schema[query.from]!.columns, name);
-        return [[name, value], ...(column ? [shadowMark(name, value, column)] : [])];
+        return [[name, value], ...(column ? [shadowMark(name, value)] : [])];
       }),
     ]),
   );

@@ -28,5 +28,6 @@ test("no way of saving a row writes a query's value into the column of its name"
   expect(await stored(client.mutate.retitle())).toEqual(["saved", 'by the backend 1000 ["keep"]']);
   expect(() => client.mutate.save({ ...row, notes: undefined })).toThrow("amount has a query's");
   expect(() => client.mutate.save({ ...row, amount: undefined })).toThrow("notes has a query's");
+  expect(() => client.update("bill", structuredClone({ ...row, notes: undefined }))).toThrow("amount has a query's");
   expect(await stored(client.update("bill", { ...row, amount: 5n }))).toEqual(["saved", 'roof 5 ["keep"]']);
 });

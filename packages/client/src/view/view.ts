@@ -5,7 +5,7 @@
 import { withFields, type QueryAst } from "../query/ast.ts";
 import { appValue, type Sortable } from "../replica/decode.ts";
 import type { Move, Moves } from "../replica/replica.ts";
-import { shadowMark } from "../replica/shadowed.ts";
+import { noteShadow } from "../replica/shadowed.ts";
 import { combine, knownCells, type Row } from "../replica/table.ts";
 import type { Plan } from "./plan.ts";
 import { sameItems, sentFor } from "./sent.ts";
@@ -171,10 +171,7 @@ function valueOf(list: List, row: Row, gone: Gone): object {
     ),
     ...related.map(([name], i) => [name, entry.answers[i]] as const),
   ]);
-  for (const [name] of related) {
-    const column = table.layout.columns.find((column) => column.name === name);
-    if (column) Object.assign(value, Object.fromEntries([shadowMark(name, value[name], column.type)]));
-  }
+  for (const [name] of related) noteShadow(table, row, value, name);
   return (entry.value = table.madeOf(row, value));
 }
 

@@ -22,7 +22,7 @@ import type { Row, Table, Unknown } from "../replica/table.ts";
 import { labelOf, markedType, unconverted } from "../replica/retyped.ts";
 import type { Report } from "../report.ts";
 import type { ColumnType, Json, Schema, TableSchema } from "../query/schema.ts";
-import { shadowedFields } from "../replica/shadowed.ts";
+import { refuseShadowing, shadowedFields } from "../replica/shadowed.ts";
 import { holdsJson, originOf } from "../replica/stored.ts";
 import { respelled, unseenWrite } from "../replica/unknown.ts";
 import { noteRead, planRead } from "../view/reads.ts";
@@ -106,6 +106,7 @@ export interface Scene {
 export function writtenFields(table: TableSchema | undefined, verb: string, row: object): [string, unknown][] {
   const names = new Set([...Object.keys(row), ...Object.keys(table?.columns ?? {})]);
   for (const name of shadowedFields(row)) names.delete(name);
+  if (verb !== "delete") refuseShadowing(row, (name) => names.has(name) && !!own(table?.columns, name));
   return Array.from(names, (name): [string, unknown] => [name, fieldOf(row, name)]).filter(([name, value]) => {
     const column = own(table?.columns, name);
     const computed = column ? column.generated : own(table?.relations, name) || relatedFields.get(table!)?.has(name);
