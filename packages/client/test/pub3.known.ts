@@ -19,5 +19,7 @@ test("a client syncs behind a proxy that passes a socket's bytes only in blocks,
       for (; held.length >= 4096; held = held.subarray(4096)) near.write(held.subarray(0, 4096));
     });
   });
-  expect(await statusWithin(30_000, connect({ url, fetch }).insert("todo", { id: 1 })), "it never fell back").toBe("saved");
+  expect(await statusWithin(30_000, connect({ url, fetch }).insert("todo", { id: 1 })), "it never fell back").toBe(
+    "saved",
+  );
 });
