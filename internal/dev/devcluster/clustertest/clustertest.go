@@ -52,7 +52,9 @@ func Binary(t testing.TB) string {
 // Start starts a cluster that stops with the test. If the test failed, it shows the end of each process's output.
 func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
-	options.Binary = Binary(t)
+	if options.Binary == "" {
+		options.Binary = Binary(t)
+	}
 	settings := map[string]string{"timezone": pgtest.TimeZone}
 	maps.Copy(settings, options.Postgres.Settings)
 	options.Postgres.Settings = settings

@@ -1,0 +1,50 @@
+//go:build knownbugs
+
+package write
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
+)
+
+// A Postgres that is short of cores must get fewer and larger transactions. Here its backends run a twentieth of the time.
+func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
+	const clients = 1000
+	const backends = "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE datname = current_database() " +
+		"AND application_name = '" + sqlgen.ApplicationName + "'"
+	f := newFixture(t)
+	w := f.node(Config{sharedFor: batchTime})
+	submit := func(n int) {
+		q, _ := f.open(w, fmt.Sprint("c", n))
+		q.Submit(ops(1, fmt.Sprintf(`{"insert": "event", "row": {"id": %d}}`, n)), query.Values{"sub": []byte(strconv.Itoa(n))})
+	}
+	signal := func(pids string, s syscall.Signal) {
+		for pid := range strings.FieldsSeq(pids) {
+			if pid, err := strconv.Atoi(pid); err == nil {
+				_ = syscall.Kill(pid, s) // it may have ended
+			}
+		}
+	}
+	submitted := 0
+	f.until("all are saved", func() bool {
+		for end := min(submitted+100, clients); submitted < end; submitted++ {
+			submit(1 + submitted)
+		}
+		pids := f.value(backends)
+		signal(pids, syscall.SIGSTOP)
+		time.Sleep(2 * batchTime)
+		signal(pids, syscall.SIGCONT)
+		return f.value("SELECT count(*) FROM event") == fmt.Sprint(clients)
+	})
+	transactions, _ := strconv.Atoi(f.value("SELECT count(DISTINCT xmin::text) FROM event"))
+	if transactions > clients/fewSharers {
+		t.Errorf("%d writes took %d transactions, on %d connections", clients, transactions, len(strings.Fields(f.value(backends))))
+	}
+}
