@@ -23,8 +23,8 @@ The name has *passed* if another part has it while the owner exists. It stays so
   The price is a backfill after the answer. We considered keeping the cells under no name, but the stream identifies columns by name.
 - **A query without `select`** goes on through a backfill without the column. Here that could last for days, so it waits, unless the file does not ask for that column.
 - **A rule needs more than a write does.** `DROP private, ADD private DEFAULT false` is the same column to a write, and would open every row. So a replaced column is marked until the next apply, and no stored rule may read it.
-- **Mutators** name no columns to the node. Postgres has one wait at its commit if it holds a lock on a table with an open question. That needs the note, so a mutator can slip through in the quarter of a second before a poll,
-  or if its snapshot is older than the migration. It is then where any backend is.
+- **Mutators** name no columns to the node. Postgres has one wait at its commit if it holds a lock on a table with an open question. Without event triggers the note may lag, so the commit also compares those tables with the catalog.
+  A snapshot that is older than the migration shows neither. `@levada/server` runs such a mutator again anyway, and a backend of one's own is then where any backend is.
 - **Labels** can be renamed without any lock on the table, so the check of column numbers under that lock does not see it. A write that gives a label compares the enum with its node's, after Postgres has read the label.
 
 ## Tables
@@ -45,7 +45,7 @@ A flag in a lone node's service file would answer every later migration at the n
 ## Cost
 
 On one busy machine, a migration's note took about as long as before: 22 ms against 23 for a table of 12 columns, and 301 against 277 for one of 1,000, with the commit.
-To compare an enum's labels takes 8 µs for each write that gives one, and to look for open questions 8 µs for each mutator's transaction.
+To compare an enum's labels takes 8 µs for each write that gives one, and to look for open questions about 12 µs for each mutator's transaction, or 0.3 ms without event triggers.
 
 ## What went
 

@@ -181,3 +181,27 @@ func TestATableThatTakesADroppedOnesNameIsClosedUntilAnApply(t *testing.T) {
 		}
 	})
 }
+
+func TestAMutatorWaitsForAPassedNameThoughNoTailerHasNotedIt(t *testing.T) {
+	t.Parallel()
+	for _, migration := range []string{
+		"alter table job rename report to old; alter table job add report text",
+		"alter type state rename value 'done' to 'closed'; alter type state rename value 'open' to 'done'",
+	} {
+		for _, triggered := range []bool{true, false} {
+			t.Run(fmt.Sprint(migration, ", triggered=", triggered), func(t *testing.T) {
+				t.Parallel()
+				const update = harness.BeginWrite + "update job set owner = 2"
+				f := harness.FollowOwnServer(t, triggered, jobDDL, jobTables)
+				f.Tail.Close()
+				if f.Exec("alter table job add spare int"); f.Waits(update) {
+					t.Fatal("it waits for a new column")
+				} else if f.Exec(migration); !f.Waits(update) || f.WritesWait() {
+					t.Fatal("not just the mutator that uses the table waits")
+				} else if applyNames(f, jobTables, "job.report", "state.done"); f.Waits(update) {
+					t.Error("it waits after the answer")
+				}
+			})
+		}
+	}
+}

@@ -21,17 +21,33 @@ begin
     select from jsonb_each(note->'names'->'labels') where note->'admitted' ? key and value @? '$.passed[*]'))) is true;
 end $$;
 
--- Nodes and backends take its error for a passing one. The locks are slow to read, so that is done only while a question is open.
+-- Whether the catalog has a name of a table's note for another column or label than the note has.
+create or replace function levada.may_have_passed(names jsonb) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return exists (
+      select from pg_attribute where attrelid = (names->>'oid')::oid and attnum > 0 and names->'owners' ? attname
+        and not names->'parts' @> jsonb_build_array(jsonb_build_object('name', attname, 'number', attnum)))
+    or exists (select from jsonb_each(names->'labels') where value->'parts' <> levada.labels_roll((value->>'oid')::oid)->'parts');
+end $$;
+
+-- Nodes and backends take its error for a passing one. The locks are slow to read, so that is done only while a question is open,
+-- or if the notes may lag for want of event triggers.
 create or replace function levada.expect_answers() returns void
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = on set jit = off as $$
+declare
+  -- levada.triggered would take three times as long as all the rest.
+  polled constant boolean := not exists (select from pg_event_trigger where evtname = 'levada_ddl' and evtenabled = 'A');
 begin
-  if not exists (select from levada.unanswered) then
+  if not polled and not exists (select from levada.unanswered) then
     return;
   elsif exists (
-    select from levada.unanswered join levada.synced using (name) join levada.watched using (name) join pg_locks using (relation)
-    where pid = pg_backend_pid() and levada.has_questions(note)) -- a restore may have brought back other notes
+    select from levada.synced where name = any (array(
+      select name from levada.watched
+      where name <> 'levada.ledger' and relation = any (array(select relation from pg_locks where pid = pg_backend_pid()))))
+      and (levada.has_questions(note) or polled and levada.may_have_passed(note->'names')))
   then
     raise lock_not_available using message =
-      'a migration has given a name in a table that this mutator uses to something else, and it waits for levada apply --reassign';
+      'a migration has given a name in a table that this mutator uses to something else; see levada status';
   end if;
 end $$;
