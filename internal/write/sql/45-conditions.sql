@@ -63,6 +63,7 @@ CREATE OR REPLACE FUNCTION levada.leave_trail(row_name text, whose text, name te
   columns text[], given int8[], earlier int8[], stored int8[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
+  row_id  CONSTANT bytea := levada.row_hash(row_name);
   was     jsonb;
   at      bigint;
   next    jsonb;
@@ -70,7 +71,7 @@ DECLARE
   steps   jsonb;
   initial int8;
 BEGIN
-  SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = levada.row_hash(row_name) AND owner = whose;
+  SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = row_id AND owner = whose;
   next := coalesce(was, '{}');
   FOR i IN 1..cardinality(columns) LOOP
     initial := coalesce(given[i], earlier[i]);
@@ -97,8 +98,10 @@ BEGIN
         FROM jsonb_array_elements(value->'steps') WITH ORDINALITY AS s (step, place))))
       FROM jsonb_each(next));
   END IF;
-  IF next <> coalesce(was, '{}') THEN
-    INSERT INTO levada.trail VALUES (levada.row_hash(row_name), whose, next, levada.present_lsn(), now())
+  IF next <> was THEN
+    UPDATE levada.trail SET cells = next, lsn = levada.present_lsn(), touched = now() WHERE id = row_id;
+  ELSIF was IS NULL AND next <> '{}' THEN
+    INSERT INTO levada.trail VALUES (row_id, whose, next, levada.present_lsn(), now())
     ON CONFLICT (id) DO UPDATE SET (owner, cells, lsn, touched) = (whose, next, excluded.lsn, now());
   END IF;
 END $$;

@@ -91,7 +91,7 @@ export function conditionOps(schema: Schema, screen: Screen, conditions: readonl
  * Conditions come last, so no other operation relies on the types that they name. A write that no longer needs those
  * beneath it cannot stand for them, and so takes another name.
  */
-export function unconditional<Body extends WriteBody>(body: Body, otherName?: string): Body {
+export function unconditional(body: WriteBody, otherName: string): WriteBody {
   if (!body.ops) return body;
   return {
     ...body,

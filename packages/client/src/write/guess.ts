@@ -85,8 +85,6 @@ export interface Guessable {
   stuck?: boolean;
   /** Its mutator has been run, so any further run is a replay. */
   ran?: boolean;
-  /** The operations of its mutator's last run. */
-  did?: Op[];
   /** Is told what its mutator returned, after each run. */
   readonly guessed?: (value: unknown) => void;
 }
@@ -293,9 +291,7 @@ export function guess(scene: Scene, write: Guessable): Promise<void> | undefined
     return action();
   };
   const inserts = followInserts(scene.schema, body, scene.ids);
-  write.did = [];
   const apply = (op: Op) => {
-    write.did!.push(op);
     applyOp(scene, op, write);
     return insertedId(scene.schema, op) as never;
   };
