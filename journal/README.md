@@ -1010,6 +1010,7 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3013](3013-a-safe-mutator-under-test.md) What a mutator that acts as its user could still do
 - [3020](3020-an-outside-check-of-releases-files-and-phones.md) An outside check of releases, files and phones
 - [3100](3100-when-a-name-passes-on-ask.md) When a name passes on, ask the operator
+- [3120](3120-a-condition-names-what-it-was-made-on.md) A condition names what it was made on
 - [3140](3140-one-queue-in-one-order.md) One queue, in one order
 - [3160](3160-an-app-says-what-it-knows.md) An app says what it knows
 - [3161](3161-a-twin-for-the-queue.md) A twin for the queue
