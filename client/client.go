@@ -258,7 +258,7 @@ func (c *Client) step(input func(now time.Time) error) (err error) {
 		r.show()
 	}
 	if !c.options.Observer.Acknowledges {
-		c.core.NoticeTold(c.Snapshot().Notice) // which the next step stores
+		c.core.NoticeTold(c.snapshot.Load().Notice) // which the next step stores
 	}
 	if len(c.untold) > 0 && !c.options.Observer.Acknowledges {
 		if c.untold = nil; !c.save() {
@@ -331,6 +331,7 @@ type Snapshot struct {
 func (s *Snapshot) Next() <-chan struct{} { return s.next }
 
 // Snapshot returns what is shown now. Use it to read several queries at one position.
+// The app then counts as having all its results, as Op.IfUnchanged describes.
 func (c *Client) Snapshot() *Snapshot { return c.hand(c.snapshot.Load()) }
 
 // whyInVain is the error of a wait whose context has ended. It also wraps Status.Unauthorized, if there is one.
