@@ -26,7 +26,7 @@ func TestAWriteIsNotAppliedAgainAfterANewInstallation(t *testing.T) {
 	unlock, link := w.begin("LOCK line IN SHARE MODE"), newValve(t, w.Nodes[0].Addr)
 	u = launch(link.Addr().String())
 	w.until("the write has arrived", func() bool {
-		return w.value("SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'line'::regclass AND NOT granted)") == "true"
+		return w.value("SELECT count(*) FROM pg_locks WHERE relation = 'line'::regclass AND NOT granted") != "0"
 	})
 	link.shut.Lock()
 	unlock()

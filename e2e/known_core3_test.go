@@ -28,11 +28,13 @@ exec unshare -rm sh -ec 'mount -t tmpfs tmpfs /sys/fs/cgroup; cd /sys/fs/cgroup;
 
 // Nothing enforces the limit. Mapped files do not count, since the kernel could take those back.
 func TestAFirstCopyFitsInASmallContainer(t *testing.T) {
-	w := start(t, openTables("CREATE TABLE doc (id int PRIMARY KEY, team int, body text); CREATE INDEX ON doc (team)", "doc"),
-		devcluster.Options{Binary: inContainer(t), Tune: func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=4") }})
+	const ddl = "CREATE TABLE doc (id int PRIMARY KEY, team int, body text); CREATE INDEX ON doc (team)"
+	fourCores := func(p *devcluster.Process) { p.Env = append(p.Env, "GOMAXPROCS=4") }
+	w := start(t, openTables(ddl, "doc"), devcluster.Options{Binary: inContainer(t), Tune: fourCores})
 	node := w.Nodes[0]
 	w.must(node.Wipe())
-	w.until("the slot is free", func() bool { return w.value("SELECT count(active_pid) FROM pg_replication_slots") == "0" })
+	const inUse = "SELECT count(active_pid) FROM pg_replication_slots"
+	w.until("the slot is free", func() bool { return w.value(inUse) == "0" })
 	w.exec("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
 	w.exec("INSERT INTO doc SELECT i, i % 200, repeat(md5(i::text), 30) FROM generate_series(1, 400000) i")
 	w.must(node.Start())

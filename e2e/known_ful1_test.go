@@ -17,7 +17,7 @@ import (
 	"github.com/levada-sync/levada/internal/dev/localpg/pgtest"
 )
 
-// slowLogins passes on one connection at a time, as Postgres forks on a full machine: in turn, and even if the caller has left.
+// slowLogins passes on one connection at a time, as Postgres forks on a full machine: even if the caller has left.
 func slowLogins(t *testing.T, target string, each time.Duration) (address string, waiting *atomic.Int64) {
 	var turn sync.Mutex
 	waiting = new(atomic.Int64)
@@ -43,13 +43,15 @@ func TestTheNodesOwnLoginsDoNotKeepThemFromABusyNewPrimary(t *testing.T) {
 	next := pgtest.Standby(t, old, "next", localpg.Options{})
 	slow, waiting := slowLogins(t, addressOf(next), 250*time.Millisecond)
 	w := start(t, app{config: a.config}.with("failover_may_lose_writes", "true"), devcluster.Options{
-		Upstream: "postgres://postgres@" + addressOf(old) + "," + slow + "/postgres?sslmode=disable", LogServers: 1, Nodes: 6,
+		Upstream: "postgres://postgres@" + addressOf(old) + "," + slow + "/postgres?sslmode=disable",
+		Nodes:    6, LogServers: 1,
 	})
 	holder := w.holdTable(`{"from": "mark", "limit": 1}`)
 	w.untilReplicated()
 	old.Shutdown()
 	for i, addr := range w.Addrs() {
-		w.connect(2+i, client.Options{Addrs: []string{addr}}).write(client.Update("mark", client.Values{"id": 2, "n": 1}))
+		u := w.connect(2+i, client.Options{Addrs: []string{addr}})
+		u.write(client.Update("mark", client.Values{"id": 2, "n": 1}))
 	}
 	time.Sleep(3 * time.Second) // the outage
 	w.must(next.Promote(w.ctx()))

@@ -12,12 +12,14 @@ import (
 )
 
 func TestQueriesInAFewZonesLeaveAnotherDeclaredQueryItsIndex(t *testing.T) {
-	const mine = `{"from": "event", "where": ["owner", "=", {"param": "owner"}], "order": [["score", "desc"]], "limit": 20}`
+	const mine = `{"from": "event", "where": ["owner", "=", {"param": "owner"}],
+		"order": [["score", "desc"]], "limit": 20}`
 	const onDay = `{"from": "event", "computed": {"day": {"expr": ["day", ["col", "at"]], "zone": {"param": "zone"}}},
 		"where": ["day", "=", {"param": "day"}], "order": [["score", "desc"]], "limit": 20}`
-	a := openTables(`CREATE TABLE event (id int PRIMARY KEY, at timestamptz NOT NULL, owner int NOT NULL, score int NOT NULL);
-		INSERT INTO event SELECT i, '2024-01-01'::timestamptz + i::int8 * 7919 % 1000000 * interval '60 s', i % 20000, i * 31 % 1000
-		FROM generate_series(1, 1000000) i`, "event")
+	a := openTables(`CREATE TABLE event (
+			id int PRIMARY KEY, at timestamptz NOT NULL, owner int NOT NULL, score int NOT NULL);
+		INSERT INTO event SELECT i, '2024-01-01'::timestamptz + i::int8 * 7919 % 1000000 * interval '60 s',
+			i % 20000, i * 31 % 1000 FROM generate_series(1, 1000000) i`, "event")
 	w := start(t, a.with("queries", `{"mine": `+mine+`, "onDay": `+onDay+`}`), devcluster.Options{})
 	indexes := func() string {
 		return strings.Join(find(w.levada("status", "--admin", w.Nodes[0].Admin).text, `(?m)^(event \(.*)$`), "\n")

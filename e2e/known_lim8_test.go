@@ -16,8 +16,8 @@ func TestAMigrationOfManyTinyTablesHoldsUpNoOtherForSeconds(t *testing.T) {
 	var ddl, migration string
 	for i := range 400 {
 		tables = append(tables, fmt.Sprint("t", i))
-		ddl += fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, v int, s text); INSERT INTO t%[1]d VALUES (1, 1, 'w');", i)
-		migration += fmt.Sprintf("ALTER TABLE t%d ALTER s TYPE varchar(20) USING s || 'x'; UPDATE t%[1]d SET v = v + 1;", i)
+		ddl += fmt.Sprintf("CREATE TABLE t%d (id int PRIMARY KEY, s text); INSERT INTO t%[1]d VALUES (1, 'w');", i)
+		migration += fmt.Sprintf("ALTER TABLE t%d ALTER s TYPE varchar(20) USING s || 'x'; UPDATE t%[1]d SET s = s;", i)
 	}
 	w := start(t, openTables(ddl, tables...), devcluster.Options{
 		Postgres: localpg.Options{Settings: map[string]string{"max_locks_per_transaction": "1024"}},

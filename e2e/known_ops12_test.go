@@ -12,7 +12,8 @@ import (
 )
 
 func TestNobodyWaitsForOtherUsersZonesAfterPostgresRestarts(t *testing.T) {
-	const byDay = `{"from": "booking", "computed": {"day": {"expr": ["day", ["col", "at"]], "zone": {"param": "zone"}}}}`
+	const byDay = `{"from": "booking",
+		"computed": {"day": {"expr": ["day", ["col", "at"]], "zone": {"param": "zone"}}}}`
 	w := start(t, bookings, devcluster.Options{})
 	holder := w.holdTable(`{"from": "booking"}`)
 	delayAfterRestart := func() time.Duration {
@@ -24,7 +25,8 @@ func TestNobodyWaitsForOtherUsersZonesAfterPostgresRestarts(t *testing.T) {
 		return time.Since(began).Round(time.Millisecond)
 	}
 	without, other := delayAfterRestart(), w.connect(2, client.Options{})
-	const zones = `SELECT string_agg(name, ' ') FROM pg_timezone_names WHERE name ~ '^(Africa|America|Asia|Europe)/[A-Za-z_]+$'`
+	const zones = `SELECT string_agg(name, ' ') FROM pg_timezone_names
+		WHERE name ~ '^(Africa|America|Asia|Europe)/[A-Za-z_]+$'`
 	for zone := range strings.FieldsSeq(w.value(zones)) {
 		_, _ = other.open(byDay, client.Values{"zone": zone}).Complete(w.ctx()) // a refusal has the zone read too
 	}

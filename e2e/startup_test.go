@@ -108,9 +108,13 @@ func TestNodeRefusesTheWrongDatabaseLogOrFolder(t *testing.T) {
 
 // certificate writes one that is its own authority, and returns the flags that use it.
 func certificate(t *testing.T) []string {
+	return certificateOf(t, x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}})
+}
+
+func certificateOf(t *testing.T, subject x509.Certificate) []string {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	template := &x509.Certificate{
-		NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		NotAfter: time.Now().Add(time.Hour), IPAddresses: subject.IPAddresses, DNSNames: subject.DNSNames,
 		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageDigitalSignature,
 	}
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)

@@ -14,7 +14,7 @@ import (
 	"github.com/levada-sync/levada/internal/write/sqlgen"
 )
 
-// A Postgres that is short of cores must get fewer and larger transactions. Here its backends run a twentieth of the time.
+// A Postgres that is short of cores must get fewer and larger transactions. Here its backends are mostly stopped.
 func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 	const clients = 1000
 	const backends = "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE datname = current_database() " +
@@ -23,7 +23,8 @@ func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 	w := f.node(Config{sharedFor: batchTime})
 	submit := func(n int) {
 		q, _ := f.open(w, fmt.Sprint("c", n))
-		q.Submit(ops(1, fmt.Sprintf(`{"insert": "event", "row": {"id": %d}}`, n)), query.Values{"sub": []byte(strconv.Itoa(n))})
+		insert := fmt.Sprintf(`{"insert": "event", "row": {"id": %d}}`, n)
+		q.Submit(ops(1, insert), query.Values{"sub": []byte(strconv.Itoa(n))})
 	}
 	signal := func(pids string, s syscall.Signal) {
 		for pid := range strings.FieldsSeq(pids) {
@@ -44,7 +45,7 @@ func TestASlowPostgresIsNotGivenMoreAndSmallerTransactions(t *testing.T) {
 		return f.value("SELECT count(*) FROM event") == fmt.Sprint(clients)
 	})
 	transactions, _ := strconv.Atoi(f.value("SELECT count(DISTINCT xmin::text) FROM event"))
-	if transactions > clients/fewSharers {
-		t.Errorf("%d writes took %d transactions, on %d connections", clients, transactions, len(strings.Fields(f.value(backends))))
+	if connections := len(strings.Fields(f.value(backends))); transactions > clients/10 || connections > 8 {
+		t.Errorf("%d writes took %d transactions, on %d connections", clients, transactions, connections)
 	}
 }

@@ -25,7 +25,8 @@ func TestACommitThatTouchesNoListWakesNoneHoweverManyZonesAreInUse(t *testing.T)
 		"where": {"and": [["calendar", "=", 0], ["day", "=", "2024-06-01"]]}, "limit": 20}`
 	const ofCalendar = `{"from": "event", "where": ["calendar", "=", {"param": "p"}], "limit": 5}`
 	events := storetest.IntTable("event", 1, []string{"id", "calendar"}, []row.Sort{{Column: 1}})
-	events.Columns = append(events.Columns, row.Column{Name: "at", Type: row.Type{Kind: row.Timestamp, Name: "timestamptz"}})
+	instant := row.Type{Kind: row.Timestamp, Name: "timestamptz"}
+	events.Columns = append(events.Columns, row.Column{Name: "at", Type: instant})
 	n := newNodeOf(t, `{"event": {"read": true}}`, []*row.Table{events}, func(c *Config) {
 		c.Compiler = func(schema *row.Schema) *compile.Compiler {
 			compiler := compile.CompilerOf(schema, nil)

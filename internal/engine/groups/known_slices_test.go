@@ -40,11 +40,13 @@ func wantShortSlices(t *testing.T, kind row.Type, rows int, cell func(i int) str
 func TestGroupsByTheAverageOfLongNumbersKeepNoCoreForLong(t *testing.T) {
 	price := strings.Repeat("9", 131_000) + "." + strings.Repeat("7", 16_000)
 	wantShortSlices(t, row.Type{Kind: row.Numeric, Name: "numeric"}, 15, func(int) string { return price },
-		`{"from": "item", "aggregate": ["avg", "long"], "group": ["product"], "top": {"order": [["avg", "asc"]], "limit": 1}}`)
+		`{"from": "item", "aggregate": ["avg", "long"], "group": ["product"],
+		"top": {"order": [["avg", "asc"]], "limit": 1}}`)
 }
 
 func TestAListByAPartOfLongJSONKeepsNoCoreForLong(t *testing.T) {
 	fields := func(i int) string { return fmt.Sprintf(`{"title": "%s%d"}`, strings.Repeat(`é\n`, 250_000), i*37%60) }
 	wantShortSlices(t, row.Type{Kind: row.JSON, Name: "jsonb"}, 60, fields,
-		`{"from": "item", "computed": {"title": {"expr": ["text", ["col", "long"], "title"]}}, "order": [["title", "asc"]], "limit": 1}`)
+		`{"from": "item", "computed": {"title": {"expr": ["text", ["col", "long"], "title"]}},
+		"order": [["title", "asc"]], "limit": 1}`)
 }

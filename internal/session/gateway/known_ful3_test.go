@@ -9,8 +9,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// The node uses all of the fifth of a core that it gets, and is ten seconds late in hearing a message. Clients that miss
-// heartbeats all drop their sockets at once, before another node has loaded them.
+// The node uses all of the fifth of a core that it gets, and is ten seconds late in hearing a message. Clients that
+// miss heartbeats all drop their sockets at once, before another node has loaded them.
 func TestASlowNodeDoesNotFallSilentToItsClients(t *testing.T) {
 	simulated(t, func(t *testing.T, r *rig) {
 		h := r.hearer(1)

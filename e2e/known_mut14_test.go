@@ -1,0 +1,25 @@
+//go:build knownbugs
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/levada-sync/levada/internal/dev/devcluster"
+)
+
+func TestAJSONNullForAProtectedNULLIsForbidden(t *testing.T) {
+	w := start(t, app{
+		ddl: `CREATE TABLE doc (id int PRIMARY KEY, title text, marks jsonb[]);
+			INSERT INTO doc VALUES (1, 'a', ARRAY[NULL, '1']::jsonb[])`,
+		config: `{"tables": {"doc": {}},
+			"rules": {"doc": {"read": true, "update": {"before": true, "columns": ["title"]}}}}`,
+	}, devcluster.Options{})
+	service := w.caller(1, 0)
+	r := service.post("/write", "first", `{"ops": [{"update": "doc",
+		"row": {"id": 1, "title": "b", "marks": {"$array": [{"$json": "null"}, 1], "lower": [1]}}}]}`)
+	if r.status == 200 {
+		t.Fatal("a write that changes a protected column is reported saved")
+	}
+	service.want(r, 403, "forbidden")
+}
