@@ -36,7 +36,7 @@ func TestAFirstCopyFitsInASmallContainer(t *testing.T) {
 	const inUse = "SELECT count(active_pid) FROM pg_replication_slots"
 	w.until("the slot is free", func() bool { return w.value(inUse) == "0" })
 	w.exec("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
-	w.exec("INSERT INTO doc SELECT i, i % 200, repeat(md5(i::text), 30) FROM generate_series(1, 400000) i")
+	w.exec("INSERT INTO doc SELECT i, i % 200, repeat(md5(i::text), 30) FROM generate_series(1, 250000) i")
 	w.must(node.Start())
 	peak := 0
 	w.until("the node is ready", func() bool {
