@@ -14,6 +14,9 @@ import (
 // field, named by those, keeps the value as it was read. When the whole row is written back, that tells which was edited.
 const asReadPrefix = "$read "
 
+// CursorField is where the native core gives the rows of a page their cursors.
+const CursorField = "$cursor"
+
 // backfilled stands in JSON for a column that is being backfilled. Without it, json.Unmarshal would leave a zero.
 const backfilled = `{"$levada":"absent"}`
 
@@ -135,7 +138,7 @@ func (r Row) otherNames(column int) (names []string) {
 func Unwrap(values Values) {
 	for field, asRead := range values {
 		var names []string
-		if string(asRead) == backfilled {
+		if string(asRead) == backfilled || field == CursorField {
 			delete(values, field)
 		} else if list, is := strings.CutPrefix(field, asReadPrefix); is && json.Unmarshal([]byte(list), &names) == nil {
 			delete(values, field)

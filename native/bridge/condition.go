@@ -19,17 +19,23 @@ const mostUnconfirmed = 4
 type relay struct {
 	confirms    bool // otherwise the app has a result as soon as the host does
 	told        int  // results so far
-	unconfirmed []*client.Snapshot
+	unconfirmed []relayed
+}
+
+// relayed is a result that the host has been told.
+type relayed struct {
+	of *client.Query
+	in *client.Snapshot
 }
 
 // appendRelayed adds the fields of a result's event that conditions need.
 func (q *shownQuery) appendRelayed(dst []byte, now *client.Snapshot) []byte {
 	if !q.confirms {
-		q.query.Handed(now)
+		q.shown().Handed(now)
 		return dst
 	}
 	q.told++
-	q.unconfirmed = append(slices.Delete(q.unconfirmed, 0, max(len(q.unconfirmed)+1-mostUnconfirmed, 0)), now)
+	q.unconfirmed = append(slices.Delete(q.unconfirmed, 0, max(len(q.unconfirmed)+1-mostUnconfirmed, 0)), relayed{q.shown(), now})
 	if dst = fmt.Appendf(dst, `,"result":%d`, q.told); now.Pending > 0 {
 		dst = fmt.Appendf(dst, `,"pending":[%d,%d]`, now.Shown.After, now.Shown.Last)
 	}
@@ -43,7 +49,7 @@ func (s *session) handed(r struct {
 }) (any, error) {
 	if q := s.queries[r.Query]; q != nil {
 		if at := len(q.unconfirmed) - 1 - (q.told - r.Result); 0 <= at && at < len(q.unconfirmed) {
-			q.query.Handed(q.unconfirmed[at])
+			q.unconfirmed[at].of.Handed(q.unconfirmed[at].in)
 			q.unconfirmed = slices.Delete(q.unconfirmed, 0, at+1)
 		}
 	}
@@ -75,13 +81,13 @@ func (c condition) on(op client.Op) client.Op {
 
 // hasLiterals allows for a host that spells a number or a text otherwise than it was told.
 func hasLiterals(row client.Row, literals map[string]json.RawMessage) bool {
-	var own []map[string]json.RawMessage
-	if json.Unmarshal(appendDifference(nil, nil, []client.Row{row}), &own) != nil {
+	var own map[string]json.RawMessage
+	if json.Unmarshal(appendRow(nil, row), &own) != nil {
 		return false
 	}
 	return !slices.ContainsFunc(row.Columns(), func(column string) bool {
 		var a, b any
-		return !bytes.Equal(own[0][column], literals[column]) &&
-			(json.Unmarshal(own[0][column], &a) != nil || json.Unmarshal(literals[column], &b) != nil || !reflect.DeepEqual(a, b))
+		return !bytes.Equal(own[column], literals[column]) &&
+			(json.Unmarshal(own[column], &a) != nil || json.Unmarshal(literals[column], &b) != nil || !reflect.DeepEqual(a, b))
 	})
 }

@@ -38,7 +38,7 @@ func (s *session) acknowledge() {
 func (s *session) events() ready {
 	s.acknowledge()
 	news, ended := s.news.take(), s.client.Err()
-	now, first := s.client.Snapshot(), s.told.status == nil
+	now, first := s.endPages(), s.told.status == nil
 	list := []byte{'['}
 	separate := func() []byte {
 		if len(list) > 1 {
@@ -49,7 +49,7 @@ func (s *session) events() ready {
 	add := func(event any) { list = append(separate(), encode(event)...) }
 	addResults := func(at *client.Snapshot) {
 		for _, id := range slices.Sorted(maps.Keys(s.queries)) {
-			if result, open := at.Results[id]; open && s.queries[id].isBehind(result) {
+			if result, open := at.Results[s.queries[id].shown().ID()]; open && s.queries[id].isBehind(result) {
 				list = s.appendResult(separate(), s.queries[id], at)
 			}
 		}

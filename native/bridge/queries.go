@@ -5,9 +5,6 @@ package bridge
 import (
 	"encoding/json"
 	"strconv"
-	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/levada-sync/levada/client"
 	"github.com/levada-sync/levada/client/replica"
@@ -20,6 +17,7 @@ import (
 type shownQuery struct {
 	query  *client.Query
 	result client.Result
+	page   *page // nil unless it is paged
 	relay
 }
 
@@ -41,21 +39,27 @@ type openRequest struct {
 }
 
 func (s *session) open(r openRequest) (any, error) {
-	text, params, err := s.instance(r)
+	spec := client.Spec{Priority: r.Priority, Preload: r.Preload, Knows: r.Knows}
+	page, err := s.instance(r, &spec)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := s.client.OpenAll([]client.Spec{{
-		Query: string(text), Params: valuesOf(params), Priority: r.Priority, Preload: r.Preload, Knows: r.Knows,
-	}})
+	opened, err := s.client.OpenAll([]client.Spec{spec})
 	if err != nil {
 		return nil, err
 	}
-	q, now := &shownQuery{query: opened[0], relay: relay{confirms: r.Confirms}}, s.client.Snapshot()
-	if s.options.Trace {
-		now = s.news.firstWith(q.query.ID(), now)
-	}
+	q := &shownQuery{query: opened[0], page: page, relay: relay{confirms: r.Confirms}}
 	s.queries[q.query.ID()] = q
+	var now *client.Snapshot
+	if page == nil {
+		now = s.client.Snapshot()
+	} else {
+		page.follow(q)
+		now = s.endPages()
+	}
+	if s.options.Trace {
+		now = s.news.firstWith(q.shown().ID(), now)
+	}
 	return ready(s.appendResult(nil, q, now)), nil
 }
 
@@ -67,53 +71,42 @@ func valuesOf(literals query.Values) client.Values {
 	return values
 }
 
-// instance returns the ordinary query that a request asks for.
-func (s *session) instance(r openRequest) (text []byte, params query.Values, err error) {
+// instance gives a spec the ordinary query that a request asks for. It returns nil unless that is a page.
+func (s *session) instance(r openRequest, spec *client.Spec) (*page, error) {
 	switch chooses := r.Order != 0 || r.Limit != 0 || r.Filters != nil || r.After != nil; {
 	case r.Query != nil && r.Name == "" && r.Declaration == nil && !chooses:
 		if r.Query[0] != '{' {
-			return nil, nil, badRequest(`"query" must be an object`)
+			return nil, badRequest(`"query" must be an object`)
 		}
-		return r.Query, r.Params, nil
+		spec.Query, spec.Params = string(r.Query), valuesOf(r.Params)
+		return nil, nil
 	case r.Query != nil || (r.Name == "") == (r.Declaration == nil):
-		return nil, nil, badRequest(`give one of "name", "declaration" and "query"; the last takes no order, limit, filters or after`)
+		return nil, badRequest(`give one of "name", "declaration" and "query"; the last takes no order, limit, filters or after`)
 	case r.Name != "":
 		if r.Declaration = s.options.Queries[r.Name]; r.Declaration == nil {
-			return nil, nil, badRequest(`the option "queries" has no %.60q`, r.Name)
+			return nil, badRequest(`the option "queries" has no %.60q`, r.Name)
 		}
 	}
-	call := declare.Call{Params: r.Params, Order: r.Order, Limit: r.Limit, Filters: r.Filters}
-	if text, params, err = declare.Instantiate(r.Declaration, call); err != nil || r.After == nil {
-		return text, params, err
+	p := &page{
+		declaration: r.Declaration, call: declare.Call{Params: r.Params, Order: r.Order, Limit: r.Limit, Filters: r.Filters},
 	}
-	if call.After, err = cursorAt(declare.PageOf(s.client.Schema(), text), r.After); err != nil {
-		return nil, nil, err
+	text, params, err := declare.Instantiate(r.Declaration, p.call)
+	if err != nil {
+		return nil, err
 	}
-	return declare.Instantiate(r.Declaration, call)
-}
-
-// cursorAt takes a page's last row as the host has read it.
-func cursorAt(page *declare.Page, last query.Values) (query.Values, error) {
-	if page == nil {
-		return nil, badRequest(`"after" takes a row of the page before, and this device has none of that table`)
-	}
-	cursor := query.Values{}
-	for _, name := range page.Columns {
-		relation, column, _ := strings.Cut(name, ".")
-		switch related := gjson.ParseBytes(last[relation]); {
-		case last[name] != nil:
-			cursor[name] = last[name]
-		case page.Called(name, last) != nil:
-			cursor[name] = page.Called(name, last)
-		case related.IsArray() && len(related.Array()) == 0:
-			cursor[name] = json.RawMessage("null")
-		case related.IsArray() && related.Array()[0].Map()[column].Exists():
-			cursor[name] = json.RawMessage(related.Array()[0].Map()[column].Raw)
-		default:
-			return nil, badRequest(`the row in "after" lacks %s, by which the query is ordered`, name)
+	isPaged := p.measure()
+	if r.After != nil {
+		if err := s.beginAfter(p, text, r.After); err != nil {
+			return nil, err
+		} else if text, params, err = declare.Instantiate(r.Declaration, p.call); err != nil {
+			return nil, err
 		}
 	}
-	return cursor, nil
+	if spec.Query, spec.Params = string(text), valuesOf(params); !isPaged || r.Preload {
+		return nil, nil
+	}
+	p.spec = *spec
+	return p, nil
 }
 
 func (s *session) closeQuery(r struct {
@@ -122,7 +115,10 @@ func (s *session) closeQuery(r struct {
 }) (any, error) {
 	if q := s.queries[r.Query]; q != nil {
 		q.query.Close()
-		delete(s.queries, r.Query)
+		if delete(s.queries, r.Query); q.page != nil {
+			q.page.leave(q)
+			s.endPages()
+		}
 	}
 	return nil, nil
 }
@@ -136,7 +132,7 @@ func (q *shownQuery) isBehind(result client.Result) bool {
 
 // appendResult adds the event that brings the host to a snapshot.
 func (s *session) appendResult(dst []byte, q *shownQuery, now *client.Snapshot) []byte {
-	result := now.Results[q.query.ID()]
+	result := now.Results[q.shown().ID()]
 	dst = strconv.AppendUint(append(dst, `{"event":"result","query":`...), uint64(q.query.ID()), 10)
 	dst = append(append(append(dst, `,"state":"`...), result.State.String()...), '"')
 	if result.Reason != nil {
@@ -147,20 +143,24 @@ func (s *session) appendResult(dst []byte, q *shownQuery, now *client.Snapshot) 
 		dst = strconv.AppendUint(append(dst, `,"last_write":`...), now.LastWrite, 10)
 	}
 	dst = q.appendRelayed(dst, now)
-	dst = appendDifference(append(dst, `,"rows":`...), q.result.Rows, result.Rows)
+	dst = appendDifference(append(dst, `,"rows":`...), q.result.Rows, result.Rows, q.appendRow)
 	q.result = result
 	return append(dst, '}')
 }
 
+func appendRow(dst []byte, r client.Row) []byte {
+	return r.AppendJSONForAnyApp(dst, (*row.Type).AppendWritable)
+}
+
 // appendDifference lists some rows, with [FROM, COUNT] for each stretch that an earlier list has too.
-func appendDifference(dst []byte, before, rows []client.Row) []byte {
+func appendDifference(dst []byte, before, rows []client.Row, appendNew func([]byte, client.Row) []byte) []byte {
 	dst = append(dst, '[')
 	for i, stretch := range replica.Stretches(before, rows) {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
 		if stretch.Count == 0 {
-			dst = rows[stretch.At].AppendJSONForAnyApp(dst, (*row.Type).AppendWritable)
+			dst = appendNew(dst, rows[stretch.At])
 			continue
 		}
 		dst = strconv.AppendInt(append(dst, '['), int64(stretch.From), 10)

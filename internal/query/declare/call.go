@@ -85,6 +85,12 @@ type Outline struct {
 	most            map[string]int64 // items of each list that has a "max"
 }
 
+// OutlineOf returns that of a declaration.
+func OutlineOf(declaration []byte) (Outline, error) {
+	_, o, err := readOutline(declaration)
+	return o, err
+}
+
 func readOutline(declaration []byte) (tree any, o Outline, err error) {
 	if tree, err = decode(declaration); err != nil {
 		return nil, o, err

@@ -8,7 +8,6 @@ import (
 
 // Page is what the cursor of a paged query is made of.
 type Page struct {
-	Limit   int
 	Columns []string // of the order and the key
 
 	table *row.Table
@@ -23,7 +22,6 @@ func (p *Page) Called(column string, last map[string]json.RawMessage) json.RawMe
 func PageOf(schema *row.Schema, text []byte) *Page {
 	type list struct {
 		Order [][]string
-		Limit int
 	}
 	var q struct {
 		list
@@ -41,7 +39,7 @@ func PageOf(schema *row.Schema, text []byte) *Page {
 			key = append(key, table.Columns[column].Name)
 		}
 	}
-	p := &Page{Limit: q.Top.Limit, Columns: key, table: table}
+	p := &Page{Columns: key, table: table}
 	for _, sort := range q.Top.Order {
 		if len(sort) > 0 {
 			p.Columns = append(p.Columns, sort[0])

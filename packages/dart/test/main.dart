@@ -94,6 +94,7 @@ Future<void> readsNestedRowsWithEveryChoice() async {
   final levada = await open();
   final [first, second] = await levada.get(Queries.issues(project: 7));
   same((first.assignee?.name, first.comments.single.body, first.talk.count), ('Ben', 'On it', 1));
+  same(first.has(r'$cursor'), false);
   same((second.assignee, second.comments, second.talk.count, second.has('assignee_id')), (null, '[]', 0, true));
   same(first.watchers.map((person) => (person.salary, person.has('salary'))).toList(), [(10, true), (null, false)]);
 

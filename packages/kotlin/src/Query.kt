@@ -1,5 +1,7 @@
 package levada
 
+private const val CURSOR = "\$cursor"
+
 /**
  * One row of a result. `levada generate` writes subclasses that have a property for each column and relation.
  *
@@ -9,6 +11,9 @@ open class SyncedRow(
     /** By the names that the app knows, in the forms of native/json.md. */
     val literals: Map<String, Any?>,
 ) {
+    /** Its place in a page. An app passes [literals] on as values, so those have nothing else. */
+    internal var cursor: Any? = null
+
     /**
      * Whether the row has a value for a column, be that NULL. It has none if a rule hides the column, or if a pending
      * write has left it to Postgres.
@@ -52,7 +57,7 @@ class Query<out R : SyncedRow>(
         "filters" to filters,
         "order" to order,
         "limit" to limit,
-        "after" to after?.literals,
+        "after" to after?.let { it.literals + fieldsOf(CURSOR to it.cursor) },
         "knows" to knows?.let(::Json),
     )
 
@@ -64,7 +69,9 @@ class Query<out R : SyncedRow>(
                     val (from, count) = part.map { (it as Long).toInt() }
                     addAll(before.subList(from, from + count))
                 } else {
-                    add(makeRow(trusted(part)))
+                    val fields: Fields = trusted(part)
+                    val cursor = fields[CURSOR]
+                    add(makeRow(if (cursor == null) fields else fields - CURSOR).also { it.cursor = cursor })
                 }
             }
         }

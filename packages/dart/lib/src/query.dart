@@ -5,6 +5,11 @@ import 'error.dart';
 import 'fields.dart';
 import 'row.dart';
 
+const _cursorField = r'$cursor';
+
+/// Those of a page's rows, by their literals. An app passes those on as values, so they have nothing else.
+final _cursors = Expando<Object>();
+
 /// A question for `Levada.watch`. `levada generate` writes a function that makes one, for each declared query.
 final class Query<R extends SyncedRow> {
   /// Takes the JSON of a declaration or of an ordinary query, and `SyncedRow.new` or another maker of rows.
@@ -24,7 +29,7 @@ final class Query<R extends SyncedRow> {
          'filters': filters,
          'order': order,
          if (limit != null) 'limit': limit > 0 ? limit : throw ArgumentError.value(limit, 'limit', 'must be positive'),
-         'after': ?after?.literals,
+         if (after != null) 'after': {...after.literals, _cursorField: ?_cursors[after.literals]},
        });
 
   Query._(this._request, this._makeRow);
@@ -55,7 +60,8 @@ extension Running<R extends SyncedRow> on Query<R> {
       if (part case [final int from, final int count]) {
         changed.addAll(before.getRange(from, from + count));
       } else {
-        changed.add(_makeRow(part as Fields));
+        _cursors[part as Fields] = part.remove(_cursorField);
+        changed.add(_makeRow(part));
       }
     }
     final rows = UnmodifiableListView(changed);

@@ -1,0 +1,195 @@
+//go:build cgo
+
+package bridge
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/levada-sync/levada/client"
+	"github.com/levada-sync/levada/client/replica"
+	"github.com/levada-sync/levada/internal/query"
+	"github.com/levada-sync/levada/internal/query/declare"
+)
+
+// Pages neither miss nor repeat a row if each ends exactly where the next begins. With a limit, an insert would push a row
+// into the gap. So for as long as the next page is open, the host is shown the rows up to its cursor, however many they are.
+// The same holds for a page whose last row has a cursor that lies beyond that row.
+
+// page is what an open query that is paged has besides.
+type page struct {
+	declaration []byte
+	call        declare.Call
+	spec        client.Spec
+	size        int    // of a full page
+	list        string // names the declaration and its order
+
+	before *page         // the open page that gave it its cursor, or nil
+	next   []*shownQuery // the open pages to which it gave theirs, the latest last
+
+	// If end is set, the host is shown the query that is bounded by it. The one with the limit stays open beside that.
+	end     query.Values
+	bounded *client.Query
+}
+
+// cursor is the replica.CursorField of a page's row.
+type cursor struct {
+	List string       `json:"list"`
+	Page uint32       `json:"page"`
+	At   query.Values `json:"at"`
+}
+
+// measure reports whether the declaration, which has been instantiated, is paged.
+func (p *page) measure() bool {
+	outline, _ := declare.OutlineOf(p.declaration)
+	name := fnv.New64a()
+	name.Write(p.declaration)
+	p.size, p.list = int(outline.Limit), fmt.Sprintf("%x.%d", name.Sum64(), p.call.Order)
+	if p.call.Limit > 0 {
+		p.size = int(p.call.Limit)
+	}
+	return outline.Paged
+}
+
+// shown returns the query whose results the host gets.
+func (q *shownQuery) shown() *client.Query {
+	if q.page != nil && q.page.bounded != nil {
+		return q.page.bounded
+	}
+	return q.query
+}
+
+func (q *shownQuery) appendRow(dst []byte, r client.Row) []byte {
+	if dst = appendRow(dst, r); q.page == nil {
+		return dst
+	}
+	at, _ := r.Cursor()
+	if dst = dst[:len(dst)-len("}")]; dst[len(dst)-1] != '{' {
+		dst = append(dst, ',')
+	}
+	dst = append(dst, `"`+replica.CursorField+`":`...)
+	return append(append(dst, encode(cursor{q.page.list, q.query.ID(), at})...), '}')
+}
+
+// beginAfter gives a page the cursor of a row, as the host has read that. The text is the page's query without a cursor.
+func (s *session) beginAfter(p *page, text []byte, last query.Values) (err error) {
+	var c cursor
+	if json.Unmarshal(last[replica.CursorField], &c) != nil || c.List != p.list {
+		p.call.After, err = cursorOfColumns(declare.PageOf(s.client.Schema(), text), last)
+		return err
+	} else if p.call.After = c.At; len(c.At) == 0 {
+		return badRequest(`the row in "after" has a value in the order that Postgres has yet to make, or that is too long: take an earlier row`)
+	}
+	if from := s.queries[c.Page]; from != nil && from.page != nil && from.page.isOfSameList(p) {
+		p.before = from.page
+	}
+	return nil
+}
+
+func (p *page) isOfSameList(other *page) bool {
+	return p.list == other.list && slices.Equal(p.call.Filters, other.call.Filters) && sameValues(p.call.Params, other.call.Params)
+}
+
+func sameValues(a, b query.Values) bool {
+	return maps.EqualFunc(a, b, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) })
+}
+
+// cursorOfColumns is for a row that has no cursor in this order, as one of another query. A relation that it shows empty says
+// nothing, since the order may yet find a row there.
+func cursorOfColumns(page *declare.Page, last query.Values) (query.Values, error) {
+	if page == nil {
+		return nil, badRequest(`"after" takes a row of the page before, and this device has none of that table`)
+	}
+	cursor := query.Values{}
+	for _, name := range page.Columns {
+		relation, column, _ := strings.Cut(name, ".")
+		switch related := gjson.ParseBytes(last[relation]); {
+		case last[name] != nil:
+			cursor[name] = last[name]
+		case page.Called(name, last) != nil:
+			cursor[name] = page.Called(name, last)
+		case related.IsArray() && len(related.Array()) > 0 && related.Array()[0].Map()[column].Exists():
+			cursor[name] = json.RawMessage(related.Array()[0].Map()[column].Raw)
+		default:
+			return nil, badRequest(`the row in "after" lacks %s, by which the query is ordered: give a row of this query`, name)
+		}
+	}
+	return cursor, nil
+}
+
+// follow is called once the page is open as q.
+func (p *page) follow(q *shownQuery) {
+	if p.before != nil {
+		p.before.next = append(p.before.next, q)
+	}
+}
+
+// leave is called once the page, which was open as q, is closed.
+func (p *page) leave(q *shownQuery) {
+	if p.before != nil {
+		p.before.next = slices.DeleteFunc(p.before.next, func(other *shownQuery) bool { return other == q })
+	}
+	for _, next := range p.next {
+		next.page.before = nil
+	}
+	if p.bounded != nil {
+		p.bounded.Close()
+	}
+}
+
+// endPages has each page end where it must, and returns a snapshot in which they do.
+func (s *session) endPages() *client.Snapshot {
+	for {
+		now, changed := s.client.Snapshot(), false
+		for id, q := range s.queries {
+			if q.page != nil {
+				changed = s.endPage(q.page, q.page.endFor(now.Results[id].Rows)) || changed
+			}
+		}
+		if !changed {
+			return now
+		}
+	}
+}
+
+// endFor takes the rows within the page's limit. It returns nil if the limit is to end the page.
+func (p *page) endFor(rows []client.Row) query.Values {
+	if len(p.next) > 0 {
+		return p.next[len(p.next)-1].page.call.After
+	} else if len(rows) == 0 || len(rows) < p.size {
+		return nil
+	} else if at, exact := rows[len(rows)-1].Cursor(); !exact {
+		return at
+	}
+	return nil
+}
+
+// endPage reports whether the page now has another query.
+func (s *session) endPage(p *page, end query.Values) bool {
+	if sameValues(p.end, end) {
+		return false
+	}
+	var bounded *client.Query
+	if call, spec := p.call, p.spec; end != nil {
+		call.Through = end
+		text, params, _ := declare.Instantiate(p.declaration, call) // it has succeeded without that cursor
+		spec.Query, spec.Params = string(text), valuesOf(params)
+		opened, err := s.client.OpenAll([]client.Spec{spec})
+		if err != nil { // the client has ended
+			return false
+		}
+		bounded = opened[0]
+	}
+	if p.bounded != nil {
+		p.bounded.Close()
+	}
+	p.end, p.bounded = end, bounded
+	return true
+}
