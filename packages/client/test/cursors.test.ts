@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import type { QueryAst } from "../src/query/ast.ts";
 import type { Schema } from "../src/query/schema.ts";
-import { sortValue } from "../src/query/sort.ts";
+import { sortValue, withSortedRelations } from "../src/query/sort.ts";
 
 const int = { kind: "int", name: "int4" } as const;
 const schema: Schema = {
@@ -28,4 +28,21 @@ test("a cursor has NULL for all of a related row if one of the order's columns i
 
 test("a cursor does not take a column that is not selected for a hidden one", () => {
   expect(cursorAt({ id: 2, floor: 3 }, ["floor"])).toEqual([undefined, undefined]);
+});
+
+test("a cursor does not take a relation that needs a guarded column, and is empty, for NULL", () => {
+  const staff = { from: "staff", on: { id: "owner" }, one: true } as const;
+  const floorOf = (relation: object, owner: number | null, prepare = (query: QueryAst) => query) => {
+    const query = { from: "task", related: { staff: { ...staff, ...relation } }, order: [["staff.floor", "asc"]] };
+    return sortValue(schema, prepare(query as QueryAst), "staff.floor", { id: 1, owner, staff: undefined });
+  };
+  const needing = (column: string) => [
+    { related: { tasks: { from: "task", on: { id: column } } } },
+    { computed: { twice: { expr: ["*", ["col", column], 2] } } },
+  ];
+  for (const relation of needing("floor")) expect(floorOf(relation, 2)).toBe(null);
+  for (const relation of needing("salary")) {
+    expect([floorOf(relation, 2), floorOf(relation, null)]).toEqual([undefined, null]);
+    expect(floorOf(relation, 2, withSortedRelations)).toBe(null);
+  }
 });

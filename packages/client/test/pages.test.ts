@@ -1,5 +1,7 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { max } from "../src/aggregates.ts";
+import { times } from "../src/expressions.ts";
+import { col } from "../src/index.ts";
 import { Replica } from "../src/replica/replica.ts";
 import { startWorld } from "./world.ts";
 
@@ -22,6 +24,22 @@ test.each([
   await outcome;
   await expect.poll(() => pages.current.status).toBe("complete");
   expect(pages.current.data.map((task: any) => task.id)).toEqual(shown);
+});
+
+test("pages in the order of a relation keep their size though a guarded column leaves that relation empty", async () => {
+  const staff = `CREATE TABLE staff (id int PRIMARY KEY, name text, pay int); CREATE TABLE task (id int PRIMARY KEY, staff_id int REFERENCES staff);
+    INSERT INTO staff SELECT n, 'e' || n, n FROM generate_series(1, 9) n; INSERT INTO task SELECT id, id FROM staff`;
+  const families = [{ columns: ["pay"], read: ["id", "=", 1] }];
+  const rules = { task: { read: true }, staff: { read: true, families } };
+  const { q, connect } = await startWorld(staff, ["staff", "task"], { rules });
+  const tasks = q.task.related("staff", (one: any) => one.compute("yearly", times(col("pay"), 12)));
+  const pages = connect().pages(tasks.orderBy("staff.name").limit(3));
+  pages.subscribe(() => {});
+  await expect.poll(() => pages.current.status).toBe("complete");
+  expect(() => tasks.orderBy("staff.name").after(pages.current.data[2])).toThrow("a cursor needs staff.name");
+  pages.loadMore();
+  await expect.poll(() => pages.current.status).toBe("complete");
+  expect(pages.current.data.map((task: any) => task.id)).toEqual([1, 2, 3, 4, 5, 6]);
 });
 
 async function scrollToEnd(list: any) {

@@ -420,7 +420,9 @@ export class QueryBuilder<
     const given = values.includes(undefined) ? values.indexOf(undefined) : values.length;
     if (given === 0 || values.slice(given).some((value) => value !== undefined)) {
       const place = given === 0 ? "the first column" : "a column";
-      throw new TypeError(`a cursor needs ${order[given]![0]}, ${place} of the order; a pending row may lack it`);
+      throw new TypeError(
+        `a cursor needs ${order[given]![0]}, ${place} of the order; a pending row may lack it, or a rule hide it`,
+      );
     }
     return Object.fromEntries(order.slice(0, given).map(([column], i) => [column, toLiteral(values[i])]));
   }

@@ -7,6 +7,7 @@ import type { QueryAst } from "../query/ast.ts";
 import { callEach, listen } from "../live.ts";
 import { QueryBuilder } from "../query/query.ts";
 import type { Schema } from "../query/schema.ts";
+import { withSortedRelations } from "../query/sort.ts";
 import { cursorAt } from "./cursor.ts";
 import { sameItems } from "./sent.ts";
 import type { Watched, Watches } from "./watches.ts";
@@ -113,9 +114,11 @@ export function newPagedList(schema: Schema, ast: QueryAst, watches: Watches): P
         if (list.current.hasMore) lastParts = []; // a delete that was pending may have been of the last row
         return announce();
       }
-      const lastCursor = (rows: readonly object[]) =>
-        rows.map((row) => cursorAt(schema, lastQuery, row)).findLast(Boolean);
-      const last = (confirmed.length < size && lastCursor(data)) || lastCursor(confirmed);
+      const lastCursor = (rows: readonly object[], of: QueryAst) =>
+        rows.map((row) => cursorAt(schema, of, row)).findLast(Boolean);
+      const last =
+        (confirmed.length < size && lastCursor(data, lastQuery)) ||
+        lastCursor(confirmed, withSortedRelations(lastQuery));
       moreWanted = !last; // all its rows are pending, and Postgres has yet to give them their places
       if (!last) return;
       const query = new QueryBuilder(schema, lastQuery);

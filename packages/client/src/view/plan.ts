@@ -13,6 +13,7 @@ import {
   type ConditionAst,
   type QueryAst,
 } from "../query/ast.ts";
+import { withSortedRelations } from "../query/sort.ts";
 import type { Bytes } from "../replica/bytes.ts";
 import type { Sortable } from "../replica/decode.ts";
 import { checkJoin, checkSortedRelation, checkTest, checkUse } from "../replica/equality.ts";
@@ -233,13 +234,7 @@ export class Plan {
 
   /** The plan of a complete query, with no relations but those that it may be ordered or filtered by. */
   static ownRowsOf(replica: Replica, query: QueryAst): Plan {
-    const fields = Object.entries(query.related ?? {}).filter(
-      ([field, { aggregate }]) => (aggregate && query.having !== undefined) || sortedRelations(query).includes(field),
-    );
-    const bare = (relation: QueryAst) =>
-      relation.aggregate ? relation : { ...relation, order: undefined, related: undefined };
-    const related = Object.fromEntries(fields.map(([field, relation]) => [field, bare(relation)]));
-    const plan = new Plan(replica, { ...query, related }, replica.claims, undefined, [query, "", true]);
+    const plan = new Plan(replica, withSortedRelations(query), replica.claims, undefined, [query, "", true]);
     plan.#needs = plan.beside(query).#needs; // the join of any relation may hide a row
     return plan;
   }
