@@ -12,8 +12,11 @@ But it reads a body before the gateway sees it, and makes an answer after the ga
 
 ## Bodies
 
-Bodies are read by the gateway's rule for messages, and decoded one large body at a time. They have a budget and a lock of their own.
+Bodies are read by the gateway's rule for messages, and decoded one large body at a time. They have a budget and turns of their own.
 With the sockets' own, a write would compete with itself: its message passes the gateway next, and a refusal there can only be reported as "may yet be saved".
+
+One lock for all large bodies was our first mistake: an independent tester kept seven costly ones in its queue, and another user's 10 KB waited for 4 s. A body now waits only for those of about its length,
+each user has one in the queue, and the time of a turn is charged to its user.
 
 The hash of a write's meaning had decoded the body into maps. Any hash of the tokens would have been cheaper, but Postgres keeps these hashes for a day, and a
 repeat that met an upgraded node would have been refused. So the new code makes the same bytes. Sorting each object's text in place costs the depth times the
@@ -30,12 +33,15 @@ Parents with the same join values share a list. Three things undid that, each fo
   need each reason for a doubt to expire with them. Instead an answer is made afresh once twice its cost has been made since.
 - Beyond a junction, and in an `exists`, there is a product that no sharing ends. So the replica reports its steps and rows to a toll, which charges the request, and stops it when its caller leaves.
 
+The same tester found two more. Lists were shared by the spelling of the join's values, so 3,000 spellings of one `citext` made 3,000 lists. And a node's only request was refused nothing, since its query's budget
+was meant to bound it. Lists are now shared by equality, and an answer has a bound of its own.
+
 Sharing every list made an answer of 20 rows a fifth slower. A relation to one row by its key, and one that joins by the parent's key, now skip the map, and allocate what they did.
 
 ## Tunnels without a token
 
 A bound for each connection stops nobody, since a stranger dials again, and would hurt a proxy that sends many clients' requests over one. A fixed bound for each address
-lets a few addresses fill the room. An address now gets an eighth of what the others leave, so twenty that flood it still leave some.
+lets a few addresses fill the room. An address now gets an eighth of what the others leave, and beyond that takes the place of one that has more. Without the second rule, sixty addresses filled the room.
 
 ## What it cost
 

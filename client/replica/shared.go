@@ -19,11 +19,11 @@ type sharedLists struct {
 // related returns q's list for a row of the part above it. Only beyond a junction can a row be in several lists of a part.
 func (e *evaluation) related(above, q *query.Query, parent row.Row, beyondJunction bool) []Row {
 	parent = e.replica.absent.known(above.Table, parent)
-	if isLookup(q) || !beyondJunction && joinsByKeyOf(above.Table, q) {
+	if isLookup(q) || joinsNothing(q, parent) || !beyondJunction && joinsByKeyOf(above.Table, q) {
 		return e.answer(q, parent)
 	}
 	s := &e.shared
-	s.join = q.AppendOf(s.join[:0], nil, parent)
+	s.join = appendSharedName(s.join[:0], q, parent)
 	rows, made := s.lists[aggregateOf{q, string(s.join)}]
 	if !made {
 		if s.lists == nil {
@@ -34,6 +34,18 @@ func (e *evaluation) related(above, q *query.Query, parent row.Row, beyondJuncti
 		s.lists[list] = rows
 	}
 	return rows
+}
+
+// appendSharedName adds bytes that are the same for the parents that have one list: those whose values are equal, as 1.0 and 1.00
+// are. A node names the totals that it sends by their spelling.
+func appendSharedName(dst row.Row, q *query.Query, parent row.Row) row.Row {
+	if q.Aggregate != nil {
+		return q.AppendOf(dst, nil, parent)
+	}
+	for _, join := range q.On {
+		dst = q.Table.Type(join.Child).AppendJoinKey(dst, parent.Cell(join.Parent))
+	}
+	return dst
 }
 
 // isLookup reports whether q's list is found more cheaply than it is shared.

@@ -69,6 +69,26 @@ func TestAnAnswerCostsTheSumOfItsLevelsAndNotTheirProduct(t *testing.T) {
 	}
 }
 
+func TestParentsShareAListHoweverTheySpellTheirValue(t *testing.T) {
+	const rows = 50
+	const columns = `"key": [0], "columns": [{"name": "id", "type": {"kind": "int", "name": "int8"}},
+		{"name": "tag", "type": {"kind": "numeric", "name": "numeric"}}]`
+	r, err := New(fmt.Appendf(nil, `{"tables": [{"id": 1, "name": "post", %s}, {"id": 2, "name": "comment", %[1]s}]}`, columns))
+	for i := 0; i < 2*rows && err == nil; i++ {
+		values := Values{"id": fmt.Append(nil, i), "tag": []byte(`"1.0` + strings.Repeat("0", i) + `"`)}
+		err = r.Try(nil, func(tx *Tx) error {
+			return tx.Apply(protocol.Op{Insert: []string{"post", "comment"}[i%2], Row: values})
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer := r.Answer(compileText(t, r, `{"from": "post", "related": {"comments": {"from": "comment", "on": {"tag": "tag"}}}}`), nil)
+	if n := distinctRows(answer, map[*Row]bool{}); n != 2*rows {
+		t.Errorf("the answer has %d rows in memory", n)
+	}
+}
+
 func TestParentsThatComeOneByOneDoNotEachKeepACopyOfAList(t *testing.T) {
 	const rows, more = 100, 1000
 	b := crowdedBoard(t, rows)

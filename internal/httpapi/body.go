@@ -23,7 +23,7 @@ func (s *Server) decodeBody(q *request, mostBytes int, decode func(body json.Raw
 		return decode(nil)
 	}
 	_ = q.control.SetReadDeadline(time.Now().Add(transferTime))
-	text, release, err := s.bodies.Read(q.Body, mostBytes, &q.user.bodies)
+	text, release, err := s.bodies.Read(q.Body, mostBytes, &q.user.bodies.Budget)
 	if _, isFull := errors.AsType[*protocol.Error](err); isFull {
 		return err
 	} else if err == gateway.ErrLongBody {
@@ -38,7 +38,10 @@ func (s *Server) decodeBody(q *request, mostBytes int, decode func(body json.Raw
 	} else if err := q.pay(q.Context(), decodedFactor*len(text)); err != nil {
 		return err
 	}
-	return s.bodies.Decode(text, func() error {
+	paid := decodedFactor * len(text)
+	ctx, cancel := q.patiently()
+	defer cancel()
+	took, err := s.bodies.Decode(ctx, text, &q.user.bodies, func() error {
 		if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF"))); len(text) == 0 {
 			return decode(nil)
 		} else if err := checkJSON(text); err != nil {
@@ -46,6 +49,8 @@ func (s *Server) decodeBody(q *request, mostBytes int, decode func(body json.Raw
 		}
 		return decode(text)
 	})
+	q.owe(int(took.Seconds()*bytesPerCoreSecond) - paid) // some JSON costs far more than its length tells
+	return err
 }
 
 func checkJSON(text []byte) error {

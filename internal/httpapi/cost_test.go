@@ -214,3 +214,14 @@ func TestAnAnswerIsSentAndPaidForAtAnyDepth(t *testing.T) {
 		t.Errorf("%d bytes were sent from a buffer that there was no room for: %v", out.bytes, err)
 	}
 }
+
+func TestAnAnswerIsBoundedThoughItsRequestIsAlone(t *testing.T) {
+	s, _ := (&users{mostRequests: 1}).enter("a")
+	r := &reader{share: s, replica: part{share: s}, answer: part{share: s}, stepping: t.Context()}
+	_ = r.replica.keep(megabyte)
+	for rows, want := range map[int]error{mostUserBytes / bytesPerShown: nil, 2 * mostUserBytes / bytesPerShown: errRepeats} {
+		if err := untilStopped(func() { r.payToll(1, rows) }); err != want {
+			t.Errorf("%d rows gave %v", rows, err)
+		}
+	}
+}

@@ -26,6 +26,7 @@ const (
 
 	// The pace counts what a replica takes in, and the JSON. It is about a third of a core.
 	bytesPerSecond, burstBytes = 32 << 20, 128 << 20
+	bytesPerCoreSecond         = 3 * bytesPerSecond
 	// mostWriters bounds a user's writes that run at once. The others wait.
 	mostWriters = 32
 )
@@ -41,10 +42,10 @@ type users struct {
 }
 
 type user struct {
-	requests, retained int            // guarded by users.mu
-	flights            []*flight      // oldest first; likewise
-	queued             int            // writes that are about to have a flight; likewise
-	bodies             gateway.Budget // those that are being read
+	requests, retained int       // guarded by users.mu
+	flights            []*flight // oldest first; likewise
+	queued             int       // writes that are about to have a flight; likewise
+	bodies             gateway.Sender
 	pace               *rate.Limiter
 	writing            chan struct{} // has an element for each write that runs
 }
@@ -144,6 +145,13 @@ func untilStopped(work func()) (err error) {
 	}()
 	work()
 	return nil
+}
+
+// owe has the user's later work wait for some that has been done.
+func (s *share) owe(bytes int) {
+	if bytes > 0 {
+		s.user.pace.ReserveN(time.Now(), min(bytes, burstBytes))
+	}
 }
 
 // pay waits until the user's pace allows work on so many bytes. It fails once the context has ended.

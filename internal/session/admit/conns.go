@@ -114,13 +114,12 @@ func (l *Conns) EnterStranger(conn Stream, from netip.Addr) *Conn {
 	}
 	var oldest *Conn
 	if own.Len()*(share-1) >= MaxUnauthenticated-l.strangerCount {
-		if front := own.Front(); front != nil && time.Since(front.Value.(*Conn).accepted) >= l.patience {
-			oldest, l.evicted = front.Value.(*Conn), l.evicted+1
-			l.forget(oldest)
-		} else {
+		if oldest = l.strangerToClose(own); oldest == nil {
 			l.mu.Unlock()
 			return nil
 		}
+		l.evicted++
+		l.forget(oldest)
 	}
 	c := l.add(&Conn{Stream: conn, inProcess: true, network: network})
 	c.pending, l.strangers[network], l.strangerCount = own.PushBack(c), own, l.strangerCount+1
@@ -129,6 +128,21 @@ func (l *Conns) EnterStranger(conn Stream, from netip.Addr) *Conn {
 	}
 	l.mu.Unlock()
 	return c
+}
+
+// strangerToClose returns one whose place a network may have, or nil: its own that is late, or else one of a network that has
+// more. It is called with the lock.
+func (l *Conns) strangerToClose(own *list.List) *Conn {
+	if front := own.Front(); front != nil && time.Since(front.Value.(*Conn).accepted) >= l.patience {
+		return front.Value.(*Conn)
+	}
+	for _, other := range l.strangers {
+		oldest := other.Front().Value.(*Conn)
+		if other.Len() > own.Len()+1 || own.Len() == 0 && time.Since(oldest.accepted) >= l.patience {
+			return oldest
+		}
+	}
+	return nil
 }
 
 // dequeue takes a connection out of the list that has it, if any. It is called with the lock.

@@ -42,7 +42,7 @@ func TestOneAddressCannotTakeTheRoomOfConnectionsWithinTheProcess(t *testing.T) 
 			t.Errorf("%d took the place of the %d that were late", n, len(first))
 		}
 		for address := range byte(250) {
-			if n := len(flood(2 + address)); n == 0 && address < 20 {
+			if n := len(flood(2 + address)); n == 0 {
 				t.Fatalf("%d addresses have left no room", address)
 			}
 		}

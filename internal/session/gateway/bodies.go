@@ -1,19 +1,29 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
 
 // Bodies reads and decodes the bodies of HTTP requests within the bounds that a socket's messages have. It has a budget and
-// a turn of its own, since what it passes on is charged again as a message. The zero value is ready, for any goroutine.
+// turns of its own, since what it passes on is charged again as a message. The zero value is ready, for any goroutine.
 type Bodies struct {
 	bytes Budget
-	large sync.Mutex
+	once  sync.Once
+	turns [3]chan struct{} // by the length of the body; each has an element while it is taken
+}
+
+// Sender is one user's part in some Bodies. The zero value is ready, for any goroutine.
+type Sender struct {
+	Budget
+	once sync.Once
+	turn chan struct{} // has an element while one of its bodies is decoded, or is next
 }
 
 // ErrLongBody says that a body is over its limit.
@@ -47,14 +57,34 @@ func (b *Bodies) Read(body io.Reader, limit int, user *Budget) (text []byte, rel
 	return text, taken.handOver(), nil
 }
 
-// Decode runs some work on a body, for one large body at a time. Decoded JSON can be many times its text, so what the work
-// keeps must be in proportion to the text.
-func (b *Bodies) Decode(text []byte, work func() error) error {
-	if len(text) > messageUnit {
-		b.large.Lock()
-		defer b.large.Unlock()
+// Decode runs some work on a body. Decoded JSON can be many times its text, so what the work keeps must be in proportion to the
+// text, and large bodies take turns. A body waits only for those of about its length, and for one of each other user's. If it
+// had a turn, it returns how long that took.
+func (b *Bodies) Decode(ctx context.Context, text []byte, user *Sender, work func() error) (took time.Duration, err error) {
+	if len(text) <= messageUnit {
+		return 0, work()
 	}
-	return work()
+	b.once.Do(func() {
+		for i := range b.turns {
+			b.turns[i] = make(chan struct{}, 1)
+		}
+	})
+	user.once.Do(func() { user.turn = make(chan struct{}, 1) })
+	class := 0
+	for most := 8 * messageUnit; len(text) > most && class < len(b.turns)-1; most *= 8 {
+		class++
+	}
+	for _, turn := range []chan struct{}{user.turn, b.turns[class]} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+	}
+	began := time.Now()
+	err = work()
+	return time.Since(began), err
 }
 
 // CountOps refuses the JSON of a write that has too many operations, and keeps nothing of it.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
+	"time"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -70,5 +72,32 @@ func TestUnfinishedBodiesTakeNoMoreThanUnfinishedMessages(t *testing.T) {
 		if read == 0 || read*protocol.MaxWriteBytes > largeMessageBytes {
 			t.Errorf("%d bodies were kept at once", read)
 		}
+	})
+}
+
+func TestABodyWaitsForNoLongerOneAndForOneOfEachUsers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b Bodies
+		waited := func(user *Sender, size int) (wait time.Duration) {
+			began := time.Now()
+			_, _ = b.Decode(t.Context(), make([]byte, size), user, func() error {
+				wait = time.Since(began)
+				time.Sleep(time.Second)
+				return nil
+			})
+			return wait
+		}
+		var flood sync.WaitGroup
+		flooder := new(Sender)
+		for range 7 {
+			flood.Go(func() { waited(flooder, protocol.MaxWriteBytes) })
+		}
+		time.Sleep(time.Second / 2)
+		for size, want := range map[int]time.Duration{10_000: 0, 100_000: 0, protocol.MaxWriteBytes: time.Second} {
+			if wait := waited(new(Sender), size); wait > want {
+				t.Errorf("a body of %d bytes waited for %v", size, wait)
+			}
+		}
+		flood.Wait()
 	})
 }

@@ -33,8 +33,9 @@ test("a cursor does not take a column that is not selected for a hidden one", ()
 test("a cursor does not take a relation that needs a guarded column, and is empty, for NULL", () => {
   const staff = { from: "staff", on: { id: "owner" }, one: true } as const;
   const floorOf = (relation: object, owner: number | null, prepare = (query: QueryAst) => query) => {
-    const query = { from: "task", related: { staff: { ...staff, ...relation } }, order: [["staff.floor", "asc"]] };
-    return sortValue(schema, prepare(query as QueryAst), "staff.floor", { id: 1, owner, staff: undefined });
+    const related = { staff: { ...staff, ...relation } };
+    const query: QueryAst = { from: "task", related, order: [["staff.floor", "asc"]] };
+    return sortValue(schema, prepare(query), "staff.floor", { id: 1, owner, staff: undefined });
   };
   const needing = (column: string) => [
     { related: { tasks: { from: "task", on: { id: column } } } },

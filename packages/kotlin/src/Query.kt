@@ -70,8 +70,7 @@ class Query<out R : SyncedRow>(
                     addAll(before.subList(from, from + count))
                 } else {
                     val fields: Fields = trusted(part)
-                    val cursor = fields[CURSOR]
-                    add(makeRow(if (cursor == null) fields else fields - CURSOR).also { it.cursor = cursor })
+                    add(makeRow(fields.without(CURSOR)).also { it.cursor = fields[CURSOR] })
                 }
             }
         }

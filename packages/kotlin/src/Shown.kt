@@ -11,3 +11,10 @@ internal fun withPending(event: Fields): Fields {
     } ?: rows
     return event + ("rows" to mark(event["rows"]))
 }
+
+/** Returns a row's literals without a field, and still [Shown] if they were. */
+internal fun Fields.without(name: String): Fields = when {
+    name !in this -> this
+    this is Shown -> Shown(this - name, pending)
+    else -> this - name
+}
