@@ -43,6 +43,11 @@ Sharing every list made an answer of 20 rows a fifth slower. A relation to one r
 A bound for each connection stops nobody, since a stranger dials again, and would hurt a proxy that sends many clients' requests over one. A fixed bound for each address
 lets a few addresses fill the room. An address now gets an eighth of what the others leave, and beyond that takes the place of one that has more. Without the second rule, sixty addresses filled the room.
 
+## HTTP/2 was left out
+
+A browser that follows six queries has no connection left for a seventh request, and HTTP/2 would end that. But the bounds above count connections for those who have no token, and one
+connection would then carry hundreds of requests. That needs bounds of its own first.
+
 ## What it cost
 
 Medians in ms, of two runs of each build in turn, on three cores of a busy machine:

@@ -23,6 +23,11 @@ So a write that nobody waits for gives up its place to one that somebody does, a
 Writes that are cut off still use up clients, so the ledger must tell those from devices. Another owner for them would also have changed the owner of the keys, and a repeat that met
 an upgraded node would have run again. A further column would have to travel in every ticket. Instead their ids end in `.http`, which the gateway accepts only from the HTTP API.
 
+## What stays open
+
+If a restore keeps a write and loses its key, a repeat runs again. A row that is always in the table of keys would show that they are lost, but not which they were. The only safe answer
+is then to refuse every write by HTTP for the day that a key lasts, or to ask the operator, which belongs to `levada resume`.
+
 ## A client whose row goes
 
 Its socket is closed with `unavailable`, and not with `client_expired`: the next hello asks Postgres, which knows whether the id has expired or the ledger is being restored.
