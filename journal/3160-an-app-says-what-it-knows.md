@@ -36,4 +36,6 @@ A pending row's nullable column that has no default reads as NULL, which is the 
 To make all such getters a `Value` would burden every nullable column, and to hide such rows would hide most offline inserts. So a write that gives back such a stand-in, after the app was handed it, gets a condition: Postgres must have just that value.
 It is saved if the guess was right, and is `changed` otherwise (`TestANullThatStoodInForAnUnknownValueErasesNothing`). A form that is saved only after the real value has come is an ordinary stale write, for which there is `ifUnchanged`.
 
+Testing the rows adds 10 µs to a change of a list of 50, and 31 ms to one of 100,000 (`BenchmarkFit`).
+
 The seeded test makes and undoes 20 migrations, overlapping, under an open and a relaunched device, and saves back every row that either was ever given. It takes 31 s for Go, 34 s for Dart and 45 s for Kotlin, on four shared cores.

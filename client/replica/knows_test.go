@@ -161,3 +161,34 @@ func TestARenamedTableWithFamiliesKeepsItsFormerName(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARowThatLacksAFamilyOutdatesItsProgramOnlyIfARuleHidesThat(t *testing.T) {
+	for guarded, want := range map[bool]string{true: "outdated", false: ""} { // a query lists no row without its other families
+		r, err := New(fmt.Appendf(nil, `{"tables": [{"id": 1, "name": "item", "key": [0, 2], "columns": [{"name": "id", "type": %[1]s},
+			{"name": "n", "family": 1, "guarded": %t, "nullable": true, "type": %[1]s}, {"name": "", "type": %[1]s}]}]}`, typeJSON("int8"), guarded))
+		if err != nil {
+			t.Fatal(err)
+		}
+		key := row.Row{}.Append(row.AppendInt(nil, 1))
+		r.edit(1, pieceKey(string(key), 1), key.Append(nil).Append(row.Cell{1}))
+		if got := given(t, r, `{"from": "item"}`, `{"columns": [{"name": "n", "null": true}]}`); got != want {
+			t.Errorf("guarded is %t: got %s", guarded, got)
+		}
+	}
+}
+
+func BenchmarkFit(b *testing.B) {
+	board := newBoard(b, 0)
+	q, _ := board.Compile([]byte(`{"from": "post"}`), nil, nil)
+	for id := range 100_000 {
+		board.write(protocol.Op{Insert: "post"}, id, id, id)
+	}
+	rows, knows := board.Answer(q, nil), &Knows{Columns: []KnownColumn{{Name: "id"}, {Name: "post"}, {Name: "by"}}}
+	for _, n := range []int{50, len(rows)} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			for b.Loop() {
+				q.Reading(knows).Fit(rows[:n])
+			}
+		})
+	}
+}

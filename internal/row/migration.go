@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 )
@@ -31,6 +32,24 @@ func passing(lacks map[string]Absence) (some map[string]Absence) {
 		some[name] = Absence{Passing: true}
 	}
 	return some
+}
+
+// lacksOf returns the Lacks of what is left of a table. A column that it has had or awaited, and that the later table has,
+// will come back to whoever moves on to that.
+func (t *Table) lacksOf(left, now *Table) map[string]Absence {
+	lacks, names := maps.Clone(now.Lacks), slices.Collect(maps.Keys(passing(t.Lacks)))
+	for _, c := range t.Columns {
+		names = append(append(names, c.Name), c.Formerly...)
+	}
+	for _, name := range names {
+		if left.ColumnCalled(name) >= 0 || now.ColumnCalled(name) < 0 {
+			continue
+		} else if lacks == nil {
+			lacks = map[string]Absence{}
+		}
+		lacks[name] = Absence{Reason: "its rows are being sent again", Passing: true}
+	}
+	return lacks
 }
 
 // WhyClosed explains Table.Closed.

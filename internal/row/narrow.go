@@ -89,7 +89,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 	}
 	left := *t
 	left.Columns = slices.Clone(t.Columns)
-	left.Formerly, left.Partial, left.Lacks = now.Formerly, now.Partial, now.Lacks
+	left.Formerly, left.Partial = now.Formerly, now.Partial
 	for i := range left.Columns {
 		c := &left.Columns[i]
 		place := now.ColumnCalled(c.Name)
@@ -113,6 +113,7 @@ func (t *Table) Narrow(later *Schema) *Table {
 	if slices.ContainsFunc(t.Key, lost) || slices.ContainsFunc(t.Indexes, missed) {
 		return nil
 	}
+	left.Lacks = t.lacksOf(&left, now)
 	return &left
 }
 
