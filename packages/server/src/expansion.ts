@@ -14,10 +14,13 @@ const doubleExponent = 324;
 
 const mostPadding = 16 << 20;
 
-/** A range, a composite value or a jsonpath can hold numerics. The exponents in JSON are bounded as it is spelled. */
-function holdsNumerics({ kind, name, namespace, compares }: ColumnType): boolean {
-  return kind === "numeric" || (kind === "other" && !namespace && !compares && name !== "xml" && name !== "tsvector");
-}
+/** The exponents in JSON are bounded as it is spelled. */
+const holdsNumerics = ({ kind, name }: ColumnType) =>
+  kind === "numeric" || (kind === "other" && /^(num(multi)?range|jsonpath)$/.test(name));
+
+/** The schema does not say what a composite value or a range of the app's has in it, so a text like 12e4567 may be a number. */
+const mayHoldNumerics = ({ kind, name, namespace, compares }: ColumnType) =>
+  kind === "other" && !namespace && !compares && name !== "xml" && name !== "tsvector";
 
 const uuid = /\b[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}\b/gi;
 
@@ -41,11 +44,12 @@ export class Expansion {
   #ofDoubles = 0;
   #padded = 0;
 
-  /** Counts the values of one row, as Postgres is given them. */
-  add(values: Iterable<readonly [ColumnType, string | null]>): void {
+  /** Counts the values of one row, as Postgres is given them. Trusted work has the benefit of a doubt. */
+  add(values: Iterable<readonly [ColumnType, string | null]>, asUser = true): void {
     for (const [type, text] of values) {
       this.#sent += text?.length ?? 0;
-      if (text === null || !holdsNumerics(type.elem ?? type)) continue;
+      const element = type.elem ?? type;
+      if (text === null || !(holdsNumerics(element) || (asUser && mayHoldNumerics(element)))) continue;
       for (const exponent of exponentsIn(text)) {
         this.#grown += exponent;
         if (exponent <= doubleExponent) this.#ofDoubles += exponent;

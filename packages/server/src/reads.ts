@@ -9,7 +9,7 @@ import { lacksPrivilege, RunAgain, StaleRead } from "./failure.ts";
 import { rowsIn } from "./answer.ts";
 import { readable, select, type Selected, type Sights } from "./select.ts";
 import type { QueryResult, Session } from "./session.ts";
-import { literal, rowVersion, Source, type Statement } from "./statement.ts";
+import { literal, rowVersion, rowWriter, Source, type Statement } from "./statement.ts";
 import { readCell } from "./values.ts";
 
 /** What the earlier runs of one write have met. */
@@ -39,10 +39,10 @@ export class Contested {
 /** Runs a statement that was made from the schema, with values printed as for clients. */
 export type Ask = (statement: Statement, sources: Source[]) => Promise<QueryResult["rows"]>;
 
-/** An answer, and the age of the oldest transaction that it may have missed. */
+/** An answer, and its snapshot as Postgres prints that. */
 interface Answered {
   readonly text: string;
-  readonly horizon: number;
+  readonly snapshot: string;
 }
 
 interface Table {
@@ -112,9 +112,7 @@ export class Reads {
     }
     for (const { table, key, version } of this.#parse(query, answer)) {
       const { rows } = this.#table(table);
-      if (rows.has(key)) continue;
-      rows.set(key, version);
-      if (isOwn(version)) this.#held.add(key);
+      if (!rows.has(key)) rows.set(key, version);
     }
     return JSON.parse(answer.text);
   }
@@ -134,14 +132,16 @@ export class Reads {
       return {
         key: this.#keyOf(name, JSON.parse(row.cells as string)),
         version: row.version as string,
-        age: Number(row.age),
+        writer: row.writer as string,
       };
     };
     const find = (lock: string) =>
-      look(locator.stored(`${cells}, ${rowVersion} AS version, age(xmin)::text AS age`, lock));
+      look(locator.stored(`${cells}, ${rowVersion} AS version, (${rowWriter})::text AS writer`, lock));
     const mayLock = verb !== "delete" || (await this.#mayLock(source.qualified));
     const locked = mayLock && (await find("FOR NO KEY UPDATE"));
-    const now = locked || (verb === "delete" && (await find("")));
+    // If the lock has waited, the row's writer is not in that statement's snapshot, and seems to be this transaction.
+    const looksAgain = locked ? isOwn(locked.version) && !this.#held.has(locked.key) : verb === "delete";
+    const now = (looksAgain && (await find(""))) || locked;
 
     if (!now) {
       const key = table.rows.size > 0 && (await look(locator.given(cells)))!.key;
@@ -152,7 +152,7 @@ export class Reads {
     if (read === undefined) {
       const mayHaveCome = verb === "upsert" && !isOwn(now.version) && !this.#held.has(now.key);
       const listed = mayHaveCome && (await this.#wouldList(table, now.key));
-      if (listed || (mayHaveCome && (await this.#mayHaveCounted(table, now.age)))) {
+      if (listed || (mayHaveCome && (await this.#mayHaveCounted(table, BigInt(now.writer))))) {
         this.#contested.entered.set(now.key, { table: name, lock });
         await this.#spoil(source, now.key, listed ? undefined : name);
       }
@@ -172,11 +172,22 @@ export class Reads {
     return false;
   }
 
-  /** Whether a row of some age may have come after a total or an `exists` over its table, whose answer is now another. */
-  async #mayHaveCounted({ queries, unlisted }: Table, age: number): Promise<boolean> {
-    for (const [query, { text, horizon }] of unlisted)
-      if (age <= horizon && (await this.#answer(query, queries.get(query))).text !== text) return true;
+  /** Whether a writer's row may have come after a total or an `exists` over its table, whose answer is now another. */
+  async #mayHaveCounted({ queries, unlisted }: Table, writer: bigint): Promise<boolean> {
+    for (const [query, { text, snapshot }] of unlisted) {
+      if (!(await this.#mayHaveMissed(snapshot, writer))) continue;
+      if ((await this.#answer(query, queries.get(query))).text !== text) return true;
+    }
     return false;
+  }
+
+  /** Takes a writer that has committed. A snapshot lists no subtransaction, but each commits with a parent that has a lower id. */
+  async #mayHaveMissed(snapshot: string, writer: bigint): Promise<boolean> {
+    const [, next, running] = snapshot.split(":");
+    if (writer >= BigInt(next!)) return true;
+    const parents = running!.split(",").filter((id) => id && BigInt(id) <= writer);
+    const committed = "SELECT 1 FROM unnest($1::xid8[]) id WHERE pg_xact_status(id) = 'committed' LIMIT 1";
+    return parents.length > 0 && (await this.#session.query(committed, [parents])).rows.length > 0;
   }
 
   /** If `what` has spoiled an earlier run too, no lock on a row helps. */
@@ -221,7 +232,7 @@ export class Reads {
     }
     try {
       const [row] = await this.#ask(selected, selected.sources);
-      return { text: row!.answer as string, horizon: Number(row!.horizon) };
+      return { text: row!.answer as string, snapshot: row!.snapshot as string };
     } catch (error) {
       if (asksFirst || !lacksPrivilege(error)) throw error;
       narrowRoles.add(this.#schema);

@@ -35,7 +35,7 @@ export interface SelectOptions {
   readonly sights?: Sights | undefined;
   /** The rows that it shows of these tables are locked. */
   readonly locks?: ReadonlySet<string> | undefined;
-  /** Says which tables' rows end with their `rowVersion`. The statement then has a `horizon` too: no row that it missed is older. */
+  /** Says which tables' rows end with their `rowVersion`. The statement then gives its `snapshot` too. */
   readonly versioned?: ((table: string) => boolean) | undefined;
 }
 
@@ -47,8 +47,8 @@ export function select(schema: Schema, query: QueryAst, claims: Claims, options:
   const answer = compiler.restrict(compiler.answer(query));
   // An unknown zone must fail before any row is met. Otherwise the failure would tell of a hidden row that passed the other tests.
   const zones = compiler.sources.flatMap((rows) => rows.zones.map((zone) => `timezone(${zone}, now())`));
-  const horizon = options.versioned ? ", age(pg_snapshot_xmin(pg_current_snapshot())::xid)::text AS horizon" : "";
-  const text = `SELECT ${answer}::text AS answer${horizon}${zones.length > 0 ? ` WHERE num_nulls(${zones}) >= 0` : ""}`;
+  const snapshot = options.versioned ? ", pg_current_snapshot()::text AS snapshot" : "";
+  const text = `SELECT ${answer}::text AS answer${snapshot}${zones.length > 0 ? ` WHERE num_nulls(${zones}) >= 0` : ""}`;
   return { text, values: compiler.parameters.values, sources: compiler.sources };
 }
 

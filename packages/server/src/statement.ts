@@ -15,9 +15,20 @@ export const literal = (text: unknown) => `E'${String(text).replace(/['\\]/g, "$
 /** The same for a long text with many quotes. */
 export const longLiteral = (text: string) => (text.includes("$q") ? literal(text) : `$q$${text}$q$`);
 
-/** A row that can be seen while its writer is still in progress is this transaction's own. */
-export const ownRow = `CASE WHEN age(xmin) <= 0
-  THEN pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
+/** A frozen row keeps its writer's id, which after a wraparound seems to lie ahead. No id that has been given is so far ahead. */
+const isFrozen = "age(xmin) < -10000000";
+
+/** The id of a row's writer, in 64 bits. It is 0 for a row that is surely frozen. */
+export const rowWriter = `CASE WHEN ${isFrozen} THEN 0 ELSE pg_current_xact_id()::text::int8 - age(xmin) END`;
+
+/**
+ * A row that can be seen while its writer is still in progress is this transaction's own. Postgres fails if it is asked about an
+ * id that has yet to be given, so one that the snapshot cannot have seen commit counts as such. That is wrong for a few frozen
+ * rows, and for a row that a lock has followed to a later commit.
+ */
+export const ownRow = `CASE WHEN age(xmin) > 0 OR ${isFrozen} THEN false
+  WHEN age(xmin) <= age(pg_snapshot_xmax(pg_current_snapshot())::xid) THEN true
+  ELSE pg_xact_status((pg_current_xact_id()::text::int8 - age(xmin))::text::xid8) = 'in progress' END`;
 
 /** Names the version of a row by its writer. That of this transaction's own ends in a star. */
 export const rowVersion = `concat(xmin, CASE WHEN ${ownRow} THEN '*' END)`;

@@ -174,7 +174,10 @@ export class PostgresTransaction implements Transaction<Schema> {
     const { make, texts } = asUser
       ? guardedChange(scene, verb, table, row, this.#passed)
       : change(this.#schema, verb, table, row, this.#passed);
-    this.#expansion.add(Array.from(texts, ([field, text]) => [target.table.columns[field]!, text]));
+    this.#expansion.add(
+      Array.from(texts, ([field, text]) => [target.table.columns[field]!, text]),
+      asUser,
+    );
     this.#conduct?.written.push({ table: target.qualified, deletes: verb === "delete" });
     const run = (statement: Statement) => this.#generated(statement, [target]);
     const check = (locator: Locator) => this.#reads!.check(verb, table, locator);

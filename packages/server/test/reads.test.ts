@@ -1,9 +1,10 @@
 /** At read committed, a write of `tx` never overwrites a change that `tx.read` had not seen. */
 import { queries } from "@levada/client";
-import type { Pool } from "pg";
+import type { Pool, PoolClient } from "pg";
 import { expect, onTestFinished, test } from "vitest";
 import { count } from "../../client/src/aggregates.ts";
 import { sql, transaction } from "../src/index.ts";
+import { ownRow } from "../src/statement.ts";
 import { readCommitted, startBackend } from "./backend.ts";
 import { undone } from "./undone.ts";
 
@@ -311,4 +312,44 @@ test("a read in a read-only part of a mutator takes no lock after a conflict, an
     await tx.update("counter", { id: 1, n: row.n + 1 });
   });
   expect([await post(), (await pool.query("SELECT n FROM counter")).rows]).toEqual(["done", [{ n: 21 }]]);
+});
+
+test("no id of a writer fails the test for an own row, though a frozen row's may lie anywhere ahead", async () => {
+  const { effect } = await start();
+  const distances = [1e6, 1e7 + 1, 2 ** 31 - 1, 2 ** 31, 2 ** 32 - 1];
+  const writers = `SELECT ((pg_current_xact_id()::text::int8 + d) % (1::int8 << 32))::text::xid AS xmin
+    FROM unnest(ARRAY[0, ${distances}]) d`;
+  let own: unknown[] = [];
+  const ask = async (tx: any) =>
+    (own = (await sql(tx, `SELECT ${ownRow} AS own FROM (${writers}) t`)).map((row) => row.own));
+  expect([await effect(ask), own]).toEqual(["done in 1: 0", [true, true, false, false, false, false]]);
+});
+
+test("a row whose lock was awaited is not taken for the mutator's own", async () => {
+  const { pool, effect } = await start();
+  let other: PoolClient | undefined;
+  const outcome = await effect(async (tx) => {
+    if ((await tx.read(count(q.counter.where("n", "=", 10)))) > 0) return;
+    await (other = await pool.connect()).query(`BEGIN; ${addTen}`);
+    const commit = untilOneWaits(pool).then(() => other!.query("COMMIT").finally(() => other!.release()));
+    await Promise.all([tx.upsert("counter", { id: 1, n: 1 }), commit]);
+  });
+  expect(outcome).toBe("done in 2: 10");
+});
+
+test("beside an open transaction, upserts after a total run once, unless that commits one of their rows", async () => {
+  const { pool, effect } = await start();
+  const job = await pool.connect();
+  await job.query("BEGIN; SELECT pg_current_xact_id(); SAVEPOINT part; INSERT INTO counter VALUES (7, 10)");
+  const fill = (id: number, meanwhile: () => unknown) => async (tx: any) => {
+    if ((await tx.read(count(q.counter))) > 1) return;
+    await meanwhile();
+    await tx.upsert("counter", { id, n: 2 });
+  };
+  const recount = async (tx: any) => {
+    await tx.read(count(q.counter));
+    for (const id of [2, 1]) await tx.upsert("counter", { id, n: id });
+  };
+  expect(await effect(recount)).toBe("done in 1: 1,2");
+  expect(await effect(fill(7, () => job.query("COMMIT").finally(() => job.release())))).toBe("done in 2: 0,10");
 });

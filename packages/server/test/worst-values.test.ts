@@ -62,7 +62,8 @@ test.each<ColumnType>([
 test("a mutator's values have the bounds of a row write's", async () => {
   const anybody = { read: true, write: true, insert: { columns: "all" }, update: { columns: "all" } };
   const { connect, errors } = await startWorldWithBackend(
-    "CREATE TABLE it (name text PRIMARY KEY, one numeric, many numeric[], span numrange, spans numrange[], codes char(1000)[])",
+    "CREATE TABLE it (name text PRIMARY KEY, one numeric, many numeric[], span numrange, spans numrange[], codes char(1000)[]);" +
+      "CREATE TYPE revision AS (branch text, hash text); ALTER TABLE it ADD at revision",
     ["it"],
     safeMutators({} as never, {
       add: (tx: any, row: object) => tx.insert("it", row),
@@ -87,5 +88,6 @@ test("a mutator's values have the bounds of a row write's", async () => {
       expect.soft(code, JSON.stringify(values).slice(0, 60)).toBe(want);
     }
   expect(await client.mutate.trust({ name: "trusted", ...cases[0]![1] }).outcome).toMatchObject({ code: "bad_write" });
+  expect(await client.mutate.trust({ name: "a hash", at: "(main,12e9567)" }).outcome).toEqual({ status: "saved" });
   expect(errors).toEqual([]);
 });
