@@ -1021,3 +1021,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3140](3140-one-queue-in-one-order.md) One queue, in one order
 - [3200](3200-only-the-app-rejects-a-mutator.md) Only the app rejects a mutator
 - [3201](3201-which-columns-an-orm-uses.md) Which columns an ORM uses
+- [3202](3202-the-last-look-and-the-commit.md) The last look and the commit

@@ -82,6 +82,9 @@ func (w *Writer) runMutator(ctx context.Context, t ticket, p pending, schema *ro
 	if err != nil {
 		return outcome{retry: err}
 	}
+	if name, found := unstorableTable(p.write, policy.Schema); found {
+		return w.confirmed(ctx, p, policy, outcome{rejection: protocol.Errorf(protocol.BadWrite, "no table %+.60q is synced", name)}, true)
+	}
 	p.manner.Patient = patient
 	o := w.converse(ctx, t, p, policy, false)
 	if p.answer = nil; tooLarge(o.retry) && len(w.backend.shapes.Of(p.write.Mutator, time.Now())) > 0 {

@@ -7,8 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 
+	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -34,6 +37,22 @@ func firstIDs(write *protocol.Write, called map[string]string) []byte {
 	}
 	text, _ := json.Marshal(first) // cannot fail
 	return text
+}
+
+// unstorableTable returns a name that firstIDs would give to Postgres, which may be unable to hold it. Nothing but ASCII without
+// U+0000 is sure to fit, or a name that has come from there.
+func unstorableTable(write *protocol.Write, schema *row.Schema) (name string, found bool) {
+	names := slices.Clone(write.Tables)
+	for _, guessed := range protocol.GuessedRows(write.Guessed) {
+		names = append(names, guessed.Table)
+	}
+	for _, name := range names {
+		_, known := schema.Lacks[name]
+		if strings.ContainsFunc(name, func(r rune) bool { return r == 0 || r > unicode.MaxASCII }) && !known && schema.TableCalled(name) == nil {
+			return name, true
+		}
+	}
+	return "", false
 }
 
 // namesOfRows returns the argument of levada.match_ids: for each guessed row, its table and what tells it among the

@@ -120,3 +120,16 @@ func seenIdle(d *watchdog) bool {
 	}
 	return false
 }
+
+func TestAMutatorWithATableThatPostgresCannotNameIsRejectedAtOnce(t *testing.T) {
+	f := newFixture(t)
+	w := f.backendOf(Config{}, http.StatusServiceUnavailable, nil)
+	guessing, listing := addEvent(1), addEvent(2)
+	guessing.Guessed, listing.Block, listing.Tables = json.RawMessage(`[["no\u0000pe", "it"]]`), 1, []string{"no\x00pe"}
+	for i, write := range []*protocol.Write{guessing, listing} {
+		f.settle(w, "c", time.Now(), write)
+		if got := f.rejections("c"); len(got) != i+1 || got[i].Code != protocol.BadWrite {
+			t.Errorf("write %d gave %v", write.ID, got)
+		}
+	}
+}

@@ -58,7 +58,9 @@ RETURN CASE WHEN revokes THEN pg_advisory_xact_lock(x'6c65766166696e'::bigint) E
 -- commit would not: here each statement of a deferred trigger is checked at once, and there at the end.
 CREATE OR REPLACE FUNCTION levada.finish(revokes boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  SET LOCAL lock_timeout TO DEFAULT;
+  IF pg_catalog.current_setting('levada.mutating', true) IS DISTINCT FROM 'on' THEN -- a backend's default may be no limit
+    SET LOCAL lock_timeout TO DEFAULT;
+  END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
   PERFORM levada.take_turn(revokes);
 END $$;
@@ -86,16 +88,13 @@ END;
 CREATE OR REPLACE FUNCTION levada.finish_if_last() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
   statements CONSTANT text[] := pg_catalog.current_setting('levada.last_statements');
-  statement  text;
 BEGIN
   IF levada.others_wrote() THEN
     PERFORM levada.finish_at_commit(statements);
     RETURN NULL;
   END IF;
   DELETE FROM levada.finishing;
-  FOREACH statement IN ARRAY statements LOOP
-    EXECUTE statement;
-  END LOOP;
+  PERFORM levada.run_each(statements);
   RETURN NULL;
 END $$;
 

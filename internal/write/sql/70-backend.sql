@@ -100,6 +100,21 @@ BEGIN
   PERFORM levada.keep_result(parts[7], parts[1]::bigint, result, levada.ticket_part(ticket, 1)::jsonb);
 END $$;
 
+-- A backend that acts as its user calls many functions, which a database's default privileges may keep from PUBLIC.
+-- One that has only its caller's rights gives nothing away.
+DO $$
+DECLARE
+  name regprocedure;
+BEGIN
+  FOR name IN
+    SELECT oid FROM pg_proc WHERE pronamespace = 'levada'::regnamespace AND pg_has_role(proowner, 'USAGE')
+      AND (NOT prosecdef OR proname = 'statement_named') AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
+      AND NOT has_function_privilege('public', oid, 'EXECUTE')
+  LOOP
+    EXECUTE format('GRANT EXECUTE ON FUNCTION %s TO PUBLIC', name);
+  END LOOP;
+END $$;
+
 REVOKE ALL ON FUNCTION levada.advance, levada.advance_from, levada.retire, levada.evict, levada.admit_run, levada.keep_result,
   levada.keep_statements, levada.keep_session_test, levada.has_session, levada.expect_session, levada.still_has_session, levada.retest_session,
   levada.refuse_cover, levada.queue_look, levada.looks_at_once, levada.standing, levada.latest_standing, levada.look_anew,

@@ -80,27 +80,33 @@ func (g *grants) appendLastLook(statements []Statement, more ...Statement) []Sta
 	revokes := strconv.FormatBool(g.revokes)
 	turn := Statement{SQL: "SELECT" + mark + "levada.take_turn(" + revokes + ")"}
 	switch {
-	case g.AtCommit && g.ofBackend: // whose role cannot leave anything to the commit
-		return append(append(statements, turn), last...)
+	case g.looksAtCommit():
+		return append(statements, g.leaveToCommit(slices.Concat([]Statement{turn}, last, more)))
 	case g.AtCommit:
-		return append(statements, leaveToCommit(slices.Concat([]Statement{turn}, last, more)))
+		return append(append(statements, turn), last...)
 	}
 	finish := Statement{SQL: "SELECT" + mark + "levada.finish(" + revokes + ")", Early: true}
 	return append(append(statements, finish), last...)
 }
 
+func (g *grants) looksAtCommit() bool { return g.AtCommit && !g.locksBans }
+
 // leaveToCommit returns a statement that has the commit run others, which have no arguments, as the last of its work.
-func leaveToCommit(statements []Statement) Statement {
+func (g *grants) leaveToCommit(statements []Statement) Statement {
 	var texts []row.Cell
 	for _, s := range statements {
 		texts = append(texts, row.Cell(s.SQL))
 	}
-	return Statement{SQL: "SELECT" + mark + "levada.finish_at_commit($1)", Args: [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}}
+	call := "levada.finish_at_commit($1)"
+	if g.ofBackend {
+		call = "levada.look_at_commit($1)"
+	}
+	return Statement{SQL: "SELECT" + mark + call, Args: [][]byte{arrayText(&row.Type{Kind: row.Text}, texts)}}
 }
 
 // judge returns the statement that tests a rule again for each row that was noted.
 func (g *grants) judge(place int) Statement {
-	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.BansItself, inline: g.AtCommit && !g.ofBackend}
+	r, b := g.relied[place], sqlBuilder{grants: g, othersOnly: g.BansItself, inline: g.looksAtCommit()}
 	defer b.returnText(b.borrowText())
 	b.doubtsOwn, b.looksBack = g.doubtsOwn(r), g.looksBack(r)
 	b.add("SELECT", mark, "levada.expect(CASE WHEN EXISTS (SELECT")

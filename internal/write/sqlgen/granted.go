@@ -58,11 +58,14 @@ type grants struct {
 	revokes bool     // one of its operations may take away another write's right
 
 	ofBackend bool // the statements are for a Guard
+	locksBans bool // it has Guard.Locks, so no revocation can commit before it does
 }
 
 // noteName returns the name under which levada.rely keeps some rows.
 func (g *grants) noteName(name string) []byte {
-	if g.ofBackend {
+	if g.ofBackend && g.AtCommit { // it goes into a text, and such a write has its transaction to itself
+		name = "0_" + name
+	} else if g.ofBackend {
 		name = hole + name
 	}
 	return []byte(name)

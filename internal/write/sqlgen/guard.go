@@ -90,7 +90,8 @@ func (p *Policy) Guard(shapes []string, claims query.Values, how Manner) *Guard 
 			written = append(written, t)
 		}
 	}
-	if hasSnapshot {
+	// The commit may close the cursor of levada.look_back before a look that is left to it.
+	if relies.locksBans = hasSnapshot || how.AtCommit && slices.ContainsFunc(relies.relied, relies.looksBack); relies.locksBans {
 		g.Locks = relies.lockBans(written)
 	}
 	var end []Statement

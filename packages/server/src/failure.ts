@@ -85,6 +85,10 @@ export function isPostgresError(error: unknown): error is PostgresError {
   return error instanceof Error && "severity" in error && "code" in error && typeof error.code === "string";
 }
 
+/** The verdict for which `levada.expect` has ended a transaction. */
+export const verdictOf = (error: unknown) =>
+  isPostgresError(error) && error.code === "LV001" ? error.message.replace("levada: ", "") : undefined;
+
 /** The statement failed only because an earlier one had. */
 export const followsFailure = (error: unknown) => isPostgresError(error) && error.code === "25P02";
 

@@ -11,6 +11,7 @@ import {
   Mistake,
   Referral,
   RunAgain,
+  verdictOf,
   type Failure,
 } from "./failure.ts";
 import type { QueryResult, Session } from "./session.ts";
@@ -58,8 +59,9 @@ export interface Sight {
   steering(name: string): string | undefined;
 }
 
-const verdictOf = (error: unknown) =>
-  isPostgresError(error) && error.code === "LV001" ? error.message.replace("levada: ", "") : undefined;
+/** A driver keeps no result of a script that fails, but passes on its notices. Postgres sends those of this level to any client. */
+const progress = "levada: a step has passed";
+const tellProgress = `DO $$ BEGIN RAISE INFO '${progress}'; END $$`;
 
 const firstCell = ({ rows }: QueryResult) => String(Object.values(rows[0] ?? {})[0] ?? "");
 
@@ -130,21 +132,46 @@ export class Guard {
     return this.#run(key, this.#planOf(key).steps!, values);
   }
 
-  /** Judges again the rules that have read other rows. It comes after all else in the transaction. */
-  async end(): Promise<void> {
-    if (this.#used && this.#plans?.end) await this.#run("", this.#plans.end, []);
+  /**
+   * Judges again the rules that have read other rows, and commits. That last look goes in one message with the COMMIT. Otherwise a
+   * stall between the two would miss a revocation, and keep the turn for which other writes wait.
+   */
+  async end(commit: (look?: string) => Promise<void>): Promise<void> {
+    const [session, steps] = [this.#session, this.#lastSteps];
+    if (!steps) return commit();
+    let passed = -1;
+    try {
+      if (!this.#stepwise) return await commit(this.#script(steps, []));
+      const told = steps.flatMap((step) => [this.#execute(step, []), tellProgress]);
+      const script = [...this.#prepare(steps), tellProgress, ...told].join("; ");
+      await session.hearing(
+        (notice) => notice === progress && passed++,
+        () => commit(script),
+      );
+    } catch (error) {
+      if (session.commitFailed) throw error;
+      this.#fail(error, "", Array<string>(Math.max(passed, 0)).fill("ok"), passed < 0);
+    }
   }
 
-  /** A deferred constraint has the same verdict, whether it fails in `end` or only at the commit. */
+  /** A deferred constraint has the same verdict, whether it fails in `end` or only at the commit. So has a look that is left to that. */
   failedAtCommit(error: unknown): Failure | undefined {
-    const passed = this.#plans?.end?.map(() => "ok") ?? [];
-    return this.#used && isPostgresError(error) && judgesWrite(error) ? failureOf(error, "", passed, false) : undefined;
+    const passed = this.#lastSteps?.map(() => "ok") ?? [];
+    const judged = this.#used && isPostgresError(error) && (judgesWrite(error) || verdictOf(error));
+    return judged ? failureOf(error, "", passed, false) : undefined;
   }
 
-  /** `end` for the writes of a shared transaction, in one round trip. */
-  static async endAll(guards: readonly Guard[], session: Session): Promise<void> {
-    const scripts = guards.flatMap((one) => (one.#used && one.#plans?.end ? one.#script(one.#plans.end, []) : []));
-    if (scripts.length > 0) await session.forRules(scripts.join("; "));
+  /** The last look of a write that shares its transaction. */
+  get lastLook(): string[] {
+    return this.#lastSteps ? [this.#script(this.#lastSteps, [])] : [];
+  }
+
+  get #lastSteps(): readonly Step[] | undefined {
+    return this.#used ? this.#plans?.end : undefined;
+  }
+
+  get #stepwise(): boolean {
+    return this.#session.stepwise || !!this.#plans?.stepwise;
   }
 
   #prepare(steps: readonly Step[]): string[] {
@@ -183,10 +210,10 @@ export class Guard {
   async #run(shape: string, steps: readonly Step[], values: readonly (string | null)[]): Promise<string> {
     const session = this.#session;
     if (session.lastError) throw session.lastError;
-    const [stepwise, verdicts] = [session.stepwise || this.#plans!.stepwise, [] as string[]];
+    const verdicts: string[] = [];
     let preparing = false;
     try {
-      if (!stepwise) return firstCell([await session.forRules(this.#script(steps, values))].flat().at(-1)!);
+      if (!this.#stepwise) return firstCell([await session.forRules(this.#script(steps, values))].flat().at(-1)!);
       for (const step of steps) {
         preparing = true;
         for (const prepare of this.#prepare([step])) await session.forRules(prepare);
@@ -195,13 +222,18 @@ export class Guard {
       }
       return verdicts.at(-1)!;
     } catch (error) {
-      if (session.trouble || !isPostgresError(error)) throw error;
-      if (verdictOf(error) === "lost" || unfitRole(error)) this.#refer(error);
-      session.stepwise = true;
-      if (!stepwise) throw session.fail(new RunAgain("a statement of the rules has failed"));
-      session.failure = failureOf(error, shape, verdicts, preparing);
-      throw refused;
+      this.#fail(error, shape, verdicts, preparing);
     }
+  }
+
+  #fail(error: unknown, shape: string, verdicts: string[], preparing: boolean): never {
+    const [session, wasStepwise] = [this.#session, this.#stepwise];
+    if (session.trouble || !isPostgresError(error)) throw error;
+    if (verdictOf(error) === "lost" || unfitRole(error)) this.#refer(error);
+    session.stepwise = true;
+    if (!wasStepwise) throw session.fail(new RunAgain("a statement of the rules has failed"));
+    session.failure = failureOf(error, shape, verdicts, preparing);
+    throw refused;
   }
 }
 

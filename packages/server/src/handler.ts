@@ -290,7 +290,7 @@ async function attempt<S extends Schema>(
   trial: Trial,
   { early, ...circumstances }: Circumstances & { early: Set<string> },
 ): Promise<Verdict> {
-  let committing = false;
+  let ending = false;
   const guard = new Guard(call.guard, session);
   try {
     const result = await runMutator(options, call, session, trial, { ...circumstances, guard });
@@ -302,11 +302,10 @@ async function attempt<S extends Schema>(
     if (stored && new TextEncoder().encode(stored).length > mostResultBytes)
       throw new Error(`the result of a write may have ${mostResultBytes} bytes`);
     const last = asBackend(claimed, stored && reportStatement(call.ticket, stored));
-    await guard.end();
+    ending = true;
     await rewrites.failAsCommitDid();
     if (claimed.look) await lookAgain(options.pool, claimed.look, early, lockTimeoutOf(options));
-    committing = true;
-    await rewrites.commit(claimed, last);
+    await guard.end((look) => rewrites.commit(claimed, last, look));
     return { outcome: "done", committed: true };
   } catch (error) {
     // The claim has written in this transaction, so only the mutator can have made it read-only.
@@ -315,9 +314,9 @@ async function attempt<S extends Schema>(
     if (error instanceof RetryLater || isTimeout(error)) throw error;
     // An ORM throws an error of its own in the place of Postgres's, which alone names the constraint.
     const reason = isRefusal(error) ? error : (session.lastError ?? error);
-    await rewrites.rollBackAndCheck(claimed, committing ? error : undefined);
+    await rewrites.rollBackAndCheck(claimed, session.commitFailed ? error : undefined);
     await session.fit.confirm(options.schema, call, reason);
-    const failed = committing ? guard.failedAtCommit(reason) : session.failure;
+    const failed = session.failure ?? (ending ? guard.failedAtCommit(reason) : undefined);
     return {
       outcome: "rejected",
       message: explain(reason),

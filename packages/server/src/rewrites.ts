@@ -310,18 +310,24 @@ export class Rewrites {
    * The search costs far more to plan than a mutator to run. So it is a text for `ts_stat`, the one function that runs a query
    * for any role in any build of Postgres.
    *
-   * If `last` fails unless the written tables are `inert`, nothing is deferred. It reads the catalogue, so the check comes first.
+   * The rules' last `look` is in the COMMIT's message. If `last` fails unless the written tables are `inert`, nothing is deferred.
+   * It reads the catalogue, so the check comes first.
    */
-  async commit({ oldest, reads }: Snapshot, last: string, tables?: "inert"): Promise<void> {
-    if (!this.#possible) return void (await this.#session.commitAfter(last, "COMMIT"));
-    const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
-    const check = `SELECT pg_catalog.ts_stat(${longLiteral(search)})
-      WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
-    const declare = `DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check}`;
+  async commit({ oldest, reads }: Snapshot, last: string, look?: string, tables?: "inert"): Promise<void> {
+    const session = this.#session;
+    const check = () => {
+      const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
+      return `SELECT pg_catalog.ts_stat(${longLiteral(search)})
+        WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
+    };
+    if (tables)
+      return void (await session.forApp([look, this.#possible && check(), last, "COMMIT"].filter(Boolean).join("; ")));
     // A COMMIT that fails late leaves the cursor, which the connection's next `levada.claim` closes.
-    const committing = tables
-      ? this.#session.forApp(`${check}; ${last}; COMMIT`)
-      : this.#session.commitAfter(`${last}; ${declare}`, "COMMIT; CLOSE levada_check");
+    const [own, commit] = this.#possible
+      ? [`${last}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check()}`, "COMMIT; CLOSE levada_check"]
+      : [last, "COMMIT"];
+    if (look) await session.query(own);
+    const committing = look ? session.commitAfter(look, commit, "rules") : session.commitAfter(own, commit);
     await committing.catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
       if (found) this.#repeatFor(JSON.parse(found[1]!));

@@ -181,7 +181,7 @@ export async function claim<S extends Schema>(
   const freezes = plan.tables ? `LOCK ${plan.tables} IN EXCLUSIVE MODE` : plan.freezes?.join("; ");
   const locks = freezes ? `; SET LOCAL lock_timeout = ${tableTimeoutMs}; ${freezes}` : "";
   const discard = session.replans ? "; DISCARD PLANS" : ""; // it takes the snapshot, so it comes after the locks
-  session.claimed = false;
+  session.claimed = session.commitFailed = false;
   [session.fit, session.failure] = [new Fit(session), undefined];
   [session.prepared, session.notes] = [new Set(), new Set()];
   const isolation = plan.rehearsal ? "read committed" : (plan.isolation ?? options.isolation);

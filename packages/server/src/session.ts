@@ -1,6 +1,6 @@
 /** One borrowed connection, for one write. */
 import { followsFailure, isMomentary, isOfLevada, mayBeStalePlan, mayBeStaleType, RetryLater } from "./failure.ts";
-import type { Failure } from "./failure.ts";
+import { verdictOf, type Failure } from "./failure.ts";
 import { Fit } from "./fit.ts";
 import type { Baseline } from "./settings.ts";
 
@@ -22,7 +22,8 @@ export interface Connection {
   query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult>;
   release(destroy?: boolean): void;
   on(event: "error", listener: () => void): unknown;
-  off(event: "error", listener: () => void): unknown;
+  on(event: "notice", listener: (notice: { message?: string | undefined }) => void): unknown;
+  off(event: "error" | "notice", listener: (...args: any[]) => void): unknown;
   removeAllListeners(event: "error"): this;
 }
 
@@ -37,6 +38,9 @@ export function hasRoom(pool: Pool): boolean {
   const { options: { max = 0 } = {}, totalCount, idleCount, waitingCount } = pool as Pool & Counted;
   return max - totalCount + idleCount - waitingCount > Math.max(6, max / 4);
 }
+
+/** Whose statement has failed. */
+type Whose = "levada" | "rules" | "app";
 
 const wear = new WeakMap<Connection, number>();
 const mostWear = 64;
@@ -71,6 +75,8 @@ export class Session {
   mayHaveRaced = false;
   /** A statement of the app's came after the transaction had failed. It may have been meant to free a lock of the session. */
   skippedStatement = false;
+  /** The present transaction has ended in a COMMIT that failed. */
+  commitFailed = false;
   /** The driver has not reported the connection as lost. */
   connected = true;
   /** That of the present transaction. */
@@ -98,12 +104,12 @@ export class Session {
 
   /** Runs a statement of Levada's own. */
   query(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
-    return this.#inTurn(() => this.#run(query, values, true));
+    return this.#inTurn(() => this.#run(query, values, "levada"));
   }
 
   /** Runs a statement that the mutator has asked for, or one that sets off the app's deferred constraints. */
   forApp(query: string | QueryConfig, values?: unknown[]): Promise<QueryResult> {
-    return this.#inTurn(() => this.#run(query, values, false));
+    return this.#inTurn(() => this.#run(query, values, "app"));
   }
 
   /** Runs statements of the rules, in which one of Levada's functions fails to give a verdict. */
@@ -111,10 +117,20 @@ export class Session {
     return this.#inTurn(() => this.#run(script, undefined, "rules"));
   }
 
-  /** Runs statements of Levada's own and a COMMIT in one round trip. Only a failure before the COMMIT leaves a transaction open. */
-  commitAfter(own: string, commit: string): Promise<QueryResult> {
-    const wasOwn = async (connection: Connection) => connection.query("SELECT").then(() => false, followsFailure);
-    return this.#inTurn(() => this.#run(`${own}; ${commit}`, undefined, wasOwn));
+  /** Runs some statements and a COMMIT in one message. Only a failure before the COMMIT leaves a transaction open. */
+  commitAfter(before: string, commit: string, whose: "levada" | "rules" = "levada"): Promise<QueryResult> {
+    const whoseWas = async (connection: Connection, error: unknown): Promise<Whose> => {
+      this.commitFailed = !(await connection.query("SELECT").then(() => false, followsFailure));
+      return !this.commitFailed || (whose === "rules" && verdictOf(error)) ? whose : "app";
+    };
+    return this.#inTurn(() => this.#run(`${before}; ${commit}`, undefined, whoseWas));
+  }
+
+  /** Passes on the text of each notice that Postgres sends during some work. */
+  async hearing<T>(hear: (message: string | undefined) => void, work: () => Promise<T>): Promise<T> {
+    const [connection, listener] = [this.#connection, ({ message }: { message?: string | undefined }) => hear(message)];
+    connection?.on("notice", listener);
+    return work().finally(() => connection?.off("notice", listener));
   }
 
   /** Notes a failure of Levada's own, and returns the error for which the write waits. */
@@ -138,7 +154,7 @@ export class Session {
   async #run(
     query: string | QueryConfig,
     values: unknown[] | undefined,
-    isOwn: boolean | "rules" | ((connection: Connection) => Promise<boolean>),
+    author: Whose | ((connection: Connection, error: unknown) => Promise<Whose>),
   ): Promise<QueryResult> {
     const connection = this.#connection;
     if (!connection) throw new RetryLater("the transaction has ended");
@@ -148,11 +164,10 @@ export class Session {
       this.lastError = undefined;
       return result;
     } catch (error) {
-      const own =
-        typeof isOwn === "function" ? this.#connection !== undefined && (await isOwn(connection)) : isOwn === true;
+      const whose = typeof author !== "function" ? author : this.#connection ? await author(connection, error) : "app";
       this.lastError ??= error;
-      this.skippedStatement ||= !own && followsFailure(error);
-      if (own ? !followsFailure(error) : isOwn !== "rules" && isOfLevada(error)) this.fail(error);
+      this.skippedStatement ||= whose !== "levada" && followsFailure(error);
+      if (whose === "levada" ? !followsFailure(error) : whose === "app" && isOfLevada(error)) this.fail(error);
       this.doubtsTypes ||= mayBeStaleType(error);
       if (isMomentary(error) || (mayBeStalePlan(error) && !this.replans)) this.trouble ??= error;
       throw error;

@@ -79,8 +79,7 @@ export async function runTogether<S extends Schema>(
     const report = reportStatement(ticket, JSON.stringify({ written: [...written.values()], results }));
     const rewrites = new Rewrites(session, options.isolation !== "read committed");
     try {
-      await Guard.endAll(guards, session);
-      await rewrites.commit(claimed, report, "inert");
+      await rewrites.commit(claimed, report, guards.flatMap(({ lastLook }) => lastLook).join("; "), "inert");
       return true;
     } catch (error) {
       const { code, detail } = error as { code?: string; detail?: string };

@@ -1,7 +1,11 @@
 import { randomUUID } from "node:crypto";
+import { safeMutators } from "@levada/client";
+import type pg from "pg";
 import { expect, test } from "vitest";
+import { schema as tracker } from "../../client/test/tracker.ts";
 import { sql } from "../src/index.ts";
 import { startHandler } from "./handle.ts";
+import { startWorldWithBackend } from "./world-backend.ts";
 
 /** The table `seen` says in which role each note's deferred trigger ran. */
 async function startWithRole() {
@@ -48,4 +52,30 @@ test("a role that SET LOCAL hides does not outlive its mutator", async () => {
   const write = await mutate((tx) => sql(tx, `SET ROLE ${role}; SET LOCAL ROLE NONE`));
   expect(write.outcome).toBe("done");
   expect(await whoAmI()).toEqual(own);
+});
+
+test("the two documented grants do for acting as the user, although new functions are not for PUBLIC", async () => {
+  const role = `app_${randomUUID().slice(0, 8)}`;
+  const ddl = `ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; CREATE TABLE note (id serial PRIMARY KEY, body text);
+    CREATE ROLE ${role}; GRANT ALL ON note, note_id_seq, person TO ${role}`;
+  const anybody = { exists: { from: "person", on: {} } };
+  const rules = { note: { read: true, write: anybody, insert: { columns: "all" }, update: { columns: "all" } } };
+  const mutators = safeMutators(tracker, {
+    add: async (tx: any) => tx.update("note", { id: await tx.insert("note", {}, "it"), body: "" }),
+  });
+  const inRole = (pool: pg.Pool) => ({
+    connect: () => pool.connect().then((connection) => connection.query(`SET ROLE ${role}`).then(() => connection)),
+  });
+  const { rig, connect, errors } = await startWorldWithBackend(ddl, ["note"], mutators as never, { rules }, inRole);
+  await rig.sql(`GRANT USAGE ON SCHEMA levada TO ${role};
+    GRANT EXECUTE ON FUNCTION levada.claim(text), levada.report(text, text) TO ${role}`);
+  let outcome: unknown;
+  void connect()
+    .mutate.add()
+    .outcome.then((settled: unknown) => (outcome = settled), Boolean);
+  await expect.poll(() => errors[0] ?? outcome).toBeDefined();
+  expect([errors, outcome]).toEqual([[], { status: "saved" }]);
+  const open = `SELECT proname FROM pg_proc WHERE pronamespace = 'levada'::regnamespace
+    AND (prosecdef OR proname = 'advance') AND has_function_privilege('public', oid, 'EXECUTE')`;
+  expect(await rig.sql(open)).toEqual(["statement_named"]);
 });
