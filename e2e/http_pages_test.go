@@ -47,8 +47,8 @@ INSERT INTO sale SELECT n, nullif(n % 8, 0), nullif(n % 5, 0), timestamptz '2026
 	}
 }
 
-// Random values of each kind share starts that are longer than a cursor may be. An owner is shown without a name, since the
-// relation needs a column that is hidden.
+// Random values of each kind share starts that are longer than a cursor may be. An owner is shown without a name, since
+// the relation needs a column that is hidden.
 func TestPlainPagesNeitherMissNorRepeatARowWhateverItsValuesAndRelations(t *testing.T) {
 	t.Parallel()
 	const owner = `"related": {"owner": {"from": "person", "on": {"id": "owner"},

@@ -66,7 +66,8 @@ func (r Row) sameRank(other Row) bool {
 		return false
 	}
 	for part := range r.rank.by.Order {
-		if addressOf(r.rank.found[part]) != addressOf(other.rank.found[part]) && !r.sortValue(part).Same(other.sortValue(part)) {
+		if addressOf(r.rank.found[part]) != addressOf(other.rank.found[part]) &&
+			!r.sortValue(part).Same(other.sortValue(part)) {
 			return false
 		}
 	}
@@ -79,8 +80,8 @@ const mostCursorBytes = 20 << 10
 // Cursor returns the place of a row of an answer, as "after" and "through" take it.
 //
 // If a value is too long for a query, it is not exact, but a place soon after the row. Further rows may lie before that
-// place, so the page that ends there must be read "through" it. It is nil if not even the first value can be shortened, or
-// if Postgres has yet to make one of them.
+// place, so the page that ends there must be read "through" it. It is nil if not even the first value can be shortened,
+// or if Postgres has yet to make one of them.
 func (r Row) Cursor() (cursor Values, exact bool) {
 	t, order := r.order()
 	isAbsent := func(column int) bool { return slices.Contains(r.absent, column) }
@@ -122,7 +123,8 @@ func soonAfter(t *row.Table, by row.Sort, value row.Cell, most int) (nearest []b
 		if err != nil || len(near) > most {
 			continue
 		}
-		if at := by.AppendKey(nil, t, cell); bytes.Compare(at, place) >= 0 && (nearest == nil || bytes.Compare(at, nearestPlace) < 0) {
+		at := by.AppendKey(nil, t, cell)
+		if bytes.Compare(at, place) >= 0 && (nearest == nil || bytes.Compare(at, nearestPlace) < 0) {
 			nearest, nearestPlace = near, at
 		}
 	}

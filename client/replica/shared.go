@@ -7,8 +7,8 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// An answer reads as a tree, but parents that join by the same values share one list. So it is about as large as its rows,
-// where the tree may be the product of its levels. Whatever walks a whole answer must not enter a list twice.
+// An answer reads as a tree, but parents that join by the same values share one list. So it is about as large as its
+// rows, where the tree may be the product of its levels. Whatever walks a whole answer must not enter a list twice.
 
 // sharedLists has the related lists that one evaluation has made, if another parent could ask for them.
 type sharedLists struct {
@@ -16,7 +16,8 @@ type sharedLists struct {
 	join  row.Row
 }
 
-// related returns q's list for a row of the part above it. Only beyond a junction can a row be in several lists of a part.
+// related returns q's list for a row of the part above it. Only beyond a junction can a row be in several lists of a
+// part.
 func (e *evaluation) related(above, q *query.Query, parent row.Row, beyondJunction bool) []Row {
 	parent = e.replica.absent.known(above.Table, parent)
 	if isLookup(q) || joinsNothing(q, parent) || !beyondJunction && joinsByKeyOf(above.Table, q) {
@@ -36,8 +37,8 @@ func (e *evaluation) related(above, q *query.Query, parent row.Row, beyondJuncti
 	return rows
 }
 
-// appendSharedName adds bytes that are the same for the parents that have one list: those whose values are equal, as 1.0 and 1.00
-// are. A node names the totals that it sends by their spelling.
+// appendSharedName adds bytes that are the same for the parents that have one list: those whose values are equal, as
+// 1.0 and 1.00 are. A node names the totals that it sends by their spelling.
 func appendSharedName(dst row.Row, q *query.Query, parent row.Row) row.Row {
 	if q.Aggregate != nil {
 		return q.AppendOf(dst, nil, parent)
@@ -60,8 +61,8 @@ func joinsByKeyOf(parent *row.Table, q *query.Query) bool {
 	})
 }
 
-// growth bounds the copies in an answer that reuses earlier ones: a list that is made now is not shared with the parents
-// that have kept theirs. A fresh answer ends that, once as many rows have been made again as pay for it.
+// growth bounds the copies in an answer that reuses earlier ones: a list that is made now is not shared with the
+// parents that have kept theirs. A fresh answer ends that, once as many rows have been made again as pay for it.
 type growth struct {
 	rows int // made since the last fresh answer began, but for those that joined its root later
 	most int
@@ -75,8 +76,9 @@ func growthAfter(made, read int) growth {
 
 func (g growth) hasDoubled() bool { return g.rows > g.most }
 
-// Toll is told, during an answer and at its end, of the steps since its last call, and of the most Rows that the answer may have
-// by now. A step takes about as long as testing one row. It may wait. If it panics, the replica must not be used again.
+// Toll is told, during an answer and at its end, of the steps since its last call, and of the most Rows that the answer
+// may have by now. A step takes about as long as testing one row. It may wait. If it panics, the replica must not be
+// used again.
 type Toll func(steps, rows int)
 
 const (

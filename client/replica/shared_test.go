@@ -57,7 +57,8 @@ func TestAnAnswerCostsTheSumOfItsLevelsAndNotTheirProduct(t *testing.T) {
 	const rows = 100
 	b := crowdedBoard(t, rows)
 	first, second := b.Answer(b.query, nil), b.Answer(b.query, nil)
-	if n := distinctRows(first, map[*Row]bool{}); n != 3*rows || len(first[7].Related("comments")[9].Related("people")) != rows {
+	if n := distinctRows(first, map[*Row]bool{}); n != 3*rows ||
+		len(first[7].Related("comments")[9].Related("people")) != rows {
 		t.Errorf("the answer has %d rows in memory", n)
 	}
 	if c := new(comparison); !c.equal(first, second) || c.steps > 3*rows {
@@ -152,7 +153,8 @@ func TestRowsThatAreOrderedByOneLongValueDoNotEachCopyIt(t *testing.T) {
 	if bytes := allocatedBy(func() { answer = r.Answer(q, nil) }); bytes > 200*nameBytes {
 		t.Errorf("the answer took %d MiB", bytes>>20)
 	}
-	if got := fmt.Sprint(answer[0].Get("id"), answer[1].Get("id"), answer[2].Get("id"), answer[jobs-1].Get("id")); got != "1 2 4 498" {
+	got := fmt.Sprint(answer[0].Get("id"), answer[1].Get("id"), answer[2].Get("id"), answer[jobs-1].Get("id"))
+	if got != "1 2 4 498" {
 		t.Errorf("the jobs at the start and the end are %s", got)
 	}
 }

@@ -16,8 +16,8 @@ import (
 // mostDepth leaves room for the message around a body, within the 10,000 levels that a decoder takes.
 const mostDepth = 9990
 
-// decodeBody gives decode the request's JSON, or nil if it has none. What that keeps must be within decodedFactor times the text.
-// It reads any type of content, since curl sends another by default.
+// decodeBody gives decode the request's JSON, or nil if it has none. What that keeps must be within decodedFactor times
+// the text. It reads any type of content, since curl sends another by default.
 func (s *Server) decodeBody(q *request, mostBytes int, decode func(body json.RawMessage) error) error {
 	if q.ContentLength == 0 {
 		return decode(nil)

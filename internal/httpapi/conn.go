@@ -48,7 +48,8 @@ func (c *conn) sendText(mostBytes int, parts ...[]byte) error {
 		return errTooLarge
 	}
 	var header bytes.Buffer
-	_ = ws.WriteHeader(&header, ws.Header{Fin: true, OpCode: ws.OpText, Masked: true, Length: int64(length)}) // a mask of zeroes
+	// The mask is all zeroes.
+	_ = ws.WriteHeader(&header, ws.Header{Fin: true, OpCode: ws.OpText, Masked: true, Length: int64(length)})
 	go c.Write(slices.Concat(append([][]byte{header.Bytes()}, parts...)...))
 	return nil
 }

@@ -57,7 +57,7 @@ func worstValues() map[string]string {
 }
 
 func TestWhatABodyAllocatesIsInProportionToItsLength(t *testing.T) {
-	signature := declarationWithParams(t)
+	signature := &declare.Signature{Text: []byte(`{"from": "post", "where": ["id", "in", {"param": "ids", "max": 10}]}`)}
 	write := func(body []byte) {
 		if ops, err := opsOf(body); err == nil {
 			_, _ = encodeOps(ops)
@@ -87,14 +87,6 @@ func TestWhatABodyAllocatesIsInProportionToItsLength(t *testing.T) {
 	}
 }
 
-func declarationWithParams(t *testing.T) *declare.Signature {
-	text := `{"from": "post", "where": ["id", "in", {"param": "ids", "max": 10}]}`
-	if _, _, err := declare.Instantiate([]byte(text), declare.Call{Params: query.Values{"ids": []byte("[1]")}}); err != nil {
-		t.Fatal(err)
-	}
-	return &declare.Signature{Text: []byte(text)}
-}
-
 func TestABodyThatNoMessageCouldCarryIsRefusedAsWrong(t *testing.T) {
 	nested := func(depth int) []byte { return []byte(strings.Repeat("[", depth) + strings.Repeat("]", depth)) }
 	if err := checkJSON(nested(mostDepth)); err != nil {
@@ -103,7 +95,8 @@ func TestABodyThatNoMessageCouldCarryIsRefusedAsWrong(t *testing.T) {
 	if err := checkJSON(nested(mostDepth + 1)); err == nil || problemOf(err).status != http.StatusBadRequest {
 		t.Errorf("got %v", err)
 	}
-	if _, err := opsOf([]byte(`{"ops":[` + filled("{}") + `]}`)); problemOf(err).status != http.StatusRequestEntityTooLarge {
+	_, err := opsOf([]byte(`{"ops":[` + filled("{}") + `]}`))
+	if problemOf(err).status != http.StatusRequestEntityTooLarge {
 		t.Errorf("got %v", err)
 	}
 }
@@ -111,7 +104,8 @@ func TestABodyThatNoMessageCouldCarryIsRefusedAsWrong(t *testing.T) {
 func randomJSON(random *rand.Rand, depth int) string {
 	pick := func(from ...string) string { return from[random.IntN(len(from))] }
 	text := func() string {
-		return `"` + pick("", "a", "b", `\u0061`, "é", "<&>", `\"\\\/`, `\b\f\n\u0001`, "\u2028\x7f", `\ud800`, `\ud83d\ude00`, "\uffff") + `"`
+		return `"` + pick("", "a", "b", `\u0061`, "é", "<&>", `\"\\\/`, `\b\f\n\u0001`,
+			"\u2028\x7f", `\ud800`, `\ud83d\ude00`, "\uffff") + `"`
 	}
 	var items []string
 	switch kind := random.IntN(min(2+depth, 5)); kind {
@@ -180,7 +174,8 @@ func thread(t *testing.T, comments int, profile string) []replica.Row {
 	for id := range comments {
 		insert("comment", id, "hi")
 	}
-	q, failed := r.Compile([]byte(`{"from": "post", "limit": 1, "related": {"comments": {"from": "comment", "on": {"of": "id"},
+	q, failed := r.Compile([]byte(`{"from": "post", "limit": 1,
+		"related": {"comments": {"from": "comment", "on": {"of": "id"},
 		"related": {"author": {"from": "person", "on": {"id": "of"}}}}}}`), nil, nil)
 	if err = errors.Join(err, failed); err != nil {
 		t.Fatal(err)
@@ -195,7 +190,8 @@ func TestAnAnswerIsSentAndPaidForAtAnyDepth(t *testing.T) {
 	send := func(leavesAfter int) (out *counter, allocated int, err error) {
 		ctx, leave := context.WithCancel(t.Context())
 		out = &counter{ResponseWriter: httptest.NewRecorder(), leavesAfter: leavesAfter, leave: leave}
-		q := &request{Request: httptest.NewRequestWithContext(ctx, "GET", "/", nil), w: out, control: http.NewResponseController(out)}
+		q := &request{w: out, control: http.NewResponseController(out)}
+		q.Request = httptest.NewRequestWithContext(ctx, "GET", "/", nil)
 		q.share, _ = all.enter("a")
 		defer q.leave()
 		allocated = allocatedBy(func() { err = q.sendRows("", page{rows: rows}, "") })
@@ -219,7 +215,8 @@ func TestAnAnswerIsBoundedThoughItsRequestIsAlone(t *testing.T) {
 	s, _ := (&users{mostRequests: 1}).enter("a")
 	r := &reader{share: s, replica: part{share: s}, answer: part{share: s}, stepping: t.Context()}
 	_ = r.replica.keep(megabyte)
-	for rows, want := range map[int]error{mostUserBytes / bytesPerShown: nil, 2 * mostUserBytes / bytesPerShown: errRepeats} {
+	const most = mostUserBytes / bytesPerShown
+	for rows, want := range map[int]error{most: nil, 2 * most: errRepeats} {
 		if err := untilStopped(func() { r.payToll(1, rows) }); err != want {
 			t.Errorf("%d rows gave %v", rows, err)
 		}

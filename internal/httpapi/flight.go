@@ -8,8 +8,9 @@ import (
 	"time"
 )
 
-// A write is its key, and not its request. It runs on when its caller leaves, so that it can come to an outcome that takes
-// longer than a request may wait, such as being given up, and so that its client can be used again. A repeat waits for it.
+// A write is its key, and not its request. It runs on when its caller leaves, so that it can come to an outcome that
+// takes longer than a request may wait, such as being given up, and so that its client can be used again. A repeat
+// waits for it.
 
 // unattendedTime is how long a write runs with no request waiting for it, unless another needs its place.
 const unattendedTime = time.Minute
@@ -97,7 +98,8 @@ func (s *share) changeQueue(by int) {
 	s.user.makePlaces()
 }
 
-// makePlaces ends the oldest flights that nobody waits for, until the queued writes have places. It is called with users.mu.
+// makePlaces ends the oldest flights that nobody waits for, until the queued writes have places. It is called with
+// users.mu.
 func (u *user) makePlaces() {
 	lacking := u.queued - mostWriters
 	for _, f := range u.flights {

@@ -11,9 +11,10 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// meaningOf returns a hash that is the same for a repeat whose JSON has other spaces, or its fields in another order. The body
-// must be valid, or nil. Postgres keeps these hashes, so the text that is hashed must stay what json.Marshal makes of the
-// path and the decoded body, with its numbers as they were written. A decoded tree would take a hundred times the body.
+// meaningOf returns a hash that is the same for a repeat whose JSON has other spaces, or its fields in another order.
+// The body must be valid, or nil. Postgres keeps these hashes, so the text that is hashed must stay what json.Marshal
+// makes of the path and the decoded body, with its numbers as they were written. A decoded tree would take a hundred
+// times the body.
 func meaningOf(path string, body json.RawMessage) string {
 	hash := sha256.New()
 	quoted, _ := json.Marshal(path) // a string always can be
@@ -32,8 +33,8 @@ func meaningOf(path string, body json.RawMessage) string {
 	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
-// canonical writes each token once, in the order of the body. It sorts an object's fields by linking the pieces of that text
-// anew, so that nothing is copied again for each object around it.
+// canonical writes each token once, in the order of the body. It sorts an object's fields by linking the pieces of that
+// text anew, so that nothing is copied again for each object around it.
 type canonical struct {
 	from   *jsontext.Decoder
 	text   bytes.Buffer

@@ -177,7 +177,8 @@ func rowSchema(a *declare.Answer) object {
 	return record(fields, required...)
 }
 
-// allowNull follows OpenAPI 3.0.3, in which "nullable" counts only beside a "type". A schema with neither allows null already.
+// allowNull follows OpenAPI 3.0.3, in which "nullable" counts only beside a "type". A schema with neither allows null
+// already.
 func allowNull(schema object) {
 	if choices, has := schema["anyOf"].([]object); has {
 		allowNull(choices[0])

@@ -15,8 +15,8 @@ type page struct {
 	next replica.Values
 }
 
-// withPage gives send a reader's answer. Its rows end exactly at its cursor, so if that is not the last row's own, they are
-// read again, as far as the cursor.
+// withPage gives send a reader's answer. Its rows end exactly at its cursor, so if that is not the last row's own, they
+// are read again, as far as the cursor.
 func (s *Server) withPage(q *request, in instance, r *reader, send func(page) error) error {
 	p := page{rows: r.rows, at: r.at}
 	if in.pageRows <= 0 || len(p.rows) < in.pageRows {
@@ -32,7 +32,8 @@ func (s *Server) withPage(q *request, in instance, r *reader, send func(page) er
 	if exact {
 		return send(p)
 	} else if p.next == nil {
-		return protocol.Errorf(protocol.OverBudget, "each row of this page has a value in the order that is too long for a cursor")
+		return protocol.Errorf(protocol.OverBudget,
+			"each row of this page has a value in the order that is too long for a cursor")
 	}
 	in.call.Through = p.next
 	var err error

@@ -78,8 +78,8 @@ func (o *options) flag(name string) bool {
 	return on || given && text == ""
 }
 
-// prefersEvents reports whether the header Accept names events, and ranks them above JSON. A generated client lists every type
-// that an answer can have, and then reads to the end.
+// prefersEvents reports whether the header Accept names events, and ranks them above JSON. A generated client lists
+// every type that an answer can have, and then reads to the end.
 func prefersEvents(accept []string) bool {
 	weights := map[string]float64{}
 	for choice := range strings.SplitSeq(strings.Join(accept, ","), ",") {

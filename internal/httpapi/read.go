@@ -206,9 +206,11 @@ func (r *reader) makeRoom(patchBytes int) error {
 	return r.replica.keep(r.weight + patchBytes)
 }
 
-var errRepeats = protocol.Errorf(protocol.OverBudget, "the answer repeats its rows too often: give its relations smaller limits")
+var errRepeats = protocol.Errorf(protocol.OverBudget,
+	"the answer repeats its rows too often: give its relations smaller limits")
 
-// payToll is the replica.Toll. The query's budgets count each row once, so they do not bound the answer of a request that is alone.
+// payToll is the replica.Toll. The query's budgets count each row once, so they do not bound the answer of a request
+// that is alone.
 func (r *reader) payToll(steps, rows int) {
 	if bytesPerShown*rows > mostUserBytes+4*r.replica.bytes {
 		stopAt(errRepeats)

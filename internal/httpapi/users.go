@@ -17,7 +17,8 @@ import (
 const (
 	// A request may always retain smallBytes, and a user's only request whatever the budgets of its query allow.
 	smallBytes, mostUserBytes, mostBytes = 64 << 10, 128 << 20, 512 << 20
-	// A replica needs bytesPerRow for a row, besides the row's own bytes, and its answer bytesPerShown each time that it has one.
+	// A replica needs bytesPerRow for a row, besides the row's own bytes, and its answer bytesPerShown each time that it
+	// has one.
 	bytesPerRow, bytesPerShown = 150, 100
 	// bytesPerStep is the price of a replica.Toll's step.
 	bytesPerStep = 32

@@ -119,8 +119,8 @@ func leaveIDsToPostgres(schema *row.Schema, ops []protocol.Op) {
 	}
 }
 
-// lackingID names the integer column of the key that a new row lacks. Of several, only one with a sequence is surely the
-// row's own id: another may default to its tenant.
+// lackingID names the integer column of the key that a new row lacks. Of several, only one with a sequence is surely
+// the row's own id: another may default to its tenant.
 func lackingID(t *row.Table, values map[string]json.RawMessage) string {
 	given := row.ByColumn(t, values)
 	lacking := slices.DeleteFunc(slices.Clone(t.Key), func(column int) bool { return given[column] != nil })

@@ -19,9 +19,9 @@ import (
 	"github.com/levada-sync/levada/internal/query/declare"
 )
 
-// Pages neither miss nor repeat a row if each ends exactly where the next begins. With a limit, an insert would push a row
-// into the gap. So for as long as the next page is open, the host is shown the rows up to its cursor, however many they are.
-// The same holds for a page whose last row has a cursor that lies beyond that row.
+// Pages neither miss nor repeat a row if each ends exactly where the next begins. With a limit, an insert would push a
+// row into the gap. So for as long as the next page is open, the host is shown the rows up to its cursor, however many
+// they are. The same holds for a page whose last row has a cursor that lies beyond that row.
 
 // page is what an open query that is paged has besides.
 type page struct {
@@ -78,14 +78,16 @@ func (q *shownQuery) appendRow(dst []byte, r client.Row) []byte {
 	return append(append(dst, encode(cursor{q.page.list, q.query.ID(), at})...), '}')
 }
 
-// beginAfter gives a page the cursor of a row, as the host has read that. The text is the page's query without a cursor.
+// beginAfter gives a page the cursor of a row, as the host has read that. The text is the page's query without a
+// cursor.
 func (s *session) beginAfter(p *page, text []byte, last query.Values) (err error) {
 	var c cursor
 	if json.Unmarshal(last[replica.CursorField], &c) != nil || c.List != p.list {
 		p.call.After, err = cursorOfColumns(declare.PageOf(s.client.Schema(), text), last)
 		return err
 	} else if p.call.After = c.At; len(c.At) == 0 {
-		return badRequest(`the row in "after" has a value in the order that Postgres has yet to make, or that is too long: take an earlier row`)
+		return badRequest(`the row in "after" has a value in the order that Postgres has yet to make, ` +
+			`or that is too long: take an earlier row`)
 	}
 	if from := s.queries[c.Page]; from != nil && from.page != nil && from.page.isOfSameList(p) {
 		p.before = from.page
@@ -94,15 +96,16 @@ func (s *session) beginAfter(p *page, text []byte, last query.Values) (err error
 }
 
 func (p *page) isOfSameList(other *page) bool {
-	return p.list == other.list && slices.Equal(p.call.Filters, other.call.Filters) && sameValues(p.call.Params, other.call.Params)
+	return p.list == other.list && slices.Equal(p.call.Filters, other.call.Filters) &&
+		sameValues(p.call.Params, other.call.Params)
 }
 
 func sameValues(a, b query.Values) bool {
 	return maps.EqualFunc(a, b, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) })
 }
 
-// cursorOfColumns is for a row that has no cursor in this order, as one of another query. A relation that it shows empty says
-// nothing, since the order may yet find a row there.
+// cursorOfColumns is for a row that has no cursor in this order, as one of another query. A relation that it shows
+// empty says nothing, since the order may yet find a row there.
 func cursorOfColumns(page *declare.Page, last query.Values) (query.Values, error) {
 	if page == nil {
 		return nil, badRequest(`"after" takes a row of the page before, and this device has none of that table`)

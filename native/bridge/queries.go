@@ -81,7 +81,8 @@ func (s *session) instance(r openRequest, spec *client.Spec) (*page, error) {
 		spec.Query, spec.Params = string(r.Query), valuesOf(r.Params)
 		return nil, nil
 	case r.Query != nil || (r.Name == "") == (r.Declaration == nil):
-		return nil, badRequest(`give one of "name", "declaration" and "query"; the last takes no order, limit, filters or after`)
+		return nil, badRequest(`give one of "name", "declaration" and "query"; ` +
+			`the last takes no order, limit, filters or after`)
 	case r.Name != "":
 		if r.Declaration = s.options.Queries[r.Name]; r.Declaration == nil {
 			return nil, badRequest(`the option "queries" has no %.60q`, r.Name)

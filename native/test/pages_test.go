@@ -11,7 +11,8 @@ import (
 	"github.com/levada-sync/levada/internal/dev/devcluster"
 )
 
-// The owners are shown to nobody, since their relation needs a hidden column, and some of their names are too long for a cursor.
+// The owners are shown to nobody, since their relation needs a hidden column, and some of their names are too long for
+// a cursor.
 func TestLivePagesNeitherMissNorRepeatARow(t *testing.T) {
 	t.Parallel()
 	const tasks = `{"from": "task", "order": [["owner.name", "asc"]], "limit": 3, "paged": true, "related": {"owner":

@@ -16,8 +16,8 @@ type ledgerEntry struct {
 	row  row.Row // nil if it has been deleted
 }
 
-// errLedgerGone leaves it to the next hello to ask Postgres what has become of the client's id. The row's last change may have
-// been lost with it, so a client that stayed could wait for ever.
+// errLedgerGone leaves it to the next hello to ask Postgres what has become of the client's id. The row's last change
+// may have been lost with it, so a client that stayed could wait for ever.
 var errLedgerGone = protocol.Errorf(protocol.Unavailable, "this client's row has left the ledger")
 
 // isLedgerGone reports whether the client has been sent all that its row had before it was deleted.

@@ -16,7 +16,8 @@ import (
 // link takes. Such a query is left loading instead. Its rows go to the client's patch.Loader, which sends them beside the
 // patches, and an ordinary patch then completes the query at whatever version the group has reached.
 //
-// A patch does wait for the repair of a loading query's views, so that the rows which its commits take away are withdrawn first.
+// A patch does wait for the repair of a loading query's views, so that the rows which its commits take away are
+// withdrawn first.
 //
 // Invariant: a load decides only when its query is answered. It has no slot, and is no part of the replica. Only a first patch,
 // which waits for all its queries, tells of one: later it depends on which queries are ready together, and so on hidden rows.
@@ -25,7 +26,8 @@ import (
 type load struct {
 	patch.Load
 	sent bool
-	// checked has the subscription's rows as of the last patch, and is retained. Each row that the Loader may still send is in it.
+	// checked has the subscription's rows as of the last patch, and is retained. Each row that the Loader may still send
+	// is in it.
 	checked [2]rows.Set
 }
 
@@ -35,8 +37,8 @@ type withdrawal struct {
 	before, now [2]rows.Set
 }
 
-// checkLoads has a step withdraw from each load the rows that have since left its views, or have changed. The user may no
-// longer be allowed to read those.
+// checkLoads has a step withdraw from each load the rows that have since left its views, or have changed. The user may
+// no longer be allowed to read those.
 func (p *patcher) checkLoads(step *patchStep) {
 	for i := 0; p.loads > 0 && i < len(p.group.queries.all); i++ {
 		s := p.group.queries.all[i]

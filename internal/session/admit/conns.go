@@ -103,7 +103,8 @@ func (l *Conns) EnterKnown(conn Stream) *Conn {
 }
 
 // EnterStranger counts a connection that takes no file, and has shown no token. One request makes such a connection, so
-// they have room of their own, and are no crowd. It returns nil if the address's network has had its share of that room.
+// they have room of their own, and are no crowd. It returns nil if the address's network has had its share of that
+// room.
 func (l *Conns) EnterStranger(conn Stream, from netip.Addr) *Conn {
 	const share = 8 // a network may have this part of what the others leave
 	network := NetworkOf(from)
@@ -130,8 +131,8 @@ func (l *Conns) EnterStranger(conn Stream, from netip.Addr) *Conn {
 	return c
 }
 
-// strangerToClose returns one whose place a network may have, or nil: its own that is late, or else one of a network that has
-// more. It is called with the lock.
+// strangerToClose returns one whose place a network may have, or nil: its own that is late, or else one of a network
+// that has more. It is called with the lock.
 func (l *Conns) strangerToClose(own *list.List) *Conn {
 	if front := own.Front(); front != nil && time.Since(front.Value.(*Conn).accepted) >= l.patience {
 		return front.Value.(*Conn)

@@ -11,8 +11,9 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// Bodies reads and decodes the bodies of HTTP requests within the bounds that a socket's messages have. It has a budget and
-// turns of its own, since what it passes on is charged again as a message. The zero value is ready, for any goroutine.
+// Bodies reads and decodes the bodies of HTTP requests within the bounds that a socket's messages have. It has a budget
+// and turns of its own, since what it passes on is charged again as a message. The zero value is ready, for any
+// goroutine.
 type Bodies struct {
 	bytes Budget
 	once  sync.Once
@@ -29,8 +30,8 @@ type Sender struct {
 // ErrLongBody says that a body is over its limit.
 var ErrLongBody = errors.New("the body is too long")
 
-// Read takes memory as the bytes come, and counts it against the user's budget, if there is a user, until release is called.
-// Its error is ErrLongBody, a *protocol.Error if there is no memory, or the body's own.
+// Read takes memory as the bytes come, and counts it against the user's budget, if there is a user, until release is
+// called. Its error is ErrLongBody, a *protocol.Error if there is no memory, or the body's own.
 func (b *Bodies) Read(body io.Reader, limit int, user *Budget) (text []byte, release func(), err error) {
 	const leastBytes = 512
 	taken := share{budget: &b.bytes, user: user}
@@ -57,10 +58,12 @@ func (b *Bodies) Read(body io.Reader, limit int, user *Budget) (text []byte, rel
 	return text, taken.handOver(), nil
 }
 
-// Decode runs some work on a body. Decoded JSON can be many times its text, so what the work keeps must be in proportion to the
-// text, and large bodies take turns. A body waits only for those of about its length, and for one of each other user's. If it
-// had a turn, it returns how long that took.
-func (b *Bodies) Decode(ctx context.Context, text []byte, user *Sender, work func() error) (took time.Duration, err error) {
+// Decode runs some work on a body. Decoded JSON can be many times its text, so what the work keeps must be in
+// proportion to the text, and large bodies take turns. A body waits only for those of about its length, and for one of
+// each other user's. If it had a turn, it returns how long that took.
+func (b *Bodies) Decode(ctx context.Context, text []byte, user *Sender, work func() error) (
+	took time.Duration, err error,
+) {
 	if len(text) <= messageUnit {
 		return 0, work()
 	}
