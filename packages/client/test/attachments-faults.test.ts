@@ -10,7 +10,8 @@ import { createClient } from "../src/index.ts";
 import { sqliteStorage } from "../src/sqlite.ts";
 import { faultyDisk } from "./disk.ts";
 import { newServer, withResolvers } from "./file-server.ts";
-import { codes, load, onFile, partsIn, q, rig, savedFiles, schema } from "./photos.ts";
+import { webLocks } from "./locks.ts";
+import { codes, connect, load, onFile, partsIn, q, rig, savedFiles, schema } from "./photos.ts";
 import { tokenFor } from "./rig.ts";
 
 test("after a kill at any transaction, a write that was queued is saved once, after its whole file", async () => {
@@ -154,6 +155,25 @@ test("a tab whose device is full sends nothing ahead of a write that waits there
   upload.end();
   expect(await codes([draft, correction])).toEqual(["saved", "saved"]);
   expect(await rig.saved("SELECT title FROM job WHERE id = 1")).toEqual(["corrected"]);
+});
+
+test("an upload that a tab had no room to note is noted later, for a leader that has no attachments", async () => {
+  vi.stubGlobal("navigator", { locks: webLocks() });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const [disk, server] = [faultyDisk(true, () => false), newServer()];
+  await connect(disk.driver(() => false)).catchUp();
+  const { files, attach } = load(
+    disk.driver(() => false),
+    server.upload,
+  );
+  const photo = attach();
+  const upload = await server.nth(photo.key);
+  await photo.queued;
+  disk.set("only deletes");
+  upload.end();
+  await expect.poll(() => files.get(photo.key)?.status).toBe("uploaded");
+  disk.set(undefined);
+  expect([await codes([photo]), await savedFiles()]).toEqual([["saved"], [photo.key]]);
 });
 
 test("a file that was damaged on the device is not uploaded", async () => {

@@ -1,6 +1,7 @@
 /** One tab's attachments, from their first use to the client's end. It joins the store, the copier and the uploader. */
 import type { Problem } from "../api.ts";
 import { isUnsent, lost, renewed, type StoredFile } from "../storage/files.ts";
+import { RETRY_MS } from "../storage/home.ts";
 import type { Group } from "../tabs/group.ts";
 import { keysIn } from "../write/files.ts";
 import { newCopier } from "./copier.ts";
@@ -32,6 +33,7 @@ export function openDesk(group: Group, changed: () => void) {
   const copier = newCopier(group, store);
   const team = newTeam(group, { changed: () => (changed(), updateSoon()), retry: (key) => uploader?.retryNow(key) });
   let uploader: Uploader | undefined;
+  let storing: ReturnType<typeof setTimeout> | undefined;
   let [due, sweeping, wasOnline] = [false, false, false];
 
   const named = () => keysOf([...screen.pending, ...screen.kept.all()]);
@@ -59,7 +61,15 @@ export function openDesk(group: Group, changed: () => void) {
     if (connection === "online" && !wasOnline) uploader?.retryNow();
     wasOnline = connection === "online";
     if (any && !group.ended) void sweep();
+    if (files.assumptions() && !group.ended) storing ??= setTimeout(storeAssumptions, RETRY_MS);
     changed();
+  }
+
+  async function storeAssumptions(): Promise<void> {
+    const edit = files.assumptions();
+    if (edit) await store.change(edit, false).catch(() => {});
+    storing = undefined;
+    updateSoon();
   }
 
   /** Deletes the files that no write names. A write that this tab has yet to see would have raised the revision. */
@@ -89,6 +99,7 @@ export function openDesk(group: Group, changed: () => void) {
     changed: updateSoon,
     async close() {
       stopWatching();
+      clearTimeout(storing);
       update();
       await copier.close();
       team.leave();

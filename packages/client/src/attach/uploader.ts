@@ -78,8 +78,10 @@ export function newUploader({ screen: { files }, config, wake }: Group, store: S
         state === "uploaded" && isFull(refusal) ? change(undefined) : Promise.reject(refusal),
       );
     } catch {
+      if (state === "waiting") return;
       files.assume({ ...file, state, error });
       wake();
+      files.handler!.changed();
       host.stalled();
     }
   }

@@ -279,8 +279,9 @@ export function newTrader(
     // The tab that took over the queue may have gone, so no write can count on that queue's being sent.
     for (const write of screen.unstored()) write.waits &&= !unsettled;
     lead.hangUp();
-    if (home.where !== "memory") screen.files.leaveDevice();
+    const hadDevice = home.where !== "memory";
     await home.leave(screen.state, last, unsettled);
+    if (hadDevice) screen.files.leaveDevice();
     lead.leave();
     retryNow();
   }

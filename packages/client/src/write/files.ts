@@ -43,6 +43,9 @@ export const unlisted = (key: string) => lost({ key, name: "", type: "", size: 0
 
 const isCancelled = (file: StoredFile | undefined) => file?.code === "cancelled";
 
+const awaitsEnd = (stored: StoredFile | undefined, end: StoredFile) =>
+  !!stored && isUnsent(stored) && stored.round === end.round;
+
 export function newFiles() {
   let cancelsChanged = false;
   let known = byKey(noFiles);
@@ -56,8 +59,7 @@ export function newFiles() {
     const before = known;
     known = byKey(files.list);
     for (const [key, end] of assumed) {
-      const stored = known.get(key);
-      if (stored && isUnsent(stored) && stored.round === end.round) known.set(key, end);
+      if (awaitsEnd(known.get(key), end)) known.set(key, end);
       else assumed.delete(key);
     }
     cancelsChanged ||= [...known].some(([key, file]) => isCancelled(file) !== isCancelled(before.get(key)));
@@ -93,6 +95,12 @@ export function newFiles() {
     assume(file: StoredFile): void {
       assumed.set(file.key, file);
       index();
+    },
+
+    /** Stores what this tab has assumed, which the leader may be waiting for. */
+    assumptions(): FileEdit | undefined {
+      if (assumed.size === 0) return undefined;
+      return (all) => assumed.forEach((end, key) => awaitsEnd(all.get(key), end) && all.set(key, end));
     },
 
     /** The database has been cleared under a queue that this tab goes on sending. */
