@@ -183,6 +183,8 @@ type Op struct {
 	Serial string `json:"serial,omitempty"`
 	// Keep names the columns whose JSON may have been respelled since it was read, so a stored value that it stands for stays.
 	Keep []string `json:"keep,omitempty"`
+	// Same names the columns whose values are those that the client had synced. One that the user may not write is left out.
+	Same []string `json:"same,omitempty"`
 	// Types has, by column, the type for which its value was made. An entry also holds for the write's later operations on the table.
 	Types map[string]string `json:"types,omitempty"`
 	// Seen is like Types, from a client that knows only which type the column had. The value may be for that type or the present one.

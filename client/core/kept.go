@@ -1,9 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/levada-sync/levada/protocol"
 )
@@ -69,7 +71,10 @@ func failure(reason *protocol.Error) error {
 	return reason
 }
 
-// keptList is oldest first.
+// place is the same for all tries of a write, so that a later edit is still retried after an earlier one that failed again.
+func (k *keptWrite) place() uint64 { return cmp.Or(k.Write.FirstRef, k.Write.Ref) }
+
+// keptList is in the order in which its writes were first made.
 type keptList struct {
 	writes  []keptWrite
 	held    int             // so many of those are held
@@ -78,7 +83,8 @@ type keptList struct {
 }
 
 func (l *keptList) add(k keptWrite) {
-	l.writes, l.changed = append(l.writes, k), true
+	at := sort.Search(len(l.writes), func(i int) bool { return l.writes[i].place() > k.place() })
+	l.writes, l.changed = slices.Insert(l.writes, at, k), true
 	if !k.held() {
 		if len(l.writes)-l.held > MaxRejectedWrites {
 			l.remove(slices.IndexFunc(l.writes, func(k keptWrite) bool { return !k.held() }))
@@ -139,7 +145,7 @@ func (c *Core) retry(ref uint64, anyway bool) (newRef uint64, err error) {
 	w := pendingWrite{
 		Ops: cloneOps(k.Write.Ops), Mutator: k.Write.Mutator, Args: k.Write.Args, Guessed: k.Write.Guessed,
 		Temporary: k.Write.Temporary, Bases: slices.Clone(k.Write.Bases), Inserts: slices.Clone(k.Write.Inserts),
-		Unsure: k.maybeSaved(ws.line), Shows: cloneOps(k.Write.Shows),
+		FirstRef: k.place(), Unsure: k.maybeSaved(ws.line), Shows: cloneOps(k.Write.Shows),
 	}
 	// A write that no longer needs those beneath it cannot stand for them.
 	if w.As = k.Write.As; anyway && slices.ContainsFunc(w.Ops, func(op protocol.Op) bool { return len(op.After) > 0 }) {

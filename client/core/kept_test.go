@@ -294,6 +294,20 @@ func TestHeldWritesFillTheQueueAndOnlyRejectedOnesAreDropped(t *testing.T) {
 	h.retry(1)
 }
 
+func TestAFailedRetryKeepsItsPlace(t *testing.T) {
+	h := storedHarness(t)
+	h.write(deleteNote)
+	h.write(deleteNote)
+	h.patch(settling(protocol.Forbidden, 2, 1, 2), nil)
+	h.retry(1)
+	h.restart("g.1.a", settling(protocol.Forbidden, 3, 3))
+	h.keeps("3:forbidden 2:forbidden")
+	h.retry(3)
+	h.patch(settling(protocol.Forbidden, 4, 4), nil)
+	h.restart("g.1.a", ledger(4))
+	h.keeps("4:forbidden 2:forbidden")
+}
+
 func TestKeptWritesNeverPassToAnotherUser(t *testing.T) {
 	for code, stops := range map[protocol.Code]bool{protocol.WriteHeld: true, protocol.Forbidden: false} {
 		h := storedHarness(t)

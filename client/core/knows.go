@@ -43,6 +43,7 @@ func (ws *writes) writtenBack(ops []protocol.Op) []protocol.Op {
 	if ops = unwrapped(ops); ws.synced.replica != nil {
 		ws.showAll()
 		ws.synced.replica.Restore(ops, ws.synced.converted)
+		ws.synced.replica.MarkSame(ops)
 	}
 	return ops
 }

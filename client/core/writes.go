@@ -104,6 +104,8 @@ type pendingWrite struct {
 	Inserts ledgerIDs `json:"inserts,omitempty"`
 	// Unsure says that an earlier try may have been applied without Postgres knowing.
 	Unsure bool `json:"unsure,omitempty"`
+	// FirstRef is the Ref of its first try, if it is a retry.
+	FirstRef uint64 `json:"first_ref,omitempty"`
 
 	// Temporary has the ids that stand for those that Postgres will make in this write: by table, in the order of the inserts.
 	Temporary map[string][]string `json:"temporary,omitempty"`

@@ -45,6 +45,8 @@ var verbCases = map[string][][3]string{
 		{"update post", `{"id": 1, "meta": {"a": 2}}`, `"meta"`},
 		{"update post", `{"id": 1, "body": "x", "author": null}`, `"author"`},
 		{"update post", `{"id": 1, "body": "x", "author": 1, "score": 1.5, "meta": {"a":1}}`, ""},
+		{"update post", `{"id": 1, "body": "x", "score": 9}, "same": ["score"]`, ""},
+		{"update post", `{"id": 1, "body": "x", "score": 9, "author": 2}, "same": ["score"]`, `"author"`},
 		{"update post", `{"id": 3, "score": 9}`, "does not allow"},
 		{"insert post", `{"id": 4, "author": 1, "body": "x"}`, ""},
 		{"insert post", `{"id": 4, "author": 2}`, "does not allow"},
@@ -71,6 +73,7 @@ var verbCases = map[string][][3]string{
 		{"update post", `{"id": 1, "body": "x"}`, ""},
 		{"update post", `{"id": 1, "author": 1}`, `"author"`},
 		{"update post", `{"id": 1, "author": 2}`, `"author"`},
+		{"update post", `{"id": 1, "author": 2}, "same": ["author"]`, `"author"`},
 		{"upsert post", `{"id": 4, "body": "x"}`, "does not allow"},
 	},
 	// The last admin cannot step down, whichever verb is used, although anybody may insert.

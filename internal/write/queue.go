@@ -203,7 +203,7 @@ func size(write *protocol.Write) int {
 		for name, label := range op.Types {
 			n += perColumn + len(name) + len(label)
 		}
-		for _, name := range slices.Concat(op.Keep, op.After) {
+		for _, name := range slices.Concat(op.Keep, op.Same, op.After) {
 			n += perColumn + len(name)
 		}
 	}

@@ -198,7 +198,10 @@ func (b *checkBuilder) refuseFixed() {
 	b.cond(b.readFixed, b.row)
 	b.add(" IS NOT TRUE THEN ", b.refusal(b.unwritable(permit.Update, b.fixed[0])))
 	for _, column := range b.fixed {
-		b.add(" WHEN ", b.differs(column), " THEN ", b.refusal(b.unwritable(permit.Update, column)))
+		// The client only passes such a value on, and a trigger or a backend may have replaced it since.
+		if !slices.Contains(b.asked.Same, b.table.Columns[column].Name) {
+			b.add(" WHEN ", b.differs(column), " THEN ", b.refusal(b.unwritable(permit.Update, column)))
+		}
 	}
 }
 

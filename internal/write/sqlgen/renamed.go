@@ -20,6 +20,7 @@ func withPresentNames(t *row.Table, op protocol.Op) (protocol.Op, error) {
 	}
 	values, given := make(map[string]json.RawMessage, len(op.Row)), op
 	op.Row, op.Types, op.Seen, op.Keep, op.Serial = values, map[string]string{}, map[string]string{}, nil, present(op.Serial)
+	op.Same = nil
 	for name, value := range given.Row {
 		column := present(name)
 		if other, twice := values[column]; twice && string(other) != string(value) {
@@ -28,6 +29,9 @@ func withPresentNames(t *row.Table, op protocol.Op) (protocol.Op, error) {
 		values[column], op.Types[column], op.Seen[column] = value, given.Types[name], given.Seen[name]
 		if slices.Contains(given.Keep, name) {
 			op.Keep = append(op.Keep, column)
+		}
+		if slices.Contains(given.Same, name) {
+			op.Same = append(op.Same, column)
 		}
 	}
 	return op, nil

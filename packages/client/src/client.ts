@@ -19,6 +19,7 @@ import type { Op } from "./write/op.ts";
 import { conditionIn, conditionOps, type Condition } from "./write/conditions.ts";
 import { blockName, blockOf, idsIn, idsOf, newBlock, serialColumn, wasGiven, withRealIds } from "./write/ids.ts";
 import { decodeArgs, encodeArgs, type WriteConditions, type Mutators } from "./write/mutators.ts";
+import { withSame } from "./write/same.ts";
 import { withoutRepeatedTypes } from "./write/types.ts";
 import { sqlTable, sqlWrite } from "./query/names.ts";
 import { FORMAT } from "./storage/idb.ts";
@@ -202,7 +203,7 @@ function writer(group: Group, schema: Schema, mutators: Mutators<Schema>) {
         tooLate?.();
         throw new TypeError(late.message);
       }
-      const op = replica.shown(make);
+      const op = replica.shown(() => withSame(replica, group.screen.state.ids, make()));
       const condition = conditionIn(options, op);
       if (condition) conditions.push(condition);
       ops.push(op);

@@ -110,7 +110,7 @@ internal fun readOutcome(event: Fields): Outcome {
     }
 }
 
-/** A write that needs a person. Only the latest 100 rejected ones are kept. */
+/** A write that needs a person. Only the latest 10,000 rejected ones are kept. */
 class FailedWrite internal constructor(private val client: Levada, private val fields: Fields) {
     /** Its [Write.id]. */
     val id: Long get() = fields.count("write")

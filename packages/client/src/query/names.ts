@@ -127,6 +127,7 @@ export function sqlWrite<Body extends { readonly ops?: readonly Op[] }>(schema: 
       row: mapKeys(op.row, (name) => sqlColumn(schema, table, name)),
       ...(op.serial && { serial: sqlColumn(schema, table, op.serial) }),
       ...(op.types && { types: mapKeys(op.types, (name) => sqlColumn(schema, table, name)) }),
+      ...(op.same && { same: op.same.map((name) => sqlColumn(schema, table, name)) }),
       ...(op.keep && { keep: op.keep.map((name) => sqlColumn(schema, table, name)) }),
     };
   });

@@ -68,7 +68,7 @@ export interface WriteBody {
 export const contentsOf = ({ ops, mutator, args }: WriteBody): WriteContents =>
   mutator ? { mutator, args: decodeArgs(args) } : { ops: ops?.map(plainOp) };
 
-function plainOp({ keep: _keep, types: _types, after: _after, ...op }: Op) {
+function plainOp({ keep: _keep, same: _same, types: _types, after: _after, ...op }: Op) {
   return { ...op, row: mapValues(op.row, plainLiteral) };
 }
 

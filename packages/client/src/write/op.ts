@@ -12,6 +12,8 @@ export type Op = { readonly [verb in Verb]?: string } & {
   readonly serial?: string;
   /** The JSON columns whose present text the device does not know. If that reads the same, the node is to leave it. */
   readonly keep?: readonly string[];
+  /** The columns whose values are those that the device had synced. The node leaves out any that the user may not write. */
+  readonly same?: readonly string[];
   /** By column, the type for which its value was made. An entry also holds for the write's later operations on the table. */
   readonly types?: Readonly<Record<string, string>>;
 };

@@ -259,7 +259,7 @@ final class _Watch<R extends SyncedRow> extends StreamView<QueryResult<R>> {
   int get hashCode => Object.hash(_client, _query);
 }
 
-/// A write that needs a person. Only the latest 100 rejected ones are kept.
+/// A write that needs a person. Only the latest 10,000 rejected ones are kept.
 final class FailedWrite {
   const FailedWrite._(this._client, this._fields);
 
