@@ -1022,3 +1022,4 @@ Keep this list in the order of its numbers. The notes in [bugs](bugs/) are not l
 - [3200](3200-only-the-app-rejects-a-mutator.md) Only the app rejects a mutator
 - [3201](3201-which-columns-an-orm-uses.md) Which columns an ORM uses
 - [3202](3202-the-last-look-and-the-commit.md) The last look and the commit
+- [3141](3141-two-things-that-a-device-cannot-tell.md) Two things that a device cannot tell yet

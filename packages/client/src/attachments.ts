@@ -26,17 +26,22 @@ type AnyClient = Pick<Client, "status">;
 export interface Attachment extends FileInfo {
   /**
    * `draft`: no write names it yet, and only this page has it. `waiting`: for a connection, its turn or its next try.
-   * `failed`: it was refused, or the device has lost it, so its writes are rejected and kept. `uploaded`: it stays until
-   * its writes are saved or discarded.
+   * `failed`: it was refused, or the device has lost it, so its writes are rejected and kept. `uploaded`: it stays
+   * until its writes are saved or discarded.
    */
   readonly status: "draft" | "waiting" | "uploading" | "failed" | "uploaded";
   /** The bytes that have been uploaded, as far as `upload` tells. */
   readonly sent: number;
   /** Why the last try has failed. */
   readonly error: string | undefined;
-  /** Shows the file in this page. After a reload or in another tab, it is undefined at first, while the file is read. */
+  /**
+   * Shows the file in this page. After a reload or in another tab, it is undefined at first, while the file is read.
+   */
   readonly url: string | undefined;
-  /** Tries again now. If it has `failed`, that retries its kept writes. It rejects with a `LevadaError` if the device's storage fails, and so does `cancel`. */
+  /**
+   * Tries again now. If it has `failed`, that retries its kept writes. It rejects with a `LevadaError` if the device's
+   * storage fails, and so does `cancel`.
+   */
   retry(): Promise<void>;
   /** Deletes the file, unless it is uploaded. Its writes leave the screen, and are rejected as `cancelled` and kept. */
   cancel(): Promise<void>;
@@ -50,7 +55,10 @@ export interface About {
 
 /** `current` has the files of all the user's tabs, oldest first. */
 export interface Attachments extends Live<readonly Attachment[]> {
-  /** Returns the file's key. A write that has the key in any value is sent only after the upload, and later writes wait behind it. Do not modify the bytes. */
+  /**
+   * Returns the file's key. A write that has the key in any value is sent only after the upload, and later writes wait
+   * behind it. Do not modify the bytes.
+   */
   add(file: Blob | Uint8Array, about?: About): string;
   /**
    * Puts another file under the key of one that has failed or was cancelled, so that its kept writes can be retried. It
@@ -62,7 +70,10 @@ export interface Attachments extends Live<readonly Attachment[]> {
 }
 
 export interface AttachmentOptions {
-  /** Stores a file under its key, and resolves once it is safe. It is called again if it throws, and may be after it has succeeded. It must not await a write or `catchUp`, which would wait for this upload. */
+  /**
+   * Stores a file under its key, and resolves once it is safe. It is called again if it throws, and may be after it has
+   * succeeded. It must not await a write or `catchUp`, which would wait for this upload.
+   */
   readonly upload: (upload: Upload) => Promise<unknown>;
 }
 
@@ -218,7 +229,10 @@ function open(client: AnyClient): readonly [Attachments, Desk | undefined] {
   return opened.get(group)!;
 }
 
-/** Call it once for each client, as soon as that is made. Until some tab has, no file is uploaded, and later writes wait. */
+/**
+ * Call it once for each client, as soon as that is made. Until some tab has, no file is uploaded, and later writes
+ * wait.
+ */
 export function startAttachments(client: Pick<Client, "close" | "status">, options: AttachmentOptions): Attachments {
   const [attachments, desk] = open(client);
   if (desk?.canUpload()) throw new TypeError("this client's attachments are started already: use attachmentsOf");

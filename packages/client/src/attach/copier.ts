@@ -1,6 +1,6 @@
 /**
- * Takes the app's files in. A file is a draft until a write names it. That write is queued at once, and the bytes are copied
- * afterwards, so a page that dies meanwhile loses only the file.
+ * Takes the app's files in. A file is a draft until a write names it. That write is queued at once, and the bytes are
+ * copied afterwards, so a page that dies meanwhile loses only the file.
  */
 import type { Problem } from "../api.ts";
 import { isFull } from "../storage/device.ts";

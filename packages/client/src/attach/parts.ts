@@ -1,6 +1,6 @@
 /**
- * A file's bytes lie in `meta` in parts, each stored and read by a transaction of its own. So a file of any size holds up
- * neither the page nor other writes for longer than one part takes.
+ * A file's bytes lie in `meta` in parts, each stored and read by a transaction of its own. So a file of any size holds
+ * up neither the page nor other writes for longer than one part takes.
  */
 import { attempt } from "../attempt.ts";
 import { fromArray, toArray } from "../replica/bytes.ts";

@@ -14,7 +14,10 @@ export interface Editing {
   reserve(size: number): number;
 }
 
-/** It may run twice, also after a commit that stands. A file loses its bytes when it leaves the list, or gets another `at`. */
+/**
+ * It may run twice, also after a commit that stands. A file loses its bytes when it leaves the list, or gets another
+ * `at`.
+ */
 export type Edit = (files: Map<string, StoredFile>, editing: Editing) => void;
 
 export type Store = ReturnType<typeof newStore>;
@@ -60,7 +63,10 @@ export function newStore({ screen: { files }, home, lead, wake }: Group) {
   return {
     contents,
 
-    /** If it `mayLoseBytes`, a full device first deletes the bytes that the edit gives up, whether or not the rest then fits. */
+    /**
+     * If it `mayLoseBytes`, a full device first deletes the bytes that the edit gives up, whether or not the rest then
+     * fits.
+     */
     async change(edit: Edit, mayLoseBytes = true): Promise<void> {
       const onDevice = () => home.where !== "memory";
       const stored = onDevice() && (await changeDevice(edit, mayLoseBytes));

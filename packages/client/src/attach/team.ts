@@ -1,6 +1,7 @@
 /**
- * The tabs that share a device's files. One of those that can upload does, and tells the others how far it is. Nothing that
- * they say must arrive: files and writes go through storage. A tab that shares its storage with no other is a team by itself.
+ * The tabs that share a device's files. One of those that can upload does, and tells the others how far it is. Nothing
+ * that they say must arrive: files and writes go through storage. A tab that shares its storage with no other is a team
+ * by itself.
  */
 import { onSleep } from "../sleep.ts";
 import type { Group } from "../tabs/group.ts";
@@ -70,7 +71,10 @@ export function newTeam({ config, home, lead }: Group, host: TeamHost) {
   const team = {
     progress: {} as Progress,
 
-    /** Whether this tab is to upload. If not, it waits for the turn, or takes it from a former leader that may have stopped. */
+    /**
+     * Whether this tab is to upload. If not, it waits for the turn, or takes it from a former leader that may have
+     * stopped.
+     */
     hasTurn(): boolean {
       if (!shared()) return (claim && resign(), true);
       const steal = lead.leading && !led && !uploads;

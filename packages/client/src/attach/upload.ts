@@ -15,7 +15,10 @@ export interface Upload extends FileInfo {
   readonly onProgress: (sent: number) => void;
 }
 
-/** Throw it from `upload` if another try would not help. The file is then `failed`, and its writes are rejected and kept. */
+/**
+ * Throw it from `upload` if another try would not help. The file is then `failed`, and its writes are rejected and
+ * kept.
+ */
 export class UploadRefused extends Error {
   override readonly name = "UploadRefused";
 }

@@ -1,6 +1,6 @@
 /**
- * Uploads the files that the queue waits for, the earliest first, and notes how each try has ended. A kill between the two
- * repeats the upload under the same key.
+ * Uploads the files that the queue waits for, the earliest first, and notes how each try has ended. A kill between the
+ * two repeats the upload under the same key.
  */
 import { isFull } from "../storage/device.ts";
 import type { StoredFile } from "../storage/files.ts";
@@ -11,7 +11,7 @@ import { blobOf, bytesOf, UploadRefused, type Upload } from "./upload.ts";
 const AT_ONCE = 3;
 const FIRST_RETRY_MS = 1000;
 const LONGEST_RETRY_MS = 60_000;
-// A try is given up if it reports no progress for this long, and for the time that its other bytes take on a very slow link.
+// A try is given up if it reports no progress for this long, plus the time that the rest takes on a very slow link.
 const SILENCE_MS = 60_000;
 const SLOWEST_BYTES_PER_MS = 4;
 

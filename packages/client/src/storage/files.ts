@@ -1,6 +1,7 @@
 /**
- * The list of the files that queued and kept writes name. It is one record, which every tab reads together with the queue,
- * and a file joins it in the transaction that queues the file's first write. The bytes lie apart (attach/parts.ts).
+ * The list of the files that queued and kept writes name. It is one record, which every tab reads together with the
+ * queue, and a file joins it in the transaction that queues the file's first write. The bytes lie apart
+ * (attach/parts.ts).
  */
 import type { Problem } from "../api.ts";
 import type { StorageTransaction } from "./driver.ts";
@@ -16,8 +17,8 @@ export interface FileInfo {
 }
 
 /**
- * A file is `copying` until the device has its bytes, and `waiting` until it is `uploaded`. Its writes wait meanwhile. If
- * it has `failed`, they are rejected. A retry makes it `waiting` again, and new bytes make it `copying`.
+ * A file is `copying` until the device has its bytes, and `waiting` until it is `uploaded`. Its writes wait meanwhile.
+ * If it has `failed`, they are rejected. A retry makes it `waiting` again, and new bytes make it `copying`.
  */
 export interface StoredFile extends FileInfo {
   readonly state: "copying" | "waiting" | "uploaded" | "failed";
@@ -38,7 +39,9 @@ export interface StoredFile extends FileInfo {
 export interface FileList {
   /** It rises with each change, and with each new write that names a file. */
   readonly revision: number;
-  /** The number of the last part that any file has had. None is used twice, so a slow reader never gets another file's. */
+  /**
+   * The number of the last part that any file has had. None is used twice, so a slow reader never gets another file's.
+   */
   readonly lastPart: number;
   /** Oldest first. */
   readonly files: readonly StoredFile[];

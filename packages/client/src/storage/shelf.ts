@@ -25,8 +25,8 @@ function madeAfter({ name = "" }: WriteBody, { name: other = "" }: WriteBody): b
 }
 
 /**
- * The writes at the end of the queue that may get other numbers. None has been sent, and none can be a write that left the
- * shelf and that another must follow. Nothing but its own record speaks of any of them.
+ * The writes at the end of the queue that may get other numbers. None has been sent, and none can be a write that left
+ * the shelf and that another must follow. Nothing but its own record speaks of any of them.
  */
 async function readMovable(tx: StorageTransaction): Promise<[before: number, records: string[]]> {
   const { settled, sent, bases } = await readState(tx);

@@ -1,6 +1,6 @@
 /**
- * A tab's copy of the list of files, and what that means for its writes. Every tab has one, whether or not it has started
- * attachments, since any tab may lead, retry a write or name a file.
+ * A tab's copy of the list of files, and what that means for its writes. Every tab has one, whether or not it has
+ * started attachments, since any tab may lead, retry a write or name a file.
  */
 import type { Problem, Status } from "../api.ts";
 import { byKey, edited, isUnsent, lost, lostBytes, noFiles, renewed } from "../storage/files.ts";
@@ -108,7 +108,9 @@ export function newFiles() {
       for (const file of known.values()) if (isUnsent(file)) files.assume(lost(file));
     },
 
-    /** The tab can no longer reach the device's bytes. The files that wait there stay the device's, as their writes do. */
+    /**
+     * The tab can no longer reach the device's bytes. The files that wait there stay the device's, as their writes do.
+     */
     leaveDevice(): void {
       files.edit((all) => {
         for (const [key, file] of known)
@@ -117,7 +119,9 @@ export function newFiles() {
       });
     },
 
-    /** The keys of the files that a new write is to wait for. A condition stores no key. A retry keeps its first try's. */
+    /**
+     * The keys of the files that a new write is to wait for. A condition stores no key. A retry keeps its first try's.
+     */
     keysFor(write: Naming): string[] {
       const { ops, args, files: earlier = [] } = write.body;
       const text = known.size + drafts.size > 0 ? JSON.stringify(ops?.filter((op) => !op.expect) ?? args) : "";
@@ -126,7 +130,10 @@ export function newFiles() {
       return keys;
     },
 
-    /** Puts new writes' files on the list. A retry uploads them again, since a backend may delete those that no row names. */
+    /**
+     * Puts new writes' files on the list. A retry uploads them again, since a backend may delete those that no row
+     * names.
+     */
     listing(writes: readonly Naming[]): FileEdit | undefined {
       const named = writes.flatMap((write) => write.body.files?.map((key) => [key, write] as const) ?? []);
       if (named.length === 0) return undefined;

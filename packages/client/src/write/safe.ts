@@ -1,9 +1,15 @@
-/** Mutators that check their arguments, and act as their user. Both only wrap a function, so any mutator may call another. */
+/**
+ * Mutators that check their arguments, and act as their user. Both only wrap a function, so any mutator may call
+ * another.
+ */
 import type { Schema } from "../query/schema.ts";
 import { idsIn } from "./ids.ts";
 import type { Transaction } from "./mutators.ts";
 
-/** A `tx` that reads and writes as the user's own client would: under the read rules, the write rules and their lists of columns. */
+/**
+ * A `tx` that reads and writes as the user's own client would: under the read rules, the write rules and their lists of
+ * columns.
+ */
 export interface UserTransaction<S extends Schema> extends Transaction<S> {
   /** The same transaction with no rules, for what the user may not do. On the backend, `sql` and an ORM need it. */
   readonly trusted: Transaction<S>;
@@ -24,8 +30,8 @@ function userOf(tx: Transaction<Schema> & { [asUser]?(): unknown }): unknown {
 }
 
 /**
- * Defines mutators whose `tx` acts as the user. If the rules refuse one of its operations, the whole write is rejected as a
- * row write would be, even if the mutator catches the error.
+ * Defines mutators whose `tx` acts as the user. If the rules refuse one of its operations, the whole write is rejected
+ * as a row write would be, even if the mutator catches the error.
  */
 export function safeMutators<
   S extends Schema,
@@ -70,8 +76,9 @@ function withValue(value: unknown, [key, ...rest]: Path, leaf: unknown): unknown
 }
 
 /**
- * A temporary id has 16 digits, which the schema of an `int4` refuses. For the device's guess, the schema is given 1 in the
- * place of each such id, and the id is put back afterwards. Gives nothing if the schema refuses more, or changes that value.
+ * A temporary id has 16 digits, which the schema of an `int4` refuses. For the device's guess, the schema is given 1 in
+ * the place of each such id, and the id is put back afterwards. Gives nothing if the schema refuses more, or changes
+ * that value.
  */
 async function despiteIds<Output>(
   args: unknown,
@@ -90,9 +97,10 @@ async function despiteIds<Output>(
 }
 
 /**
- * Gives a mutator a schema for its arguments, and the type that this implies. A write that fails it is rejected as `mutator`:
- * at once on the device unless it has a temporary id, and in any case on the backend. The schema gets the arguments as they are sent, so a `Date` is a string.
- * A call without any gives it `null`, and `undefined` if it refuses that.
+ * Gives a mutator a schema for its arguments, and the type that this implies. A write that fails it is rejected as
+ * `mutator`: at once on the device unless it has a temporary id, and in any case on the backend. The schema gets the
+ * arguments as they are sent, so a `Date` is a string. A call without any gives it `null`, and `undefined` if it
+ * refuses that.
  */
 export function withArgs<Tx, Input, Output, Value>(
   schema: StandardSchema<Input, Output>,

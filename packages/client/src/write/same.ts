@@ -1,6 +1,7 @@
 /**
- * An app may save a whole row, with columns that its user cannot write. Postgres may have other values in those by then, as
- * after a trigger for `updated_at`. So a write says which of its values only repeat what the device has synced.
+ * An app may save a whole row, with columns that its user cannot write. Postgres may have other values in those by
+ * then, as after a trigger for `updated_at`. So a write says which of its values only repeat what the device has
+ * synced.
  */
 import { attempt } from "../attempt.ts";
 import { own } from "../query/ast.ts";
