@@ -46,7 +46,7 @@ test("a stale write is kept with its contents, and is saved only if the app says
   });
   expect(await codes([client.keptWrites[0].retry()])).toEqual(["changed"]);
   expect(await rig.saved("SELECT status FROM job ORDER BY id")).toEqual(["invoiced", "started"]);
-  expect(await codes([client.keptWrites[1].retry({ anyway: true })])).toEqual(["saved"]);
+  expect(await codes([client.keptWrites[0].retry({ anyway: true })])).toEqual(["saved"]);
   expect(await rig.saved("SELECT report FROM job WHERE id = 1")).toEqual(["pump"]);
 });
 
