@@ -118,8 +118,8 @@ func TestADevicesBackupCannotRetryAWriteASecondTime(t *testing.T) {
 	whileHeld()
 	d.comeBack()
 	d.keeps("hh")
-	for range 4 {
-		if err := d.retry(); !isHeld(err) {
+	for i := range 4 {
+		if err := d.retryAt(i % 2); !isHeld(err) {
 			t.Errorf("a second retry ended with %v", err)
 		}
 	}
@@ -127,8 +127,8 @@ func TestADevicesBackupCannotRetryAWriteASecondTime(t *testing.T) {
 
 	whileQueued()
 	d.comeBack()
-	for range d.KeptWrites() {
-		if err := d.retry(); !isHeld(err) {
+	for i := range d.KeptWrites() {
+		if err := d.retryAt(i); !isHeld(err) {
 			t.Errorf("a retry from the earlier backup ended with %v", err)
 		}
 	}

@@ -220,7 +220,12 @@ func (d *device) keeps(want string) {
 // retry returns the outcome of the retry of the first write on the list.
 func (d *device) retry() error {
 	d.world.Helper()
-	write, err := d.KeptWrites()[0].Retry()
+	return d.retryAt(0)
+}
+
+func (d *device) retryAt(place int) error {
+	d.world.Helper()
+	write, err := d.KeptWrites()[place].Retry()
 	d.world.must(err)
 	return write.Wait(d.world.ctx())
 }

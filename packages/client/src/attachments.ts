@@ -157,7 +157,9 @@ function newAttachments(group: Group): readonly [Attachments, Desk | undefined] 
     string,
     readonly [face: Attachment, state: State, url: { made: string | undefined; of: string }]
   >();
-  const desk = group.ended ? undefined : openDesk(group, refresh);
+  /** A row is never shown without its file, so a reader does not wait for the desk. */
+  let outdated = true;
+  const desk = group.ended ? undefined : openDesk(group, { outdated: () => (outdated = true), changed: refresh });
   const actions = actionsOf(group, desk);
 
   /** Changes when a URL may be had that could not before. */
@@ -187,6 +189,7 @@ function newAttachments(group: Group): readonly [Attachments, Desk | undefined] 
 
   /** Listeners are called later, since the client may be in the middle of a change. */
   function refresh(): void {
+    outdated = false;
     const states = group.ended ? new Map<string, State>() : statesOf(group, desk!);
     urls.keepOnly(new Set(Array.from(states.keys(), urlName)));
     faces = new Map(Array.from(states, ([key, state]) => [key, faceOf(state)]));
@@ -202,10 +205,14 @@ function newAttachments(group: Group): readonly [Attachments, Desk | undefined] 
 
   const attachments: Attachments = {
     get current() {
+      if (outdated) refresh();
       return shown.current.list;
     },
     subscribe: (listener) => shown.subscribe(({ list }) => listener(list)),
-    get: (key) => faces.get(key!)?.[0],
+    get(key) {
+      if (outdated) refresh();
+      return faces.get(key!)?.[0];
+    },
     replace: (key, contents, about) => actions.replace(infoOf(key, contents, about), contents),
     add(contents, about) {
       const info = infoOf(newKey(), contents, about);
@@ -218,7 +225,6 @@ function newAttachments(group: Group): readonly [Attachments, Desk | undefined] 
       return info.key;
     },
   };
-  refresh();
   return [attachments, desk];
 }
 

@@ -225,6 +225,18 @@ test("a client that has not started attachments shows a waiting write, waits beh
   expect([await codes([later]), client.keptWrites[0]!.code]).toEqual([["saved"], "cancelled"]);
 });
 
+test("a stored row is never shown without its file", async () => {
+  const [db, server] = [new DatabaseSync(":memory:"), newServer()];
+  const first = load(onFile(db), server.upload, true);
+  await first.attach().queued;
+  await first.client.close();
+  const { client, files, photos } = load(onFile(db), server.upload, true);
+  const seen: unknown[] = [];
+  photos.subscribe(({ data }) => seen.push(...data.map(({ file }) => files.get(file)?.status)));
+  await client.loaded;
+  expect(seen).toEqual(["waiting"]);
+});
+
 test("a thousand files may wait, and are copied in a few transactions", async () => {
   const db = new DatabaseSync(":memory:");
   let commits = 0;

@@ -230,10 +230,11 @@ describe.runIf(hasRelease).each<Platform<BrowserTab>>([chromium, firefox])("Inde
     const page = await load(await blank(), { ...place, attachments: true });
     expect(await texts(page)).toEqual(expect.arrayContaining([key, "x"]));
     expect(await page.evaluate(() => tab.client.keptWrites.map(({ code }) => code))).toEqual(["forbidden"]);
-    await old.evaluate(() => tab.client.setOffline(false));
     expect(await old.evaluate(() => tab.comment(3, 100, "ahead"))).toBe(false);
     await expect.poll(() => old.evaluate(() => tab.failed.at(-1))).toMatchObject({ code: "storage" });
     expect((await status(old)).outdated?.code).toBe("old_storage");
+    // Only now, since Firefox logs an error for a socket that is given up while it opens.
+    await old.evaluate(() => tab.client.setOffline(false));
     await expect.poll(applied).toEqual(["1"]);
     await sendAll(page);
     expect(await applied()).toEqual(["1", "2", "1"]);

@@ -45,7 +45,7 @@ async function attach(tab: Tab, name: string, buffer?: Buffer) {
 
 test("a photo that is attached offline shows at once and after a reload, and reaches the other user", async () => {
   const { id, path } = await newIssue("The boiler leaks");
-  const [hers, his] = [await open(ada, path), await open(ben, path)];
+  const hers = await open(ada, path);
   await hers.page.getByText("No comments yet").waitFor();
   await goOffline(hers);
   for (const name of ["leak.png", "blurred.png"]) await attach(hers, name);
@@ -58,6 +58,9 @@ test("a photo that is attached offline shows at once and after a reload, and rea
   await marks(hers).toBe(1);
 
   await hers.button("Go online").click();
+  // The removed photo is saved and then deleted. A page that saw it in between would ask for its file in vain.
+  await expect.poll(hers.panel).toMatch(/Pending\s+0\s/);
+  const his = await open(ben, path);
   await pictures(his).toEqual([300]);
   await marks(hers).toBe(0);
   await saved("SELECT name FROM stored_file LEFT JOIN attachment ON key = file").toEqual(["leak.png"]);

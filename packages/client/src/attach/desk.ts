@@ -25,13 +25,19 @@ export function keysOf(writes: readonly { readonly json: string | undefined }[])
 
 export type Desk = ReturnType<typeof openDesk>;
 
-/** `changed` is called when there may be something new to show. */
-export function openDesk(group: Group, changed: () => void) {
+export interface DeskHost {
+  /** What the app is to see may have changed. This is called before any listener of the same change. */
+  outdated(): void;
+  /** It is time to show that. */
+  changed(): void;
+}
+
+export function openDesk(group: Group, { outdated, changed }: DeskHost) {
   const { screen, home } = group;
   const { files } = screen;
   const store = newStore(group);
   const copier = newCopier(group, store);
-  const team = newTeam(group, { changed: () => (changed(), updateSoon()), retry: (key) => uploader?.retryNow(key) });
+  const team = newTeam(group, { changed: updateSoon, retry: (key) => uploader?.retryNow(key) });
   let uploader: Uploader | undefined;
   let storing: ReturnType<typeof setTimeout> | undefined;
   let [due, sweeping, wasOnline] = [false, false, false];
@@ -46,6 +52,7 @@ export function openDesk(group: Group, changed: () => void) {
   }
 
   function updateSoon(): void {
+    outdated();
     if (!due) queueMicrotask(() => void screen.idle(update));
     due = true;
   }
@@ -130,7 +137,7 @@ export function openDesk(group: Group, changed: () => void) {
 
     async cancel(key: string): Promise<void> {
       copier.cancelDraft(key, cancelled);
-      changed();
+      updateSoon();
       await store.change((all) => {
         const file = all.get(key);
         if (file && (isUnsent(file) || file.state === "failed")) all.set(key, lost(file, cancelled));
