@@ -27,6 +27,7 @@ const (
 type backend struct {
 	*mutator.Client
 	watchdog *watchdog
+	quotas   *logQuotas
 	answered latestStart  // of the writes that got an outcome; probes do not count
 	timeouts atomic.Int64 // of requests
 	hanging  *places      // a place for each write that is tried again after it hung outside Postgres
@@ -80,7 +81,7 @@ func newBackend(url, secret string) *backend {
 		Client: mutator.NewClient(url, secret, backendRequests), hanging: newPlaces(hangingRequests), spare: newPlaces(backendRequests),
 		places: newPlaces(backendRequests), watchdog: newWatchdog(nil), // which sees nothing, until a Writer gives its own
 	}
-	b.groups = backendGroups
+	b.groups, b.quotas = backendGroups, new(logQuotas)
 	return b
 }
 
@@ -155,7 +156,7 @@ const mostMoreBytes = 48 << 10
 // mutateTogether posts a batch of mutators, each of which has its own transaction. It returns how many were saved, and in
 // what time. The answer to the next, if the backend came to one, is left with that write.
 func (w *Writer) mutateTogether(ctx context.Context, b *batch, policy *sqlgen.Policy) (saved int, worked time.Duration) {
-	if b.ticket.History == 0 || b.ticket.Ledger == 0 {
+	if b.ticket.History == 0 || b.ticket.Ledger == 0 || w.logQuotas.spend(ctx, b.ticket.Owner, 0) != nil {
 		return 0, 0
 	}
 	var request mutator.Request
@@ -215,7 +216,8 @@ func (b *backend) sendAmong(
 		return answer, 0, err
 	}
 	defer leave()
-	if answer, took, err = b.post(ctx, p.earlier, body); answer.Plain {
+	answer, took, err = b.post(ctx, p.earlier, body)
+	if b.quotas.chargeRows(p.owner, answer.Written, answer.Committed); answer.Plain {
 		b.plain.Store(body.Mutator, true)
 	} else {
 		b.plain.Delete(body.Mutator)

@@ -122,9 +122,10 @@ func (w *Writer) converse(ctx context.Context, t ticket, p pending, policy *sqlg
 		// A refusal otherwise takes two runs in one request, for which a proxy may not have waited.
 		guard.Stepwise, guard.Wears = lastFailed != "" || p.earlier.hung || t.KeepsFailing, p.manner.MayUseStandIn()
 		if guard.Wears {
-			if err := w.logQuotas.spend(ctx, t.Owner, standInBytes); err != nil {
-				return outcome{retry: err}
-			}
+			w.logQuotas.charge(t.Owner, standInBytes)
+		}
+		if err := w.logQuotas.spend(ctx, t.Owner, 0); err != nil {
+			return outcome{retry: err}
 		}
 		request := requestFor(t, p, w.describeHinted(p), guard)
 		if request.Unsynced = unsynced; deflates {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/levada-sync/levada/internal/engine/sched"
 	"github.com/levada-sync/levada/internal/write/ledger"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -89,6 +90,13 @@ func (q *logQuotas) charge(owner string, bytes int) time.Duration {
 	return q.add(owner, time.Duration(bytes)*time.Second/logBytesPerSecond, burst) - burst
 }
 
+// chargeRows charges for the rows that so many writes have left.
+func (q *logQuotas) chargeRows(owner string, bytes, writes int) {
+	if bytes > 0 && bytes >= leastLogBytes*writes {
+		q.charge(owner, min(bytes, writes*sqlgen.MaxWrittenBytes))
+	}
+}
+
 // spend charges for so many bytes, and waits for as long as the owner is over its quota.
 func (q *logQuotas) spend(ctx context.Context, owner string, bytes int) error {
 	wait := q.charge(owner, bytes)
@@ -120,8 +128,8 @@ func (q *logQuotas) runPaced(ctx context.Context, t ticket, a attempt) result {
 	}
 	for {
 		r := q.pool.run(ctx, a)
-		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil && bytes >= leastLogBytes*int(1+t.More) { // it is empty if all rows are short
-			q.charge(t.Owner, bytes)
+		if bytes, _ := strconv.Atoi(r.verdict); r.err == nil { // it is empty if all rows are short
+			q.chargeRows(t.Owner, bytes, int(1+t.More))
 		}
 		if r.err != errOverQuota {
 			return r

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/levada-sync/levada/internal/write/mutator"
+	"github.com/levada-sync/levada/internal/write/sqlgen"
 	"github.com/levada-sync/levada/protocol"
 )
 
@@ -131,5 +132,20 @@ func TestAMutatorWithATableThatPostgresCannotNameIsRejectedAtOnce(t *testing.T) 
 		if got := f.rejections("c"); len(got) != i+1 || got[i].Code != protocol.BadWrite {
 			t.Errorf("write %d gave %v", write.ID, got)
 		}
+	}
+}
+
+func TestAUsersMutatorsWaitOnceTheirRowsAreOverItsQuota(t *testing.T) {
+	f := newFixture(t)
+	w := f.backendOf(Config{}, http.StatusServiceUnavailable, func(w http.ResponseWriter, _ mutator.Request) bool {
+		return json.NewEncoder(w).Encode(mutator.Answer{Outcome: "done", Committed: 1, Written: sqlgen.MaxWrittenBytes}) == nil
+	})
+	q, _ := f.open(w, "c")
+	for id := range uint64(40) {
+		q.Submit(addEvent(id+1), personOne)
+	}
+	f.until("a write waits, or all are settled", func() bool { return w.paced.Load() > 0 || f.value("SELECT last FROM levada.ledger") == "40" })
+	if w.paced.Load() == 0 {
+		t.Error("no write had to wait")
 	}
 }

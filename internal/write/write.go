@@ -120,7 +120,7 @@ func newWriter(config Config, pool *pool) *Writer {
 	w.Keeper, w.warn.Interval = w.newKeeper(), warnEvery
 	if config.MutatorURL != "" {
 		w.backend = newBackend(config.MutatorURL, config.MutatorSecret)
-		w.backend.watchdog = pool.watchdog
+		w.backend.watchdog, w.backend.quotas = pool.watchdog, &w.logQuotas
 	}
 	return w
 }

@@ -132,6 +132,8 @@ type Answer struct {
 	Referral *Referral `json:"referral,omitempty"`
 	// Committed is how many writes the backend has claimed and committed, from the first. A rejection is of the next.
 	Committed int `json:"committed,omitempty"`
+	// Written is the size of the long rows that those have left as their user.
+	Written int `json:"written,omitempty"`
 	// Plain says that the request's mutator may be sent in Request.Together.
 	Plain bool `json:"plain,omitempty"`
 	// Together says that all of those were committed. Culprit is the place, from 1, of one that has failed or was slow.

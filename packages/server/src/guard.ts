@@ -136,7 +136,7 @@ export class Guard {
    * Judges again the rules that have read other rows, and commits. That last look goes in one message with the COMMIT. Otherwise a
    * stall between the two would miss a revocation, and keep the turn for which other writes wait.
    */
-  async end(commit: (look?: string) => Promise<void>): Promise<void> {
+  async end<T>(commit: (look?: string) => Promise<T>): Promise<T> {
     const [session, steps] = [this.#session, this.#lastSteps];
     if (!steps) return commit();
     let passed = -1;
@@ -144,7 +144,7 @@ export class Guard {
       if (!this.#stepwise) return await commit(this.#script(steps, []));
       const told = steps.flatMap((step) => [this.#execute(step, []), tellProgress]);
       const script = [...this.#prepare(steps), tellProgress, ...told].join("; ");
-      await session.hearing(
+      return await session.hearing(
         (notice) => notice === progress && passed++,
         () => commit(script),
       );
@@ -159,6 +159,11 @@ export class Guard {
     const passed = this.#lastSteps?.map(() => "ok") ?? [];
     const judged = this.#used && isPostgresError(error) && (judgesWrite(error) || verdictOf(error));
     return judged ? failureOf(error, "", passed, false) : undefined;
+  }
+
+  /** Gives `written`: the bytes of the long rows that the operations have left, for which a node charges their user. */
+  get weighing(): string {
+    return this.#used ? "SELECT current_setting('levada.written', true) AS written" : "";
   }
 
   /** The last look of a write that shares its transaction. */

@@ -36,7 +36,7 @@ import { Watch } from "./watch.ts";
 export type { HandlerOptions };
 
 type Verdict =
-  | { outcome: "done"; committed?: boolean }
+  | { outcome: "done"; committed?: boolean; written?: number }
   | { outcome: "rejected"; message: string; error: unknown; refused?: boolean; failed?: Failure | undefined };
 
 /** What the node is told. It is about the write after the `committed` ones, if it is a rejection. */
@@ -48,6 +48,7 @@ interface Answer {
   readonly refused?: boolean;
   readonly unfit?: boolean;
   readonly declined?: boolean;
+  readonly written?: number | undefined;
   readonly referral?: object;
 }
 
@@ -112,14 +113,7 @@ export function createMutatorHandler<S extends Schema>(
     } finally {
       watch?.stop();
     }
-    if (verdict.outcome === "done")
-      return verdict.committed ? { outcome: "done", committed: 1 } : { outcome: "done", committed: 0, declined: true };
-    if (verdict.failed) return referred({ failed: verdict.failed });
-    if (!isRefusal(verdict.error)) report(verdict.error);
-    const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
-    const message = verdict.message.slice(0, longestMessage);
-    const unfit = verdict.error instanceof BadValue || undefined;
-    return { outcome: "rejected", message, unknown, unfit, refused: verdict.refused || undefined, committed: 0 };
+    return answerOf(verdict, report);
   }
 
   const respond: Responder = async (authorization, read) => {
@@ -142,13 +136,27 @@ export function createMutatorHandler<S extends Schema>(
       const next = answer.committed > before && Date.now() - began < longestSeriesMs && readCall(text);
       const served = next && (await serve(next, deadline));
       if (!served || "status" in served) break;
-      answer = { ...served, committed: answer.committed + served.committed };
+      const written = (answer.written ?? 0) + (served.written ?? 0) || undefined;
+      answer = { ...served, committed: answer.committed + served.committed, written };
     }
     const plain = call.more && reputations.isPlain(call.mutator) ? true : undefined;
     const { committed, declined } = call.more ? answer : ({} as Partial<Answer>);
     return json({ ...answer, committed, declined, plain });
   };
   return handlerOf(respond);
+}
+
+function answerOf(verdict: Verdict, report: (error: unknown) => void): Answer {
+  if (verdict.outcome === "done")
+    return verdict.committed
+      ? { outcome: "done", committed: 1, written: verdict.written || undefined }
+      : { outcome: "done", committed: 0, declined: true };
+  if (verdict.failed) return referred({ failed: verdict.failed });
+  if (!isRefusal(verdict.error)) report(verdict.error);
+  const unknown = verdict.error instanceof UnknownColumn ? verdict.error.names : undefined;
+  const message = verdict.message.slice(0, longestMessage);
+  const unfit = verdict.error instanceof BadValue || undefined;
+  return { outcome: "rejected", message, unknown, unfit, refused: verdict.refused || undefined, committed: 0 };
 }
 
 const heedsOptional = { "Levada-Heeds": "optional" };
@@ -305,8 +313,8 @@ async function attempt<S extends Schema>(
     ending = true;
     await rewrites.failAsCommitDid();
     if (claimed.look) await lookAgain(options.pool, claimed.look, early, lockTimeoutOf(options));
-    await guard.end((look) => rewrites.commit(claimed, last, look));
-    return { outcome: "done", committed: true };
+    const results = await guard.end((look) => rewrites.commit(claimed, `${guard.weighing}; ${last}`, look));
+    return { outcome: "done", committed: true, written: Number(results[0]?.rows[0]?.written ?? 0) };
   } catch (error) {
     // The claim has written in this transaction, so only the mutator can have made it read-only.
     const barredLedger = session.blameless && writesInReadOnly(session.trouble);

@@ -305,7 +305,7 @@ export class Rewrites {
   }
 
   /**
-   * Runs the `last` statements, and commits. Deferred triggers read tables too, so the check must run inside COMMIT, after them.
+   * Runs the `last` statements, commits, and gives the results. Deferred triggers read tables too, so the check must run inside COMMIT, after them.
    * That is when Postgres runs the query of a cursor WITH HOLD, and an error of that query undoes the transaction.
    * The search costs far more to plan than a mutator to run. So it is a text for `ts_stat`, the one function that runs a query
    * for any role in any build of Postgres.
@@ -313,7 +313,7 @@ export class Rewrites {
    * The rules' last `look` is in the COMMIT's message. If `last` fails unless the written tables are `inert`, nothing is deferred.
    * It reads the catalogue, so the check comes first.
    */
-  async commit({ oldest, reads }: Snapshot, last: string, look?: string, tables?: "inert"): Promise<void> {
+  async commit({ oldest, reads }: Snapshot, last: string, look?: string, tables?: "inert"): Promise<QueryResult[]> {
     const session = this.#session;
     const check = () => {
       const search = `SELECT ('${notice}' || jsonb_agg(c)::text)::int::text::tsvector FROM (${this.#changes(oldest)}) c`;
@@ -321,19 +321,22 @@ export class Rewrites {
         WHERE CASE WHEN ${catalogueReads} = ${reads} THEN false ELSE ${byIndexes} <> '' END`;
     };
     if (tables)
-      return void (await session.forApp([look, this.#possible && check(), last, "COMMIT"].filter(Boolean).join("; ")));
+      return [
+        await session.forApp([look, this.#possible && check(), last, "COMMIT"].filter(Boolean).join("; ")),
+      ].flat();
     // A COMMIT that fails late leaves the cursor, which the connection's next `levada.claim` closes.
     const [own, commit] = this.#possible
       ? [`${last}; DECLARE levada_check NO SCROLL CURSOR WITH HOLD FOR ${check()}`, "COMMIT; CLOSE levada_check"]
       : [last, "COMMIT"];
-    if (look) await session.query(own);
+    const early = look ? await session.query(own) : [];
     const committing = look ? session.commitAfter(look, commit, "rules") : session.commitAfter(own, commit);
-    await committing.catch((error: SearchError) => {
+    const late = await committing.catch((error: SearchError) => {
       const found = codeOf(error) === "22P02" && new RegExp(`${notice}(\\[.*\\])`, "s").exec(error.message);
       if (found) this.#repeatFor(JSON.parse(found[1]!));
       if (`${error.where}${error.internalQuery}`.includes(notice)) this.#session.fail(error);
       throw error;
     });
+    return [early, late].flat();
   }
 
   /**

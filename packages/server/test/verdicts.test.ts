@@ -69,3 +69,15 @@ test.for([1, 2, 3])("random queues get their mutators' verdicts, in order: seed 
   });
   await Promise.all([1, 2, 3].map((user) => drain(user, Array.from({ length: 40 }, editAt))));
 });
+
+test("the node is told the size of a long row that a short update leaves, whether or not its rule has a last look", async () => {
+  const sql =
+    "CREATE TABLE page (id int PRIMARY KEY, n int, body text); INSERT INTO page VALUES (1, 0, repeat('x', 1 << 20))";
+  const touch = safeMutators(tracker, { touch: (tx: any) => tx.update("page", { id: 1, n: 1 }) });
+  for (const before of [true, { exists: { from: "person", on: {} } }]) {
+    const rules = { page: { read: true, update: { before, columns: ["n"] } } };
+    const { connect, bodies } = await startWorldWithBackend(sql, ["page"], touch as never, { rules });
+    await connect().mutate.touch().outcome;
+    await expect.poll(() => bodies.at(-1)!.written).toBeGreaterThanOrEqual(1 << 20);
+  }
+});

@@ -35,12 +35,16 @@ export async function startWorldWithBackend(
   const limits = { bodyBytes: Infinity };
   /** The mutator of each request that has had its answer. */
   const answered: string[] = [];
+  /** Those of the answers with the status 200. */
+  const bodies: Record<string, unknown>[] = [];
   const server = createServer(
     toNodeHandler(async (request) => {
       const body = await request.clone().text();
       if (body.length > limits.bodyBytes) return new Response(null, { status: 413 });
       const { mutator } = JSON.parse(body) as { mutator: string };
-      return handler(request).finally(() => answered.push(mutator));
+      const response = await handler(request).finally(() => answered.push(mutator));
+      if (response.ok) bodies.push(await response.clone().json());
+      return response;
     }),
   );
   /** Stands for the backend's next release, whose schema has other columns in one table. */
@@ -52,5 +56,5 @@ export async function startWorldWithBackend(
   onTestFinished(() => (server.close().closeAllConnections(), pool.end()));
   const releaseWith = (schema: Schema) => void (handler = handlerFor(schema));
   const connect = (options = {}) => world.connect({ mutators, ...options });
-  return { ...world, errors, answered, limits, release, releaseWith, connect };
+  return { ...world, errors, answered, bodies, limits, release, releaseWith, connect };
 }
