@@ -1,7 +1,9 @@
 package core
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -13,6 +15,30 @@ import (
 func (c *Core) SetKnows(id uint32, knows *replica.Knows) {
 	if c.queries.open[id].knows = knows; c.synced.converted == nil {
 		c.synced.converted = replica.Converted{}
+	}
+	c.queries.convertParams(c.queries.open[id])
+}
+
+// convertParams keeps a query's params in the replica's types. If a node has the query with others, it is opened anew.
+func (qs *queries) convertParams(q *openQuery) {
+	if q.knows == nil || len(q.knows.Params) == 0 || qs.synced.replica == nil {
+		return
+	} else if q.given == nil {
+		q.given = q.Params
+	}
+	converted := q.Query
+	converted.Params = qs.synced.replica.ParamsFor(q.Query.Query, q.given, q.knows.Params)
+	if maps.EqualFunc(converted.Params, q.Params, func(a, b json.RawMessage) bool { return bytes.Equal(a, b) }) {
+		return
+	}
+	size, err := measure(converted, maxBodyBytes)
+	if err != nil { // the node then refuses those that it has
+		return
+	}
+	if q.Query, q.size = converted, size; q.alive() && !slices.Contains(qs.unsent, q.handle) {
+		qs.closing = append(qs.closing, q.ID)
+		qs.reopen(q)
+		q.enter(Partial, nil)
 	}
 }
 

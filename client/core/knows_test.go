@@ -33,3 +33,19 @@ func TestAnAnswerThatLacksAKnownColumnHasNoRowsAndIsNeverComplete(t *testing.T) 
 	}
 	h.shows(1, "complete 1:a 2:b")
 }
+
+func TestAQueryIsOpenedAnewWhenItsParamsTypeChanges(t *testing.T) {
+	h := liveHarness(t)
+	id, _ := h.Open([]byte(`{"from": "note", "where": ["text", "=", {"param": "p"}]}`), replica.Values{"p": []byte("5")})
+	h.SetKnows(id, &replica.Knows{Params: map[string]string{"p": "int8"}})
+	h.take()
+	h.sentText(`"params":{"p":"5"}`)
+	h.patch(protocol.Patch{Queries: complete(id)}, nil)
+	h.say(&protocol.Schema{ID: "int", Schema: []byte(strings.Replace(testSchema, `"text", "name": "text"`, `"int", "name": "int8"`, 1))})
+	h.patch(protocol.Patch{}, nil)
+	h.sentText(`{"ids":[2]}`)
+	h.sentText(`"params":{"p":5}`)
+	h.shows(id, "partial")
+	h.patch(protocol.Patch{Queries: complete(id + 1)}, nil)
+	h.shows(id, "complete")
+}

@@ -93,8 +93,9 @@ type openQuery struct {
 
 	asked   *asked // once it has been stored
 	knows   *replica.Knows
-	preload bool // its rows are not listed
-	inDoubt bool // the answer depends on something that the pending writes leave unknown
+	given   replica.Values // the program's params, if those that are sent may have been converted
+	preload bool           // its rows are not listed
+	inDoubt bool           // the answer depends on something that the pending writes leave unknown
 }
 
 // These leave room in a message for its type and its numbers.
@@ -219,8 +220,10 @@ func (qs *queries) send() {
 
 func (qs *queries) recompile() {
 	qs.misfit = nil
-	for _, q := range qs.open {
+	for _, id := range slices.Sorted(maps.Keys(qs.open)) {
+		q := qs.open[id]
 		q.stale, q.changed = true, q.changed || q.knows != nil
+		qs.convertParams(q)
 	}
 }
 
@@ -300,12 +303,16 @@ func (qs *queries) retry() {
 		if !qs.driver.due(q.retryAt) {
 			return false
 		}
-		delete(qs.byWire, q.ID)
-		qs.lastID++
-		q.ID, q.retryAt, q.forgotten = qs.lastID, time.Time{}, false
-		qs.byWire[q.ID], qs.unsent = q, append(qs.unsent, handle)
+		qs.reopen(q)
 		return true
 	})
+}
+
+func (qs *queries) reopen(q *openQuery) {
+	delete(qs.byWire, q.ID)
+	qs.lastID++
+	q.ID, q.retryAt, q.forgotten = qs.lastID, time.Time{}, false
+	qs.byWire[q.ID], qs.unsent = q, append(qs.unsent, q.handle)
 }
 
 // nextRetry is zero if no query waits.

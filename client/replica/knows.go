@@ -14,6 +14,8 @@ type Knows struct {
 	Table   string            `json:"table,omitempty"` // for Row.Table
 	Columns []KnownColumn     `json:"columns"`
 	Related map[string]*Knows `json:"related,omitempty"`
+	// Params has the types for which the query's params are made, as in KnownColumn. That of a list is its items'.
+	Params map[string]string `json:"params,omitempty"`
 }
 
 // KnownColumn is a stored or a computed column, or an aggregate's value.
@@ -107,60 +109,49 @@ func withSelected(columns []KnownColumn, q *query.Query) []KnownColumn {
 }
 
 // Fit returns the rows of an answer that fit the program, as it reads them, and the most lasting reason why others do not.
-func (r *Reading) Fit(rows []Row) ([]Row, *Misfit) {
-	f := fitter{done: map[*Row][]Row{}}
-	rows = r.on(f.fit(r, rows))
-	return rows, f.worst
-}
-
-// fitter is one call of Fit.
-type fitter struct {
-	worst *Misfit
-	done  map[*Row][]Row // the lists that have relations, by their first row, since parents may share them
-}
-
-// fit returns the very same list if all of it fits.
-func (f *fitter) fit(r *Reading, rows []Row) []Row {
+// A row fits only if its related rows do, since the program would take a missing one for none.
+func (r *Reading) Fit(rows []Row) (fitting []Row, worst *Misfit) {
 	if r == nil || len(rows) == 0 {
-		return rows
-	} else if fitting, done := f.done[&rows[0]]; done {
-		return fitting
+		return rows, nil
 	}
-	var fitting []Row // nil while there is no difference
-	for i, given := range rows {
-		misfit, narrowed := r.misfit(given), false
-		if misfit == nil {
-			given.related, narrowed = f.fitRelated(r, given.related)
-		} else if f.worst == nil || misfit.Cause > f.worst.Cause {
-			f.worst = misfit
-		}
-		if fitting == nil && (misfit != nil || narrowed) {
-			fitting = append(make([]Row, 0, len(rows)), rows[:i]...)
-		}
-		if fitting != nil && misfit == nil {
+	fitting, lists := make([]Row, 0, len(rows)), judgedLists{}
+	for _, given := range rows {
+		if misfit := lists.misfit(r, given); misfit != nil {
+			worst = worse(worst, misfit)
+		} else {
+			given.reading = r
 			fitting = append(fitting, given)
 		}
 	}
-	if fitting == nil {
-		fitting = rows
-	}
-	if len(r.related) > 0 {
-		f.done[&rows[0]] = fitting
-	}
-	return fitting
+	return fitting, worst
 }
 
-func (f *fitter) fitRelated(r *Reading, lists [][]Row) (_ [][]Row, narrowed bool) {
-	for i, rows := range lists {
-		fitting := f.fit(r.related[i], rows)
-		if len(fitting) == len(rows) && (len(rows) == 0 || &fitting[0] == &rows[0]) {
-			continue
-		} else if !narrowed {
-			lists, narrowed = slices.Clone(lists), true
-		}
-		lists[i] = fitting
+func worse(a, b *Misfit) *Misfit {
+	if a == nil || b != nil && b.Cause > a.Cause {
+		return b
 	}
-	return lists, narrowed
+	return a
+}
+
+// judgedLists has the misfits of the lists that have relations, by their first row, since parents may share them.
+type judgedLists map[*Row]*Misfit
+
+func (lists judgedLists) misfit(r *Reading, given Row) *Misfit {
+	worst := r.misfit(given)
+	for i, rows := range given.related {
+		related := r.related[i]
+		if related == nil || len(rows) == 0 {
+			continue
+		}
+		misfit, judged := lists[&rows[0]]
+		for j := 0; !judged && j < len(rows); j++ {
+			misfit = worse(misfit, lists.misfit(related, rows[j]))
+		}
+		if worst = worse(worst, misfit); len(related.related) > 0 {
+			lists[&rows[0]] = misfit
+		}
+	}
+	return worst
 }
 
 func (r *Reading) ofRelation(i int) *Reading {
@@ -192,7 +183,10 @@ func (r *Reading) misfit(given Row) *Misfit {
 		case !row.IsComputed(c.place) && !given.shows(c.place) && !c.Absent:
 			return r.because(Outdated, c, "which a rule hides")
 		case c.as != nil && given.has(c.place):
-			if _, exact := convert(r.table.Type(c.place), c.as, r.table.Cell(given.data, c.place)); !exact {
+			held, cell := r.table.Type(c.place), r.table.Cell(given.data, c.place)
+			converted, exact := convert(held, c.as, cell)
+			// Two spellings of one value would be two keys, of which the program could name only one.
+			if !exact || isText(held.Kind) && slices.Contains(r.table.Key, c.place) && !reread(c.as, held, converted).Same(cell) {
 				return r.because(Outdated, c, "whose type has changed, and which has a value that no "+c.Type+" can be")
 			}
 		}

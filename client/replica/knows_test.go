@@ -80,20 +80,23 @@ func TestARowIsGivenWithAllThatItsProgramKnowsOrNotAtAll(t *testing.T) {
 	}
 }
 
-func TestARelatedRowThatDoesNotFitIsLeftOutAlone(t *testing.T) {
+func TestARowWhoseRelatedRowDoesNotFitIsLeftOut(t *testing.T) {
 	r := newItems(t, "", `{"name": "up", "type": `+typeJSON("int8")+`}, {"name": "n", "formerly": ["m"], "type": `+typeJSON("int8")+`}`,
 		`{"insert": "item", "row": {"id": 1, "up": 0, "n": 1}}`, `{"insert": "item", "row": {"id": 2, "up": 1}}`,
-		`{"insert": "item", "row": {"id": 3, "up": 1, "n": 3}}`)
-	got := given(t, r, `{"from": "item", "where": ["id", "=", 1], "related": {"below": {"from": "item", "on": {"up": "id"}}}}`,
+		`{"insert": "item", "row": {"id": 0, "up": 9, "n": 3}}`)
+	got := given(t, r, `{"from": "item", "where": ["id", "in", [0, 1]], "related": {"below": {"from": "item", "on": {"up": "id"}}}}`,
 		`{"columns": [{"name": "id"}], "related": {"below": {"columns": [{"name": "m"}]}}}`)
-	if want := `{"id":1,"below":[{"m":3}]} unsaved`; got != want {
+	if want := `{"id":0,"below":[{"m":1}]} unsaved`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
 func TestAValueOfAnotherTypeIsReadExactlyAndWrittenBackAsItWas(t *testing.T) {
 	for _, c := range []struct{ known, held, value, read string }{
-		{"int4", "numeric", `"5.00"`, `5`}, {"int4", "numeric", `"5.5"`, ``}, {"int4", "text", `"007"`, `7`},
+		{"int4", "numeric", `"5.00"`, `5`}, {"int4", "numeric", `"5.5"`, ``}, {"int4", "text", `"7"`, `7`},
+		{"int4", "text", `"007"`, ``}, {"float8", "text", `"1.0"`, `1`}, {"float8", "text", `"01.5"`, ``},
+		{"float8", "text", `"12345678901234567891"`, ``}, {"bool", "text", `"yes"`, ``}, {"bool", "text", `"true"`, `true`},
+		{"date", "text", `"2026-01-31 10:00"`, ``}, {"timestamp", "text", `"2026-01-31 10:00:00+02"`, ``},
 		{"int4", "text", `"seven"`, ``}, {"int4", "float8", `0.5`, ``}, {"float8", "numeric", `"1.50"`, `1.5`},
 		{"float8", "numeric", `"0.12345678901234567890"`, ``}, {"float8", "int8", `9007199254740993`, ``},
 		{"text", "int4", `5`, `"5"`}, {"text", "bytea", `"\\x6869"`, ``}, {"bytea", "text", `"hi"`, ``},
@@ -190,5 +193,20 @@ func BenchmarkFit(b *testing.B) {
 				q.Reading(knows).Fit(rows[:n])
 			}
 		})
+	}
+}
+
+func TestAParamFindsTheRowInWhichItsValueIsRead(t *testing.T) {
+	for _, c := range []struct{ known, held, test, given, want string }{
+		{"date", "timestamptz", "=", `"2026-01-31"`, `"2026-01-31T00:00:00Z"`},
+		{"timestamp", "timestamptz", "<", `"2026-01-31T10:00:00"`, `"2026-01-31T10:00:00Z"`},
+		{"int4", "text", "in", `[1, 2]`, `["1","2"]`}, {"bool", "int4", "=", `true`, `1`},
+		{"float8", "int4", "=", `0.5`, `0.5`}, {"int4", "text", "is", `null`, `null`},
+	} {
+		r := newItems(t, "", `{"name": "n", "nullable": true, "type": `+typeJSON(c.held)+`}`)
+		text := fmt.Appendf(nil, `{"from": "item", "where": ["n", %q, {"param": "p"}]}`, c.test)
+		if got := r.ParamsFor(text, Values{"p": []byte(c.given)}, map[string]string{"p": c.known})["p"]; string(got) != c.want {
+			t.Errorf("%v: got %s", c, got)
+		}
 	}
 }

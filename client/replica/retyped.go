@@ -6,7 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"regexp"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/levada-sync/levada/internal/row"
 	"github.com/levada-sync/levada/protocol"
@@ -66,12 +69,32 @@ func convert(from, to *row.Type, c row.Cell) (converted row.Cell, exact bool) {
 		}
 		return row.AppendArray(nil, dims, elements), true
 	}
-	if converted = reread(from, to, c); converted == nil || isText(from.Kind) {
-		return converted, converted != nil
+	if converted = reread(from, to, c); converted == nil {
+		return nil, false
+	} else if isText(from.Kind) && spells(c, to, converted) {
+		return converted, true
 	}
 	back := reread(to, from, converted)
 	return converted, back.Same(c) || back != nil && from.Ordered() && from.Equal(back, c)
 }
+
+// spells reports whether a text says no more than a value that was parsed from it, for the types that Postgres and clients
+// spell in several ways. A leading zero, a further digit or an offset that the type ignores would be lost.
+func spells(text row.Cell, t *row.Type, value row.Cell) bool {
+	switch t.Kind {
+	case row.Float, row.Numeric:
+		decimal := &row.Type{Kind: row.Numeric, Name: "numeric"}
+		written, _ := decimal.ParseJSON(text)
+		read, _ := decimal.ParseJSON(t.AppendJSON(nil, value))
+		return json.Valid(text) && len(bytes.TrimSpace(text)) == len(text) && written != nil && read != nil && decimal.Equal(written, read)
+	case row.Timestamp:
+		instant := reread(&row.Type{Kind: row.Text, Name: "text"}, &row.Type{Kind: t.Kind, Name: "timestamptz"}, text)
+		return instant.Same(value) && !beyondMicroseconds.Match(text)
+	}
+	return t.Kind == row.JSON || t.Kind == row.Time && !beyondMicroseconds.Match(text)
+}
+
+var beyondMicroseconds = regexp.MustCompile(`\.\d{7}`)
 
 // reread parses a value's literal as another type's, and returns nil if that fails. Times without a zone are in UTC.
 func reread(from, to *row.Type, c row.Cell) row.Cell {
@@ -123,11 +146,14 @@ func (r *Replica) Restore(ops []protocol.Op, converted Converted) {
 			continue
 		}
 		labels, earlier := given.Next(op).Types, sent.Next(op).Types
+		labelOf := func(name string) string { return cmp.Or(labels[name], converted[[2]string{t.Name, name}]) }
+		shown := sync.OnceValue(func() row.Row { return r.shownBy(t, op, labelOf) })
+		restored := Values{}
 		for name, literal := range op.Row {
-			label := cmp.Or(labels[name], converted[[2]string{t.Name, name}])
+			label := labelOf(name)
 			if column := t.ColumnCalled(name); column >= 0 && label != "" && label != t.Type(column).Label() {
-				if cell := r.asRead(op, retyped{t, column, label}, literal, held); cell != nil {
-					op.Row[name], label = t.Type(column).AppendWritable(nil, cell), t.Type(column).Label()
+				if cell := r.asRead(shown, retyped{t, column, label}, literal, held); cell != nil {
+					restored[name], label = t.Type(column).AppendWritable(nil, cell), t.Type(column).Label()
 				}
 			}
 			if label != earlier[name] {
@@ -136,8 +162,23 @@ func (r *Replica) Restore(ops []protocol.Op, converted Converted) {
 				ops[i].Seen = without(ops[i].Seen, name)
 			}
 		}
+		maps.Copy(op.Row, restored)
 		sent.Next(ops[i])
 	}
+}
+
+// shownBy returns the row that an operation names, or nil. Its key too may have been made for another type.
+func (r *Replica) shownBy(t *row.Table, op protocol.Op, labelOf func(name string) string) row.Row {
+	op.Row = maps.Clone(op.Row)
+	for name, literal := range op.Row {
+		if column := t.ColumnCalled(name); slices.Contains(t.Key, column) {
+			op.Row[name], _ = t.Type(column).WrittenFor(labelOf(name), literal) // without its key, it names none
+		}
+	}
+	if _, key := r.keyOf(op); key != nil {
+		return r.find(t, key)
+	}
+	return nil
 }
 
 func without(labels map[string]string, name string) map[string]string {
@@ -168,7 +209,7 @@ func (c retyped) seen(data row.Row) row.Cell {
 type heldValues map[retyped]map[string]row.Cell
 
 // asRead returns the replica's cell that a literal stands for, or nil if the literal is to be sent as it is.
-func (r *Replica) asRead(op protocol.Op, c retyped, literal json.RawMessage, held heldValues) row.Cell {
+func (r *Replica) asRead(shown func() row.Row, c retyped, literal json.RawMessage, held heldValues) row.Cell {
 	t, known := c.table, knownType(c.label)
 	_, refusal := t.Type(c.column).WrittenFor(c.label, literal)
 	if refusal == nil && readAlike(known, t.Type(c.column)) {
@@ -178,10 +219,8 @@ func (r *Replica) asRead(op protocol.Op, c retyped, literal json.RawMessage, hel
 	if written == nil {
 		return nil
 	}
-	if _, key := r.keyOf(op); key != nil {
-		if shown := r.find(t, key); shown != nil && !r.absent.isUnknown(t, shown, c.column) && c.seen(shown).Same(written) {
-			return shown.Cell(c.column)
-		}
+	if data := shown(); data != nil && !r.absent.isUnknown(t, data, c.column) && c.seen(data).Same(written) {
+		return data.Cell(c.column)
 	}
 	if refusal != nil && held[c] == nil {
 		held[c] = map[string]row.Cell{}

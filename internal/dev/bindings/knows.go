@@ -1,10 +1,22 @@
 package bindings
 
 import (
+	"encoding/json"
+
 	"github.com/levada-sync/levada/client/replica"
 	"github.com/levada-sync/levada/internal/query/declare"
 	"github.com/levada-sync/levada/internal/row"
 )
+
+func (m *model) knowsText(s *declare.Signature, a *declare.Answer) string {
+	k := m.knows(a)
+	k.Params = map[string]string{}
+	for _, p := range s.Params {
+		k.Params[p.Name] = p.Type.Label()
+	}
+	text, _ := json.Marshal(k) // it has only strings and booleans
+	return string(text)
+}
 
 // knows tells the core what an answer's classes read, so that it gives them no row with which a getter would fail or mislead.
 func (m *model) knows(a *declare.Answer) *replica.Knows {

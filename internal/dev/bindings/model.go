@@ -244,8 +244,7 @@ func (m *model) query(declared *declare.Set, source string) (*declaredQuery, err
 	var text bytes.Buffer
 	_ = json.Compact(&text, s.Text) // it has been parsed
 	q := &declaredQuery{Declaration: text.String(), Limited: !s.Total, Paged: s.Paged}
-	knows, _ := json.Marshal(m.knows(answer)) // it has only strings and booleans
-	q.Knows = string(knows)
+	q.Knows = m.knowsText(s, answer)
 	q.Row = m.rowClass(fmt.Sprintf("item %q", source), upperCamel(source)+"Item", answer)
 	names := m.memberScope("order", "limit", "after")
 	for _, p := range s.Params {
