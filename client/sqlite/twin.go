@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"maps"
 	"os"
@@ -23,9 +24,13 @@ import (
 // The twin is a header, and then a checksummed record for each commit. It is written after the database and is not
 // flushed, so it is needed only if the database is damaged. A release with another store format must rewrite it first.
 
+// twinFormat numbers the file's header and records.
+const twinFormat = 1
+
+var twinHeader = fmt.Sprintln("levada queue", twinFormat)
+
 const (
-	twinName   = "queue"
-	twinHeader = "levada queue 1\n"
+	twinName = "queue"
 	// The file is written anew when it has grown by this much, and by its own size.
 	twinSlack = 1 << 20
 )
