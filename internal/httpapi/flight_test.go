@@ -38,6 +38,8 @@ func (a *airport) request(key string, takes, patience time.Duration) (sent bool,
 func (a *airport) want(t *testing.T, begun, finished, cancelled, megabytes int) {
 	t.Helper()
 	synctest.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	got := fmt.Sprint(a.begun.Load(), a.finished.Load(), a.cancelled.Load(), a.retained/megabyte)
 	if want := fmt.Sprint(begun, finished, cancelled, megabytes); got != want {
 		t.Errorf("begun, finished, cancelled and MiB are %s, want %s", got, want)
