@@ -390,7 +390,9 @@ Future<void> keepsAnOutcomeUntilTheAppHasIt() async {
   }
   await levada.close();
   final told = <int>[];
-  await (await open(store: afterAKill, told: (outcome) => told.add(outcome.write))).close();
+  final copy = await open(store: afterAKill, token: () => Completer<String>().future, told: (o) => told.add(o.write));
+  await copy.pause(); // stored outcomes come with the core's first step, which may follow the open
+  await copy.close();
   same(told, [write.id]);
 }
 

@@ -378,7 +378,9 @@ private suspend fun keepsAnOutcomeUntilTheAppHasIt() = coroutineScope {
     List(100) { launch { while (!outcome.isCompleted) levada.temporaryId() } }.joinAll()
     levada.close()
     val told = mutableListOf<Long>()
-    open(afterAKill, told = { told += it.write }).close()
+    val copy = open(afterAKill, told = { told += it.write }, token = { awaitCancellation() })
+    copy.pause() // stored outcomes come with the core's first step, which may follow the open
+    copy.close()
     same(told, all(write.id))
 }
 
