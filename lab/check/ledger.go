@@ -208,6 +208,9 @@ func (w *write) is(sent *protocol.Write) bool {
 		if w.ops[i].Keep == nil && op.Insert == "" && !slices.ContainsFunc(op.Keep, unwritten) {
 			ops[i].Keep = nil
 		}
+		if w.ops[i].Same == nil && op.Insert == "" && !slices.ContainsFunc(op.Same, unwritten) {
+			ops[i].Same = nil
+		}
 		if w.ops[i].Types == nil {
 			ops[i].Types = nil
 		}
