@@ -3,8 +3,9 @@
  * Any thread may call any function. None waits for the network. The library copies the strings that it is given, and the
  * caller gives each string that it gets back to levada_free.
  *
- * The library runs on small stacks, so every signal handler in the process needs SA_ONSTACK. Each call adds that flag where
- * it is missing, and holds SIGPROF back until it returns. If you install a handler while a client is open, set the flag yourself. */
+ * The library runs on small stacks, so every signal handler in the process needs SA_ONSTACK. Each call adds that flag
+ * where it is missing, and holds SIGPROF back until it returns. If you install a handler while a client is open, set
+ * the flag yourself. */
 #ifndef LEVADA_H
 #define LEVADA_H
 

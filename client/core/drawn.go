@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// TemporaryIDs is the one source of a program's temporary ids, so that its new rows sort in the order in which they were
-// made. It knows those that it has given, so that none is taken for an ordinary number. Any goroutine may use it.
+// TemporaryIDs is the one source of a program's temporary ids, so that its new rows sort in the order in which they
+// were made. It knows those that it has given, so that none is taken for an ordinary number. Any goroutine may use it.
 type TemporaryIDs struct {
 	mu    sync.Mutex
 	last  int64
@@ -36,8 +36,8 @@ func (t *TemporaryIDs) hasGiven(id []byte) bool {
 	return t.given.has(id)
 }
 
-// followPending has new rows sort after those that an earlier run has left pending. The gap is random, since that run may
-// have drawn ids which are in no write.
+// followPending has new rows sort after those that an earlier run has left pending. The gap is random, since that run
+// may have drawn ids which are in no write.
 func (t *TemporaryIDs) followPending(pending []pendingWrite, random uint64) {
 	const leastGap = 1 << 30
 	var first int64
@@ -54,8 +54,9 @@ func (t *TemporaryIDs) followPending(pending []pendingWrite, random uint64) {
 	}
 }
 
-// noteUnmade remembers the temporary ids in a new write that no insert has left to Postgres, such as that of a row which
-// only a mutator's guess shows. No real id can take their place, so a write that sends one is rejected, in any later run too.
+// noteUnmade remembers the temporary ids in a new write that no insert has left to Postgres, such as that of a row
+// which only a mutator's guess shows. No real id can take their place, so a write that sends one is rejected, in any
+// later run too.
 func (ws *writes) noteUnmade(w *pendingWrite) {
 	w.rewrite(func(id []byte) []byte {
 		if ws.ids.hasGiven(id) && !w.makes(id) && !ws.hasGiven(id) {

@@ -42,8 +42,9 @@ func (qs *queries) convertParams(q *openQuery) {
 	}
 }
 
-// fitted decides what an answer is while the replica lacks something that the program reads. Until a node has answered, the
-// replica may be older than the program, so its rows that do not fit are only left out. After that, they refuse the query.
+// fitted decides what an answer is while the replica lacks something that the program reads. Until a node has answered,
+// the replica may be older than the program, so its rows that do not fit are only left out. After that, they refuse the
+// query.
 func (qs *queries) fitted(q *openQuery, result Result) Result {
 	if q.knows == nil || q.compiled == nil {
 		return result
@@ -64,7 +65,8 @@ func (qs *queries) fitted(q *openQuery, result Result) Result {
 	return Result{State: Refused, Reason: reason}
 }
 
-// writtenBack returns a copy of a new write's operations, in which each value that the program has read is as Postgres has it.
+// writtenBack returns a copy of a new write's operations, in which each value that the program has read is as Postgres
+// has it.
 func (ws *writes) writtenBack(ops []protocol.Op) []protocol.Op {
 	if ops = unwrapped(ops); ws.synced.replica != nil {
 		ws.showAll()
@@ -97,8 +99,9 @@ func unwrapped(ops []protocol.Op) []protocol.Op {
 	return ops
 }
 
-// GuardStandIns returns a condition for each operation that writes back a stand-in which the app was handed: Postgres must
-// have just that value. It names no write, since what a trigger has made of one is the very value that the app lacks.
+// GuardStandIns returns a condition for each operation that writes back a stand-in which the app was handed: Postgres
+// must have just that value. It names no write, since what a trigger has made of one is the very value that the app
+// lacks.
 func (c *Core) GuardStandIns(ops []protocol.Op, answers func() []Answer) (conditions []protocol.Op) {
 	for _, op := range ops {
 		if c.synced.replica == nil || len(c.writes.pending) == 0 || op.Update == "" && op.Upsert == "" {

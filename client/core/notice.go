@@ -2,8 +2,8 @@ package core
 
 import "github.com/levada-sync/levada/protocol"
 
-// notice is why the client last had to go on as a new group. It is shown for the rest of the run. It is also stored until
-// the app has it, since a phone may hear of a restore in the background and be killed there.
+// notice is why the client last had to go on as a new group. It is shown for the rest of the run. It is also stored
+// until the app has it, since a phone may hear of a restore in the background and be killed there.
 type notice struct {
 	reason *protocol.Error
 	told   bool

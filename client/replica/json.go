@@ -10,8 +10,9 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// A program that has not said what it Knows may be of any age, so its JSON has a renamed column under all its names. One more
-// field, named by those, keeps the value as it was read. When the whole row is written back, that tells which was edited.
+// A program that has not said what it Knows may be of any age, so its JSON has a renamed column under all its names.
+// One more field, named by those, keeps the value as it was read. When the whole row is written back, that tells which
+// was edited.
 const asReadPrefix = "$read "
 
 // CursorField is where the native core gives the rows of a page their cursors.
@@ -31,8 +32,8 @@ func (r Row) MarshalJSON() ([]byte, error) {
 	return r.appendJSON(nil, jsonStyle{value: (*row.Type).AppendJSON, formerNames: true, placeholders: true}), nil
 }
 
-// AppendJSON writes the names of Columns alone, with a choice of how to write each value. That function may send dst on and
-// return it emptied, since the text has a related row once for each parent, and can be far longer than the answer.
+// AppendJSON writes the names of Columns alone, with a choice of how to write each value. That function may send dst on
+// and return it emptied, since the text has a related row once for each parent, and can be far longer than the answer.
 func (r Row) AppendJSON(dst []byte, value spelling) []byte {
 	return r.appendJSON(dst, jsonStyle{value: value})
 }

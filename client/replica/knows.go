@@ -25,7 +25,8 @@ type KnownColumn struct {
 	Type string `json:"type,omitempty"`
 	// Null says that the program can take NULL.
 	Null bool `json:"null,omitempty"`
-	// Absent says that the program can tell a value that a rule hides, or that Postgres has yet to make, from any other.
+	// Absent says that the program can tell a value that a rule hides, or that Postgres has yet to make, from any
+	// other.
 	Absent bool `json:"absent,omitempty"`
 }
 
@@ -97,7 +98,8 @@ func newReading(q *query.Query, knows *Knows) *Reading {
 	return r
 }
 
-// withSelected adds the further columns that a "select" has for its order's sake, since the next page's cursor needs them.
+// withSelected adds the further columns that a "select" has for its order's sake, since the next page's cursor needs
+// them.
 func withSelected(columns []KnownColumn, q *query.Query) []KnownColumn {
 	for _, place := range q.Select {
 		isKnown := func(c KnownColumn) bool { return Row{query: q}.find(c.Name) == place }
@@ -108,8 +110,8 @@ func withSelected(columns []KnownColumn, q *query.Query) []KnownColumn {
 	return columns
 }
 
-// Fit returns the rows of an answer that fit the program, as it reads them, and the most lasting reason why others do not.
-// A row fits only if its related rows do, since the program would take a missing one for none.
+// Fit returns the rows of an answer that fit the program, as it reads them, and the most lasting reason why others do
+// not. A row fits only if its related rows do, since the program would take a missing one for none.
 func (r *Reading) Fit(rows []Row) (fitting []Row, worst *Misfit) {
 	if r == nil || len(rows) == 0 {
 		return rows, nil

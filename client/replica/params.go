@@ -7,8 +7,9 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// ParamsFor returns a query's params in the replica's types, given the labels of those that they were made for. So a program
-// finds a row by the value that it reads there. A value that the replica's type cannot hold exactly is left for a node to judge.
+// ParamsFor returns a query's params in the replica's types, given the labels of those that they were made for. So a
+// program finds a row by the value that it reads there. A value that the replica's type cannot hold exactly is left for
+// a node to judge.
 func (r *Replica) ParamsFor(text []byte, params Values, labels map[string]string) Values {
 	template, err := query.Parse(r.whole, asSent(text))
 	if err != nil {

@@ -78,15 +78,16 @@ func convert(from, to *row.Type, c row.Cell) (converted row.Cell, exact bool) {
 	return converted, back.Same(c) || back != nil && from.Ordered() && from.Equal(back, c)
 }
 
-// spells reports whether a text says no more than a value that was parsed from it, for the types that Postgres and clients
-// spell in several ways. A leading zero, a further digit or an offset that the type ignores would be lost.
+// spells reports whether a text says no more than a value that was parsed from it, for the types that Postgres and
+// clients spell in several ways. A leading zero, a further digit or an offset that the type ignores would be lost.
 func spells(text row.Cell, t *row.Type, value row.Cell) bool {
 	switch t.Kind {
 	case row.Float, row.Numeric:
 		decimal := &row.Type{Kind: row.Numeric, Name: "numeric"}
 		written, _ := decimal.ParseJSON(text)
 		read, _ := decimal.ParseJSON(t.AppendJSON(nil, value))
-		return json.Valid(text) && len(bytes.TrimSpace(text)) == len(text) && written != nil && read != nil && decimal.Equal(written, read)
+		isPlain := json.Valid(text) && len(bytes.TrimSpace(text)) == len(text)
+		return isPlain && written != nil && read != nil && decimal.Equal(written, read)
 	case row.Timestamp:
 		instant := reread(&row.Type{Kind: row.Text, Name: "text"}, &row.Type{Kind: t.Kind, Name: "timestamptz"}, text)
 		return instant.Same(value) && !beyondMicroseconds.Match(text)
@@ -135,8 +136,8 @@ func (labels Converted) Note(r *Reading) {
 	}
 }
 
-// Restore gives the replica's own literal and type to each value that a program has read in another type, and writes as it
-// was read. It changes the operations' rows. A value from another row counts only if a node could not convert it.
+// Restore gives the replica's own literal and type to each value that a program has read in another type, and writes as
+// it was read. It changes the operations' rows. A value from another row counts only if a node could not convert it.
 func (r *Replica) Restore(ops []protocol.Op, converted Converted) {
 	given, sent := protocol.ValueTypes{}, protocol.ValueTypes{}
 	held := heldValues{}

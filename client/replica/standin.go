@@ -7,8 +7,8 @@ import (
 	"github.com/levada-sync/levada/protocol"
 )
 
-// A pending row may have values that only Postgres knows: a trigger's, or those of a row that an upsert meets. A program
-// that cannot tell Absent from NULL is given a stand-in there, which is the column's constant default or NULL.
+// A pending row may have values that only Postgres knows: a trigger's, or those of a row that an upsert meets. A
+// program that cannot tell Absent from NULL is given a stand-in there, which is the column's constant default or NULL.
 
 // StandIns returns the names to which an operation gives just the stand-in for a value that the replica lacks.
 func (r *Replica) StandIns(op protocol.Op) (names []string) {

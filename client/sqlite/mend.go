@@ -75,7 +75,8 @@ func (s *Store) salvage() error {
 	return s.rebuild(entries)
 }
 
-// rebuild replaces the database by one that has only these entries. Meanwhile the twin alone has them, so it is flushed first.
+// rebuild replaces the database by one that has only these entries. Meanwhile the twin alone has them, so it is flushed
+// first.
 func (s *Store) rebuild(entries []core.Entry) error {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()

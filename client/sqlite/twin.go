@@ -18,8 +18,9 @@ import (
 	"github.com/levada-sync/levada/internal/row"
 )
 
-// SQLite has no checksums on its pages, and in its log one bad page hides all later commits, be that a page of rows. So the
-// entries, which cannot be fetched again, have a twin in a file of their own, and damage to either file costs no write.
+// SQLite has no checksums on its pages, and in its log one bad page hides all later commits, be that a page of rows. So
+// the entries, which cannot be fetched again, have a twin in a file of their own, and damage to either file costs no
+// write.
 //
 // The twin is a header, and then a checksummed record for each commit. It is written after the database and is not
 // flushed, so it is needed only if the database is damaged. A release with another store format must rewrite it first.

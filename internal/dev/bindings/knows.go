@@ -18,7 +18,8 @@ func (m *model) knowsText(s *declare.Signature, a *declare.Answer) string {
 	return string(text)
 }
 
-// knows tells the core what an answer's classes read, so that it gives them no row with which a getter would fail or mislead.
+// knows tells the core what an answer's classes read, so that it gives them no row with which a getter would fail or
+// mislead.
 func (m *model) knows(a *declare.Answer) *replica.Knows {
 	k := &replica.Knows{Related: map[string]*replica.Knows{}}
 	for _, f := range a.Fields {
@@ -30,7 +31,8 @@ func (m *model) knows(a *declare.Answer) *replica.Knows {
 	return k
 }
 
-// knownColumn describes a getter. One that can give NULL need not tell it from a constant default, which the core supplies.
+// knownColumn describes a getter. One that can give NULL need not tell it from a constant default, which the core
+// supplies.
 func (m *model) knownColumn(a *declare.Answer, f declare.Field) replica.KnownColumn {
 	absent := f.Guarded || f.Computed
 	if a.Table != nil && !f.Key {

@@ -17,11 +17,12 @@ String spellArguments(Object? value) => switch (value) {
   Json() => _spellJson(value.text),
   Iterable<Object?>() => '[${value.map(spellArguments).join(',')}]',
   Map<Object?, Object?>() when value.keys.every((name) => name is String) =>
-    '{${[for (final field in value.entries) '${_spellName(field.key! as String)}:${spellArguments(field.value)}'].join(',')}}',
+    '{${value.cast<String, Object?>().entries.map(_spellField).join(',')}}',
   _ => throw ArgumentError.value(value, 'args', 'give JSON, a BigInt, a Uint8List or a DateTime'),
 };
 
-String _spellName(String name) => jsonEncode(_likeTag.hasMatch(name) ? '\$$name' : name);
+String _spellField(MapEntry<String, Object?> field) =>
+    '${jsonEncode(_likeTag.hasMatch(field.key) ? '\$${field.key}' : field.key)}:${spellArguments(field.value)}';
 
 final _nameLikeTag = RegExp(r'([{,]\s*")(\$+(?:bigint|bytes)"\s*:)');
 
