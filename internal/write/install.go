@@ -93,8 +93,9 @@ func Install(ctx context.Context, url string) error {
 		var installed bool
 		err := tx.QueryRow(ctx, `SELECT obj_description(to_regprocedure('levada.claim(text)'), 'pg_proc') IS NOT DISTINCT FROM $1`,
 			stamp).Scan(&installed)
-		if installed { // a dump of only the definitions has the stamp, but not this row
-			err = tx.QueryRow(ctx, "SELECT EXISTS (TABLE levada.horizon)").Scan(&installed)
+		if installed { // a dump has the stamp even if it leaves out the rows, or what was revoked
+			err = tx.QueryRow(ctx, `SELECT EXISTS (TABLE levada.horizon)
+				AND NOT has_function_privilege('public', 'levada.claim(text)', 'EXECUTE')`).Scan(&installed)
 		}
 		if err != nil || installed {
 			return err

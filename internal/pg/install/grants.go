@@ -10,7 +10,8 @@ import (
 )
 
 // mendGrantsSQL follows a restore. pg_restore sends all of an object's grants as one command, so one role that the server
-// lacks, such as levada_relay, loses them all. This changes nothing where they are whole.
+// lacks, such as levada_relay, loses them all. With --no-acl it leaves every function open to every role.
+// This changes nothing where they are whole.
 const mendGrantsSQL = `do $$
 	declare
 		who name;
@@ -28,11 +29,12 @@ const mendGrantsSQL = `do $$
 		loop
 			execute format('grant select on %s to pg_database_owner', what);
 		end loop;
-		for what in
-			select oid::regprocedure from pg_proc
-			where pronamespace = 'levada'::regnamespace and proname in ('on_event', 'on_detach') and proacl is null
+		for what, who in
+			select oid::regprocedure, proname from pg_proc
+			where pronamespace = 'levada'::regnamespace and has_function_privilege('public', oid, 'execute')
+				and proname in ('on_event', 'on_detach', 'after_detach', 'emit_generated', 'mark_emptied', 'check_mutator')
 		loop
-			if has_schema_privilege(to_regrole('levada_relay'), 'levada', 'usage') then
+			if who in ('on_event', 'on_detach') and has_schema_privilege(to_regrole('levada_relay'), 'levada', 'usage') then
 				execute format('grant execute on function %s to levada_relay', what);
 			end if;
 			execute format('revoke all on function %s from public', what);

@@ -100,7 +100,12 @@ func (b *rowBuilder) differs(column int) string {
 	case t.Kind == row.Array && t.Elem.Name == "bpchar": // without the padding, which clients never see
 		was, now = was+"::text[]", now+"::text[]"
 	case !t.Ordered(): // json has no equality, in an array or alone, and jsonb refuses some of what it takes
-		return "CASE WHEN " + was + "::text" + eq + now + "::text THEN false ELSE " + distinct(toJSONB(was), toJSONB(now)) + " END"
+		other := distinct(toJSONB(was), toJSONB(now))
+		if t.Kind == row.Array && t.Elem.Kind == row.JSON { // a plain null may stand for either, but JSON's only for itself
+			other += " OR EXISTS (SELECT FROM ROWS FROM (pg_catalog.unnest(" + was + "), pg_catalog.unnest(" + now + "))" +
+				" element (stored, given) WHERE element.stored IS NULL AND element.given IS NOT NULL)"
+		}
+		return "CASE WHEN " + was + "::text" + eq + now + "::text THEN false ELSE " + other + " END"
 	}
 	return distinct(was, now)
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package e2e
 
 import (
@@ -22,4 +20,10 @@ func TestAJSONNullForAProtectedNULLIsForbidden(t *testing.T) {
 		t.Fatal("a write that changes a protected column is reported saved")
 	}
 	service.want(r, 403, "forbidden")
+
+	w.exec(`UPDATE doc SET marks = ARRAY['null', '1']::jsonb[]`)
+	r = service.post("/write", "as read", `{"ops": [{"update": "doc", "row": {"id": 1, "title": "c", "marks": [null, 1]}}]}`)
+	if got := w.value("SELECT title || ' ' || marks[1] FROM doc"); r.status != 200 || got != "c null" {
+		t.Errorf("a row that is written back as it was read gives %d and %q", r.status, got)
+	}
 }
