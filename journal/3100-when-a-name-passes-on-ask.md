@@ -17,7 +17,9 @@ After a swap, an old app and a new one send the same bytes from the same positio
 A table's columns and an enum's labels are both sets of numbered parts, so one function, `levada.next_roll`, takes either from one commit to the next. For each name that was ever synced it keeps the *owner*.
 The name has *passed* if another part has it while the owner exists. It stays so until the operator answers, or the name is given up again.
 
-- **Only commits count.** An event trigger notes every statement, and a migration that renames, adds and drops in one transaction passes the name on for a moment. So each such note is computed from the record as of the last commit. That also keeps a swap's spare name out of the record.
+- **Only commits count.** An event trigger notes every statement, and a migration that renames, adds and drops in one transaction passes the name on for a moment. So each such note is computed from the record as of the last commit. That also keeps a swap's spare name out of the record. The notes keep a trail of the transaction's renames, for a copy that it may yet make.
+- **A column's earlier names share the fate of its later ones.** Our first version treated each name alone, and so lost writes by `title` after `title` had become `report` and `report` was replaced.
+  The operator who lets one release's apps reach the new column has said as much of the older ones.
 - **To drop the former owner later answers nothing.** The apps that mean it are still there.
 - **A stopped column is just absent,** with the mark that a column has while it is backfilled. Queries, row writes, rules, HTTP and the previous release's nodes all know how to wait for that, so none of them needed a new check.
   The price is a backfill after the answer. We considered keeping the cells under no name, but the stream identifies columns by name.
@@ -34,8 +36,8 @@ or once the original is synced too. An unsynced table that takes a former name a
 
 ## Restores
 
-A dump renumbers columns and gives new OIDs. The columns keep their order, so they are matched by place, if the restore made the table: its OID is then below that of the ledger's key. A place alone does not prove a rename, since the dump's notes may lag, so the type must match too.
-A table is found by the name of its primary key, which a rename leaves alone. A `regclass` column would be exact, but would make the restore fail for a dump that leaves the table out.
+A dump renumbers columns and gives new OIDs. The columns keep their order, so they are matched by place, if the restore made the table: its OID is then below that of the ledger's key. A place alone does not prove a rename, since the dump's notes may lag, so the column's row in the catalog must have changed since the restore.
+A table is found by the name of its primary key, which a rename leaves alone, or else as the published table whose name the configuration lacks. A `regclass` column would be exact, but would make the restore fail for a dump that leaves the table out.
 
 ## The flag
 

@@ -114,8 +114,9 @@ type Column struct {
 
 	Formerly []string `json:"formerly,omitempty"` // the former names that still stand for it; see former.go
 	Attnum   int      `json:"attnum,omitempty"`   // its number in Postgres
-	// Replaced says that another column had its name when the rules were applied.
+	// Replaced says that another column had its name when the rules were applied, and Borrowed that it was synced by another.
 	Replaced bool `json:"replaced,omitempty"`
+	Borrowed bool `json:"borrowed,omitempty"`
 
 	// Clients may write these columns less freely than others, unless the configuration lists them.
 	// A column of the table's key is never Keyed: no update can change it, and REINDEX briefly gives it a second index.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestQueuedWritesKeepTheirColumnsThroughADumpAndItsRestore`.
 
-**What failed.** A table that is renamed then, along with its key, is still not followed. Nothing else in a dump identifies it.
+**What failed.** The key's name was not enough, since Rails renames that too ([RVB6](RVB6-rails-renames-the-key-too.md)).

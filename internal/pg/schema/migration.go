@@ -387,9 +387,7 @@ func (m *migration) explain(whole *row.Table, former []int) {
 	for _, name := range m.next.Reading(nil).untriggered {
 		lacks[name] = row.Absence{Reason: "it is generated, and its trigger is being created", Passing: true}
 	}
-	for _, name := range m.next.stopped() {
-		lacks[name] = awaitsAnswer
-	}
+	maps.Copy(lacks, m.next.stoppedAbsences())
 	for _, c := range whole.Columns {
 		delete(lacks, c.Name)
 		if m.e.Served == nil || m.e.Served.Column(c.Name) < 0 {

@@ -32,6 +32,7 @@ type roll struct {
 	Type     string   `json:"type,omitempty"`
 	Passed   []string `json:"passed,omitempty"`
 	Replaced []string `json:"replaced,omitempty"`
+	Borrowed []string `json:"borrowed,omitempty"`
 }
 
 // awaitsAnswer is what clients are told of a name that has passed on.
@@ -49,6 +50,7 @@ func (n *Names) addTo(t *row.Table) {
 	for i := range t.Columns {
 		c := &t.Columns[i]
 		c.Replaced = slices.Contains(n.Replaced, c.Name) || len(n.Labels[c.Name].Replaced) > 0
+		c.Borrowed = slices.Contains(n.Borrowed, c.Name)
 	}
 	if len(n.Tables) > 0 {
 		t.Formerly = n.Tables
@@ -83,6 +85,15 @@ func (n *Note) stopped() (columns []string) {
 	return columns
 }
 
+// stoppedAbsences explains those columns.
+func (n *Note) stoppedAbsences() map[string]row.Absence {
+	lacks := map[string]row.Absence{}
+	for _, column := range n.stopped() {
+		lacks[column] = awaitsAnswer
+	}
+	return lacks
+}
+
 // showsStopped reports whether an app that asks for whole rows would expect a stopped column in them.
 func (n *Note) showsStopped() bool {
 	return slices.ContainsFunc(n.stopped(), func(column string) bool {
@@ -114,7 +125,8 @@ func (q Questions) Flags() (flags string) {
 func (q Questions) Need() pg.Need {
 	return pg.Need{
 		Why: "A migration has given these names to another column, table or label, so all that uses them waits: " + strings.Join(q, ", ") +
-			". Rename the new owner, unless every app and every queued write that uses such a name may reach it. If they may",
+			". Rename the new owner, unless every app and every queued write that uses such a name, or an earlier one for the " +
+			"same thing, may reach it. If they may",
 		Command: "levada apply" + q.Flags(),
 	}
 }

@@ -264,6 +264,9 @@ func (s *State) assemble() *row.Schema {
 		} else if s.owns(name) {
 			e.Served.Lacks = e.Note.Names.withFormer(e.Lacks)
 		}
+		if e.Shadow != nil && s.owns(name) { // writes go by that one
+			e.Shadow.Lacks = e.Note.Names.withFormer(e.Note.stoppedAbsences())
+		}
 		for _, t := range e.Tables() {
 			put(t, s.owns(name))
 		}

@@ -70,6 +70,11 @@ var toolMigrations = []struct {
 		`ALTER TABLE "job" DROP COLUMN "report_old"`}},
 	{name: "Rails gives a label again", asks: "state.done", steps: []string{
 		`ALTER TYPE "state" RENAME VALUE 'done' TO 'closed'`, `ALTER TYPE "state" ADD VALUE 'done'`}},
+	{name: "Drizzle gives a renamed label again", asks: "state.done", steps: []string{
+		`ALTER TYPE "state" RENAME VALUE 'done' TO 'closed'; ALTER TABLE "job" ALTER COLUMN "status" DROP DEFAULT`,
+		`ALTER TABLE "job" ALTER COLUMN "status" SET DATA TYPE text`, `DROP TYPE "public"."state"`,
+		`CREATE TYPE "public"."state" AS ENUM('open', 'done', 'new', 'closed')`,
+		`ALTER TABLE "job" ALTER COLUMN "status" SET DATA TYPE "public"."state" USING "status"::"public"."state"`}},
 	{name: "pgroll changes a type", steps: []string{`ALTER TABLE "job" ADD COLUMN "_pgroll_new_report" text`,
 		`UPDATE job SET _pgroll_new_report = report`, `ALTER TABLE IF EXISTS "job" DROP COLUMN IF EXISTS "report"`,
 		`ALTER TABLE IF EXISTS "job" RENAME COLUMN "_pgroll_new_report" TO "report"`}},
@@ -110,6 +115,75 @@ func TestTheMigrationsOfCommonToolsAskOnlyIfANameHasPassedOn(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestNamesThatPassOnAreSeenThroughACopy(t *testing.T) {
+	t.Parallel()
+	const (
+		swap   = "alter table @ rename owner to t; alter table @ rename report to owner; alter table @ rename t to report;"
+		shadow = "create table shadow (like job including all); insert into shadow table job;"
+		turn   = "alter table job rename to old; alter table shadow rename to job"
+	)
+	for asks, migration := range map[string]string{
+		"job.owner job.report": strings.ReplaceAll(swap, "@", "job") + shadow + turn,
+		"":                     shadow + strings.ReplaceAll(swap, "@", "shadow") + turn,
+	} {
+		t.Run(asks, func(t *testing.T) {
+			t.Parallel()
+			f := harness.FollowOwnServer(t, true, jobDDL, jobTables)
+			f.Exec(migration)
+			f.Verify()
+			if _, broken := permit.RulesOf(f.Schema); strings.Join(questions(f), " ") != asks || broken == nil {
+				t.Errorf("it asks about %v, and of the rules it says %v", questions(f), broken)
+			}
+		})
+	}
+}
+
+func TestARuleOnARenamedLabelStaysClosedWhenItsColumnBecomesText(t *testing.T) {
+	tables := []pg.Table{{Name: "job", Rules: json.RawMessage(`{"read": ["status", "!=", "done"]}`)}}
+	harness.EachWayOfNoting(t, jobDDL, tables, func(f *harness.Fixture) {
+		f.Exec("alter type state rename value 'done' to 'hidden'", "select levada.note()",
+			"alter table job alter status type text", "select levada.note()")
+		f.Verify()
+		_, before := permit.RulesOf(f.Schema)
+		applyNames(f, tables)
+		f.Verify()
+		if _, after := permit.RulesOf(f.Schema); before == nil || after != nil {
+			f.Errorf("before the apply it says %v, and then %v", before, after)
+		}
+	})
+}
+
+func TestATablesEarlierNamesGoWithTheOneThatPassesOn(t *testing.T) {
+	harness.EachWayOfNoting(t, "create table work (id int primary key)", harness.Tables("work"), func(f *harness.Fixture) {
+		f.Exec("alter table work rename to job")
+		applyNames(f, harness.Tables("job"))
+		f.Exec("alter table job rename to retired; create table job (id int primary key, fresh int)")
+		applyNames(f, harness.Tables("job", "retired"))
+		if f.Verify(); f.Schema.TableCalled("work") != nil || !f.Schema.Lacks["work"].Passing {
+			f.Fatalf("what uses the earlier name does not wait: %s", f.Schema.Text())
+		}
+		applyNames(f, harness.Tables("job", "retired"), "job")
+		if f.Verify(); f.Schema.PresentName("work") != "job" || f.Schema.Table("retired").Formerly != nil {
+			f.Errorf("after the answer the schema is %s", f.Schema.Text())
+		}
+	})
+}
+
+// The notes are made to look like a dump's. Rails renames a table's key along with it.
+func TestATableIsFollowedThoughItsKeyIsRenamedAfterARestore(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowOwnServer(t, false, "create table job (id int primary key, title varchar(9))", harness.Tables("job"))
+	f.Tail.Close()
+	f.Exec(`update levada.synced set note = jsonb_set(note, '{names,place}', '"elsewhere"')`,
+		`alter table job rename to task; alter index job_pkey rename to task_pkey; create table job (id int primary key);
+		alter table task rename title to name; alter table task alter name type text`)
+	asked := applyNames(f, harness.Tables("job", "task"))
+	task := harness.Ask[schema.Note](f, "select note from levada.synced where name = 'task'")
+	if got := fmt.Sprint(asked, task.Names.Former); got != "[job] [[title name]]" {
+		t.Errorf("the questions and the former names are %s", got)
 	}
 }
 
@@ -203,5 +277,18 @@ func TestAMutatorWaitsForAPassedNameThoughNoTailerHasNotedIt(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAWriteToAPassedNameWaitsAlsoWhileItsTableIsBackfilled(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowOwnServer(t, true, jobDDL, jobTables)
+	f.Exec("alter table job rename report to old; alter table job add report text; alter table job alter id type bigint")
+	for f.Schema.Number == 0 {
+		_, err := f.Step()
+		f.Must(err)
+	}
+	if job := f.Schema.Backfilled().Table("job"); !job.Hidden || !job.Lacks["report"].Passing {
+		t.Errorf("writes go by %s", f.Schema.Text())
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/levada-sync/levada/internal/pg"
 	"github.com/levada-sync/levada/internal/pg/harness"
 	"github.com/levada-sync/levada/internal/query/permit"
+	"github.com/levada-sync/levada/internal/row"
 )
 
 var (
@@ -25,6 +26,10 @@ const namesDDL = `create type state as enum ('a', 'b');
 	create table two (id int primary key, is_2 int);
 	insert into one (id) values (1); insert into two values (1)`
 
+const remakeEnum = `do $$ begin execute format('create type next as enum (%s)',
+		(select string_agg(quote_literal(label), ',') from unnest(enum_range(null::state)) label)); end $$;
+	alter table one alter status type next using status::text::next; drop type state; alter type next rename to state`
+
 var spareNames = []string{"a", "b", "c", "d", "e"}
 
 // nameSpace is the columns of the table one, or the labels of its enum. Each has a number that the test has given it.
@@ -33,20 +38,49 @@ type nameSpace struct {
 	holders map[string]int // as in the catalog
 	meant   map[string]int // what some app means by each name: the first that it was served for, or the operator's choice
 	stopped map[string]bool
+	later   map[string][]string // for each former name, those that its part has had since
+}
+
+func newNameSpace(prefix string, holders map[string]int) nameSpace {
+	return nameSpace{prefix, holders, map[string]int{}, map[string]bool{}, map[string][]string{}}
 }
 
 func (s *nameSpace) exists(part int) bool {
 	return slices.Contains(slices.Collect(maps.Values(s.holders)), part)
 }
 
-// commit is the manual's rule.
-func (s *nameSpace) commit() {
+// commit is the manual's rule. It takes the names that the operator reassigns.
+func (s *nameSpace) commit(answers ...string) {
+	handed := func(name string) bool {
+		holder, part := s.holders[name], s.meant[name]
+		return holder != 0 && part != 0 && holder != part && (!s.exists(part) && !s.stopped[name] || slices.Contains(answers, s.prefix+name))
+	}
+	meant, stopped := maps.Clone(s.meant), map[string]bool{}
 	for name, part := range s.meant {
-		holder, held := s.holders[name]
-		if s.stopped[name] = held && holder != part && (s.exists(part) || s.stopped[name]); held && !s.stopped[name] {
-			s.meant[name] = holder
+		if heir := slices.IndexFunc(s.later[name], handed); heir >= 0 {
+			part, s.later[name] = s.holders[s.later[name][heir]], s.later[name][:heir+1]
+		}
+		holder := s.holders[name]
+		stopped[name] = holder != 0 && holder != part && (s.exists(part) || s.stopped[name]) && !slices.Contains(answers, s.prefix+name)
+		if meant[name] = part; holder != 0 && !stopped[name] {
+			meant[name], s.later[name] = holder, nil
+		} else if answers != nil && !s.exists(part) { // an apply forgets what was dropped
+			if s.later[name] = nil; holder == 0 {
+				delete(meant, name)
+			}
+		}
+		for now, holder := range s.holders {
+			if holder == meant[name] && now != name {
+				s.later[name] = append(slices.DeleteFunc(s.later[name], func(had string) bool { return had == now }), now)
+			}
 		}
 	}
+	s.meant, s.stopped = meant, stopped
+}
+
+// waits reports whether a name has passed on, or a later one of the same part.
+func (s *nameSpace) waits(name string) bool {
+	return s.stopped[name] || slices.ContainsFunc(s.later[name], func(later string) bool { return s.stopped[later] })
 }
 
 func (s *nameSpace) pick(rng *rand.Rand, held bool) (name string, found bool) {
@@ -65,6 +99,7 @@ type namesWorld struct {
 	tables          []pg.Table
 	ruled           int  // the column that the read rule was applied for
 	swapped         bool // the tables have each other's names, of which the operator has said nothing
+	triggered       bool
 	history         []string
 }
 
@@ -113,15 +148,14 @@ func (w *namesWorld) apply() {
 			listed = append(listed, name)
 		}
 	}
-	var answers []string
+	answers := []string{}
 	for _, s := range []*nameSpace{&w.columns, &w.labels} {
 		for _, name := range spareNames {
 			if w.rng.IntN(3) > 0 {
-				if answers = append(answers, s.prefix+name); s.stopped[name] {
-					s.meant[name], s.stopped[name] = s.holders[name], false
-				}
+				answers = append(answers, s.prefix+name)
 			}
 		}
+		s.commit(answers...)
 	}
 	w.tables[0].Columns, w.tables[0].Rules = listed, json.RawMessage(fmt.Sprintf(`{"read": [%q, "=", 1]}`, ruled))
 	w.ruled, w.history = w.columns.holders[ruled], append(w.history, fmt.Sprint("apply ", listed, " by ", ruled, " with ", answers))
@@ -146,11 +180,22 @@ func (w *namesWorld) step() {
 		for range 1 + w.rng.IntN(3) {
 			sql += w.statement()
 		}
+		if w.triggered && w.rng.IntN(4) == 0 { // only an event trigger can see a rename that comes before this
+			sql += remakeEnum
+		}
 	}
 	w.history = append(w.history, sql)
 	w.Exec(sql, "select levada.note()")
 	w.columns.commit()
 	w.labels.commit()
+	w.CatchUp()
+	if one := w.Schema.Backfilled().TableCalled("one"); one != nil { // which writes go by, also while it is hidden
+		for _, name := range spareNames {
+			if w.columns.waits(name) && !one.Lacks[name].Passing {
+				w.Fatalf("a write to %s would not wait: %s", name, w.Schema.Text())
+			}
+		}
+	}
 	w.Verify()
 }
 
@@ -174,11 +219,14 @@ func (w *namesWorld) check() {
 		w.Fatalf("it asks about %v, and not about %v", got, asked)
 	}
 	for _, name := range spareNames {
+		isMeant := func(c row.Column) bool { return c.Attnum == w.columns.meant[name] }
 		switch column := one.ColumnCalled(name); {
-		case w.columns.stopped[name] && (column >= 0 || !one.Lacks[name].Passing):
+		case w.columns.waits(name) && (column >= 0 || !one.Lacks[name].Passing):
 			w.Fatalf("what uses %s does not wait", name)
 		case column >= 0 && w.columns.meant[name] != 0 && one.Columns[column].Attnum != w.columns.meant[name]:
 			w.Fatalf("%s has reached column %d, and not %d", name, one.Columns[column].Attnum, w.columns.meant[name])
+		case column < 0 && !w.columns.waits(name) && slices.ContainsFunc(one.Columns, isMeant):
+			w.Fatalf("%s has lost its column", name)
 		case column >= 0:
 			w.columns.meant[name] = one.Columns[column].Attnum
 		}
@@ -201,15 +249,15 @@ func TestNoNameReachesAnotherOwnerWithoutTheOperatorsWord(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := namesWorld{
-				rng: rand.New(rand.NewPCG(uint64(seed), 0)), lastColumn: 6, ruled: 4,
-				columns: nameSpace{"one.", map[string]int{"a": 4, "b": 5, "c": 6}, map[string]int{}, map[string]bool{}},
-				labels:  nameSpace{"state.", map[string]int{"a": 1, "b": 2}, map[string]int{}, map[string]bool{}},
+				rng: rand.New(rand.NewPCG(uint64(seed), 0)), lastColumn: 6, ruled: 4, triggered: seed%2 == 0,
+				columns: newNameSpace("one.", map[string]int{"a": 4, "b": 5, "c": 6}),
+				labels:  newNameSpace("state.", map[string]int{"a": 1, "b": 2}),
 				tables: []pg.Table{
 					{Name: "one", Columns: []string{"id", "is_1", "status", "a", "b"}, Rules: json.RawMessage(`{"read": ["a", "=", 1]}`)},
 					{Name: "two", Columns: []string{"id", "is_2"}},
 				},
 			}
-			w.Fixture = harness.FollowOwnServer(t, seed%2 == 0, namesDDL, w.tables)
+			w.Fixture = harness.FollowOwnServer(t, w.triggered, namesDDL, w.tables)
 			defer func() {
 				if t.Failed() {
 					t.Log(strings.Join(w.history, "\n"))

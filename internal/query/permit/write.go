@@ -188,14 +188,15 @@ func (r *Rules) parseColumns(t *row.Table, path string, tree any) (map[int]bool,
 	columns := map[int]bool{}
 	for _, name := range names {
 		column, err := query.FindColumn(t, name, nil)
-		if err == nil && r.stored && t.Columns[column].Replaced && t.Columns[column].Formerly != nil {
-			return nil, fmt.Errorf("%s: %w", path, errReplaced(t, column)) // under its former name, it may have been protected
-		} else if err == nil {
-			columns[column] = true
-		} else if !r.stored {
+		if err != nil && !r.stored {
 			return nil, fmt.Errorf("%s: %w", path, err)
-		} else if former, _ := name.(string); former != "" && t.ColumnCalled(former) >= 0 {
-			columns[t.ColumnCalled(former)] = true
+		} else if former, _ := name.(string); err != nil {
+			column = t.ColumnCalled(former)
+		}
+		if column >= 0 && r.stored && t.Columns[column].Borrowed {
+			return nil, fmt.Errorf("%s: %w", path, errReplaced(t, column)) // under its former name, it may have been protected
+		} else if column >= 0 {
+			columns[column] = true
 		}
 	}
 	return columns, nil

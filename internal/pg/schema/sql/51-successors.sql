@@ -1,10 +1,13 @@
 -- The columns of a table and the labels of an enum are both a set of named parts. A "roll" says what apps mean by each name:
 --   oid       the table's or the enum's
---   parts     its parts in their order, each with a name, a type, and a number that no rename changes
+--   parts     its parts in their order, each with a name, and a number that no rename changes
 --   owners    for each name under which a part has been synced, that part's present name, or null once it is dropped
+--   later     for each former name, the names that its part has had since, in their order. Its apps mean what theirs do.
 --   passed    the names that another part has than their owner. Nothing may use those until the operator reassigns them.
 --   replaced  the names that stand for another part than at the last apply, so that no rule may use them until the next
+--   borrowed  those of them whose part has been synced under another name
 --   answered  the names that this very note reassigns
+--   trail     in a migration's own note, the present name of each part, by its name at the last commit
 
 -- Changes with any restore of a whole dump, which gives the tables other OIDs, and closes the gaps between their columns' numbers.
 create or replace function levada.catalog_name() returns jsonb
@@ -17,7 +20,7 @@ create or replace function levada.columns_roll(shape jsonb) returns jsonb
 language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
 begin
   return jsonb_build_object('oid', shape->'oid', 'parts', (
-    select coalesce(jsonb_agg(jsonb_build_object('name', c->'name', 'number', c->'number', 'type', c->'type'->'name')), '[]')
+    select coalesce(jsonb_agg(jsonb_build_object('name', c->'name', 'number', c->'number')), '[]')
     from jsonb_array_elements(shape->'columns') c));
 end $$;
 
@@ -31,10 +34,17 @@ begin
     where levada.legible(enumlabel)));
 end $$;
 
+-- A dump's restore makes every table and type before the ledger's key.
+create or replace function levada.is_restored(object oid) returns boolean
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (object < (select indexrelid from pg_index where indrelid = to_regclass('levada.ledger') and indisprimary)) is not false;
+end $$;
+
 -- The next name of each part of a roll, by its last one. Another table or enum, such as a copy, takes over by names.
 --
 -- "moved" says that the roll is from another catalog. pg_upgrade keeps OIDs and numbers. A dump's restore numbers the parts
--- in their order, may happen to give the same OID, and makes every table and type before the ledger's key.
+-- in their order, and may happen to give the same OID.
 drop function if exists levada.successors(jsonb, jsonb, boolean);
 create function levada.successors(was jsonb, now jsonb, moved boolean) returns jsonb
 language plpgsql stable set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -50,8 +60,7 @@ begin
     into by_number
     from jsonb_array_elements(was->'parts') with ordinality earlier(e, place)
     join jsonb_array_elements(now->'parts') l on l->'name' = e->'name';
-    by_place := not by_number and (was->'oid' = now->'oid' or (now->>'oid')::oid < (
-      select indexrelid from pg_index where indrelid = to_regclass('levada.ledger') and indisprimary));
+    by_place := not by_number and (was->'oid' = now->'oid' or levada.is_restored((now->>'oid')::oid));
   end if;
   return (
     select coalesce(jsonb_object_agg(e->>'name', l->'name'), '{}')
@@ -61,7 +70,34 @@ begin
     -- A name that is still there can at worst raise a question. One that has gone needs more proof: a dump's notes may lack a
     -- migration, and a gap that has stayed may be that of a column which was dropped after the restore.
     where moved is not true or now->'parts' @> jsonb_build_array(jsonb_build_object('name', e->'name'))
-      or l->'type' is not distinct from e->'type' and (by_place or highest = cardinality(numbers)));
+      or (by_place or highest = cardinality(numbers)) and not exists ( -- a column that nothing has touched since the restore
+        select from pg_attribute a, pg_index i
+        where (attrelid, attnum) = ((now->>'oid')::oid, (l->>'number')::int) and indrelid = to_regclass('levada.ledger') and indisprimary
+          and age(a.xmin) >= age(i.xmin)));
+end $$;
+
+-- The same, given also the roll of this transaction's last note, if any. A copy takes over by the names as they were by then.
+create or replace function levada.successors_since(was jsonb, pending jsonb, now jsonb, moved boolean) returns jsonb
+language plpgsql stable set search_path = pg_catalog, pg_temp as $$
+begin
+  if (pending ? 'trail') is not true or was->'oid' = now->'oid' and not moved then
+    return levada.successors(was, now, moved);
+  end if;
+  return (
+    select coalesce(jsonb_object_agg(key, step->value), '{}')
+    from jsonb_each_text(pending->'trail'), levada.successors(pending, now, false) step where step ? value);
+end $$;
+
+-- The names that a copy has in another order than its original. No note shows a swap of names that was made in the copy.
+create or replace function levada.reordered(was jsonb, now jsonb) returns jsonb
+language plpgsql immutable set search_path = pg_catalog, pg_temp as $$
+begin
+  return (
+    select coalesce(jsonb_agg(name), '[]') from (
+      select e->'name', rank() over (order by place) <> rank() over (order by l->'number')
+      from jsonb_array_elements(was->'parts') with ordinality earlier(e, place)
+      join jsonb_array_elements(now->'parts') l on l->'name' = e->'name') common(name, has_moved)
+    where has_moved);
 end $$;
 
 -- A table's shape from another catalog, with the OID and the numbers that it has in this one.
@@ -87,19 +123,34 @@ create or replace function levada.next_roll(was jsonb, now jsonb, successors jso
 language plpgsql immutable set search_path = pg_catalog, pg_temp set jit = off as $$
 declare
   present constant jsonb := levada.name_map(jsonb_path_query_array(now, '$.parts[*].name'));
+  -- The names that now come to stand for another part. Each takes along those that its former part had before it.
+  handed constant jsonb := (
+    select coalesce(jsonb_object_agg(name, true), '{}') from jsonb_each_text(was->'owners') o(name, last_name)
+    where present ? name and successors->>last_name is distinct from name
+      and (not successors ? coalesce(last_name, '') and (was->'passed' ? name) is not true or levada.reassigns(answers, prefix || name)));
 begin
   return now || (
     select jsonb_build_object(
-      'owners', coalesce(jsonb_object_agg(name, case when borne and not passed then name else owner end)
-        filter (where borne or owner is not null or answers is null), '{}'),
+      'owners', coalesce(jsonb_object_agg(name, meant) filter (where borne or meant is not null or answers is null), '{}'),
+      'later', coalesce(jsonb_object_agg(name, case when meant is null then since else since - meant || to_jsonb(meant) end)
+        filter (where meant <> name or meant is null and answers is null), '{}'),
       'passed', coalesce(jsonb_agg(name order by name) filter (where passed), '[]'),
       'answered', coalesce(jsonb_agg(name order by name) filter (where asked and not passed), '[]'),
       'replaced', coalesce(jsonb_agg(name order by name) filter (where case
-        when answers is null then was->'replaced' ? name or borne and owner is null else passed end), '[]'))
-    from jsonb_each_text(was->'owners') o(name, last_name),
-      lateral (select present ? name, successors->>last_name) a(borne, owner),
+        when answers is null then was->'replaced' ? name or handed ? name or heir is not null and borne else passed end), '[]'),
+      'borrowed', coalesce(jsonb_agg(name order by name) filter (where case when answers is not null then passed
+        when handed ? name then exists (select from jsonb_each_text(was->'owners') where successors->>value = name)
+        else was->'borrowed' ? name end), '[]'))
+    from jsonb_each_text(was->'owners') o(name, last_name)
+      left join lateral (
+        select next, place from jsonb_array_elements_text(was->'later'->name) with ordinality l(next, place)
+        where handed ? next order by place limit 1) h(heir, heir_place) on true,
+      lateral (select present ? name, coalesce(heir, successors->>last_name), (
+        select coalesce(jsonb_agg(next order by place), '[]') from jsonb_array_elements(was->'later'->name) with ordinality l(next, place)
+        where (place > heir_place) is not true)) a(borne, owner, since),
       lateral (select borne and owner is distinct from name and (owner is not null or was->'passed' ? name) is true) b(asked),
-      lateral (select asked and not levada.reassigns(answers, prefix || name)) c(passed));
+      lateral (select asked and not levada.reassigns(answers, prefix || name)) c(passed),
+      lateral (select case when borne and not passed then name else owner end) d(meant));
 end $$;
 
 -- Enters in a roll the names under which its parts are now synced.

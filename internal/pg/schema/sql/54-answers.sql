@@ -28,7 +28,8 @@ begin
   return exists (
       select from pg_attribute where attrelid = (names->>'oid')::oid and attnum > 0 and names->'owners' ? attname
         and not names->'parts' @> jsonb_build_array(jsonb_build_object('name', attname, 'number', attnum)))
-    or exists (select from jsonb_each(names->'labels') where value->'parts' <> levada.labels_roll((value->>'oid')::oid)->'parts');
+    or exists (
+      select from jsonb_each(names->'labels') where value->'oid' <> '0' and value->'parts' <> levada.labels_roll((value->>'oid')::oid)->'parts');
 end $$;
 
 -- Nodes and backends take its error for a passing one. The locks are slow to read, so that is done only while a question is open,
