@@ -11,7 +11,7 @@ Most of that damage was not to the queue at all. It only made SQLite refuse the 
 
 After each commit, the entries that it changed are appended to the file `queue`, with a checksum. That file is never flushed, so a write waits for nothing more. It is written anew at each launch, and when it has more than doubled.
 
-At a launch, the twin wins only if the database's entries fail their sum, or have seen fewer writes. The database is then built anew, without rows. To the node, a twin that is behind is like a restored backup, which it already handles.
+At a launch, the twin wins only if the database's entries fail their sum, or have seen fewer changes of the queue. The database is then built anew, without rows. To the node, a twin that is behind is like a restored backup, which it already handles.
 The count in the file `flushed` stays, and tells of a loss if both copies are short.
 
 The twin must come second. If it were written first, a kill between the two would leave it ahead, and the app would lose its rows for no damage at all.

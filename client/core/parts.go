@@ -46,9 +46,9 @@ type Delta struct {
 	Rows    []StoredRow
 }
 
-// HasWrites reports whether the delta adds or revises a pending write.
+// HasWrites reports whether the delta adds, revises or removes a pending or a kept write.
 func (d *Delta) HasWrites() bool {
-	return slices.ContainsFunc(d.Entries, func(e Entry) bool { return e.List == pendingList && e.Text != nil })
+	return slices.ContainsFunc(d.Entries, func(e Entry) bool { return e.List == pendingList || e.List == keptWritesList })
 }
 
 // Parts is what a store has.

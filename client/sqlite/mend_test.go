@@ -163,3 +163,27 @@ func TestTheTwinStaysAboutAsLargeAsTheQueue(t *testing.T) {
 		t.Errorf("the twin has %d bytes, or is not whole: %v", info.Size(), err)
 	}
 }
+
+func TestAWriteThatHasLeftTheQueueDoesNotReturnWithADamagedLog(t *testing.T) {
+	d, err := launch(t.TempDir())
+	d.core = core.New(core.Config{Addrs: []string{"a"}, Rand: rand.New(rand.NewPCG(1, 2))}, time.Now()) // with no user
+	must(t, errors.Join(err, d.write(100)))
+	defer d.Close()
+	before, err := os.Stat(d.path() + "-wal")
+	must(t, err)
+	d.core.SetToken(time.Now(), protocol.SignedOut) // which rejects the write
+	must(t, d.Apply(d.core.Delta(nil)))
+
+	files := map[string][]byte{}
+	for _, name := range []string{fileName, fileName + "-wal", twinName} {
+		files[name], err = os.ReadFile(filepath.Join(d.folder.path, name))
+		must(t, err)
+	}
+	files[fileName+"-wal"][before.Size()+100] ^= 1
+	again, err := launch(lay(t, filepath.Base(d.folder.path), files))
+	must(t, err)
+	defer again.Close()
+	if was, is := d.core.Status().Pending, again.core.Status().Pending; was != 0 || is != 0 {
+		t.Errorf("%d writes were pending, and %d are", was, is)
+	}
+}

@@ -58,7 +58,7 @@ type Store struct {
 	unsound  bool // a read has met a damaged page of the replica
 	twin     twin
 
-	count     atomic.Uint64 // of the commits that have added writes; see witness.go
+	count     atomic.Uint64 // of the commits that have changed writes; see witness.go
 	unflushed atomic.Bool
 	flushing  sync.Mutex // guards what follows
 	log       *os.File

@@ -13,7 +13,7 @@ import (
 )
 
 // SQLite takes a damaged page of its log for the log's end, and drops all later commits without an error. So the
-// database counts the commits that add writes, and a file beside it, the witness, has a count that is known to be on
+// database counts the commits that change writes, and a file beside it, the witness, has a count that is known to be on
 // the disk. That tells of a loss if the twin is damaged too. The witness is written after a flush and is never flushed
 // itself. It may be behind or unreadable, but is never ahead.
 
