@@ -5,7 +5,7 @@
  *     const files = startAttachments(client, { upload });
  *     client.insert("photo", { job_id, file: files.add(blob) }); // is shown at once, and sent after the upload
  */
-import { LevadaError, type Client, type Live } from "./api.ts";
+import { LevadaError, type Client, type Live, type Status } from "./api.ts";
 import { keysOf, openDesk, type Desk } from "./attach/desk.ts";
 import { newKey } from "./attach/key.ts";
 import type { Contents } from "./attach/parts.ts";
@@ -62,7 +62,8 @@ export interface Attachments extends Live<readonly Attachment[]> {
   add(file: Blob | Uint8Array, about?: About): string;
   /**
    * Puts another file under the key of one that has failed or was cancelled, so that its kept writes can be retried. It
-   * resolves once the device has the bytes, and otherwise rejects with a `LevadaError`.
+   * resolves once the device has the bytes, and otherwise rejects with a `LevadaError`. If a write with the key is
+   * still pending and the client is online, it also waits until the pending writes are saved or kept.
    */
   replace(key: string, file: Blob | Uint8Array, about?: About): Promise<void>;
   /** Gives nothing once the device no longer has the file. Show it from your server then. */
@@ -78,6 +79,8 @@ export interface AttachmentOptions {
 }
 
 type State = Omit<Attachment, "url" | "retry" | "cancel">;
+
+const IDLE = "its write has failed, and waits to be retried";
 
 const none: readonly Attachment[] = [];
 const opened = new WeakMap<Group, readonly [Attachments, Desk | undefined]>();
@@ -100,12 +103,15 @@ function stateOf({ key, name, type, size, state, error }: StoredFile, uploading:
 }
 
 /** The files that writes name, but for those that were cancelled, and this page's drafts. */
-function statesOf({ screen: { files } }: Group, desk: Desk): Map<string, State> {
+function statesOf({ screen: { files, pending } }: Group, desk: Desk): Map<string, State> {
   const states = new Map<string, State>();
   const named = files.all().size + files.drafts.size > 0 ? desk.named() : new Set();
+  const ofPending = named.size > 0 ? keysOf(pending) : named;
   for (const [key, file] of files.all()) {
     const gone = file.code === "cancelled" || (file.state === "uploaded" && file.at === undefined);
-    if (named.has(key) && !gone) states.set(key, stateOf(file, desk.team.progress[key]));
+    if (!named.has(key) || gone) continue;
+    const idle = file.state === "waiting" && !ofPending.has(key);
+    states.set(key, stateOf(idle ? { ...file, state: "failed", error: IDLE } : file, desk.team.progress[key]));
   }
   for (const [key, { file }] of files.drafts) {
     if (files.all().has(key) || file.state === "failed") continue;
@@ -114,9 +120,26 @@ function statesOf({ screen: { files } }: Group, desk: Desk): Map<string, State> 
   return states;
 }
 
+/**
+ * A pending write's rejection may be on its way when its file is mended, and so may those of the writes that need its
+ * row. This resolves once they are all saved or kept.
+ */
+async function verdictsOn({ screen }: Group, key: string): Promise<void> {
+  const waiting = new Set(screen.pending);
+  if (!keysOf(screen.pending).has(key) || screen.files.all().get(key)?.state !== "failed") return;
+  await statusWhere(screen.status, () => !screen.pending.some((write) => waiting.has(write)));
+}
+
+function statusWhere(status: Live<Status>, holds: (status: Status) => boolean): Promise<void> {
+  return new Promise((resolve) => {
+    if (holds(status.current)) return resolve();
+    const stop = status.subscribe((now) => holds(now) && (stop(), resolve()));
+  });
+}
+
 /** What the app can do with a file that the device has. */
 function actionsOf(group: Group, desk: Desk | undefined) {
-  const { files, kept } = group.screen;
+  const { files, kept, status } = group.screen;
 
   const orFail = (action: () => Promise<void>) =>
     (group.ended ? Promise.reject() : action()).catch((error) => {
@@ -124,8 +147,20 @@ function actionsOf(group: Group, desk: Desk | undefined) {
       throw new LevadaError(group.ended ?? { code: "storage", message: `the device's storage failed: ${error}` });
     });
 
+  /** No verdict comes while the client is not online, and the app is not kept waiting for that. */
+  async function whileOnline(work: Promise<void>): Promise<void> {
+    let over = false;
+    const done = work.then(() => (over = true));
+    await Promise.race([done, statusWhere(status, ({ connection }) => over || connection !== "online")]);
+  }
+
   async function retryFile(key: string): Promise<void> {
+    const verdicts = verdictsOn(group, key);
     await desk!.retry(key);
+    await whileOnline(verdicts.then(() => retryKept(key)));
+  }
+
+  async function retryKept(key: string): Promise<void> {
     const forFile = kept.shown().filter((write) => /^(upload|cancelled|no_room|storage)$/.test(write.failure.code));
     const writes = forFile.filter((write) => keysOf([write]).has(key)).map((write) => retry(group, write));
     await Promise.all(writes.map(({ queued }) => queued));
@@ -136,7 +171,8 @@ function actionsOf(group: Group, desk: Desk | undefined) {
     const pending = keysOf(group.screen.pending).has(info.key);
     if (!desk!.named().has(info.key) || (pending && files.all().get(info.key)?.state !== "failed"))
       throw new LevadaError({ code: "not_kept", message: "only the file of a write that has failed can be replaced" });
-    if (await desk!.copier.replace(info, contents)) return;
+    const verdicts = verdictsOn(group, info.key);
+    if (await desk!.copier.replace(info, contents)) return whileOnline(verdicts);
     const { code = "storage", error = "the file could not be stored" } = files.all().get(info.key) ?? {};
     throw new LevadaError({ code, message: error });
   }

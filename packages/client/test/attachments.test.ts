@@ -1,6 +1,7 @@
 /** Attachments in this process: their order among writes, and what becomes of a write whose file fails. */
 import { DatabaseSync } from "@photostructure/sqlite";
 import { randomBytes } from "node:crypto";
+import pg from "pg";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { PART_BYTES } from "../src/attach/parts.ts";
 import { attachmentsOf, UploadRefused } from "../src/attachments.ts";
@@ -166,11 +167,54 @@ describe.each(["the device", "memory"])("in %s", (where) => {
 
     await files.replace(photo.key, smaller);
     await expect.poll(() => files.get(photo.key)?.url).toMatch(/^blob:/);
+    expect(files.get(photo.key)).toMatchObject({ status: "failed", error: expect.stringMatching(/retried/) });
     expect([files.get(photo.key)!.size, files.get(photo.key)!.url === url]).toEqual([3, false]);
     server.open = true;
     expect(await codes(client.keptWrites.map((kept) => kept.retry()))).toEqual(["saved", "saved"]);
     expect(await rig.saved("SELECT file || caption FROM photo")).toEqual([`${photo.key}typed`]);
     expect(server.stored.get(photo.key)).toEqual(smaller);
+  });
+
+  test.for(["retry", "replace"])("%s saves a write whose rejection was already on its way", async (mend) => {
+    const { server, client, files, attach } = await start();
+    const postgres = new pg.Client(rig.upstream);
+    await postgres.connect();
+    onTestFinished(() => postgres.end());
+    await postgres.query("BEGIN; SELECT FROM job FOR UPDATE");
+    client.update("job", { id: 1, title: "waits for the lock" });
+    const photo = attach();
+    (await server.nth(photo.key)).end(new UploadRefused("too large"));
+    await expect
+      .poll(() => [files.get(photo.key)?.status, client.status.current.waitingFor])
+      .toEqual(["failed", undefined]);
+    await client.insert("scan", { id: 1 }).queued; // by now the stand-in has been sent
+
+    server.open = true;
+    const mended = mend === "retry" ? files.get(photo.key)!.retry() : files.replace(photo.key, randomBytes(1));
+    await server.nth(photo.key, 2);
+    await postgres.query("COMMIT");
+    await mended;
+    if (mend === "replace") for (const kept of client.keptWrites) kept.retry();
+    await client.catchUp();
+    expect([await savedFiles(), client.keptWrites]).toEqual([[photo.key], []]);
+  });
+
+  test.for(["refused", "cancelled"])("a saved file whose second upload is %s stops no other write", async (end) => {
+    const { server, client, files, attach } = await start();
+    const { key, outcome } = attach();
+    const edit = client.update("job", { id: 2, cover: key });
+    (await server.nth(key)).end();
+    await Promise.all([outcome, edit.outcome]);
+    const retry = client.keptWrites[0]!.retry();
+    const again = await server.nth(key, 2);
+    const behind = client.update("job", { id: 1, cover: key });
+    await behind.queued;
+    if (end === "refused") again.end(new UploadRefused("it exists"));
+    else await files.get(key)!.cancel();
+    expect(await codes([retry, behind])).toEqual([end === "refused" ? "upload" : end, "saved"]);
+    await client.keptWrites[0]!.discard();
+    await expect.poll(() => files.current).toEqual([]);
+    expect(await codes([client.update("job", { id: 1, cover: key })])).toEqual(["saved"]);
   });
 
   test("a write may name a file while that leaves the device", async () => {

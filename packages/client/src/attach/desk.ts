@@ -46,9 +46,8 @@ export function openDesk(group: Group, { outdated, changed }: DeskHost) {
 
   /** The files that the queue waits for, in its order. */
   function wanted(): StoredFile[] {
-    const waiting = screen.pending.filter(({ number, body }) => number && body.files && !files.failureOf(body));
-    const keys = new Set(waiting.flatMap(({ body }) => body.files!));
-    return Array.from(keys, (key) => files.all().get(key)!).filter(({ state }) => state === "waiting");
+    const awaited = screen.pending.flatMap(({ number, body }) => (number && body.files ? files.awaitedBy(body) : []));
+    return [...new Set(awaited)].filter(({ state }) => state === "waiting");
   }
 
   function updateSoon(): void {
@@ -86,8 +85,8 @@ export function openDesk(group: Group, { outdated, changed }: DeskHost) {
     if (sweeping || !current) return;
     const keys = named();
     const spare = seen.files.filter(({ key }) => !keys.has(key));
-    if (spare.every(({ state, at }) => state === "failed" && at === undefined)) return;
-    const failed = spare.filter(({ state }) => state !== "uploaded").slice(-FAILED_KEPT);
+    if (spare.every(({ state, at, wasUploaded }) => state === "failed" && at === undefined && !wasUploaded)) return;
+    const failed = spare.filter(({ state, wasUploaded }) => state !== "uploaded" && !wasUploaded).slice(-FAILED_KEPT);
     sweeping = true;
     await store
       .change((all, { revision }) => {

@@ -28,6 +28,8 @@ export interface StoredFile extends FileInfo {
   readonly copier?: string | undefined;
   /** It rises whenever the file starts anew, so that the end of an earlier try counts for nothing. */
   readonly round?: number | undefined;
+  /** It was uploaded in an earlier round, so only a retry waits for this one. */
+  readonly wasUploaded?: boolean | undefined;
   /** The round in which it was last given other bytes. */
   readonly edition?: number | undefined;
   /** Why it has failed, or why its last try has. */
@@ -66,7 +68,8 @@ export function lost(file: StoredFile, { code, message }: Problem = lostBytes): 
 
 /** The file as it starts anew. */
 export function renewed(file: StoredFile, state: "copying" | "waiting"): StoredFile {
-  return { ...file, state, round: (file.round ?? 0) + 1, error: undefined, code: undefined };
+  const wasUploaded = file.wasUploaded || file.state === "uploaded" || undefined;
+  return { ...file, state, round: (file.round ?? 0) + 1, wasUploaded, error: undefined, code: undefined };
 }
 
 export const byKey = ({ files }: FileList) => new Map(files.map((file) => [file.key, file]));

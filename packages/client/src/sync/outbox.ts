@@ -143,7 +143,7 @@ export function newOutbox(state: GroupState, writes: StoredWrites, schema: Schem
     if (!write) return plainMessage(head, standIn(DAMAGED));
     if (state.unsure?.includes(number)) return plainMessage(head, { hold: MAYBE_SAVED });
     if (body.refused || writes.files.failureOf(body)) return plainMessage(head, standIn(LACKS_FILE));
-    if (writes.files.awaitedBy(body)) return undefined;
+    if (writes.files.awaitedBy(body)[0]) return undefined;
     if (awaitsId(number, readIds(body.guessed).map(blockOf))) return undefined;
     const json = withReadIds(jsonOf(write), body.guessed, state.ids);
     const blocks = blocksIn(json, body, state);

@@ -41,6 +41,16 @@ export interface FileHandler {
 /** A file that the list has lost altogether. */
 export const unlisted = (key: string) => lost({ key, name: "", type: "", size: 0, state: "failed" });
 
+/** A file that only the app's server has. */
+function uploaded(file: StoredFile): StoredFile {
+  return { ...file, state: "uploaded", at: undefined, error: undefined, code: undefined };
+}
+
+function forRetry(file: StoredFile): StoredFile {
+  if (file.at !== undefined) return renewed(file, "waiting");
+  return file.wasUploaded ? uploaded(file) : file;
+}
+
 const isCancelled = (file: StoredFile | undefined) => file?.code === "cancelled";
 
 const awaitsEnd = (stored: StoredFile | undefined, end: StoredFile) =>
@@ -68,10 +78,12 @@ export function newFiles() {
   /** The file has left the list since the write was made. One that has not failed leaves only once it is uploaded. */
   function relisted(write: Naming, key: string): StoredFile {
     const file = seen.get(write)?.find((one) => one?.key === key) ?? unlisted(key);
-    return { ...file, at: undefined, state: file.state === "failed" ? "failed" : "uploaded" };
+    return file.state === "failed" && !file.wasUploaded ? { ...file, at: undefined } : uploaded(file);
   }
 
-  const filesOf = (body: WriteBody) => body.files?.map((key) => known.get(key)) ?? [];
+  /** The files that decide whether a write is sent. One that the list lacks is undefined. */
+  const filesOf = ({ files = [], place }: WriteBody) =>
+    files.map((key) => known.get(key)).filter((file) => place || !file?.wasUploaded);
 
   const files = {
     /** The latest that this tab has read or written. */
@@ -126,7 +138,11 @@ export function newFiles() {
       const { ops, args, files: earlier = [] } = write.body;
       const text = known.size + drafts.size > 0 ? JSON.stringify(ops?.filter((op) => !op.expect) ?? args) : "";
       const keys = [...new Set([...earlier, ...keysIn(text).filter((key) => known.has(key) || drafts.has(key))])];
-      if (keys.length > 0) seen.set(write, filesOf({ files: keys }));
+      if (keys.length > 0)
+        seen.set(
+          write,
+          keys.map((key) => known.get(key)),
+        );
       return keys;
     },
 
@@ -140,8 +156,7 @@ export function newFiles() {
       return (all) => {
         for (const [key, write] of named) {
           const file = all.get(key) ?? drafts.get(key)?.file ?? relisted(write, key);
-          const again = write.takes && file.state !== "copying" && file.at !== undefined;
-          all.set(key, again ? renewed(file, "waiting") : file);
+          all.set(key, write.takes && file.state !== "copying" ? forRetry(file) : file);
         }
       };
     },
@@ -161,8 +176,8 @@ export function newFiles() {
       return undefined;
     },
 
-    /** The first file that a stored write waits for. */
-    awaitedBy: (body: WriteBody) => (files.failureOf(body) ? undefined : filesOf(body).find((file) => isUnsent(file!))),
+    /** The files that a stored write waits for, unless it is to be rejected. */
+    awaitedBy: (body: WriteBody) => (files.failureOf(body) ? [] : (filesOf(body) as StoredFile[]).filter(isUnsent)),
 
     /** Such a write is not shown, although it stays pending until the ledger has rejected it. */
     isCancelled: (body: WriteBody) => filesOf(body).some(isCancelled),
@@ -175,9 +190,9 @@ export function newFiles() {
     },
 
     waitingFor(pending: readonly Naming[]): Status["waitingFor"] {
-      const first = known.size > 0 && pending.find(({ number, body }) => number && files.awaitedBy(body));
+      const first = known.size > 0 && pending.find(({ number, body }) => number && files.awaitedBy(body)[0]);
       if (!first) return undefined;
-      const { key, name, error } = files.awaitedBy(first.body)!;
+      const { key, name, error } = files.awaitedBy(first.body)[0]!;
       return { key, name, error };
     },
   };
