@@ -23,6 +23,15 @@ const families = [
   ["bytea"],
 ];
 
+/** The app's own SQL has the driver's values, or its ORM's. To those a bigint is a string, and a date has no time or zone. */
+const driversFamilies = [
+  ["int2", "int4", "smallint", "integer"],
+  ["int8", "bigint"],
+  ["date"],
+  ["timestamp", "timestamp without time zone"],
+  ["timestamptz", "timestamp with time zone"],
+];
+
 const familyOf = (name: string) => (name.endsWith("[]") ? "array" : families.find((names) => names.includes(name)));
 
 /** An enum of the app's may have the name of one of Postgres's types. */
@@ -31,6 +40,9 @@ const nameOf = ({ kind, name, elem }: ColumnType) => (elem ? "[]" : kind === "en
 /** The schema has a few arrays, such as one of boxes, as text. */
 const fits = (expected: ColumnType, present: string) =>
   familyOf(present) === familyOf(nameOf(expected)) || (expected.kind === "other" && familyOf(present) === "array");
+
+const fitsDriver = (expected: ColumnType, present: string) =>
+  driversFamilies.find((names) => names.includes(nameOf(expected)))?.includes(present) ?? fits(expected, present);
 
 /** The types of an expression and of its elements, each with the SQL that gives the present one, beneath any domain. */
 function typesOf(type: ColumnType, value: string): [expected: ColumnType, present: string][] {
@@ -98,12 +110,17 @@ export class Fit {
   }
 
   /** Throws unless the columns in use are as the schema has them. Call it after a statement, whose locks keep them so. */
-  async check(sources: readonly Source[], frame = (question: string) => question): Promise<void> {
+  check(sources: readonly Source[]): Promise<void> {
+    return this.#compare(sources, fits);
+  }
+
+  async #compare(sources: readonly Source[], test: typeof fits, frame = (question: string) => question): Promise<void> {
+    const checked = test === fits ? this.#checked : new Set<string>();
     const tests = sources.flatMap((source) =>
       [...source.used].flatMap((column) => {
         const value = valueOf(source, column);
-        if (this.#checked.has(value)) return [];
-        this.#checked.add(value);
+        if (checked.has(value)) return [];
+        checked.add(value);
         return typesOf(source.type(column), value).map((types) => [`${source.name}.${column}`, ...types] as const);
       }),
     );
@@ -111,13 +128,17 @@ export class Fit {
     const question = `SELECT to_json(ARRAY[${tests.map(([, , present]) => present)}])::text AS types`;
     const [answer] = await this.#ask(frame(question));
     const types: string[] = answer ? JSON.parse(answer.types as string) : [];
-    const at = types.findIndex((type, i) => !fits(tests[i]![1], type));
+    const at = types.findIndex((type, i) => !test(tests[i]![1], type));
     if (at >= 0) throw this.#session.fail(misfit(`${tests[at]![0]} has the type ${types[at]} in Postgres`));
   }
 
   /** Does the same for the app's own SQL, once the mutator has returned. Its role may be barred from a namesake of its table. */
   async checkOwnSql(schema: Schema, call: Call): Promise<void> {
-    await this.check(this.#named(schema), (question) => `SAVEPOINT levada_fit; ${question}; RELEASE levada_fit`);
+    await this.#compare(
+      this.#named(schema),
+      fitsDriver,
+      (question) => `SAVEPOINT levada_fit; ${question}; RELEASE levada_fit`,
+    );
     if (this.#session.lastError) await this.#session.query("ROLLBACK TO levada_fit; RELEASE levada_fit");
     await this.#referNewer(schema, call, this.#withLeftOut(schema));
   }
@@ -128,7 +149,8 @@ export class Fit {
     const all = fields.size > 0 ? Object.keys(schema) : [];
     const refused = all.map((table) => sourceOf(schema, table, (column) => fields.has(bare(column))));
     const used = [...this.#named(schema), ...refused];
-    await this.check([...this.#sources, ...used]);
+    await this.check(this.#sources);
+    await this.#compare(used, fitsDriver);
     if (label) await this.#checkLabels(used);
     await this.#referNewer(schema, call, [...this.#withLeftOut(schema), ...all.map((name) => [name, fields] as const)]);
     if (!mayMeetMigration(reason)) return;

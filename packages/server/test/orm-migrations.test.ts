@@ -92,6 +92,27 @@ test("SQL waits only for the columns that it uses, also if it catches the error"
     expect(await outcomeOf(text), text).toBe(503);
 });
 
+test("SQL waits for a widening that changes the driver's values, though tx does not", async () => {
+  const changes = [
+    ["int", "bigint", 503],
+    ["int[]", "bigint[]", 503],
+    ["date", "timestamptz", 503],
+    ["timestamp", "timestamptz", 503],
+    ["smallint", "int", "done"],
+    ["varchar(3)", "text", "done"],
+    ["real", "float8", "done"],
+  ] as const;
+  const columns = changes.map(([from], i) => `c${i} ${from}`);
+  const { rig, mutate } = await startHandler(`CREATE TABLE t (id int PRIMARY KEY, ${columns})`, ["t"]);
+  for (const [i, [, to, outcome]] of changes.entries()) {
+    const byTx = (tx: any) => tx.upsert("t", { id: 1, [`c${i}`]: null });
+    const both = async (tx: any) => (await byTx(tx), sql(tx, `SELECT c${i} FROM t`));
+    expect((await mutate(both)).outcome, to).toBe("done");
+    await rig.sql(`ALTER TABLE t ALTER c${i} TYPE ${to}`);
+    expect([(await mutate(byTx)).outcome, (await mutate(both)).outcome], to).toEqual(["done", outcome]);
+  }
+});
+
 test("a role that is barred from a synced table's schema may use a namesake of that table", async () => {
   const tenant = `CREATE SCHEMA acme; CREATE TABLE acme.account (id int); REVOKE USAGE ON SCHEMA public FROM PUBLIC;
     GRANT USAGE ON SCHEMA acme TO pg_monitor; GRANT INSERT ON acme.account TO pg_monitor`;

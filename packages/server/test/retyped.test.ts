@@ -74,5 +74,6 @@ test("no type that Postgres has is taken for a changed one", async () => {
   const waiting = [];
   for (const [column, type] of Object.entries(schema.t.columns).slice(1))
     if ((await mutate((tx) => tx.upsert("t", { id: 1, [column]: null }))).outcome === 503) waiting.push(type);
+  expect((await mutate((tx) => sql(tx, "SELECT * FROM t LIMIT 0"))).outcome).toBe("done");
   expect(waiting).toEqual([]);
 });
