@@ -95,11 +95,16 @@ func (c *Client) expectation(o Op, column string, answers []core.Answer) (part p
 		if err != nil {
 			return part, err
 		}
+		for _, q := range c.queries {
+			if s.Presumed && q.missed.Load() {
+				return part, fmt.Errorf("%w: the app is several results behind, so give the row that it has as seen", ErrNotSeen)
+			}
+		}
 		return literalOf(column, s.Sight, s.After)
 	}
 	// A row is not answered anew for as long as its values stay, whichever writes come and go beneath it.
 	pending := o.seen.Pending
-	if latest, shown, has := c.core.Handed(o.op, answers, func(Row) bool { return true }); has && o.seen.Equals(latest) {
+	if _, shown, has := c.core.Handed(o.op, answers, o.seen.Equals); has {
 		pending = shown
 	}
 	if part.After, err = c.core.Beneath(o.op, pending); err != nil {

@@ -40,7 +40,12 @@ func (q *Query) Handed(s *Snapshot) {
 		advance(&q.client.lastRead, &handed{number: s.number, basis: s.Basis})
 	}
 	q.catchUp(s)
+	q.missed.Store(false)
 }
+
+// Missed is Handed for a snapshot that you no longer have. Until the next Handed, a condition on a row that the app was never
+// known to have fails with ErrNotSeen, since the client's own copy may be ahead of the app's.
+func (q *Query) Missed() { q.missed.Store(true) }
 
 func (q *Query) catchUp(s *Snapshot) {
 	result, open := s.Results[q.id]

@@ -39,6 +39,7 @@ type Query struct {
 	text    string
 	changed chan struct{}
 	handed  atomic.Pointer[handed]
+	missed  atomic.Bool
 }
 
 // Open starts syncing a query. It already has a partial result, from the rows that the replica holds.

@@ -9,7 +9,7 @@ two devices can reach the same value ([DEV20](bugs/DEV20-an-edit-on-a-rejected-o
 Each write has a name that its retries keep. A condition lists the pending writes that its row showed. All must have been saved, and each cell must have the shown value, or have been led from there by those writes alone.
 
 - **Saved.** The claim adds its writes' names to `levada.saved`, one row of ranges for each launch. It rides in the claim's premise, so mutators and shared transactions needed no code of their own.
-- **Led.** A write to a table that is not inert leaves a *trail*: for each cell that a trigger changed, the value that it left, and each write with the value that it found. A write that set the cell, or had it in its condition, starts the trail anew.
+- **Led.** A write to a table that is not inert leaves a *trail*: for each cell that a trigger changed, the value that it left, and each write with the value that it found. A write that stored its own value there, or had the cell in its condition, starts the trail anew ([RVC1](bugs/RVC1-a-value-that-a-trigger-threw-away-vouched.md)).
 - **Linear.** A conditional write is saved only after those that it names, so a later one leaves those out. In a chain, each write names one. On the trail, a write takes the place of those that it names.
 
 [The model](../lab/conditionmodel/rule.go) tries 5.6 million histories of three writes and a retry, with two tabs, two devices, inserts, mutators and deferred triggers. None is unsafe, and each of six flaws has a short history that shows it.

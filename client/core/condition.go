@@ -30,6 +30,8 @@ type Answer struct {
 type Sighting struct {
 	replica.Sight
 	After []string
+	// Presumed says that the value is the replica's, since the app has neither been handed nor written it.
+	Presumed bool
 }
 
 type loggedWrite struct {
@@ -260,7 +262,7 @@ func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting
 		if s.Sight, err = ws.synced.replica.Seen(keys[0], column); err != nil {
 			return s, err
 		}
-		shown = ws.span()
+		shown, s.Presumed = ws.span(), !replaced
 	}
 	s.After, err = ws.beneath(op, shown, ws.lastRef)
 	return s, err

@@ -169,33 +169,36 @@ func TestAConditionNeedsTheWritesThatItNamesToBeSaved(t *testing.T) {
 	j.try(j.edit("a.3", report, `"rev": 3`, "'"), "bad_write")
 }
 
+// nameless returns an edit as installation 42's client makes it.
+func (j *jobs) nameless(origin, basis, sets, saw string) *protocol.Write {
+	write := j.edit("", sets, saw)
+	write.Origin, write.Basis = origin, basis
+	return write
+}
+
+func (j *jobs) now() string { return "line:" + j.value("SELECT levada.present_lsn()") }
+
 func TestANamelessConditionGoesByItsBasis(t *testing.T) {
-	nameless := func(j *jobs, origin, basis, sets, saw string) *protocol.Write {
-		write := j.edit("", sets, saw)
-		write.Origin, write.Basis = origin, basis
-		return write
-	}
-	now := func(j *jobs) string { return "line:" + j.value("SELECT levada.present_lsn()") }
 	t.Run("the app raises the version", func(t *testing.T) {
 		j := newJobs(t)
-		offline := now(j)
+		offline := j.now()
 		j.exec("UPDATE job SET rev = 2")
-		j.try(nameless(j, "zz_a.1", offline, `"rev": 2`, `"rev": 1`), "changed")
-		j.try(nameless(j, "zz_a.2", offline, `"rev": 3`, `"rev": 2`), "changed")
-		j.try(nameless(j, "zz_a.3", now(j), `"rev": 3`, `"rev": 2`), "saved")
+		j.try(j.nameless("zz_a.1", offline, `"rev": 2`, `"rev": 1`), "changed")
+		j.try(j.nameless("zz_a.2", offline, `"rev": 3`, `"rev": 2`), "changed")
+		j.try(j.nameless("zz_a.3", j.now(), `"rev": 3`, `"rev": 2`), "saved")
 		j.try(j.edit("b.1", `"rev": 4`, `"rev": 3`, "zz_a.3"), "saved")
 	})
 	t.Run("a trigger does", func(t *testing.T) {
 		j := newJobs(t, tidyJobs, "ALTER TABLE job ADD CHECK (report <> 'refused')")
-		j.try(nameless(j, "zz_a.1", now(j), `"report": "refused"`, `"rev": 1`), "constraint")
-		offline := now(j)
-		j.try(nameless(j, "zz_a.2", offline, report, `"rev": 1`), "saved")
-		j.try(nameless(j, "zz_a.3", offline, report, `"rev": 1`), "saved")
+		j.try(j.nameless("zz_a.1", j.now(), `"report": "refused"`, `"rev": 1`), "constraint")
+		offline := j.now()
+		j.try(j.nameless("zz_a.2", offline, report, `"rev": 1`), "saved")
+		j.try(j.nameless("zz_a.3", offline, report, `"rev": 1`), "saved")
 		j.exec("ALTER TABLE job DROP CONSTRAINT job_report_check")
-		j.try(nameless(j, "zz_a.4", offline, `"report": "refused"`, `"rev": 1`), "changed") // a retry
-		offline = now(j)
-		j.try(nameless(j, "zz_a.5", offline, report, `"rev": 3`), "saved")
-		j.try(nameless(j, "zz_b.1", offline, `"report": "y"`, `"rev": 3`), "changed") // another tab
+		j.try(j.nameless("zz_a.4", offline, `"report": "refused"`, `"rev": 1`), "changed") // a retry
+		offline = j.now()
+		j.try(j.nameless("zz_a.5", offline, report, `"rev": 3`), "saved")
+		j.try(j.nameless("zz_b.1", offline, `"report": "y"`, `"rev": 3`), "changed") // another tab
 	})
 }
 

@@ -129,12 +129,14 @@ func (d database) save(w *write, a app, f flaw) database {
 	}
 	for c := range columns {
 		given := w.sets[c]
-		if given == 0 && c == w.on {
+		if c == w.on {
 			given = w.shown
+		} else if given != left[c] && found.exists() {
+			given = 0
 		}
 		t := trail{d.trails[c].value, slices.Clone(d.trails[c].steps)}
 		switch changed := found[c] != left[c]; {
-		case given != 0 && (given != left[c] || t.steps != nil), changed && f == plainVouches:
+		case given != 0 && (given != left[c] || t.steps != nil || c == w.on), changed && f == plainVouches:
 			t = trail{left[c], []step{{w.name, 0}}}
 		case given != 0 || !changed:
 		case t.value == found[c]:

@@ -12,7 +12,8 @@ import (
 	"github.com/levada-sync/levada/client"
 )
 
-// mostUnconfirmed is how many results a host may be behind. Beyond that, conditions go by an earlier one than the app has.
+// mostUnconfirmed is how many results are kept for a host that is behind. Beyond that, conditions go by an earlier one than the
+// app has, or are refused.
 const mostUnconfirmed = 4
 
 // relay follows which of a query's results the host has handed to its app.
@@ -51,6 +52,8 @@ func (s *session) handed(r struct {
 		if at := len(q.unconfirmed) - 1 - (q.told - r.Result); 0 <= at && at < len(q.unconfirmed) {
 			q.unconfirmed[at].of.Handed(q.unconfirmed[at].in)
 			q.unconfirmed = slices.Delete(q.unconfirmed, 0, at+1)
+		} else if at < 0 {
+			q.shown().Missed()
 		}
 	}
 	return nil, nil
@@ -84,6 +87,11 @@ func hasLiterals(row client.Row, literals map[string]json.RawMessage) bool {
 	var own map[string]json.RawMessage
 	if json.Unmarshal(appendRow(nil, row), &own) != nil {
 		return false
+	}
+	for field := range literals {
+		if own[field] == nil { // it is of a narrower query, and so says nothing of the rest
+			return false
+		}
 	}
 	return !slices.ContainsFunc(row.Columns(), func(column string) bool {
 		var a, b any

@@ -123,8 +123,9 @@ type app struct {
 }
 
 type result struct {
-	state string
-	rows  []object
+	number any
+	state  string
+	rows   []object
 }
 
 // launch starts a process, after a shell command if one is given.
@@ -226,7 +227,7 @@ func (a *app) next(deadline <-chan time.Time, waitingFor string) (reply object) 
 func (a *app) apply(event object) {
 	switch kind := event["event"].(string); kind {
 	case "result":
-		id, next := fmt.Sprint(event["query"]), &result{state: event["state"].(string)}
+		id, next := fmt.Sprint(event["query"]), &result{state: event["state"].(string), number: event["result"]}
 		for _, item := range event["rows"].([]any) {
 			if row, isNew := item.(object); isNew {
 				next.rows, a.received = append(next.rows, row), a.received+1

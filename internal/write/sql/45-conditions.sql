@@ -46,7 +46,8 @@ END $$;
 
 -- A row's trail says how one user's latest writes have led to those of its values that triggers made. "cells" has, by column,
 -- {"value": HASH, "steps": [[NAME, HASH], ...]}: the value that they left, and in their order each write with the value that it
--- found. A write that set the column or had it in its condition has null there, and is the first. "lsn" is the latest write's.
+-- found. A write that made the row, stored its own value or had the column in its condition has null there, and is the first.
+-- "lsn" is the latest write's.
 CREATE TABLE IF NOT EXISTS levada.trail (
   id bytea PRIMARY KEY, owner text NOT NULL, cells jsonb NOT NULL, lsn bigint NOT NULL, touched timestamptz NOT NULL);
 
@@ -60,7 +61,7 @@ CREATE OR REPLACE FUNCTION levada.present_lsn() RETURNS int8 LANGUAGE sql RETURN
 -- expected, of what it has found, and of what is stored. Any may be NULL. A write may call it several times for one row.
 -- Whoever names this write no longer names those beneath it, so it takes their place. "seen" is the version of its basis.
 CREATE OR REPLACE FUNCTION levada.leave_trail(row_name text, whose text, name text, beneath text[], seen bigint,
-  columns text[], given int8[], earlier int8[], stored int8[]) RETURNS void
+  expected boolean, columns text[], given int8[], earlier int8[], stored int8[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
   row_id  CONSTANT bytea := levada.row_hash(row_name);
@@ -69,15 +70,18 @@ DECLARE
   next    jsonb;
   cell    jsonb;
   steps   jsonb;
+  own     int8;
   initial int8;
 BEGIN
   SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = row_id AND owner = whose;
   next := coalesce(was, '{}');
   FOR i IN 1..cardinality(columns) LOOP
-    initial := coalesce(given[i], earlier[i]);
-    CONTINUE WHEN (initial <> stored[i] OR given[i] = stored[i] AND next ? columns[i]) IS NOT TRUE;
+    -- A trigger that stores another value may have thrown the given one away, and built on another user's change.
+    own := CASE WHEN given[i] <> stored[i] AND cardinality(earlier) > 0 THEN NULL ELSE given[i] END;
+    initial := coalesce(own, earlier[i]);
+    CONTINUE WHEN (initial <> stored[i] OR own = stored[i] AND (expected OR next ? columns[i])) IS NOT TRUE;
     cell := next->columns[i];
-    IF given[i] IS NOT NULL THEN
+    IF own IS NOT NULL THEN
       steps := jsonb_build_array(jsonb_build_array(name, NULL));
     ELSIF (cell->'value')::int8 = initial THEN
       -- A device that has seen the last step shows none of them as pending. The few that stay are for other tabs and retries.

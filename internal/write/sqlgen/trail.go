@@ -155,7 +155,8 @@ func (tr *trace) leave(b *changeBuilder) {
 		names[i] = b.table.Columns[column].Name
 	}
 	b.add("SELECT NULL, levada.leave_trail(", b.rowName(), ", ", b.arg([]byte(tr.owner)), ", ", b.arg([]byte(tr.name)), ", ",
-		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ", b.texts(names), ", ARRAY[")
+		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ",
+		strconv.FormatBool(tr.asked.Expect != ""), ", ", b.texts(names), ", ARRAY[")
 	b.list(tr.watched, ", ", func(column int) string {
 		// A column that may not be changed is given as it is, and a long text would be sent again for nothing.
 		if at := slices.Index(b.columns, column); at < 0 || slices.Contains(b.fixed, column) {

@@ -1,6 +1,8 @@
 /** `ifUnchanged` and `isPending`, against a real node. */
 import { expect, test } from "vitest";
+import { ref } from "vue";
 import { startAttachments } from "../src/attachments.ts";
+import { saveFormOnRejectedEdit } from "./form.ts";
 import { startWorld } from "./world.ts";
 
 const sql = `CREATE EXTENSION citext;
@@ -122,4 +124,8 @@ test("an edit on top of one that is about to be rejected is rejected too, whatev
   expect(await codes(writes)).toEqual(["changed", "saved", "changed", "saved"]);
   expect(await rig.saved("SELECT body FROM doc ORDER BY id")).toEqual(["theirs", "mine, and more"]);
   expect(await codes([edit(1, { body: "seen" })])).toEqual(["saved"]);
+});
+
+test("a form's row still knows its pending writes inside Vue's proxy", async () => {
+  expect(await saveFormOnRejectedEdit((row) => ref(row).value)).toEqual({ code: "changed", body: "theirs" });
 });

@@ -121,8 +121,12 @@ export interface Beneath {
   readonly round?: number;
 }
 
+/** A function under a symbol passes through the proxies of Vue and the like, and stays out of comparisons. */
+const SOURCE = Symbol();
+type Source = readonly [Table, Row];
+
 /** The row from which a value was made, if its table had pending writes. */
-export const sourceOf = new WeakMap<object, readonly [Table, Row]>();
+export const sourceOf = (value: { [SOURCE]?: () => Source }) => value[SOURCE]?.();
 
 type Index = Map<Sortable, Row[]>;
 
@@ -278,7 +282,7 @@ export class Table {
 
   /** Lets a condition find the row of a value that may show pending writes. */
   madeOf(row: Row, value: object): object {
-    if (this.beneath.size > 0) sourceOf.set(value, [this, row]);
+    if (this.beneath.size > 0) Object.defineProperty(value, SOURCE, { value: () => [this, row], configurable: true });
     return value;
   }
 

@@ -66,7 +66,7 @@ function expectations(schema: Schema, screen: Screen, { op, columns, seen }: Con
   const pending = () => namesIn(laying ? table!.pending.get(id!) : screen.written.beneath(name, id!));
   if (seen && idsOf(seen)[0] !== undefined && !isTheRow(seen))
     throw new TypeError("seen must be the row that is written");
-  const [source, given] = (seen && sourceOf.get(seen)) ?? [];
+  const [source, given] = (seen && sourceOf(seen)) ?? [];
   // A row keeps its identity for as long as its values stay, whichever writes come and go beneath it.
   if (!seen || (row && (row === given || row.value === seen))) {
     if (!row) throw notSeen(`this device has no such row of ${name}; keep a query of it open`);
