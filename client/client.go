@@ -132,16 +132,17 @@ type Client struct {
 	firstToken context.Context
 	tokenCame  context.CancelFunc
 
-	mu      sync.Mutex
-	core    *core.Core
-	timer   *time.Timer
-	sockets map[uint64]*socket // the present one and the spare, by number
-	present *socket            // or the last that was
-	asking  uint64             // numbers the calls of Options.Token, of which only the latest counts
-	queries map[uint32]*Query
-	writes  map[uint64]*Write
-	rooms   map[*Room]struct{}
-	closed  []*handed // the last results of closed queries, oldest first
+	mu        sync.Mutex
+	core      *core.Core
+	timer     *time.Timer
+	sockets   map[uint64]*socket // the present one and the spare, by number
+	present   *socket            // or the last that was
+	asking    uint64             // numbers the calls of Options.Token, of which only the latest counts
+	queries   map[uint32]*Query
+	writes    map[uint64]*Write
+	rooms     map[*Room]struct{}
+	closed    []*handed // the last results of closed queries, oldest first
+	forgotten forgotten
 
 	untold    []Outcome     // that an observer has yet to deal with
 	unflushed chan struct{} // has a value after a write to Options.Store

@@ -95,10 +95,8 @@ func (c *Client) expectation(o Op, column string, answers []core.Answer) (part p
 		if err != nil {
 			return part, err
 		}
-		for _, q := range c.queries {
-			if s.Presumed && q.missed.Load() {
-				return part, fmt.Errorf("%w: the app is several results behind, so give the row that it has as seen", ErrNotSeen)
-			}
+		if s.Presumed != nil && c.mayHaveOlder(s.Presumed) {
+			return part, fmt.Errorf("%w: it no longer has the result in which the app got this row, so give that row as seen", ErrNotSeen)
 		}
 		return literalOf(column, s.Sight, s.After)
 	}

@@ -2,10 +2,12 @@ package client
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"sync/atomic"
 
 	"github.com/levada-sync/levada/client/core"
+	"github.com/levada-sync/levada/client/replica"
 )
 
 // The replica moves on while the app looks at a result. So a write's conditions and its basis go by what the app was handed.
@@ -104,10 +106,44 @@ func (c *Client) keepClosed(q *Query) {
 	rows := 0
 	for i, result := range slices.Backward(c.closed) {
 		if rows += len(result.Rows); i < len(c.closed)-1 && (rows > mostClosedRows || len(c.closed)-i > mostClosedResults) {
+			for _, dropped := range c.closed[:i+1] {
+				replica.ItemsOf(dropped.Rows, c.forgotten.add)
+			}
 			c.closed = slices.Delete(c.closed, 0, i+1)
 			return
 		}
 	}
+}
+
+// forgotten has the rows of the closed results that are no longer kept. Past its bound, any row may be one.
+type forgotten map[uint64]struct{}
+
+const mostForgotten = 1 << 20
+
+var itemSeed = maphash.MakeSeed()
+
+func (f *forgotten) add(item replica.Item) {
+	if *f == nil {
+		*f = forgotten{}
+	}
+	if len(*f) < mostForgotten {
+		(*f)[maphash.Comparable(itemSeed, item)] = struct{}{}
+	}
+}
+
+func (f forgotten) has(item replica.Item) bool {
+	_, has := f[maphash.Comparable(itemSeed, item)]
+	return has || len(f) == mostForgotten
+}
+
+// mayHaveOlder reports whether the app may have been handed a row in a result that the client lacks.
+func (c *Client) mayHaveOlder(rows []replica.Item) bool {
+	for _, q := range c.queries {
+		if q.missed.Load() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(rows, c.forgotten.has)
 }
 
 // answers returns what the app has been handed, the latest first.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -165,6 +166,36 @@ func TestAConditionGoesByWhatTheAppWasHanded(t *testing.T) {
 	e.query.Close()
 	overtake()
 	try("after its query was closed", "changed")
+}
+
+func TestAConditionOnARowWhoseResultIsForgottenIsRefused(t *testing.T) {
+	w, _ := startConditionCases(t)
+	w.exec("INSERT INTO plain SELECT generate_series(1, 301)")
+	u := w.connect(1, client.Options{})
+	_, err := u.Open(`{"from": "plain"}`, nil) // whose results are never read
+	w.must(err)
+	w.must(u.CatchUp(w.ctx()))
+	for id := 1; id <= 300; id++ {
+		q, err := u.Open(fmt.Sprintf(`{"from": "plain", "where": ["id", "=", "%d"]}`, id), nil)
+		w.must(err)
+		for len(q.Result().Rows) == 0 {
+			<-q.Changed()
+		}
+		q.Close()
+	}
+	w.exec("UPDATE plain SET version = 10")
+	w.must(u.CatchUp(w.ctx()))
+	raise := func(id string) client.Op {
+		return client.Update("plain", client.Values{"id": id, "version": 2}).IfUnchanged("version")
+	}
+	if _, err := u.Write(raise("1")); !errors.Is(err, client.ErrNotSeen) {
+		t.Errorf("a write on a forgotten result gives %v", err)
+	}
+	for id, want := range map[string]string{"300": "changed", "301": "saved"} {
+		if got := w.outcomeOf(u.write(raise(id))); got != want {
+			t.Errorf("the write to row %s is %s", id, got)
+		}
+	}
 }
 
 // Each edit adds a word to the text that it was made on, so the text in Postgres says which edits its maker had seen.

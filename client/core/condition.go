@@ -30,8 +30,8 @@ type Answer struct {
 type Sighting struct {
 	replica.Sight
 	After []string
-	// Presumed says that the value is the replica's, since the app has neither been handed nor written it.
-	Presumed bool
+	// Presumed names the row if the value is the replica's, since no answer has it and the app has not written it.
+	Presumed []replica.Item
 }
 
 type loggedWrite struct {
@@ -262,7 +262,11 @@ func (c *Core) Seen(op protocol.Op, column string, answers []Answer) (s Sighting
 		if s.Sight, err = ws.synced.replica.Seen(keys[0], column); err != nil {
 			return s, err
 		}
-		shown, s.Presumed = ws.span(), !replaced
+		shown = ws.span()
+		for i := 0; i < len(keys) && !replaced; i++ {
+			item, _ := ws.synced.replica.ItemOf(keys[i])
+			s.Presumed = append(s.Presumed, item)
+		}
 	}
 	s.After, err = ws.beneath(op, shown, ws.lastRef)
 	return s, err

@@ -200,3 +200,15 @@ func (r *Replica) RowsOf(answer []Row, op protocol.Op) iter.Seq[Row] {
 	}
 	return func(yield func(Row) bool) { _ = key != nil && visit(answer, nil, yield) }
 }
+
+// ItemsOf calls note for each row of an answer, at any depth.
+func ItemsOf(answer []Row, note func(Item)) {
+	for _, shown := range answer {
+		if t := shown.query.Table; t.Name != "" {
+			note(writtenItem(t, shown.data))
+		}
+		for _, related := range shown.related {
+			ItemsOf(related, note)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-# NAT23. Live pages in Dart and Kotlin could miss a row
+# NAT23. Live pages in Dart and Kotlin can miss a row (open)
 
 **Found by.** A trial of the native core, and again an independent tester of it.
 
@@ -6,8 +6,17 @@
 
 **Cause.** Each page kept its limit, so a row that was pushed out of one did not enter the next.
 
-**Fix.** While the next page is open, the core shows a page as far as that one's cursor, with no limit, as TypeScript does. Each row of a page carries its cursor, which names the page that it came from. Dart and Kotlin keep that apart from the row's values ([3181](../3181-where-a-page-ends.md)).
+**Fix.** None yet.
 
-**Tests.** `TestLivePagesNeitherMissNorRepeatARow`.
+**What failed.** The core took a query that began after a page's row for that page's successor, and showed the page as far as that cursor, with no limit. Two independent testers broke that within minutes:
 
-**Cost.** Such a page has two queries open, and is partial for a round trip when the next one opens. A row that was stored, or is of another query, has no cursor. It is refused as `after` if the order reads a relation that it shows empty.
+- Another screen's query for "what comes next" cut the list short, which still said that it was complete.
+- Opening the second page made the first partial, and empty if it was ordered by a total. Offline it stayed so.
+- A Kotlin app that derives the second page from the first's results looped without end.
+- Pages that were watched anew, as after a return from the background, had the gap again.
+
+Those were worse than the gap, so we undid it. The link between pages was a guess. The fix is one watch that owns all of its pages, as in TypeScript, and that needs a new call in each package.
+
+**Tests.** `TestLivePagesMissNoRowThatAnInsertHasMoved` is expected to fail. `TestAQueryThatBeginsInsideAPageLeavesThatPageAlone` guards against the failed fix.
+
+**Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A row of a root list carries its rank, and `replica.Row.Cursor` makes every cursor from that. A value that is too long is replaced by a place soon after it, and the page is then read as far as that place, so no row falls between two pages ([3181](../3181-where-a-page-ends.md)).
 TypeScript's pages now read their cursor from a relation with nothing but the order's needs, and `after(row)` throws where it took an empty relation for NULL.
 
-**Tests.** `TestPlainPagesNeitherMissNorRepeatARowWhateverItsValuesAndRelations`, `TestLivePagesNeitherMissNorRepeatARow`.
+**Tests.** `TestPlainPagesNeitherMissNorRepeatARowWhateverItsValuesAndRelations`, `TestPagesNeitherMissNorRepeatARow`.
 
 **Cost.** A page that ends at a long value is read twice, and goes past its limit if further rows begin with the same 1,300 bytes.

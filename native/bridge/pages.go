@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -19,9 +18,8 @@ import (
 	"github.com/levada-sync/levada/internal/query/declare"
 )
 
-// Pages neither miss nor repeat a row if each ends exactly where the next begins. With a limit, an insert would push a
-// row into the gap. So for as long as the next page is open, the host is shown the rows up to its cursor, however many
-// they are. The same holds for a page whose last row has a cursor that lies beyond that row.
+// A page ends at its limit, unless its last row has a cursor that lies beyond that row. Then the host is shown the rows
+// up to that cursor, however many they are, since the next page begins there.
 
 // page is what an open query that is paged has besides.
 type page struct {
@@ -31,9 +29,6 @@ type page struct {
 	size        int    // of a full page
 	list        string // names the declaration and its order
 
-	before *page         // the open page that gave it its cursor, or nil
-	next   []*shownQuery // the open pages to which it gave theirs, the latest last
-
 	// If end is set, the host is shown the query that is bounded by it. The one with the limit stays open beside that.
 	end     query.Values
 	bounded *client.Query
@@ -42,7 +37,6 @@ type page struct {
 // cursor is the replica.CursorField of a page's row.
 type cursor struct {
 	List string       `json:"list"`
-	Page uint32       `json:"page"`
 	At   query.Values `json:"at"`
 }
 
@@ -75,7 +69,7 @@ func (q *shownQuery) appendRow(dst []byte, r client.Row) []byte {
 		dst = append(dst, ',')
 	}
 	dst = append(dst, `"`+replica.CursorField+`":`...)
-	return append(append(dst, encode(cursor{q.page.list, q.query.ID(), at})...), '}')
+	return append(append(dst, encode(cursor{q.page.list, at})...), '}')
 }
 
 // beginAfter gives a page the cursor of a row, as the host has read that. The text is the page's query without a
@@ -89,15 +83,7 @@ func (s *session) beginAfter(p *page, text []byte, last query.Values) (err error
 		return badRequest(`the row in "after" has a value in the order that Postgres has yet to make, ` +
 			`or that is too long: take an earlier row`)
 	}
-	if from := s.queries[c.Page]; from != nil && from.page != nil && from.page.isOfSameList(p) {
-		p.before = from.page
-	}
 	return nil
-}
-
-func (p *page) isOfSameList(other *page) bool {
-	return p.list == other.list && slices.Equal(p.call.Filters, other.call.Filters) &&
-		sameValues(p.call.Params, other.call.Params)
 }
 
 func sameValues(a, b query.Values) bool {
@@ -127,21 +113,7 @@ func cursorOfColumns(page *declare.Page, last query.Values) (query.Values, error
 	return cursor, nil
 }
 
-// follow is called once the page is open as q.
-func (p *page) follow(q *shownQuery) {
-	if p.before != nil {
-		p.before.next = append(p.before.next, q)
-	}
-}
-
-// leave is called once the page, which was open as q, is closed.
-func (p *page) leave(q *shownQuery) {
-	if p.before != nil {
-		p.before.next = slices.DeleteFunc(p.before.next, func(other *shownQuery) bool { return other == q })
-	}
-	for _, next := range p.next {
-		next.page.before = nil
-	}
+func (p *page) close() {
 	if p.bounded != nil {
 		p.bounded.Close()
 	}
@@ -164,9 +136,7 @@ func (s *session) endPages() *client.Snapshot {
 
 // endFor takes the rows within the page's limit. It returns nil if the limit is to end the page.
 func (p *page) endFor(rows []client.Row) query.Values {
-	if len(p.next) > 0 {
-		return p.next[len(p.next)-1].page.call.After
-	} else if len(rows) == 0 || len(rows) < p.size {
+	if len(rows) == 0 || len(rows) < p.size {
 		return nil
 	} else if at, exact := rows[len(rows)-1].Cursor(); !exact {
 		return at
@@ -190,9 +160,7 @@ func (s *session) endPage(p *page, end query.Values) bool {
 		}
 		bounded = opened[0]
 	}
-	if p.bounded != nil {
-		p.bounded.Close()
-	}
+	p.close()
 	p.end, p.bounded = end, bounded
 	return true
 }

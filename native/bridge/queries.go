@@ -54,7 +54,6 @@ func (s *session) open(r openRequest) (any, error) {
 	if page == nil {
 		now = s.client.Snapshot()
 	} else {
-		page.follow(q)
 		now = s.endPages()
 	}
 	if s.options.Trace {
@@ -117,8 +116,7 @@ func (s *session) closeQuery(r struct {
 	if q := s.queries[r.Query]; q != nil {
 		q.query.Close()
 		if delete(s.queries, r.Query); q.page != nil {
-			q.page.leave(q)
-			s.endPages()
+			q.page.close()
 		}
 	}
 	return nil, nil

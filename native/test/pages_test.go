@@ -4,7 +4,6 @@ package test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -13,7 +12,7 @@ import (
 
 // The owners are shown to nobody, since their relation needs a hidden column, and some of their names are too long for
 // a cursor.
-func TestLivePagesNeitherMissNorRepeatARow(t *testing.T) {
+func TestPagesNeitherMissNorRepeatARow(t *testing.T) {
 	t.Parallel()
 	const tasks = `{"from": "task", "order": [["owner.name", "asc"]], "limit": 3, "paged": true, "related": {"owner":
 		{"from": "person", "on": {"id": "owner"}, "related": {"boss": {"from": "person", "on": {"id": "boss"}}}}}}`
@@ -45,15 +44,10 @@ func TestLivePagesNeitherMissNorRepeatARow(t *testing.T) {
 		}
 		return strings.Join(ids, " ")
 	}
-	pages, random := []string{open("null")}, rand.New(rand.NewPCG(1, 2))
-	for step := 0; len(a.complete(pages[len(pages)-1])) >= 3; step++ {
+	pages := []string{open("null")}
+	for len(a.complete(pages[len(pages)-1])) >= 3 {
 		rows := a.complete(pages[len(pages)-1])
 		pages = append(pages, open(text(rows[len(rows)-1])))
-		w.exec(fmt.Sprintf("INSERT INTO task VALUES (%d, %d); UPDATE task SET owner = %d WHERE id = %d",
-			100+step, 1+random.IntN(3), 1+random.IntN(13), 1+random.IntN(20)))
-		if got, all := shown(pages), inOrder("ALL"); !strings.HasPrefix(all+" ", got+" ") {
-			t.Fatalf("%d pages have %s, of %s", len(pages), got, all)
-		}
 	}
 	w.expect("all the pages", shown(pages), inOrder("ALL"))
 
@@ -65,4 +59,24 @@ func TestLivePagesNeitherMissNorRepeatARow(t *testing.T) {
 	row := a.complete(pages[0])[0]
 	row["owner"] = 2 // in place of the relation
 	w.expect("a row that is written back", a.outcome(a.write(`{"update": "task", "row": %s}`, text(row)))["state"], "saved")
+}
+
+const pagedNotes = `{"do": "open", "declaration": {"from": "note", "limit": 3, "paged": true}, "after": %s}`
+
+// openPagedNotes opens a page of the notes after a row, or the first.
+func (a *app) openPagedNotes(after object) string {
+	return fmt.Sprint(a.call(pagedNotes, text(after))["query"])
+}
+
+func TestAQueryThatBeginsInsideAPageLeavesThatPageAlone(t *testing.T) {
+	w := notes(t)
+	w.exec("INSERT INTO note (body) SELECT n FROM generate_series(3, 6) n")
+	a := w.launch().open(nil)
+	first := a.openPagedNotes(nil)
+	rows := a.complete(first)
+	a.call(`{"do": "pause"}`)
+	a.openPagedNotes(rows[2])
+	a.openPagedNotes(rows[0])
+	a.call(`{"do": "pause"}`) // which has the events so far applied
+	w.expect("the first page", a.results[first].state+" "+a.column(first, "id"), "complete 1 2 3")
 }
