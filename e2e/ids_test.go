@@ -72,7 +72,7 @@ func TestWritesMadeOfflineUseIDsThatPostgresHasYetToMake(t *testing.T) {
 	}
 }
 
-// The ledger holds only so many results, so the node has the client acknowledge them part of the way through.
+// The ledger holds only so many results, so a write waits until the client has acknowledged earlier ones.
 func TestEveryIDOfALongQueueOfLargeWritesIsReported(t *testing.T) {
 	t.Parallel()
 	w := start(t, forum, devcluster.Options{})
@@ -91,8 +91,8 @@ func TestEveryIDOfALongQueueOfLargeWritesIsReported(t *testing.T) {
 			t.Errorf("write %d ended with the id %d: %v", write.Ref(), id, err)
 		}
 	}
-	if !strings.Contains(u.closed(), string(protocol.WriteGap)) {
-		t.Errorf("the test missed its case: the sockets ended with %s", u.closed())
+	if strings.Contains(u.closed(), string(protocol.WriteGap)) {
+		t.Errorf("a full ledger cost a socket: they ended with %s", u.closed())
 	}
 }
 

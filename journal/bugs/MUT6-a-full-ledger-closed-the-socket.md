@@ -8,6 +8,6 @@
 
 **Fix.** That write waits, and clients acknowledge in a `got`. See [3200](../3200-only-the-app-rejects-a-mutator.md).
 
-**Tests.** `TestAWriteWaitsOnItsSocketForRoomInTheLedger`, `TestAResultIsAcknowledgedWhileLaterWritesMayWaitForItsRoom`, packages/client/test/ids.test.ts, whose case now expects one socket. A case of full.test.ts waited for that socket to close, and now waits for the writes.
+**Tests.** `TestAWriteWaitsOnItsSocketForRoomInTheLedger`, `TestAResultIsAcknowledgedWhileLaterWritesMayWaitForItsRoom`, packages/client/test/ids.test.ts, whose case now expects one socket, as does `TestEveryIDOfALongQueueOfLargeWritesIsReported`. A case of full.test.ts waited for that socket to close, and now waits for the writes.
 
 **Cost.** A client of f8299e67 loses its socket up to 4 s later than it did, and only among its last 256 writes.
