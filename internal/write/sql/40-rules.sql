@@ -54,14 +54,30 @@ END $$;
 CREATE OR REPLACE FUNCTION levada.take_turn(revokes boolean) RETURNS void LANGUAGE sql
 RETURN CASE WHEN revokes THEN pg_advisory_xact_lock(x'6c65766166696e'::bigint) END;
 
+-- becoming returns the statement that takes an identity until the transaction ends, by default the present one.
+CREATE OR REPLACE FUNCTION levada.becoming(login text = current_setting('session_authorization'), who text = current_setting('role'))
+RETURNS text LANGUAGE sql STABLE
+RETURN format('SELECT pg_catalog.set_config(''session_authorization'', %L, true), pg_catalog.set_config(''role'', %L, true)', login, who);
+
 -- finish does now what the commit would do. It keeps its caller's search path, for the triggers. It can fail where the
 -- commit would not: here each statement of a deferred trigger is checked at once, and there at the end.
+-- A backend notes in two settings the identity in which its mutator commits. The triggers get that one.
 CREATE OR REPLACE FUNCTION levada.finish(revokes boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  back text;
 BEGIN
   IF pg_catalog.current_setting('levada.mutating', true) IS DISTINCT FROM 'on' THEN -- a backend's default may be no limit
     SET LOCAL lock_timeout TO DEFAULT;
+  ELSIF pg_catalog.current_setting('levada.login', true) <> '' THEN
+    back := nullif(levada.becoming(), levada.becoming(pg_catalog.current_setting('levada.login'), pg_catalog.current_setting('levada.role')));
+  END IF;
+  IF back IS NOT NULL THEN
+    EXECUTE levada.becoming(pg_catalog.current_setting('levada.login'), pg_catalog.current_setting('levada.role'));
   END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
+  IF back IS NOT NULL THEN
+    EXECUTE back;
+  END IF;
   PERFORM levada.take_turn(revokes);
 END $$;
 

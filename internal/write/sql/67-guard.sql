@@ -37,13 +37,14 @@ END $$;
 
 -- look_at_commit is finish_at_commit for a backend, whose commit already has a trigger that insists on being the last. Postgres
 -- runs the query of a cursor WITH HOLD after all deferred triggers, and an error of that query undoes the transaction.
+-- The statements have the caller's identity, whichever the transaction commits in.
 CREATE OR REPLACE FUNCTION levada.look_at_commit(statements text[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_cursors WHERE name = 'levada_look') THEN -- an earlier transaction's
     EXECUTE 'CLOSE levada_look';
   END IF;
-  EXECUTE format('DECLARE levada_look NO SCROLL CURSOR WITH HOLD FOR SELECT levada.run_each(%L)', statements);
+  EXECUTE format('DECLARE levada_look NO SCROLL CURSOR WITH HOLD FOR SELECT levada.run_each(%L)', levada.becoming() || statements);
 END $$;
 
 -- run_each is volatile, so each statement sees the latest commits.

@@ -105,6 +105,10 @@ export class Fit {
     this.#statements.push(names);
   }
 
+  get hasHeardSql(): boolean {
+    return this.#statements.length > 0;
+  }
+
   noteLeftOut(table: string, field: string): void {
     this.#leftOut.set(table, (this.#leftOut.get(table) ?? new Set<string>()).add(bare(field)));
   }

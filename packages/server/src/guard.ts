@@ -14,6 +14,7 @@ import {
   verdictOf,
   type Failure,
 } from "./failure.ts";
+import { asOther, whoAmI, type Identity } from "./identity.ts";
 import type { QueryResult, Session } from "./session.ts";
 import { literal, type Source } from "./statement.ts";
 
@@ -80,6 +81,8 @@ export class Guard {
   /** Its place among the transaction's writes. */
   readonly #place: number;
   #used = false;
+  /** Who made its first operation, if the app's SQL had come before that. */
+  #maker: Identity | undefined;
 
   constructor(plans: Plans | undefined, session: Session, place = 0) {
     this.#plans = plans;
@@ -126,8 +129,10 @@ export class Guard {
   }
 
   /** Makes one operation, and returns the first cell of its last statement. */
-  change(shape: Shape, values: readonly (string | null)[]): Promise<string> {
-    const key = JSON.stringify(shape);
+  async change(shape: Shape, values: readonly (string | null)[]): Promise<string> {
+    const [key, session] = [JSON.stringify(shape), this.#session];
+    if (!this.#used && this.#plans?.end && session.fit.hasHeardSql && !session.lastError)
+      this.#maker = (await session.query(whoAmI)).rows[0] as Identity;
     this.#used = true;
     return this.#run(key, this.#planOf(key).steps!, values);
   }
@@ -135,18 +140,21 @@ export class Guard {
   /**
    * Judges again the rules that have read other rows, and commits. That last look goes in one message with the COMMIT. Otherwise a
    * stall between the two would miss a revocation, and keep the turn for which other writes wait.
+   *
+   * The app's SQL may since have taken a role that cannot see a ban. So the look has the role that the operations were tested for.
    */
-  async end<T>(commit: (look?: string) => Promise<T>): Promise<T> {
+  async end<T>(own: Identity, commit: (look?: string) => Promise<T>): Promise<T> {
     const [session, steps] = [this.#session, this.#lastSteps];
     if (!steps) return commit();
+    const framed = (script: string) => (session.fit.hasHeardSql ? asOther(this.#maker ?? own, script) : script);
     let passed = -1;
     try {
-      if (!this.#stepwise) return await commit(this.#script(steps, []));
+      if (!this.#stepwise) return await commit(framed(this.#script(steps, [])));
       const told = steps.flatMap((step) => [this.#execute(step, []), tellProgress]);
       const script = [...this.#prepare(steps), tellProgress, ...told].join("; ");
       return await session.hearing(
         (notice) => notice === progress && passed++,
-        () => commit(script),
+        () => commit(framed(script)),
       );
     } catch (error) {
       if (session.commitFailed) throw error;

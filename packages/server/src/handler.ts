@@ -313,7 +313,7 @@ async function attempt<S extends Schema>(
     ending = true;
     await rewrites.failAsCommitDid();
     if (claimed.look) await lookAgain(options.pool, claimed.look, early, lockTimeoutOf(options));
-    const results = await guard.end((look) => rewrites.commit(claimed, `${guard.weighing}; ${last}`, look));
+    const results = await guard.end(claimed, (look) => rewrites.commit(claimed, `${guard.weighing}; ${last}`, look));
     return { outcome: "done", committed: true, written: Number(results[0]?.rows[0]?.written ?? 0) };
   } catch (error) {
     // The claim has written in this transaction, so only the mutator can have made it read-only.

@@ -3,7 +3,7 @@ import { safeMutators } from "@levada/client";
 import type pg from "pg";
 import { expect, test } from "vitest";
 import { schema as tracker } from "../../client/test/tracker.ts";
-import type { Isolation } from "../src/index.ts";
+import { sql, type Isolation } from "../src/index.ts";
 import { startWorldWithBackend } from "./world-backend.ts";
 
 // The trigger fails if it is run before the commit, and then waits while the advisory lock 7 is taken.
@@ -24,9 +24,10 @@ const rules = {
 };
 
 const mutators = safeMutators(tracker, {
-  async post(tx: any, { closes, ...row }: { id: number; board: number; closes?: boolean }) {
+  async post(tx: any, { closes, role, ...row }: { id: number; board: number; closes?: boolean; role?: string }) {
     await tx.insert("post", row);
     if (closes !== undefined) await tx.update("board", { id: row.board, closed: closes });
+    if (role && tx.location === "server") await sql(tx.trusted, `SET LOCAL ROLE ${role}`);
   },
 });
 
@@ -116,3 +117,21 @@ test.for<Isolation>(["read committed", "repeatable read"])(
   "at %s, a broken deferred key is a constraint, also beside a partitioned table",
   async (isolation) => expect(await (await start(isolation)).post(1, { topic: 2 })).toBe("constraint"),
 );
+
+test("a role that the mutator takes later hides no ban from the last look, and is that of its deferred triggers", async () => {
+  const { rig, link, post, direct } = await start();
+  await rig.sql(`GRANT ALL ON ALL TABLES IN SCHEMA public TO pg_monitor; ALTER TABLE ban ENABLE ROW LEVEL SECURITY;
+    CREATE TABLE seen (who text); GRANT ALL ON seen TO pg_monitor;
+    CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO seen VALUES (current_user); RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER see AFTER INSERT ON post INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION see()`);
+  let id = 0;
+  for (const late of [false, true])
+    for (const bans of [false, true]) {
+      // A late trigger's first runs fail, and only the last leaves its look to the commit.
+      let runs = late ? 3 : 1;
+      const ban = revocations[0]!(++id);
+      link.beforeEach = async (message) => bans && /SET LOCAL ROLE/.test(message) && --runs === 0 && direct.query(ban);
+      expect(await post(id, { late, role: "pg_monitor" })).toBe(bans ? "forbidden" : "saved");
+    }
+  expect(await rig.saved("TABLE seen")).toEqual(["pg_monitor", "pg_monitor"]);
+});
