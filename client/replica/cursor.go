@@ -157,7 +157,7 @@ func neighbours(t *row.Type, value row.Cell) [][]byte {
 			return []byte(`"` + n.String() + "e" + strconv.Itoa(len(digits)-len(kept)-len(fraction)) + `"`)
 		}
 		// The others are for a value whose exponent no literal may have.
-		return append(bytes.Fields([]byte(`"-Infinity" -1e899 -1e-899 0 1e-899 1e899 "Infinity"`)),
+		return append(bytes.Fields([]byte(`"-Infinity" "-1e899" "-1e-899" 0 "1e-899" "1e899" "Infinity"`)),
 			literal(below), literal(new(big.Int).Add(below, big.NewInt(1))))
 	}
 	return nil

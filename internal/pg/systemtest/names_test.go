@@ -187,6 +187,24 @@ func TestATableIsFollowedThoughItsKeyIsRenamedAfterARestore(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsTheRenamesThatFollowedATablesOwn(t *testing.T) {
+	t.Parallel()
+	f := harness.FollowOwnServer(t, false, "create table job (id int primary key, title text)", harness.Tables("job"))
+	f.Tail.Close()
+	for _, migration := range []string{"alter table job rename to task", "alter table task rename title to name"} {
+		f.Exec(migration)
+		applyNames(f, harness.Tables("task"))
+	}
+	f.Exec(`update levada.synced set note = jsonb_set(note, '{names,place}', '"elsewhere"');
+		update levada.departed set note = jsonb_set(note || '{"place": "elsewhere"}', '{names,place}', '"elsewhere"')`,
+		schema.RenumberSQL)
+	asked := applyNames(f, harness.Tables("task"))
+	task := harness.Ask[schema.Note](f, "select note from levada.synced where name = 'task'")
+	if got := fmt.Sprint(asked, task.Names.Former); got != "[] [[title name]]" {
+		t.Errorf("the questions and the former names are %s", got)
+	}
+}
+
 func TestTheUpgradeAsksAboutNamesThatHavePassedAlready(t *testing.T) {
 	t.Parallel()
 	for asks, c := range map[string]struct{ migration, names string }{

@@ -122,7 +122,9 @@ begin
     select levada.committed_names(note) from levada.departed
     where relation = of_table and coalesce(note->'place', note->'names'->'place') = place), (
     select levada.committed_names(note) from levada.departed
-    where note->'place' <> place and levada.table_of_key(note->'names') = of_table limit 1));
+    where note->'place' <> place and levada.table_of_key(note->'names') = of_table and not exists ( -- whose names are later
+      select from levada.synced s where s.note->'wanted' <> 'null' and levada.table_of_key(levada.committed_names(s.note)) = of_table)
+    limit 1));
 end $$;
 
 -- The names from which a table goes on, when it comes to a name in the configuration. "was" is what that name had. A table
