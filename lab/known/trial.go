@@ -24,7 +24,7 @@ import (
 
 const (
 	outputDir = "bin/known"
-	timeLimit = 4 * time.Minute // for each test
+	timeLimit = 10 * time.Minute // for each test; the longest takes four on busy cores
 )
 
 // launchers has the command for each kind of file.
