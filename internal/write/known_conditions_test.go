@@ -32,3 +32,13 @@ func TestANamelessChainOutlastsARestart(t *testing.T) {
 	j.try(j.nameless("zz_a.1", offline, report, `"rev": 1`), "saved")
 	j.try(j.nameless("zz_b.1", offline, `"report": "y"`, `"rev": 1`), "saved")
 }
+
+func TestAnEarlierOperationsTriggerIsNoChange(t *testing.T) {
+	j := newJobs(t, `CREATE FUNCTION count_in() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		  UPDATE job SET rev = rev + 1 WHERE id = 1; RETURN NULL; END $$;
+		CREATE TRIGGER count_in AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION count_in()`)
+	both := j.edit("a.1", report, "")
+	both.Ops = append(ops(0, `{"insert": "job", "row": {"id": 2}}`).Ops, both.Ops...)
+	j.try(both, "saved")
+	j.try(j.edit("a.2", `"status": "done"`, `"rev": 1`, "a.1"), "saved")
+}

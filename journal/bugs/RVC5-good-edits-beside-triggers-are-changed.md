@@ -10,6 +10,6 @@
 
 **What failed.** Going by the client's id for nameless writes would bring back DEV13 for that release's tabs.
 
-**Tests.** `known_conditions_test.go`, which is expected to fail. The order of operations has no test there.
+**Tests.** `known_conditions_test.go`, which is expected to fail.
 
 **Cost.** None.
