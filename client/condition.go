@@ -102,7 +102,7 @@ func (c *Client) expectation(o Op, column string, answers []core.Answer) (part p
 	}
 	// A row is not answered anew for as long as its values stay, whichever writes come and go beneath it.
 	pending := o.seen.Pending
-	if _, shown, has := c.core.Handed(o.op, answers, o.seen.Equals); has {
+	if latest, shown, has := c.core.Handed(o.op, answers, func(Row) bool { return true }); has && o.seen.Equals(latest) {
 		pending = shown
 	}
 	if part.After, err = c.core.Beneath(o.op, pending); err != nil {

@@ -10,4 +10,6 @@
 
 **Tests.** `TestANarrowerQueryDoesNotHideTheWritesThatAFormShowed`.
 
-**Cost.** A condition may look through every open result for such a row.
+**What failed.** Taking any result with equal values let an older, closed one replace the form's writes, so that a good edit was rejected. An independent tester of the repairs found that, and only the latest result counts.
+
+**Cost.** None.

@@ -73,11 +73,13 @@ func (w write) anyway() write {
 	return w
 }
 
-// step has found 0 if its write vouches for the value.
+// step has found 0 if its write vouches for the value, and guessed if it gave one that was not stored.
 type step struct {
 	by    set
 	found int
 }
+
+const guessed = -1
 
 type trail struct {
 	value int
@@ -99,10 +101,12 @@ func (d database) passes(w *write, f flaw) bool {
 	if stored == w.shown {
 		return true
 	}
+	showsGuess := false
 	for _, s := range slices.Backward(t.steps) {
+		showsGuess = showsGuess || s.found == guessed
 		if t.value != stored || s.by&w.after == 0 && f != anyStep {
 			break
-		} else if s.found == 0 || s.found == w.shown {
+		} else if s.found == 0 || s.found == w.shown && !showsGuess {
 			return true
 		}
 	}
@@ -128,10 +132,13 @@ func (d database) save(w *write, a app, f flaw) database {
 		return d
 	}
 	for c := range columns {
-		given := w.sets[c]
+		given, noted := w.sets[c], found[c]
 		if c == w.on {
 			given = w.shown
 		} else if given != left[c] && found.exists() {
+			if given != 0 {
+				noted = guessed
+			}
 			given = 0
 		}
 		t := trail{d.trails[c].value, slices.Clone(d.trails[c].steps)}
@@ -140,9 +147,9 @@ func (d database) save(w *write, a app, f flaw) database {
 			t = trail{left[c], []step{{w.name, 0}}}
 		case given != 0 || !changed:
 		case t.value == found[c]:
-			t = trail{left[c], append(t.steps, step{w.name, found[c]})}
+			t = trail{left[c], append(t.steps, step{w.name, noted})}
 		default:
-			t = trail{left[c], []step{{w.name, found[c]}}}
+			t = trail{left[c], []step{{w.name, noted}}}
 		}
 		for i, s := range t.steps {
 			if s.by&w.after != 0 && f != noRenaming {

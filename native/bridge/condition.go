@@ -20,6 +20,7 @@ const mostUnconfirmed = 4
 type relay struct {
 	confirms    bool // otherwise the app has a result as soon as the host does
 	told        int  // results so far
+	confirmed   int  // the number of the latest that the app has
 	unconfirmed []relayed
 }
 
@@ -48,11 +49,12 @@ func (s *session) handed(r struct {
 	Query  uint32 `json:"query"`
 	Result int    `json:"result"`
 }) (any, error) {
-	if q := s.queries[r.Query]; q != nil {
-		if at := len(q.unconfirmed) - 1 - (q.told - r.Result); 0 <= at && at < len(q.unconfirmed) {
+	if q := s.queries[r.Query]; q != nil && q.confirmed < r.Result && r.Result <= q.told {
+		q.confirmed = r.Result
+		if at := len(q.unconfirmed) - 1 - (q.told - r.Result); at >= 0 {
 			q.unconfirmed[at].of.Handed(q.unconfirmed[at].in)
 			q.unconfirmed = slices.Delete(q.unconfirmed, 0, at+1)
-		} else if at < 0 {
+		} else {
 			q.shown().Missed()
 		}
 	}

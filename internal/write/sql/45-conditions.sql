@@ -47,6 +47,7 @@ END $$;
 -- A row's trail says how one user's latest writes have led to those of its values that triggers made. "cells" has, by column,
 -- {"value": HASH, "steps": [[NAME, HASH], ...]}: the value that they left, and in their order each write with the value that it
 -- found. A write that made the row, stored its own value or had the column in its condition has null there, and is the first.
+-- A step ends with true if its write gave a value that was not stored: the device showed that, and not what any step had found.
 -- "lsn" is the latest write's.
 CREATE TABLE IF NOT EXISTS levada.trail (
   id bytea PRIMARY KEY, owner text NOT NULL, cells jsonb NOT NULL, lsn bigint NOT NULL, touched timestamptz NOT NULL);
@@ -71,15 +72,19 @@ DECLARE
   cell    jsonb;
   steps   jsonb;
   own     int8;
+  guessed boolean;
+  added   jsonb;
   initial int8;
 BEGIN
   SELECT cells, lsn INTO was, at FROM levada.trail WHERE id = row_id AND owner = whose;
   next := coalesce(was, '{}');
   FOR i IN 1..cardinality(columns) LOOP
     -- A trigger that stores another value may have thrown the given one away, and built on another user's change.
-    own := CASE WHEN given[i] <> stored[i] AND cardinality(earlier) > 0 THEN NULL ELSE given[i] END;
+    guessed := (given[i] <> stored[i] AND cardinality(earlier) > 0) IS TRUE;
+    own := CASE WHEN NOT guessed THEN given[i] END;
     initial := coalesce(own, earlier[i]);
-    CONTINUE WHEN (initial <> stored[i] OR own = stored[i] AND (expected OR next ? columns[i])) IS NOT TRUE;
+    CONTINUE WHEN (initial <> stored[i] OR own = stored[i] AND (expected OR next ? columns[i]) OR guessed AND next ? columns[i]) IS NOT TRUE;
+    added := jsonb_build_array(jsonb_build_array(name, coalesce(initial, 0)) || CASE WHEN guessed THEN '[true]' ELSE '[]' END::jsonb);
     cell := next->columns[i];
     IF own IS NOT NULL THEN
       steps := jsonb_build_array(jsonb_build_array(name, NULL));
@@ -87,18 +92,18 @@ BEGIN
       -- A device that has seen the last step shows none of them as pending. The few that stay are for other tabs and retries.
       steps := jsonb_path_query_array(cell->'steps', '$[last - $more to last]',
         jsonb_build_object('more', CASE WHEN at <= seen THEN 2 ELSE {{most_steps}} - 2 END))
-        || jsonb_build_array(jsonb_build_array(name, initial));
+        || added;
     ELSIF (cell->'value')::int8 = stored[i] AND cell->'steps'->-1->>0 = name THEN
       CONTINUE;
     ELSE
-      steps := jsonb_build_array(jsonb_build_array(name, initial));
+      steps := added;
     END IF;
     next := next || jsonb_build_object(columns[i], jsonb_build_object('value', stored[i], 'steps', steps));
   END LOOP;
   IF was IS NOT NULL AND cardinality(beneath) > 0 THEN
     next := (
       SELECT jsonb_object_agg(key, jsonb_set(value, '{steps}', (
-        SELECT jsonb_agg(CASE WHEN step->>0 = ANY(beneath) THEN jsonb_build_array(name, step->1) ELSE step END ORDER BY place)
+        SELECT jsonb_agg(CASE WHEN step->>0 = ANY(beneath) THEN jsonb_set(step, '{0}', to_jsonb(name)) ELSE step END ORDER BY place)
         FROM jsonb_array_elements(value->'steps') WITH ORDINALITY AS s (step, place))))
       FROM jsonb_each(next));
   END IF;
@@ -116,10 +121,12 @@ RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SE
 DECLARE
   steps CONSTANT jsonb := (SELECT cells->of_column->'steps' FROM levada.trail
     WHERE id = levada.row_hash(row_name) AND owner = whose AND (cells->of_column->'value')::int8 = stored);
+  guessed boolean := false;
 BEGIN
   FOR i IN REVERSE coalesce(jsonb_array_length(steps), 0) - 1..0 LOOP
     EXIT WHEN (steps->i->>0 = ANY(beneath)) IS NOT TRUE;
-    IF coalesce((steps->i->>1)::int8, shown) = shown THEN
+    guessed := guessed OR steps->i->2 IS NOT NULL;
+    IF steps->i->>1 IS NULL OR NOT guessed AND (steps->i->>1)::int8 = shown THEN
       RETURN true;
     END IF;
   END LOOP;

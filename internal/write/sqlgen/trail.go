@@ -158,8 +158,9 @@ func (tr *trace) leave(b *changeBuilder) {
 		b.texts(tr.after), ", ", b.arg(strconv.AppendUint(nil, tr.seen, 10)), ", ",
 		strconv.FormatBool(tr.asked.Expect != ""), ", ", b.texts(names), ", ARRAY[")
 	b.list(tr.watched, ", ", func(column int) string {
-		// A column that may not be changed is given as it is, and a long text would be sent again for nothing.
-		if at := slices.Index(b.columns, column); at < 0 || slices.Contains(b.fixed, column) {
+		// Some columns are only given as they were, and a long text would be sent again for nothing.
+		repeated := slices.Contains(b.fixed, column) || slices.Contains(b.asked.Same, b.table.Columns[column].Name)
+		if at := slices.Index(b.columns, column); at < 0 || repeated {
 			return "NULL"
 		} else if len(b.values[at]) > longestTraced && tr.asked.Expect == "" {
 			return "0"
