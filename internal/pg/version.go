@@ -7,7 +7,7 @@ import (
 )
 
 // InstallVersion rises with each change of installSQL, or of the ledger's functions.
-const InstallVersion = 43
+const InstallVersion = 44
 
 func InstalledVersion(ctx context.Context, conn *pgx.Conn) (version int, err error) {
 	var installed bool
